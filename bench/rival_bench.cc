@@ -49,7 +49,7 @@ class Bench {
 
   absl::StatusOr<json> Measure(const std::vector<query::Query>& queries, int repeats) {
     const auto plan =
-        std::make_shared<const plan::Plan>(planner_->Start(queries, first_, Mix(1)).plan);
+        std::make_shared<const allocate::Allocation>(planner_->Start(queries, first_, Mix(1)).plan);
     json group = {{"queries", json::object()}, {"runs", json::array()}};
     for (const query::Query& query : queries) group["queries"][query.name] = QueryAsJson(query);
     for (int i = 0; i < repeats; ++i) {
@@ -59,7 +59,7 @@ class Bench {
   }
 
  private:
-  absl::StatusOr<json> RunOnce(const std::shared_ptr<const plan::Plan>& plan) {
+  absl::StatusOr<json> RunOnce(const std::shared_ptr<const allocate::Allocation>& plan) {
     const std::shared_ptr<const program::Program> program(plan, &plan->program);
     const auto plane =
         emulator::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, 0);
@@ -75,7 +75,7 @@ class Bench {
     const double counted = CpuSeconds();
 
     std::map<std::string, std::string> results;
-    for (const plan::PlannedQuery& query : plan->queries) {
+    for (const allocate::AllocatedQuery& query : plan->queries) {
       const fetch::Layout layout{program, {plan, &query.split}};
       const fetch::LocalOutcome run = fetch::RunLocally(
           {.topology = &traffic_.topology, .window = first_ + 1, .layouts = {layout, layout}},

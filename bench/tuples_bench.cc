@@ -101,10 +101,10 @@ class MeteredSnapshot : public emulator::Snapshot {
 
 class Bench {
  public:
-  Bench(const traffic::Scenario& scenario, plan::Plan plan, const Options& options)
+  Bench(const traffic::Scenario& scenario, allocate::Allocation plan, const Options& options)
       : config_(scenario.config()),
         traffic_(scenario.traffic()),
-        plan_(std::make_shared<plan::Plan>(std::move(plan))),
+        plan_(std::make_shared<allocate::Allocation>(std::move(plan))),
         program_(plan_, &plan_->program),
         options_(options),
         hints_(plan_->queries.size()),
@@ -182,7 +182,7 @@ class Bench {
 
   void LookAhead(Window window) {
     std::vector<const bounds::SplitQuery*> queries;
-    for (const plan::PlannedQuery& query : plan_->queries) queries.push_back(&query.split);
+    for (const allocate::AllocatedQuery& query : plan_->queries) queries.push_back(&query.split);
     const fetch::LocalLook look = fetch::LookLocally(*program_, queries, window, previews_);
     size_t pins = 0;
     for (const program::Focus& focus : look.focus) pins += focus.pins.size();
@@ -233,7 +233,7 @@ class Bench {
     }));
     Costs total;
     for (size_t i = 0; i < all.size(); ++i) {
-      const plan::PlannedQuery& query = plan_->queries[i];
+      const allocate::AllocatedQuery& query = plan_->queries[i];
       const auto& [outcome, costs] = all[i];
       hints_[i] = outcome.hints;
       std::ranges::copy(outcome.focus, std::back_inserter(focus_[window + 2]));
@@ -252,7 +252,7 @@ class Bench {
     return absl::OkStatus();
   }
 
-  static std::string KindOf(const plan::PlannedQuery& query) {
+  static std::string KindOf(const allocate::AllocatedQuery& query) {
     auto labels = query.labels;
     if (!labels.contains("kind")) return query.name;
     return fmt::format("{} {} {}", labels["kind"], labels["role"],
@@ -261,7 +261,7 @@ class Bench {
 
   int Lookback() const {
     int lookback = 0;
-    for (const plan::PlannedQuery& query : plan_->queries) {
+    for (const allocate::AllocatedQuery& query : plan_->queries) {
       for (const bounds::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
     }
     return lookback;
@@ -269,7 +269,7 @@ class Bench {
 
   const Config config_;
   const Traffic traffic_;
-  const std::shared_ptr<const plan::Plan> plan_;
+  const std::shared_ptr<const allocate::Allocation> plan_;
   const std::shared_ptr<const program::Program> program_;
   const Options options_;
   const int lookback_ = Lookback();

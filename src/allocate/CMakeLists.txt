@@ -1,5 +1,5 @@
 pkg_check_modules(CBC REQUIRED IMPORTED_TARGET GLOBAL cbc)
-needlepoint_module(allocate USES fetch plan)
+needlepoint_module(allocate USES fetch split plan)
 target_link_libraries(np_allocate PRIVATE PkgConfig::CBC)
 target_link_libraries(planner_bench np_traffic)
 target_link_libraries(allocate_test np_reference np_traffic)

@@ -18,20 +18,20 @@ namespace {
 using Ends = absl::flat_hash_map<std::string_view, Window>;
 
 // Ends every version of each query before its window, and drops those with no result left.
-void EndBefore(const Ends& ends, Window from, std::vector<plan::PlannedQuery>& queries) {
-  for (plan::PlannedQuery& query : queries) {
+void EndBefore(const Ends& ends, Window from, std::vector<AllocatedQuery>& queries) {
+  for (AllocatedQuery& query : queries) {
     const auto end = ends.find(query.name);
     if (end != ends.end()) query.last_window = std::min(query.last_window, end->second - 1);
   }
-  std::erase_if(queries, [&](const plan::PlannedQuery& query) {
+  std::erase_if(queries, [&](const AllocatedQuery& query) {
     return query.last_window < std::max(from, query.first_window);
   });
 }
 
-const plan::PlannedQuery* LatestVersion(const std::string& name,
-                                        const std::vector<plan::PlannedQuery>& queries) {
-  const plan::PlannedQuery* latest = nullptr;
-  for (const plan::PlannedQuery& query : queries) {
+const AllocatedQuery* LatestVersion(const std::string& name,
+                                    const std::vector<AllocatedQuery>& queries) {
+  const AllocatedQuery* latest = nullptr;
+  for (const AllocatedQuery& query : queries) {
     if (query.name != name) continue;
     if (latest == nullptr || query.version > latest->version) latest = &query;
   }
@@ -56,20 +56,20 @@ struct Addition {
   Verdict verdict;  // Holds its version and first window from the start.
   uint32_t owner = kNoOwner;
   bool replaces = false;
-  std::optional<plan::PlannedQuery> relabelled;  // The running version, if only labels change.
-  int64_t running_tuples = 0;                    // The running version's reservation,
-  int64_t overpriced = 0;                        // and what training overstated that by.
-  absl::Status booked;                           // Fails if it is late.
+  std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
+  int64_t running_tuples = 0;                // The running version's reservation,
+  int64_t overpriced = 0;                    // and what training overstated that by.
+  absl::Status booked;                       // Fails if it is late.
   int64_t reservation = 0;
 
   bool Refused() const { return draft.first == draft.candidates->size(); }
-  const plan::PlannedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
+  const AllocatedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
   // Each may use more of the budget than those before it.
   int BudgetClass() const { return change->windows > 0 ? 2 : Candidate().coarse ? 1 : 0; }
 
   // In a full cluster, a new version is priced from what the running one really takes.
   void Book(Bookings& bookings) {
-    const plan::PlannedQuery& form = Candidate();
+    const AllocatedQuery& form = Candidate();
     reservation = form.reservation;
     booked = bookings.Book(change->name, reservation, form.coarse);
     if (booked.ok() || form.coarse || overpriced <= 0) return;
@@ -79,8 +79,8 @@ struct Addition {
     booked = absl::OkStatus();
   }
 
-  plan::PlannedQuery Planned() const {
-    plan::PlannedQuery query = Candidate();
+  AllocatedQuery Planned() const {
+    AllocatedQuery query = Candidate();
     query.name = change->name;
     query.version = verdict.version;
     query.owner = owner;
@@ -102,7 +102,7 @@ struct Addition {
 // Tries many additions with one layout, and searches for the first that does not fit.
 class Fitter {
  public:
-  Fitter(const Training& training, const Network& network, plan::Plan& plan)
+  Fitter(const Training& training, const Network& network, Allocation& plan)
       : training_(training),
         network_(network),
         plan_(plan),
@@ -114,7 +114,7 @@ class Fitter {
       std::erase_if(waiting, std::mem_fn(&Addition::Refused));
       if (waiting.empty()) return;
       std::ranges::sort(waiting, {}, [](const Addition* one) {
-        const plan::PlannedQuery& form = one->Candidate();
+        const AllocatedQuery& form = one->Candidate();
         return std::tuple(one->BudgetClass(), one->draft.first,
                           static_cast<double>(form.expected_tuples) / WorthOf(form), one);
       });
@@ -149,7 +149,7 @@ class Fitter {
 
   // Adds all of them, or none.
   absl::Status Try(std::span<Addition*> additions) {
-    std::vector<plan::PlannedQuery>& queries = plan_.queries;
+    std::vector<AllocatedQuery>& queries = plan_.queries;
     const size_t count = queries.size();
     Ends ends;
     Bookings bookings(queries, network_);
@@ -160,7 +160,7 @@ class Fitter {
       if (one->replaces) ends[one->change->name] = one->verdict.first_window;
     }
     const uint8_t cut = late ? PresentCut() : FairCut(plan_);
-    std::vector<plan::PlannedQuery> before;
+    std::vector<AllocatedQuery> before;
     if (!ends.empty()) {
       before = queries;
       EndBefore(ends, plan_.from, queries);
@@ -223,20 +223,20 @@ class Fitter {
 
   const Training& training_;
   const Network& network_;
-  plan::Plan& plan_;
+  Allocation& plan_;
   const Margin margin_;
   bool cut_is_known_ = true;
 };
 
-bool HasSteps(const plan::PlannedQuery* latest, const Change& change) {
+bool HasSteps(const AllocatedQuery* latest, const Change& change) {
   return latest != nullptr && latest->meaning == MeaningOf(*change.query) &&
          latest->last_window == kNever && change.windows == 0;
 }
 
-Addition Begin(const Change& change, const plan::Plan& plan, const Training& training,
+Addition Begin(const Change& change, const Allocation& plan, const Training& training,
                const Network& network) {
   const query::Query& query = *change.query;
-  const plan::PlannedQuery* latest = LatestVersion(change.name, plan.queries);
+  const AllocatedQuery* latest = LatestVersion(change.name, plan.queries);
   Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
   const Window first_window = std::max(plan.from + query::Lookback(query), change.not_before);
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
@@ -260,7 +260,7 @@ Addition Begin(const Change& change, const plan::Plan& plan, const Training& tra
   if (change.draft) {
     addition.draft = *change.draft;
   } else {
-    plan::PlannedQuery best = BestCandidate(query, training, network);
+    AllocatedQuery best = BestCandidate(query, training, network);
     best.expires = change.windows > 0;
     addition.draft.candidates =
         std::make_shared<const Candidates>(AllCandidates(query, best, training, network));
@@ -269,8 +269,8 @@ Addition Begin(const Change& change, const plan::Plan& plan, const Training& tra
 }
 
 // The new version has all that the running one had, so it needs no admission.
-void Relabel(Addition& addition, plan::Plan& plan) {
-  plan::PlannedQuery& query = *addition.relabelled;
+void Relabel(Addition& addition, Allocation& plan) {
+  AllocatedQuery& query = *addition.relabelled;
   query.version = addition.verdict.version;
   query.first_window = addition.verdict.first_window;
   query.text = addition.change->query->text;
@@ -281,20 +281,20 @@ void Relabel(Addition& addition, plan::Plan& plan) {
 
 }  // namespace
 
-bool AddsQuery(const Change& change, const plan::Plan& plan) {
+bool AddsQuery(const Change& change, const Allocation& plan) {
   if (!change.query) return false;
-  const plan::PlannedQuery* latest = LatestVersion(change.name, plan.queries);
+  const AllocatedQuery* latest = LatestVersion(change.name, plan.queries);
   return !HasSteps(latest, change) || latest->labels != change.query->labels;
 }
 
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
-  const plan::PlannedQuery& best = candidates.front();
+  const AllocatedQuery& best = candidates.front();
   if (!choice.candidate) {
     return {.name = best.name,
             .kind = Verdict::Kind::kRefused,
             .why = choice.why + "; a narrower filter, a higher threshold or fewer queries may fit"};
   }
-  const plan::PlannedQuery& chosen = candidates[*choice.candidate];
+  const AllocatedQuery& chosen = candidates[*choice.candidate];
   Verdict verdict{best.name, Verdict::Kind::kAdmitted, chosen.version, chosen.first_window};
   if (chosen.coarse) {
     verdict.kind = Verdict::Kind::kCoarse;
@@ -303,7 +303,7 @@ Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
   return verdict;
 }
 
-void NoteFallback(const plan::PlannedQuery& query, std::string_view why, Verdict& verdict) {
+void NoteFallback(const AllocatedQuery& query, std::string_view why, Verdict& verdict) {
   verdict.kind = Verdict::Kind::kCoarse;
   verdict.why = fmt::format(
       "{}; {}{}{}", why,
@@ -312,10 +312,10 @@ void NoteFallback(const plan::PlannedQuery& query, std::string_view why, Verdict
 }
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {
-  plan::Plan& plan = decision.plan;
-  absl::flat_hash_map<std::string_view, const plan::PlannedQuery*> versions;
-  for (const plan::PlannedQuery& query : plan.queries) {
-    const plan::PlannedQuery*& latest = versions[query.name];
+  Allocation& plan = decision.plan;
+  absl::flat_hash_map<std::string_view, const AllocatedQuery*> versions;
+  for (const AllocatedQuery& query : plan.queries) {
+    const AllocatedQuery*& latest = versions[query.name];
     if (latest == nullptr || latest->version < query.version) latest = &query;
   }
   Ends ends;
@@ -358,7 +358,7 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
         verdict.version = addition.verdict.version;
         verdict.first_window = addition.verdict.first_window;
         if (!addition.booked.ok()) {
-          const plan::PlannedQuery& query = *LatestVersion(verdict.name, decision.plan.queries);
+          const AllocatedQuery& query = *LatestVersion(verdict.name, decision.plan.queries);
           NoteFallback(query, query.coarse ? draft.why : std::string(addition.booked.message()),
                        verdict);
         }

@@ -16,12 +16,12 @@ struct Draft {
 };
 
 // False for a removal, and for a standing query that the plan already has.
-bool AddsQuery(const Change& change, const plan::Plan& plan);
+bool AddsQuery(const Change& change, const Allocation& plan);
 
 Verdict VerdictOn(const Candidates& candidates, const Choice& choice);
 
 // Amends the verdict on a query that was given a fallback, and says why.
-void NoteFallback(const plan::PlannedQuery& query, std::string_view why, Verdict& verdict);
+void NoteFallback(const AllocatedQuery& query, std::string_view why, Verdict& verdict);
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision);
 

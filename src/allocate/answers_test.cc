@@ -370,7 +370,7 @@ TEST(Answers, ACoarseQueryIsCheapAndNamesEveryKeyOverItsBound) {
         query::CompileBody("packets | reduce n = count() by ip.dst" + filter)};
     TestCluster cluster(scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
                         queries);
-    const plan::PlannedQuery planned = cluster.latest_plan().queries.at(0);
+    const AllocatedQuery planned = cluster.latest_plan().queries.at(0);
     ASSERT_TRUE(planned.coarse) << filter;
     const int64_t bound = planned.split.leaves[0].threshold->value;
     EXPECT_THAT(cluster.verdicts()[0].why,

@@ -26,22 +26,21 @@ constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less
 constexpr double kImbalance = 1.25;
 
 // What is more than a part goes to other nodes.
-int64_t WorkOf(const plan::PlannedQuery& query, const Config& config) {
+int64_t WorkOf(const AllocatedQuery& query, const Config& config) {
   return std::min(query.expected_tuples, config.budget / config.stream_nodes / 2 + 1);
 }
 
-std::vector<int64_t> WorkOfNodes(const std::vector<plan::PlannedQuery>& queries,
-                                 const Config& config) {
+std::vector<int64_t> WorkOfNodes(const std::vector<AllocatedQuery>& queries, const Config& config) {
   std::vector<int64_t> work(config.stream_nodes);
-  for (const plan::PlannedQuery& query : queries) {
+  for (const AllocatedQuery& query : queries) {
     if (query.owner < work.size()) work[query.owner] += WorkOf(query, config);
   }
   return work;
 }
 
-uint64_t PacketsReadBy(const plan::PlannedQuery& query) {
+uint64_t PacketsReadBy(const AllocatedQuery& query) {
   uint64_t hash = 0;
-  for (const plan::Tap& tap : query.taps) hash = Mix(hash, wire::Fingerprint(tap.source));
+  for (const Tap& tap : query.taps) hash = Mix(hash, wire::Fingerprint(tap.source));
   return hash;
 }
 
@@ -64,11 +63,11 @@ Capacity CapacityOf(const Config& config) {
           static_cast<int64_t>(cluster * (1 - kExpiringShare - kept))};
 }
 
-int64_t MostTuplesOf(const plan::PlannedQuery& query, const Config& config) {
+int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config) {
   const int64_t node = CapacityOf(config).node;
   if (config.strategy != Strategy::kNeedlepoint) return node;
-  const auto divides = [&](const plan::Tap& tap) {
-    return tap.role != plan::Role::kFollower && !tap.source.shape.keys.empty() &&
+  const auto divides = [&](const Tap& tap) {
+    return tap.role != Role::kFollower && !tap.source.shape.keys.empty() &&
            fetch::DivideSteps(query.split, MainLeafOf(tap, query));
   };
   // Half of a query's slices may well hold all its cost.
@@ -78,11 +77,11 @@ int64_t MostTuplesOf(const plan::PlannedQuery& query, const Config& config) {
   return nodes * std::llround(static_cast<double>(node) / kNodeBusyShare);
 }
 
-int64_t TuplesLeft(const std::vector<plan::PlannedQuery>& queries,
-                   const plan::PlannedQuery& newcomer, const Config& config) {
-  std::map<std::string_view, const plan::PlannedQuery*> largest;  // Two versions never run at once.
-  for (const plan::PlannedQuery& query : queries) {
-    const plan::PlannedQuery*& entry = largest[query.name];
+int64_t TuplesLeft(const std::vector<AllocatedQuery>& queries, const AllocatedQuery& newcomer,
+                   const Config& config) {
+  std::map<std::string_view, const AllocatedQuery*> largest;  // Two versions never run at once.
+  for (const AllocatedQuery& query : queries) {
+    const AllocatedQuery*& entry = largest[query.name];
     if (entry == nullptr || entry->Demand() < query.Demand()) entry = &query;
   }
   Capacity left = CapacityOf(config);
@@ -96,10 +95,10 @@ int64_t TuplesLeft(const std::vector<plan::PlannedQuery>& queries,
   return std::min({left.cluster, left.standing, newcomer.coarse ? left.standing : left.whole});
 }
 
-absl::Status CheckBudget(const std::vector<plan::PlannedQuery>& queries, size_t first_new,
+absl::Status CheckBudget(const std::vector<AllocatedQuery>& queries, size_t first_new,
                          const Config& config) {
   if (first_new == queries.size()) return absl::OkStatus();
-  for (const plan::PlannedQuery& query : std::span(queries).subspan(first_new)) {
+  for (const AllocatedQuery& query : std::span(queries).subspan(first_new)) {
     if (query.reservation <= CapacityOf(config).node) continue;
     if (const int64_t most = MostTuplesOf(query, config); query.reservation > most) {
       return OverLimit(
@@ -107,23 +106,23 @@ absl::Status CheckBudget(const std::vector<plan::PlannedQuery>& queries, size_t 
           query.reservation, most);
     }
   }
-  const plan::PlannedQuery& last = queries.back();
+  const AllocatedQuery& last = queries.back();
   const int64_t left = TuplesLeft(queries, last, config);
   if (left >= 0) return absl::OkStatus();
   return OverLimit("it needs {} tuples a window, and {} are left of the stream budget",
                    last.reservation, std::max<int64_t>(0, last.reservation + left));
 }
 
-void AssignOwners(std::vector<plan::PlannedQuery>& queries, const Config& config) {
+void AssignOwners(std::vector<AllocatedQuery>& queries, const Config& config) {
   std::vector<int64_t> work = WorkOfNodes(queries, config);
   std::map<std::string_view, uint32_t> owners;
   // Queries that read the same packets are hit by the same attack, so they are kept apart.
   std::map<uint64_t, std::vector<int>> twins;  // By node.
-  const auto twins_of = [&](const plan::PlannedQuery& query) -> std::vector<int>& {
+  const auto twins_of = [&](const AllocatedQuery& query) -> std::vector<int>& {
     return twins.try_emplace(PacketsReadBy(query), work.size()).first->second;
   };
-  std::vector<plan::PlannedQuery*> waiting;
-  for (plan::PlannedQuery& query : queries) {
+  std::vector<AllocatedQuery*> waiting;
+  for (AllocatedQuery& query : queries) {
     if (query.owner < work.size()) {
       owners[query.name] = query.owner;
       ++twins_of(query)[query.owner];
@@ -131,8 +130,8 @@ void AssignOwners(std::vector<plan::PlannedQuery>& queries, const Config& config
       waiting.push_back(&query);
     }
   }
-  std::ranges::stable_sort(waiting, std::greater(), &plan::PlannedQuery::expected_tuples);
-  for (plan::PlannedQuery* query : waiting) {
+  std::ranges::stable_sort(waiting, std::greater(), &AllocatedQuery::expected_tuples);
+  for (AllocatedQuery* query : waiting) {
     std::vector<int>& alike = twins_of(*query);
     uint32_t best = 0;
     for (uint32_t node = 1; node < work.size(); ++node) {
@@ -144,18 +143,18 @@ void AssignOwners(std::vector<plan::PlannedQuery>& queries, const Config& config
   }
 }
 
-bool Rebalance(std::vector<plan::PlannedQuery>& queries, const Config& config) {
+bool Rebalance(std::vector<AllocatedQuery>& queries, const Config& config) {
   std::vector<int64_t> work = WorkOfNodes(queries, config);
   std::map<std::string_view, int> versions;
   double mean = 0;
-  for (const plan::PlannedQuery& query : queries) {
+  for (const AllocatedQuery& query : queries) {
     ++versions[query.name];
     mean += static_cast<double>(WorkOf(query, config)) / static_cast<double>(work.size());
   }
   const double busy = std::max(kImbalance * mean,
                                kRelievedNodeShare * static_cast<double>(CapacityOf(config).node));
   bool moved = false;
-  for (plan::PlannedQuery& query : queries) {
+  for (AllocatedQuery& query : queries) {
     const auto idlest = std::ranges::min_element(work);
     const bool helps = *idlest + WorkOf(query, config) <= static_cast<int64_t>(busy);
     if (work[query.owner] <= static_cast<int64_t>(busy) || !helps || versions[query.name] > 1)

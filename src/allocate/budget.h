@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "allocate/allocation.h"
 #include "config/config.h"
-#include "plan/plan.h"
 
 namespace needlepoint::allocate {
 
@@ -21,24 +21,24 @@ struct Capacity {
 Capacity CapacityOf(const Config& config);
 
 // The most that the query may reserve: what the nodes take that it can be divided among.
-int64_t MostTuplesOf(const plan::PlannedQuery& query, const Config& config);
+int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config);
 
 // What queries like `newcomer` may still demand beside `queries`; below 0 if those have too much.
-int64_t TuplesLeft(const std::vector<plan::PlannedQuery>& queries,
-                   const plan::PlannedQuery& newcomer, const Config& config);
+int64_t TuplesLeft(const std::vector<AllocatedQuery>& queries, const AllocatedQuery& newcomer,
+                   const Config& config);
 
 // Whether the queries from `first_new` on can be admitted. kResourceExhausted names the
 // limit, and what would fit.
-absl::Status CheckBudget(const std::vector<plan::PlannedQuery>& queries, size_t first_new,
+absl::Status CheckBudget(const std::vector<AllocatedQuery>& queries, size_t first_new,
                          const Config& config);
 
 inline constexpr uint32_t kNoOwner = ~0U;
 
 // Gives each query without an owner the node with least work, of those with fewest that read the
 // same packets. A new version stays with the old.
-void AssignOwners(std::vector<plan::PlannedQuery>& queries, const Config& config);
+void AssignOwners(std::vector<AllocatedQuery>& queries, const Config& config);
 
 // Moves a few queries off nodes with far more than their share. Returns whether any moved.
-bool Rebalance(std::vector<plan::PlannedQuery>& queries, const Config& config);
+bool Rebalance(std::vector<AllocatedQuery>& queries, const Config& config);
 
 }  // namespace needlepoint::allocate

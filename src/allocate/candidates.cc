@@ -114,20 +114,20 @@ double ChanceOfPassing(const Profile::HeavyKey& key, double threshold) {
   return std::erfc(distance / std::sqrt(2 * variance)) / 2;
 }
 
-plan::Load LoadOf(const plan::Tap& tap, const Training& training, const Network& network) {
+Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
   const std::shared_ptr<const Profile> profile = training.ProfileOf(tap.source, tap.measure);
   const auto keys_in = [&](double share) {
     return std::min(profile->keys * std::pow(share, profile->key_growth), profile->packets * share);
   };
-  plan::Load load{.packets = profile->packets,
-                  .volume = profile->volume,
-                  .keys = profile->keys,
-                  .busiest_share = profile->busiest_share,
-                  .busiest_keys = keys_in(profile->busiest_share),
-                  .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
-                  .hot = profile->table_share > kHotShare,
-                  .small = network.IsSmall(training.busiest_switch_packets())};
-  if (tap.role != plan::Role::kLeader) return load;
+  Load load{.packets = profile->packets,
+            .volume = profile->volume,
+            .keys = profile->keys,
+            .busiest_share = profile->busiest_share,
+            .busiest_keys = keys_in(profile->busiest_share),
+            .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
+            .hot = profile->table_share > kHotShare,
+            .small = network.IsSmall(training.busiest_switch_packets())};
+  if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
   const double packets_per_flow = PacketsPerSighting(tap.source.shape);
   load.listed = profile->SightingsOver(kCutoffShare * threshold / network.Switches());
@@ -146,8 +146,8 @@ plan::Load LoadOf(const plan::Tap& tap, const Training& training, const Network&
 }
 
 // Where a query only asks whether a distinct count passes, the table may count less.
-void TrimForVerdicts(plan::Tap& tap, const Training& training, const Network& network) {
-  if (tap.source.shape.kind != TableKind::kDistinct || tap.role != plan::Role::kLeader ||
+void TrimForVerdicts(Tap& tap, const Training& training, const Network& network) {
+  if (tap.source.shape.kind != TableKind::kDistinct || tap.role != Role::kLeader ||
       tap.exact_counts || network.IsBaseline())
     return;
   if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
@@ -173,7 +173,7 @@ void ChooseFollowers(split::Split& split, uint32_t leader, const Training& train
     // A small table of other keys is exact from the start if it is read whole.
     if (source.shape.keys != split.sources[leader].shape.keys &&
         source.shape.kind == TableKind::kReduce && !training.empty() &&
-        training.ProfileOf(source, 0)->keys <= plan::kFewKeys) {
+        training.ProfileOf(source, 0)->keys <= kFewKeys) {
       continue;
     }
     leaf.follows = split::TraceKeys(split.query, leader, i);
@@ -188,7 +188,7 @@ double CountOrigins(const bounds::Leaf& leaf, const Topology& topology) {
 
 // Leaves that differ only in lag read one tap. Returns each leaf's.
 std::vector<size_t> MakeTaps(const split::Split& split, const std::optional<Leader>& leader,
-                             std::vector<plan::Tap>& taps) {
+                             std::vector<Tap>& taps) {
   std::vector<size_t> tap_of;
   std::map<std::string, size_t> known;
   for (uint32_t i = 0; i < split.sources.size(); ++i) {
@@ -196,46 +196,46 @@ std::vector<size_t> MakeTaps(const split::Split& split, const std::optional<Lead
     const auto [entry, added] = known.try_emplace(wire::Encode(source), taps.size());
     tap_of.push_back(entry->second);
     if (added) taps.push_back({.source = source});
-    if (split.query.leaves[i].follows) taps[tap_of.back()].role = plan::Role::kFollower;
+    if (split.query.leaves[i].follows) taps[tap_of.back()].role = Role::kFollower;
   }
   if (leader) {
-    plan::Tap& tap = taps[tap_of[leader->leaf]];
-    tap.role = plan::Role::kLeader;
+    Tap& tap = taps[tap_of[leader->leaf]];
+    tap.role = Role::kLeader;
     tap.measure = leader->measure;
     tap.threshold = leader->threshold;
   }
   for (uint32_t i = 0; i < split.sources.size(); ++i) {
-    plan::Tap& tap = taps[tap_of[i]];
+    Tap& tap = taps[tap_of[i]];
     if (tap.source.shape.kind != TableKind::kDistinct) continue;
     const split::MeasureUse use = split::TraceMeasure(split.query, i, 0);
     tap.exact_counts |= use.exact;
-    if (tap.role == plan::Role::kFollower) tap.threshold = use.lowest_literal.value_or(0);
-    if (tap.role == plan::Role::kLeader && i != leader->leaf && use.lowest_literal) {
+    if (tap.role == Role::kFollower) tap.threshold = use.lowest_literal.value_or(0);
+    if (tap.role == Role::kLeader && i != leader->leaf && use.lowest_literal) {
       tap.threshold = std::min(tap.threshold, *use.lowest_literal);
     }
   }
   return tap_of;
 }
 
-void PriceZooms(plan::PlannedQuery& planned, const Training& training, const Network& network) {
-  const plan::Tap* leader = LeaderOf(planned);
+void PriceZooms(AllocatedQuery& planned, const Training& training, const Network& network) {
+  const Tap* leader = LeaderOf(planned);
   if (leader == nullptr || leader->source.shape.zoom_levels.empty()) return;
   const Zooms zooms = FindZooms(*leader, training, network);
-  for (plan::Tap& tap : planned.taps) {
+  for (Tap& tap : planned.taps) {
     tap.load.heavy_keys = static_cast<double>(zooms.prefixes.size());
     tap.load.row_sightings = zooms.cell_sightings;
   }
 }
 
-const bounds::Following& FollowingOf(const plan::PlannedQuery& query, const plan::Tap& follower) {
+const bounds::Following& FollowingOf(const AllocatedQuery& query, const Tap& follower) {
   return *std::ranges::find_if(query.split.leaves, [&](const bounds::Leaf& leaf) {
             return leaf.tap == follower.id && leaf.follows;
           })->follows;
 }
 
 // Fills in the split, the taps and their sizes.
-plan::PlannedQuery Propose(plan::PlannedQuery planned, const query::Query& query, Method method,
-                           const Training& training, const Network& network) {
+AllocatedQuery Propose(AllocatedQuery planned, const query::Query& query, Method method,
+                       const Training& training, const Network& network) {
   split::Split split = split::SplitAt(method.depth, query, network.topology);
   split.query.ceilings = bounds::Ceilings::For(network.config.window_length);
   const std::optional<Leader> leader = ChooseLeader(split, training);
@@ -245,16 +245,16 @@ plan::PlannedQuery Propose(plan::PlannedQuery planned, const query::Query& query
   for (size_t i = 0; i < tap_of.size(); ++i) {
     planned.taps[tap_of[i]].origins = CountOrigins(split.query.leaves[i], network.topology);
   }
-  for (plan::Tap& tap : planned.taps) {
+  for (Tap& tap : planned.taps) {
     TrimForVerdicts(tap, training, network);
     tap.load = LoadOf(tap, training, network);
     const auto has_leaders_keys = [&] {
       return tap.source.shape.keys == split.sources[leader->leaf].shape.keys;
     };
-    if (method.zoom_step_bits > 0 && tap.role != plan::Role::kWhole && has_leaders_keys()) {
+    if (method.zoom_step_bits > 0 && tap.role != Role::kWhole && has_leaders_keys()) {
       AddZoomLevels(tap.source, method.zoom_step_bits);
     }
-    tap.id = wire::Fingerprint(query.name, tap.source, plan::SharingClass(tap));
+    tap.id = wire::Fingerprint(query.name, tap.source, SharingClass(tap));
     // A running tap keeps its id as switches join, when the same source may mean other packets.
     if (TestsOrigin(tap.source)) tap.id = Mix(tap.id, network.topology.switches.size());
   }
@@ -267,7 +267,7 @@ plan::PlannedQuery Propose(plan::PlannedQuery planned, const query::Query& query
     planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
   }
   Size(planned, network);
-  for (plan::Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
+  for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
   return planned;
 }
 
@@ -278,19 +278,18 @@ bool SameButForMatch(split::Source one, const split::Source& other) {
 
 }  // namespace
 
-plan::PlannedQuery BestCandidate(const query::Query& query, const Training& training,
-                                 const Network& network) {
-  plan::PlannedQuery best = Propose(
+AllocatedQuery BestCandidate(const query::Query& query, const Training& training,
+                             const Network& network) {
+  AllocatedQuery best = Propose(
       {.name = query.name, .text = query.text, .labels = query.labels, .meaning = MeaningOf(query)},
       query, MethodsOf(network.config.strategy).front(), training, network);
   best.trained_tuples = best.reservation;
   return best;
 }
 
-std::vector<plan::PlannedQuery> AllCandidates(const query::Query& query,
-                                              const plan::PlannedQuery& best,
-                                              const Training& training, const Network& network) {
-  std::vector<plan::PlannedQuery> candidates = {best};
+std::vector<AllocatedQuery> AllCandidates(const query::Query& query, const AllocatedQuery& best,
+                                          const Training& training, const Network& network) {
+  std::vector<AllocatedQuery> candidates = {best};
   for (const int64_t divisor : {kMostNeedDivisor / 4, kMostNeedDivisor}) {
     if (!network.IsBaseline()) candidates.push_back(WithLessRoom(best, divisor, network));
   }
@@ -299,20 +298,20 @@ std::vector<plan::PlannedQuery> AllCandidates(const query::Query& query,
     candidates.push_back(Propose(best, query, methods[i], training, network));
   }
   if (network.IsBaseline()) {
-    std::ranges::stable_sort(candidates, {}, &plan::PlannedQuery::expected_tuples);
+    std::ranges::stable_sort(candidates, {}, &AllocatedQuery::expected_tuples);
   } else {
-    std::vector<plan::PlannedQuery> coarser = CoarserForms(best, network);
+    std::vector<AllocatedQuery> coarser = CoarserForms(best, network);
     std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
   }
   return candidates;
 }
 
-void CountAs(plan::PlannedQuery form, bool alone, plan::PlannedQuery& running) {
+void CountAs(AllocatedQuery form, bool alone, AllocatedQuery& running) {
   std::map<uint64_t, uint64_t> ids;
   for (size_t i = 0; i < running.taps.size(); ++i) {
-    plan::Tap& tap = running.taps[i];
-    plan::Tap& fresh = form.taps[i];
-    if (tap.role != fresh.role || plan::SharingClass(tap) != plan::SharingClass(fresh) ||
+    Tap& tap = running.taps[i];
+    Tap& fresh = form.taps[i];
+    if (tap.role != fresh.role || SharingClass(tap) != SharingClass(fresh) ||
         !SameButForMatch(tap.source, fresh.source)) {
       fresh.late = tap.late;
       fresh.first = tap.first;
@@ -329,12 +328,12 @@ void CountAs(plan::PlannedQuery form, bool alone, plan::PlannedQuery& running) {
   for (bounds::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
 }
 
-void Seed(program::View& view, const plan::PlannedQuery& query, const plan::Tap& tap,
-          size_t max_pins, const Training& training, const Network& network) {
+void Seed(program::View& view, const AllocatedQuery& query, const Tap& tap, size_t max_pins,
+          const Training& training, const Network& network) {
   if (view.pin_quota == 0) return;
   // Every key of a whole leaf matters, and two busy ones in a cell would overrun its spills.
-  const bool whole = tap.role == plan::Role::kWhole;
-  const plan::Tap& leader = whole ? tap : *LeaderOf(query);
+  const bool whole = tap.role == Role::kWhole;
+  const Tap& leader = whole ? tap : *LeaderOf(query);
   if (!tap.source.shape.zoom_levels.empty()) {
     view.first_zooms = FindZooms(leader, training, network).prefixes;
     view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));
@@ -347,7 +346,7 @@ void Seed(program::View& view, const plan::PlannedQuery& query, const plan::Tap&
   std::set<program::Key> known;
   for (size_t i = 0; i < std::min(count, profile->heaviest.size()); ++i) {
     std::optional<program::Key> key = profile->heaviest[i].key;
-    if (tap.role == plan::Role::kFollower) {
+    if (tap.role == Role::kFollower) {
       key = program::ConvertKey(leader.source.shape.keys, *key, tap.source.shape.keys,
                                 FollowingOf(query, tap).keys);
     }

@@ -9,23 +9,22 @@
 namespace needlepoint::allocate {
 
 // The strategy's first choice. Its version, windows and owner are left to the caller.
-plan::PlannedQuery BestCandidate(const query::Query& query, const Training& training,
-                                 const Network& network);
+AllocatedQuery BestCandidate(const query::Query& query, const Training& training,
+                             const Network& network);
 
 // Every way that the strategy allows, best first, starting with `best`. They keep its version and
 // windows.
-std::vector<plan::PlannedQuery> AllCandidates(const query::Query& query,
-                                              const plan::PlannedQuery& best,
-                                              const Training& training, const Network& network);
+std::vector<AllocatedQuery> AllCandidates(const query::Query& query, const AllocatedQuery& best,
+                                          const Training& training, const Network& network);
 
 // Gives a running query the split and the sources of a form that has as many taps.
 // The query keeps its room and its measured loads. Its taps keep their ids, which own the pins,
 // unless another version of it has them too, or could be given them.
-void CountAs(plan::PlannedQuery form, bool alone, plan::PlannedQuery& running);
+void CountAs(AllocatedQuery form, bool alone, AllocatedQuery& running);
 
 // Gives a view its first pins or zooms.
-void Seed(program::View& view, const plan::PlannedQuery& query, const plan::Tap& tap,
-          size_t max_pins, const Training& training, const Network& network);
+void Seed(program::View& view, const AllocatedQuery& query, const Tap& tap, size_t max_pins,
+          const Training& training, const Network& network);
 
 // Whether the match tests `switch` or `site`.
 bool TestsOrigin(const split::Source& source);

@@ -26,13 +26,13 @@ constexpr uint8_t kFairCut = 12;
 // Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
 constexpr int kMaxTriesPerPass = 150;
 
-double TotalWorth(const std::vector<plan::PlannedQuery>& queries) {
+double TotalWorth(const std::vector<AllocatedQuery>& queries) {
   double worth = 0;
-  for (const plan::PlannedQuery& query : queries) worth += WorthOf(query);
+  for (const AllocatedQuery& query : queries) worth += WorthOf(query);
   return worth;
 }
 
-program::Table AloneInTable(const plan::Tap& tap) {
+program::Table AloneInTable(const Tap& tap) {
   program::Table table = tap.source.shape;
   table.regions = {{.cells = static_cast<uint32_t>(tap.need.cells),
                     .pins = static_cast<uint32_t>(table.zoom_levels.empty() ? tap.need.pins : 0),
@@ -40,9 +40,9 @@ program::Table AloneInTable(const plan::Tap& tap) {
   return table;
 }
 
-double CandidateRegisterBits(const plan::PlannedQuery& candidate, const Config& config) {
+double CandidateRegisterBits(const AllocatedQuery& candidate, const Config& config) {
   double bits = 0;
-  for (const plan::Tap& tap : candidate.taps) {
+  for (const Tap& tap : candidate.taps) {
     for (const program::Array& array : program::ArraysOf(AloneInTable(tap), config.limits)) {
       bits += static_cast<double>(array.Bits());
     }
@@ -53,7 +53,7 @@ double CandidateRegisterBits(const plan::PlannedQuery& candidate, const Config& 
 // Chooses as many of the `wanted` forms as the budget has tuples for, cheapest for their worth
 // first.
 std::vector<Choice> Afford(const Candidates& forms, std::vector<size_t> wanted,
-                           const std::vector<plan::PlannedQuery>& running, const Config& config) {
+                           const std::vector<AllocatedQuery>& running, const Config& config) {
   std::ranges::stable_sort(wanted, {}, [&](size_t i) {
     return static_cast<double>(forms[i].reservation) / WorthOf(forms[i]);
   });
@@ -71,32 +71,31 @@ std::vector<Choice> Afford(const Candidates& forms, std::vector<size_t> wanted,
 
 // A coarse alert still catches large attacks, but a query that usually has rows would lose those.
 // A mirror can be cheap in training, but an attack overflows it.
-double WorthOf(const plan::PlannedQuery& candidate) {
+double WorthOf(const AllocatedQuery& candidate) {
   if (candidate.coarse) return kCoarseWorth / candidate.coarseness;
-  const auto is_mirror = [](const plan::Tap& tap) {
+  const auto is_mirror = [](const Tap& tap) {
     return tap.source.shape.kind == program::TableKind::kMirror;
   };
-  const plan::Tap* leader = LeaderOf(candidate);
+  const Tap* leader = LeaderOf(candidate);
   if (leader == nullptr && std::ranges::any_of(candidate.taps, is_mirror)) return kMirrorWorth;
   if (leader != nullptr && leader->load.rows == 0) return 1;
   // Another leaf may well rule the leader's keys out, and training counts a pair's repeats.
   const bool unsure =
       leader != nullptr && (candidate.split.leaves.size() > 1 ||
                             leader->source.shape.kind == program::TableKind::kDistinct);
-  return unsure ? std::sqrt(kWorthWithRows) : kWorthWithRows;
+  return unsure ? std::sqrt(plan::kWorthWithRows) : plan::kWorthWithRows;
 }
 
-bool IsModest(const plan::PlannedQuery& candidate, int64_t left, int64_t among,
-              const Config& config) {
+bool IsModest(const AllocatedQuery& candidate, int64_t left, int64_t among, const Config& config) {
   if (!candidate.coarse || candidate.coarseness == kCoarsest) return true;
   return candidate.reservation <= left / among &&
          CandidateRegisterBits(candidate, config) <=
              kMostCoarseRegisters * static_cast<double>(UsableRegisterBits(config.limits));
 }
 
-uint8_t FairCut(const plan::Plan& plan) { return std::max(plan.spare_cut, kFairCut); }
+uint8_t FairCut(const Allocation& plan) { return std::max(plan.spare_cut, kFairCut); }
 
-double CostOf(const plan::PlannedQuery& candidate, const Network& network) {
+double CostOf(const AllocatedQuery& candidate, const Network& network) {
   const Config& config = network.config;
   const double tuples = static_cast<double>(candidate.reservation) /
                         static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
@@ -106,7 +105,7 @@ double CostOf(const plan::PlannedQuery& candidate, const Network& network) {
   return (tuples + registers) / WorthOf(candidate);
 }
 
-absl::Status Chooser::Fits(const std::vector<plan::PlannedQuery>& queries, size_t first_new,
+absl::Status Chooser::Fits(const std::vector<AllocatedQuery>& queries, size_t first_new,
                            uint8_t cut) const {
   NP_RETURN_IF_ERROR(CheckBudget(queries, first_new, network_.config));
   return CheckRoom(queries, cut, training_, network_);
@@ -119,7 +118,7 @@ size_t Chooser::AddEvenly(Progress& progress) const {
   const Config& config = network_.config;
   std::vector<size_t> modest;
   for (size_t i = 0; i < progress.queries.size(); ++i) {
-    const plan::PlannedQuery lean =
+    const AllocatedQuery lean =
         WithLessRoom(progress.queries[i].front(), kMostNeedDivisor, network_);
     if (CheckBudget({lean}, 0, config).ok() &&
         CandidateRegisterBits(lean, config) <=
@@ -132,7 +131,7 @@ size_t Chooser::AddEvenly(Progress& progress) const {
     for (const size_t i : modest)
       forms[i] = WithLessRoom(progress.queries[i].front(), divisor, network_);
     const std::vector<Choice> choices = Afford(forms, modest, progress.running, config);
-    std::vector<plan::PlannedQuery> all = progress.running;
+    std::vector<AllocatedQuery> all = progress.running;
     for (size_t i = 0; i < forms.size(); ++i) {
       if (choices[i].candidate) all.push_back(std::move(forms[i]));
     }
@@ -153,11 +152,11 @@ size_t Chooser::AddEvenly(Progress& progress) const {
 }
 
 std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
-                                     std::vector<plan::PlannedQuery>& running) const {
+                                     std::vector<AllocatedQuery>& running) const {
   Progress progress{queries, running, std::vector<Choice>(queries.size())};
-  std::vector<plan::PlannedQuery> others = running;
+  std::vector<AllocatedQuery> others = running;
   if (!network_.IsBaseline()) {
-    std::vector<plan::PlannedQuery> least = running;
+    std::vector<AllocatedQuery> least = running;
     for (const Candidates& candidates : queries) least.push_back(candidates.back());
     progress.room_for_all = Fits(least, running.size(), kDeepestCut).ok();
   }
@@ -190,7 +189,7 @@ void Chooser::AddRest(size_t first, bool solve, Progress& progress) const {
     if (wishes.empty()) return;
     const int64_t left = TuplesLeft(progress.running, {.coarse = true}, network_.config);
     std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
-      const plan::PlannedQuery& form = queries[wish.query][candidate];
+      const AllocatedQuery& form = queries[wish.query][candidate];
       // One that is too dear by itself must not fail a batch.
       const absl::Status alone = CheckBudget({form}, 0, network_.config);
       progress.choices[wish.query].NoteObstacle(alone);
@@ -206,12 +205,12 @@ void Chooser::AddRest(size_t first, bool solve, Progress& progress) const {
 }
 
 Problem Chooser::Price(const std::vector<Candidates>& queries,
-                       const std::vector<plan::PlannedQuery>& running) const {
+                       const std::vector<AllocatedQuery>& running) const {
   const Config& config = network_.config;
   const Capacity capacity = CapacityOf(config);
   Problem problem;
   std::map<std::string, size_t> tables;
-  const auto price = [&](const plan::PlannedQuery& candidate) {
+  const auto price = [&](const AllocatedQuery& candidate) {
     const auto tuples = static_cast<double>(candidate.reservation);
     const double share = tuples / static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
     // Fewer tuples break ties.
@@ -219,7 +218,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
     option.uses[kTuples] = tuples;
     option.uses[kRegisterBits] = CandidateRegisterBits(candidate, config);
     if (candidate.reservation > MostTuplesOf(candidate, config)) option.worth = -1;
-    for (const plan::Tap& tap : candidate.taps) {
+    for (const Tap& tap : candidate.taps) {
       const auto arrays = program::ArraysOf(AloneInTable(tap), config.limits);
       const auto [table, added] = tables.try_emplace(SharingKey(tap, network_), tables.size());
       if (added) problem.table_units.push_back(static_cast<double>(arrays.size()));
@@ -235,7 +234,7 @@ Problem Chooser::Price(const std::vector<Candidates>& queries,
       static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
   problem.capacity[kSpills] = network_.SpillsPerWindow();
   problem.capacity[kTuples] = static_cast<double>(capacity.whole);
-  for (const plan::PlannedQuery& query : running) {
+  for (const AllocatedQuery& query : running) {
     const Amounts uses = price(query).uses;
     std::ranges::transform(problem.capacity, uses, problem.capacity.begin(), std::minus());
   }

@@ -11,13 +11,10 @@
 
 namespace needlepoint::allocate {
 
-using Candidates = std::vector<plan::PlannedQuery>;  // Of one query, best first.
+using Candidates = std::vector<AllocatedQuery>;  // Of one query, best first.
 
 // A coarse query that could be coarser still leaves budget for this many like it.
 inline constexpr int64_t kCoarseNewcomers = 8;
-
-// A query that usually has rows counts so many times as much as one that has none.
-inline constexpr int64_t kWorthWithRows = 8;
 
 struct Choice {
   std::optional<size_t> candidate;  // None fits.
@@ -29,16 +26,15 @@ struct Choice {
 };
 
 // The deepest cut that a newcomer may be admitted whole at.
-uint8_t FairCut(const plan::Plan& plan);
+uint8_t FairCut(const Allocation& plan);
 
 // Whether it takes no more than a fair share of what is left for so many coarse queries.
-bool IsModest(const plan::PlannedQuery& candidate, int64_t left, int64_t among,
-              const Config& config);
+bool IsModest(const AllocatedQuery& candidate, int64_t left, int64_t among, const Config& config);
 
-double WorthOf(const plan::PlannedQuery& candidate);
+double WorthOf(const AllocatedQuery& candidate);
 
 // Its parts of the budget and of the registers, as either may run out first, for what it is worth.
-double CostOf(const plan::PlannedQuery& candidate, const Network& network);
+double CostOf(const AllocatedQuery& candidate, const Network& network);
 
 class Chooser {
  public:
@@ -47,12 +43,12 @@ class Chooser {
 
   // Whether the budget has the reservations of the queries from `first_new` on, and the switches
   // the room of all at `cut`.
-  absl::Status Fits(const std::vector<plan::PlannedQuery>& queries, size_t first_new,
+  absl::Status Fits(const std::vector<AllocatedQuery>& queries, size_t first_new,
                     uint8_t cut) const;
 
   // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
   std::vector<Choice> AddMany(const std::vector<Candidates>& queries,
-                              std::vector<plan::PlannedQuery>& running) const;
+                              std::vector<AllocatedQuery>& running) const;
 
  private:
   struct Wish {
@@ -61,7 +57,7 @@ class Chooser {
   };
   struct Progress {
     const std::vector<Candidates>& queries;
-    std::vector<plan::PlannedQuery>& running;
+    std::vector<AllocatedQuery>& running;
     std::vector<Choice> choices;
     int tries_left;
     bool room_for_all;  // At their coarsest. If so, those that still wait keep that room.
@@ -69,7 +65,7 @@ class Chooser {
   };
 
   Problem Price(const std::vector<Candidates>& queries,
-                const std::vector<plan::PlannedQuery>& running) const;
+                const std::vector<AllocatedQuery>& running) const;
   size_t AddEvenly(Progress& progress) const;
   void AddRest(size_t first, bool solve, Progress& progress) const;
   void AddSolved(Progress& progress) const;

@@ -16,7 +16,7 @@ constexpr double kSpillsPerPair = 1.5;       // The cache lets some repeats thro
 
 bool IsHost(const Prefix& prefix) { return prefix.length == (prefix.v6 ? 128 : 32); }
 
-uint8_t DenseShift(const plan::Tap& tap, const Network& network) {
+uint8_t DenseShift(const Tap& tap, const Network& network) {
   const double samples = kNodeShareOfSamples * static_cast<double>(CapacityOf(network.config).node);
   const double thinning = static_cast<double>(tap.threshold) / std::max(samples, 1.0);
   return std::min<int>(std::ceil(std::log2(std::max(thinning, 1.0))), tap.sample_shift);
@@ -24,13 +24,13 @@ uint8_t DenseShift(const plan::Tap& tap, const Network& network) {
 
 }  // namespace
 
-std::vector<Prefix> CloseHostsOf(const plan::Tap& tap) {
+std::vector<Prefix> CloseHostsOf(const Tap& tap) {
   std::vector<Prefix> hosts;
   if (tap.sample_shift > 0) std::ranges::copy_if(tap.crowded, std::back_inserter(hosts), IsHost);
   return hosts;
 }
 
-bool NoteCloseHosts(std::span<const Prefix> hosts, const Network& network, plan::Tap& tap) {
+bool NoteCloseHosts(std::span<const Prefix> hosts, const Network& network, Tap& tap) {
   // More at once are a surge, which would push them all out again with each plan.
   if (hosts.size() > kMaxCloseHosts || DenseShift(tap, network) == tap.sample_shift) return false;
   bool added = false;
@@ -45,8 +45,8 @@ bool NoteCloseHosts(std::span<const Prefix> hosts, const Network& network, plan:
   return added;
 }
 
-plan::Tap ForCloseHost(const plan::Tap& tap, bool dense, const Network& network) {
-  plan::Tap alone = tap;
+Tap ForCloseHost(const Tap& tap, bool dense, const Network& network) {
+  Tap alone = tap;
   if (dense) alone.sample_shift = DenseShift(tap, network);
   alone.load.busiest_share = std::max(tap.load.busiest_share, kLeastHomeShare);
   const double samples =

@@ -10,13 +10,13 @@
 namespace needlepoint::allocate {
 
 // Those of the tap's crowded routes that are such hosts.
-std::vector<Prefix> CloseHostsOf(const plan::Tap& tap);
+std::vector<Prefix> CloseHostsOf(const Tap& tap);
 
 // Adds the hosts that a run found close, and pushes out the oldest. Returns whether any is new.
-bool NoteCloseHosts(std::span<const Prefix> hosts, const Network& network, plan::Tap& tap);
+bool NoteCloseHosts(std::span<const Prefix> hosts, const Network& network, Tap& tap);
 
 // The tap as it would be with one such host as its only key. If not `dense`, it is sampled as
 // usual.
-plan::Tap ForCloseHost(const plan::Tap& tap, bool dense, const Network& network);
+Tap ForCloseHost(const Tap& tap, bool dense, const Network& network);
 
 }  // namespace needlepoint::allocate

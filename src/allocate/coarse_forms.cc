@@ -18,32 +18,32 @@ constexpr double kLeastSaving = 0.25;       // Of tuples or cells, for a step to
 // off as one over their rank.
 constexpr double kShareNearBound = 0.1;
 
-bool CanLead(const plan::Tap& tap, const plan::PlannedQuery& query) {
+bool CanLead(const Tap& tap, const AllocatedQuery& query) {
   const auto is_bag = [&](const bounds::Leaf& leaf) { return leaf.tap == tap.id && leaf.bag; };
   return !tap.source.shape.keys.empty() && std::ranges::none_of(query.split.leaves, is_bag);
 }
 
 // The leader, or in a query that has none, the tap with most to read. Null if none can lead.
-plan::Tap* ChooseLeadingTap(std::vector<plan::Tap>& taps, const plan::PlannedQuery& query) {
-  plan::Tap* dearest = nullptr;
-  for (plan::Tap& tap : taps) {
-    if (tap.role == plan::Role::kLeader) return &tap;
+Tap* ChooseLeadingTap(std::vector<Tap>& taps, const AllocatedQuery& query) {
+  Tap* dearest = nullptr;
+  for (Tap& tap : taps) {
+    if (tap.role == Role::kLeader) return &tap;
     if (!query.coarse || !CanLead(tap, query)) continue;
     if (dearest == nullptr || tap.load.key_sightings > dearest->load.key_sightings) dearest = &tap;
   }
   return dearest;
 }
 
-void Raise(plan::Tap& tap, int64_t own_bound, uint8_t coarseness, const Network& network) {
-  plan::Load& load = tap.load;
-  const bool led = tap.role == plan::Role::kLeader;
+void Raise(Tap& tap, int64_t own_bound, uint8_t coarseness, const Network& network) {
+  Load& load = tap.load;
+  const bool led = tap.role == Role::kLeader;
   const double own = led ? static_cast<double>(std::max(tap.threshold, own_bound))
                          : load.volume / std::max(load.keys, 1.0);
   const double least = 4 * std::max(own, 1.0);
   const double most = std::max(least, kCoarsestKeyShare * load.volume);
   const double bound =
       coarseness == kCoarsest ? most : std::min(most, std::ldexp(least, 2 * (coarseness - 1)));
-  tap.role = plan::Role::kLeader;
+  tap.role = Role::kLeader;
   tap.threshold = std::llround(std::min(bound, 0x1p61));
   const double rows = led ? load.rows * own / bound : kShareNearBound * load.volume / bound;
   load.heavy_keys = led ? load.heavy_keys * own / bound : std::min(load.keys, kPinReach * rows);
@@ -54,9 +54,9 @@ void Raise(plan::Tap& tap, int64_t own_bound, uint8_t coarseness, const Network&
       Sightings(PacketsAtThreshold(tap) / PacketsPerSighting(tap.source.shape), network);
 }
 
-int64_t NeededCells(const plan::PlannedQuery& query) {
+int64_t NeededCells(const AllocatedQuery& query) {
   int64_t cells = 0;
-  for (const plan::Tap& tap : query.taps) cells += tap.need.cells;
+  for (const Tap& tap : query.taps) cells += tap.need.cells;
   return cells;
 }
 
@@ -66,18 +66,18 @@ bool Saves(int64_t before, int64_t after) {
 
 }  // namespace
 
-std::vector<plan::Tap> SetQuietBound(plan::PlannedQuery& query, const Network& network) {
-  std::vector<plan::Tap> taps = query.taps;
-  plan::Tap* leader = ChooseLeadingTap(taps, query);
+std::vector<Tap> SetQuietBound(AllocatedQuery& query, const Network& network) {
+  std::vector<Tap> taps = query.taps;
+  Tap* leader = ChooseLeadingTap(taps, query);
   const uint32_t index = leader != nullptr ? MainLeafOf(*leader, query) : 0;
   for (bounds::Leaf& leaf : query.split.leaves) leaf.threshold.reset();
   if (leader == nullptr) return taps;
   std::optional<int64_t> bound = bounds::QuietBound(query.split, index, leader->measure);
   if (query.coarse) {
-    for (plan::Tap& tap : taps) {
+    for (Tap& tap : taps) {
       if (&tap != leader && tap.source.shape.keys == leader->source.shape.keys &&
           CanLead(tap, query)) {
-        tap.role = plan::Role::kFollower;
+        tap.role = Role::kFollower;
       }
     }
     Raise(*leader, bound.value_or(0), query.coarseness, network);
@@ -87,13 +87,13 @@ std::vector<plan::Tap> SetQuietBound(plan::PlannedQuery& query, const Network& n
   return taps;
 }
 
-std::vector<plan::PlannedQuery> CoarserForms(plan::PlannedQuery query, const Network& network) {
-  std::vector<plan::PlannedQuery> forms = {query};
+std::vector<AllocatedQuery> CoarserForms(AllocatedQuery query, const Network& network) {
+  std::vector<AllocatedQuery> forms = {query};
   query.live_tuples.reset();
   while (query.coarseness++ < kCoarsest) {
     Size(query, network);
-    for (plan::Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, network));
-    const plan::PlannedQuery& finer = forms.back();
+    for (Tap& tap : query.taps) tap.parts = std::min(tap.parts, PartsFor(tap, network));
+    const AllocatedQuery& finer = forms.back();
     if (query.coarseness == kCoarsest || Saves(finer.expected_tuples, query.expected_tuples) ||
         Saves(NeededCells(finer), NeededCells(query))) {
       forms.push_back(query);
@@ -102,19 +102,12 @@ std::vector<plan::PlannedQuery> CoarserForms(plan::PlannedQuery query, const Net
   return forms;
 }
 
-plan::LeafThresholds ThresholdsOf(const plan::PlannedQuery& query) {
-  plan::LeafThresholds thresholds;
-  for (const bounds::Leaf& leaf : query.split.leaves) thresholds.push_back(leaf.threshold);
-  return thresholds;
-}
-
-std::string WhatItCatches(const plan::PlannedQuery& query) {
+std::string WhatItCatches(const AllocatedQuery& query) {
   for (size_t i = 0; i < query.split.leaves.size(); ++i) {
     const bounds::Leaf& leaf = query.split.leaves[i];
     const auto& threshold = query.fallback ? (*query.fallback)[i] : leaf.threshold;
     if (!threshold) continue;
-    const program::Table& shape =
-        std::ranges::find(query.taps, leaf.tap, &plan::Tap::id)->source.shape;
+    const program::Table& shape = std::ranges::find(query.taps, leaf.tap, &Tap::id)->source.shape;
     const bool distinct = shape.kind == program::TableKind::kDistinct;
     return fmt::format(
         "it still catches the keys whose {} is over {}",

@@ -15,14 +15,12 @@ inline constexpr uint8_t kCoarsest = 16;
 
 // Sets the threshold of the query's leading leaf for its coarseness. Returns its taps as they are
 // then read, with the loads that are left over that bound.
-std::vector<plan::Tap> SetQuietBound(plan::PlannedQuery& query, const Network& network);
+std::vector<Tap> SetQuietBound(AllocatedQuery& query, const Network& network);
 
 // The sized query as it is, then its coarser forms, ever cheaper. Their steps are the same.
-std::vector<plan::PlannedQuery> CoarserForms(plan::PlannedQuery query, const Network& network);
-
-plan::LeafThresholds ThresholdsOf(const plan::PlannedQuery& query);
+std::vector<AllocatedQuery> CoarserForms(AllocatedQuery query, const Network& network);
 
 // What a coarse query still catches, for a person.
-std::string WhatItCatches(const plan::PlannedQuery& query);
+std::string WhatItCatches(const AllocatedQuery& query);
 
 }  // namespace needlepoint::allocate

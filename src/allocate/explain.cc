@@ -64,14 +64,14 @@ std::string FormatWork(const Table& table) {
          (table.keys.empty() ? "" : " by " + JoinedNames(table.keys));
 }
 
-std::string FormatRole(const bounds::Leaf& leaf, const plan::Tap& tap) {
+std::string FormatRole(const bounds::Leaf& leaf, const Tap& tap) {
   if (leaf.threshold) {
     return fmt::format("leads: switches keep quiet below their share of {} = {}",
                        split::NameOf(tap.source.shape.measures[leaf.threshold->measure]),
                        leaf.threshold->value);
   }
-  if (tap.role == plan::Role::kWhole) return "is read whole";
-  if (tap.role == plan::Role::kLeader && leaf.lag == 0)
+  if (tap.role == Role::kWhole) return "is read whole";
+  if (tap.role == Role::kLeader && leaf.lag == 0)
     return "leads, with a threshold found each window";
   return "follows: read for the keys that the leader leaves in doubt";
 }
@@ -89,7 +89,7 @@ std::string FormatLevels(const Table& table, const program::View& view) {
       view.pin_quota - view.pooled_pins, view.pooled_pins);
 }
 
-std::string FormatSpills(const Table& table, const program::View& view, const plan::Tap& tap) {
+std::string FormatSpills(const Table& table, const program::View& view, const Tap& tap) {
   const uint32_t pooled = table.spill_pool + table.switch_pool_draw;
   Region sum{.cells = 0};
   for (const uint32_t region : view.regions) {
@@ -120,10 +120,10 @@ std::string FormatStages(const Table& table, const SwitchLimits& limits) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
-std::string DescribeLeaf(const plan::Plan& plan, const plan::PlannedQuery& query, size_t index,
+std::string DescribeLeaf(const Allocation& plan, const AllocatedQuery& query, size_t index,
                          const Network& network) {
   const bounds::Leaf& leaf = query.split.leaves[index];
-  const plan::Tap& tap = *std::ranges::find(query.taps, leaf.tap, &plan::Tap::id);
+  const Tap& tap = *std::ranges::find(query.taps, leaf.tap, &Tap::id);
   const std::vector<program::View>& views = plan.program.views;
   const auto view = std::ranges::find(views, leaf.view, &program::View::id);
   if (view == views.end()) return fmt::format("  leaf {} is not in this plan\n", index);
@@ -153,8 +153,7 @@ std::string DescribeLeaf(const plan::Plan& plan, const plan::PlannedQuery& query
 
 }  // namespace
 
-std::string Describe(const plan::Plan& plan, const plan::PlannedQuery& query,
-                     const Network& network) {
+std::string Describe(const Allocation& plan, const AllocatedQuery& query, const Network& network) {
   std::string text =
       fmt::format("{} version {}, from window {}{}\nIn the switches:\n", query.name, query.version,
                   query.first_window, query.IsCoarse() ? ", at coarser refinement" : "");

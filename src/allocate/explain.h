@@ -7,7 +7,6 @@
 
 namespace needlepoint::allocate {
 
-std::string Describe(const plan::Plan& plan, const plan::PlannedQuery& query,
-                     const Network& network);
+std::string Describe(const Allocation& plan, const AllocatedQuery& query, const Network& network);
 
 }  // namespace needlepoint::allocate

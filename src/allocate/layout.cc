@@ -50,20 +50,19 @@ constexpr double kWorthToFollower = 0.25;
 double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
 
 // How far a tap gets from its need towards its want, from 0 to 1.
-double Satisfaction(const plan::Tap& tap, int64_t plan::Room::*part, double spare) {
+double Satisfaction(const Tap& tap, int64_t Room::*part, double spare) {
   // Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats,
   // and they matter near the threshold.
-  const bool close = tap.role == plan::Role::kLeader && tap.load.hot && tap.load.rows > 0;
-  if (part == &plan::Room::cache_slots && close) spare *= kCloseCachePriority;
-  if (part == &plan::Room::pins) spare *= kPinPriority;
+  const bool close = tap.role == Role::kLeader && tap.load.hot && tap.load.rows > 0;
+  if (part == &Room::cache_slots && close) spare *= kCloseCachePriority;
+  if (part == &Room::pins) spare *= kPinPriority;
   // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
   const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
   const double kept = static_cast<double>(tap.kept.*part - tap.need.*part) / lack;
   return std::clamp(kept, std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack))), 1.0);
 }
 
-double Granted(const plan::Tap& tap, const Atom::Reader& reader, int64_t plan::Room::*part,
-               double spare) {
+double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
   const double need = reader.share * static_cast<double>(tap.need.*part);
   const double want = reader.spare_share * static_cast<double>(tap.want.*part);
   return std::lerp(need, std::max(need, want), Satisfaction(tap, part, spare));
@@ -76,19 +75,19 @@ uint32_t Quantize(double amount) {
   return (whole + step - 1) / step * step;
 }
 
-uint32_t PinQuota(const plan::Tap& tap, double spare) {
-  return static_cast<uint32_t>(Granted(tap, {}, &plan::Room::pins, spare));
+uint32_t PinQuota(const Tap& tap, double spare) {
+  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
 }
 
 // Of the room that the tap wants for a surge.
-double SurgeShare(const plan::Tap& tap, double priority, double spare) {
+double SurgeShare(const Tap& tap, double priority, double spare) {
   return std::min(1.0, priority * std::max(spare, tap.kept_spare));
 }
 
 // The pins that a table has beyond its readers' own: for its share of a surge's victims.
 uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
   double pins = 0;
-  for (const plan::Tap* tap : shared.taps) {
+  for (const Tap* tap : shared.taps) {
     pins = std::max(pins, SurgeShare(*tap, kPinPriority, spare) * SurgePins(*tap, network));
   }
   double nets = 0;
@@ -111,16 +110,15 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
   const double spare = SpareShare(cut);
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = program::kMaxSampleShift, .thinning = ~0U};
-  const auto for_surge = [&](const plan::Tap& tap, double amount) {
+  const auto for_surge = [&](const Tap& tap, double amount) {
     return Quantize(SurgeShare(tap, kSurgePriority, spare) * atom.net_share * amount);
   };
-  ForEachReader(shared, atom, cut, network, [&](const plan::Tap& tap, const Atom::Reader& reader) {
-    region.cells =
-        std::max(region.cells, Quantize(Granted(tap, reader, &plan::Room::cells, spare)));
+  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
+    region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
     region.cells = std::max(region.cells, for_surge(tap, SurgeCells(tap, network)));
-    region.cache_slots = std::max({region.cache_slots,
-                                   Quantize(Granted(tap, reader, &plan::Room::cache_slots, spare)),
-                                   for_surge(tap, SurgeCacheSlots(tap, network))});
+    region.cache_slots =
+        std::max({region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)),
+                  for_surge(tap, SurgeCacheSlots(tap, network))});
     region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
     region.thinning = std::min(region.thinning, tap.thinning);
     if (shape.zoom_levels.empty()) {
@@ -132,18 +130,18 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
 }
 
 // How many times a pair is spilled, given how far the cache was cut. Measured spills include that.
-double LeakOf(const plan::Tap& tap, double spare) {
+double LeakOf(const Tap& tap, double spare) {
   if (tap.want.cache_slots == 0 || split::OnlyOpens(tap.source.shape) || tap.load.IsLive())
     return 1;
   const double kept =
-      Granted(tap, {}, &plan::Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
+      Granted(tap, {}, &Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
 }
 
-double WorthOfSpills(const plan::Tap& tap) {
+double WorthOfSpills(const Tap& tap) {
   if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
   if (tap.load.struggled || tap.load.rows > 0) return kTapWorthWithRows;
-  return tap.role == plan::Role::kFollower ? kWorthToFollower : 1;
+  return tap.role == Role::kFollower ? kWorthToFollower : 1;
 }
 
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
@@ -154,7 +152,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
   for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
-  ForEachReader(shared, atom, cut, network, [&](const plan::Tap& tap, const Atom::Reader& reader) {
+  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
     const double leak = LeakOf(tap, SpareShare(cut));
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
@@ -171,7 +169,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
     claim.measured |= tap.load.struggled;
     claim.guessed |= tap.load.small;
     // A query with rows reads spills in most windows, and a surge can empty its table's pool.
-    if (tap.load.rows > 0 && (tap.role == plan::Role::kFollower) != reduces) {
+    if (tap.load.rows > 0 && (tap.role == Role::kFollower) != reduces) {
       const int64_t most = reduces ? kMostSteadyCollisions : kMostSteadySpills;
       claim.steady =
           std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
@@ -180,7 +178,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
       claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
     // A wide query needs each of its many regions less than a narrow one needs its few.
     claim.worth += std::sqrt(reader.share) * WorthOfSpills(tap);
-    if (tap.load.small || tap.role == plan::Role::kWhole) claim.all_or_nothing = false;
+    if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
   });
   return claim;
 }
@@ -214,8 +212,8 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
     table.route_field = from.taps.front()->source.scope_field;
     table.pin_bitmaps =
-        std::ranges::all_of(from.taps, [](const plan::Tap* tap) { return HasPinBitmaps(*tap); });
-    for (const plan::Tap* tap : from.taps) {
+        std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
+    for (const Tap* tap : from.taps) {
       const double skips =
           SurgeShare(*tap, kPinPriority, SpareShare(cut)) * SurgeSkips(*tap, network);
       table.skip_entries = std::max(table.skip_entries, Quantize(skips));
@@ -234,7 +232,7 @@ Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network
 }
 
 // A tap keeps its id when a switch joins that its match must take in.
-uint64_t IdOfCounts(const plan::Tap& tap) {
+uint64_t IdOfCounts(const Tap& tap) {
   return TestsOrigin(tap.source) ? wire::Fingerprint(tap.id, tap.source) : tap.id;
 }
 
@@ -247,7 +245,7 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
       const uint64_t content = wire::Fingerprint(shared[t].atoms[r].routes, region.cells,
                                                  region.sample_shift, region.thinning);
       for (const Atom::Reader& reader : shared[t].atoms[r].readers) {
-        const plan::Tap& tap = *shared[t].taps[reader.tap];
+        const Tap& tap = *shared[t].taps[reader.tap];
         const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
         if (added) program.views.push_back({.id = IdOfCounts(tap), .tap = tap.id, .table = t});
         program::View& view = program.views[entry->second];
@@ -269,7 +267,7 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
 }
 
 // What a tap wants without measurements is only a guess.
-bool KeepsAll(const plan::Tap& tap, const Margin& margin) {
+bool KeepsAll(const Tap& tap, const Margin& margin) {
   return tap.first && !tap.load.small && margin.GivesSpareRoom();
 }
 
@@ -286,21 +284,20 @@ absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t 
   NP_RETURN_IF_ERROR(program::Place(program, config.limits));
   NP_RETURN_IF_ERROR(program::Check(program, config.limits, config.window_length));
   const bool keeps_all = std::ranges::any_of(shared, [&](const SharedTable& table) {
-    return std::ranges::any_of(table.taps,
-                               [&](const plan::Tap* tap) { return KeepsAll(*tap, margin); });
+    return std::ranges::any_of(table.taps, [&](const Tap* tap) { return KeepsAll(*tap, margin); });
   });
   NP_RETURN_IF_ERROR(margin.Check(program, keeps_all ? SpareShare(cut) : 0));
   return program;
 }
 
 // Notes what the tap has with that share of spare room, so that later plans leave it that.
-void KeepRegisters(double spare, plan::Tap& tap) {
-  for (const auto part : {&plan::Room::cells, &plan::Room::pins, &plan::Room::cache_slots})
+void KeepRegisters(double spare, Tap& tap) {
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
     tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
   tap.kept_spare = std::max(tap.kept_spare, spare);
 }
 
-void KeepSpills(const program::View& view, const Table& table, plan::Tap& tap) {
+void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
   const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
   if (!std::ranges::all_of(view.regions, draws)) {
     tap.kept.spills = 0;
@@ -309,12 +306,12 @@ void KeepSpills(const program::View& view, const Table& table, plan::Tap& tap) {
   }
 }
 
-void Adopt(Program program, uint8_t cut, const Margin& margin, plan::Plan& plan) {
+void Adopt(Program program, uint8_t cut, const Margin& margin, Allocation& plan) {
   absl::flat_hash_map<uint64_t, const program::View*> views;
   for (const program::View& view : program.views) views[view.tap] = &view;
-  for (plan::PlannedQuery& query : plan.queries) {
+  for (AllocatedQuery& query : plan.queries) {
     for (bounds::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
-    for (plan::Tap& tap : query.taps) {
+    for (Tap& tap : query.taps) {
       const program::View& view = *views.at(tap.id);
       const uint8_t lent_under = tap.first ? kShallowestFirstCut : kShallowestKeptCut;
       KeepRegisters(SpareShare(KeepsAll(tap, margin) ? cut : std::max(lent_under, cut)), tap);
@@ -328,7 +325,7 @@ void Adopt(Program program, uint8_t cut, const Margin& margin, plan::Plan& plan)
 
 }  // namespace
 
-absl::Status LayOut(plan::Plan& plan, const Training& training, const Network& network,
+absl::Status LayOut(Allocation& plan, const Training& training, const Network& network,
                     Margin margin) {
   const std::vector<SharedTable> shared = Share(plan.queries, training, network);
   for (uint8_t cut = plan.spare_cut;; ++cut) {
@@ -342,12 +339,12 @@ absl::Status LayOut(plan::Plan& plan, const Training& training, const Network& n
   }
 }
 
-absl::Status CheckRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+absl::Status CheckRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
                        const Training& training, const Network& network, Margin margin) {
   return Attempt(Share(queries, training, network), cut, network, margin).status();
 }
 
-absl::Status CheckLeftoverRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+absl::Status CheckLeftoverRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
                                const Training& training, const Network& network, Margin margin) {
   const std::vector<SharedTable> shared = Share(queries, training, network);
   NP_RETURN_IF_ERROR(Attempt(shared, cut, network, margin).status());
@@ -357,13 +354,13 @@ absl::Status CheckLeftoverRoom(const std::vector<plan::PlannedQuery>& queries, u
   return Attempt(shared, kDeepestCut, smaller, {}).status();
 }
 
-void KeepShare(plan::PlannedQuery& revised) {
-  for (plan::Tap& tap : revised.taps) KeepRegisters(tap.kept_spare, tap);
+void KeepShare(AllocatedQuery& revised) {
+  for (Tap& tap : revised.taps) KeepRegisters(tap.kept_spare, tap);
 }
 
-bool KeepLess(plan::PlannedQuery& query) {
+bool KeepLess(AllocatedQuery& query) {
   bool less = false;
-  for (plan::Tap& tap : query.taps) {
+  for (Tap& tap : query.taps) {
     if (tap.kept_spare <= SpareShare(kShallowestKeptCut) + kRoundingError) continue;
     tap.kept = {.spills = tap.kept.spills};
     KeepRegisters(std::exchange(tap.kept_spare, 0) * SpareShare(1), tap);

@@ -16,22 +16,22 @@ inline constexpr uint8_t kShallowestKeptCut = 8;
 // Sets the plan's program and its leaves' views, at the least cut that fits, from the plan's own
 // on. Only the deepest need not leave the margin. Views have no first pins yet. On failure names
 // the limit, and leaves the plan as it was.
-absl::Status LayOut(plan::Plan& plan, const Training& training, const Network& network,
+absl::Status LayOut(Allocation& plan, const Training& training, const Network& network,
                     Margin margin = {});
 
 // Whether the switches can hold the queries at that cut.
-absl::Status CheckRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+absl::Status CheckRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
                        const Training& training, const Network& network, Margin margin = {});
 
 // The same, and that enough of the pipeline stays free for running queries to be laid out anew.
-absl::Status CheckLeftoverRoom(const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+absl::Status CheckLeftoverRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
                                const Training& training, const Network& network, Margin margin);
 
 // Lets a revised query keep the same share of its new wants as it had of its old ones, however
 // deep a cut later queries have brought.
-void KeepShare(plan::PlannedQuery& revised);
+void KeepShare(AllocatedQuery& revised);
 // Lets the next layout cut the query one step more, if it keeps more than a later one would.
 // Returns whether it did.
-bool KeepLess(plan::PlannedQuery& query);
+bool KeepLess(AllocatedQuery& query);
 
 }  // namespace needlepoint::allocate

@@ -29,7 +29,7 @@ int64_t RegisterBitsOf(const program::Program& program, const SwitchLimits& limi
   return bits;
 }
 
-Margin::Margin(Use use, const plan::Plan& plan, const Network& network)
+Margin::Margin(Use use, const Allocation& plan, const Network& network)
     : use_(use),
       limits_(network.IsBaseline() ? nullptr : &network.config.limits),
       bits_(RegisterBitsOf(plan.program, network.config.limits)),

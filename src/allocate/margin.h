@@ -23,7 +23,7 @@ class Margin {
 
   Margin() = default;  // Leaves nothing.
   // For a change to the program that the plan has now.
-  Margin(Use use, const plan::Plan& plan, const Network& network);
+  Margin(Use use, const Allocation& plan, const Network& network);
 
   bool GivesSpareRoom() const { return use_ == Use::kSpareRoom; }
 

@@ -81,7 +81,7 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
   TestCluster crowded = start();
   twin.RunWindow();
   crowded.RunWindow();
-  const plan::Plan before = crowded.latest_plan();
+  const Allocation before = crowded.latest_plan();
   const std::vector<Verdict> verdicts = crowded.Add(GreedyQueries());
   for (const auto kind :
        {Verdict::Kind::kAdmitted, Verdict::Kind::kCoarse, Verdict::Kind::kRefused})
@@ -97,11 +97,11 @@ TEST(Newcomers, GreedyOnesLeaveRunningQueriesAsExactAsInATwinRun) {
 }
 
 // What the views of the queries that are not late have in the switches.
-std::map<uint64_t, std::array<int64_t, 4>> RoomByTap(const plan::Plan& plan) {
+std::map<uint64_t, std::array<int64_t, 4>> RoomByTap(const Allocation& plan) {
   std::map<uint64_t, std::array<int64_t, 4>> rooms;
-  for (const plan::PlannedQuery& query : plan.queries) {
+  for (const AllocatedQuery& query : plan.queries) {
     if (query.IsLate()) continue;
-    for (const plan::Tap& tap : query.taps) {
+    for (const Tap& tap : query.taps) {
       const auto view = std::ranges::find(plan.program.views, tap.id, &program::View::tap);
       const program::Table& table = plan.program.tables[view->table];
       int64_t cache_slots = 0;

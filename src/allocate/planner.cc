@@ -42,10 +42,10 @@ class NetworkPlanner : public TrainedPlanner {
 
   Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
     Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
-    std::vector<plan::PlannedQuery>& running = decision.plan.queries;
+    std::vector<AllocatedQuery>& running = decision.plan.queries;
     std::vector<Candidates> candidates(queries.size());
     ForEach(queries.size(), [&](size_t i) {
-      plan::PlannedQuery& best =
+      AllocatedQuery& best =
           candidates[i].emplace_back(BestCandidate(queries[i], training_, network_));
       best.first_window = from;
       best.owner = kNoOwner;
@@ -68,27 +68,26 @@ class NetworkPlanner : public TrainedPlanner {
       NoteFallback(running[i], whys[i],
                    *std::ranges::find(decision.verdicts, running[i].name, &Verdict::name));
     }
-    for (plan::PlannedQuery& query : running) {
-      for (plan::Tap& tap : query.taps) tap.first = true;
+    for (AllocatedQuery& query : running) {
+      for (Tap& tap : query.taps) tap.first = true;
     }
     Finish(decision.plan, Margin::Use::kSpareRoom);
     return decision;
   }
 
-  absl::StatusOr<plan::Plan> Resume(plan::Plan former) override {
-    NP_ASSIGN_OR_RETURN(plan::Plan plan, ResumePlan(std::move(former), training_, network_));
+  absl::StatusOr<Allocation> Resume(Allocation former) override {
+    NP_ASSIGN_OR_RETURN(Allocation plan, ResumePlan(std::move(former), training_, network_));
     AssignOwners(plan.queries, network_.config);
     SeedViews({}, plan);
     return plan;
   }
 
-  Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+  Decision Admit(const Allocation& current, const std::vector<Change>& changes,
                  Window from) override {
     Decision decision{.plan = current};
-    plan::Plan& plan = decision.plan;
+    Allocation& plan = decision.plan;
     plan.from = from;
-    std::erase_if(plan.queries,
-                  [&](const plan::PlannedQuery& old) { return old.last_window < from; });
+    std::erase_if(plan.queries, [&](const AllocatedQuery& old) { return old.last_window < from; });
     for (std::span<const Change> rest = changes; !rest.empty();) {
       const size_t additions = LeadingAdditions(rest);
       const auto adds = [](const Change& change) { return change.query.has_value(); };
@@ -107,36 +106,35 @@ class NetworkPlanner : public TrainedPlanner {
     return decision;
   }
 
-  std::optional<plan::Plan> Replan(const plan::Plan& current) override {
-    std::optional<plan::Plan> plan = replanner_.Improve(current, log_.Of(current));
+  std::optional<Allocation> Replan(const Allocation& current) override {
+    std::optional<Allocation> plan = replanner_.Improve(current, log_.Of(current));
     if (plan) SeedViews(current.program.views, *plan);
     if (plan) Log("replanned", *plan);
     return plan;
   }
 
  private:
-  void Log(std::string_view what, const plan::Plan& plan) const {
+  void Log(std::string_view what, const Allocation& plan) const {
     spdlog::debug("{}: {} queries, {} late; cut {}; {} tuples left to reserve", what,
-                  plan.queries.size(),
-                  std::ranges::count_if(plan.queries, &plan::PlannedQuery::IsLate), plan.spare_cut,
-                  TuplesToReserve(plan.queries, network_.config));
+                  plan.queries.size(), std::ranges::count_if(plan.queries, &AllocatedQuery::IsLate),
+                  plan.spare_cut, TuplesToReserve(plan.queries, network_.config));
   }
 
   // Placement is a heuristic, so it can fail after a removal. The program that is in place then
   // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
-  void Finish(plan::Plan& plan, Margin::Use use) const {
+  void Finish(Allocation& plan, Margin::Use use) const {
     AssignOwners(plan.queries, network_.config);
     const std::vector<program::View> before = plan.program.views;
     const Margin margin(use, plan, network_);
     if (LayOut(plan, training_, network_, margin).ok()) SeedViews(before, plan);
   }
 
-  void SeedViews(const std::vector<program::View>& before, plan::Plan& plan) const {
+  void SeedViews(const std::vector<program::View>& before, Allocation& plan) const {
     absl::flat_hash_map<uint64_t, const program::View*> old_views;
     for (const program::View& view : before) old_views[view.tap] = &view;
-    absl::flat_hash_map<uint64_t, std::pair<const plan::PlannedQuery*, const plan::Tap*>> taps;
-    for (const plan::PlannedQuery& query : plan.queries) {
-      for (const plan::Tap& tap : query.taps) taps[tap.id] = {&query, &tap};
+    absl::flat_hash_map<uint64_t, std::pair<const AllocatedQuery*, const Tap*>> taps;
+    for (const AllocatedQuery& query : plan.queries) {
+      for (const Tap& tap : query.taps) taps[tap.id] = {&query, &tap};
     }
     for (program::View& view : plan.program.views) {
       if (const auto old = old_views.find(view.tap); old != old_views.end()) {

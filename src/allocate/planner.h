@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "allocate/allocation.h"
 #include "config/config.h"
 #include "fetch/query_run.h"
 #include "packet/source.h"
-#include "plan/plan.h"
 
 namespace needlepoint::allocate {
 
@@ -34,7 +34,7 @@ struct Verdict {
 };
 
 struct Decision {
-  plan::Plan plan;
+  Allocation plan;
   std::vector<Verdict> verdicts;  // One for each change.
   std::vector<std::shared_ptr<const Draft>>
       drafts;  // The same, from Admit; null if it priced none.
@@ -58,16 +58,16 @@ class Planner {
                              Window from, uint64_t secret) = 0;
 
   // The plan's queries, laid out for these members from `from`. Fails if one cannot go on.
-  virtual absl::StatusOr<plan::Plan> ChangeMembers(plan::Plan plan, plan::Members members,
+  virtual absl::StatusOr<Allocation> ChangeMembers(Allocation plan, plan::Members members,
                                                    Window from) = 0;
 
   // A plan of this release with the queries of an earlier one's, each in the form and with the room
   // that it had. It needs no program. Fails if one cannot go on like that.
-  virtual absl::StatusOr<plan::Plan> Resume(plan::Plan former) = 0;
+  virtual absl::StatusOr<Allocation> Resume(Allocation former) = 0;
 
   // Applies changes in order, quickly if they have drafts, to take effect at `from`, which is not
   // before current.from. Takes nothing from a running query, and drops those that have ended.
-  virtual Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+  virtual Decision Admit(const Allocation& current, const std::vector<Change>& changes,
                          Window from) = 0;
 
   virtual void Observe(const std::string& name, int64_t version, Window window,
@@ -75,10 +75,10 @@ class Planner {
 
   // A better layout of the same queries, if live usage or freed room calls for one. The caller sets
   // its `from`.
-  virtual std::optional<plan::Plan> Replan(const plan::Plan& current) = 0;
+  virtual std::optional<Allocation> Replan(const Allocation& current) = 0;
 
   // The split, the stages, the levels and the expected tuples, for a person.
-  virtual std::string Explain(const plan::Plan& plan, const plan::PlannedQuery& query) = 0;
+  virtual std::string Explain(const Allocation& plan, const AllocatedQuery& query) = 0;
 };
 
 }  // namespace needlepoint::allocate

@@ -20,7 +20,7 @@ auto Timed(std::string_view what, Work work) {
   return result;
 }
 
-void PrintTables(const plan::Plan& plan, const SwitchLimits& limits) {
+void PrintTables(const Allocation& plan, const SwitchLimits& limits) {
   fmt::print("views regions arrays   cells    pins   cache  spills    pool    kbit  table\n");
   for (uint32_t t = 0; t < plan.program.tables.size(); ++t) {
     const program::Table& table = plan.program.tables[t];
@@ -32,8 +32,8 @@ void PrintTables(const plan::Plan& plan, const SwitchLimits& limits) {
       sum.spill_quota += region.spill_quota;
     }
     const auto view = std::ranges::find(plan.program.views, t, &program::View::table);
-    const auto reader = std::ranges::find_if(plan.queries, [&](const plan::PlannedQuery& query) {
-      return std::ranges::count(query.taps, view->tap, &plan::Tap::id) > 0;
+    const auto reader = std::ranges::find_if(plan.queries, [&](const AllocatedQuery& query) {
+      return std::ranges::count(query.taps, view->tap, &Tap::id) > 0;
     });
     fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7} {:7}  {}\n",
                std::ranges::count(plan.program.views, t, &program::View::table),
@@ -44,7 +44,7 @@ void PrintTables(const plan::Plan& plan, const SwitchLimits& limits) {
 }
 
 void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
-  const plan::Plan& plan = decision.plan;
+  const Allocation& plan = decision.plan;
   std::map<Verdict::Kind, int> verdicts;
   for (const Verdict& verdict : decision.verdicts) {
     if (++verdicts[verdict.kind] <= 5 && !verdict.why.empty()) {
@@ -54,7 +54,7 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
   std::map<std::string, int64_t> by_kind;
   int64_t reserved = 0;
   int64_t expected = 0;
-  for (const plan::PlannedQuery& query : plan.queries) {
+  for (const AllocatedQuery& query : plan.queries) {
     if (query.labels.contains("kind")) by_kind[query.labels.at("kind")] += query.reservation;
     reserved += query.reservation;
     expected += query.expected_tuples;
@@ -88,7 +88,7 @@ absl::Status Run(const std::vector<std::string>& args) {
   Timed("admit", [&] { return planner->Admit(decision.plan, {{another.name, another}}, 2); });
   PrintTables(decision.plan, config.limits);
   PrintTotals(decision, config.limits);
-  for (const plan::PlannedQuery& query : decision.plan.queries) {
+  for (const AllocatedQuery& query : decision.plan.queries) {
     if (args.size() > 2 && query.name.starts_with(args[2])) {
       fmt::print("{}", planner->Explain(decision.plan, query));
     }

@@ -47,8 +47,8 @@ class PlannerTest : public testing::Test {
   Verdict Remove(const std::string& name, Window from) {
     return Take(planner_->Admit(plan_, {{name}}, from)).at(0);
   }
-  const plan::PlannedQuery& Find(const std::string& name) const {
-    const auto query = std::ranges::find(plan_.queries, name, &plan::PlannedQuery::name);
+  const AllocatedQuery& Find(const std::string& name) const {
+    const auto query = std::ranges::find(plan_.queries, name, &AllocatedQuery::name);
     NP_CHECK(query != plan_.queries.end());
     return *query;
   }
@@ -78,16 +78,16 @@ class PlannerTest : public testing::Test {
 
   Config config_;
   std::unique_ptr<Planner> planner_;
-  plan::Plan plan_;
+  Allocation plan_;
 
  private:
   std::vector<Verdict> Take(Decision decision) {
-    plan_ = Must(wire::Decode<plan::Plan>(wire::Encode(decision.plan)));
+    plan_ = Must(wire::Decode<Allocation>(wire::Encode(decision.plan)));
     EXPECT_EQ(program::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
     EXPECT_GE(TuplesLeft(plan_.queries, {.coarse = true}, config_), 0);
     EXPECT_LE(Reserved(plan_.queries), CapacityOf(config_).served);
-    for (const plan::PlannedQuery& query : plan_.queries) {
+    for (const AllocatedQuery& query : plan_.queries) {
       EXPECT_LE(query.reservation, MostTuplesOf(query, config_));
       EXPECT_LT(query.owner, config_.stream_nodes);
       for (const bounds::Leaf& leaf : query.split.leaves) {
@@ -156,7 +156,7 @@ TEST_F(PlannerTest, ASurgeOnOneQueryLeavesAnotherItsRoom) {
   config_.limits.register_bits_per_stage = 400'000;
   Start({Syns("hit", "0.0.0.0/0", 20),
          query::CompileBody("packets | reduce n = count() by ip.src | filter n > 300", "calm")});
-  const auto cells_of = [](const plan::Plan& plan, uint64_t tap) {
+  const auto cells_of = [](const Allocation& plan, uint64_t tap) {
     const program::View& view = *std::ranges::find(plan.program.views, tap, &program::View::tap);
     int64_t cells = 0;
     for (const uint32_t region : view.regions)
@@ -165,7 +165,7 @@ TEST_F(PlannerTest, ASurgeOnOneQueryLeavesAnotherItsRoom) {
   };
   const uint64_t calm = Find("calm").taps[0].id;
   for (Window window = 10; window < 14; ++window) Flood("hit", window);
-  const std::optional<plan::Plan> next = planner_->Replan(plan_);
+  const std::optional<Allocation> next = planner_->Replan(plan_);
   ASSERT_TRUE(next);
   EXPECT_GE(cells_of(*next, calm), cells_of(plan_, calm) * 2 / 3);
 }
@@ -246,7 +246,7 @@ TEST_F(PlannerTest, WhatIsAdmittedWholeIsExpectedToFitWithANodeLostAndTheRestIsC
   EXPECT_GT(std::ranges::count(verdicts, Kind::kAdmitted, &Verdict::kind), 0);
   EXPECT_GT(std::ranges::count(verdicts, Kind::kCoarse, &Verdict::kind), 0);
   int64_t expected = 0;
-  for (const plan::PlannedQuery& query : plan_.queries)
+  for (const AllocatedQuery& query : plan_.queries)
     expected += query.fallback ? query.reservation : query.expected_tuples;
   EXPECT_LT(expected, 3 * config_.budget / config_.stream_nodes * (config_.stream_nodes - 1));
 }
@@ -301,7 +301,7 @@ TEST_F(PlannerTest, KnownBugARunningQueryGrowsFarBeyondTheMarginBesideLateQuerie
       const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src, ip.dst";
       Add(query::CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("late_{}", i)), 12);
     }
-    EXPECT_EQ(std::ranges::count_if(plan_.queries, &plan::PlannedQuery::IsLate),
+    EXPECT_EQ(std::ranges::count_if(plan_.queries, &AllocatedQuery::IsLate),
               plan_.queries.size() - 1);
     const uint32_t before = Cells("q");
     for (Window window = 12; window < 16; ++window) Flood("q", window);
@@ -326,11 +326,11 @@ TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse)
   }
   const auto whole = [&] {
     Start(queries);
-    return std::ranges::count(plan_.queries, false, &plan::PlannedQuery::coarse);
+    return std::ranges::count(plan_.queries, false, &AllocatedQuery::coarse);
   };
   ASSERT_EQ(whole(), 32);
   int64_t reserved = 0;
-  for (const plan::PlannedQuery& query : plan_.queries) reserved += query.reservation;
+  for (const AllocatedQuery& query : plan_.queries) reserved += query.reservation;
   config_.budget = config_.budget * reserved / CapacityOf(config_).whole * 80 / 100;
   EXPECT_THAT(whole(), testing::AllOf(testing::Ge(24), testing::Lt(32)));
 }

@@ -34,9 +34,9 @@ Network WithHeadroom(Network network) {
 }
 
 // The revised query, needing no more than it did before.
-plan::PlannedQuery WithinNeeds(plan::PlannedQuery revised, const plan::PlannedQuery& before) {
+AllocatedQuery WithinNeeds(AllocatedQuery revised, const AllocatedQuery& before) {
   for (size_t i = 0; i < revised.taps.size(); ++i) {
-    for (const auto part : plan::kRoomParts) {
+    for (const auto part : kRoomParts) {
       int64_t& need = revised.taps[i].need.*part;
       need = std::min(need, before.taps[i].need.*part);
     }
@@ -44,9 +44,9 @@ plan::PlannedQuery WithinNeeds(plan::PlannedQuery revised, const plan::PlannedQu
   return revised;
 }
 
-std::vector<plan::PlannedQuery> WithBareNeeds(std::vector<plan::PlannedQuery> queries) {
-  for (plan::PlannedQuery& query : queries) {
-    for (plan::Tap& tap : query.taps) {
+std::vector<AllocatedQuery> WithBareNeeds(std::vector<AllocatedQuery> queries) {
+  for (AllocatedQuery& query : queries) {
+    for (Tap& tap : query.taps) {
       tap.kept = {};
       tap.kept_spare = 0;
     }
@@ -55,11 +55,11 @@ std::vector<plan::PlannedQuery> WithBareNeeds(std::vector<plan::PlannedQuery> qu
 }
 
 // A tap that was sized without measurements may grow freely.
-void Temper(const plan::PlannedQuery& before, plan::PlannedQuery& revised) {
+void Temper(const AllocatedQuery& before, AllocatedQuery& revised) {
   for (size_t i = 0; i < revised.taps.size(); ++i) {
     if (before.taps[i].load.small) continue;
-    for (const auto room : {&plan::Tap::need, &plan::Tap::want}) {
-      for (const auto part : {&plan::Room::cells, &plan::Room::cache_slots, &plan::Room::spills}) {
+    for (const auto room : {&Tap::need, &Tap::want}) {
+      for (const auto part : {&Room::cells, &Room::cache_slots, &Room::spills}) {
         int64_t& amount = revised.taps[i].*room.*part;
         amount =
             std::min(amount, kTemperedGrowth * std::max(before.taps[i].*room.*part, kModestAmount));
@@ -68,23 +68,22 @@ void Temper(const plan::PlannedQuery& before, plan::PlannedQuery& revised) {
   }
 }
 
-int64_t Slots(const plan::PlannedQuery& query, plan::Room plan::Tap::*room) {
+int64_t Slots(const AllocatedQuery& query, Room Tap::*room) {
   int64_t slots = 0;
-  for (const plan::Tap& tap : query.taps) {
-    for (const auto part : plan::kRoomParts) slots += tap.*room.*part;
+  for (const Tap& tap : query.taps) {
+    for (const auto part : kRoomParts) slots += tap.*room.*part;
   }
   return slots;
 }
 
-bool HasSwollen(const plan::PlannedQuery& before, const plan::PlannedQuery& revised) {
-  return !std::ranges::equal(
-      before.taps, revised.taps, [](const plan::Tap& was, const plan::Tap& is) {
-        return was.load.small || is.load.volume <= kSurgeGrowth * was.load.volume;
-      });
+bool HasSwollen(const AllocatedQuery& before, const AllocatedQuery& revised) {
+  return !std::ranges::equal(before.taps, revised.taps, [](const Tap& was, const Tap& is) {
+    return was.load.small || is.load.volume <= kSurgeGrowth * was.load.volume;
+  });
 }
 
 Window LastWindowOf(const std::vector<History>& histories) {
-  Window last = plan::kNeverRevised;
+  Window last = kNeverRevised;
   for (const History& history : histories) {
     if (!history.recent.empty()) last = std::max(last, history.recent.back().window);
   }
@@ -92,7 +91,7 @@ Window LastWindowOf(const std::vector<History>& histories) {
 }
 
 // Whether every query that is not late had all the tuples that it wanted.
-bool IsCalm(const plan::Plan& plan, const std::vector<History>& histories) {
+bool IsCalm(const Allocation& plan, const std::vector<History>& histories) {
   return std::ranges::equal(plan.queries, histories, [](const auto& query, const History& history) {
     return query.IsLate() || history.recent.empty() || !history.recent.back().usage.throttled;
   });
@@ -108,9 +107,9 @@ size_t MostThatFit(size_t most, const auto& fits) {
   return fitting;
 }
 
-uint64_t RosterOf(const plan::Plan& plan) {
+uint64_t RosterOf(const Allocation& plan) {
   uint64_t hash = 0;
-  for (const plan::PlannedQuery& query : plan.queries) {
+  for (const AllocatedQuery& query : plan.queries) {
     hash = Mix(hash,
                wire::Fingerprint(query.name, query.version, query.coarseness, query.revised_for));
   }
@@ -122,7 +121,7 @@ uint64_t RosterOf(const plan::Plan& plan) {
 Replanner::Replanner(const Training& training, const Network& network)
     : training_(training), network_(network), with_headroom_(WithHeadroom(network)) {}
 
-std::optional<plan::Plan> Replanner::Improve(const plan::Plan& current,
+std::optional<Allocation> Replanner::Improve(const Allocation& current,
                                              const std::vector<History>& histories) {
   std::vector<Revised> revisions = FindRevisions(current, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
@@ -133,7 +132,7 @@ std::optional<plan::Plan> Replanner::Improve(const plan::Plan& current,
   const bool calm = IsCalm(current, histories);
   const uint8_t harmless = std::max(current.spare_cut, kHarmlessCut);
   if (const std::vector<Revised> all = WithShares(revisions); Fit(current, all)) {
-    std::optional<plan::Plan> plan = WithRevisions(current, all, calm);
+    std::optional<Allocation> plan = WithRevisions(current, all, calm);
     if (!plan || plan->spare_cut <= harmless) return plan;
   }
   // The room would come from queries that are doing well, as when a surge hits a hundred others.
@@ -145,10 +144,10 @@ std::optional<plan::Plan> Replanner::Improve(const plan::Plan& current,
     KeepHarmless(current, harmless, revisions);
     return WithRevisions(current, revisions, calm);
   }
-  plan::Plan plan = current;
+  Allocation plan = current;
   MakeRoomForFirst(plan, revisions);
   if (!Fit(plan, revisions)) KeepHarmless(plan, kDeepestCut, revisions);
-  SortByGrowth(&plan::Tap::want, plan, revisions);
+  SortByGrowth(&Tap::want, plan, revisions);
   const size_t shares = MostThatFit(
       revisions.size(), [&](size_t count) { return Fit(plan, WithShares(revisions, count)); });
   return WithRevisions(plan, WithShares(revisions, shares), calm);
@@ -162,30 +161,30 @@ std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revis
   return revisions;
 }
 
-bool Replanner::HasRoom(const plan::Plan& plan, const std::vector<plan::PlannedQuery>& queries,
+bool Replanner::HasRoom(const Allocation& plan, const std::vector<AllocatedQuery>& queries,
                         uint8_t cut, Margin::Use use) const {
   return CheckRoom(queries, cut, training_, network_, Margin(use, plan, network_)).ok();
 }
 
 // Whether they do without taking what another query keeps.
-bool Replanner::Fit(const plan::Plan& plan, const std::vector<Revised>& revisions) const {
+bool Replanner::Fit(const Allocation& plan, const std::vector<Revised>& revisions) const {
   return HasRoom(plan, Grown(plan, revisions, 0), kDeepestCut);
 }
 
 // The first plan's queries give up what they keep only for each other.
-void Replanner::MakeRoomForFirst(plan::Plan& plan, std::vector<Revised>& revisions) const {
+void Replanner::MakeRoomForFirst(Allocation& plan, std::vector<Revised>& revisions) const {
   for (bool less = true; less;) {
-    std::vector<plan::PlannedQuery> alone = Grown(plan, WithShares(revisions), 0);
-    std::erase_if(alone, std::not_fn(&plan::PlannedQuery::IsFirst));
+    std::vector<AllocatedQuery> alone = Grown(plan, WithShares(revisions), 0);
+    std::erase_if(alone, std::not_fn(&AllocatedQuery::IsFirst));
     if (HasRoom(plan, alone, kDeepestCut)) return;
     less = false;
-    for (plan::PlannedQuery& query : plan.queries) less |= KeepLess(query);
+    for (AllocatedQuery& query : plan.queries) less |= KeepLess(query);
     for (Revised& one : revisions) KeepLess(one.revision.query);
   }
 }
 
 // Returns whether one is under way.
-bool Replanner::NoteSurge(const plan::Plan& plan, const std::vector<Revised>& revisions,
+bool Replanner::NoteSurge(const Allocation& plan, const std::vector<Revised>& revisions,
                           Window now) {
   if (surge_end_ != kNever && now < surge_end_) return true;
   const auto swollen = std::ranges::count_if(revisions, [&](const Revised& one) {
@@ -199,7 +198,7 @@ bool Replanner::NoteSurge(const plan::Plan& plan, const std::vector<Revised>& re
   return surge_end_ != kNever && now < surge_end_;
 }
 
-void Replanner::SortByGrowth(plan::Room plan::Tap::*room, const plan::Plan& plan,
+void Replanner::SortByGrowth(Room Tap::*room, const Allocation& plan,
                              std::vector<Revised>& revisions) {
   std::ranges::stable_sort(revisions, {}, [&](const Revised& one) {
     return Slots(one.revision.query, room) - Slots(plan.queries[one.index], room);
@@ -207,11 +206,11 @@ void Replanner::SortByGrowth(plan::Room plan::Tap::*room, const plan::Plan& plan
 }
 
 // Keeps the smallest revisions, as far as they fit at that cut.
-void Replanner::KeepHarmless(const plan::Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
+void Replanner::KeepHarmless(const Allocation& plan, uint8_t cut, std::vector<Revised>& revisions,
                              Margin::Use use) const {
-  SortByGrowth(&plan::Tap::want, plan, revisions);
+  SortByGrowth(&Tap::want, plan, revisions);
   const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
-    std::vector<plan::PlannedQuery> queries = plan.queries;
+    std::vector<AllocatedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
     return HasRoom(plan, queries, cut, use);
@@ -220,7 +219,7 @@ void Replanner::KeepHarmless(const plan::Plan& plan, uint8_t cut, std::vector<Re
 }
 
 // Late queries grow only into room that a newcomer could have.
-void Replanner::LimitLate(const plan::Plan& plan, std::vector<Revised>& revisions) const {
+void Replanner::LimitLate(const Allocation& plan, std::vector<Revised>& revisions) const {
   const auto rest = std::ranges::stable_partition(
       revisions, [&](const Revised& one) { return !plan.queries[one.index].IsLate(); });
   std::vector<Revised> late(rest.begin(), rest.end());
@@ -229,10 +228,10 @@ void Replanner::LimitLate(const plan::Plan& plan, std::vector<Revised>& revision
   std::ranges::move(late, std::back_inserter(revisions));
 }
 
-std::optional<plan::Plan> Replanner::WithRevisions(const plan::Plan& current,
+std::optional<Allocation> Replanner::WithRevisions(const Allocation& current,
                                                    const std::vector<Revised>& revisions,
                                                    bool calm) const {
-  plan::Plan plan = current;
+  Allocation plan = current;
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
   changed |= Refine(plan);
@@ -254,10 +253,10 @@ std::optional<plan::Plan> Replanner::WithRevisions(const plan::Plan& current,
 }
 
 std::vector<Replanner::Revised> Replanner::FindRevisions(
-    const plan::Plan& plan, const std::vector<History>& histories) const {
+    const Allocation& plan, const std::vector<History>& histories) const {
   bool small = true;
   const Window now = LastWindowOf(histories);
-  Window last_revision = plan::kNeverRevised;
+  Window last_revision = kNeverRevised;
   for (size_t i = 0; i < histories.size(); ++i) {
     small &= network_.IsSmall(BusiestPackets(histories[i]));
     last_revision = std::max(last_revision, plan.queries[i].revised_for);
@@ -275,14 +274,13 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
 }
 
 // The plan's queries with all the revisions, of which only the first `count` may need more.
-std::vector<plan::PlannedQuery> Replanner::Grown(const plan::Plan& plan,
-                                                 const std::vector<Revised>& revisions,
-                                                 size_t count) {
-  std::vector<plan::PlannedQuery> queries = plan.queries;
+std::vector<AllocatedQuery> Replanner::Grown(const Allocation& plan,
+                                             const std::vector<Revised>& revisions, size_t count) {
+  std::vector<AllocatedQuery> queries = plan.queries;
   for (size_t i = 0; i < revisions.size(); ++i) {
-    const plan::PlannedQuery& before = plan.queries[revisions[i].index];
-    const plan::PlannedQuery& revised = revisions[i].revision.query;
-    plan::PlannedQuery& query = queries[revisions[i].index];
+    const AllocatedQuery& before = plan.queries[revisions[i].index];
+    const AllocatedQuery& revised = revisions[i].revision.query;
+    AllocatedQuery& query = queries[revisions[i].index];
     query = i < count ? revised : WithinNeeds(revised, before);
     query.reservation = std::min(revised.reservation, before.reservation);
   }
@@ -291,24 +289,22 @@ std::vector<plan::PlannedQuery> Replanner::Grown(const plan::Plan& plan,
 
 // Every revised query gets its new wants and gives up what it no longer needs. Needs then grow,
 // the smallest first, as far as they fit.
-bool Replanner::ApplyRooms(std::vector<Revised> revisions, plan::Plan& plan) const {
-  SortByGrowth(&plan::Tap::need, plan, revisions);
+bool Replanner::ApplyRooms(std::vector<Revised> revisions, Allocation& plan) const {
+  SortByGrowth(&Tap::need, plan, revisions);
   const auto growing = [&](size_t count) { return Grown(plan, revisions, count); };
-  std::vector<plan::PlannedQuery> queries =
-      growing(MostThatFit(revisions.size(), [&](size_t count) {
-        return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_)
-                   .ok() &&
-               HasRoom(plan, growing(count), FairCut(plan));
-      }));
+  std::vector<AllocatedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
+    return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_).ok() &&
+           HasRoom(plan, growing(count), FairCut(plan));
+  }));
   if (!CheckRoom(queries, kDeepestCut, training_, network_).ok()) return false;
   plan.queries = std::move(queries);
   return true;
 }
 
 // Reservations grow into what is free, in equal shares where that is too little.
-void Replanner::ApplyReservations(std::vector<Revised> revisions, plan::Plan& plan) const {
+void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& plan) const {
   const auto lack = [&](const Revised& one) {
-    const plan::PlannedQuery& query = plan.queries[one.index];
+    const AllocatedQuery& query = plan.queries[one.index];
     return std::min(one.revision.query.reservation, MostTuplesOf(query, network_.config)) -
            query.reservation;
   };
@@ -324,12 +320,12 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, plan::Plan& pl
 
 // Makes coarse queries whole, the cheapest first, as far as there is room. Those that are left get
 // the finest form that their equal shares of the rest allow.
-bool Replanner::Refine(plan::Plan& plan) const {
+bool Replanner::Refine(Allocation& plan) const {
   const Config& config = network_.config;
   std::vector<std::pair<size_t, Candidates>> coarse;
   int64_t lacking = 0;  // Reservations grow only so far, so what is free on paper may be in use.
   for (size_t i = 0; i < plan.queries.size(); ++i) {
-    plan::PlannedQuery query = plan.queries[i];
+    AllocatedQuery query = plan.queries[i];
     lacking += std::max<int64_t>(0, query.expected_tuples - query.Demand());
     if (!query.coarse) continue;
     query.fallback.reset();
@@ -337,21 +333,21 @@ bool Replanner::Refine(plan::Plan& plan) const {
     query.live_tuples.reset();
     query.revised_for = std::max(query.revised_for, plan.from);
     Size(query, network_);
-    for (plan::Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network_));
+    for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network_));
     Candidates& forms = coarse.emplace_back(i, CoarserForms(query, network_)).second;
     if (plan.spare_cut == kDeepestCut) forms[0] = WithLessRoom(query, kMostNeedDivisor, network_);
   }
   std::ranges::stable_sort(coarse, {},
                            [&](const auto& one) { return CostOf(one.second[0], network_); });
 
-  std::vector<std::pair<size_t, const plan::PlannedQuery*>> finer;
+  std::vector<std::pair<size_t, const AllocatedQuery*>> finer;
   int64_t for_whole = TuplesLeft(plan.queries, {}, config) - lacking;
   int64_t for_coarse = TuplesLeft(plan.queries, {.coarse = true}, config) - lacking;
   auto waiting = std::ssize(coarse);
   for (const auto& [index, forms] : coarse) {
-    const plan::PlannedQuery& now = plan.queries[index];
+    const AllocatedQuery& now = plan.queries[index];
     const int64_t among = kCoarseNewcomers * waiting--;
-    const auto form = std::ranges::find_if(forms, [&](const plan::PlannedQuery& one) {
+    const auto form = std::ranges::find_if(forms, [&](const AllocatedQuery& one) {
       return one.reservation <= MostTuplesOf(one, config) &&
              (one.coarse ? IsModest(one, for_coarse + now.Demand(), among, config)
                          : one.reservation <= for_whole);
@@ -362,7 +358,7 @@ bool Replanner::Refine(plan::Plan& plan) const {
     for_whole = std::min(for_coarse, for_whole - (form->coarse ? 0 : form->reservation));
   }
   const auto with = [&](size_t count) {
-    std::vector<plan::PlannedQuery> queries = plan.queries;
+    std::vector<AllocatedQuery> queries = plan.queries;
     for (const auto& [index, form] : std::span(finer).first(count)) queries[index] = *form;
     return queries;
   };
@@ -374,10 +370,10 @@ bool Replanner::Refine(plan::Plan& plan) const {
     return CheckLeftoverRoom(with(tried), plan.spare_cut, training_, network_, margin).ok();
   });
   // What was reserved for each stays, for a fallback to the form that it had.
-  std::vector<plan::PlannedQuery> queries = with(count);
+  std::vector<AllocatedQuery> queries = with(count);
   for (const auto& [index, form] : std::span(finer).first(count)) {
-    const plan::PlannedQuery& before = plan.queries[index];
-    queries[index].fallback = before.fallback.value_or(ThresholdsOf(before));
+    const AllocatedQuery& before = plan.queries[index];
+    queries[index].fallback = before.fallback.value_or(plan::ThresholdsOf(before.split));
     queries[index].reservation = before.reservation;
   }
   plan.queries = std::move(queries);

@@ -16,7 +16,7 @@ class Replanner {
   Replanner(const Training& training, const Network& network);
 
   // `histories` has one for each query. The new plan's views have no first pins yet.
-  std::optional<plan::Plan> Improve(const plan::Plan& current,
+  std::optional<Allocation> Improve(const Allocation& current,
                                     const std::vector<History>& histories);
 
  private:
@@ -25,26 +25,26 @@ class Replanner {
     Revision revision;
   };
 
-  std::vector<Revised> FindRevisions(const plan::Plan& plan,
+  std::vector<Revised> FindRevisions(const Allocation& plan,
                                      const std::vector<History>& histories) const;
-  bool NoteSurge(const plan::Plan& plan, const std::vector<Revised>& revisions, Window now);
-  static void SortByGrowth(plan::Room plan::Tap::*room, const plan::Plan& plan,
+  bool NoteSurge(const Allocation& plan, const std::vector<Revised>& revisions, Window now);
+  static void SortByGrowth(Room Tap::*room, const Allocation& plan,
                            std::vector<Revised>& revisions);
   static std::vector<Revised> WithShares(std::vector<Revised> revisions, size_t count = SIZE_MAX);
-  bool HasRoom(const plan::Plan& plan, const std::vector<plan::PlannedQuery>& queries, uint8_t cut,
+  bool HasRoom(const Allocation& plan, const std::vector<AllocatedQuery>& queries, uint8_t cut,
                Margin::Use use = Margin::Use::kGrowth) const;
-  bool Fit(const plan::Plan& plan, const std::vector<Revised>& revisions) const;
-  void MakeRoomForFirst(plan::Plan& plan, std::vector<Revised>& revisions) const;
-  void KeepHarmless(const plan::Plan& plan, uint8_t cut, std::vector<Revised>& revisions,
+  bool Fit(const Allocation& plan, const std::vector<Revised>& revisions) const;
+  void MakeRoomForFirst(Allocation& plan, std::vector<Revised>& revisions) const;
+  void KeepHarmless(const Allocation& plan, uint8_t cut, std::vector<Revised>& revisions,
                     Margin::Use use = Margin::Use::kGrowth) const;
-  void LimitLate(const plan::Plan& plan, std::vector<Revised>& revisions) const;
-  std::optional<plan::Plan> WithRevisions(const plan::Plan& current,
+  void LimitLate(const Allocation& plan, std::vector<Revised>& revisions) const;
+  std::optional<Allocation> WithRevisions(const Allocation& current,
                                           const std::vector<Revised>& revisions, bool calm) const;
-  static std::vector<plan::PlannedQuery> Grown(const plan::Plan& plan,
-                                               const std::vector<Revised>& revisions, size_t count);
-  bool ApplyRooms(std::vector<Revised> revisions, plan::Plan& plan) const;
-  void ApplyReservations(std::vector<Revised> revisions, plan::Plan& plan) const;
-  bool Refine(plan::Plan& plan) const;
+  static std::vector<AllocatedQuery> Grown(const Allocation& plan,
+                                           const std::vector<Revised>& revisions, size_t count);
+  bool ApplyRooms(std::vector<Revised> revisions, Allocation& plan) const;
+  void ApplyReservations(std::vector<Revised> revisions, Allocation& plan) const;
+  bool Refine(Allocation& plan) const;
 
   const Training& training_;
   const Network& network_;

@@ -21,18 +21,18 @@ constexpr int64_t kFallbackFraction = 8;
 constexpr int64_t kSlackFraction = 8;
 
 // Gives the query the finest fallback that takes at most so many tuples, or else its coarsest.
-void FallBack(plan::PlannedQuery& query, int64_t most, const Network& network) {
+void FallBack(AllocatedQuery& query, int64_t most, const Network& network) {
   most = std::min(most, FixedTuples(network) + query.reservation / kFallbackFraction);
-  const std::vector<plan::PlannedQuery> forms = CoarserForms(query, network);
-  const auto form =
-      std::find_if(forms.begin(), forms.end() - 1,
-                   [&](const plan::PlannedQuery& one) { return one.reservation <= most; });
-  query.fallback = ThresholdsOf(*form);
+  const std::vector<AllocatedQuery> forms = CoarserForms(query, network);
+  const auto form = std::find_if(forms.begin(), forms.end() - 1, [&](const AllocatedQuery& one) {
+    return one.reservation <= most;
+  });
+  query.fallback = plan::ThresholdsOf(form->split);
   query.reservation = form->reservation;
 }
 
 std::vector<size_t> CheapestFirst(std::vector<size_t> indexes,
-                                  const std::vector<plan::PlannedQuery>& queries) {
+                                  const std::vector<AllocatedQuery>& queries) {
   std::ranges::stable_sort(indexes, {}, [&](size_t i) {
     return static_cast<double>(queries[i].expected_tuples) / WorthOf(queries[i]);
   });
@@ -51,7 +51,7 @@ absl::Status TooDear(int64_t price, int64_t left) {
 
 // `taken` is what the other queries have reserved.
 void FallBackAll(std::span<const size_t> indexes, int64_t taken,
-                 std::vector<plan::PlannedQuery>& queries, const Network& network) {
+                 std::vector<AllocatedQuery>& queries, const Network& network) {
   const int64_t most = SmallPrice(taken, network);
   ForEach(indexes.size(), [&](size_t n) { FallBack(queries[indexes[n]], most, network); });
   for (const size_t i : indexes) {
@@ -62,10 +62,10 @@ void FallBackAll(std::span<const size_t> indexes, int64_t taken,
 }
 
 // By name, as two versions never run at once.
-std::map<std::string, int64_t> HeldBy(const std::vector<plan::PlannedQuery>& queries,
+std::map<std::string, int64_t> HeldBy(const std::vector<AllocatedQuery>& queries,
                                       const auto& counts) {
   std::map<std::string, int64_t> held;
-  for (const plan::PlannedQuery& query : queries) {
+  for (const AllocatedQuery& query : queries) {
     if (counts(query)) held[query.name] = std::max(held[query.name], query.reservation);
   }
   return held;
@@ -77,19 +77,19 @@ int64_t Sum(const std::map<std::string, int64_t>& held) {
   return sum;
 }
 
-bool IsEarly(const plan::PlannedQuery& query) { return !query.IsLate(); }
+bool IsEarly(const AllocatedQuery& query) { return !query.IsLate(); }
 
 }  // namespace
 
-int64_t Reserved(const std::vector<plan::PlannedQuery>& queries) {
-  return Sum(HeldBy(queries, [](const plan::PlannedQuery&) { return true; }));
+int64_t Reserved(const std::vector<AllocatedQuery>& queries) {
+  return Sum(HeldBy(queries, [](const AllocatedQuery&) { return true; }));
 }
 
-int64_t TuplesToReserve(const std::vector<plan::PlannedQuery>& queries, const Config& config) {
+int64_t TuplesToReserve(const std::vector<AllocatedQuery>& queries, const Config& config) {
   return CapacityOf(config).reserved - Sum(HeldBy(queries, IsEarly));
 }
 
-std::vector<std::string> ReserveFirst(std::vector<plan::PlannedQuery>& queries,
+std::vector<std::string> ReserveFirst(std::vector<AllocatedQuery>& queries,
                                       const Network& network) {
   const Capacity capacity = CapacityOf(network.config);
   std::vector<std::string> whys(queries.size());
@@ -114,7 +114,7 @@ std::vector<std::string> ReserveFirst(std::vector<plan::PlannedQuery>& queries,
   return whys;
 }
 
-Bookings::Bookings(const std::vector<plan::PlannedQuery>& running, const Network& network)
+Bookings::Bookings(const std::vector<AllocatedQuery>& running, const Network& network)
     : network_(network), held_(HeldBy(running, IsEarly)), taken_(Sum(held_)) {}
 
 absl::Status Bookings::Book(const std::string& name, int64_t tuples, bool coarse) {
@@ -131,10 +131,8 @@ absl::Status Bookings::Book(const std::string& name, int64_t tuples, bool coarse
   return absl::OkStatus();
 }
 
-void GiveFallbacks(std::vector<plan::PlannedQuery>& queries, const Network& network) {
-  const auto waits = [](const plan::PlannedQuery& query) {
-    return query.IsLate() && !query.fallback;
-  };
+void GiveFallbacks(std::vector<AllocatedQuery>& queries, const Network& network) {
+  const auto waits = [](const AllocatedQuery& query) { return query.IsLate() && !query.fallback; };
   std::vector<size_t> waiting;
   for (size_t i = 0; i < queries.size(); ++i) {
     if (waits(queries[i])) waiting.push_back(i);
@@ -142,12 +140,12 @@ void GiveFallbacks(std::vector<plan::PlannedQuery>& queries, const Network& netw
   FallBackAll(waiting, Sum(HeldBy(queries, std::not_fn(waits))), queries, network);
 }
 
-bool DropFallbacks(std::vector<plan::PlannedQuery>& queries, bool calm, const Network& network) {
+bool DropFallbacks(std::vector<AllocatedQuery>& queries, bool calm, const Network& network) {
   const int64_t slack = CapacityOf(network.config).reserved / kSlackFraction;
   std::vector<size_t> waiting;
   int64_t left = TuplesToReserve(queries, network.config);
   for (size_t i = 0; i < queries.size(); ++i) {
-    const plan::PlannedQuery& query = queries[i];
+    const AllocatedQuery& query = queries[i];
     if (query.fallback) {
       if (!query.IsLate() || (calm && !query.coarse)) waiting.push_back(i);
     } else {
@@ -156,7 +154,7 @@ bool DropFallbacks(std::vector<plan::PlannedQuery>& queries, bool calm, const Ne
   }
   bool dropped = false;
   for (const size_t i : CheapestFirst(std::move(waiting), queries)) {
-    plan::PlannedQuery whole = queries[i];
+    AllocatedQuery whole = queries[i];
     whole.fallback.reset();
     whole.SetLate(false);
     PriceTuples(whole, network);

@@ -10,21 +10,20 @@
 
 namespace needlepoint::allocate {
 
-int64_t Reserved(const std::vector<plan::PlannedQuery>& queries);
+int64_t Reserved(const std::vector<AllocatedQuery>& queries);
 
 // The tuples by which reservations may still grow; below 0 if they have taken some of the room that
 // is kept for surges.
-int64_t TuplesToReserve(const std::vector<plan::PlannedQuery>& queries, const Config& config);
+int64_t TuplesToReserve(const std::vector<AllocatedQuery>& queries, const Config& config);
 
 // Gives a first plan's queries their reservations, the cheapest for their worth first. Returns for
 // each why it has a fallback, or nothing.
-std::vector<std::string> ReserveFirst(std::vector<plan::PlannedQuery>& queries,
-                                      const Network& network);
+std::vector<std::string> ReserveFirst(std::vector<AllocatedQuery>& queries, const Network& network);
 
 // Books newcomers' reservations beside those of the running queries.
 class Bookings {
  public:
-  Bookings(const std::vector<plan::PlannedQuery>& running, const Network& network);
+  Bookings(const std::vector<AllocatedQuery>& running, const Network& network);
 
   // Fails if the cluster is too full for it, which makes it late.
   absl::Status Book(const std::string& name, int64_t tuples, bool coarse);
@@ -36,10 +35,10 @@ class Bookings {
 };
 
 // Gives the late queries that have none a fallback.
-void GiveFallbacks(std::vector<plan::PlannedQuery>& queries, const Network& network);
+void GiveFallbacks(std::vector<AllocatedQuery>& queries, const Network& network);
 
 // Reserves all the tuples of queries that have a fallback, as far as room was freed. A late query
 // also waits until it has whole tables and the others are `calm`. Returns whether any were.
-bool DropFallbacks(std::vector<plan::PlannedQuery>& queries, bool calm, const Network& network);
+bool DropFallbacks(std::vector<AllocatedQuery>& queries, bool calm, const Network& network);
 
 }  // namespace needlepoint::allocate

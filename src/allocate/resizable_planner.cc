@@ -17,47 +17,46 @@ namespace needlepoint::allocate {
 namespace {
 
 // The rest of planning numbers the serving stream nodes from 0, with no gaps.
-void OwnersToRanks(plan::Plan& plan) {
+void OwnersToRanks(Allocation& plan) {
   const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
-  for (plan::PlannedQuery& query : plan.queries) {
+  for (AllocatedQuery& query : plan.queries) {
     const auto found = std::ranges::find(ids, query.owner);
     query.owner = found == ids.end() ? kNoOwner : found - ids.begin();
   }
 }
 
-void OwnersToIds(plan::Plan& plan) {
+void OwnersToIds(Allocation& plan) {
   const std::vector<uint32_t> ids = plan.members.StreamsIn(kNever);
-  for (plan::PlannedQuery& query : plan.queries) query.owner = ids.at(query.owner);
+  for (AllocatedQuery& query : plan.queries) query.owner = ids.at(query.owner);
 }
 
 // Frees enough queries of the fullest nodes for empty ones to get their share.
-void ReleaseSurplus(std::vector<plan::PlannedQuery>& queries, size_t nodes) {
+void ReleaseSurplus(std::vector<AllocatedQuery>& queries, size_t nodes) {
   std::map<std::string, uint32_t> owners;
-  for (const plan::PlannedQuery& query : queries) owners[query.name] = query.owner;
+  for (const AllocatedQuery& query : queries) owners[query.name] = query.owner;
   const size_t share = (owners.size() + nodes - 1) / nodes;
   std::map<uint32_t, size_t> kept;
   for (auto& [name, owner] : owners) {
     if (++kept[owner] > share) owner = kNoOwner;
   }
-  for (plan::PlannedQuery& query : queries) query.owner = owners[query.name];
+  for (AllocatedQuery& query : queries) query.owner = owners[query.name];
 }
 
 // A smaller cluster cannot keep every promise, so all reservations shrink alike.
-void FitReservations(std::vector<plan::PlannedQuery>& queries, const Config& config) {
+void FitReservations(std::vector<AllocatedQuery>& queries, const Config& config) {
   double reserved = 0;
-  for (const plan::PlannedQuery& query : queries)
-    reserved += static_cast<double>(query.reservation);
+  for (const AllocatedQuery& query : queries) reserved += static_cast<double>(query.reservation);
   const auto room = static_cast<double>(CapacityOf(config).served);
   if (reserved <= room) return;
-  for (plan::PlannedQuery& query : queries) {
+  for (AllocatedQuery& query : queries) {
     query.reservation =
         static_cast<int64_t>(static_cast<double>(query.reservation) * room / reserved);
   }
 }
 
 // With more nodes, a reservation that lacks some expected tuples may grow as the budget has.
-void RestoreReservations(std::vector<plan::PlannedQuery>& queries, double growth) {
-  for (plan::PlannedQuery& query : queries) {
+void RestoreReservations(std::vector<AllocatedQuery>& queries, double growth) {
+  for (AllocatedQuery& query : queries) {
     if (query.fallback) continue;
     const int64_t most = std::llround(static_cast<double>(query.reservation) * growth);
     query.reservation = std::max(query.reservation, std::min(most, query.expected_tuples));
@@ -73,8 +72,8 @@ bool SplitsAlike(const query::Query& query, const Topology& one, const Topology&
 }
 
 // Whether one can take over from the other, even between a window and its `previous`.
-bool RunsAlike(const plan::PlannedQuery& one, const plan::PlannedQuery& other) {
-  const auto levels = [](const plan::Tap& tap) { return tap.source.shape.zoom_levels; };
+bool RunsAlike(const AllocatedQuery& one, const AllocatedQuery& other) {
+  const auto levels = [](const Tap& tap) { return tap.source.shape.zoom_levels; };
   return one.coarseness == other.coarseness &&
          wire::Encode(one.split.steps) == wire::Encode(other.split.steps) &&
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
@@ -99,21 +98,21 @@ class ResizablePlanner : public Planner {
     return decision;
   }
 
-  Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+  Decision Admit(const Allocation& current, const std::vector<Change>& changes,
                  Window from) override {
-    const std::optional<plan::Plan> ranked = Ranked(current);
+    const std::optional<Allocation> ranked = Ranked(current);
     Decision decision =
         For(current.members, from)->Admit(ranked ? *ranked : current, changes, from);
     OwnersToIds(decision.plan);
     return decision;
   }
 
-  absl::StatusOr<plan::Plan> ChangeMembers(plan::Plan plan, plan::Members members,
+  absl::StatusOr<Allocation> ChangeMembers(Allocation plan, plan::Members members,
                                            Window from) override {
     const plan::Members before = std::exchange(plan.members, std::move(members));
     const Network network = NetworkOf(plan.members);
     std::erase_if(plan.queries,
-                  [from](const plan::PlannedQuery& old) { return old.last_window < from; });
+                  [from](const AllocatedQuery& old) { return old.last_window < from; });
     plan.drains = plan::DrainsFrom(plan::DrainsFrom(plan.drains, before, from), plan.members, from);
     if (plan.members.switches.size() != before.switches.size()) {
       NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
@@ -126,10 +125,10 @@ class ResizablePlanner : public Planner {
     return Admit(plan, {}, from).plan;
   }
 
-  absl::StatusOr<plan::Plan> Resume(plan::Plan former) override {
+  absl::StatusOr<Allocation> Resume(Allocation former) override {
     OwnersToRanks(former);
     const std::shared_ptr<TrainedPlanner> planner = For(former.members, former.from);
-    NP_ASSIGN_OR_RETURN(plan::Plan plan, planner->Resume(std::move(former)));
+    NP_ASSIGN_OR_RETURN(Allocation plan, planner->Resume(std::move(former)));
     OwnersToIds(plan);
     return plan;
   }
@@ -139,16 +138,16 @@ class ResizablePlanner : public Planner {
     if (Adapts(config_)) log_.Add(name, version, window, usage);
   }
 
-  std::optional<plan::Plan> Replan(const plan::Plan& current) override {
+  std::optional<Allocation> Replan(const Allocation& current) override {
     if (!Adapts(config_)) return std::nullopt;
-    const std::optional<plan::Plan> ranked = Ranked(current);
-    std::optional<plan::Plan> plan =
+    const std::optional<Allocation> ranked = Ranked(current);
+    std::optional<Allocation> plan =
         For(current.members, current.from)->Replan(ranked ? *ranked : current);
     if (plan) OwnersToIds(*plan);
     return plan;
   }
 
-  std::string Explain(const plan::Plan& plan, const plan::PlannedQuery& query) override {
+  std::string Explain(const Allocation& plan, const AllocatedQuery& query) override {
     return Describe(plan, query, NetworkOf(plan.members));
   }
 
@@ -159,9 +158,9 @@ class ResizablePlanner : public Planner {
   }
 
   // None if ranks and ids are the same, which spares a copy.
-  static std::optional<plan::Plan> Ranked(const plan::Plan& plan) {
+  static std::optional<Allocation> Ranked(const Allocation& plan) {
     if (std::ranges::none_of(plan.members.streams, &plan::Member::IsRemoved)) return std::nullopt;
-    plan::Plan ranked = plan;
+    Allocation ranked = plan;
     OwnersToRanks(ranked);
     return ranked;
   }
@@ -196,13 +195,13 @@ class ResizablePlanner : public Planner {
   }
 
   // Filters on `switch` and `site` are compiled to lists of ids, which a new switch may belong on.
-  absl::Status MatchAgain(plan::Plan& plan, const Topology& before, const Network& network) const {
+  absl::Status MatchAgain(Allocation& plan, const Topology& before, const Network& network) const {
     bool changed = false;
-    for (plan::PlannedQuery& running : plan.queries) {
+    for (AllocatedQuery& running : plan.queries) {
       NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
       const query::Query& query = compiled.at(0);
       if (SplitsAlike(query, before, network.topology)) continue;
-      std::vector<plan::PlannedQuery> forms =
+      std::vector<AllocatedQuery> forms =
           AllCandidates(query, BestCandidate(query, training_, network), training_, network);
       const auto form = std::ranges::find_if(forms, std::bind_front(RunsAlike, running));
       if (form == forms.end()) {
@@ -211,8 +210,7 @@ class ResizablePlanner : public Planner {
             "afterwards",
             running.name);
       }
-      const bool alone =
-          std::ranges::count(plan.queries, running.name, &plan::PlannedQuery::name) == 1;
+      const bool alone = std::ranges::count(plan.queries, running.name, &AllocatedQuery::name) == 1;
       CountAs(std::move(*form), alone, running);
       changed = true;
     }

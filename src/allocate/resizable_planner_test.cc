@@ -29,7 +29,7 @@ class JoinTest : public testing::Test {
         fmt::format("q{}", number));
   }
 
-  absl::StatusOr<plan::Plan> Join() {
+  absl::StatusOr<Allocation> Join() {
     plan::Members members = plan_.members;
     members.topology.switches.push_back({"switch-5", 0});
     members.switches.push_back({"h:1", {{5}}});
@@ -39,14 +39,14 @@ class JoinTest : public testing::Test {
   static constexpr char kFourStreamNodes[] = "[stream]\nnodes = 4\nbudget = 4_000";
   static constexpr Window kReturn = 50;
 
-  plan::Plan WithTwoStreamNodesGone() {
+  Allocation WithTwoStreamNodesGone() {
     plan::Members members = plan_.members;
     for (const int id : {2, 3}) members.streams[id].terms = {{0, 4}};
     return Must(planner_->ChangeMembers(plan_, members, 5));
   }
 
   // They serve from kReturn on.
-  plan::Plan WithTwoStreamNodesBack(const plan::Plan& smaller, Window from) {
+  Allocation WithTwoStreamNodesBack(const Allocation& smaller, Window from) {
     plan::Members members = smaller.members;
     for (const int id : {2, 3}) members.streams[id].terms.push_back({kReturn});
     return Must(planner_->ChangeMembers(smaller, members, from));
@@ -56,13 +56,13 @@ class JoinTest : public testing::Test {
   static constexpr char kListed[] =
       R"(switch in {"switch-1", "switch-2", "switch-3", "switch-4"} and ip.ttl > 0)";
 
-  static void ExpectATapForEach(const plan::Plan& plan) {
+  static void ExpectATapForEach(const Allocation& plan) {
     ASSERT_EQ(plan.queries.size(), 2);
     EXPECT_NE(plan.queries[0].taps.at(0).id, plan.queries[1].taps.at(0).id);
   }
 
   std::unique_ptr<Planner> planner_;
-  plan::Plan plan_;
+  Allocation plan_;
 };
 
 TEST_F(JoinTest, QueriesThatWereCutToFitStillFit) {
@@ -72,10 +72,10 @@ TEST_F(JoinTest, QueriesThatWereCutToFitStillFit) {
 
 TEST_F(JoinTest, AQueryKeepsItsPinsAndWhatWasLearntOfIt) {
   Start(1);
-  plan::Tap& before = plan_.queries[0].taps.at(0);
+  Tap& before = plan_.queries[0].taps.at(0);
   before.load.crowding = 4;
-  const plan::Plan joined = Must(Join());
-  const plan::Tap& after = joined.queries[0].taps.at(0);
+  const Allocation joined = Must(Join());
+  const Tap& after = joined.queries[0].taps.at(0);
   EXPECT_NE(after.source.shape.match, before.source.shape.match);
   EXPECT_EQ(after.id, before.id);
   EXPECT_EQ(after.load.crowding, 4);
@@ -99,9 +99,9 @@ TEST_F(JoinTest, TwoVersionsThatNoLongerCountTheSameGetATapEach) {
 
 TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
   Start(4, kFourStreamNodes);
-  ASSERT_TRUE(std::ranges::none_of(plan_.queries, &plan::PlannedQuery::IsCoarse));
+  ASSERT_TRUE(std::ranges::none_of(plan_.queries, &AllocatedQuery::IsCoarse));
   const int64_t reserved = Reserved(plan_.queries);
-  const plan::Plan smaller = WithTwoStreamNodesGone();
+  const Allocation smaller = WithTwoStreamNodesGone();
   ASSERT_LT(Reserved(smaller.queries), reserved * 7 / 8);
 
   EXPECT_EQ(Reserved(WithTwoStreamNodesBack(smaller, 10).queries), Reserved(smaller.queries));
@@ -110,15 +110,15 @@ TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
 
 TEST_F(JoinTest, KnownBugReservationsGrowBackAfterAScheduledJoin) {
   Start(4, kFourStreamNodes);
-  const plan::Plan scheduled = WithTwoStreamNodesBack(WithTwoStreamNodesGone(), 10);
-  const plan::Plan joined = planner_->Admit(scheduled, {}, kReturn).plan;
+  const Allocation scheduled = WithTwoStreamNodesBack(WithTwoStreamNodesGone(), 10);
+  const Allocation joined = planner_->Admit(scheduled, {}, kReturn).plan;
   EXPECT_EQ(Reserved(planner_->Replan(joined).value_or(joined).queries), Reserved(plan_.queries));
 }
 
 TEST_F(JoinTest, KnownBugReservationsOfFallbacksGrowBackWithTheStreamNodes) {
   Start(20, kFourStreamNodes);
-  const auto for_fallbacks = [](plan::Plan plan) {
-    std::erase_if(plan.queries, [](const plan::PlannedQuery& query) { return !query.fallback; });
+  const auto for_fallbacks = [](Allocation plan) {
+    std::erase_if(plan.queries, [](const AllocatedQuery& query) { return !query.fallback; });
     return Reserved(plan.queries);
   };
   ASSERT_GT(for_fallbacks(plan_), 0);

@@ -31,7 +31,7 @@ constexpr double kMostKeysPerCell = 8;
 
 // Whether the last `count` windows were all under the present layout, and all show the symptom.
 template <typename Symptom>
-bool Persists(const plan::PlannedQuery& query, const History& history, int count, Symptom symptom) {
+bool Persists(const AllocatedQuery& query, const History& history, int count, Symptom symptom) {
   const auto shows = [&](const Observation& seen) {
     return seen.window >= query.revised_for && !seen.usage.exact && symptom(seen.usage);
   };
@@ -39,15 +39,15 @@ bool Persists(const plan::PlannedQuery& query, const History& history, int count
          std::all_of(history.recent.end() - count, history.recent.end(), shows);
 }
 
-bool IsNew(const plan::PlannedQuery& query, const History& history) {
+bool IsNew(const AllocatedQuery& query, const History& history) {
   return !query.live_tuples && std::ssize(history.recent) <= kCrowdedWindows;
 }
 
-bool MayTurnOutRestless(const plan::Tap& tap) {
+bool MayTurnOutRestless(const Tap& tap) {
   return tap.load.struggled && !tap.load.restless && tap.source.shape.kind == TableKind::kReduce;
 }
 
-bool IsStruggling(const plan::PlannedQuery& query, const History& history) {
+bool IsStruggling(const AllocatedQuery& query, const History& history) {
   const auto crowded = [](const fetch::Usage& usage) {
     return usage.throttled || std::ranges::any_of(usage.leaves, &LeafUsage::crowded_cells);
   };
@@ -63,8 +63,7 @@ bool IsStruggling(const plan::PlannedQuery& query, const History& history) {
 }
 
 // Of the tap's leaves, only the one that leads counts in the tap's measure.
-const LeafUsage* LastMeasured(const plan::PlannedQuery& query, const History& history,
-                              const plan::Tap& tap) {
+const LeafUsage* LastMeasured(const AllocatedQuery& query, const History& history, const Tap& tap) {
   const size_t leaf = MainLeafOf(tap, query);
   for (const Observation& seen : boost::adaptors::reverse(history.recent)) {
     if (seen.window < query.revised_for) break;
@@ -75,7 +74,7 @@ const LeafUsage* LastMeasured(const plan::PlannedQuery& query, const History& hi
 }
 
 // Those that were close in both of the last two windows: an attack's first may be close by chance.
-std::vector<Prefix> HoveringHosts(const History& history, const plan::Tap& tap) {
+std::vector<Prefix> HoveringHosts(const History& history, const Tap& tap) {
   const auto close_in = [&](const Observation& seen) {
     const auto leaf = std::ranges::find(seen.usage.leaves, tap.id, &LeafUsage::tap);
     return leaf != seen.usage.leaves.end() ? leaf->close_hosts : std::vector<Prefix>();
@@ -94,7 +93,7 @@ struct Given {
   bool counts_packets = true;  // kDistinct: repeats of a pair count too.
 };
 
-Given GivenTo(const plan::Tap& tap, const program::Program& program) {
+Given GivenTo(const Tap& tap, const program::Program& program) {
   Given given{.sample_shift = tap.sample_shift};
   const auto view = std::ranges::find(program.views, tap.id, &program::View::tap);
   if (view == program.views.end()) return given;
@@ -107,8 +106,8 @@ Given GivenTo(const plan::Tap& tap, const program::Program& program) {
   return given;
 }
 
-void MeasureVolume(const LeafUsage& usage, const Given& given, plan::Tap& tap) {
-  plan::Load& load = tap.load;
+void MeasureVolume(const LeafUsage& usage, const Given& given, Tap& tap) {
+  Load& load = tap.load;
   const double counted = std::ldexp(static_cast<double>(usage.packets), given.sample_shift);
   const auto in_cells = static_cast<double>(usage.cell_volume);
   const double per_packet = load.volume > 0 && load.packets > 0 ? load.volume / load.packets : 0;
@@ -130,8 +129,7 @@ void MeasureVolume(const LeafUsage& usage, const Given& given, plan::Tap& tap) {
 }
 
 // Linear counting: the share of cells left empty tells how many keys fell into them.
-void MeasureKeys(const LeafUsage& usage, const Given& given, const Network& network,
-                 plan::Load& load) {
+void MeasureKeys(const LeafUsage& usage, const Given& given, const Network& network, Load& load) {
   const double empty = 1 - usage.busiest_entries_used / std::max(given.entries, 1.0);
   const bool full = empty <= std::exp(-kMostKeysPerCell);
   const double keys = given.entries * (full ? kMostKeysPerCell : -std::log(empty));
@@ -140,7 +138,7 @@ void MeasureKeys(const LeafUsage& usage, const Given& given, const Network& netw
   load.keys = full ? load.packets : load.key_sightings;
 }
 
-void Measure(const LeafUsage& usage, const Given& given, const Network& network, plan::Tap& tap) {
+void Measure(const LeafUsage& usage, const Given& given, const Network& network, Tap& tap) {
   if (usage.packets != program::kUnbounded && usage.cell_volume != program::kUnbounded) {
     MeasureVolume(usage, given, tap);
     MeasureKeys(usage, given, network, tap.load);
@@ -150,8 +148,8 @@ void Measure(const LeafUsage& usage, const Given& given, const Network& network,
 }
 
 // For what the volumes alone do not explain.
-void Relieve(const LeafUsage& usage, bool grew, plan::Tap& tap) {
-  plan::Load& load = tap.load;
+void Relieve(const LeafUsage& usage, bool grew, Tap& tap) {
+  Load& load = tap.load;
   load.rows = std::max(load.rows, usage.pins_wanted / 2.0);
   load.struggled = true;
   load.restless |= usage.keys_in_doubt > 0 && !grew && tap.source.shape.kind == TableKind::kReduce;
@@ -170,21 +168,21 @@ bool Differs(double before, double after, double noticeable) {
          (after > kGrowth * before || before > kShrinkage * after);
 }
 
-bool DiffersMuch(const plan::PlannedQuery& before, const plan::PlannedQuery& after) {
-  const auto moved = [](const plan::Tap& a, const plan::Tap& b) {
-    const auto differs = [&](int64_t plan::Room::*part) {
+bool DiffersMuch(const AllocatedQuery& before, const AllocatedQuery& after) {
+  const auto moved = [](const Tap& a, const Tap& b) {
+    const auto differs = [&](int64_t Room::*part) {
       // Spills come and go with single flows, so one quiet window is no reason for a plan.
-      if (part == &plan::Room::spills && b.want.spills < a.want.spills) return false;
+      if (part == &Room::spills && b.want.spills < a.want.spills) return false;
       return Differs(static_cast<double>(a.want.*part), static_cast<double>(b.want.*part),
                      kNoticeableCells);
     };
-    return std::ranges::any_of(plan::kRoomParts, differs);
+    return std::ranges::any_of(kRoomParts, differs);
   };
   return !std::ranges::equal(before.taps, after.taps, std::not_fn(moved));
 }
 
 // The query with its room as it is, if its reservation no longer suits what it takes.
-std::optional<Revision> Reprice(plan::PlannedQuery query, const plan::PlannedQuery& revised,
+std::optional<Revision> Reprice(AllocatedQuery query, const AllocatedQuery& revised,
                                 const Network& network) {
   const int64_t error = std::abs(revised.Demand() - query.Demand());
   if (error * kPriceErrorDivisor <= query.Demand() ||
@@ -197,17 +195,16 @@ std::optional<Revision> Reprice(plan::PlannedQuery query, const plan::PlannedQue
   return Revision{std::move(query), guessed};
 }
 
-bool GainsRoom(const plan::Tap& before, const plan::Tap& after) {
-  const auto gains = [&](int64_t plan::Room::*part) {
+bool GainsRoom(const Tap& before, const Tap& after) {
+  const auto gains = [&](int64_t Room::*part) {
     return 2 * after.need.*part > 3 * before.need.*part ||
            2 * after.want.*part > 3 * before.want.*part;
   };
-  return std::ranges::any_of(plan::kRoomParts, gains) ||
-         after.crowded.size() > before.crowded.size() ||
+  return std::ranges::any_of(kRoomParts, gains) || after.crowded.size() > before.crowded.size() ||
          (after.load.struggled && !before.load.struggled) || after.parts < before.parts;
 }
 
-int64_t UsualTuples(const plan::PlannedQuery& query, const History& history) {
+int64_t UsualTuples(const AllocatedQuery& query, const History& history) {
   std::vector<int64_t> tuples;
   bool helped = query.coarse;  // By more tuples; an overflow takes any number, and stays one.
   for (const Observation& seen : history.recent) {
@@ -223,7 +220,7 @@ int64_t UsualTuples(const plan::PlannedQuery& query, const History& history) {
   return helped ? median : std::min(median, query.live_tuples.value_or(query.expected_tuples));
 }
 
-bool HasFixedThreshold(const plan::PlannedQuery& query) {
+bool HasFixedThreshold(const AllocatedQuery& query) {
   return bounds::LeafWithThreshold(query.split) != nullptr;
 }
 
@@ -239,20 +236,20 @@ double BusiestPackets(const History& history) {
   return packets;
 }
 
-std::optional<Revision> Revise(const plan::PlannedQuery& query, const History& history, bool small,
+std::optional<Revision> Revise(const AllocatedQuery& query, const History& history, bool small,
                                const program::Program& program, const Network& network) {
   if (history.recent.empty() || history.recent.back().window < query.revised_for)
     return std::nullopt;
   const bool struggling = !query.coarse && IsStruggling(query, history);
   Revision revision{query, struggling};
-  plan::PlannedQuery& revised = revision.query;
+  AllocatedQuery& revised = revision.query;
   bool outgrown = false;
-  for (plan::Tap& tap : revised.taps) {
+  for (Tap& tap : revised.taps) {
     const LeafUsage* usage = LastMeasured(query, history, tap);
     if (usage == nullptr) continue;
     const double volume = tap.load.volume * tap.load.cell_share;
     Measure(*usage, GivenTo(tap, program), network, tap);
-    if (tap.role == plan::Role::kLeader && !HasFixedThreshold(query) && usage->threshold > 0) {
+    if (tap.role == Role::kLeader && !HasFixedThreshold(query) && usage->threshold > 0) {
       tap.threshold = usage->threshold;
     }
     if (struggling) Relieve(*usage, tap.load.volume * tap.load.cell_share > kGrowth * volume, tap);
@@ -264,7 +261,7 @@ std::optional<Revision> Revise(const plan::PlannedQuery& query, const History& h
     outgrown |= tap.load.small && !small;
   }
   bool watches = false;
-  for (plan::Tap& tap : revised.taps) {
+  for (Tap& tap : revised.taps) {
     tap.load.small &= !outgrown;
     watches |= NoteCloseHosts(HoveringHosts(history, tap), network, tap);
   }
@@ -272,7 +269,7 @@ std::optional<Revision> Revise(const plan::PlannedQuery& query, const History& h
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;
   Size(revised, network);
   for (size_t i = 0; i < query.taps.size(); ++i) {
-    plan::Tap& tap = revised.taps[i];
+    Tap& tap = revised.taps[i];
     if (outgrown || tap.isolated != query.taps[i].isolated) tap.parts = PartsFor(tap, network);
   }
 

@@ -9,15 +9,15 @@
 namespace needlepoint::allocate {
 
 struct Revision {
-  plan::PlannedQuery query;  // Sized anew.
-  bool urgent = false;       // Its results are inexact, or its room was only a guess.
+  AllocatedQuery query;  // Sized anew.
+  bool urgent = false;   // Its results are inexact, or its room was only a guess.
 };
 
 // The most packets that a switch was last seen to count for one of the query's taps.
 double BusiestPackets(const History& history);
 
 // None if the query is laid out well enough. `small` says that the network still is.
-std::optional<Revision> Revise(const plan::PlannedQuery& query, const History& history, bool small,
+std::optional<Revision> Revise(const AllocatedQuery& query, const History& history, bool small,
                                const program::Program& program, const Network& network);
 
 }  // namespace needlepoint::allocate

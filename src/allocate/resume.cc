@@ -11,8 +11,8 @@
 namespace needlepoint::allocate {
 namespace {
 
-bool CountsAlike(const plan::PlannedQuery& one, const plan::PlannedQuery& other) {
-  const auto method = [](const plan::Tap& tap) {
+bool CountsAlike(const AllocatedQuery& one, const AllocatedQuery& other) {
+  const auto method = [](const Tap& tap) {
     return std::tie(tap.role, tap.measure, tap.source.shape.kind, tap.source.shape.zoom_levels);
   };
   return one.split.leaves.size() == other.split.leaves.size() &&
@@ -20,27 +20,25 @@ bool CountsAlike(const plan::PlannedQuery& one, const plan::PlannedQuery& other)
 }
 
 // The whole candidate that counts as the query did.
-absl::StatusOr<plan::PlannedQuery> FormOf(const plan::PlannedQuery& former,
-                                          const query::Query& query, const Training& training,
-                                          const Network& network) {
-  plan::PlannedQuery best = BestCandidate(query, training, network);
+absl::StatusOr<AllocatedQuery> FormOf(const AllocatedQuery& former, const query::Query& query,
+                                      const Training& training, const Network& network) {
+  AllocatedQuery best = BestCandidate(query, training, network);
   if (CountsAlike(former, best)) return best;
-  for (plan::PlannedQuery& form : AllCandidates(query, best, training, network)) {
+  for (AllocatedQuery& form : AllCandidates(query, best, training, network)) {
     if (CountsAlike(former, form)) return std::move(form);
   }
   return BadInput("the query {} is now split differently", former.name);
 }
 
-absl::Status Resume(plan::PlannedQuery& running, const Training& training, const Network& network) {
+absl::Status Resume(AllocatedQuery& running, const Training& training, const Network& network) {
   NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
   if (compiled.size() != 1) return BadInput("the text of {} is not one query", running.name);
-  NP_ASSIGN_OR_RETURN(plan::PlannedQuery form,
-                      FormOf(running, compiled.front(), training, network));
+  NP_ASSIGN_OR_RETURN(AllocatedQuery form, FormOf(running, compiled.front(), training, network));
   running.labels = form.labels;
   running.meaning = form.meaning;
   running.trained_tuples = form.trained_tuples;
   for (size_t i = 0; i < running.taps.size(); ++i) {
-    plan::Tap& tap = running.taps[i];
+    Tap& tap = running.taps[i];
     tap.id = form.taps[i].id;
     tap.first = true;
     tap.inherited_spills = tap.need.spills;
@@ -51,10 +49,10 @@ absl::Status Resume(plan::PlannedQuery& running, const Training& training, const
 }
 
 // From the cut that it had on. Placement is a heuristic, so a shallower one may do if none does.
-absl::Status LayOutAsBefore(plan::Plan& plan, const Training& training, const Network& network) {
+absl::Status LayOutAsBefore(Allocation& plan, const Training& training, const Network& network) {
   const Margin margin(Margin::Use::kSpareRoom, plan, network);
   if (LayOut(plan, training, network, margin).ok()) return absl::OkStatus();
-  plan::Plan uncut = plan;
+  Allocation uncut = plan;
   uncut.spare_cut = 0;
   NP_RETURN_IF_ERROR(LayOut(uncut, training, network));
   plan = std::move(uncut);
@@ -63,7 +61,7 @@ absl::Status LayOutAsBefore(plan::Plan& plan, const Training& training, const Ne
 
 }  // namespace
 
-absl::StatusOr<plan::Plan> ResumePlan(plan::Plan former, const Training& training,
+absl::StatusOr<Allocation> ResumePlan(Allocation former, const Training& training,
                                       const Network& network) {
   std::vector<absl::Status> resumed(former.queries.size());
   ForEach(resumed.size(),

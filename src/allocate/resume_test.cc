@@ -16,13 +16,13 @@ class ResumeTest : public testing::Test {
                            scenario_->SampleTraining(300'000));
   }
   // `body` has a place for each query's number.
-  plan::Plan First(const Config& config, int count, const std::string& body) const {
+  Allocation First(const Config& config, int count, const std::string& body) const {
     std::vector<query::Query> queries;
     queries.reserve(count);
     for (int i = 0; i < count; ++i)
       queries.push_back(
           query::CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("q{}", i)));
-    plan::Plan plan = PlannerFor(config)->Start(queries, 0, 1).plan;
+    Allocation plan = PlannerFor(config)->Start(queries, 0, 1).plan;
     plan.program = {.secret = 1};
     return plan;
   }
@@ -33,11 +33,11 @@ class ResumeTest : public testing::Test {
 TEST_F(ResumeTest, CoarseQueriesKeepTheirBoundsAndViews) {
   Config config = scenario_->config();
   config.budget = 20'000;
-  const plan::Plan former = First(
+  const Allocation former = First(
       config, 40, "packets | filter ip.ttl > {} | reduce n = count() by ip.src | filter n > 3");
-  ASSERT_TRUE(std::ranges::any_of(former.queries, &plan::PlannedQuery::coarse));
-  plan::Plan plan = Must(PlannerFor(config)->Resume(former));
-  for (plan::PlannedQuery& query : plan.queries) query.taps.at(0).inherited_spills.reset();
+  ASSERT_TRUE(std::ranges::any_of(former.queries, &AllocatedQuery::coarse));
+  Allocation plan = Must(PlannerFor(config)->Resume(former));
+  for (AllocatedQuery& query : plan.queries) query.taps.at(0).inherited_spills.reset();
   EXPECT_TRUE(wire::Encode(plan.queries) == wire::Encode(former.queries));
   EXPECT_FALSE(plan.program.views.empty());
 }
@@ -49,15 +49,15 @@ TEST_F(ResumeTest, MirrorsThatFillTheAgentsMemoryStayWhole) {
       R"(packets | filter udp.length > {} and payload contains "wget" | distinct ip.src)";
   Config twice = config;  // Mirrors could once need all of it, as they may now need half of this.
   twice.limits.agent_memory_bytes = 2 * config.limits.agent_memory_bytes;
-  plan::Plan former = First(twice, 40, body);
-  std::erase_if(former.queries, std::mem_fn(&plan::PlannedQuery::IsCoarse));
+  Allocation former = First(twice, 40, body);
+  std::erase_if(former.queries, std::mem_fn(&AllocatedQuery::IsCoarse));
   former.queries.resize(former.queries.size() * 3 / 4);
-  const auto whole = [](const plan::Plan& plan) {
-    return std::ranges::count(plan.queries, false, &plan::PlannedQuery::IsCoarse);
+  const auto whole = [](const Allocation& plan) {
+    return std::ranges::count(plan.queries, false, &AllocatedQuery::IsCoarse);
   };
   ASSERT_LT(whole(First(config, 40, body)), whole(former));
   const std::unique_ptr<Planner> planner = PlannerFor(config);
-  const plan::Plan plan = Must(planner->Resume(former));
+  const Allocation plan = Must(planner->Resume(former));
   EXPECT_EQ(whole(plan), whole(former));
   EXPECT_EQ(plan.queries[0].taps[0].need, former.queries[0].taps[0].need);
 
@@ -72,7 +72,7 @@ TEST_F(ResumeTest, MirrorsThatFillTheAgentsMemoryStayWhole) {
 
 TEST_F(ResumeTest, FailsOnSwitchesThatAreTooSmall) {
   Config config = scenario_->config();
-  const plan::Plan former =
+  const Allocation former =
       First(config, 20, "packets | filter ip.ttl > {} | reduce n = count() by ip.src");
   config.limits.stages = 2;
   EXPECT_TRUE(absl::IsResourceExhausted(PlannerFor(config)->Resume(former).status()));

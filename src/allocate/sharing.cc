@@ -14,7 +14,7 @@ namespace needlepoint::allocate {
 namespace {
 
 using program::TableKind;
-using Taps = std::vector<const plan::Tap*>;
+using Taps = std::vector<const Tap*>;
 
 constexpr double kEvenShare = 0.15;   // Of a tap's room, spread without regard to training.
 constexpr double kMostSlack = 4;      // Times its room, for a tap whose traffic could be anywhere.
@@ -40,7 +40,7 @@ class Cutter {
         trained_(!training.empty()),
         selection_(training.index().Select(source_.shape, source_.scope_field)),
         all_nets_(WeightOf(Prefix::All(false)).nets + WeightOf(Prefix::All(true)).nets) {
-    for (const plan::Tap* tap : taps) {
+    for (const Tap* tap : taps) {
       Weight& total = totals_.emplace_back();
       for (const Prefix& prefix : tap->source.scope) total.Add(WeightOf(prefix), 1);
       for (const Prefix& host : CloseHostsOf(*tap)) {
@@ -169,7 +169,7 @@ class Cutter {
     weights_[open->second].Add(weight, 1);
   }
 
-  bool IsCrowded(const Atom& atom, const plan::Tap& tap) const {
+  bool IsCrowded(const Atom& atom, const Tap& tap) const {
     return std::ranges::any_of(tap.crowded, [&](const Prefix& crowded) {
       return std::ranges::any_of(atom.routes,
                                  [&](const Prefix& route) { return crowded.Contains(route); });
@@ -180,7 +180,7 @@ class Cutter {
   double MostShare(const Atom& atom, uint32_t tap) const {
     double most = 1;
     for (const Atom::Reader& other : atom.readers) {
-      const plan::Load& load = taps_[other.tap]->load;
+      const Load& load = taps_[other.tap]->load;
       if (!load.IsLive() || totals_[other.tap].all >= totals_[tap].all) continue;
       most = std::min(most, kMostSlack * load.packets / std::max(taps_[tap]->load.packets, 1.0));
     }
@@ -234,7 +234,7 @@ bool Overlap(const std::vector<Prefix>& a, const std::vector<Prefix>& b) {
 // that overlap go to different tables.
 void AddLayers(const Taps& taps, std::vector<SharedTable>& tables) {
   std::map<std::vector<Prefix>, Taps> by_scope;
-  for (const plan::Tap* tap : taps) by_scope[tap->source.scope].push_back(tap);
+  for (const Tap* tap : taps) by_scope[tap->source.scope].push_back(tap);
   const auto first = std::ssize(tables);
   for (const auto& [scope, readers] : by_scope) {
     const auto clashes = [&, &routes = scope](const Atom& atom) {
@@ -245,7 +245,7 @@ void AddLayers(const Taps& taps, std::vector<SharedTable>& tables) {
     });
     if (layer == tables.end()) layer = tables.emplace(tables.end());
     Atom& atom = layer->atoms.emplace_back(Atom{.routes = scope});
-    for (const plan::Tap* tap : readers) {
+    for (const Tap* tap : readers) {
       atom.readers.push_back({static_cast<uint32_t>(layer->taps.size())});
       layer->taps.push_back(tap);
     }
@@ -254,27 +254,27 @@ void AddLayers(const Taps& taps, std::vector<SharedTable>& tables) {
 
 }  // namespace
 
-std::string SharingKey(const plan::Tap& tap, const Network& network) {
+std::string SharingKey(const Tap& tap, const Network& network) {
   const split::Source& source = tap.source;
   // A baseline's tuples are the same whether or not its mirrors are shared. Its zoomed taps may
   // outlast it, and cannot be.
   const bool shares = network.config.levers.share && source.shape.zoom_levels.empty() &&
                       (!network.IsBaseline() || source.shape.kind == TableKind::kMirror);
-  return wire::Encode(source.shape, source.scope_field, SpansRegions(source),
-                      plan::SharingClass(tap), shares ? 0 : tap.id);
+  return wire::Encode(source.shape, source.scope_field, SpansRegions(source), SharingClass(tap),
+                      shares ? 0 : tap.id);
 }
 
-std::vector<SharedTable> Share(const std::vector<plan::PlannedQuery>& queries,
-                               const Training& training, const Network& network) {
+std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const Training& training,
+                               const Network& network) {
   absl::flat_hash_set<uint64_t> early;  // Two versions of a query may have one tap and view.
-  for (const plan::PlannedQuery& query : queries) {
-    for (const plan::Tap& tap : query.taps) {
+  for (const AllocatedQuery& query : queries) {
+    for (const Tap& tap : query.taps) {
       if (!tap.late) early.insert(tap.id);
     }
   }
   std::map<std::pair<bool, std::string>, Taps> groups;
-  for (const plan::PlannedQuery& query : queries) {
-    for (const plan::Tap& tap : query.taps)
+  for (const AllocatedQuery& query : queries) {
+    for (const Tap& tap : query.taps)
       groups[{!early.contains(tap.id), SharingKey(tap, network)}].push_back(&tap);
   }
   std::vector<SharedTable> tables;

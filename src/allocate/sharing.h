@@ -23,16 +23,16 @@ struct Atom {
 };
 
 struct SharedTable {
-  std::vector<const plan::Tap*> taps;  // They all have the table's shape and scope field.
+  std::vector<const Tap*> taps;  // They all have the table's shape and scope field.
   std::vector<Atom> atoms;
   bool late = false;  // Late queries share tables only with each other.
 };
 
 // The tables point into `queries`. Their order does not depend on that of the queries.
-std::vector<SharedTable> Share(const std::vector<plan::PlannedQuery>& queries,
-                               const Training& training, const Network& network);
+std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const Training& training,
+                               const Network& network);
 
 // Taps with equal keys may share a table.
-std::string SharingKey(const plan::Tap& tap, const Network& network);
+std::string SharingKey(const Tap& tap, const Network& network);
 
 }  // namespace needlepoint::allocate

@@ -14,7 +14,7 @@ TEST(Sharing, QueriesAreAdmittedBesideThoseThatABaselineHasZoomed) {
   };
   const auto queries = query::CompileText(R"(query a = new_tcp_connections(0.0.0.0/1, n = 40);
                                       query b = new_tcp_connections(128.0.0.0/1, n = 40);)");
-  const plan::Plan plan = planner(Strategy::kFixedRefinement)->Start(queries, 0, 1).plan;
+  const Allocation plan = planner(Strategy::kFixedRefinement)->Start(queries, 0, 1).plan;
   ASSERT_FALSE(plan.queries.at(1).taps.at(0).source.shape.zoom_levels.empty());
   const Change add = {.name = "total",
                       .query = query::CompileBody("packets | reduce n = count()", "total")};

@@ -64,15 +64,14 @@ constexpr int64_t kMirrorBurst = 1'024;
 constexpr uint32_t kBaselineSampling = 2'000;
 
 // Enough for a small network's every packet.
-constexpr plan::Room kSmallRoom = {
-    .cells = 1'024, .pins = 128, .cache_slots = 8'192, .burst = 65'536};
+constexpr Room kSmallRoom = {.cells = 1'024, .pins = 128, .cache_slots = 8'192, .burst = 65'536};
 constexpr double kSmallSharesOfMirrors = 8;
 
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
 
-double Thresholds(const plan::Tap& tap) {
+double Thresholds(const Tap& tap) {
   const double busiest_origin = std::min(1.0, tap.load.busiest_share + 1 / tap.origins);
   return tap.load.volume * tap.load.cell_share * busiest_origin /
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
@@ -80,8 +79,8 @@ double Thresholds(const plan::Tap& tap) {
 
 // Whether keys that share a cell would stay in doubt: the threshold leaves the switches no slack,
 // or most keys are near it, and there are too many spills to tell them apart by.
-bool NeedsSparseCells(const plan::Tap& tap, const Network& network) {
-  const plan::Load& load = tap.load;
+bool NeedsSparseCells(const Tap& tap, const Network& network) {
+  const Load& load = tap.load;
   const bool no_slack = tap.source.shape.kind == TableKind::kDistinct &&
                         static_cast<double>(tap.threshold) < network.Switches();
   const bool spills_fit =
@@ -89,8 +88,8 @@ bool NeedsSparseCells(const plan::Tap& tap, const Network& network) {
   return !load.small && !spills_fit && (no_slack || kPinReach * Thresholds(tap) > 2 * load.keys);
 }
 
-void SizeLeader(plan::Tap& tap, const Network& network) {
-  const plan::Load& load = tap.load;
+void SizeLeader(Tap& tap, const Network& network) {
+  const Load& load = tap.load;
   const auto cells = [&](double per_threshold) {
     return Whole(
         std::min(per_threshold * Thresholds(tap), per_threshold * load.keys + kFewestCells));
@@ -118,7 +117,7 @@ void SizeLeader(plan::Tap& tap, const Network& network) {
 
 // A follower is often compared with its leader, so its cells should be as quiet where that is
 // cheap.
-void SizeFollower(plan::Tap& tap, const plan::Tap& leader) {
+void SizeFollower(Tap& tap, const Tap& leader) {
   const double quiet =
       kWantedHotCellsPerThreshold * tap.load.packets / std::max(1.0, PacketsAtThreshold(leader));
   const int64_t cheap = std::min(8 * leader.want.cells, kMostSpareCells);
@@ -132,19 +131,19 @@ void SizeFollower(plan::Tap& tap, const plan::Tap& leader) {
   tap.want.pins = leader.want.pins;
 }
 
-void SizeWhole(plan::Tap& tap) {
+void SizeWhole(Tap& tap) {
   tap.need.cells = Whole(tap.load.crowding * tap.load.busiest_keys);
   tap.want.cells = Whole(kCellsPerKey * static_cast<double>(tap.need.cells));
   tap.want.pins = kFewestWantedPins;
   // Without these, newcomers could take all that tells apart two keys in one cell.
   if (tap.source.shape.keys.empty()) return;
-  if (tap.load.busiest_keys <= plan::kFewKeys) tap.want.pins += Whole(1.5 * tap.load.busiest_keys);
+  if (tap.load.busiest_keys <= kFewKeys) tap.want.pins += Whole(1.5 * tap.load.busiest_keys);
   tap.need.pins = kFewestPins;
   tap.need.burst = kFewestSpills;
 }
 
 // Each zoomed prefix takes a block of cells.
-void SizeZooms(plan::Tap& tap) {
+void SizeZooms(Tap& tap) {
   const std::vector<uint8_t>& levels = tap.source.shape.zoom_levels;
   const auto depth = static_cast<double>(levels.size());
   for (const auto& [room, spare] : {std::pair(&tap.need, 1), std::pair(&tap.want, 4)}) {
@@ -154,8 +153,7 @@ void SizeZooms(plan::Tap& tap) {
 }
 
 // A verdict costs about as many tuples as the threshold has samples, and one node must afford it.
-uint8_t SampleShiftFor(const plan::Tap& leader, const plan::PlannedQuery& query,
-                       const Network& network) {
+uint8_t SampleShiftFor(const Tap& leader, const AllocatedQuery& query, const Network& network) {
   int64_t threshold = leader.threshold;
   for (const bounds::Leaf& leaf : query.split.leaves) {
     // A second, lower threshold is tested for few keys, and may have half the samples.
@@ -169,17 +167,17 @@ uint8_t SampleShiftFor(const plan::Tap& leader, const plan::PlannedQuery& query,
   return std::min<int>(shift, program::kMaxSampleShift);
 }
 
-void ChooseSampling(plan::Tap& tap, const plan::PlannedQuery& query, const Network& network) {
-  const plan::Tap* leader = LeaderOf(query);
+void ChooseSampling(Tap& tap, const AllocatedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
   tap.sample_shift = 0;
   tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling : 1;
   if (tap.source.shape.kind != TableKind::kDistinct || tap.load.small || network.IsBaseline())
     return;
-  if (tap.role == plan::Role::kLeader && !tap.exact_counts && !tap.source.shape.anonymous &&
+  if (tap.role == Role::kLeader && !tap.exact_counts && !tap.source.shape.anonymous &&
       network.config.levers.sampled_distinct) {
     tap.sample_shift = SampleShiftFor(tap, query, network);
   }
-  if (tap.role == plan::Role::kFollower && network.config.levers.pins) {
+  if (tap.role == Role::kFollower && network.config.levers.pins) {
     // Thinning also bypasses the cache, so it must cut the spills by more than the cache would.
     const double proof = kSpillsPerElement * static_cast<double>(tap.threshold);
     const double by_leader =
@@ -192,8 +190,8 @@ void ChooseSampling(plan::Tap& tap, const plan::PlannedQuery& query, const Netwo
   }
 }
 
-void SizeDistinct(plan::Tap& tap, const plan::Tap* leader, const Network& network) {
-  const plan::Load& load = tap.load;
+void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
+  const Load& load = tap.load;
   // Opens seldom repeat a pair, but a sampled count has no margin for those that do.
   const bool repeats = !split::OnlyOpens(tap.source.shape);
   const bool cached = repeats || tap.sample_shift > 0;
@@ -204,18 +202,18 @@ void SizeDistinct(plan::Tap& tap, const plan::Tap* leader, const Network& networ
   const double sampled = leader == nullptr ? 0 : PacketsAtThreshold(*leader) / tap.thinning;
   const double attack = std::min(std::ldexp(sampled, -tap.sample_shift), 2 * kSampledThreshold);
   // Where most keys stay quiet, a lost spill only weakens a lower bound that is seldom asked for.
-  const bool all_read = tap.role == plan::Role::kWhole;
+  const bool all_read = tap.role == Role::kWhole;
   const double fair = network.SpillsPerWindow() / kSpillingLeaders;
   tap.need.spills = Whole(all_read ? pairs : std::min(pairs / 16, fair));
-  if (tap.role == plan::Role::kFollower) tap.load.rows = leader->load.rows;
+  if (tap.role == Role::kFollower) tap.load.rows = leader->load.rows;
   tap.need.burst = kFewestSpills;
   // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
   // through.
-  tap.want.spills = Whole((tap.role == plan::Role::kFollower ? 3 : 1.25) * pairs);
+  tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
   if (load.spills) tap.want.spills = std::min(tap.want.spills, Whole(2 * *load.spills));
   // An attack of another kind can crowd a leader's cells, and only their spills can clear them.
   tap.want.burst =
-      Whole(tap.role == plan::Role::kLeader ? 2 * kSampledThreshold : attack) + 4 * kFewestSpills;
+      Whole(tap.role == Role::kLeader ? 2 * kSampledThreshold : attack) + 4 * kFewestSpills;
   if (tap.source.shape.anonymous) {
     // A repeat enters where its pair did, and so breaks a low cutoff. The most repeated pairs come
     // early, so a small cache stops most of that.
@@ -230,7 +228,7 @@ void SizeDistinct(plan::Tap& tap, const plan::Tap* leader, const Network& networ
   tap.want.cache_slots = Whole(load.crowding * ((repeats ? 3 : 1) * pairs + attack));
 }
 
-void SizeSpills(plan::Tap& tap, const plan::Tap* leader, const Network& network) {
+void SizeSpills(Tap& tap, const Tap* leader, const Network& network) {
   const double busiest = tap.load.packets * tap.load.busiest_share / tap.thinning;
   const TableKind kind = tap.source.shape.kind;
   if (kind == TableKind::kDistinct) return SizeDistinct(tap, leader, network);
@@ -245,7 +243,7 @@ void SizeSpills(plan::Tap& tap, const plan::Tap* leader, const Network& network)
       tap.load.busiest_keys / static_cast<double>(std::max(tap.need.cells, kFewestCells));
   // Under a threshold, pins and seats take the heavy keys, and each of the others has few packets.
   const double most =
-      tap.role == plan::Role::kWhole ? kLargestAmount : kSpillsPerKey * tap.load.busiest_keys;
+      tap.role == Role::kWhole ? kLargestAmount : kSpillsPerKey * tap.load.busiest_keys;
   const double unseated = std::min(1.5 * busiest, most);
   tap.want.spills = Whole(unseated * std::min(1.0, collided));
   if (const std::optional<double> seen = tap.load.spills) {
@@ -259,7 +257,7 @@ void SizeSpills(plan::Tap& tap, const plan::Tap* leader, const Network& network)
   }
 }
 
-void ApplyFloors(plan::Tap& tap, const Network& network) {
+void ApplyFloors(Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
   const bool zooms = !shape.zoom_levels.empty();
   tap.need.cells = std::max(tap.need.cells, kFewestCells);
@@ -281,17 +279,17 @@ void ApplyFloors(plan::Tap& tap, const Network& network) {
 }
 
 // What is spare is cut for all taps alike, so a want that can never be met would starve the others.
-void LimitWants(plan::Tap& tap, const SwitchLimits& limits) {
+void LimitWants(Tap& tap, const SwitchLimits& limits) {
   const program::Prices prices = program::PricesOf(tap.source.shape, limits);
-  for (const auto& [part, price] : {std::pair(&plan::Room::cells, prices.cell),
-                                    std::pair(&plan::Room::cache_slots, prices.cache_slot)}) {
+  for (const auto& [part, price] :
+       {std::pair(&Room::cells, prices.cell), std::pair(&Room::cache_slots, prices.cache_slot)}) {
     const int64_t spare = limits.register_bits_per_stage / std::max<int64_t>(price, 1);
     tap.want.*part = std::min(tap.want.*part, tap.need.*part + spare);
   }
 }
 
 // With few collisions, incumbents count nearly everything and the spills of the rest stay whole.
-void Isolate(plan::Tap& tap, const Network& network) {
+void Isolate(Tap& tap, const Network& network) {
   const SwitchLimits& limits = network.config.limits;
   const int64_t cells = Whole(kIsolatingCellsPerKey * tap.load.busiest_keys);
   const int64_t bits = cells * program::PricesOf(tap.source.shape, limits).cell;
@@ -300,31 +298,28 @@ void Isolate(plan::Tap& tap, const Network& network) {
 }
 
 // A higher bound saves cells by itself. It also lets a query do without some of the rest.
-void CutRoom(plan::Tap& tap, uint8_t coarseness) {
-  const auto cut = [&](int64_t plan::Room::*part, int64_t floor) {
+void CutRoom(Tap& tap, uint8_t coarseness) {
+  const auto cut = [&](int64_t Room::*part, int64_t floor) {
     int64_t& need = tap.need.*part;
     need = std::max(need >> (2 * coarseness), std::min(need, floor));
   };
-  if (tap.role == plan::Role::kWhole || coarseness == kCoarsest)
-    cut(&plan::Room::cells, kLeanestCells);
-  for (const auto part :
-       {&plan::Room::pins, &plan::Room::cache_slots, &plan::Room::spills, &plan::Room::burst})
+  if (tap.role == Role::kWhole || coarseness == kCoarsest) cut(&Room::cells, kLeanestCells);
+  for (const auto part : {&Room::pins, &Room::cache_slots, &Room::spills, &Room::burst})
     cut(part, 0);
   // It may still use a little of what is spare, but no arrays and lookups that it did not reserve.
-  for (const auto part :
-       {&plan::Room::cells, &plan::Room::pins, &plan::Room::cache_slots, &plan::Room::spills})
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots, &Room::spills})
     tap.want.*part = std::min(tap.want.*part, 16 * tap.need.*part);
 }
 
-void SizeRooms(plan::PlannedQuery& query, const Network& network) {
-  const plan::Tap* leader = LeaderOf(query);
+void SizeRooms(AllocatedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
   for (const bool leading : {true, false}) {
-    for (plan::Tap& tap : query.taps) {
+    for (Tap& tap : query.taps) {
       if ((&tap == leader) != leading) continue;
       tap.need = tap.want = {};
       if (!tap.source.shape.zoom_levels.empty()) {
         SizeZooms(tap);
-      } else if (tap.role == plan::Role::kWhole || network.IsBaseline()) {
+      } else if (tap.role == Role::kWhole || network.IsBaseline()) {
         SizeWhole(tap);
       } else if (leading) {
         SizeLeader(tap, network);
@@ -350,7 +345,7 @@ bool Network::IsSmall(double busiest_packets) const {
   return busiest_packets * kSmallSharesOfMirrors <= SpillsPerWindow();
 }
 
-void Size(plan::PlannedQuery& query, const Network& network) {
+void Size(AllocatedQuery& query, const Network& network) {
   const bool was_coarse = std::exchange(query.coarse, query.coarseness > 0);
   if (!query.coarse) {
     if (was_coarse) SetQuietBound(query, network);
@@ -358,11 +353,11 @@ void Size(plan::PlannedQuery& query, const Network& network) {
     return PriceTuples(query, network);
   }
   // Its taps keep their own roles and loads, for when it can be whole again.
-  std::vector<plan::Tap> own = std::exchange(query.taps, SetQuietBound(query, network));
+  std::vector<Tap> own = std::exchange(query.taps, SetQuietBound(query, network));
   SizeRooms(query, network);
   PriceTuples(query, network);
   for (size_t i = 0; i < own.size(); ++i) {
-    plan::Tap& sized = query.taps[i];
+    Tap& sized = query.taps[i];
     CutRoom(sized, query.coarseness);
     sized.role = own[i].role;
     sized.threshold = own[i].threshold;
@@ -370,9 +365,9 @@ void Size(plan::PlannedQuery& query, const Network& network) {
   }
 }
 
-plan::PlannedQuery WithLessRoom(plan::PlannedQuery query, int64_t divisor, const Network& network) {
+AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network& network) {
   double tuples = 0;
-  for (plan::Tap& tap : query.taps) {
+  for (Tap& tap : query.taps) {
     const int64_t cells = tap.need.cells;
     // Spills cannot make up for the cells of a table that fills a stage of a large network.
     const SwitchLimits& limits = network.config.limits;
@@ -381,7 +376,7 @@ plan::PlannedQuery WithLessRoom(plan::PlannedQuery query, int64_t divisor, const
     tap.need.cells = std::max(cells / divisor, std::min(cells, kLeanestCells));
     tap.need.pins = std::max(tap.need.pins / divisor, std::min(tap.need.pins, kLeanestPins));
     tap.need.cache_slots /= divisor;
-    if (tap.need.cells == cells || tap.role == plan::Role::kFollower) continue;
+    if (tap.need.cells == cells || tap.role == Role::kFollower) continue;
     const double entries = static_cast<double>(tap.need.cells) * network.Switches();
     tuples += kCrowdedListedShare * entries + kCrowdedFetchedShare * tap.load.packets;
   }
@@ -390,7 +385,7 @@ plan::PlannedQuery WithLessRoom(plan::PlannedQuery query, int64_t divisor, const
   return query;
 }
 
-uint32_t PartsFor(const plan::Tap& tap, const Network& network) {
+uint32_t PartsFor(const Tap& tap, const Network& network) {
   // One region pools its cells and spills, wherever the traffic falls.
   if (tap.load.small || network.IsBaseline() || !split::ScopedKey(tap.source)) return 1;
   if (tap.isolated) return split::IsNetworkWide(tap.source) ? kFewestWideParts : 1;
@@ -400,7 +395,7 @@ uint32_t PartsFor(const plan::Tap& tap, const Network& network) {
                     spills ? kMostSpillingParts : kMostParts);
 }
 
-uint32_t MainLeafOf(const plan::Tap& tap, const plan::PlannedQuery& query) {
+uint32_t MainLeafOf(const Tap& tap, const AllocatedQuery& query) {
   const std::vector<bounds::Leaf>& leaves = query.split.leaves;
   const auto rank = [&](const bounds::Leaf& leaf) {
     return std::tuple(leaf.tap != tap.id, !leaf.threshold, leaf.bag, leaf.lag);
@@ -408,8 +403,8 @@ uint32_t MainLeafOf(const plan::Tap& tap, const plan::PlannedQuery& query) {
   return std::ranges::min_element(leaves, {}, rank) - leaves.begin();
 }
 
-const plan::Tap* LeaderOf(const plan::PlannedQuery& query) {
-  const auto leader = std::ranges::find(query.taps, plan::Role::kLeader, &plan::Tap::role);
+const Tap* LeaderOf(const AllocatedQuery& query) {
+  const auto leader = std::ranges::find(query.taps, Role::kLeader, &Tap::role);
   return leader == query.taps.end() ? nullptr : &*leader;
 }
 

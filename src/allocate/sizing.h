@@ -1,8 +1,8 @@
 // Turns a query's loads into the room that it needs and the tuples that it will cost.
 #pragma once
 
+#include "allocate/allocation.h"
 #include "config/config.h"
-#include "plan/plan.h"
 
 namespace needlepoint::allocate {
 
@@ -28,19 +28,19 @@ struct Network {
 
 // Sets the taps' rooms, sampling and thinning and the query's tuples, from the taps' loads and the
 // query's coarseness.
-void Size(plan::PlannedQuery& query, const Network& network);
+void Size(AllocatedQuery& query, const Network& network);
 
 // The sized query with needs of a `divisor`th, for switches that are short of registers. Its cells
 // may then be crowded, so it is priced for listing more of them and fetching spills.
-plan::PlannedQuery WithLessRoom(plan::PlannedQuery query, int64_t divisor, const Network& network);
+AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network& network);
 
 // The regions that a sized tap's scope should be cut into.
-uint32_t PartsFor(const plan::Tap& tap, const Network& network);
+uint32_t PartsFor(const Tap& tap, const Network& network);
 
 // Null if there is none.
-const plan::Tap* LeaderOf(const plan::PlannedQuery& query);
+const Tap* LeaderOf(const AllocatedQuery& query);
 
 // Of the leaves that read the tap, the one that leads, or else the one of the latest window.
-uint32_t MainLeafOf(const plan::Tap& tap, const plan::PlannedQuery& query);
+uint32_t MainLeafOf(const Tap& tap, const AllocatedQuery& query);
 
 }  // namespace needlepoint::allocate

@@ -39,7 +39,7 @@ bool IsKeyedByDestination(const std::vector<program::Operand>& operands) {
   return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
 }
 
-bool CountsHosts(const plan::Tap& tap) {
+bool CountsHosts(const Tap& tap) {
   const program::Table& shape = tap.source.shape;
   return tap.thinning > 1 && IsKeyedByDestination(shape.keys) &&
          IsKeyedByDestination(shape.elements) && !HasPinBitmaps(tap);
@@ -47,12 +47,12 @@ bool CountsHosts(const plan::Tap& tap) {
 
 }  // namespace
 
-bool HasPinBitmaps(const plan::Tap& tap) {
-  return tap.role == plan::Role::kFollower && tap.want.pins > 0 &&
+bool HasPinBitmaps(const Tap& tap) {
+  return tap.role == Role::kFollower && tap.want.pins > 0 &&
          program::BitmapMask(tap.source.shape) != 0;
 }
 
-double SurgeCells(const plan::Tap& tap, const Network& network) {
+double SurgeCells(const Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
   if (!IsKeyedByDestination(shape.keys) || !split::IsNetworkWide(tap.source) || tap.load.small ||
       !shape.zoom_levels.empty()) {
@@ -60,43 +60,42 @@ double SurgeCells(const plan::Tap& tap, const Network& network) {
   }
   const bool counts = shape.kind == TableKind::kReduce && shape.measures.size() == 1;
   // A follower's cells must hold little, to show that a victim has little.
-  if (tap.role == plan::Role::kFollower && counts)
+  if (tap.role == Role::kFollower && counts)
     return (tap.load.hot ? kCellsPerVictim : kLightCellsPerVictim) * Victims(network);
-  if (tap.role != plan::Role::kLeader) return 0;
+  if (tap.role != Role::kLeader) return 0;
   // Floods of opens are the usual attack on many hosts.
   return (counts && split::OnlyOpens(shape) ? kCellsPerVictim : 0.5) * Victims(network);
 }
 
-double SurgeCacheSlots(const plan::Tap& tap, const Network& network) {
+double SurgeCacheSlots(const Tap& tap, const Network& network) {
   return CountsHosts(tap) ? kCacheSlotsPerVictim * Victims(network) : 0;
 }
 
-double SurgePins(const plan::Tap& tap, const Network& network) {
+double SurgePins(const Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
   const std::optional<uint32_t> key = split::ScopedKey(tap.source);
   if (network.IsBaseline() || tap.want.pins == 0 || !key ||
       !IsKeyedByDestination({shape.keys[*key]}))
     return 0;
-  const bool counts_for_leader =
-      tap.role == plan::Role::kFollower && shape.kind == TableKind::kReduce;
+  const bool counts_for_leader = tap.role == Role::kFollower && shape.kind == TableKind::kReduce;
   const bool exposed =
       shape.keys.size() == 1 && (tap.load.hot || split::OnlyOpens(shape) || counts_for_leader);
   return kPinsPerVictim * Victims(network) * (exposed ? 1 : kShelteredShare);
 }
 
-double SurgeSkips(const plan::Tap& tap, const Network& network) {
+double SurgeSkips(const Tap& tap, const Network& network) {
   // A skipped element widens every count, so it suits only queries that output none.
   const program::Table& shape = tap.source.shape;
   const auto is_destination = [](const program::Operand& key) {
     return IsKeyedByDestination({key});
   };
-  const bool suits = tap.role == plan::Role::kLeader && !tap.exact_counts && !tap.load.small &&
+  const bool suits = tap.role == Role::kLeader && !tap.exact_counts && !tap.load.small &&
                      IsKeyedByDestination(shape.elements) &&
                      std::ranges::none_of(shape.keys, is_destination);
   return suits && !network.IsBaseline() ? kPinsPerVictim * Victims(network) : 0;
 }
 
-int64_t SurgeReserve(const plan::Tap& tap, double net_share, const Network& network) {
+int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network) {
   const double victims = net_share * Victims(network);
   if (CountsHosts(tap)) return std::llround(kLeastHostReserve + kHostsPerVictim * victims);
   if (tap.sample_shift == 0 || tap.source.shape.keys.size() != 1 ||

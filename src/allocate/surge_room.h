@@ -7,21 +7,21 @@
 namespace needlepoint::allocate {
 
 // Whether its pinned keys get bitmaps, which a flood on a few of a key's elements cannot upset.
-bool HasPinBitmaps(const plan::Tap& tap);
+bool HasPinBitmaps(const Tap& tap);
 
 // Cells, so that few victims share one before they are pinned.
-double SurgeCells(const plan::Tap& tap, const Network& network);
+double SurgeCells(const Tap& tap, const Network& network);
 
 // Cache slots, for a count of hosts that must hold every victim of a flood at once.
-double SurgeCacheSlots(const plan::Tap& tap, const Network& network);
+double SurgeCacheSlots(const Tap& tap, const Network& network);
 
 // Pins, in the table's pool.
-double SurgePins(const plan::Tap& tap, const Network& network);
+double SurgePins(const Tap& tap, const Network& network);
 
 // Entries for the victims that a table keyed by something else, such as the source, can skip.
-double SurgeSkips(const plan::Tap& tap, const Network& network);
+double SurgeSkips(const Tap& tap, const Network& network);
 
 // The spills that one region keeps in reserve, if it has that share of the live networks.
-int64_t SurgeReserve(const plan::Tap& tap, double net_share, const Network& network);
+int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network);
 
 }  // namespace needlepoint::allocate

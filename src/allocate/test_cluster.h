@@ -17,7 +17,7 @@ namespace needlepoint::allocate {
 class TestCluster {
  public:
   struct Answer {
-    const plan::PlannedQuery* query;  // Valid until the next call of RunWindow.
+    const AllocatedQuery* query;  // Valid until the next call of RunWindow.
     fetch::Outcome outcome;
   };
 
@@ -30,7 +30,7 @@ class TestCluster {
         window_(traffic_.timeline.stretches[0].first) {
     Decision decision = planner_->Start(queries, window_, Mix(1, queries.size()));
     verdicts_ = std::move(decision.verdicts);
-    plans_[window_] = std::make_shared<const plan::Plan>(std::move(decision.plan));
+    plans_[window_] = std::make_shared<const Allocation>(std::move(decision.plan));
     for (uint32_t s = 0; s < traffic_.topology.switches.size(); ++s) {
       planes_.push_back(
           emulator::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, s));
@@ -38,7 +38,7 @@ class TestCluster {
   }
 
   const std::vector<Verdict>& verdicts() const { return verdicts_; }
-  const plan::Plan& latest_plan() const { return *plans_.rbegin()->second; }
+  const Allocation& latest_plan() const { return *plans_.rbegin()->second; }
   size_t plan_count() const { return plans_.size(); }
 
   // They run from the first window that no plan is made for yet.
@@ -47,7 +47,7 @@ class TestCluster {
     for (const query::Query& query : queries) changes.push_back({query.name, query});
     const Window from = std::max(window_, plans_.rbegin()->first + 1);
     Decision decision = planner_->Admit(latest_plan(), changes, from);
-    plans_[from] = std::make_shared<const plan::Plan>(std::move(decision.plan));
+    plans_[from] = std::make_shared<const Allocation>(std::move(decision.plan));
     return decision.verdicts;
   }
 
@@ -57,15 +57,15 @@ class TestCluster {
     NP_CHECK(
         ParallelFor(planes_.size(), threads_, [&](size_t s, size_t) { return Count(s); }).ok());
     std::vector<Answer> answers;
-    for (const plan::PlannedQuery& query : PlanAt(window_)->queries) {
+    for (const AllocatedQuery& query : PlanAt(window_)->queries) {
       const fetch::Outcome& outcome = answers.emplace_back(&query, Run(query)).outcome;
       hints_[query.name] = outcome.hints;
       std::ranges::copy(outcome.focus, std::back_inserter(focus_[window_ + kFocusDelayWindows]));
       planner_->Observe(query.name, query.version, window_, outcome.usage);
     }
-    if (std::optional<plan::Plan> plan = planner_->Replan(latest_plan())) {
+    if (std::optional<Allocation> plan = planner_->Replan(latest_plan())) {
       plan->from = window_ + kPlanDelayWindows;
-      plans_[window_ + kPlanDelayWindows] = std::make_shared<const plan::Plan>(*std::move(plan));
+      plans_[window_ + kPlanDelayWindows] = std::make_shared<const Allocation>(*std::move(plan));
     }
     snapshots_.erase(window_++ - kMaxLag);
     return answers;
@@ -76,7 +76,7 @@ class TestCluster {
   static constexpr Window kPlanDelayWindows = 4;
   static constexpr Window kMaxLag = 2;
 
-  const std::shared_ptr<const plan::Plan>& PlanAt(Window window) const {
+  const std::shared_ptr<const Allocation>& PlanAt(Window window) const {
     return std::prev(plans_.upper_bound(window))->second;
   }
 
@@ -98,7 +98,7 @@ class TestCluster {
     return absl::OkStatus();
   }
 
-  fetch::Outcome Run(const plan::PlannedQuery& query) {
+  fetch::Outcome Run(const AllocatedQuery& query) {
     fetch::RunSetup setup{.topology = &traffic_.topology,
                           .strategy = config_.strategy,
                           .levers = config_.levers,
@@ -108,8 +108,8 @@ class TestCluster {
     for (Window window = window_; window >= window_ - kMaxLag; --window) {
       fetch::Layout& layout = setup.layouts.emplace_back();
       if (!snapshots_.contains(window)) continue;
-      const std::shared_ptr<const plan::Plan>& plan = PlanAt(window);
-      const auto then = std::ranges::find(plan->queries, query.name, &plan::PlannedQuery::name);
+      const std::shared_ptr<const Allocation>& plan = PlanAt(window);
+      const auto then = std::ranges::find(plan->queries, query.name, &AllocatedQuery::name);
       if (then != plan->queries.end()) layout = {{plan, &plan->program}, {plan, &then->split}};
     }
     const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_.at(at)[s].get(); };
@@ -125,7 +125,7 @@ class TestCluster {
   const std::unique_ptr<Planner> planner_;
   Window window_;
   std::vector<Verdict> verdicts_;
-  std::map<Window, std::shared_ptr<const plan::Plan>> plans_;
+  std::map<Window, std::shared_ptr<const Allocation>> plans_;
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
   std::map<Window, std::vector<std::unique_ptr<emulator::Snapshot>>> snapshots_;
   std::map<Window, std::vector<program::Focus>> focus_;

@@ -18,10 +18,10 @@ class TrainedPlanner {
 
   virtual Decision Start(const std::vector<query::Query>& queries, Window from,
                          uint64_t secret) = 0;
-  virtual absl::StatusOr<plan::Plan> Resume(plan::Plan former) = 0;
-  virtual Decision Admit(const plan::Plan& current, const std::vector<Change>& changes,
+  virtual absl::StatusOr<Allocation> Resume(Allocation former) = 0;
+  virtual Decision Admit(const Allocation& current, const std::vector<Change>& changes,
                          Window from) = 0;
-  virtual std::optional<plan::Plan> Replan(const plan::Plan& current) = 0;
+  virtual std::optional<Allocation> Replan(const Allocation& current) = 0;
 };
 
 }  // namespace needlepoint::allocate

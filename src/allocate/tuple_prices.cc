@@ -33,15 +33,15 @@ constexpr double kFollowedCountShare = 0.05;
 constexpr double kReservedMargin = 1.125;
 
 // The fewest tuples that deliver what the tap is read for.
-double LeastTuples(const plan::Tap& tap, const plan::PlannedQuery& query, const Network& network) {
-  const plan::Load& load = tap.load;
+double LeastTuples(const Tap& tap, const AllocatedQuery& query, const Network& network) {
+  const Load& load = tap.load;
   const TableKind kind = tap.source.shape.kind;
   if (kind == TableKind::kMirror) return load.packets / tap.thinning;
   const double pairs = kind == TableKind::kDistinct ? load.volume : 0;
-  if (tap.role == plan::Role::kWhole) return load.key_sightings + pairs;
+  if (tap.role == Role::kWhole) return load.key_sightings + pairs;
 
   // A key's elements are fetched only if no other leaf rules it out, which one mostly does.
-  const plan::Tap& leader = *LeaderOf(query);
+  const Tap& leader = *LeaderOf(query);
   const double rows =
       query.split.leaves.size() > 1 ? std::min(leader.load.rows, 1.0) : leader.load.rows;
   const double proof = std::ldexp(PacketsAtThreshold(leader), -tap.sample_shift) / tap.thinning;
@@ -52,8 +52,8 @@ double LeastTuples(const plan::Tap& tap, const plan::PlannedQuery& query, const 
 }
 
 // Entries that a scan lists although their keys are no rows.
-double NoiseTuples(const plan::Tap& leader, const Network& network) {
-  const plan::Load& load = leader.load;
+double NoiseTuples(const Tap& leader, const Network& network) {
+  const Load& load = leader.load;
   const double switches = network.Switches();
   const program::Table& shape = leader.source.shape;
   const bool distinct = shape.kind == TableKind::kDistinct;
@@ -81,16 +81,16 @@ double NoiseTuples(const plan::Tap& leader, const Network& network) {
       most, share * cutoffs + unbounded * std::lerp(kLightSwitchLoad, 1.0, unbounded) * entries);
 }
 
-double ExpectedTuples(const plan::PlannedQuery& query, const Network& network) {
-  const plan::Tap* leader = LeaderOf(query);
+double ExpectedTuples(const AllocatedQuery& query, const Network& network) {
+  const Tap* leader = LeaderOf(query);
   const bool bounded = leader != nullptr && !network.IsBaseline();
   double rows = 0;
-  for (const plan::Tap& tap : query.taps) {
+  for (const Tap& tap : query.taps) {
     const TableKind kind = tap.source.shape.kind;
-    const bool glanced = bounded && tap.role == plan::Role::kFollower && kind == TableKind::kReduce;
+    const bool glanced = bounded && tap.role == Role::kFollower && kind == TableKind::kReduce;
     const double least = LeastTuples(tap, query, network) * (glanced ? kFollowedCountShare : 1);
     // No bound makes a whole leaf cheaper, so a coarse query reads only a part of one.
-    rows += std::ldexp(least, tap.role == plan::Role::kWhole ? -2 * query.coarseness : 0);
+    rows += std::ldexp(least, tap.role == Role::kWhole ? -2 * query.coarseness : 0);
   }
   if (!bounded) return rows;
   if (leader->source.shape.kind == TableKind::kDistinct) rows *= kPassingDistinctShare;
@@ -102,7 +102,7 @@ double ExpectedTuples(const plan::PlannedQuery& query, const Network& network) {
 
 }  // namespace
 
-double PacketsAtThreshold(const plan::Tap& tap) {
+double PacketsAtThreshold(const Tap& tap) {
   const auto threshold = static_cast<double>(tap.threshold);
   if (tap.source.shape.kind == TableKind::kDistinct || tap.load.volume <= 0) return threshold;
   return threshold * tap.load.packets / tap.load.volume;
@@ -121,7 +121,7 @@ int64_t FixedTuples(const Network& network) {
   return kFewestTuples + std::llround(kLeastTuplesPerSwitch * network.Switches());
 }
 
-void PriceTuples(plan::PlannedQuery& query, const Network& network) {
+void PriceTuples(AllocatedQuery& query, const Network& network) {
   const auto least = static_cast<double>(FixedTuples(network));
   const double tuples =
       query.live_tuples ? static_cast<double>(*query.live_tuples) : ExpectedTuples(query, network);

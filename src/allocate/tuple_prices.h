@@ -9,7 +9,7 @@ namespace needlepoint::allocate {
 inline constexpr double kSampledThreshold = 2'048;
 
 // A key at the threshold has about this many packets, or pairs.
-double PacketsAtThreshold(const plan::Tap& tap);
+double PacketsAtThreshold(const Tap& tap);
 
 // How many of a key's packets enter the network together.
 double PacketsPerSighting(const program::Table& shape);
@@ -21,6 +21,6 @@ double Sightings(double packets, const Network& network);
 int64_t FixedTuples(const Network& network);
 
 // Sets the query's expected tuples, and its reservation unless that is for a fallback.
-void PriceTuples(plan::PlannedQuery& query, const Network& network);
+void PriceTuples(AllocatedQuery& query, const Network& network);
 
 }  // namespace needlepoint::allocate

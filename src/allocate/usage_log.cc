@@ -20,11 +20,11 @@ void UsageLog::Add(const std::string& name, int64_t version, Window window,
   history.exact_streak = usage.exact ? history.exact_streak + 1 : 0;
 }
 
-std::vector<History> UsageLog::Of(const plan::Plan& plan) {
+std::vector<History> UsageLog::Of(const Allocation& plan) {
   const std::scoped_lock lock(mutex_);
   decltype(histories_) kept;
   std::vector<History> histories;
-  for (const plan::PlannedQuery& query : plan.queries) {
+  for (const AllocatedQuery& query : plan.queries) {
     auto node = histories_.extract({query.name, query.version});
     histories.push_back(node ? node.mapped() : History{});
     kept.insert(std::move(node));

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <string>
 
+#include "allocate/allocation.h"
 #include "fetch/query_run.h"
-#include "plan/plan.h"
 
 namespace needlepoint::allocate {
 
@@ -28,7 +28,7 @@ class UsageLog {
   void Add(const std::string& name, int64_t version, Window window, const fetch::Usage& usage);
 
   // One for each of the plan's queries. Forgets all others.
-  std::vector<History> Of(const plan::Plan& plan);
+  std::vector<History> Of(const Allocation& plan);
 
  private:
   std::mutex mutex_;

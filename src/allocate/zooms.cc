@@ -45,7 +45,7 @@ void AddZoomLevels(split::Source& source, int step_bits) {
   shape.zoom_levels.push_back(bits);
 }
 
-Zooms FindZooms(const plan::Tap& leader, const Training& training, const Network& network) {
+Zooms FindZooms(const Tap& leader, const Training& training, const Network& network) {
   const split::Source& source = leader.source;
   const Field field = source.shape.keys[source.shape.zoom_key].field;
   const SampleIndex::Selection selection = training.index().Select(source.shape, field);

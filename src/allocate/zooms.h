@@ -17,6 +17,6 @@ struct Zooms {
 };
 
 // Needs a tap with zoom levels.
-Zooms FindZooms(const plan::Tap& leader, const Training& training, const Network& network);
+Zooms FindZooms(const Tap& leader, const Training& training, const Network& network);
 
 }  // namespace needlepoint::allocate

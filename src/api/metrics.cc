@@ -142,7 +142,7 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
 }
 
 void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoard& results,
-                const plan::Plan& plan) {
+                const allocate::Allocation& plan) {
   const auto live = LiveQueries(plan, node.calendar().Current());
   out.Add("queries", "Queries running.", live.size());
   for (const auto& [name, query] : live) {

@@ -67,7 +67,7 @@ Reply WhyReply(const std::string& line, const std::string& text,
                const control::Snapshot& snapshot) {
   absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(line);
   if (!result.ok()) return Reply::Error(result.status());
-  for (const plan::PlannedQuery& query : snapshot.plan->queries) {
+  for (const allocate::AllocatedQuery& query : snapshot.plan->queries) {
     if (result->IsOf(query.name, query.version))
       result->SetColumns(query.split.steps.back().columns);
   }
@@ -238,7 +238,7 @@ void Routes::Query(const Call& call, const Respond& respond) {
       return respond(
           NotFound(fmt::format("no query is named `{}`. {}", name, DidYouMean(name, names))));
     }
-    const plan::PlannedQuery* query = live.at(name);
+    const allocate::AllocatedQuery* query = live.at(name);
     node_.context().Compute(
         [planner = node_.context().planner, snapshot, query,
          json = Views(node_, results_, *snapshot).Query(*query)] {

@@ -8,7 +8,7 @@
 namespace needlepoint::api {
 namespace {
 
-using plan::PlannedQuery;
+using allocate::AllocatedQuery;
 
 constexpr size_t kMaxPrefixesShown = 256;  // In one list.
 constexpr std::array kTableKinds = {"reduce", "distinct", "mirror"};
@@ -54,10 +54,11 @@ Json StageJson(const program::StageUsage& stage) {
 
 }  // namespace
 
-std::map<std::string, const PlannedQuery*> LiveQueries(const plan::Plan& plan, Window now) {
-  std::map<std::string, const PlannedQuery*> live;
-  for (const PlannedQuery& query : plan.queries) {
-    const PlannedQuery*& latest = live[query.name];
+std::map<std::string, const AllocatedQuery*> LiveQueries(const allocate::Allocation& plan,
+                                                         Window now) {
+  std::map<std::string, const AllocatedQuery*> live;
+  for (const AllocatedQuery& query : plan.queries) {
+    const AllocatedQuery*& latest = live[query.name];
     if (latest == nullptr || query.version > latest->version) latest = &query;
   }
   std::erase_if(live, [&](const auto& query) {
@@ -137,7 +138,7 @@ Json Views::StreamNodes() const {
   for (const uint32_t id : snapshot_.StreamNodes(node_.calendar().Current())) {
     int64_t queries = 0;
     double reserved = 0;
-    for (const PlannedQuery& query : plan_.queries) {
+    for (const AllocatedQuery& query : plan_.queries) {
       if (query.owner != id) continue;
       ++queries;
       reserved += static_cast<double>(query.reservation) / seconds;
@@ -200,12 +201,12 @@ Json Views::Queries() const {
   return {{"queries", std::move(list)}, {"failed", std::move(failed)}};
 }
 
-const planner::UsageBoard::Query* Views::UsageOf(const PlannedQuery& query) const {
+const planner::UsageBoard::Query* Views::UsageOf(const AllocatedQuery& query) const {
   const auto usage = node_.usage().queries.find(query.name);
   return usage == node_.usage().queries.end() ? nullptr : &usage->second;
 }
 
-Json Views::Summary(const PlannedQuery& query) const {
+Json Views::Summary(const AllocatedQuery& query) const {
   const auto* usage = UsageOf(query);
   Json json = {{"name", query.name},
                {"version", query.version},
@@ -226,7 +227,7 @@ Json Views::Summary(const PlannedQuery& query) const {
   return json;
 }
 
-Json Views::Query(const PlannedQuery& query) const {
+Json Views::Query(const AllocatedQuery& query) const {
   Json json = Summary(query);
   json["text"] = query.text;
   json["history"] = Json::array();
@@ -238,7 +239,7 @@ Json Views::Query(const PlannedQuery& query) const {
   return json;
 }
 
-Json Views::Leaf(const PlannedQuery& query, const bounds::Leaf& leaf) const {
+Json Views::Leaf(const AllocatedQuery& query, const bounds::Leaf& leaf) const {
   Json json = {{"kind", kTableKinds.at(static_cast<size_t>(leaf.kind))},
                {"lag", leaf.lag},
                {"threshold", leaf.threshold ? Json(leaf.threshold->value) : Json()}};

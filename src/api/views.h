@@ -8,7 +8,8 @@
 namespace needlepoint::api {
 
 // The latest version of each query that still has results to come, by name.
-std::map<std::string, const plan::PlannedQuery*> LiveQueries(const plan::Plan& plan, Window now);
+std::map<std::string, const allocate::AllocatedQuery*> LiveQueries(const allocate::Allocation& plan,
+                                                                   Window now);
 
 Json FailedJson(const std::string& name, const store::Catalog::Failed& query);
 
@@ -28,20 +29,20 @@ class Views {
   Json Queries() const;
 
   // All but the explanation, which is slow.
-  Json Query(const plan::PlannedQuery& query) const;
+  Json Query(const allocate::AllocatedQuery& query) const;
 
  private:
   Window Present() const { return snapshot_.Present(node_.calendar().Current()); }
-  Json Summary(const plan::PlannedQuery& query) const;
+  Json Summary(const allocate::AllocatedQuery& query) const;
   Json StreamNodes() const;
-  Json Leaf(const plan::PlannedQuery& query, const bounds::Leaf& leaf) const;
-  const planner::UsageBoard::Query* UsageOf(const plan::PlannedQuery& query) const;
+  Json Leaf(const allocate::AllocatedQuery& query, const bounds::Leaf& leaf) const;
+  const planner::UsageBoard::Query* UsageOf(const allocate::AllocatedQuery& query) const;
   const Config& config() const { return node_.context().cluster.config; }
 
   const planner::PlannerNode& node_;
   const ResultBoard& results_;
   const control::Snapshot& snapshot_;
-  const plan::Plan& plan_;
+  const allocate::Allocation& plan_;
 };
 
 }  // namespace needlepoint::api

@@ -9,14 +9,6 @@ constexpr int kMaxReadAttempts = 8;  // A burst of changes can replace a body as
 
 }  // namespace
 
-std::vector<uint32_t> Snapshot::StreamNodes(Window now) const {
-  std::vector<uint32_t> ids;
-  for (uint32_t id = 0; id < plan->members.streams.size(); ++id) {
-    if (plan->members.streams[id].ServesFrom(Present(now))) ids.push_back(id);
-  }
-  return ids;
-}
-
 void LatestPlan::Read(Callback<SharedSnapshot> done) {
   if (!served_.empty()) return waiting_.push_back(std::move(done));
   served_.push_back(std::move(done));
@@ -35,19 +27,16 @@ void LatestPlan::ReadHead(int attempt) {
     const absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(result->entries[0][0]);
     if (!head.ok()) return Finish(head.status());
     if (cached_ && cached_->head.published >= head->published) return Finish(absl::OkStatus());
-    const auto on_body = [this, attempt, head = *head](absl::StatusOr<store::StoredPlan> stored) {
+    const auto on_body = [this, attempt](absl::StatusOr<Snapshot> stored) {
       if (absl::IsNotFound(stored.status())) {
         if (attempt < kMaxReadAttempts) return ReadHead(attempt + 1);
         return Finish(absl::UnavailableError("the plan is changing too fast to read"));
       }
-      if (stored.ok()) {
-        Offer(std::make_shared<const Snapshot>(
-            Snapshot{head, std::move(stored->plan), std::move(stored->catalog)}));
-      }
-      Finish(stored.status());
+      if (!stored.ok()) return Finish(stored.status());
+      Offer(std::make_shared<const Snapshot>(*std::move(stored)));
+      Finish(absl::OkStatus());
     };
-    store::LoadPlan(context_.store, context_.environment, *head, store::PlanParts::kWithCatalog,
-                    on_body);
+    LoadSnapshot(context_.store, context_.environment, *head, on_body);
   };
   context_.store.Run({.then = {store::GetLast(store::PlanHeads())}}, on_head);
 }
@@ -60,9 +49,9 @@ void LatestPlan::Finish(const absl::Status& status) {
   }
 }
 
-const plan::PlannedQuery* FindQuery(const plan::Plan& plan, std::string_view name) {
-  const plan::PlannedQuery* found = nullptr;
-  for (const plan::PlannedQuery& query : plan.queries) {
+const allocate::AllocatedQuery* FindQuery(const allocate::Allocation& plan, std::string_view name) {
+  const allocate::AllocatedQuery* found = nullptr;
+  for (const allocate::AllocatedQuery& query : plan.queries) {
     if (query.name == name && (!found || query.version > found->version)) found = &query;
   }
   return found;

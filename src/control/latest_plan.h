@@ -4,21 +4,11 @@
 #include <memory>
 #include <vector>
 
+#include "control/allocation_log.h"
 #include "control/context.h"
-#include "store/plan_log.h"
 
 namespace needlepoint::control {
 
-struct Snapshot {
-  store::PlanHead head;
-  std::shared_ptr<const plan::Plan> plan;
-  store::Catalog catalog;
-
-  // The window that tells who the members are. Only a scheduled change of nodes comes after it.
-  Window Present(Window now) const { return std::max(plan->from, now); }
-  // With those that are scheduled to join.
-  std::vector<uint32_t> StreamNodes(Window now) const;
-};
 using SharedSnapshot = std::shared_ptr<const Snapshot>;
 
 class LatestPlan {
@@ -48,6 +38,6 @@ class LatestPlan {
 };
 
 // The version of a query that is, or will be, the last one; null if the plan has none.
-const plan::PlannedQuery* FindQuery(const plan::Plan& plan, std::string_view name);
+const allocate::AllocatedQuery* FindQuery(const allocate::Allocation& plan, std::string_view name);
 
 }  // namespace needlepoint::control

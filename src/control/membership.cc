@@ -271,7 +271,8 @@ bool Changes(const Verdict& verdict) {
   return verdict.kind == Kind::kAdmitted || verdict.kind == Kind::kRemoved;
 }
 
-void InheritDrains(const plan::Plan& before, const NodeChange& change, plan::Plan& plan) {
+void InheritDrains(const allocate::Allocation& before, const NodeChange& change,
+                   allocate::Allocation& plan) {
   for (const plan::Drain& drain : DrainsFrom(before.drains, before.members, plan.from)) {
     if (drain.name != change.replaces) continue;
     plan.drains.push_back({change.id, drain.first, drain.last});
@@ -335,7 +336,8 @@ Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
   if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches) {
     return revision;
   }
-  absl::StatusOr<plan::Plan> plan = planner.ChangeMembers(*base.plan, std::move(members), from);
+  absl::StatusOr<allocate::Allocation> plan =
+      planner.ChangeMembers(*base.plan, std::move(members), from);
   if (!plan.ok()) {
     for (Verdict& verdict : verdicts) {
       if (!Changes(verdict)) continue;

@@ -14,7 +14,7 @@ void Pricer::Price(const Request& request, std::function<void()> done) {
   if (!base) return done();
   for (const allocate::Change& change : request.changes) {
     if (!change.query) continue;
-    const plan::PlannedQuery* running = FindQuery(*base->plan, change.name);
+    const allocate::AllocatedQuery* running = FindQuery(*base->plan, change.name);
     if (running == nullptr || running->text != change.query->text) changes_.push_back(change);
   }
   ++waiting_;
@@ -24,7 +24,7 @@ void Pricer::Price(const Request& request, std::function<void()> done) {
 
 void Pricer::WarmUp() {
   if (warming_ || !latest_.Cached() || context_.cluster.unpaced) return;
-  const std::shared_ptr<const plan::Plan> plan = latest_.Cached()->plan;
+  const std::shared_ptr<const allocate::Allocation> plan = latest_.Cached()->plan;
   uint64_t hash = 0;
   for (const auto& table : plan->program.tables) hash = wire::Fingerprint(hash, table.match);
   if (std::exchange(warm_for_, hash) == hash) return;

@@ -5,24 +5,25 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "control/allocation_log.h"
+#include "control/former_plan.h"
 #include "control/request.h"
 #include "query/compile.h"
-#include "store/former_plan.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
 namespace needlepoint::control {
 namespace {
 
-using plan::Plan;
-using plan::PlannedQuery;
+using allocate::AllocatedQuery;
+using allocate::Allocation;
 using store::Catalog;
 
 constexpr Nanos kPauseAfterDamage = 60 * kSecond;
 
 // A plan with room for each text of a catalog that can still run.
 struct Rebuilt {
-  Plan all;
+  Allocation all;
   std::map<std::string, std::string> failures;  // Why a text is not in it.
 };
 
@@ -33,7 +34,7 @@ std::vector<query::Query> CompileMissing(const std::vector<Catalog::Query>& list
   for (const Catalog::Query& query : listed) {
     if (!rebuilt.failures.contains(query.text)) names_by_text[query.text] = query.name;
   }
-  for (const PlannedQuery& query : rebuilt.all.queries) names_by_text.erase(query.text);
+  for (const AllocatedQuery& query : rebuilt.all.queries) names_by_text.erase(query.text);
   std::vector<query::Query> queries;
   for (const auto& [text, name] : names_by_text) {
     absl::StatusOr<std::vector<query::Query>> compiled = query::Compile({{name, text}});
@@ -125,13 +126,13 @@ Catalog SetAside(Catalog catalog, const std::map<std::string, std::string>& fail
 }
 
 // The part of `all` that the catalog lists, with its versions and windows.
-Plan Select(const Plan& all, const Catalog& catalog) {
-  Plan plan = all;
+Allocation Select(const Allocation& all, const Catalog& catalog) {
+  Allocation plan = all;
   plan.queries.clear();
   plan.members = catalog.members.value_or(all.members);
   for (const Catalog::Query& listed : catalog.queries) {
-    PlannedQuery& query = plan.queries.emplace_back(
-        *std::ranges::find(all.queries, listed.text, &PlannedQuery::text));
+    AllocatedQuery& query = plan.queries.emplace_back(
+        *std::ranges::find(all.queries, listed.text, &AllocatedQuery::text));
     query.name = listed.name;
     query.version = listed.version;
     query.first_window = listed.first_window;
@@ -147,7 +148,7 @@ Plan Select(const Plan& all, const Catalog& catalog) {
 
 // What takes a stored plan's place.
 struct Successor {
-  Plan plan;
+  Allocation plan;
   Catalog catalog;
 };
 using Successors = std::vector<Successor>;
@@ -175,11 +176,12 @@ absl::StatusOr<Successors> ResumeAll(allocate::Planner& planner,
   const plan::Members listed = planner.Start({}, 0, secret).plan.members;
   Successors successors;
   for (size_t i = 0; i < heads.size(); ++i) {
-    NP_ASSIGN_OR_RETURN(Plan plan, store::DecodeFormerPlan(heads[i].layout, parts[i]));
+    NP_ASSIGN_OR_RETURN(Allocation plan, DecodeFormerPlan(heads[i].state_layout, parts[i]));
     Rebuilt checked;
     CompileMissing(catalogs[i].queries, checked);
-    std::erase_if(plan.queries,
-                  [&](const PlannedQuery& query) { return checked.failures.contains(query.text); });
+    std::erase_if(plan.queries, [&](const AllocatedQuery& query) {
+      return checked.failures.contains(query.text);
+    });
     plan.from = heads[i].from;
     plan.program.secret = secret;
     plan.members = catalogs[i].members.value_or(listed);
@@ -203,7 +205,7 @@ void Rebuilder::Run() {
       if (!head.ok()) return Stop(head.status(), kPauseAfterDamage);
       heads_.push_back(*head);
     }
-    if (heads_.empty() || heads_.back().layout == store::PlanLayout()) return Stop({}, kBeat);
+    if (heads_.empty() || IsOfThisRelease(heads_.back())) return Stop({}, kBeat);
     spdlog::info("another release wrote the plans: compiling its queries again");
     ReadCatalogs();
   };
@@ -248,7 +250,8 @@ void Rebuilder::Compile() {
     }
     std::vector<store::Publication> publications;
     for (const auto& [plan, catalog] : *successors) {
-      publications.push_back(store::PrepareRewrite(plan, catalog, heads[publications.size()], id));
+      publications.push_back(store::PrepareRewrite(
+          allocate::PlanOf(plan), PlannerPartsOf(plan, catalog), heads[publications.size()], id));
     }
     return publications;
   };

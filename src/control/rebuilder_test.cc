@@ -1,7 +1,7 @@
 #include "base/compress.h"
 #include "base/wire.h"
+#include "control/former_plan.h"
 #include "planner/test_planners.h"
-#include "store/former_plan.h"
 #include "store/keys.h"
 #include "store/plan_follower.h"
 
@@ -12,9 +12,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Key;
 
-std::string EncodeAsFormer(const plan::Plan& plan) {
-  store::FormerPlan former{.from = plan.from, .spare_cut = plan.spare_cut};
-  for (const plan::PlannedQuery& query : plan.queries) {
+std::string EncodeAsFormer(const allocate::Allocation& plan) {
+  FormerPlan former{.from = plan.from, .spare_cut = plan.spare_cut};
+  for (const allocate::AllocatedQuery& query : plan.queries) {
     former.queries.push_back({query.name,
                               query.version,
                               query.text,
@@ -33,7 +33,7 @@ std::string EncodeAsFormer(const plan::Plan& plan) {
                               {},
                               query.live_tuples,
                               query.revised_for});
-    for (const plan::Tap& tap : query.taps) {
+    for (const allocate::Tap& tap : query.taps) {
       former.queries.back().taps.push_back(
           {tap.id, tap.source, tap.role, tap.measure, tap.threshold, tap.exact_counts, tap.origins,
            tap.load, tap.need, tap.kept, tap.kept_spare, tap.want, tap.isolated, tap.sample_shift,
@@ -44,10 +44,10 @@ std::string EncodeAsFormer(const plan::Plan& plan) {
 }
 
 // How each version counts, and with what room.
-std::vector<std::string> FormsIn(const plan::Plan& plan) {
+std::vector<std::string> FormsIn(const allocate::Allocation& plan) {
   std::vector<std::string> forms;
-  for (const plan::PlannedQuery& query : plan.queries) {
-    const plan::Tap& tap = query.taps.at(0);
+  for (const allocate::AllocatedQuery& query : plan.queries) {
+    const allocate::Tap& tap = query.taps.at(0);
     forms.push_back(fmt::format("{} {}: kind {}, {} cells, coarseness {}, {} tuples, fallback {}",
                                 query.name, query.version, static_cast<int>(tap.source.shape.kind),
                                 tap.need.cells, query.coarseness, query.reservation,
@@ -78,6 +78,7 @@ class RebuilderTest : public planner::PlannersTest {
     for (const store::Entry& entry : Stored(store::PlanHeads())) {
       nlohmann::json head = nlohmann::json::parse(entry.value);
       head["layout"] = store::PlanLayout() + 1;
+      head.erase("state_layout");
       Write(store::Put(entry.key, head.dump()));
     }
     for (const store::Entry& entry : Stored(store::PlanBodies())) {
@@ -88,12 +89,12 @@ class RebuilderTest : public planner::PlannersTest {
   void MakeFormer() {
     for (const store::Entry& entry : Stored(store::PlanHeads())) {
       const store::PlanHead old = store::ParsePlanHead(entry).value();
-      const auto stored = Await<store::StoredPlan>([&](auto done) {
-        store::LoadPlan(store_, environment_, old, store::PlanParts::kWhole, done);
-      });
+      const auto stored =
+          Await<Snapshot>([&](auto done) { LoadSnapshot(store_, environment_, old, done); });
       const std::string part = EncodeAsFormer(*stored.value().plan);
       nlohmann::json head = nlohmann::json::parse(entry.value);
-      head["layout"] = store::kFormerPlanLayout;
+      head["layout"] = kFormerPlanLayout;
+      head.erase("state_layout");
       head["queries_bytes"] = part.size();
       Write(store::Put(entry.key, head.dump()));
       Write(store::Put(old.body + "queries/" + store::Padded(0), Compress(part)));
@@ -106,12 +107,11 @@ class RebuilderTest : public planner::PlannersTest {
     std::map<Window, std::string> catalogs;
     for (const store::Entry& entry : Stored(store::PlanHeads())) {
       const store::PlanHead head = store::ParsePlanHead(entry).value();
-      const auto stored = Await<store::StoredPlan>([&](auto done) {
-        store::LoadPlan(store_, environment_, head, store::PlanParts::kWithCatalog, done);
-      });
+      const auto stored =
+          Await<Snapshot>([&](auto done) { LoadSnapshot(store_, environment_, head, done); });
       if (!stored.ok()) continue;
       catalogs[head.from] =
-          store::FormatCatalog(store::MakeCatalog(*stored->plan, stored->catalog.last_versions));
+          store::FormatCatalog(MakeCatalog(*stored->plan, stored->catalog.last_versions));
     }
     return catalogs;
   }
@@ -131,7 +131,7 @@ TEST_F(RebuilderTest, KeepsNamesVersionsAndWindowsInEveryPlan) {
   time_.RunFor(10 * kBeat);
 
   EXPECT_EQ(Catalogs(), before_);
-  EXPECT_EQ(Stored(store::PlanBodies()).size(), 3 * before_.size());
+  EXPECT_EQ(Stored(store::PlanBodies()).size(), 4 * before_.size());
   const Window latest = before_.rbegin()->first;
   ASSERT_NE(follower.At(latest), nullptr);
   EXPECT_FALSE(follower.At(latest)->program.views.empty());
@@ -208,12 +208,11 @@ class EndingQueryTest : public RebuilderTest {
   void SetUp() override {
     std::vector<query::Query> queries;
     for (int i = 0; i < kFillers; ++i) queries.push_back(*Filler("q", i).query);
-    const plan::Plan full = make_planner_(cluster_)->Start(queries, kFirst, 1).plan;
+    const allocate::Allocation full = make_planner_(cluster_)->Start(queries, kFirst, 1).plan;
     ASSERT_LT(full.queries.size(), kFillers);
     Start();
     time_.RunFor(kBeat);
-    const store::PlanHead head = Latest()->head;
-    const store::Publication first = store::PreparePlan(full, store::MakeCatalog(full), &head, 1);
+    const store::Publication first = PrepareAllocation(full, MakeCatalog(full), Latest().get(), 1);
     ASSERT_TRUE(Await<store::TxnResult>([&](auto done) { Publish(store_, first, done); }).ok());
     for (size_t i = 0; i < full.queries.size(); i += 3) {
       ending_.changes.push_back({full.queries[i].name});

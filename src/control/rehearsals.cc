@@ -34,14 +34,13 @@ void Rehearsals::DryRun(Request request, Callback<Answer> done) {
   Enqueue(lane, {std::move(work), done});
 }
 
-void Rehearsals::CatchUp(plan::Plan layout,
-                         std::function<void(std::shared_ptr<const plan::Plan>)> done) {
+void Rehearsals::CatchUp(allocate::Allocation layout,
+                         std::function<void(std::shared_ptr<const allocate::Allocation>)> done) {
   auto work = [planner = context_.planner, layout = std::move(layout), done](const Snapshot& base,
                                                                              Window from) {
-    std::optional<plan::Plan> plan = Rebase(*planner, base, layout, from).plan;
-    return [done, rebased = plan ? std::make_shared<const plan::Plan>(*std::move(plan)) : nullptr] {
-      done(rebased);
-    };
+    std::optional<allocate::Allocation> plan = Rebase(*planner, base, layout, from).plan;
+    return [done, rebased = plan ? std::make_shared<const allocate::Allocation>(*std::move(plan))
+                                 : nullptr] { done(rebased); };
   };
   Enqueue(kLayouts, {std::move(work), [done](const absl::Status&) { done(nullptr); }});
 }

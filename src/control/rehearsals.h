@@ -27,7 +27,8 @@ class Rehearsals {
   void DryRun(Request request, Callback<Answer> done);
 
   // Gives a layout of the latest plan's queries, or null if it is of no more use.
-  void CatchUp(plan::Plan layout, std::function<void(std::shared_ptr<const plan::Plan>)> done);
+  void CatchUp(allocate::Allocation layout,
+               std::function<void(std::shared_ptr<const allocate::Allocation>)> done);
 
   size_t waiting() const { return waiting_; }
 

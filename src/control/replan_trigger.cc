@@ -9,14 +9,14 @@
 namespace needlepoint::control {
 namespace {
 
-absl::Status Fits(const plan::Plan& plan, const Config& config) {
+absl::Status Fits(const allocate::Allocation& plan, const Config& config) {
   return program::Check(plan.program, config.limits, config.window_length);
 }
 
 // Switches refuse a plan that was laid out before their limits were edited.
-std::optional<plan::Plan> Refit(allocate::Planner& planner, const plan::Plan& plan,
-                                const Config& config) {
-  plan::Plan again = planner.Admit(plan, {}, plan.from).plan;
+std::optional<allocate::Allocation> Refit(allocate::Planner& planner,
+                                          const allocate::Allocation& plan, const Config& config) {
+  allocate::Allocation again = planner.Admit(plan, {}, plan.from).plan;
   const absl::Status fits = Fits(again, config);
   if (fits.ok()) return again;
   spdlog::error("the queries do not fit the [switch] limits; raise them, or remove queries: {}",
@@ -25,7 +25,7 @@ std::optional<plan::Plan> Refit(allocate::Planner& planner, const plan::Plan& pl
 }
 
 // Whether a query has ended, or a node has come or gone, since the plan began.
-bool IsOutdated(const plan::Plan& plan, Window now) {
+bool IsOutdated(const allocate::Allocation& plan, Window now) {
   const plan::Members& members = plan.members;
   const Window later = std::max(now, plan.from);
   return std::ranges::any_of(plan.queries,
@@ -48,14 +48,14 @@ void ReplanTrigger::Run(std::function<void()> done) {
     const auto work = [planner = context_.planner, plan = (*base)->plan, now = calendar_.Current(),
                        config = context_.cluster.config] {
       if (!Fits(*plan, config).ok()) return Refit(*planner, *plan, config);
-      std::optional<plan::Plan> layout =
+      std::optional<allocate::Allocation> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
       // that have left stop.
       if (!layout && IsOutdated(*plan, now)) layout = *plan;
       return layout;
     };
-    context_.Compute(work, [this, finish](std::optional<plan::Plan> layout) {
+    context_.Compute(work, [this, finish](std::optional<allocate::Allocation> layout) {
       layout ? scheduler_.Relayout(*std::move(layout), finish) : finish(false);
     });
   });

@@ -12,10 +12,10 @@
 namespace needlepoint::control {
 namespace {
 
+using allocate::AllocatedQuery;
+using allocate::Allocation;
 using allocate::Change;
 using allocate::Verdict;
-using plan::Plan;
-using plan::PlannedQuery;
 
 bool Installs(const Verdict& verdict) {
   return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
@@ -32,7 +32,7 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base, Window 
   if (request.prune) {
     std::set<std::string> named;
     for (const Change& change : request.changes) named.insert(change.name);
-    for (const PlannedQuery& query : base.plan->queries) {
+    for (const AllocatedQuery& query : base.plan->queries) {
       if (query.expires || query.last_window < StartOf(request, from)) continue;
       if (named.insert(query.name).second) changes.push_back({query.name});
     }
@@ -54,10 +54,10 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base, Window 
 // A query that expires may not replace a standing one, which would then vanish unnoticed.
 allocate::Decision Decide(allocate::Planner& planner, const Snapshot& base,
                           const std::vector<Change>& changes, Window from) {
-  const Plan& plan = *base.plan;
+  const Allocation& plan = *base.plan;
   const auto usurps = [&](const Change& change) {
     if (!change.query || change.windows == 0) return false;
-    const PlannedQuery* running = FindQuery(plan, change.name);
+    const AllocatedQuery* running = FindQuery(plan, change.name);
     return (running != nullptr && !running->expires && running->last_window >= from) ||
            base.catalog.failed.contains(change.name);
   };
@@ -80,7 +80,7 @@ allocate::Decision Decide(allocate::Planner& planner, const Snapshot& base,
   return decision;
 }
 
-std::vector<plan::Drain> NextDrains(const Plan& plan, const std::vector<Request>& requests,
+std::vector<plan::Drain> NextDrains(const Allocation& plan, const std::vector<Request>& requests,
                                     Window from) {
   std::vector<plan::Drain> drains = plan.drains;
   for (const Request& request : requests) {
@@ -128,7 +128,7 @@ void SkipWarmUp(allocate::Decision& decision, Window first_window) {
   for (Verdict& verdict : decision.verdicts) {
     if (!Installs(verdict) || verdict.first_window <= first_window) continue;
     verdict.first_window = first_window;
-    for (PlannedQuery& query : decision.plan.queries) {
+    for (AllocatedQuery& query : decision.plan.queries) {
       if (query.name != verdict.name) continue;
       if (query.version == verdict.version) {
         query.first_window = first_window;
@@ -140,18 +140,18 @@ void SkipWarmUp(allocate::Decision& decision, Window first_window) {
 }
 
 // With the text, as earlier releases could give a name's version out again.
-using Versions = std::map<std::tuple<std::string, int64_t, std::string>, const PlannedQuery*>;
+using Versions = std::map<std::tuple<std::string, int64_t, std::string>, const AllocatedQuery*>;
 
-Versions VersionsFrom(const Plan& plan, Window from) {
+Versions VersionsFrom(const Allocation& plan, Window from) {
   Versions versions;
-  for (const PlannedQuery& query : plan.queries) {
+  for (const AllocatedQuery& query : plan.queries) {
     if (query.last_window >= from) versions[{query.name, query.version, query.text}] = &query;
   }
   return versions;
 }
 
-void CopyWindows(const Versions& versions, Window from, Plan& plan) {
-  for (PlannedQuery& query : plan.queries) {
+void CopyWindows(const Versions& versions, Window from, Allocation& plan) {
+  for (AllocatedQuery& query : plan.queries) {
     const auto found = versions.find({query.name, query.version, query.text});
     query.last_window = found == versions.end() ? from - 1 : found->second->last_window;
     if (found == versions.end()) continue;
@@ -161,11 +161,11 @@ void CopyWindows(const Versions& versions, Window from, Plan& plan) {
 }
 
 // The version that differs from this one only in its labels, as the layout has it, or null.
-const PlannedQuery* BeforeRelabel(const PlannedQuery& query, const Plan& layout) {
-  const auto found = std::ranges::find_if(layout.queries, [&](const PlannedQuery& old) {
+const AllocatedQuery* BeforeRelabel(const AllocatedQuery& query, const Allocation& layout) {
+  const auto found = std::ranges::find_if(layout.queries, [&](const AllocatedQuery& old) {
     return old.name == query.name && old.meaning == query.meaning && !old.IsCoarse() &&
            !query.IsCoarse() && old.IsFirst() == query.IsFirst() &&
-           std::ranges::equal(old.taps, query.taps, {}, &plan::Tap::id, &plan::Tap::id);
+           std::ranges::equal(old.taps, query.taps, {}, &allocate::Tap::id, &allocate::Tap::id);
   });
   return found == layout.queries.end() ? nullptr : &*found;
 }
@@ -186,9 +186,9 @@ void PutPrunedLast(const Request& request, std::vector<T>& all) {
 }  // namespace
 
 // The names that `query run` makes up never come again, and would pile up if they were remembered.
-store::Catalog NextCatalog(const Plan& plan, const Snapshot& base,
+store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
                            const std::vector<Change>& changes) {
-  store::Catalog catalog = store::MakeCatalog(plan, base.catalog.last_versions);
+  store::Catalog catalog = MakeCatalog(plan, base.catalog.last_versions);
   std::set<std::string> standing;
   for (const Change& change : changes) {
     if (change.query && change.windows == 0) standing.insert(change.name);
@@ -256,7 +256,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base,
     revision.drafts[request].push_back(decision.drafts[i]);
     if (!requests[request].dry_run) continue;
     const bool runs = Installs(verdict) || verdict.kind == Verdict::Kind::kUnchanged;
-    const PlannedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
+    const AllocatedQuery* query = runs ? FindQuery(decision.plan, verdict.name) : nullptr;
     answer.explanations.push_back(query ? planner.Explain(decision.plan, *query) : "");
   }
   PutPrunedLast(requests[0], revision.answers[0].verdicts);
@@ -272,7 +272,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base,
   return revision;
 }
 
-Revision Rebase(allocate::Planner& planner, const Snapshot& base, Plan layout, Window from,
+Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation layout, Window from,
                 size_t max_added) {
   if (wire::Encode(layout.members) != wire::Encode(base.plan->members)) return {};
   const Versions wanted = VersionsFrom(*base.plan, from);
@@ -281,11 +281,11 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Plan layout, W
 
   const Versions laid_out = VersionsFrom(layout, from);
   std::vector<Change> added;
-  std::vector<PlannedQuery> relabelled;
+  std::vector<AllocatedQuery> relabelled;
   for (const auto& [id, query] : wanted) {
     if (laid_out.contains(id)) continue;
-    if (const PlannedQuery* before = BeforeRelabel(*query, layout)) {
-      PlannedQuery& next = relabelled.emplace_back(*before);
+    if (const AllocatedQuery* before = BeforeRelabel(*query, layout)) {
+      AllocatedQuery& next = relabelled.emplace_back(*before);
       next.version = query->version;
       next.text = query->text;
       next.labels = query->labels;
@@ -300,7 +300,7 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Plan layout, W
   }
   std::ranges::move(relabelled, std::back_inserter(layout.queries));
   CopyWindows(wanted, from, layout);
-  Plan plan = planner.Admit(layout, added, from).plan;
+  Allocation plan = planner.Admit(layout, added, from).plan;
   CopyWindows(wanted, from, plan);
   plan.from = from;
   plan.drains = DrainsFrom(base.plan->drains, plan.members, from);

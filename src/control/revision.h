@@ -10,14 +10,14 @@
 namespace needlepoint::control {
 
 struct Revision {
-  std::optional<plan::Plan> plan;  // None if nothing changes.
+  std::optional<allocate::Allocation> plan;  // None if nothing changes.
   store::Catalog catalog;
   std::vector<Answer> answers;                                              // For each request.
   std::vector<std::vector<std::shared_ptr<const allocate::Draft>>> drafts;  // The same.
   uint64_t drafted_for = 0;
 };
 
-store::Catalog NextCatalog(const plan::Plan& plan, const Snapshot& base,
+store::Catalog NextCatalog(const allocate::Allocation& plan, const Snapshot& base,
                            const std::vector<allocate::Change>& changes);
 
 // Whether the request must be the only one in its revision.
@@ -39,7 +39,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base,
 
 // Carries a new layout of an older plan's queries over to those of `base`. Gives no plan if a query
 // that was added meanwhile would fare worse under it, or if over `max_added` were.
-Revision Rebase(allocate::Planner& planner, const Snapshot& base, plan::Plan layout, Window from,
-                size_t max_added = SIZE_MAX);
+Revision Rebase(allocate::Planner& planner, const Snapshot& base, allocate::Allocation layout,
+                Window from, size_t max_added = SIZE_MAX);
 
 }  // namespace needlepoint::control

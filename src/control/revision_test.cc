@@ -30,7 +30,7 @@ TEST_F(RevisionTest, ALayoutNeverBringsBackAnotherTextOfTheSameVersion) {
   Change(OnPort("q", 2));
   const SharedSnapshot base = Latest();
   const auto planner = TestPlanner(cluster_);
-  const plan::Plan layout = planner->Start({*OnPort("q", 1).query}, kFirst, 1).plan;
+  const allocate::Allocation layout = planner->Start({*OnPort("q", 1).query}, kFirst, 1).plan;
   const Revision revision = Rebase(*planner, *base, layout, base->head.from + 1);
   ASSERT_TRUE(revision.plan);
   ASSERT_EQ(revision.plan->queries.size(), 1);
@@ -59,17 +59,18 @@ TEST_F(RevisionTest, ACrowdedStoreTakesAPruneThatOnlyRemoves) {
 TEST_F(RevisionTest, ALayoutThatARelabelOvertookLeavesTheQueryItsRoom) {
   Start();
   const auto planner = TestPlanner(cluster_);
-  const plan::Plan first = planner->Start({*TestChange(TestSource("q")).query}, kFirst, 1).plan;
-  plan::Plan layout = first;
+  const allocate::Allocation first =
+      planner->Start({*TestChange(TestSource("q")).query}, kFirst, 1).plan;
+  allocate::Allocation layout = first;
   layout.queries.at(0).taps.at(0).need.cells = 777;
   std::string text = TestSource("q");
   const allocate::Change relabel = TestChange(text.insert(text.find('{'), R"([team = "a"] )"));
-  const Snapshot base{.plan = std::make_shared<const plan::Plan>(
+  const Snapshot base{.plan = std::make_shared<const allocate::Allocation>(
                           planner->Admit(first, {relabel}, kFirst + 1).plan)};
 
-  const plan::Plan plan = Rebase(*planner, base, layout, kFirst + 2).plan.value();
+  const allocate::Allocation plan = Rebase(*planner, base, layout, kFirst + 2).plan.value();
   ASSERT_EQ(plan.queries.size(), 1);
-  const plan::PlannedQuery& query = plan.queries[0];
+  const allocate::AllocatedQuery& query = plan.queries[0];
   EXPECT_EQ(query.version, 2);
   EXPECT_EQ(query.text, relabel.query->text);
   EXPECT_EQ(query.labels, relabel.query->labels);

@@ -40,7 +40,7 @@ void Scheduler::Submit(Request request, Callback<Answer> done) {
   if (request.drain.empty() && request.undrain.empty()) return Route(std::move(request), done);
   latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return done(base.status());
-    const plan::Plan& plan = *(*base)->plan;
+    const allocate::Allocation& plan = *(*base)->plan;
     const absl::Status valid = ValidateDrains(request, plan.members, plan.from);
     valid.ok() ? Route(request, done) : done(valid);
   });
@@ -68,12 +68,13 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
   });
 }
 
-void Scheduler::Relayout(plan::Plan layout, std::function<void(bool published)> done) {
-  rehearsals_.CatchUp(std::move(layout), [this, done](std::shared_ptr<const plan::Plan> plan) {
-    if (!plan) return done(false);
-    Enqueue({.layout = std::move(plan),
-             .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
-  });
+void Scheduler::Relayout(allocate::Allocation layout, std::function<void(bool published)> done) {
+  rehearsals_.CatchUp(
+      std::move(layout), [this, done](std::shared_ptr<const allocate::Allocation> plan) {
+        if (!plan) return done(false);
+        Enqueue({.layout = std::move(plan),
+                 .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
+      });
 }
 
 void Scheduler::Enqueue(Job job) {
@@ -207,10 +208,9 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
     Revision& revision = prepared->revision;
     revision = layout ? Rebase(*planner, *base, *layout, from, Rehearsals::kSmallChanges)
                       : Revise(*planner, *base, requests, from, opening);
-    prepared->publication = revision.plan
-                                ? store::PreparePlan(*revision.plan, revision.catalog, &base->head,
-                                                     id, base->plan.get())
-                                : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
+    prepared->publication =
+        revision.plan ? PrepareAllocation(*revision.plan, revision.catalog, base.get(), id)
+                      : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
     return prepared;
   };
   const Nanos began = context_.environment.Now();
@@ -227,7 +227,7 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
 
 // Whether switches will have `lead` to load the plan. If not, the next attempt aims further ahead.
 bool Scheduler::InTime(const Prepared& prepared, Nanos lead) {
-  const std::optional<plan::Plan>& plan = prepared.revision.plan;
+  const std::optional<allocate::Allocation>& plan = prepared.revision.plan;
   if (!plan || plan->from >= calendar_.FirstOpen(lead)) return true;
   if (batch_[0].request.window && (context_.cluster.unpaced || IsOpening(plan->from))) return true;
   const Nanos took = context_.environment.Now() - prepared.began;
@@ -278,9 +278,10 @@ void Scheduler::Committed(Prepared& prepared, absl::StatusOr<store::TxnResult> r
   Revision& revision = prepared.revision;
   if (revision.plan) {
     prepared.publication.head.published = result->revision;
-    latest_.Offer(std::make_shared<const Snapshot>(Snapshot{
-        prepared.publication.head, std::make_shared<const plan::Plan>(std::move(*revision.plan)),
-        std::move(revision.catalog)}));
+    latest_.Offer(std::make_shared<const Snapshot>(
+        Snapshot{prepared.publication.head,
+                 std::make_shared<const allocate::Allocation>(std::move(*revision.plan)),
+                 std::move(revision.catalog)}));
   }
   revision.answers.resize(batch_.size());
   Finish(revision.answers);

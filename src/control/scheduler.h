@@ -27,7 +27,7 @@ class Scheduler {
   void Submit(Request request, Callback<Answer> done);
 
   // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
-  void Relayout(plan::Plan layout, std::function<void(bool published)> done);
+  void Relayout(allocate::Allocation layout, std::function<void(bool published)> done);
 
   void WarmUp() { pricer_.WarmUp(); }
 
@@ -36,7 +36,7 @@ class Scheduler {
  private:
   struct Job {
     Request request;
-    std::shared_ptr<const plan::Plan> layout;  // In place of a request.
+    std::shared_ptr<const allocate::Allocation> layout;  // In place of a request.
     Callback<Answer> done;
     int attempts = 0;
     bool yielded = false;

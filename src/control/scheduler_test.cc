@@ -26,22 +26,26 @@ class EagerPlanner : public allocate::Planner {
                                uint64_t secret) override {
     return real_->StartWith(members, queries, from, secret);
   }
-  absl::StatusOr<plan::Plan> ChangeMembers(plan::Plan plan, plan::Members members,
-                                           Window from) override {
+  absl::StatusOr<allocate::Allocation> ChangeMembers(allocate::Allocation plan,
+                                                     plan::Members members, Window from) override {
     return real_->ChangeMembers(std::move(plan), std::move(members), from);
   }
-  absl::StatusOr<plan::Plan> Resume(plan::Plan former) override {
+  absl::StatusOr<allocate::Allocation> Resume(allocate::Allocation former) override {
     return real_->Resume(std::move(former));
   }
-  allocate::Decision Admit(const plan::Plan& plan, const std::vector<allocate::Change>& changes,
-                           Window from) override {
+  allocate::Decision Admit(const allocate::Allocation& plan,
+                           const std::vector<allocate::Change>& changes, Window from) override {
     for (const auto& change : changes)
       *priced_ += change.name.starts_with("q") && !change.draft ? 1 : 0;
     return real_->Admit(plan, changes, from);
   }
   void Observe(const std::string&, int64_t, Window, const fetch::Usage&) override {}
-  std::optional<plan::Plan> Replan(const plan::Plan& plan) override { return plan; }
-  std::string Explain(const plan::Plan&, const plan::PlannedQuery&) override { return ""; }
+  std::optional<allocate::Allocation> Replan(const allocate::Allocation& plan) override {
+    return plan;
+  }
+  std::string Explain(const allocate::Allocation&, const allocate::AllocatedQuery&) override {
+    return "";
+  }
 
  private:
   std::shared_ptr<allocate::Planner> real_;
@@ -367,7 +371,7 @@ TEST_F(SchedulerTest, AReplayReplansFourWindowsOnAndKeepsScheduledChanges) {
 TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {
   Start();
   for (const char* name : {"kept", "removed", "replaced"}) Change(TestChange(TestSource(name)));
-  const plan::Plan layout = *Latest()->plan;
+  const allocate::Allocation layout = *Latest()->plan;
   time_.RunFor(2 * kLength);
   ASSERT_TRUE(Submit({.changes = {{"removed"},
                                   TestChange(TestSource("replaced", 5)),

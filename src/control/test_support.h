@@ -1,6 +1,7 @@
 // For tests: a first plan, and results committed as stream nodes would.
 #pragma once
 
+#include "control/allocation_log.h"
 #include "control/request.h"
 #include "query/result.h"
 #include "query/test_queries.h"
@@ -31,8 +32,9 @@ inline allocate::Change TestChange(const std::string& source) {
 }
 
 inline void PutFirstPlan(store::MemoryDatabase& database, const runtime::Cluster& cluster) {
-  const plan::Plan plan = TestPlanner(cluster)->Start({}, cluster.timeline.AtOrAfter(0), 1).plan;
-  store::Publication first = store::PreparePlan(plan, {}, nullptr, 1);
+  const allocate::Allocation plan =
+      TestPlanner(cluster)->Start({}, cluster.timeline.AtOrAfter(0), 1).plan;
+  store::Publication first = PrepareAllocation(plan, {}, nullptr, 1);
   first.body.push_back(first.commit);
   for (const store::Txn& txn : first.body) NP_CHECK(database.Apply(txn).ok());
 }

@@ -36,7 +36,7 @@ TEST_F(JanitorTest, KeepsTheRetentionAndLittleMore) {
   EXPECT_EQ(OldestResult(), kFirst + 59 - 20);
   EXPECT_TRUE(Stored(kEventLog.keys.From(0)).empty());
   EXPECT_GT(OldestPlan(), kFirst + 40);
-  constexpr size_t kKeysPerBody = 5;  // Three parts, and patches of two.
+  constexpr size_t kKeysPerBody = 6;  // Four parts, and patches of two.
   EXPECT_EQ(Stored(store::PlanBodies()).size(), kKeysPerBody * Stored(store::PlanHeads()).size());
   EXPECT_TRUE(absl::IsOutOfRange(database_.ChangesAfter(store::PlanHeads(), early).status()));
 }

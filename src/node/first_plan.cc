@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/allocation_log.h"
 #include "deploy/node_name.h"
 #include "node/fixed_settings.h"
 #include "store/plan_log.h"
@@ -30,8 +31,8 @@ absl::StatusOr<TrafficSample> LoadSample(const deploy::ClusterFile& cluster) {
 }
 
 // Planning can take long, so the plan is made first and moved to the first window afterwards.
-void MoveTo(plan::Plan& plan, Window first) {
-  for (plan::PlannedQuery& query : plan.queries) query.first_window += first - plan.from;
+void MoveTo(allocate::Allocation& plan, Window first) {
+  for (allocate::AllocatedQuery& query : plan.queries) query.first_window += first - plan.from;
   plan.from = first;
 }
 
@@ -54,8 +55,8 @@ absl::Status Commit(Participant& self, allocate::Decision decision) {
     start.refusals = Notes(decision, allocate::Verdict::Kind::kRefused);
     start.coarse = Notes(decision, allocate::Verdict::Kind::kCoarse);
     MoveTo(decision.plan, start.first_window);
-    store::Publication publication = store::PreparePlan(
-        decision.plan, store::MakeCatalog(decision.plan), nullptr, loop.Random());
+    store::Publication publication = control::PrepareAllocation(
+        decision.plan, control::MakeCatalog(decision.plan), nullptr, loop.Random());
     publication.commit.then.push_back(PutStart(start));
     publication.commit.then.push_back(PutFixedSettings(self.cluster()));
     const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/time_format.h"
+#include "control/allocation_log.h"
 #include "store/keys.h"
 #include "store/record.h"
 #include "store/result_log.h"
@@ -75,16 +76,16 @@ absl::Status CheckOldestResult(runtime::EventLoop& loop, store::Store& store,
 absl::Status CheckLatestPlan(runtime::EventLoop& loop, store::Store& store,
                              const deploy::ClusterFile& cluster) {
   if (cluster.config.strategy == Strategy::kSampling) return absl::OkStatus();
-  absl::StatusOr<store::StoredPlan> stored = absl::NotFoundError("");
+  absl::StatusOr<control::Snapshot> stored = absl::NotFoundError("");
   while (absl::IsNotFound(stored.status()) || absl::IsUnavailable(stored.status())) {
     NP_ASSIGN_OR_RETURN(const store::PlanHead head, AwaitLatestHead(loop, store));
-    if (head.layout != store::PlanLayout()) return absl::OkStatus();  // It will be made anew.
-    stored = loop.Await<absl::StatusOr<store::StoredPlan>>(
-        [&](auto done) { store::LoadPlan(store, loop, head, store::PlanParts::kWhole, done); });
+    if (!control::IsOfThisRelease(head)) return absl::OkStatus();  // It will be made anew.
+    stored = loop.Await<absl::StatusOr<control::Snapshot>>(
+        [&](auto done) { control::LoadSnapshot(store, loop, head, done); });
   }
   NP_RETURN_IF_ERROR(stored.status());
-  for (const plan::PlannedQuery& query : stored->plan->queries) {
-    for (const plan::Tap& tap : query.taps) {
+  for (const allocate::AllocatedQuery& query : stored->plan->queries) {
+    for (const allocate::Tap& tap : query.taps) {
       if (tap.thinning == 1 || tap.source.shape.kind == program::TableKind::kDistinct) continue;
       return Changed(cluster, "the sampling strategy");
     }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/time_format.h"
+#include "control/allocation_log.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
 #include "store/result_log.h"
@@ -17,9 +18,10 @@ constexpr Nanos kNow = 1'800'000'000'123'456'789;
 class FixedSettingsTest : public testing::Test {
  protected:
   // Leaves what a release that recorded no settings would.
-  void Begin(const plan::Plan& plan = {}) {
+  void Begin(const allocate::Allocation& plan = {}) {
     start_ = ChooseStart(cluster_, kNow);
-    store::Publication first = store::PreparePlan(plan, store::MakeCatalog(plan), nullptr, 1);
+    store::Publication first =
+        control::PrepareAllocation(plan, control::MakeCatalog(plan), nullptr, 1);
     for (const store::Txn& txn : first.body) ASSERT_TRUE(database_.Apply(txn).ok());
     ASSERT_TRUE(database_.Apply(first.commit).ok());
   }
@@ -89,8 +91,8 @@ TEST_F(FixedSettingsTest, AnEarlierStoreOnATimelineShowsItsWindowByAResult) {
 
 TEST_F(FixedSettingsTest, AnEarlierStoreShowsSamplingByItsPlan) {
   cluster_.config.strategy = Strategy::kSampling;
-  plan::Plan plan;
-  plan::Tap& tap = plan.queries.emplace_back().taps.emplace_back();
+  allocate::Allocation plan;
+  allocate::Tap& tap = plan.queries.emplace_back().taps.emplace_back();
   tap.source.shape.kind = program::TableKind::kMirror;
   tap.thinning = 2'000;
   Begin(plan);

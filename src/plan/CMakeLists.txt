@@ -1,1 +1,1 @@
-needlepoint_module(plan USES split)
+needlepoint_module(plan USES bounds)

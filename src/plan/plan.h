@@ -9,18 +9,30 @@
 #include "bounds/split_query.h"
 #include "plan/drains.h"
 #include "plan/members.h"
-#include "plan/tap.h"
 
 namespace needlepoint::plan {
 
-inline constexpr Window kNeverRevised = std::numeric_limits<Window>::min();
+// How much more a result with rows is worth than an empty one.
+inline constexpr int64_t kWorthWithRows = 8;
 
 using LeafThresholds = std::vector<std::optional<bounds::Threshold>>;  // One for each leaf.
+
+inline LeafThresholds ThresholdsOf(const bounds::SplitQuery& split) {
+  LeafThresholds thresholds;
+  for (const bounds::Leaf& leaf : split.leaves) thresholds.push_back(leaf.threshold);
+  return thresholds;
+}
+
+// The leaf whose keys a run finds first, and the threshold that the planner expects there. A `top`
+// has one too, though its leaf has none.
+struct Leader {
+  uint32_t leaf = 0;
+  bounds::Threshold threshold;
+};
 
 struct PlannedQuery {
   std::string name;
   int64_t version = 1;
-  std::string text;  // Self-contained source.
   std::map<std::string, std::string> labels;
   // It has results for these windows. It is in the plans from its lookback before the first, so two
   // versions can be in one plan; their windows do not overlap.
@@ -36,26 +48,11 @@ struct PlannedQuery {
   // runs whole as far as the others leave it tuples.
   std::optional<LeafThresholds> fallback;
 
-  // For planners only.
-  uint64_t meaning = 0;        // A hash of its steps.
-  int64_t trained_tuples = 0;  // What training said that it takes, whole.
-  bool expires = false;        // It may draw on the reserve.
-  uint8_t coarseness = 0;      // Above 0 if `coarse`; see coarse_forms.h.
-  std::vector<Tap> taps;
-  std::optional<int64_t> live_tuples;  // A window, when it was last revised.
-  Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
-
-  // Whether its results may be coarse.
-  bool IsCoarse() const { return coarse || fallback; }
-  // It came to a full cluster, so it has tables of its own, and only the room and the tuples that
-  // the others leave. It has a fallback.
-  bool IsLate() const { return !taps.empty() && taps.front().late; }
-  void SetLate(bool late) {
-    for (Tap& tap : taps) tap.late = late;
-  }
-  bool IsFirst() const { return !taps.empty() && taps.front().first; }
-  // What it counts for in admission.
-  int64_t Demand() const { return fallback ? expected_tuples : reservation; }
+  bool measured = false;  // `expected_tuples` is from live usage, and not from training.
+  // It came to a full cluster, so it gets only the tuples that the others leave. It has a fallback.
+  bool late = false;
+  double worth = kWorthWithRows;  // Of a result, as expected.
+  std::optional<Leader> leader;
 };
 
 struct Plan {
@@ -63,8 +60,6 @@ struct Plan {
   program::Program program;
   std::vector<PlannedQuery> queries;
   std::vector<Drain> drains;
-  uint8_t spare_cut = 0;   // Each step cuts what taps get beyond their needs; see layout.h.
-  double grown_share = 0;  // Of the registers: what running queries have taken of the margin.
   Members members;
 
   std::vector<uint32_t> DrainedIn(Window window) const {

@@ -27,10 +27,10 @@ constexpr char kQueries[] = R"(
 
 struct World {
   World() {
-    plan =
-        std::make_shared<plan::Plan>(allocate::Planner::Create(config, emulator::kTestTopology, {})
-                                         ->Start(query::CompileText(kQueries), 0, Mix(1))
-                                         .plan);
+    plan = std::make_shared<allocate::Allocation>(
+        allocate::Planner::Create(config, emulator::kTestTopology, {})
+            ->Start(query::CompileText(kQueries), 0, Mix(1))
+            .plan);
     for (uint32_t s = 0; s < emulator::kTestTopology.switches.size(); ++s) {
       const auto plane = emulator::DataPlane::Create(config.limits, config.window_length,
                                                      emulator::kTestTopology, s);
@@ -44,7 +44,7 @@ struct World {
   }
 
   Config config;
-  std::shared_ptr<const plan::Plan> plan;
+  std::shared_ptr<const allocate::Allocation> plan;
   std::vector<std::unique_ptr<emulator::Snapshot>> snapshots;
 };
 

@@ -157,7 +157,8 @@ TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
   EXPECT_TRUE(absl::IsInvalidArgument(node::CheckFixedSettings(loop, store, file, start)));
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, Upgrade, testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
+                         testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0", "0.6.0"));
 
 }  // namespace
 }  // namespace needlepoint::sim

@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include "control/allocation_log.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "stream/stream_node.h"
@@ -77,7 +78,7 @@ void World::PublishFirstPlan() {
   const allocate::Decision decision = MakePlanner()->StartWith(
       FoundersOf(workload_), workload_.first_queries, kFirstWindow, dice_.Next());
   const store::Publication publication =
-      store::PreparePlan(decision.plan, store::MakeCatalog(decision.plan), nullptr, 0);
+      control::PrepareAllocation(decision.plan, control::MakeCatalog(decision.plan), nullptr, 0);
   for (const store::Txn& txn : publication.body) NP_CHECK(database_.Apply(txn).ok());
   NP_CHECK(database_.Apply(publication.commit).ok());
   for (size_t i = 0; i < decision.verdicts.size(); ++i) {

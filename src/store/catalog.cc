@@ -63,18 +63,6 @@ void from_json(const nlohmann::json& json, Catalog& catalog) {
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 
-Catalog MakeCatalog(const plan::Plan& plan, std::map<std::string, int64_t> last_versions) {
-  Catalog catalog{
-      .last_versions = std::move(last_versions), .drains = plan.drains, .members = plan.members};
-  for (const plan::PlannedQuery& query : plan.queries) {
-    catalog.queries.push_back(
-        {query.name, query.version, query.text, query.first_window, query.last_window});
-    int64_t& last = catalog.last_versions[query.name];
-    last = std::max(last, query.version);
-  }
-  return catalog;
-}
-
 std::string FormatCatalog(const Catalog& catalog) { return FormatRecord(catalog); }
 
 absl::StatusOr<Catalog> ParseCatalog(std::string_view text) { return ParseRecord<Catalog>(text); }

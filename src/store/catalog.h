@@ -37,9 +37,6 @@ struct Catalog {
   std::map<std::string, Failed> failed;  // By name.
 };
 
-// The plan's queries, with the versions that `last_versions` remembers from earlier plans.
-Catalog MakeCatalog(const plan::Plan& plan, std::map<std::string, int64_t> last_versions = {});
-
 std::string FormatCatalog(const Catalog& catalog);
 absl::StatusOr<Catalog> ParseCatalog(std::string_view text);
 

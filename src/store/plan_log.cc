@@ -8,14 +8,36 @@
 
 namespace needlepoint::store {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanHead, from, sequence, body, layout, program_bytes,
-                                   queries_bytes, catalog_bytes)
+void to_json(nlohmann::json& json, const PlanHead& head) {
+  json = {{"from", head.from},
+          {"sequence", head.sequence},
+          {"body", head.body},
+          {"layout", head.layout},
+          {"state_layout", head.state_layout},
+          {"program_bytes", head.program_bytes},
+          {"runs_bytes", head.runs_bytes},
+          {"queries_bytes", head.queries_bytes},
+          {"catalog_bytes", head.catalog_bytes}};
+}
+
+void from_json(const nlohmann::json& json, PlanHead& head) {
+  head = {.from = json.at("from"),
+          .sequence = json.at("sequence"),
+          .body = json.at("body"),
+          .layout = json.at("layout"),
+          .state_layout = json.value("state_layout", json.at("layout")),
+          .program_bytes = json.at("program_bytes"),
+          .runs_bytes = json.value("runs_bytes", size_t{0}),
+          .queries_bytes = json.at("queries_bytes"),
+          .catalog_bytes = json.at("catalog_bytes")};
+}
 
 namespace {
 
 constexpr const char* kHeadPrefix = "plans/head/";
 constexpr const char* kBodyPrefix = "plans/body/";
 constexpr const char* kProgramPart = "program/";
+constexpr const char* kRunsPart = "runs/";
 constexpr const char* kQueriesPart = "queries/";
 constexpr const char* kCatalogPart = "catalog/";
 
@@ -49,22 +71,14 @@ absl::StatusOr<Catalog> DecodeCatalog(const PlanHead& head, const std::vector<En
 absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
                                       const std::vector<std::vector<Entry>>& chunks,
                                       const PlanBytes* base) {
-  if (head.layout != PlanLayout()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "another release wrote the plan for window {}; it can be read once a planner of "
-        "this release leads and has rebuilt it",
-        head.from));
-  }
+  if (head.layout != PlanLayout()) return OfAnotherRelease(head);
   plan::Plan plan;
   PlanBytes bytes;
   StoredPlan stored;
   if (parts >= PlanParts::kWhole) {
-    NP_ASSIGN_OR_RETURN(bytes.queries,
-                        JoinPart(chunks[1], head.queries_bytes, base ? &base->queries : nullptr));
-    NP_ASSIGN_OR_RETURN(plan, wire::Decode<plan::Plan>(bytes.queries));
-  }
-  if (parts == PlanParts::kWithCatalog) {
-    NP_ASSIGN_OR_RETURN(stored.catalog, DecodeCatalog(head, chunks[2]));
+    NP_ASSIGN_OR_RETURN(bytes.runs,
+                        JoinPart(chunks[1], head.runs_bytes, base ? &base->runs : nullptr));
+    NP_ASSIGN_OR_RETURN(plan, wire::Decode<plan::Plan>(bytes.runs));
   }
   NP_ASSIGN_OR_RETURN(bytes.program,
                       JoinPart(chunks[0], head.program_bytes, base ? &base->program : nullptr));
@@ -97,26 +111,29 @@ PlanBytes EncodePlan(plan::Plan plan) {
   return {std::move(program), wire::Encode(plan)};
 }
 
-Publication PrepareWrites(const plan::Plan& plan, const Catalog& catalog, int64_t sequence,
+Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64_t sequence,
                           uint64_t id, const plan::Plan* base = nullptr) {
-  const auto [program, queries] = EncodePlan(plan);
-  const std::string catalog_text = FormatCatalog(catalog);
+  const auto [program, runs] = EncodePlan(plan);
+  const std::string catalog_text = FormatCatalog(own.catalog);
 
   Publication publication;
   PlanHead& head = publication.head;
   head = {.from = plan.from,
           .sequence = sequence,
+          .state_layout = own.state_layout,
           .program_bytes = program.size(),
-          .queries_bytes = queries.size(),
+          .runs_bytes = runs.size(),
+          .queries_bytes = own.state.size(),
           .catalog_bytes = catalog_text.size()};
   head.body = fmt::format("{}{}-{:016x}/", kBodyPrefix, Padded(head.sequence), id);
   AddPart(head.body + kProgramPart, Compress(program), publication.body);
-  AddPart(head.body + kQueriesPart, Compress(queries), publication.body);
+  AddPart(head.body + kRunsPart, Compress(runs), publication.body);
+  AddPart(head.body + kQueriesPart, Compress(own.state), publication.body);
   AddPart(head.body + kCatalogPart, Compress(catalog_text), publication.body);
   if (base != nullptr) {
     const PlanBytes old = EncodePlan(*base);
     AddPart(PatchPrefix(head, old.program), MakePatch(old.program, program), publication.body);
-    AddPart(PatchPrefix(head, old.queries), MakePatch(old.queries, queries), publication.body);
+    AddPart(PatchPrefix(head, old.runs), MakePatch(old.runs, runs), publication.body);
   }
   publication.commit.then = {Put(PlanHeadKey(plan.from), FormatRecord(head))};
   return publication;
@@ -127,6 +144,13 @@ Publication PrepareWrites(const plan::Plan& plan, const Catalog& catalog, int64_
 uint32_t PlanLayout() {
   static const uint32_t kLayout = wire::LayoutOf<plan::Plan>(kPlanRevision);
   return kLayout;
+}
+
+absl::Status OfAnotherRelease(const PlanHead& head) {
+  return absl::FailedPreconditionError(
+      fmt::format("another release wrote the plan for window {}; it can be read once a planner of "
+                  "this release leads and has rebuilt it",
+                  head.from));
 }
 
 absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan) {
@@ -152,22 +176,17 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry) {
 void LoadPlan(Store& store, runtime::Environment& environment, const PlanHead& head,
               PlanParts parts, std::function<void(absl::StatusOr<StoredPlan>)> done) {
   Txn read{.then = {Get(PrefixRange(head.body + kProgramPart))}};
-  if (parts >= PlanParts::kWhole) read.then.push_back(Get(PrefixRange(head.body + kQueriesPart)));
-  if (parts == PlanParts::kWithCatalog) {
-    read.then.push_back(Get(PrefixRange(head.body + kCatalogPart)));
-  }
+  if (parts >= PlanParts::kWhole) read.then.push_back(Get(PrefixRange(head.body + kRunsPart)));
   ReadPlan(std::move(read), nullptr, store, environment, head, parts, std::move(done));
 }
 
 void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
                    runtime::Environment& environment, const PlanHead& head, PlanParts parts,
                    std::function<void(absl::StatusOr<StoredPlan>)> done) {
-  if (earlier == nullptr || parts == PlanParts::kWithCatalog) {
-    return LoadPlan(store, environment, head, parts, std::move(done));
-  }
+  if (earlier == nullptr) return LoadPlan(store, environment, head, parts, std::move(done));
   Txn read{.then = {Get(PrefixRange(PatchPrefix(head, earlier->program)))}};
   if (parts == PlanParts::kWhole) {
-    read.then.push_back(Get(PrefixRange(PatchPrefix(head, earlier->queries))));
+    read.then.push_back(Get(PrefixRange(PatchPrefix(head, earlier->runs))));
   }
   ReadPlan(std::move(read), earlier, store, environment, head, parts,
            [&store, &environment, head, parts,
@@ -177,6 +196,24 @@ void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store
              }
              LoadPlan(store, environment, head, parts, done);
            });
+}
+
+void LoadPlannerParts(Store& store, const PlanHead& head,
+                      std::function<void(absl::StatusOr<ReadPlannerParts>)> done) {
+  Txn read;
+  for (const char* part : {kProgramPart, kQueriesPart, kCatalogPart}) {
+    read.then.push_back(Get(PrefixRange(head.body + part)));
+  }
+  store.Run(std::move(read), [head, done = std::move(done)](absl::StatusOr<TxnResult> result) {
+    if (!result.ok()) return done(result.status());
+    done([head, chunks = std::move(result->entries)](plan::Plan& plan,
+                                                     PlannerParts& own) -> absl::Status {
+      NP_ASSIGN_OR_RETURN(own.state, JoinPart(chunks[1], head.queries_bytes));
+      NP_ASSIGN_OR_RETURN(own.catalog, DecodeCatalog(head, chunks[2]));
+      NP_ASSIGN_OR_RETURN(const std::string program, JoinPart(chunks[0], head.program_bytes));
+      return DecodeProgramPart(program, plan);
+    });
+  });
 }
 
 void LoadCatalog(Store& store, const PlanHead& head,
@@ -209,11 +246,10 @@ Condition StillLatest(const PlanHead* base) {
   return base ? UnchangedSince(PlanHeads(), base->published) : NoKeyIn(PlanHeads());
 }
 
-Publication PreparePlan(const plan::Plan& plan, const Catalog& catalog, const PlanHead* base,
+Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const PlanHead* base,
                         uint64_t id, const plan::Plan* base_plan) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
-  Publication publication =
-      PrepareWrites(plan, catalog, base ? base->sequence + 1 : 1, id, base_plan);
+  Publication publication = PrepareWrites(plan, own, base ? base->sequence + 1 : 1, id, base_plan);
   publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
@@ -221,10 +257,10 @@ Publication PreparePlan(const plan::Plan& plan, const Catalog& catalog, const Pl
   return publication;
 }
 
-Publication PrepareRewrite(const plan::Plan& plan, const Catalog& catalog, const PlanHead& old,
+Publication PrepareRewrite(const plan::Plan& plan, const PlannerParts& own, const PlanHead& old,
                            uint64_t id) {
   NP_CHECK(plan.from == old.from);
-  Publication publication = PrepareWrites(plan, catalog, old.sequence, id);
+  Publication publication = PrepareWrites(plan, own, old.sequence, id);
   publication.commit.then.push_back(Delete(PrefixRange(old.body)));
   return publication;
 }

@@ -3,8 +3,11 @@
 //   plans/head/<from>                      which body is in force from that window (JSON)
 //   plans/body/<sequence>-<id>/<part>/<n>  the compressed chunks of the body's parts
 //
+// Switches read the part `program`, and stream nodes `runs` too. Planners read `program`, `catalog`
+// and `queries`, which holds their own state and means nothing to the store.
+//
 // Every node reads every plan, and most differ little from the one before. So a body may also hold
-// its binary parts as patches, each named by a hash of the bytes that it applies to.
+// `program` and `runs` as patches, each named by a hash of the bytes that it applies to.
 //
 // A body is written first, and a compare-and-swap on the heads then publishes it. A new plan starts
 // no earlier than the latest one, and replaces it if both start at the same window.
@@ -22,7 +25,7 @@
 
 namespace needlepoint::store {
 
-// Of the binary parts. It follows the types inside plan::Plan by itself; raise the revision
+// Of `program` and `runs`. It follows the types inside plan::Plan by itself; raise the revision
 // when only their meaning changes. A planner rebuilds plans of another layout from their catalogs.
 inline constexpr int kPlanRevision = 3;
 uint32_t PlanLayout();
@@ -35,7 +38,9 @@ struct PlanHead {
   int64_t sequence = 0;  // Counts the plans ever published.
   std::string body;      // Its key prefix.
   uint32_t layout = PlanLayout();
-  size_t program_bytes = 0;  // Before compression.
+  uint32_t state_layout = 0;  // Of `queries`. Up to 0.6.0, `layout` stood for both.
+  size_t program_bytes = 0;   // Before compression.
+  size_t runs_bytes = 0;
   size_t queries_bytes = 0;
   size_t catalog_bytes = 0;
   Revision published = 0;
@@ -45,19 +50,24 @@ struct PlanHead {
 enum class PlanParts : uint8_t {
   kProgram,  // With `from` and the members: all that a switch needs.
   kWhole,
-  kWithCatalog,
 };
 
 // The binary parts, before compression.
 struct PlanBytes {
   std::string program;
-  std::string queries;  // Empty if only the program was loaded.
+  std::string runs;  // Empty if only the program was loaded.
 };
 
 struct StoredPlan {
   std::shared_ptr<const plan::Plan> plan;
-  Catalog catalog;
   std::shared_ptr<const PlanBytes> bytes;
+};
+
+// What only planners read of a plan.
+struct PlannerParts {
+  Catalog catalog;
+  std::string state;  // The part `queries`.
+  uint32_t state_layout = 0;
 };
 
 KeyRange PlanHeads();
@@ -68,6 +78,9 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry);
 // The bodies with a sequence below the given one.
 KeyRange PlanBodiesBefore(int64_t sequence);
 
+// Why a plan of another layout cannot be read.
+absl::Status OfAnotherRelease(const PlanHead& head);
+
 // Sets the plan's program and members from PlanBytes::program.
 absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan);
 
@@ -75,17 +88,22 @@ absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan);
 void LoadPlan(Store& store, runtime::Environment& environment, const PlanHead& head,
               PlanParts parts, std::function<void(absl::StatusOr<StoredPlan>)> done);
 
-// The same without the catalog, for a node that loaded `earlier` with the same parts. It reads only
+// The same for a node that loaded `earlier` with the same parts. It reads only
 // patches, if the plan has them for that.
 void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
                    runtime::Environment& environment, const PlanHead& head, PlanParts parts,
                    std::function<void(absl::StatusOr<StoredPlan>)> done);
 
+// `done` gets a function that decodes the program and the planners' parts, which is slow.
+using ReadPlannerParts = std::function<absl::Status(plan::Plan& program, PlannerParts& own)>;
+void LoadPlannerParts(Store& store, const PlanHead& head,
+                      std::function<void(absl::StatusOr<ReadPlannerParts>)> done);
+
 // Works for a plan of any layout.
 void LoadCatalog(Store& store, const PlanHead& head,
                  std::function<void(absl::StatusOr<Catalog>)> done);
 
-// PlanBytes::queries, of a plan of any layout.
+// PlannerParts::state, of a plan of any layout.
 void LoadQueriesPart(Store& store, const PlanHead& head,
                      std::function<void(absl::StatusOr<std::string>)> done);
 
@@ -102,12 +120,12 @@ struct Publication {
 
 // `base` is the plan that this one builds on, or null for the first. `id` must differ between
 // attempts. Patches are made against `base_plan`, if it is given. Slow for a large plan.
-Publication PreparePlan(const plan::Plan& plan, const Catalog& catalog, const PlanHead* base,
+Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const PlanHead* base,
                         uint64_t id, const plan::Plan* base_plan = nullptr);
 
 // Puts another layout of the same queries in the place of `old`, whatever results are committed.
 // The caller adds the commit's conditions.
-Publication PrepareRewrite(const plan::Plan& plan, const Catalog& catalog, const PlanHead& old,
+Publication PrepareRewrite(const plan::Plan& plan, const PlannerParts& own, const PlanHead& old,
                            uint64_t id);
 
 // Holds while `base` is the latest plan; for null, while there is none.

@@ -17,13 +17,13 @@ using testing::HasSubstr;
 class PlanLogTest : public testing::Test {
  protected:
   static plan::Plan PlanOf(Window from, std::string text = "text") {
-    return {from, {.secret = 7}, {{.name = "q", .text = std::move(text)}}};
+    return {from, {.secret = 7}, {{.name = "q", .labels = {{"text", std::move(text)}}}}};
   }
 
   std::optional<PlanHead> Put(const plan::Plan& plan, const std::optional<PlanHead>& base,
                               const plan::Plan* base_plan = nullptr) {
-    Publication publication = PreparePlan(plan, MakeCatalog(plan), base ? &*base : nullptr,
-                                          environment_.Random(), base_plan);
+    Publication publication =
+        PreparePlan(plan, own_, base ? &*base : nullptr, environment_.Random(), base_plan);
     PlanHead head = publication.head;
     Publish(store_, std::move(publication), [&](absl::StatusOr<TxnResult> result) {
       if (result.value().succeeded) head.published = result->revision;
@@ -41,6 +41,7 @@ class PlanLogTest : public testing::Test {
 
   bool Holds(const Condition& guard) { return database_.Apply({{guard}})->succeeded; }
 
+  PlannerParts own_;
   runtime::VirtualTime time_;
   runtime::VirtualEnvironment environment_{time_};
   MemoryDatabase database_;
@@ -52,9 +53,17 @@ TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
   std::string text;
   while (text.size() < 3 * kMaxTxnBytes) text += fmt::format("{:x}", environment_.Random());
   const plan::Plan plan = PlanOf(10, text);
-  const auto stored = Load(Put(plan, {}).value(), PlanParts::kWithCatalog);
-  EXPECT_TRUE(wire::Encode(*stored.value().plan) == wire::Encode(plan));
-  EXPECT_EQ(FormatCatalog(stored->catalog), FormatCatalog(MakeCatalog(plan)));
+  own_ = {{.queries = {{"q", 1, text}}}, text};
+  const PlanHead head = Put(plan, {}).value();
+  EXPECT_TRUE(wire::Encode(*Load(head, PlanParts::kWhole).value().plan) == wire::Encode(plan));
+
+  plan::Plan shared;
+  PlannerParts own;
+  LoadPlannerParts(store_, head, [&](auto read) { EXPECT_TRUE(read.value()(shared, own).ok()); });
+  time_.RunFor(kSecond);
+  EXPECT_EQ(shared.program.secret, 7);
+  EXPECT_TRUE(own.state == text);
+  EXPECT_TRUE(FormatCatalog(own.catalog) == FormatCatalog(own_.catalog));
 }
 
 TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
@@ -77,7 +86,7 @@ TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
   const auto patches = database_.Apply({.then = {Get(PrefixRange(head.body + "patch/"))}});
   ASSERT_EQ(patches->entries[0].size(), 2);
   for (const Entry& patch : patches->entries[0]) EXPECT_LT(patch.value.size(), 1'000);
-  ASSERT_TRUE(database_.Apply({.then = {Delete(PrefixRange(head.body + "queries/"))}}).ok());
+  ASSERT_TRUE(database_.Apply({.then = {Delete(PrefixRange(head.body + "runs/"))}}).ok());
   EXPECT_TRUE(load_after(earlier));
   EXPECT_FALSE(load_after(nullptr));
 }
@@ -118,7 +127,7 @@ TEST_F(PlanLogTest, AGuardFailsOnlyOnAnUnseenPlanForItsWindow) {
   EXPECT_TRUE(Holds(replaced));
   Put(PlanOf(12, "third"), head);
   EXPECT_FALSE(Holds(replaced));
-  EXPECT_EQ(follower_.At(12)->queries[0].text, "third");
+  EXPECT_EQ(follower_.At(12)->queries[0].labels.at("text"), "third");
 }
 
 TEST_F(PlanLogTest, AGuardFailsOnceTheUnseenPlanHasBeenDeletedToo) {
@@ -181,6 +190,7 @@ TEST(CatalogTest, ReadsFormatOne) {
   EXPECT_EQ(head.value().from, 10);
   EXPECT_EQ(head->sequence, 3);
   EXPECT_EQ(head->catalog_bytes, 3);
+  EXPECT_EQ(head->state_layout, 1);
 }
 
 TEST(CatalogTest, RefusesANewerFormatAndDamage) {

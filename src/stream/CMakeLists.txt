@@ -1,1 +1,1 @@
-needlepoint_module(stream USES allocate store)
+needlepoint_module(stream USES store)

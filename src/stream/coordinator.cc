@@ -275,7 +275,7 @@ protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
                         parts_.size() < program::kSlices && pending_.succession.size() > 1,
           .may_move =
-              !part.piece.fixed && part.restarts == 0 && !pending_.query->IsLate() &&
+              !part.piece.fixed && part.restarts == 0 && !pending_.query->late &&
               tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
           .max_tuples = part.holder->grant,
           .expires = context_.environment.Now() + context_.timing.pull_life,
@@ -375,7 +375,7 @@ std::vector<Claim> Coordinator::MakeClaims() const {
   }
   coming.usual = coming.need;
   claims.push_back(coming);
-  for (Claim& claim : claims) claim.late = pending_.query->IsLate();
+  for (Claim& claim : claims) claim.late = pending_.query->late;
   return claims;
 }
 

@@ -275,7 +275,7 @@ Claim Job::MakeClaim() const {
               .fruitless = !names_,
               .handicap = priority_.handicap,
               .all_or_nothing = priority_.all_or_nothing,
-              .late = pending_.query->IsLate()};
+              .late = pending_.query->late};
   // A reservation has no margin of its own.
   if (claim.reserved > 0) claim.reserved += priority_.reserved / kRunMarginFraction;
   if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())

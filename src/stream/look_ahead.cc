@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "allocate/sizing.h"
 #include "packet/timeline.h"
 #include "program/limits.h"
 
@@ -21,10 +20,7 @@ constexpr int64_t kMostRoundFraction = 4;
 // A `top` has no threshold, so it is watched at the one that the plan expects it to find.
 bounds::SplitQuery AsWatched(const plan::PlannedQuery& query) {
   bounds::SplitQuery split = query.split;
-  if (const plan::Tap* leader = allocate::LeaderOf(query)) {
-    split.leaves[allocate::MainLeafOf(*leader, query)].threshold = {leader->measure,
-                                                                    leader->threshold};
-  }
+  if (query.leader) split.leaves[query.leader->leaf].threshold = query.leader->threshold;
   return split;
 }
 

@@ -315,7 +315,7 @@ std::vector<Job*> PartRunner::Jobs() const {
 
 int64_t PartRunner::LoadOf(const Part& part) const {
   // What a late query still needs is in nobody's way.
-  const bool ends = part.ending || part.job->pending().query->IsLate() ||
+  const bool ends = part.ending || part.job->pending().query->late ||
                     (part.terms.priority.all_or_nothing && !part.job->finishes());
   return std::min((part.job->spent() + (ends ? 0 : part.job->Need())) / part.job->Sharers(),
                   kMostLoadSeconds * context_.budget.share());

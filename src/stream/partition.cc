@@ -4,7 +4,6 @@
 #include <bit>
 #include <numeric>
 
-#include "allocate/sizing.h"
 #include "fetch/parts.h"
 
 namespace needlepoint::stream {
@@ -95,7 +94,7 @@ int64_t Partitions::Price(const plan::PlannedQuery& query) const {
   // A run is measured only if it is tried, so one that must win its tuples gets the benefit of the
   // doubt.
   return query.expected_tuples -
-         (query.fallback && !query.live_tuples ? query.expected_tuples / 4 : 0);
+         (query.fallback && !query.measured ? query.expected_tuples / 4 : 0);
 }
 
 Record Partitions::RecordOf(const plan::PlannedQuery& query) const {
@@ -107,9 +106,8 @@ Record Partitions::RecordOf(const plan::PlannedQuery& query) const {
 int64_t Partitions::LastPlace(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   if (memory != nullptr && memory->last_place) return *memory->last_place;
-  const plan::Tap* leader = allocate::LeaderOf(query);
-  return leader == nullptr || bounds::LeafWithThreshold(query.split) != nullptr ? 0
-                                                                                : leader->threshold;
+  if (!query.leader || bounds::LeafWithThreshold(query.split) != nullptr) return 0;
+  return query.leader->threshold.value;
 }
 
 // One part without room would waste the others' tuples, so a query that has no reservation for them

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "allocate/chooser.h"
-#include "allocate/coarse_forms.h"
-
 namespace needlepoint::stream {
 namespace {
 
@@ -18,24 +15,23 @@ constexpr int64_t kOutgrowth = 2;
 }  // namespace
 
 bool FallsBack(const plan::PlannedQuery& query) {
-  return query.fallback && *query.fallback != allocate::ThresholdsOf(query);
+  return query.fallback && *query.fallback != plan::ThresholdsOf(query.split);
 }
 
 int64_t Priorities::HandicapOf(const plan::PlannedQuery& query) const {
   const auto latest = latest_.find(query.name);
-  const double worth = latest == latest_.end()   ? allocate::WorthOf(query)
-                       : latest->second.has_rows ? allocate::kWorthWithRows
+  const double worth = latest == latest_.end()   ? query.worth
+                       : latest->second.has_rows ? plan::kWorthWithRows
                                                  : 1;
-  return std::min<int64_t>(std::llround(allocate::kWorthWithRows / worth),
-                           allocate::kWorthWithRows) *
-         (query.coarse ? allocate::kWorthWithRows : 1);
+  return std::min<int64_t>(std::llround(plan::kWorthWithRows / worth), plan::kWorthWithRows) *
+         (query.coarse ? plan::kWorthWithRows : 1);
 }
 
 protocol::Priority Priorities::Of(const plan::PlannedQuery& query, bool fallback,
                                   int64_t price) const {
   if (FallsBack(query) && !fallback) return {.handicap = HandicapOf(query), .all_or_nothing = true};
   const bool outgrown = query.fallback && (!fallback || price > kOutgrowth * query.reservation);
-  const int64_t least_handicap = query.IsLate() ? 1 : 0;  // So that it never counts as light.
+  const int64_t least_handicap = query.late ? 1 : 0;  // So that it never counts as light.
   return {.reserved = query.reservation,
           .handicap = outgrown ? HandicapOf(query) : least_handicap,
           .fallback = fallback};

@@ -102,7 +102,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
       const int64_t need = PartSize(context_);  // Its price here may be out of date.
       looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
-      looming_.back().late = pending.query->IsLate();
+      looming_.back().late = pending.query->late;
     }
   }
 }
@@ -131,7 +131,7 @@ void Runner::CommitBlank(const Pending& pending, Window closed) {
 void Runner::Open(const Pending& pending) {
   const plan::PlannedQuery& query = *pending.query;
   // Its parts would take other results' offers, grants and messages, and then get no tuples.
-  const bool stays = query.IsLate() && short_in_ && pending.window <= *short_in_ + kShortWindows;
+  const bool stays = query.late && short_in_ && pending.window <= *short_in_ + kShortWindows;
   for (const bool fallback : {true, false}) {
     const auto before = slots_.find({pending.window - 1, query.name, fallback});
     if (before != slots_.end()) before->second.coordinator->Remember();

@@ -193,7 +193,7 @@ TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples
 plan::PlannedQuery Late(plan::PlannedQuery query, int64_t expected_tuples) {
   query.expected_tuples = expected_tuples;
   query.fallback = {bounds::Threshold{.value = 1'000}};
-  query.taps = {{.late = true}};
+  query.late = true;
   return query;
 }
 

@@ -16,8 +16,8 @@
 namespace needlepoint::property {
 namespace {
 
-using plan::Plan;
-using plan::PlannedQuery;
+using allocate::AllocatedQuery;
+using allocate::Allocation;
 
 constexpr Window kFocusDelay = 2;
 constexpr int64_t kMaxReads = 100'000;     // Of snapshots, by one run.
@@ -59,7 +59,7 @@ class Runner {
     for (Window window = trial_.windows.first; window <= trial_.windows.last; ++window) {
       NP_RETURN_IF_ERROR(ChoosePlan(window));
       for (uint32_t i = 0; i < planes_.size(); ++i) NP_RETURN_IF_ERROR(Count(i, window));
-      for (const PlannedQuery& planned : plans_[window]->queries) {
+      for (const AllocatedQuery& planned : plans_[window]->queries) {
         if (window >= planned.first_window) NP_RETURN_IF_ERROR(Answer(planned, window));
       }
     }
@@ -87,7 +87,7 @@ class Runner {
       }
       NP_RETURN_IF_ERROR(program::Place(decision.plan.program, trial_.config.limits));
     }
-    plans_[window] = std::make_shared<const Plan>(std::move(decision.plan));
+    plans_[window] = std::make_shared<const Allocation>(std::move(decision.plan));
     for (const allocate::Verdict& verdict : decision.verdicts) {
       const bool refused = verdict.kind == allocate::Verdict::Kind::kRefused;
       if (refused && trial_.must_be_exact)
@@ -109,7 +109,7 @@ class Runner {
       }
       return Adopt(planner_->Admit(current_, changes, window), window);
     }
-    if (std::optional<Plan> better = planner_->Replan(current_)) {
+    if (std::optional<Allocation> better = planner_->Replan(current_)) {
       ++tally_["replanned"];
       better->from = window;
       return Adopt({*std::move(better)}, window);
@@ -140,7 +140,7 @@ class Runner {
 
   absl::Status Count(uint32_t index, Window window) {
     emulator::DataPlane& plane = *planes_[index];
-    const std::shared_ptr<const Plan>& plan = plans_[window];
+    const std::shared_ptr<const Allocation>& plan = plans_[window];
     if (plan != plans_[window - 1]) {
       const absl::Status installed = plane.Install({plan, &plan->program});
       if (!installed.ok()) return Broken("a switch refused the plan: {}", installed.ToString());
@@ -168,7 +168,7 @@ class Runner {
     return absl::OkStatus();
   }
 
-  fetch::RunSetup SetUp(const PlannedQuery& planned, Window window) {
+  fetch::RunSetup SetUp(const AllocatedQuery& planned, Window window) {
     fetch::RunSetup setup{.topology = &trial_.topology,
                           .strategy = trial_.config.strategy,
                           .levers = trial_.config.levers,
@@ -179,17 +179,17 @@ class Runner {
     const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
     for (int lag = 0; lag <= query::Lookback(query); ++lag) {
       fetch::Layout& layout = setup.layouts.emplace_back();
-      const std::shared_ptr<const Plan>& plan = plans_[window - lag];
+      const std::shared_ptr<const Allocation>& plan = plans_[window - lag];
       layout.before_start = window - lag < trial_.windows.first;
       if (plan == nullptr) continue;
-      const auto then = std::ranges::find(plan->queries, planned.name, &PlannedQuery::name);
+      const auto then = std::ranges::find(plan->queries, planned.name, &AllocatedQuery::name);
       NP_CHECK(then != plan->queries.end());
       layout = {{plan, &plan->program}, {plan, &then->split}};
     }
     return setup;
   }
 
-  absl::Status Answer(const PlannedQuery& planned, Window window) {
+  absl::Status Answer(const AllocatedQuery& planned, Window window) {
     const int64_t budget = trial_.budget.value_or(planned.reservation);
     int64_t reads = 0;
     const auto snapshot_at = [&](uint32_t index, Window w) {
@@ -235,9 +235,9 @@ class Runner {
         FormatResult(truth).substr(0, kMaxShownBytes), planner_->Explain(*plans_[window], planned));
   }
 
-  void NoteShapes(const PlannedQuery& planned) {
+  void NoteShapes(const AllocatedQuery& planned) {
     const auto keys_of = [&](const bounds::Leaf& leaf) {
-      return std::ranges::find(planned.taps, leaf.tap, &plan::Tap::id)->source.shape.keys;
+      return std::ranges::find(planned.taps, leaf.tap, &allocate::Tap::id)->source.shape.keys;
     };
     for (const bounds::Leaf& leaf : planned.split.leaves) {
       if (!leaf.origins.empty()) ++tally_[leaf.threshold ? "leads by origin" : "read by origin"];
@@ -246,7 +246,7 @@ class Runner {
         ++tally_["follows other keys"];
       }
     }
-    for (const plan::Tap& tap : planned.taps) {
+    for (const allocate::Tap& tap : planned.taps) {
       if (tap.source.shape.measures[tap.measure].floor > 0) ++tally_["one counter for two"];
     }
     for (const query::Step& step : planned.split.steps) {
@@ -274,8 +274,8 @@ class Runner {
   std::vector<query::Query> queries_;
   std::map<std::pair<std::string, Window>, query::Result> truths_;
   std::unique_ptr<allocate::Planner> planner_;
-  Plan current_;  // As the planner made it.
-  std::map<Window, std::shared_ptr<const Plan>> plans_;
+  Allocation current_;  // As the planner made it.
+  std::map<Window, std::shared_ptr<const Allocation>> plans_;
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
   std::map<Window, std::vector<program::Focus>> focus_;

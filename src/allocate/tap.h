@@ -7,7 +7,7 @@
 
 #include "split/source.h"
 
-namespace needlepoint::plan {
+namespace needlepoint::allocate {
 
 // For one window, over the whole network. From training at first, and later from live usage.
 struct Load {
@@ -65,7 +65,7 @@ struct Tap {
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
-  bool late = false;   // See PlannedQuery::IsLate.
+  bool late = false;   // See AllocatedQuery::IsLate.
   bool first = false;  // Its query is of the first plan.
 
   Room need;              // Reserved: no later query takes from it.
@@ -92,4 +92,4 @@ inline int SharingClass(const Tap& tap) {
   return tap.role == Role::kLeader && !tap.exact_counts ? 2 : 0;
 }
 
-}  // namespace needlepoint::plan
+}  // namespace needlepoint::allocate

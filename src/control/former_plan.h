@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "plan/plan.h"
+#include "allocate/allocation.h"
 
-namespace needlepoint::store {
+namespace needlepoint::control {
 
 inline constexpr uint32_t kFormerPlanLayout = 3'671'887'050;  // In its heads.
 
@@ -17,16 +17,16 @@ inline constexpr uint32_t kFormerPlanLayout = 3'671'887'050;  // In its heads.
 struct FormerTap {
   uint64_t id = 0;
   split::Source source;
-  plan::Role role = plan::Role::kWhole;
+  allocate::Role role = allocate::Role::kWhole;
   uint8_t measure = 0;
   int64_t threshold = 0;
   bool exact_counts = false;
   double origins = 1;
-  plan::Load load;
-  plan::Room need;
-  plan::Room kept;
+  allocate::Load load;
+  allocate::Room need;
+  allocate::Room kept;
   double kept_spare = 0;
-  plan::Room want;
+  allocate::Room want;
   bool isolated = false;
   uint8_t sample_shift = 0;
   uint32_t thinning = 1;
@@ -52,7 +52,7 @@ struct FormerQuery {
   uint8_t coarseness = 0;
   std::vector<FormerTap> taps;
   std::optional<int64_t> live_tuples;
-  Window revised_for = plan::kNeverRevised;
+  Window revised_for = allocate::kNeverRevised;
 };
 
 struct FormerPlan {
@@ -64,7 +64,9 @@ struct FormerPlan {
   plan::Members members;
 };
 
-// The queries and the cut of a plan of that layout or of today's, for allocate::Planner::Resume.
-absl::StatusOr<plan::Plan> DecodeFormerPlan(uint32_t layout, std::string_view queries_part);
+// The queries and the cut of a plan of that layout or of today's, which is also 0.6.0's, for
+// allocate::Planner::Resume.
+absl::StatusOr<allocate::Allocation> DecodeFormerPlan(uint32_t layout,
+                                                      std::string_view queries_part);
 
-}  // namespace needlepoint::store
+}  // namespace needlepoint::control

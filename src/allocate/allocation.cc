@@ -1,0 +1,44 @@
+#include "allocate/allocation.h"
+
+#include "allocate/chooser.h"
+#include "allocate/coarse_forms.h"
+#include "allocate/sizing.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
+  plan::PlannedQuery planned{.name = query.name,
+                             .version = query.version,
+                             .labels = query.labels,
+                             .first_window = query.first_window,
+                             .last_window = query.last_window,
+                             .split = query.split,
+                             .owner = query.owner,
+                             .reservation = query.reservation,
+                             .expected_tuples = query.expected_tuples,
+                             .coarse = query.coarse,
+                             .fallback = query.fallback,
+                             .measured = query.live_tuples.has_value(),
+                             .late = query.IsLate(),
+                             .worth = WorthOf(query)};
+  if (const Tap* leader = LeaderOf(query)) {
+    planned.leader = {MainLeafOf(*leader, query), {leader->measure, leader->threshold}};
+  }
+  return planned;
+}
+
+}  // namespace
+
+plan::Plan PlanOf(const Allocation& allocation) {
+  plan::Plan plan{.from = allocation.from,
+                  .program = allocation.program,
+                  .drains = allocation.drains,
+                  .members = allocation.members};
+  for (const AllocatedQuery& query : allocation.queries) {
+    plan.queries.push_back(PlannedQueryOf(query));
+  }
+  return plan;
+}
+
+}  // namespace needlepoint::allocate

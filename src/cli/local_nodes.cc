@@ -32,6 +32,7 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
   if (!entry.site.empty()) listed->site = entry.site;
   if (!entry.capture.empty() || !entry.interface.empty()) {
     if (listed->capture != entry.capture) listed->captured.reset();
+    if (listed->interface != entry.interface) listed->lower_links.reset();
     listed->capture = entry.capture;
     listed->interface = entry.interface;
   }

@@ -47,6 +47,7 @@ void Fields(auto& field, SwitchEntry& node) {
   field("threads", node.threads);
   field("capture", Path{node.capture});
   field("interface", node.interface);
+  field("lower_links", node.lower_links);
   field("site", node.site);
   field("captured", node.captured);
 }
@@ -218,6 +219,9 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
     if (sources > 1 || (sources == 0 && cluster.inputs.scenario.empty())) {
       return BadInput("switch {} needs one source: a capture, an interface or the scenario",
                       node.name);
+    }
+    if (node.lower_links && node.interface.empty()) {
+      return BadInput("switch {} has lower_links, but no interface", node.name);
     }
     if (!node.interface.empty() && (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
       return BadInput("switch {} reads an interface, so it needs speed 1 and no timeline",

@@ -26,6 +26,8 @@ struct SwitchEntry {
   // Where its packets come from. With neither, the scenario makes them.
   std::string capture;
   std::string interface;
+  // The links below the interface, in place of those that the kernel does not name.
+  std::optional<std::vector<std::string>> lower_links;
   std::string site;  // In place of the config's [sites].
   // What its capture held when the cluster was made. A switch that restarts sees what has gone.
   std::optional<CaptureExtent> captured;

@@ -109,6 +109,19 @@ TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {
   EXPECT_EQ(read->timeline.AtOrAfter(10), 2'000);
 }
 
+TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
+  using Names = std::vector<std::string>;
+  EXPECT_THAT(ErrorOf("capture = ", "lower_links = []\ncapture = "), HasSubstr("no interface"));
+  cluster_.timeline = {};
+  SwitchEntry& node = cluster_.switches[0];
+  node.capture.clear();
+  node.interface = "mirror0";
+  for (const auto& links : std::vector<std::optional<Names>>{{}, Names(), Names{"eth1", "eth2"}}) {
+    node.lower_links = links;
+    EXPECT_EQ(ReadEdited("", "").value().switches[0].lower_links, links);
+  }
+}
+
 TEST_F(ClusterFileTest, DealsNodesToHostsInRuns) {
   EXPECT_EQ(cluster_.streams,
             (std::vector<net::Address>{{"a", 7'003}, {"a", 7'004}, {"b", 7'003}, {"b", 7'004}}));

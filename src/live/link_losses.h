@@ -1,51 +1,51 @@
-// Tells from the kernel's counters whether frames were lost before a capture could see them.
+// Decides whether a capture can have missed frames that came to its host.
 #pragma once
 
 #include <map>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "live/link_state.h"
-#include "live/receive_ring.h"
+#include "live/protocol_claims.h"
 
 namespace needlepoint {
 
-// Of one link. Logs when it loses or gets its carrier.
+// The names of links that an interface gets its frames from, as the operator gave them. If set,
+// even to none, they stand for those that the kernel does not name.
+using LowerLinks = std::optional<std::vector<std::string>>;
+
+// The rule: an interface has had all its frames if every link on their way is known, has stayed
+// up, has no XDP program, and has counted no loss. No loss is explained away.
 class LinkLosses {
  public:
-  explicit LinkLosses(LinkState state);
+  static absl::StatusOr<LinkLosses> Open(const LinkState& interface, LowerLinks lower_links);
 
-  // Whether it may have lost any since the last state. `unhandled` is as ReceiveRing counts them.
-  bool Update(const LinkState& now, uint64_t unhandled);
-  // How many the kernel may have dropped since the last call.
-  uint64_t TakeDropped();
-  const LinkState& state() const { return state_; }
+  // Each reason why frames may have been lost since the last look, as a sentence for the log.
+  // `interface` is its state now.
+  absl::StatusOr<std::vector<std::string>> Look(const LinkState& interface);
 
  private:
-  bool DroppedUnseen(uint64_t dropped, uint64_t unhandled);
-  void LogCarrier() const;
-
-  LinkState state_;
-  uint64_t uncounted_ = 0;
-  uint64_t backlog_drops_ = BacklogDrops();
-  uint64_t dropped_ = 0;
-};
-
-// Of the links that an interface gets its frames from. It shows neither their state nor their
-// drops.
-class LowerLosses {
- public:
-  explicit LowerLosses(const std::vector<LinkState>& links) { Update(links); }
-
-  // Whether any may have lost frames since the last call, or has come or gone.
-  bool Update(const std::vector<LinkState>& links);
-  uint64_t TakeDropped();
-
- private:
-  struct Lower {
-    LinkLosses losses;
-    UnhandledCounter unhandled;
+  struct Watched {
+    LinkState state;  // At the last look.
+    LinkListener listener;
   };
 
-  std::map<int, Lower> links_;  // By index.
+  LinkLosses(LowerLinks lower_links, ProtocolClaims claims)
+      : lower_links_(std::move(lower_links)), claims_(std::move(claims)) {}
+
+  bool LiesOnEveryLink(const LinkState& link) const;
+  absl::StatusOr<std::vector<LinkState>> FindWay(const LinkState& interface);
+  absl::Status CheckLinks(const std::vector<LinkState>& way);
+  absl::Status CheckLink(const LinkState& now, Watched& link);
+  absl::Status CheckIpStack(const std::vector<LinkState>& way);
+
+  LowerLinks lower_links_;
+  LinkTable table_;
+  ProtocolClaims claims_;
+  std::map<int, Watched> links_;  // By index.
+  uint64_t ip_stack_losses_ = 0;
+  std::vector<std::string> doubts_;  // Of the look in progress.
 };
 
 }  // namespace needlepoint

@@ -1,5 +1,7 @@
 #include "live/link_state.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <linux/ethtool.h>
 #include <linux/if.h>
 #include <linux/rtnetlink.h>
@@ -10,7 +12,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <deque>
 #include <fstream>
 
 #include "packet/bytes.h"
@@ -21,6 +22,14 @@ namespace {
 constexpr uint32_t kMaxFeatures = 512;  // Linux 6 has 64.
 constexpr std::array kMergingFeatures = {"rx-gro", "rx-gro-hw", "rx-lro"};
 constexpr size_t kReplyBytes = 32 << 10;
+
+// Kinds of link, as `ip link` names them. A network card has none.
+constexpr std::array kPairKinds = {"veth", "netkit"};
+constexpr std::array kOutsideKinds = {"", "tun", "dummy"};
+constexpr std::array kKindsWithPorts = {"bridge", "bond", "team", "vrf"};
+// Only those of which the kernel says when they get their packets in another namespace.
+constexpr std::array kTunnelKinds = {"vxlan",     "gre",       "gretap", "erspan", "ip6gre",
+                                     "ip6gretap", "ip6erspan", "ipip",   "sit",    "ip6tnl"};
 
 // An older kernel's structure may be shorter.
 template <typename T>
@@ -45,29 +54,21 @@ std::string_view Attribute(std::string_view attributes, uint16_t type) {
 
 std::string Text(std::string_view value) { return std::string(value.substr(0, value.find('\0'))); }
 
-// One end of a pair names the other, whose frames go the other way.
-bool IsOfAPair(const LinkState& link) { return link.kind == "veth" || link.kind == "netkit"; }
+bool IsAmong(std::string_view name, const auto& names) {
+  return std::ranges::count(names, name) > 0;
+}
 
-LinkState ParseLink(std::string_view message) {
-  const auto link = Take<ifinfomsg>(message);
-  const auto get = [&](uint16_t type) { return Attribute(After(message, sizeof(link)), type); };
-  const auto counts = Take<rtnl_link_stats64>(get(IFLA_STATS64));
-  LinkState state = {
-      .index = link.ifi_index,
-      .hardware_type = link.ifi_type,
-      .has_carrier = (link.ifi_flags & IFF_LOWER_UP) != 0,
-      .carrier_changes = Take<uint32_t>(get(IFLA_CARRIER_CHANGES)),
-      .missed = counts.rx_missed_errors + counts.rx_fifo_errors + counts.rx_over_errors,
-      .dropped = counts.rx_dropped,
-      .name = Text(get(IFLA_IFNAME)),
-      .kind = Text(Attribute(get(IFLA_LINKINFO), IFLA_INFO_KIND)),
-      .master = Take<int>(get(IFLA_MASTER))};
-  if (!IsOfAPair(state) && get(IFLA_LINK_NETNSID).empty()) {
-    const std::string_view data = Attribute(get(IFLA_LINKINFO), IFLA_INFO_DATA);
-    state.parent =
-        Take<int>(state.kind == "vxlan" ? Attribute(data, IFLA_VXLAN_LINK) : get(IFLA_LINK));
-  }
-  return state;
+Feed FeedOf(std::string_view kind, int parent) {
+  if (IsAmong(kind, kTunnelKinds)) return Feed::kTunnel;
+  if (parent != 0 || IsAmong(kind, kKindsWithPorts)) return Feed::kLinks;
+  return IsAmong(kind, kOutsideKinds) ? Feed::kOutside : Feed::kUnknown;
+}
+
+// Drivers differ in which of these they fill, and in which they also add to `rx_errors`.
+uint64_t Losses(const rtnl_link_stats64& counts) {
+  return counts.rx_dropped + counts.rx_errors + counts.rx_missed_errors + counts.rx_fifo_errors +
+         counts.rx_over_errors + counts.rx_length_errors + counts.rx_crc_errors +
+         counts.rx_frame_errors;
 }
 
 template <typename Value>
@@ -86,12 +87,36 @@ std::string Request(uint16_t flags, int index, uint16_t type, const Value& value
 
 }  // namespace
 
-LinkWatcher::LinkWatcher(std::string interface)
-    : interface_(std::move(interface)),
-      socket_(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)) {}
+LinkState ParseLink(std::string_view message) {
+  const auto link = Take<ifinfomsg>(message);
+  const auto get = [&](uint16_t type) { return Attribute(After(message, sizeof(link)), type); };
+  LinkState state = {.index = link.ifi_index,
+                     .name = Text(get(IFLA_IFNAME)),
+                     .hardware_type = link.ifi_type,
+                     .has_carrier = (link.ifi_flags & IFF_LOWER_UP) != 0,
+                     .carrier_changes = Take<uint32_t>(get(IFLA_CARRIER_CHANGES)),
+                     .has_xdp_program = Take<uint8_t>(Attribute(
+                                            get(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
+                     .losses = Losses(Take<rtnl_link_stats64>(get(IFLA_STATS64)))};
+  const std::string kind = Text(Attribute(get(IFLA_LINKINFO), IFLA_INFO_KIND));
+  // One end of a pair names the other as its parent, though that one's frames go the other way.
+  if (IsAmong(kind, kPairKinds)) {
+    state.feed = Feed::kOutside;
+    return state;
+  }
+  state.may_have_ports = true;  // Even a card: a virtual machine's may have a faster one below it.
+  if (get(IFLA_LINK_NETNSID).empty()) {
+    const std::string_view data = Attribute(get(IFLA_LINKINFO), IFLA_INFO_DATA);
+    state.parent = Take<int>(kind == "vxlan" ? Attribute(data, IFLA_VXLAN_LINK) : get(IFLA_LINK));
+    state.feed = FeedOf(kind, state.parent);
+  }
+  return state;
+}
+
+LinkTable::LinkTable() : socket_(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)) {}
 
 // The kernel has each part of its reply ready by the time that the call before returns.
-absl::StatusOr<std::vector<LinkState>> LinkWatcher::Ask(std::string_view request) const {
+absl::StatusOr<std::vector<LinkState>> LinkTable::Ask(std::string_view request) const {
   const auto failure = [] { return SystemError("asking for its state"); };
   if (send(socket_.number(), request.data(), request.size(), 0) < 0) return failure();
   std::vector<LinkState> links;
@@ -114,53 +139,34 @@ absl::StatusOr<std::vector<LinkState>> LinkWatcher::Ask(std::string_view request
   }
 }
 
-absl::StatusOr<LinkState> LinkWatcher::State() const {
-  if (interface_.size() >= IFNAMSIZ)
-    return absl::UnavailableError("no interface has such a long name");
-  std::array<char, IFNAMSIZ> name = {};
-  interface_.copy(name.data(), IFNAMSIZ - 1);
-  NP_ASSIGN_OR_RETURN(const std::vector<LinkState> links, Ask(Request(0, 0, IFLA_IFNAME, name)));
+absl::StatusOr<LinkState> LinkTable::AskForOne(std::string_view request) const {
+  NP_ASSIGN_OR_RETURN(const std::vector<LinkState> links, Ask(request));
   return links.front();
 }
 
-absl::StatusOr<std::vector<LinkState>> LinkWatcher::Below(const LinkState& link) const {
-  std::deque<LinkState> links = {link};
-  const auto add = [&](const LinkState& lower) {
-    if (std::ranges::count(links, lower.index, &LinkState::index) == 0) links.push_back(lower);
-  };
-  for (size_t asked = 0; asked < links.size();) {
-    const LinkState& upper = links[asked++];
-    if (upper.parent != 0) {
-      // One that has just gone takes the upper one with it, or leaves it with none.
-      const auto parent = Ask(Request(0, upper.parent, IFLA_EXT_MASK, uint32_t{0}));
-      if (parent.ok()) add(parent->front());
-    }
-    if (upper.kind.empty() || IsOfAPair(upper)) continue;  // It can have no ports.
-    NP_ASSIGN_OR_RETURN(const std::vector<LinkState> ports,
-                        Ask(Request(NLM_F_DUMP, 0, IFLA_MASTER, upper.index)));
-    for (const LinkState& port : ports) {
-      if (port.master == upper.index) add(port);
-    }
-  }
-  return std::vector(links.begin() + 1, links.end());
+absl::StatusOr<LinkState> LinkTable::Named(const std::string& name) const {
+  if (name.size() >= IFNAMSIZ) return absl::UnavailableError("no interface has such a long name");
+  std::array<char, IFNAMSIZ> padded = {};
+  name.copy(padded.data(), IFNAMSIZ - 1);
+  return AskForOne(Request(0, 0, IFLA_IFNAME, padded));
 }
 
-// A line for each CPU, whose second number that is.
-uint64_t BacklogDrops() {
-  std::ifstream table("/proc/net/softnet_stat");
-  uint64_t total = 0;
-  std::string rest;
-  for (uint64_t taken = 0, dropped = 0;
-       table >> std::hex >> taken >> dropped && std::getline(table, rest);) {
-    total += dropped;
-  }
-  return total;
+absl::StatusOr<LinkState> LinkTable::At(int index) const {
+  return AskForOne(Request(0, index, IFLA_EXT_MASK, uint32_t{0}));
 }
 
-std::vector<std::string> LinkWatcher::MergingFeatures() const {
+absl::StatusOr<std::vector<LinkState>> LinkTable::PortsOf(int index) const {
+  return Ask(Request(NLM_F_DUMP, 0, IFLA_MASTER, index));
+}
+
+absl::StatusOr<std::vector<LinkState>> LinkTable::All() const {
+  return Ask(Request(NLM_F_DUMP, 0, IFLA_EXT_MASK, uint32_t{0}));
+}
+
+std::vector<std::string> LinkTable::MergingFeatures(const std::string& interface) const {
   const auto ask = [&](void* message) {
     ifreq request = {};
-    interface_.copy(request.ifr_name, IFNAMSIZ - 1);
+    interface.copy(request.ifr_name, IFNAMSIZ - 1);
     request.ifr_data = static_cast<char*>(message);
     return ioctl(socket_.number(), SIOCETHTOOL, &request) == 0;
   };
@@ -181,9 +187,32 @@ std::vector<std::string> LinkWatcher::MergingFeatures() const {
   for (uint32_t i = 0; i < names.count; ++i) {
     if ((states.blocks[i / 32].active >> i % 32 & 1) == 0) continue;
     std::string name(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
-    if (std::ranges::count(kMergingFeatures, name) > 0) active.push_back(std::move(name));
+    if (IsAmong(name, kMergingFeatures)) active.push_back(std::move(name));
   }
   return active;
+}
+
+absl::StatusOr<uint64_t> IpStackLosses() {
+  constexpr std::array kCounters = {"Ip:ReasmFails", "Udp:InCsumErrors", "Ip6ReasmFails",
+                                    "Udp6InCsumErrors"};
+  uint64_t total = 0;
+  const auto add = [&](const std::string& name, const std::string& value) {
+    uint64_t number = 0;
+    if (IsAmong(name, kCounters) && absl::SimpleAtoi(value, &number)) total += number;
+  };
+  // For each protocol a line of names and a line of values, which both begin with its own name.
+  std::ifstream v4("/proc/thread-self/net/snmp");
+  if (!v4) return SystemError("reading /proc/thread-self/net/snmp");
+  for (std::string first, second; std::getline(v4, first) && std::getline(v4, second);) {
+    const std::vector<std::string> names = absl::StrSplit(first, ' ');
+    const std::vector<std::string> values = absl::StrSplit(second, ' ');
+    for (size_t i = 1; i < std::min(names.size(), values.size()); ++i) {
+      add(names[0] + names[i], values[i]);
+    }
+  }
+  std::ifstream v6("/proc/thread-self/net/snmp6");  // Absent if the kernel has no IPv6.
+  for (std::string name, value; v6 >> name >> value;) add(name, value);
+  return total;
 }
 
 }  // namespace needlepoint

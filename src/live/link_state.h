@@ -1,47 +1,62 @@
-// What the kernel says of a network interface.
+// What the kernel says of network interfaces.
 #pragma once
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/file.h"
 
 namespace needlepoint {
 
-struct LinkState {
-  int index = 0;
-  uint16_t hardware_type = 0;  // An ARPHRD_ number.
-  bool has_carrier = false;    // And is up.
-  uint32_t carrier_changes = 0;
-  uint64_t missed = 0;   // Frames that the device had no room for.
-  uint64_t dropped = 0;  // More of those, and frames of a protocol that the kernel does not know.
-  std::string name;
-  std::string kind;  // Of a virtual interface, as `ip link` names it.
-  int parent = 0;    // The link that it lies on, if it names one in this namespace.
-  int master = 0;    // The bridge or bond whose port it is.
+// Where a link's frames come from.
+enum class Feed : uint8_t {
+  kOutside,  // A wire, the other end of a pair, or a program.
+  kLinks,    // Its parent, or its ports.
+  kTunnel,   // The IP stack of this namespace.
+  kUnknown,  // Another namespace, or the kernel does not say.
 };
 
-// The frames that found a receive backlog of this host full, on any interface.
-uint64_t BacklogDrops();
+struct LinkState {
+  int index = 0;
+  std::string name;
+  uint16_t hardware_type = 0;  // An ARPHRD_ number.
+  Feed feed = Feed::kUnknown;
+  int parent = 0;  // The link that it lies on, if it names one in this namespace.
+  bool may_have_ports = false;
+  bool has_carrier = false;  // And is up.
+  uint32_t carrier_changes = 0;
+  bool has_xdp_program = false;
+  // The sum of its counters of dropped and damaged incoming frames. A frame may be in several.
+  uint64_t losses = 0;
+};
+
+// From the body of an RTM_NEWLINK message.
+LinkState ParseLink(std::string_view message);
 
 // Asks in the network namespace in which it was made.
-class LinkWatcher {
+class LinkTable {
  public:
-  explicit LinkWatcher(std::string interface);
+  LinkTable();
 
-  absl::StatusOr<LinkState> State() const;
-  // All that `link` gets its frames from, at any depth: its parent, and its ports.
-  absl::StatusOr<std::vector<LinkState>> Below(const LinkState& link) const;
+  absl::StatusOr<LinkState> Named(const std::string& name) const;
+  absl::StatusOr<LinkState> At(int index) const;
+  absl::StatusOr<std::vector<LinkState>> PortsOf(int index) const;
+  absl::StatusOr<std::vector<LinkState>> All() const;
 
   // The kinds of receive offload that are on, as ethtool names them.
-  std::vector<std::string> MergingFeatures() const;
+  std::vector<std::string> MergingFeatures(const std::string& interface) const;
 
  private:
   absl::StatusOr<std::vector<LinkState>> Ask(std::string_view request) const;
+  absl::StatusOr<LinkState> AskForOne(std::string_view request) const;
 
-  std::string interface_;
   Descriptor socket_;
 };
+
+// The packets that the IP stack of this thread's namespace has given up before any tunnel could
+// get them: those that it could not reassemble, and UDP with a wrong checksum.
+absl::StatusOr<uint64_t> IpStackLosses();
 
 }  // namespace needlepoint

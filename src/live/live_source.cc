@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 
-#include "live/link_losses.h"
 #include "live/receive_ring.h"
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
@@ -44,9 +44,10 @@ Link LinkOfHardware(uint16_t hardware_type) {
 }
 
 // With receive offload on, nearly every window would lack packets.
-absl::Status CheckNoMerging(const std::string& interface, const LinkWatcher& watcher) {
+absl::Status CheckNoMerging(const std::string& interface, const LinkTable& table) {
   std::string remedy;
-  for (const std::string& feature : watcher.MergingFeatures()) remedy += ' ' + feature + " off";
+  for (const std::string& feature : table.MergingFeatures(interface))
+    remedy += ' ' + feature + " off";
   if (remedy.empty()) return absl::OkStatus();
   return Failure(
       interface,
@@ -56,12 +57,12 @@ absl::Status CheckNoMerging(const std::string& interface, const LinkWatcher& wat
 
 class LiveSource : public PacketSource {
  public:
-  LiveSource(LiveInterface interface, LinkWatcher watcher, LinkState state,
-             const std::vector<LinkState>& below, std::unique_ptr<ReceiveRing> ring)
+  LiveSource(LiveInterface interface, LinkTable table, LinkState link, LinkLosses losses,
+             std::unique_ptr<ReceiveRing> ring)
       : interface_(std::move(interface)),
-        watcher_(std::move(watcher)),
-        link_(std::move(state)),
-        below_(below),
+        table_(std::move(table)),
+        link_(std::move(link)),
+        losses_(std::move(losses)),
         ring_(std::move(ring)) {}
 
   void SkipTo(Nanos time) override {
@@ -101,7 +102,7 @@ class LiveSource : public PacketSource {
   // A merged frame is left out, as its lengths and flags are those of no real packet. The loopback
   // interface never splits its frames.
   void Add(const ReceiveRing::Received& received, PacketBatch& batch) {
-    if (received.merged && link_.state().hardware_type != ARPHRD_LOOPBACK) {
+    if (received.merged && link_.hardware_type != ARPHRD_LOOPBACK) {
       ++lost_;
       ++merged_;
       return;
@@ -113,16 +114,26 @@ class LiveSource : public PacketSource {
   }
 
   absl::Status CheckLink() {
-    const absl::StatusOr<LinkState> now = watcher_.State();
+    const absl::StatusOr<LinkState> now = table_.Named(interface_.name);
     if (!now.ok()) return Failure(interface_.name, now.status());
-    if (now->index != link_.state().index || !ring_->IsBound())
+    if (now->index != link_.index || !ring_->IsBound())
       return Failure(interface_.name, "it was replaced");
-    const absl::StatusOr<std::vector<LinkState>> below = watcher_.Below(*now);
-    if (!below.ok()) return Failure(interface_.name, below.status());
-    const bool here = link_.Update(*now, ring_->TakeUnhandled());
-    const bool lower = below_.Update(*below);
-    if (ring_->TakeOutage() || here || lower) ++lost_;
+    const absl::StatusOr<std::vector<std::string>> doubts = losses_.Look(*now);
+    if (!doubts.ok()) return Failure(interface_.name, doubts.status());
+    if (!doubts->empty()) ++lost_;
+    LogDoubts(*doubts);
     return absl::OkStatus();
+  }
+
+  void LogDoubts(const std::vector<std::string>& doubts) {
+    if (read_until_ >= forget_doubts_at_) {
+      logged_doubts_.clear();
+      forget_doubts_at_ = read_until_ + kWarningPeriod;
+    }
+    for (const std::string& doubt : doubts) {
+      if (!logged_doubts_.insert(doubt).second) continue;
+      spdlog::warn("{}: results are degraded: {}", interface_.name, doubt);
+    }
   }
 
   void LogWarnings(Nanos now) {
@@ -135,19 +146,14 @@ class LiveSource : public PacketSource {
           "and lro here, and on a virtual link tso, gso and tx-udp-segmentation at the sender",
           std::exchange(merged_, 0)));
     }
-    if (const uint64_t dropped = link_.TakeDropped() + below_.TakeDropped(); dropped > 0) {
-      warnings.push_back(fmt::format(
-          "the kernel dropped up to {} frames before the capture saw them, so results are degraded",
-          dropped));
-    }
     for (const std::string& warning : warnings) spdlog::warn("{}: {}", interface_.name, warning);
     warn_at_ = now + (warnings.empty() ? kFirstWarningsAfter : kWarningPeriod);
   }
 
   const LiveInterface interface_;
-  const LinkWatcher watcher_;
-  LinkLosses link_;
-  LowerLosses below_;
+  const LinkTable table_;
+  const LinkState link_;  // When it was opened.
+  LinkLosses losses_;
   const std::unique_ptr<ReceiveRing> ring_;
   const Nanos opened_ = interface_.clock();
   Nanos skip_until_ = 0;
@@ -158,6 +164,9 @@ class LiveSource : public PacketSource {
   FrameSurvey survey_;
   uint64_t merged_ = 0;
   Nanos warn_at_ = kNever;
+
+  std::set<std::string> logged_doubts_;
+  Nanos forget_doubts_at_ = 0;
 };
 
 }  // namespace
@@ -170,20 +179,20 @@ absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface&
   if (interface.name == "any") {
     return Failure(interface.name, "it is never promiscuous, so it would miss packets: name one");
   }
-  LinkWatcher watcher(interface.name);
-  const absl::StatusOr<LinkState> state = watcher.State();
+  LinkTable table;
+  const absl::StatusOr<LinkState> state = table.Named(interface.name);
   if (!state.ok()) return Failure(interface.name, state.status());
-  const absl::StatusOr<std::vector<LinkState>> below = watcher.Below(*state);
-  if (!below.ok()) return Failure(interface.name, below.status());
   const Link link = LinkOfHardware(state->hardware_type);
   if (link == Link::kUnknown) return Failure(interface.name, "its link type is not supported");
   // The loopback interface always claims receive offload, and never uses it.
   if (state->hardware_type != ARPHRD_LOOPBACK) {
-    NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, watcher));
+    NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, table));
   }
+  absl::StatusOr<LinkLosses> losses = LinkLosses::Open(*state, interface.lower_links);
+  if (!losses.ok()) return Failure(interface.name, losses.status());
   absl::StatusOr<std::unique_ptr<ReceiveRing>> ring = ReceiveRing::Open(state->index, link);
   if (!ring.ok()) return Failure(interface.name, ring.status());
-  return std::make_unique<LiveSource>(interface, std::move(watcher), *state, *below,
+  return std::make_unique<LiveSource>(interface, std::move(table), *state, *std::move(losses),
                                       *std::move(ring));
 }
 

@@ -1,19 +1,13 @@
 #include "live/receive_ring.h"
 
-#include <arpa/inet.h>
-#include <linux/filter.h>
 #include <linux/if_ether.h>
-#include <linux/if_packet.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 
-#include <algorithm>
-#include <array>
 #include <atomic>
 #include <cstring>
 #include <utility>
-#include <vector>
 
+#include "live/packet_socket.h"
 #include "packet/protocols.h"
 
 namespace needlepoint {
@@ -28,24 +22,6 @@ constexpr size_t kSlotBytes =
 constexpr size_t kSlots = kRingBytes / kRingBlockBytes * kSlotsPerBlock;
 // A virtio_net_hdr comes just before each frame. Its second byte is the kind of merging.
 constexpr size_t kOffloadHeaderBytes = 10;
-constexpr std::array kHandledProtocols = {ETH_P_IP, ETH_P_IPV6, ETH_P_ARP};
-
-template <typename T>
-bool SetOption(const Descriptor& socket, int option, const T& value, int level = SOL_PACKET) {
-  return setsockopt(socket.number(), level, option, &value, sizeof(value)) == 0;
-}
-
-bool Bind(const Descriptor& socket, int interface_index) {
-  const sockaddr_ll address = {AF_PACKET, htons(ETH_P_ALL), interface_index};
-  return bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-std::optional<tpacket_stats> TakeCounts(const Descriptor& socket) {
-  tpacket_stats counts = {};
-  socklen_t size = sizeof(counts);
-  if (getsockopt(socket.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) != 0) return {};
-  return counts;
-}
 
 tpacket2_hdr& SlotAt(char* slots, uint64_t frame) {
   const size_t slot = frame % kSlots;
@@ -70,8 +46,7 @@ void RestoreVlanTag(const tpacket2_hdr& slot, char* bytes, Frame& frame) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_index, Link link) {
-  Descriptor socket(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
-  if (!socket.is_open()) return SystemError("a packet socket, which needs CAP_NET_RAW");
+  NP_ASSIGN_OR_RETURN(Descriptor socket, OpenPacketSocket());
   const tpacket_req ring = {kRingBlockBytes, kRingBytes / kRingBlockBytes, kSlotBytes, kSlots};
   const packet_mreq promiscuous = {interface_index, PACKET_MR_PROMISC};
   if (!SetOption<int>(socket, PACKET_VERSION, TPACKET_V2) ||
@@ -80,7 +55,7 @@ absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_ind
       !SetOption(socket, PACKET_ADD_MEMBERSHIP, promiscuous)) {
     return SystemError("setting up a packet socket");
   }
-  if (!Bind(socket, interface_index)) return SystemError("binding a packet socket");
+  if (!Bind(socket, ETH_P_ALL, interface_index)) return SystemError("binding a packet socket");
   void* slots = mmap(nullptr, kRingBytes, PROT_READ | PROT_WRITE, MAP_SHARED, socket.number(), 0);
   if (slots == MAP_FAILED) return SystemError("mapping a packet ring");
   return std::unique_ptr<ReceiveRing>(
@@ -89,28 +64,11 @@ absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(int interface_ind
 
 ReceiveRing::~ReceiveRing() { munmap(slots_, kRingBytes); }
 
-bool ReceiveRing::NoteArrival() {
-  if (arrived_ == read_ + kSlots) return false;
-  tpacket2_hdr& slot = SlotAt(slots_, arrived_);
-  const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
-  if ((status & TP_STATUS_USER) == 0) return false;
-  ++arrived_;
-  const auto* from = reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const char*>(&slot) +
-                                                          TPACKET_ALIGN(sizeof(slot)));
-  unhandled_ += std::ranges::count(kHandledProtocols, ntohs(from->sll_protocol)) == 0 ? 1 : 0;
-  return true;
-}
-
-uint64_t ReceiveRing::TakeUnhandled() {
-  while (NoteArrival()) {
-  }
-  return std::exchange(unhandled_, 0);
-}
-
 const ReceiveRing::Received* ReceiveRing::Peek() {
   if (shown_) return &*shown_;
-  if (read_ == arrived_ && !NoteArrival()) return nullptr;
   tpacket2_hdr& slot = SlotAt(slots_, read_);
+  const uint32_t status = std::atomic_ref(slot.tp_status).load(std::memory_order_acquire);
+  if ((status & TP_STATUS_USER) == 0) return nullptr;
   char* const bytes = reinterpret_cast<char*>(&slot) + slot.tp_mac;
   Received& received =
       shown_.emplace(Received{.time = slot.tp_sec * kSecond + slot.tp_nsec,
@@ -129,8 +87,10 @@ void ReceiveRing::Advance() {
 }
 
 uint64_t ReceiveRing::TakeDrops() {
-  const std::optional<tpacket_stats> counts = TakeCounts(socket_);
-  return counts ? counts->tp_drops : 1;
+  tpacket_stats counts = {};
+  socklen_t size = sizeof(counts);
+  if (getsockopt(socket_.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) != 0) return 1;
+  return counts.tp_drops;
 }
 
 bool ReceiveRing::IsBound() const {
@@ -138,34 +98,6 @@ bool ReceiveRing::IsBound() const {
   socklen_t size = sizeof(address);
   return getsockname(socket_.number(), reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
          address.sll_ifindex > 0;
-}
-
-bool ReceiveRing::TakeOutage() {
-  int error = 0;
-  socklen_t size = sizeof(error);
-  return getsockopt(socket_.number(), SOL_SOCKET, SO_ERROR, &error, &size) != 0 || error != 0;
-}
-
-// The socket is never read. The kernel counts what the filter takes, also when the buffer is full.
-UnhandledCounter::UnhandledCounter(int interface_index)
-    : socket_(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
-  std::vector<sock_filter> code = {
-      {BPF_LD | BPF_H | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PROTOCOL)}};
-  for (const uint32_t protocol : kHandledProtocols) {
-    code.push_back({BPF_JMP | BPF_JEQ | BPF_K, 0, 1, protocol});
-    code.push_back({BPF_RET | BPF_K, 0, 0, 0});
-  }
-  code.push_back({BPF_RET | BPF_K, 0, 0, 1});
-  const sock_fprog filter = {static_cast<uint16_t>(code.size()), code.data()};
-  if (SetOption(socket_, SO_ATTACH_FILTER, filter, SOL_SOCKET) &&
-      SetOption(socket_, SO_RCVBUF, 0, SOL_SOCKET) &&
-      SetOption(socket_, PACKET_IGNORE_OUTGOING, 1)) {
-    Bind(socket_, interface_index);
-  }
-}
-
-uint64_t UnhandledCounter::Take() {
-  return TakeCounts(socket_).value_or(tpacket_stats{}).tp_packets;
 }
 
 }  // namespace needlepoint

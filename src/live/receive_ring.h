@@ -31,39 +31,18 @@ class ReceiveRing {
 
   // The frames that found the ring full since the last call.
   uint64_t TakeDrops();
-  // Whether the interface was taken down since the last call, however briefly.
-  bool TakeOutage();
   // False for good once the interface has left the network namespace, even if it is back.
   bool IsBound() const;
-  // The frames that have arrived since the last call, read or not, with anything but IP or ARP
-  // under their outer tag. The kernel may count them as dropped, after the ring has had them.
-  uint64_t TakeUnhandled();
 
  private:
   ReceiveRing(Descriptor socket, char* slots, Link link)
       : socket_(std::move(socket)), slots_(slots), link_(link) {}
 
-  bool NoteArrival();
-
   const Descriptor socket_;
   char* const slots_;
   const Link link_;
   uint64_t read_ = 0;  // Frames.
-  uint64_t arrived_ = 0;
-  uint64_t unhandled_ = 0;
   std::optional<Received> shown_;
-};
-
-// Counts as ReceiveRing::TakeUnhandled does, on an interface whose frames are not read.
-class UnhandledCounter {
- public:
-  explicit UnhandledCounter(int interface_index);
-
-  // Since the last call. If they cannot be counted this is 0, and so no drop is excused.
-  uint64_t Take();
-
- private:
-  Descriptor socket_;
 };
 
 }  // namespace needlepoint

@@ -50,7 +50,7 @@ absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::
   NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(origin));
   if (!node.interface.empty()) {
     Lanes lanes(1);
-    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface}));
+    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, node.lower_links}));
     return lanes;
   }
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));

@@ -1,0 +1,266 @@
+#include "live/link_losses.h"
+
+#include <linux/bpf.h>
+#include <linux/if_link.h>
+#include <sys/syscall.h>
+
+#include "live/test_links.h"
+#include "packet/bytes.h"
+
+namespace needlepoint {
+namespace {
+
+using Commands = std::vector<std::string>;
+using testing::Contains;
+using testing::HasSubstr;
+
+const std::string kTunnel = " up type vxlan id 5 dstport 4789";
+constexpr uint16_t kRareProtocol = 0x88b5;
+
+// Like a frame that finds the kernel's backlog full, one that is too long counts only as dropped.
+void SendTooLongAFrame() {
+  RunIp("link set near mtu 1400");
+  TryInject("far", UdpFrame(std::string(1'450, 'x')));
+}
+
+// With a VLAN tag for each type but the last.
+std::string FrameOf(const std::vector<uint16_t>& ether_types) {
+  std::string frame(size_t{2} * ETH_ALEN, '\x02');
+  for (const uint16_t type : ether_types) {
+    AppendBig(frame, type, 2);
+    AppendBig(frame, 7, 2);
+  }
+  return frame + std::string(50, 'x');
+}
+
+void SendBackboneProtocols() {
+  for (const uint16_t type : {ETH_P_MPLS_UC, ETH_P_PPP_SES, ETH_P_LLDP, 52}) {
+    Inject("far", FrameOf({type}));
+    Inject("far", FrameOf({ETH_P_8021Q, type}));
+    Inject("far", FrameOf({ETH_P_8021AD, ETH_P_8021Q, type}));
+  }
+}
+
+// Whether the read after `fault` tells of a loss, and the one after that does not.
+bool LosesOnce(PacketSource& source, const std::function<void()>& fault) {
+  fault();
+  return LosesPackets(source) && !LosesPackets(source);
+}
+
+// Gives `test` a source on `interface`, after the commands of `ip link` have made it.
+void OnAStack(const Commands& commands, LiveInterface interface,
+              const std::function<void(PacketSource&)>& test) {
+  WithAPair([&] {
+    for (const std::string& command : commands) RunIp("link " + command);
+    SetReceiveOffload(interface.name, false);
+    interface.in_port = kTestPort;
+    const auto source = OpenInterface(interface);
+    ASSERT_TRUE(source.ok()) << source.status();
+    // The kernel may take a second to give a new bridge its carrier.
+    for (int i = 0; i < 200 && LosesPackets(**source); ++i) absl::SleepFor(absl::Milliseconds(10));
+    test(**source);
+  });
+}
+
+// Each has "near" as the link by which frames come to the interface.
+struct Stack {
+  std::string name;
+  LiveInterface interface;
+  Commands commands;
+};
+
+class LinkLossesOfAStack : public testing::TestWithParam<Stack> {
+ protected:
+  static void Run(const std::function<void(PacketSource&)>& test) {
+    OnAStack(GetParam().commands, GetParam().interface, test);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, LinkLossesOfAStack,
+    testing::Values(
+        Stack{"Plain", {"near"}},
+        Stack{"PortOfABridge", {"near"}, {"add upper up type bridge", "set near master upper"}},
+        Stack{"BelowAMacvlan", {"near"}, {"add upper up link near type macvlan"}},
+        Stack{"Macvlan", {"upper"}, {"add upper up link near type macvlan"}},
+        Stack{"BridgeOfTwoLegs",
+              {"upper"},
+              {"add upper up type bridge", "add name leg up type veth peer name other",
+               "set other up", "set leg master upper", "set near master upper"}},
+        Stack{"Tunnel", {"upper"}, {"add upper" + kTunnel + " dev near"}},
+        Stack{"TunnelOnABridge",
+              {"upper"},
+              {"add middle up type bridge", "set near master middle",
+               "add upper" + kTunnel + " dev middle"}},
+        Stack{"TunnelThatNamesNoLink", {"upper"}, {"add upper" + kTunnel}},
+        Stack{"TunnelWithADeclaredLink",
+              {.name = "upper", .lower_links = Commands{"near"}},
+              {"add upper" + kTunnel, "add spare type veth"}}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_P(LinkLossesOfAStack, OtherProtocolsAreNoLossAndHideNone) {
+  Run([](PacketSource& source) {
+    SendBackboneProtocols();
+    EXPECT_FALSE(LosesPackets(source));
+    EXPECT_TRUE(LosesOnce(source, SendTooLongAFrame));
+    EXPECT_TRUE(LosesOnce(source, [] {
+      SendBackboneProtocols();
+      SendTooLongAFrame();
+    }));
+  });
+}
+
+TEST_P(LinkLossesOfAStack, ARareProtocolIsNoLossOnceItHasBeenHeard) {
+  Run([](PacketSource& source) {
+    const std::string frame = FrameOf({ETH_P_8021Q, kRareProtocol});
+    Inject("far", frame);
+    LosesPackets(source);
+    Inject("far", frame);
+    EXPECT_FALSE(LosesPackets(source));
+    Inject("far", frame);
+    EXPECT_TRUE(LosesOnce(source, SendTooLongAFrame));
+  });
+}
+
+TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkIsDown) {
+  Run([](PacketSource& source) {
+    EXPECT_FALSE(LosesPackets(source));
+    for (const std::string end : {"far", "near"}) {
+      RunIp("link set " + end + " down");
+      EXPECT_TRUE(LosesPackets(source));
+      EXPECT_TRUE(LosesPackets(source));
+      RunIp("link set " + end + " up");
+    }
+  });
+}
+
+// It stays attached while the descriptor is open.
+Descriptor AttachXdpThatDropsAll(const char* interface) {
+  const auto call = [](int command, const bpf_attr& attributes) {
+    return Descriptor(static_cast<int>(syscall(SYS_bpf, command, &attributes, sizeof(attributes))));
+  };
+  const std::array<bpf_insn, 2> code = {
+      {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = XDP_DROP}, {.code = BPF_JMP | BPF_EXIT}}};
+  bpf_attr attributes;
+  std::memset(&attributes, 0, sizeof(attributes));
+  attributes.prog_type = BPF_PROG_TYPE_XDP;
+  attributes.insn_cnt = code.size();
+  attributes.insns = reinterpret_cast<uintptr_t>(code.data());
+  attributes.license = reinterpret_cast<uintptr_t>("");
+  const Descriptor program = call(BPF_PROG_LOAD, attributes);
+  std::memset(&attributes, 0, sizeof(attributes));
+  attributes.link_create.prog_fd = program.number();
+  attributes.link_create.target_ifindex = if_nametoindex(interface);
+  attributes.link_create.attach_type = BPF_XDP;
+  attributes.link_create.flags = XDP_FLAGS_SKB_MODE;
+  return call(BPF_LINK_CREATE, attributes);
+}
+
+TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkHasAnXdpProgram) {
+  Run([](PacketSource& source) {
+    Descriptor program = AttachXdpThatDropsAll("near");
+    if (!program.is_open()) GTEST_SKIP() << "needs XDP";
+    EXPECT_TRUE(LosesPackets(source));
+    EXPECT_TRUE(LosesPackets(source));
+    EXPECT_TRUE(LosesOnce(source, [&] { program = Descriptor(); }));
+  });
+}
+
+// A tunnel has no carrier whose changes would be counted.
+TEST(LinkLosses, NoticesThatALowerTunnelWasDownBetweenTwoLooks) {
+  OnAStack({"add middle" + kTunnel + " dev near",
+            "add upper up type vxlan id 6 dstport 4789 dev middle"},
+           {"upper"}, [](PacketSource& source) {
+             EXPECT_FALSE(LosesPackets(source));
+             RunIp("link set middle down");
+             RunIp("link set middle up");
+             EXPECT_TRUE(LosesPackets(source));
+           });
+}
+
+TEST(LinkLosses, APortThatComesOrGoesIsALoss) {
+  OnAStack(
+      {"add upper up type bridge", "set near master upper"}, {"upper"}, [](PacketSource& source) {
+        EXPECT_TRUE(
+            LosesOnce(source, [] { RunIp("link add leg master upper" + kTunnel + " dev near"); }));
+        EXPECT_TRUE(LosesOnce(source, [] { RunIp("link set leg nomaster"); }));
+      });
+}
+
+TEST(LinkLosses, PastTheLimitOfClaimsAProtocolCountsAsLost) {
+  OnAPairOfItsOwn([](PacketSource& source) {
+    const auto is_lost = [&](size_t offset) {
+      Inject("far", FrameOf({ETH_P_8021Q, static_cast<uint16_t>(0xa000 + offset)}));
+      return LosesPackets(source);
+    };
+    for (size_t i = 0; i <= ProtocolClaims::kMaxClaims; ++i) is_lost(i);
+    EXPECT_FALSE(is_lost(0));
+    EXPECT_TRUE(is_lost(ProtocolClaims::kMaxClaims));
+  });
+}
+
+std::vector<std::string> Doubts(const std::string& interface, const LowerLinks& lower_links) {
+  const LinkState state = LinkTable().Named(interface).value();
+  return LinkLosses::Open(state, lower_links).value().Look(state).value();
+}
+
+TEST(LinkLosses, SaysWhyASpareLinkMattersToATunnel) {
+  WithAPair([] {
+    RunIp("link add upper" + kTunnel);
+    RunIp("link add spare type veth");
+    EXPECT_THAT(Doubts("upper", {}), Contains(HasSubstr("spare has been down")));
+    EXPECT_THAT(Doubts("upper", {}), Contains(HasSubstr("upper may get frames by any link")));
+    EXPECT_THAT(Doubts("upper", Commands{"naer"}), Contains(HasSubstr("lower link naer")));
+  });
+}
+
+TEST(LinkLosses, CannotVouchForALinkInAnotherNamespace) {
+  for (const std::string& kind : {std::string(" link near type macvlan"), kTunnel}) {
+    SCOPED_TRACE(kind);
+    WithAPair([&] {
+      RunIp("link add upper" + kind);
+      MoveAway("upper", [] {
+        RunIp("link set lo up");
+        RunIp("link set upper up");
+        EXPECT_THAT(Doubts("upper", {}), Contains(HasSubstr("below upper are unknown")));
+        EXPECT_THAT(Doubts("upper", Commands()), testing::IsEmpty());
+      });
+    });
+  }
+}
+
+// To the tunnel's port at 192.0.2.2, with a checksum that is wrong.
+std::string DamagedTunnelFrame() {
+  Flow flow = kTestFlow;
+  flow.destination_port = 4789;
+  const std::string payload = std::string("\x08\0\0\0\0\0\x05\0", 8) + UdpFrame("inner");
+  std::string frame = WriteFrame(MakeUdp(flow, payload), payload);
+  frame.replace(0, ETH_ALEN, ETH_ALEN, '\x02');
+  frame.replace(ETH_HLEN + 20 + 6, 2, "\x12\x34");
+  return frame;
+}
+
+TEST(LinkLosses, ATunnelLosesWhatTheIpStackDrops) {
+  OnAStack({"set near address 02:02:02:02:02:02", "add upper" + kTunnel + " dev near"}, {"upper"},
+           [](PacketSource& source) {
+             RunIp("address add 192.0.2.2/24 dev near");
+             EXPECT_FALSE(LosesPackets(source));
+             EXPECT_TRUE(LosesOnce(source, [] { Inject("far", DamagedTunnelFrame()); }));
+
+             // With no memory for fragments, as in a flood.
+             RunIp("address add 192.0.2.1/24 dev lo");
+             RunIp("link set lo mtu 1280");
+             ASSERT_TRUE(
+                 Succeeds("cd /proc/sys/net/ipv4 && echo 0 > ipfrag_low_thresh && "
+                          "echo 0 > ipfrag_high_thresh"));
+             EXPECT_TRUE(LosesOnce(source, [] {
+               const sockaddr_in to = {AF_INET, htons(4789), {inet_addr("192.0.2.1")}};
+               const std::string data(2'000, 'x');
+               sendto(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), data.data(), data.size(),
+                      0, reinterpret_cast<const sockaddr*>(&to), sizeof(to));
+             }));
+           });
+}
+
+}  // namespace
+}  // namespace needlepoint

@@ -1,0 +1,30 @@
+// What all packet sockets have in common.
+#pragma once
+
+#include <arpa/inet.h>
+#include <linux/if_packet.h>
+#include <sys/socket.h>
+
+#include "base/file.h"
+
+namespace needlepoint {
+
+// It gets no frame until it is bound.
+inline absl::StatusOr<Descriptor> OpenPacketSocket() {
+  Descriptor opened(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  if (!opened.is_open()) return SystemError("a packet socket, which needs CAP_NET_RAW");
+  return opened;
+}
+
+template <typename T>
+bool SetOption(const Descriptor& socket, int option, const T& value, int level = SOL_PACKET) {
+  return setsockopt(socket.number(), level, option, &value, sizeof(value)) == 0;
+}
+
+// Does nothing if it is so bound already. The index 0 stands for all links.
+inline bool Bind(const Descriptor& socket, uint16_t ether_type, int link_index) {
+  const sockaddr_ll address = {AF_PACKET, htons(ether_type), link_index};
+  return bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+}  // namespace needlepoint

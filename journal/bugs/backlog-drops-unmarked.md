@@ -12,4 +12,6 @@ The first fix allowed only for frames with one tag. A new model tester (`live_li
 
 What cannot be known: a driver's loss that only `rx_dropped` counts, and that is no larger than the number of such frames at the same moment. A driver that hides or delays its drops. And a packet's time is the moment at which it reaches the capture, so one that is held up at a window's edge counts once, in the next window.
 
-**Test.** `LiveSource.AFrameThatTheKernelDropsBeforeTheCaptureIsALoss`, and `…AfterTheCaptureIsNoLoss` for the other side.
+**Since then** that allowance [hid real drops](other-protocols-hide-drops.md). [One rule](../vouching-for-a-live-link.md) has replaced it, and `softnet_stat` is no longer read.
+
+**Test.** `LinkLossesOfAStack.OtherProtocolsAreNoLossAndHideNone`.

@@ -14,7 +14,8 @@ A link also counts frames as dropped that the kernel does not understand, such a
 So do drops of the lower link's other traffic. This kernel has no VLAN or bond driver, so those are not tested.
 `r-captures`, an independent model, reported 32% of a core for a bridge of 200 ports, and found that [other protocols hide drops](other-protocols-hide-drops.md), below a bridge too.
 
-**Open.** A tunnel without `dev` may get its frames by any link, and a link in another network namespace is not asked for (`KnownBugATunnelThatNamesNoLinkHasNoLossesBelowIt`).
-Watching all the host's links would degrade it for any unused one. Following the route to the tunnel's other end was not tried.
+**What stayed open at first.** A tunnel without `dev` may get its frames by any link, and a link in another network namespace was not asked for. Such a tunnel gave `exact` 50 for 100, in 5 of 5 windows (`tunnel_hides_drops`).
+[One rule](../vouching-for-a-live-link.md) has since closed both, and replaced the filtered socket's count. That tunnel lies on every link of its namespace, and a link whose lower ones are unknown is never exact, until `lower_links` names them.
+The same 5 windows are now degraded.
 
-**Tests.** `LiveSource.HasTheLossesOfTheLinksBelowIt` and `WhatALowerLinkDoesNotUnderstandIsNoLoss`.
+**Tests.** `LinkLossesOfAStack.*`, above all with `TunnelThatNamesNoLink`, and `LinkLosses.CannotVouchForALinkInAnotherNamespace`.

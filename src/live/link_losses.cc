@@ -53,6 +53,7 @@ absl::StatusOr<std::vector<LinkState>> LinkLosses::FindWay(const LinkState& inte
     for (const std::string& name : *lower_links_) add(table_.Named(name), "lower link " + name);
   }
   for (size_t asked = 0; asked < way.size();) {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `way` grows meanwhile.
     const LinkState link = way[asked++];
     if (LiesOnEveryLink(link)) return table_.All();
     if (link.parent != 0) add(table_.At(link.parent), "the link below " + link.name);

@@ -229,37 +229,57 @@ TEST(LinkLosses, CannotVouchForALinkInAnotherNamespace) {
   }
 }
 
-// To the tunnel's port at 192.0.2.2, with a checksum that is wrong.
-std::string DamagedTunnelFrame() {
+// To the tunnel of OnATunnel. A checksum of 0 stands for none.
+std::string TunnelFrame(const std::string& udp_checksum = {0, 0}) {
   Flow flow = kTestFlow;
   flow.destination_port = 4789;
   const std::string payload = std::string("\x08\0\0\0\0\0\x05\0", 8) + UdpFrame("inner");
   std::string frame = WriteFrame(MakeUdp(flow, payload), payload);
   frame.replace(0, ETH_ALEN, ETH_ALEN, '\x02');
-  frame.replace(ETH_HLEN + 20 + 6, 2, "\x12\x34");
+  frame.replace(frame.size() - payload.size() - udp_checksum.size(), udp_checksum.size(),
+                udp_checksum);
   return frame;
 }
 
-TEST(LinkLosses, ATunnelLosesWhatTheIpStackDrops) {
+void OnATunnel(const std::function<void(PacketSource&)>& test) {
   OnAStack({"set near address 02:02:02:02:02:02", "add upper" + kTunnel + " dev near"}, {"upper"},
-           [](PacketSource& source) {
+           [&](PacketSource& source) {
              RunIp("address add 192.0.2.2/24 dev near");
-             EXPECT_FALSE(LosesPackets(source));
-             EXPECT_TRUE(LosesOnce(source, [] { Inject("far", DamagedTunnelFrame()); }));
-
-             // With no memory for fragments, as in a flood.
-             RunIp("address add 192.0.2.1/24 dev lo");
-             RunIp("link set lo mtu 1280");
-             ASSERT_TRUE(
-                 Succeeds("cd /proc/sys/net/ipv4 && echo 0 > ipfrag_low_thresh && "
-                          "echo 0 > ipfrag_high_thresh"));
-             EXPECT_TRUE(LosesOnce(source, [] {
-               const sockaddr_in to = {AF_INET, htons(4789), {inet_addr("192.0.2.1")}};
-               const std::string data(2'000, 'x');
-               sendto(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), data.data(), data.size(),
-                      0, reinterpret_cast<const sockaddr*>(&to), sizeof(to));
-             }));
+             Inject("far", TunnelFrame());
+             EXPECT_THAT(UdpPayloads(source, absl::GetCurrentTimeNanos()),
+                         testing::ElementsAre("inner"));
+             test(source);
            });
+}
+
+TEST(LinkLosses, KnownBugTheHostsFirewallDropsATunnelsPacketsUnseen) {
+  OnATunnel([](PacketSource& source) {
+    ASSERT_TRUE(
+        Succeeds("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; "
+                 "policy drop; }'"));
+    Inject("far", TunnelFrame());
+    EXPECT_TRUE(LosesPackets(source));
+  });
+}
+
+TEST(LinkLosses, ATunnelLosesWhatTheIpStackDrops) {
+  OnATunnel([](PacketSource& source) {
+    EXPECT_FALSE(LosesPackets(source));
+    EXPECT_TRUE(LosesOnce(source, [] { Inject("far", TunnelFrame("\x12\x34")); }));
+
+    // With no memory for fragments, as in a flood.
+    RunIp("address add 192.0.2.1/24 dev lo");
+    RunIp("link set lo mtu 1280");
+    ASSERT_TRUE(
+        Succeeds("cd /proc/sys/net/ipv4 && echo 0 > ipfrag_low_thresh && "
+                 "echo 0 > ipfrag_high_thresh"));
+    EXPECT_TRUE(LosesOnce(source, [] {
+      const sockaddr_in to = {AF_INET, htons(4789), {inet_addr("192.0.2.1")}};
+      const std::string data(2'000, 'x');
+      sendto(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), data.data(), data.size(), 0,
+             reinterpret_cast<const sockaddr*>(&to), sizeof(to));
+    }));
+  });
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+# When a live switch may say `exact`
+
+**The problem.** A live switch took a window as whole unless it found a loss that it could not explain away. Three model testers' scripts each sent 100 packets a window, and got a wrong `exact` in 5 of 5 windows:
+50 [beside MPLS](bugs/other-protocols-hide-drops.md), 50 [on a tunnel without `dev`](bugs/stacked-interface-losses.md), and 0 [behind an XDP program](bugs/xdp-drops-unseen.md). Length and CRC errors were not read at all.
+
+**The rule.** The burden is now the other way round. A window is exact only if every link on the frames' way is known, stayed up, had no XDP program, and counted no loss. All 15 windows are now degraded.
+A kind of link that the code does not list is unknown, so a new kind starts on the safe side.
+
+## Making `rx_dropped` mean loss
+
+The kernel also counts there a frame that a capture has seen and no protocol wants. A packet socket that is bound to the protocol, with a filter that takes nothing, stops that.
+These are the counts for 20 frames on a veth with a capture open, on Linux 7.3, without such a socket and then with one:
+
+| link | MPLS | tagged MPLS | PPPoE | LLDP | two tags | too long, a real loss |
+|---|---|---|---|---|---|---|
+| plain | 0, 0 | 20, 0 | 0, 0 | 0, 0 | 20, 0 | 20, 20 |
+| a bridge's port | 0, 0 | 20, 0 | 0, 0 | 20, 0 | 20, 0 | 20, 20 |
+| with an ingress qdisc | 20, 0 | 20, 0 | 20, 0 | 20, 0 | 20, 0 | 20, 20 |
+| below a macvlan, both links summed | 20, 0 | 40, 0 | 20, 0 | 20, 0 | 40, 0 | 20, 20 |
+
+It needs only `CAP_NET_RAW`. The count of other protocols in the ring and the reading of `softnet_stat` are gone.
+
+- **There is no socket for all protocols.** One for `ETH_P_ALL` is a capture, and does not count as wanting the frame. So a listener on each link hears new protocols, and a rare one may cost a degraded window.
+- **One claim serves the namespace.** Claims for each link would be 1,600 sockets for a bridge of 200 ports. The price is that other links' `rx_dropped` loses those frames too.
+- **A wrong guess: that idle sockets are free.** Closing one waits for the kernel's readers, 29 ms on a busy machine, and a switch closes them all when it opens its interface again. The first list had 14 protocols, and now has 8.
+- **The listener is not the ring,** though the ring sees the same frames. So the ring knows nothing of losses below it, and can be split or replaced. The listener costs each frame a filter of two comparisons or so, which was not measured.
+  It also gets an error when its link is taken down. That showed a further hole: a lower tunnel has no carrier, and was not missed if it went down and up between two looks.
+
+## A tunnel that names no link
+
+| option | verdict |
+|---|---|
+| Refuse it. | Safe, but the operator loses lower bounds and alerts, even on a host where nothing is wrong. |
+| Follow the route to the other end. | Packets need not arrive by the route that leaves, and a mirror's tunnel often has no other end. |
+| Watch every link that is up. | With the carrying link taken down, the result would be `exact` 0. |
+| Watch every link. | Chosen. A spare link degrades it, and the log then says to set `dev` or `lower_links`. |
+
+A link in another namespace cannot be asked for, or listened on, with `CAP_NET_RAW` alone, so it is unknown. Geneve and WireGuard are unknown too, as this kernel has neither, and so nothing showed that it would say when their socket is in another namespace.
+VXLAN is the only tunnel that was run. The other kinds, bonds and VLANs are tested only by made-up replies.
+
+Between the lower link and a tunnel lies the IP stack. A fragment with no room and a wrong UDP checksum were both lost unseen, so the namespace's counters for those now count too.
+
+## Cost
+
+The switch process with no traffic and 1 s windows, in percent of a core. Each figure is one run of 4 s on a busy machine.
+
+| interface | 0.6.0 | now |
+|---|---|---|
+| a veth | 1.8 | 1.7 |
+| a tunnel without `dev`, among four links | 2.2 | 4.1 |
+| a bridge of 200 ports | 32.5 | 33.5 |
+
+## What it does not cover
+
+[The host's own filters](bugs/filters-below-an-interface.md) below a tunnel or a bridge; what is lost before the host; and a driver that hides its drops or counts them late.
+Forcing a driver's counters up to date with `ETHTOOL_GSTATS` might mend the last, but needs a real card to try.

@@ -24,7 +24,7 @@ It needs only `CAP_NET_RAW`. The count of other protocols in the ring and the re
 - **One claim serves the namespace.** Claims for each link would be 1,600 sockets for a bridge of 200 ports. The price is that other links' `rx_dropped` loses those frames too.
 - **A wrong guess: that idle sockets are free.** Closing one waits for the kernel's readers, 29 ms on a busy machine, and a switch closes them all when it opens its interface again. The first list had 14 protocols, and now has 8.
 - **The listener is not the ring,** though the ring sees the same frames. So the ring knows nothing of losses below it, and can be split or replaced. The listener costs each frame a filter of two comparisons or so, which was not measured.
-  It also gets an error when its link is taken down. That showed a further hole: a lower tunnel has no carrier, and was not missed if it went down and up between two looks.
+  It also gets an error when its link is taken down. That showed a further hole: a lower tunnel has no carrier, so nothing showed that it had gone down and up between two looks.
 
 ## A tunnel that names no link
 

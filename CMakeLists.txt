@@ -37,7 +37,7 @@ include(cmake/BuildSpeed.cmake)
 include(cmake/Module.cmake)
 
 # A folder may depend only on folders before it in this list.
-foreach(folder base packet capture live query config reference traffic program emulator bounds fetch
+foreach(folder base packet config capture live query reference traffic program emulator bounds fetch
                split plan allocate protocol net runtime store etcd switch stream control delivery
                planner api sim deploy node replay cli)
   add_subdirectory(src/${folder})

@@ -1,4 +1,4 @@
-"""Replays of captures that are rotated, cut or wrapped."""
+"""Replays of captures that are rotated, cut, wrapped, or of several ports."""
 
 import bz2
 import json
@@ -6,7 +6,7 @@ import lzma
 import struct
 import subprocess
 
-from local_cluster import ClusterTestCase, needlepoint
+from local_cluster import DEMO, ClusterTestCase, needlepoint
 
 IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
 SYN = bytes(12) + b"\x08\0" + IPV4 + bytes.fromhex("04d2 0050 00000000 00000000 5002 2000 00000000")
@@ -27,13 +27,39 @@ def pcap(windows, frame=SYN, snap_length=65535):
     return data
 
 
+def segment(number, length=40):
+    """An IP packet that its sequence number tells from others."""
+    packet = SYN[14:16] + struct.pack(">H", length) + SYN[18:38] + struct.pack(">I", number)
+    return (packet + SYN[42:]).ljust(length, b"x")
+
+
+def ethernet(packet):
+    return bytes.fromhex("020000000001 020000000002 0800") + packet
+
+
+def cooked(port, packet, outgoing=False):
+    return struct.pack(">HHIHBB8x", 0x800, 0, port, 1, 4 * outgoing, 6) + packet
+
+
+def frames_by_window(windows, link=1):
+    """Each window's frames are 0.1 ms apart, from window 10 on."""
+    data = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, link)
+    for window, frames in enumerate(windows, 10):
+        for i, frame in enumerate(frames):
+            data += struct.pack("<IIII", 3 * window, 100 * i, len(frame), len(frame)) + frame
+    return data
+
+
 class CapturesTest(ClusterTestCase):
-    def replay(self, files):
+    def replay(self, files, *options, config=None, command="run"):
         traces = self.folder / "traces"
         traces.mkdir(exist_ok=True)
         for name, content in files.items():
             (traces / name).write_bytes(content)
-        return needlepoint("run", "--traces", traces, "--queries", self.write("q.npq", QUERIES))
+        if config:
+            options += ("--config", self.write("c.toml", config))
+        queries = self.write("q.npq", QUERIES)
+        return needlepoint(command, "--traces", traces, "--queries", queries, *options)
 
     def outcomes(self, done, query):
         """For each window, its status and the count at the switch `edge`."""
@@ -88,12 +114,77 @@ class CapturesTest(ClusterTestCase):
             done = self.replay({"edge.pcap.bz2": whole + rest, "other.pcap": pcap([12])})
             self.assertEqual(self.outcomes(done, "syns")[-1], outcome)
 
-    def test_a_core_port_with_a_large_number_counts_only_what_the_host_sent(self):
-        data = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 276)
-        for window, port, way in ((10, 70_000, 0), (11, 70_000, 4), (12, 70_001, 0)):
-            packet = SYN[14:18] + bytes([0, window]) + SYN[20:]
-            frame = struct.pack(">HHIHBB8x", 0x800, 0, port, 1, way, 6) + packet
-            data += struct.pack("<IIII", 3 * window, 0, len(frame), len(frame)) + frame
+    def test_a_router_is_degraded_until_its_ports_are_given(self):
+        frames = []
+        for number, port in enumerate([2, 2, 2, 3, 3] * 10, 1):
+            packet = segment(number)
+            frames += [cooked(port, packet), cooked(4, packet, outgoing=True)]
+        frames += [cooked(9, segment(number)) for number in (1, 2)]  # A bridge on top of port 2.
+        files = {"edge.pcap": frames_by_window([frames], link=276)}
+        done = self.replay(files)
+        self.assertEqual(self.outcomes(done, "syns"), [("degraded", 30)])
+        self.assertIn("port 3: Ethernet, 20 frames", done.stderr)
+        done = self.replay(files, config="captures.edge.ports = [2, 3]")
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 50)])
+        done = self.replay(files, "--ports", "3,9", config="captures.edge.ports = [2, 3]")
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 22)])
+
+    def test_a_switch_reports_nothing_for_a_window_of_a_doubled_mirror(self):
+        once = [ethernet(segment(number)) for number in range(1, 21)]
+        files = {"edge.pcap": frames_by_window([once, sorted(once * 2), once])}
+        done = self.replay(files)
+        self.assertEqual(
+            self.outcomes(done, "syns"), [("exact", 20), ("degraded", 0), ("exact", 20)]
+        )
+        results = [json.loads(line) for line in done.stdout.splitlines()]
+        for entry in (entry for result in results for entry in result["affected"]):
+            self.assertEqual((entry["reason"], entry["switches"]), ("switch_missing", ["edge"]))
+            self.assertLessEqual(entry["bounds"]["n"][0], 1)
+        done = self.replay(files, "--repeats", "count")
+        self.assertEqual(self.outcomes(done, "syns")[1], ("exact", 40))
+
+    def test_a_packet_over_the_mtu_degrades_its_window(self):
+        windows = [[ethernet(segment(1, length))] for length in (1500, 2948)]
+        files = {"edge.pcap": frames_by_window(windows)}
+        self.assertEqual(self.outcomes(self.replay(files), "syns"), [("exact", 1), ("degraded", 1)])
+        for done in (
+            self.replay(files, "--mtu=9000"),
+            self.replay(files, config="captures.mtu=9000"),
+        ):
+            self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])
+
+    def test_settings_that_do_not_fit_the_captures_are_refused(self):
+        frame = struct.pack(">HHH8xH", 0, 1, 6, 0x800) + segment(1)
+        files = {"edge.pcap": frames_by_window([[frame]], link=113)}
+        for options, config, message in (
+            ((), None, "does not say where frames were seen"),
+            (("--ports", "1"), None, "names port 1 of `edge`"),
+            (("--ports", "1,x"), None, "--ports"),
+            (("--repeats", "drop"), None, "--repeats"),
+            (("--mtu", "1"), None, "--mtu"),
+            (("--ports", "0"), "captures.egde.mtu = 9000", "[captures] names `egde`"),
+        ):
+            done = self.replay(files, *options, config=config)
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertIn(message, done.stderr)
+        done = self.replay(files, "--ports", "all", "--train", self.folder / "traces")
+        self.assertEqual(self.outcomes(done, "syns"), [("exact", 1)])
+
+    def test_generated_traffic_at_a_high_rate_is_no_doubled_mirror(self):
+        network = "[network]\nswitches = 1\nsites = 1\npackets_per_second = 2_000_000"
+        scenario = f'base = "{DEMO}"\nwindow = "50ms"\ntraining_windows = 0\n{network}'
+        gen = ("gen", "--scenario", self.write("s.toml", scenario), "--windows", 2)
+        self.assertEqual(needlepoint(*gen, "--out", self.folder).returncode, 0)
+        done = self.replay({})
+        self.assertEqual([status for status, _ in self.outcomes(done, "syns")], ["exact"])
+
+    def test_pieces_in_an_unknown_naming_do_not_become_switches_in_silence(self):
+        done = self.replay({"dump": pcap([10, 11]), "dump1": pcap([12, 13])}, command="reference")
+        self.assertIn('"dump" and "dump1" look like pieces of one capture', done.stderr)
+
+    def test_a_core_port_with_a_large_number_counts_nothing(self):
+        seen = ((70_000, False), (70_000, True), (70_001, False))
+        data = frames_by_window([[cooked(port, segment(1), out)] for port, out in seen], link=276)
         (self.folder / "edge.pcap").write_bytes(data)
         query = "query q { packets | filter in_port >= 70000 | reduce n = count() by switch }"
         done = needlepoint(
@@ -101,7 +192,7 @@ class CapturesTest(ClusterTestCase):
             *("--queries", self.write("q.npq", query)),
             *("--config", self.write("c.toml", "core_ports.edge = [70000]")),
         )
-        self.assertEqual(self.outcomes(done, "q"), [("exact", 0), ("exact", 1), ("exact", 1)])
+        self.assertEqual(self.outcomes(done, "q"), [("exact", 0), ("exact", 0), ("exact", 1)])
 
     def test_the_first_window_of_1970_is_exact(self):
         done = self.replay({"edge.pcap": pcap([0, 1])})

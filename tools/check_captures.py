@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
-"""Replays each capture of a folder alone, and requires every result to be exact and true.
+"""Replays each capture of a folder alone, and requires every result to be true.
 
-Each capture runs under three sets of queries, with default limits and no training.
+Each capture runs under three sets of queries, with default limits and no training. One that the
+rule of docs/captures.md refuses or degrades runs again with every frame taken for a packet. Results
+must then be exact, unless a warning says that the capture lacks packets.
 """
 
 import argparse
@@ -13,6 +15,8 @@ import time
 from pathlib import Path
 
 STOCK = Path(__file__).resolve().parent.parent / "queries"
+EVERY_FRAME = ["--ports=all", "--mtu=1048576", "--repeats=count"]
+ASKS_FOR_A_SETTING = "under [captures."
 WITHOUT_THRESHOLDS = {
     "totals": "reduce n = count(), bytes = sum(frame.len), longest = max(frame.len)",
     "pairs": "reduce n = count(), shortest = min(net.len) by net.src, net.dst",
@@ -39,27 +43,38 @@ def query_sets(threshold: int) -> dict[str, str]:
     }
 
 
-def replay(program: Path, capture: Path, queries: str, folder: Path) -> tuple[bool, str]:
+def replay(program: Path, inputs: list[str], folder: Path) -> tuple[bool, str]:
     """Returns whether the capture passed, and a line that says how it went."""
-    (folder / "queries.npq").write_text(queries)
-    inputs = ["--queries", str(folder / "queries.npq"), "--traces", str(capture)]
     out = folder / "results.jsonl"
     began = time.monotonic()
     run = subprocess.run([program, "run", *inputs, "--out", out], capture_output=True, text=True)
     seconds = time.monotonic() - began
-    if run.returncode != 0:
-        return False, f"`run` exited with {run.returncode}:\n{run.stderr}"
+    asks = ASKS_FOR_A_SETTING in run.stderr and EVERY_FRAME[0] not in inputs
+    if run.returncode == 0:
+        passed, line = judge(program, inputs, out, run.stderr)
+        line += f"; {seconds:.2f} s"
+    elif asks and run.returncode == 2:
+        passed, line = True, "refused"
+    else:
+        passed, line = False, f"`run` exited with {run.returncode}:\n{run.stderr}"
+    if passed and asks:
+        passed, again = replay(program, inputs + EVERY_FRAME, folder)
+        line += f"\n    with every frame: {again}"
+    return passed, line
+
+
+def judge(program: Path, inputs: list[str], out: Path, warnings: str) -> tuple[bool, str]:
     check = subprocess.run([program, "check", out, *inputs], capture_output=True, text=True)
     if check.returncode != 0:
         return False, f"`check` exited with {check.returncode}:\n{check.stdout}{check.stderr}"
 
     results = [json.loads(line) for line in out.read_text().splitlines()]
     degraded = [result["query"] for result in results if result["status"] != "exact"]
-    line = f"{len(results) - len(degraded)} of {len(results)} exact in {seconds:.2f} s"
+    line = f"{len(results) - len(degraded)} of {len(results)} exact"
     if degraded:
         reasons = {entry["reason"] for result in results for entry in result["affected"]}
         # Many captures keep only headers, so a cut payload gets no warning.
-        explained = "degraded" in run.stderr or all("payload" in name for name in degraded)
+        explained = "degraded" in warnings or all("payload" in name for name in degraded)
         lacks_packets = reasons == {"switch_missing"} and explained
         return lacks_packets, f"{line}; degraded: {' '.join(sorted(set(degraded)))}"
     with_rows = sorted({result["query"] for result in results if result["rows"]})
@@ -78,7 +93,9 @@ def main() -> int:
         print(capture.name)
         for name, queries in query_sets(arguments.threshold).items():
             with tempfile.TemporaryDirectory() as folder:
-                passed, line = replay(arguments.program, capture, queries, Path(folder))
+                Path(folder, "queries.npq").write_text(queries)
+                inputs = ["--queries", f"{folder}/queries.npq", "--traces", str(capture)]
+                passed, line = replay(arguments.program, inputs, Path(folder))
             outcomes.append(passed)
             print(f"  {name}: {line}", flush=True)
     print(f"{sum(outcomes)} of {len(outcomes)} replays passed")

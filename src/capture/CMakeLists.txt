@@ -1,3 +1,3 @@
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
 pkg_check_modules(ARCHIVE REQUIRED IMPORTED_TARGET GLOBAL libarchive)
-needlepoint_module(capture USES packet LIBRARIES PkgConfig::PCAP PkgConfig::ARCHIVE)
+needlepoint_module(capture USES config LIBRARIES PkgConfig::PCAP PkgConfig::ARCHIVE)

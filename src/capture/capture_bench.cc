@@ -32,9 +32,10 @@ absl::Status Measure(const std::filesystem::path& path, int64_t packets, size_t 
   using Clock = std::chrono::steady_clock;
   NP_RETURN_IF_ERROR(WriteCapture(path, packets, payload_bytes));
   const auto start = Clock::now();
-  NP_ASSIGN_OR_RETURN(const auto index, IndexCapture({{path}}, kSecond));
+  NP_ASSIGN_OR_RETURN(CaptureIndex index, IndexCapture({{path}}, kSecond));
   const auto indexed = Clock::now();
-  NP_ASSIGN_OR_RETURN(const auto source, ReplayCapture(index, 0, 0));
+  NP_ASSIGN_OR_RETURN(const auto source,
+                      ReplayCapture(std::make_shared<CaptureIndex>(std::move(index)), 0, 0));
   int64_t read = 0;
   NP_RETURN_IF_ERROR(ReadWindows(*source, {0, kWindows - 1}, kSecond,
                                  [&](const PacketBatch& batch) { read += batch.size; }));

@@ -30,6 +30,7 @@ struct Name {
   int64_t first_number = 0;
   bool counts_up = false;
   std::optional<absl::CivilSecond> time;
+  std::optional<int64_t> number_in_period;
 };
 
 // What comes before and after a time. Other digits may be a device's number or address, so only a
@@ -80,7 +81,7 @@ Name SplitName(const fs::path& path) {
     name.common = parts.str(1);
     name.stem = name.common + parts.str(5);
   } else if (const auto around = AroundTime(name.whole)) {
-    name.number.reset();
+    name.number_in_period = std::exchange(name.number, std::nullopt);
     const auto& [before, after] = *around;
     name.common = before.empty() ? after : before;
     name.stem = !before.empty() ? before + after : after.empty() ? "capture" : after.substr(1);
@@ -144,13 +145,15 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
     if (!IsCapture(*entry)) continue;
     NP_RETURN_IF_ERROR(RefusePipe(*entry));
     const Name name = SplitName(*entry);
-    const auto [other, is_new] =
-        by_stem[name.stem].emplace(name.piece, CapturePiece{.path = *entry,
-                                                            .number = name.number,
-                                                            .first_number = name.first_number,
-                                                            .day = DayOf(name),
-                                                            .counts_up = name.counts_up,
-                                                            .named_time = name.time});
+    const auto [other, is_new] = by_stem[name.stem].emplace(
+        name.piece, CapturePiece{.path = *entry,
+                                 .number = name.number,
+                                 .first_number = name.first_number,
+                                 .day = DayOf(name),
+                                 .counts_up = name.counts_up,
+                                 .named_time = name.time,
+                                 .period = name.whole,
+                                 .number_in_period = name.number_in_period});
     if (!is_new) return Twins(other->second.path, *entry, name.whole);
   }
   if (error) return BadInput("cannot read {}: {}", path.string(), error.message());
@@ -162,7 +165,7 @@ absl::StatusOr<std::vector<Capture>> ListCaptures(const fs::path& path) {
       const CapturePiece& piece = pieces.begin()->second;
       Capture& alone = captures.emplace_back(Alone(piece.path));
       // Other switches' captures may cover the time of the pieces that its number shows to be gone.
-      if (by_stem.size() > 1 && piece.number > 0) {
+      if (by_stem.size() > 1 && (piece.number > 0 || piece.number_in_period > 0)) {
         alone = {alone.switch_name, path / (stem + '*'), {piece}};
       }
       continue;

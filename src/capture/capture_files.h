@@ -22,6 +22,9 @@ struct CapturePiece {
   std::optional<absl::CivilDay> day;  // If logrotate has put one after its extension.
   bool counts_up = false;             // Its number is written as only `tcpdump -C` does.
   std::optional<absl::CivilSecond> named_time;  // If it follows its number, as with `editcap`.
+  // With `tcpdump -G -C`, a name has a time, and then a number that starts anew with each time.
+  std::string period;  // The name up to that number.
+  std::optional<int64_t> number_in_period;
 };
 
 // What a capture held when it was read.

@@ -21,10 +21,11 @@ void AsCapture(std::string_view bytes) {
   int64_t unread = 0;
   CaptureReader reader = *CaptureReader::Open({path, path});
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
-    if (!(*index)->copies.Has(reader.record())) ++unread;
+    if (index->filter.Counts(record)) ++unread;
   }
-  const auto source = *ReplayCapture(*index, 0, 0, /*max_held_bytes=*/500);
-  for (const auto& [window, span] : (*index)->windows) {
+  const auto source =
+      *ReplayCapture(std::make_shared<CaptureIndex>(*index), 0, 0, /*max_held_bytes=*/500);
+  for (const auto& [window, span] : index->windows) {
     NP_CHECK(ReadWindows(*source, {window, window}, kSecond, [&](const PacketBatch& batch) {
                unread -= batch.size;
              }).ok());

@@ -2,7 +2,9 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "capture/merged_frames.h"
+#include "base/hash.h"
+#include "capture/repeat_check.h"
+#include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
 #include "packet/timeline.h"
 
@@ -23,6 +25,29 @@ void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
   });
 }
 
+// A capture that is kept beside its own pieces, or a copy of a piece, would count twice.
+absl::Status CheckPiecesDiffer(const std::vector<CapturePiece>& pieces) {
+  constexpr uint64_t kRecordsCompared = 8;
+  if (pieces.size() == 1) return absl::OkStatus();
+  std::map<uint64_t, std::filesystem::path> by_start;
+  for (const CapturePiece& piece : pieces) {
+    absl::StatusOr<CaptureReader> reader = CaptureReader::Open({piece.path});
+    if (!reader.ok()) continue;
+    uint64_t start = 0;
+    for (CaptureReader::Record record; reader->record() < kRecordsCompared && reader->Peek(record);
+         reader->Advance()) {
+      start = HashBytes(record.frame.bytes, Mix(start, record.time));
+    }
+    if (reader->record() < kRecordsCompared) continue;
+    if (const auto [other, is_new] = by_start.emplace(start, piece.path); !is_new) {
+      return BadInput(
+          "{} and {} begin with the same packets, which would count twice: move one away",
+          other->second.string(), piece.path.string());
+    }
+  }
+  return absl::OkStatus();
+}
+
 void StartSpansAtEarliestRecords(CaptureIndex& index) {
   const CaptureReader::Position* later = nullptr;
   for (auto& [window, earlier] : boost::adaptors::reverse(index.windows)) {
@@ -31,83 +56,160 @@ void StartSpansAtEarliestRecords(CaptureIndex& index) {
   }
 }
 
-void NotePort(const CaptureReader& reader, const CaptureReader::Record& record,
-              CaptureIndex& index) {
-  if (record.frame.link == Link::kLinuxCooked2) [[unlikely]] {
-    index.named_ports.insert(record.frame.in_port);
-  } else {
-    index.ports = std::max<uint32_t>(index.ports, reader.section().interfaces.size());
+// A pcap file of Linux's `lo` shows it only by Ethernet addresses of 0.
+bool MayBeOnLoopback(const CaptureReader::Record& record) {
+  constexpr std::array<char, 12> kNoAddresses = {};
+  return record.device == Device::kLoopback ||
+         (record.frame.link == Link::kEthernet &&
+          record.frame.bytes.starts_with({kNoAddresses.data(), kNoAddresses.size()}));
+}
+
+// 0 if it is not IP, or is shorter than it claims to be.
+uint32_t IpLengthOnWire(const Frame& frame) {
+  Packet packet;
+  ParseIpHeaders(frame, packet);
+  const uint32_t length = packet.Bits(Field::kNetLen);
+  return length <= frame.wire_length ? length : 0;
+}
+
+// Looks at the frames that count, for signs that they are not one packet each.
+class FrameChecks {
+ public:
+  explicit FrameChecks(const CaptureRules& rules) : rules_(rules) {}
+
+  void Add(const CaptureReader::Record& record, Window window) {
+    survey_.Add(record.frame);
+    if (MayBeOnLoopback(record)) return;
+    if (!rules_.counts_repeats) repeats_.Add(record.frame, record.time, window);
+    if (record.frame.wire_length <= rules_.mtu || record.device == Device::kInfiniBand) return;
+    if (const uint32_t length = IpLengthOnWire(record.frame); length > rules_.mtu) {
+      over_mtu_.insert(window);
+      longest_ = std::max(longest_, length);
+    }
+  }
+
+  void Finish(CaptureIndex& index) {
+    std::ranges::copy(survey_.Warnings(), std::back_inserter(index.warnings));
+    for (const Window window : over_mtu_) index.lacking.add(window);
+    if (!over_mtu_.empty()) {
+      index.warnings.push_back(fmt::format(
+          "IP packets of up to {} bytes are over the MTU of {}, so their windows are degraded. For "
+          "jumbo frames, give --mtu or set `mtu` under [captures.{}]. Otherwise offload has merged "
+          "packets: before capturing, run `ethtool -K NAME gro off lro off tso off gso off`",
+          longest_, rules_.mtu, rules_.switch_name));
+    }
+    index.doubled = repeats_.Finish();
+    for (const Window window : index.doubled) index.lacking.add(window);
+    if (!index.doubled.empty()) {
+      index.warnings.push_back(fmt::format(
+          "many packets come twice within 1 ms, as from a mirror of both sides of a device, so {} "
+          "windows are degraded and its switch counts nothing in them. Capture one side. To count "
+          "every frame, give --repeats count or set `repeats = \"count\"` under [captures.{}]",
+          index.doubled.size(), rules_.switch_name));
+    }
+  }
+
+ private:
+  const CaptureRules& rules_;
+  FrameSurvey survey_;
+  RepeatCheck repeats_;
+  std::set<Window> over_mtu_;
+  uint32_t longest_ = 0;
+};
+
+// Where no port has a frame for so long that a replay skips it, none has entered.
+void MarkAllLacking(CaptureIndex& index) {
+  std::set<Window> occupied;
+  for (const auto& [window, span] : index.windows) occupied.insert(window);
+  for (const Timeline::Stretch& stretch : ReplayTimeline(occupied).stretches) {
+    index.lacking.add(WindowSet::interval_type(stretch.first, stretch.last));
   }
 }
 
-void NoteMerged(const std::set<Window>& windows, CaptureIndex& index) {
-  if (windows.empty()) return;
-  for (const Window window : windows) index.lacking.add(window);
-  index.warnings.emplace_back(
-      "offload merged several packets into one frame, so results are degraded; before capturing, "
-      "run `ethtool -K NAME gro off lro off tso off gso off`");
-}
-
-}  // namespace
-
-absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
-    std::vector<CapturePiece> pieces, Nanos window_length, const std::vector<uint32_t>& core_ports,
-    const CaptureExtent& before) {
-  SortByFirstPacket(pieces);
-  auto index = std::make_shared<CaptureIndex>();
-  for (const CapturePiece& piece : pieces) index->pieces.push_back(piece.path);
-  index->sizes = SizesOfPieces(pieces[0].path);
-  index->window_length = window_length;
-  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index->pieces));
-  LossFinder losses(pieces, window_length);
-  bool starts_piece = true;
-  reader.Listen([&](const CaptureReader::Note& note) {
-    starts_piece |= note.kind == CaptureReader::Note::Kind::kNewPiece;
-    losses.Add(note);
-  });
-
-  CopyFinder finder;
-  FrameSurvey survey;
-  MergedFrames merged;
+// Fills in the index's spans and known times, and passes each record and its window to `visit`.
+// The reader's listener sets `starts_piece`.
+template <typename Visit>
+absl::Status ReadSpans(CaptureReader& reader, bool& starts_piece, CaptureIndex& index,
+                       Visit visit) {
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
     if (!record.has_time) {
       return reader.Refuse("a simple packet block has no time, so it belongs to no window");
     }
-    if (std::exchange(starts_piece, false)) index->known_times[reader.record()] = record.time;
-    if (const Nanos into = record.time - window * window_length;
-        span == nullptr || into < 0 || into >= window_length) {
-      window = WindowOf(record.time, window_length);
+    if (std::exchange(starts_piece, false)) index.known_times[reader.record()] = record.time;
+    if (const Nanos into = record.time - window * index.window_length;
+        span == nullptr || into < 0 || into >= index.window_length) {
+      window = WindowOf(record.time, index.window_length);
       const auto [entry, is_new] =
-          index->windows.try_emplace(window, CaptureIndex::Span{reader.Tell()});
+          index.windows.try_emplace(window, CaptureIndex::Span{reader.Tell()});
       span = &entry->second;
-      if (is_new) index->known_times[reader.record()] = record.time;
+      if (is_new) index.known_times[reader.record()] = record.time;
     }
     span->last_record = reader.record();
     span->last_time = record.time;
-    NotePort(reader, record, *index);
-    losses.Add(record, window);
-    survey.Add(record.frame);
-    merged.Add(record, window);
-    finder.Add(reader, record);
+    visit(record, window);
   }
-  NP_RETURN_IF_ERROR(reader.status());
-  StartSpansAtEarliestRecords(*index);
-  for (const auto& [key, last] : index->windows)
-    index->known_times[last.last_record] = last.last_time;
+  StartSpansAtEarliestRecords(index);
+  for (const auto& [key, last] : index.windows)
+    index.known_times[last.last_record] = last.last_time;
+  return reader.status();
+}
 
-  index->extent = losses.Extent(reader.record());
-  index->extent.unread_files = index->sizes.size() - std::min(index->sizes.size(), pieces.size());
-  losses.Compare(before, index->extent);
-  index->lacking = losses.Finish();
-  index->warnings = survey.Warnings();
-  NoteMerged(merged.WindowsInDoubt(), *index);
-  NP_ASSIGN_OR_RETURN(index->copies, finder.Finish(index->pieces, window_length, core_ports));
-  for (const Window doubtful : index->copies.windows_in_doubt) index->lacking.add(doubtful);
-  std::ranges::copy(index->copies.Warnings(), std::back_inserter(index->warnings));
-  std::ranges::copy(losses.causes(), std::back_inserter(index->warnings));
+// The frames that pass `assumed` are checked, so the index holds only if it has the same filter.
+absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
+                                           const std::vector<CapturePiece>& pieces,
+                                           Nanos window_length, const CaptureRules& rules,
+                                           const CaptureExtent& before) {
+  CaptureIndex index = {.sizes = SizesOfPieces(pieces[0].path), .window_length = window_length};
+  for (const CapturePiece& piece : pieces) index.pieces.push_back(piece.path);
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index.pieces));
+  LossFinder losses(pieces, window_length);
+  PortCensus ports(rules);
+  bool starts_piece = true;
+  reader.Listen([&, wanted = PortFilter::Of(rules)](const CaptureReader::Note& note) {
+    using Kind = CaptureReader::Note::Kind;
+    starts_piece |= note.kind == Kind::kNewPiece;
+    if (note.kind == Kind::kNewSection) ports.StartSection();
+    if (note.kind != Kind::kLossyFilter || wanted.CountsPort(note.interface, false)) {
+      losses.Add(note);
+    }
+  });
+  FrameChecks checks(rules);
+  const auto visit = [&](const CaptureReader::Record& record, Window window) {
+    ports.Add(reader.section(), record);
+    losses.Add(record, window);
+    if (assumed.Counts(record)) checks.Add(record, window);
+  };
+  NP_RETURN_IF_ERROR(ReadSpans(reader, starts_piece, index, visit));
+
+  index.extent = losses.Extent(reader.record());
+  index.extent.unread_files = index.sizes.size() - std::min(index.sizes.size(), pieces.size());
+  losses.Compare(before, index.extent);
+  index.lacking = losses.Finish();
+  index.filter = ports.Choose();
+  index.countable = ports.Check();
+  index.warnings = ports.Warnings();
+  if (ports.IsInDoubt()) MarkAllLacking(index);
+  checks.Finish(index);
+  std::ranges::copy(losses.causes(), std::back_inserter(index.warnings));
   return index;
+}
+
+}  // namespace
+
+// Only the whole capture shows its ports. So one of several ports is read twice, unless the
+// settings say which count.
+absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nanos window_length,
+                                          const CaptureRules& rules, const CaptureExtent& before) {
+  SortByFirstPacket(pieces);
+  for (PortFilter assumed = PortFilter::Of(rules);;) {
+    NP_ASSIGN_OR_RETURN(CaptureIndex index,
+                        IndexAssuming(assumed, pieces, window_length, rules, before));
+    if (std::exchange(assumed, index.filter) != index.filter) continue;
+    index.countable.Update(CheckPiecesDiffer(pieces));
+    return index;
+  }
 }
 
 }  // namespace needlepoint

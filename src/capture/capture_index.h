@@ -1,14 +1,14 @@
-// What one pass over a capture finds: where each window's packets lie, and which are missing.
+// What reading a capture through finds: where its packets lie, which count, and which are missing.
 #pragma once
 
 #include <map>
-#include <memory>
+#include <set>
 #include <string>
 
 #include "capture/capture_files.h"
 #include "capture/capture_reader.h"
-#include "capture/copy_finder.h"
 #include "capture/loss_finder.h"
+#include "capture/ports.h"
 
 namespace needlepoint {
 
@@ -28,15 +28,15 @@ struct CaptureIndex {
   Nanos window_length = 0;
   std::map<Window, Span> windows;  // Those with packets.
   WindowSet lacking;               // Those that are known to lack some.
-  Copies copies;
-  uint32_t ports = 0;  // How many its interfaces give, where frames do not name their own.
-  std::set<uint32_t> named_ports;
+  std::set<Window> doubled;        // Those of them that seem to show packets twice.
+  PortFilter filter;
+  absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;
 };
 
 // Reads the whole capture, so any damage is found here. `before` is what an earlier pass found.
-absl::StatusOr<std::shared_ptr<const CaptureIndex>> IndexCapture(
-    std::vector<CapturePiece> pieces, Nanos window_length,
-    const std::vector<uint32_t>& core_ports = {}, const CaptureExtent& before = {});
+absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nanos window_length,
+                                          const CaptureRules& rules = {},
+                                          const CaptureExtent& before = {});
 
 }  // namespace needlepoint

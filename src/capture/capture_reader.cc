@@ -18,7 +18,8 @@ constexpr uint32_t kPcapModified = 0xa1b2cd34;  // Has 8 more bytes before each 
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr size_t kPcapHeaderBytes = 24;
 constexpr size_t kPcapRecordBytes = 16;
-constexpr size_t kBlockFramingBytes = 12;      // The type, and the length at both ends.
+constexpr size_t kBlockFramingBytes = 12;  // The type, and the length at both ends.
+constexpr size_t kMostNameBytes = 64;
 constexpr Nanos kLatestTime = Nanos{1} << 62;  // In 2116. Leaves room for arithmetic on windows.
 
 enum BlockType : uint32_t {
@@ -33,7 +34,7 @@ enum BlockType : uint32_t {
 constexpr uint64_t kUnknownCount = ~uint64_t{0};
 constexpr uint32_t kEndOfOptions = 0;
 enum SectionOption : uint32_t { kProgram = 4 };
-enum InterfaceOption : uint32_t { kTimeResolution = 9, kFilter = 11, kTimeOffset = 14 };
+enum InterfaceOption : uint32_t { kName = 2, kTimeResolution = 9, kFilter = 11, kTimeOffset = 14 };
 enum StatisticsOption : uint32_t { kStartTime = 2, kInterfaceDrops = 5, kSystemDrops = 7 };
 enum PacketOption : uint32_t { kPacketFlags = 2, kDropCount = 4 };
 
@@ -64,6 +65,38 @@ absl::int128 ToNanos(uint64_t ticks, const CaptureReader::Interface& interface) 
                              : rate == 1'000'000 ? absl::int128(ticks) * 1'000
                                                  : absl::int128(ticks) * kSecond / rate;
   return nanos + absl::int128(interface.offset_seconds) * kSecond;
+}
+
+// Linux's `lo` has Ethernet headers.
+Device DeviceOf(Link link, std::string_view name) {
+  if (link == Link::kLoopback || name == "lo") return Device::kLoopback;
+  if (link == Link::kInfiniBand) return Device::kInfiniBand;
+  return link == Link::kEthernet ? Device::kEthernet : Device::kOther;
+}
+
+// Takes one of Linux's ARPHRD numbers.
+Device DeviceOfLinux(uint32_t type) {
+  // ipip, ip6tnl, sit, gre and ip6gre, and those without a header, such as WireGuard's.
+  constexpr std::array kTunnels = {768U, 769U, 776U, 778U, 823U, 0xfffeU};
+  switch (type) {
+    case 1:
+      return Device::kEthernet;
+    case 32:
+      return Device::kInfiniBand;
+    case 512:
+      return Device::kPpp;
+    case 772:
+      return Device::kLoopback;
+    default:
+      return std::ranges::count(kTunnels, type) > 0 ? Device::kTunnel : Device::kOther;
+  }
+}
+
+// libpcap filters its first block of packets again outside the kernel. There, only a cooked header
+// still has what these words ask for, so they match nothing on any other link.
+bool IsLossyFilter(std::string_view filter, Link link) {
+  const auto has = [&](std::string_view word) { return filter.find(word) != filter.npos; };
+  return !IsCooked(link) && (has("inbound") || has("outbound") || has("ifindex"));
 }
 
 }  // namespace
@@ -166,6 +199,7 @@ bool CaptureReader::ReadFileHeader() {
   Interface& interface = section->interfaces.emplace_back();
   interface.link_type = Read32(bytes, 20) & 0xffff;  // The rest describes a trailing checksum.
   interface.link = FindLink(interface.link_type);
+  interface.device = DeviceOf(interface.link, "");
   if (Read32(bytes, 0) == kPcapNanos) interface.ticks_per_second = kSecond;
   file_.Consume(kPcapHeaderBytes);
   return true;
@@ -182,6 +216,18 @@ bool CaptureReader::FailTooLarge(uint32_t captured) {
 bool CaptureReader::ReadPseudoHeader(uint32_t link_type, Record& record) {
   return TakePseudoHeader(link_type, record) ||
          Fail(fmt::format("link type {} is not supported", link_type));
+}
+
+bool CaptureReader::ReadCookedHeader(Record& record) {
+  constexpr uint32_t kOutgoing = 4;
+  const std::string_view bytes = record.frame.bytes;
+  const bool second = record.frame.link == Link::kLinuxCooked2;
+  if (second && bytes.size() >= 8) record.frame.in_port = Load32(bytes, 4);
+  if (bytes.size() >= (second ? 11 : 4)) {
+    record.is_outgoing = Load8(bytes, second ? 10 : 1) == kOutgoing;
+    record.device = DeviceOfLinux(Load16(bytes, second ? 8 : 2));
+  }
+  return record.frame.in_port <= kHighestPort || FailDamaged();
 }
 
 bool CaptureReader::PeekBlock(Record& record) {
@@ -253,13 +299,17 @@ bool CaptureReader::ReadInterface(std::string_view body) {
       const std::optional<uint64_t> rate = TicksPerSecond(Load8(value, 0));
       if (!rate) Fail("an interface's clock is impossibly fine");
       interface.ticks_per_second = rate.value_or(1);
-    } else if (code == kFilter && After(value, 1) == "inbound") {
-      interface.direction = Direction::kIn;
+    } else if (code == kName) {
+      interface.name = value.substr(0, std::min(value.find('\0'), kMostNameBytes));
+    } else if (code == kFilter && IsLossyFilter(value, interface.link)) {
+      Notify({.kind = Note::Kind::kLossyFilter,
+              .interface = static_cast<uint32_t>(section_->interfaces.size())});
     } else if (code == kTimeOffset && value.size() == 8) {
       interface.offset_seconds = static_cast<int64_t>(Read64(value, 0));
     }
   });
   if (!read) return false;
+  interface.device = DeviceOf(interface.link, interface.name);
   const auto section = std::make_shared<Section>(*section_);
   section->interfaces.push_back(interface);
   section_ = section;
@@ -315,7 +365,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   record.time = static_cast<Nanos>(time);
   record.has_time = type != kSimplePacketBlock;
   record.frame.bytes = {body.data() + header_bytes, captured};
-  record.direction = interface.direction;
+  record.is_outgoing = false;
   record.follows_drops =
       type == kObsoletePacketBlock && Read16(body, 2) != 0 && Read16(body, 2) != 0xffff;
   const std::string_view options = After(body, header_bytes + (size_t{captured} + 3) / 4 * 4);
@@ -328,8 +378,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
 bool CaptureReader::ReadPacketOptions(std::string_view options, Record& record) {
   return ReadOptions(options, [&](uint32_t code, std::string_view value) {
     if (code == kPacketFlags && value.size() == 4) {
-      const uint32_t way = Read32(value, 0) & 3;
-      if (way == 1 || way == 2) record.direction = way == 1 ? Direction::kIn : Direction::kOut;
+      record.is_outgoing = (Read32(value, 0) & 3) == 2;
     } else if (code == kDropCount && value.size() == 8) {
       record.follows_drops |= Read64(value, 0) != 0 && Read64(value, 0) != kUnknownCount;
     }

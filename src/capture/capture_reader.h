@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -19,7 +20,12 @@ inline constexpr uint32_t kMaxFrameBytes = 1 << 20;
 inline constexpr uint32_t kMaxBlockBytes = 16 << 20;
 inline constexpr size_t kMaxInterfaces = 4'096;
 
-enum class Direction : uint8_t { kUnknown, kIn, kOut };
+// The kind of interface at which a frame was seen.
+enum class Device : uint8_t { kEthernet, kInfiniBand, kPpp, kLoopback, kTunnel, kOther };
+
+constexpr bool IsCooked(Link link) {
+  return link == Link::kLinuxCooked || link == Link::kLinuxCooked2;
+}
 
 // A capture is one file, or several pieces that are read in turn. The format is told from the
 // content. Errors name the file and the offset.
@@ -29,19 +35,21 @@ class CaptureReader {
     Nanos time = 0;
     Frame frame;             // Valid until the reader is next used.
     uint32_t interface = 0;  // In its section.
-    Direction direction = Direction::kUnknown;
+    Device device = Device::kOther;
+    bool is_outgoing = false;    // By its own mark.
     bool has_time = true;        // A pcapng simple packet block has none.
     bool follows_drops = false;  // Since its interface's last record.
   };
 
   // What a capture says about itself between two records.
   struct Note {
-    enum class Kind : uint8_t { kNewPiece, kNewSection, kStatistics, kCutShort };
+    // kLossyFilter: the interface has a capture filter under which libpcap loses its first packets.
+    enum class Kind : uint8_t { kNewPiece, kNewSection, kLossyFilter, kStatistics, kCutShort };
     Kind kind = Kind::kNewPiece;
     size_t piece = 0;
     bool names_program = false;  // Of kNewSection.
+    uint32_t interface = 0;      // Of kLossyFilter and kStatistics.
     // Of kStatistics.
-    uint32_t interface = 0;
     std::optional<uint64_t> drops;  // Since the capture began.
     std::optional<Nanos> start;
     std::optional<Nanos> time;
@@ -53,7 +61,8 @@ class CaptureReader {
     uint32_t snap_length = 0;
     uint64_t ticks_per_second = 1'000'000;
     int64_t offset_seconds = 0;
-    Direction direction = Direction::kUnknown;  // If its capture filter lets only one pass.
+    Device device = Device::kOther;
+    std::string name;
   };
 
   // What the records at some place in a file depend on.
@@ -131,6 +140,7 @@ class CaptureReader {
   bool ReadPacketBlock(uint32_t type, std::string_view body, Record& record);
   bool ReadPacketOptions(std::string_view options, Record& record);
   bool ReadPseudoHeader(uint32_t link_type, Record& record);
+  bool ReadCookedHeader(Record& record);
   bool SetInterface(uint32_t number, Record& record);
 
   std::vector<std::filesystem::path> pieces_;
@@ -160,9 +170,9 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   const Interface& interface = section_->interfaces[number];
   record.frame.link = interface.link;
   record.interface = record.frame.in_port = number;
-  if (interface.link == Link::kLinuxCooked2 && record.frame.bytes.size() >= 8) [[unlikely]] {
-    record.frame.in_port = Load32(record.frame.bytes, 4);
-    if (record.frame.in_port > kHighestPort) return FailDamaged();
+  record.device = interface.device;
+  if (IsCooked(interface.link)) [[unlikely]] {
+    return ReadCookedHeader(record);
   }
   return interface.link != Link::kUnknown || ReadPseudoHeader(interface.link_type, record);
 }
@@ -182,7 +192,7 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   if (fraction > kSecond || (captured == 0 && record.time == 0)) return FailDamaged();
   record.frame.bytes = {bytes.data() + header_bytes, captured};
   record.frame.wire_length = Read32(bytes, 12);
-  record.direction = Direction::kUnknown;
+  record.is_outgoing = false;
   record.has_time = true;
   record.follows_drops = false;
   return SetInterface(0, record);

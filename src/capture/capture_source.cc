@@ -88,10 +88,7 @@ class CaptureSource : public PacketSource {
         if (record.time != known->second) return reader_.Changed();
         ++known;
       }
-      if (record.time < from_ || index_->copies.Has(reader_.record())) continue;
-      if (index_->copies.own_at_core_ports.contains(reader_.record())) {
-        record.frame.in_port |= kOwnPacket;
-      }
+      if (record.time < from_ || !index_->filter.Counts(record)) continue;
       if (record.time >= end) {
         Hold(record);
       } else if (record.time < until) {

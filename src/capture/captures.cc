@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "capture/capture_source.h"
+#include "capture/lookalikes.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -23,30 +24,6 @@ absl::StatusOr<Lanes> Replay(std::shared_ptr<const CaptureIndex> index, uint32_t
   Lanes lanes(1);
   NP_ASSIGN_OR_RETURN(lanes[0], ReplayCapture(std::move(index), switch_index, site_index));
   return lanes;
-}
-
-absl::Status CheckPortsAreBelow(uint32_t ports, const Topology::Switch& origin) {
-  for (const uint32_t port : origin.core_ports) {
-    if (port < ports) continue;
-    return BadInput(
-        "[core_ports] names port {} of `{}`, whose packets come in at {}. A pcapng file of several "
-        "interfaces tells ports apart, and so does `tcpdump -i any -y LINUX_SLL2`",
-        port, origin.name, ports == 1 ? "port 0" : fmt::format("ports 0 to {}", ports - 1));
-  }
-  return absl::OkStatus();
-}
-
-// Linux's numbers are known only from the frames, so an idle port cannot be told from a wrong one.
-absl::Status CheckCorePorts(const CaptureIndex& index, const Topology::Switch& origin) {
-  if (index.named_ports.empty()) {
-    return index.ports == 0 ? absl::OkStatus() : CheckPortsAreBelow(index.ports, origin);
-  }
-  for (const uint32_t port : origin.core_ports) {
-    if (index.named_ports.contains(port)) continue;
-    spdlog::warn("[core_ports] names port {} of `{}`, which has packets only at {}", port,
-                 origin.name, fmt::join(index.named_ports, ", "));
-  }
-  return absl::OkStatus();
 }
 
 // Lost windows get their results, as they are not known to be empty. Of a very long loss, those at
@@ -66,61 +43,70 @@ void AddLostWindows(const WindowSet& lost, std::set<Window>& replayed) {
 
 }  // namespace
 
-absl::Status CheckHasOnlyPortZero(const Topology::Switch& origin) {
-  return CheckPortsAreBelow(1, origin);
+absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name) {
+  if (config.captures.contains(switch_name)) {
+    return BadInput("[captures] names `{}`, which reads no capture: remove it", switch_name);
+  }
+  return CheckPortsAreBelow(1, "core_ports", CaptureRules::Of(config, switch_name).core_ports,
+                            switch_name);
 }
 
-absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, Nanos window_length,
-                                     const TopologyMaker& make_topology, CaptureUse use,
+absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config, CaptureUse use,
                                      std::vector<CaptureExtent>* extents) {
   NP_ASSIGN_OR_RETURN(const std::vector<Capture> captures, ListCaptures(path));
   NP_RETURN_IF_ERROR(CheckOtherFiles(path, captures));
   std::vector<std::string> names;
   std::ranges::transform(captures, std::back_inserter(names), &Capture::switch_name);
-  Topology topology = make_topology(names);
-  NP_CHECK(topology.switches.size() == captures.size());
   std::vector<std::shared_ptr<const CaptureIndex>> indexes(captures.size());
   NP_RETURN_IF_ERROR(ParallelFor(captures.size(), CoreCount(), [&](size_t i, size_t /*thread*/) {
-    NP_ASSIGN_OR_RETURN(indexes[i], IndexCapture(captures[i].pieces, window_length,
-                                                 topology.switches[i].core_ports));
+    NP_ASSIGN_OR_RETURN(CaptureIndex index, IndexCapture(captures[i].pieces, config.window_length,
+                                                         CaptureRules::Of(config, names[i])));
+    indexes[i] = std::make_shared<CaptureIndex>(std::move(index));
     return absl::OkStatus();
   }));
 
   std::set<Window> occupied;
   WindowSet lost;
+  std::vector<CaptureExtent> found;
   for (size_t i = 0; i < captures.size(); ++i) {
     if (captures[i].pieces.size() > 1) {
       spdlog::info("reading {} files as the switch \"{}\"", captures[i].pieces.size(), names[i]);
     }
+    if (use == CaptureUse::kReplay) NP_RETURN_IF_ERROR(indexes[i]->countable);
     Warn(captures[i].path, *indexes[i]);
     for (const auto& [window, span] : indexes[i]->windows) occupied.insert(window);
     lost += indexes[i]->lacking;
-    if (use == CaptureUse::kReplay)
-      NP_RETURN_IF_ERROR(CheckCorePorts(*indexes[i], topology.switches[i]));
-    if (extents != nullptr) extents->push_back(indexes[i]->extent);
+    found.push_back(indexes[i]->extent);
   }
-  if (use == CaptureUse::kReplay) AddLostWindows(lost, occupied);
-  Traffic traffic = {std::move(topology), window_length, ReplayTimeline(occupied), {}};
+  if (use == CaptureUse::kReplay) {
+    AddLostWindows(lost, occupied);
+    for (const std::string& warning : FindLookalikes(captures, found)) spdlog::warn(warning);
+  }
+  if (extents != nullptr) std::ranges::copy(found, std::back_inserter(*extents));
+  Traffic traffic = {
+      MakeTopology(config, names), config.window_length, ReplayTimeline(occupied), {}};
   traffic.open = [indexes = std::move(indexes), switches = traffic.topology.switches](uint32_t i) {
     return Replay(indexes[i], i, switches[i].site);
   };
   return traffic;
 }
 
-absl::StatusOr<Lanes> OpenCapture(const fs::path& path, Nanos window_length,
-                                  const Topology::Switch& origin, CaptureExtent& known) {
+absl::StatusOr<Lanes> OpenCapture(const fs::path& path, const Config& config,
+                                  const std::string& switch_name, CaptureExtent& known) {
   NP_ASSIGN_OR_RETURN(std::vector<CapturePiece> pieces, ListPieces(path));
-  NP_ASSIGN_OR_RETURN(auto index,
-                      IndexCapture(std::move(pieces), window_length, origin.core_ports, known));
-  Warn(path, *index);
-  NP_RETURN_IF_ERROR(CheckCorePorts(*index, origin));
-  if (const CaptureExtent& now = index->extent; known.packets == 0) {
+  NP_ASSIGN_OR_RETURN(CaptureIndex index,
+                      IndexCapture(std::move(pieces), config.window_length,
+                                   CaptureRules::Of(config, switch_name), known));
+  NP_RETURN_IF_ERROR(index.countable);
+  Warn(path, index);
+  for (const Window window : index.doubled) index.windows.erase(window);
+  if (const CaptureExtent& now = index.extent; known.packets == 0) {
     known = now;
   } else if (now.packets > 0) {
     known = {std::min(known.first, now.first), std::max(known.last, now.last),
              std::max(known.packets, now.packets), known.unread_files};
   }
-  return Replay(std::move(index), 0, 0);
+  return Replay(std::make_shared<CaptureIndex>(std::move(index)), 0, 0);
 }
 
 }  // namespace needlepoint

@@ -2,33 +2,31 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <string>
 #include <vector>
 
 #include "capture/capture_files.h"
+#include "config/config.h"
 #include "packet/source.h"
 
 namespace needlepoint {
 
-// Must keep the switches in the order given.
-using TopologyMaker = std::function<Topology(const std::vector<std::string>& switch_names)>;
-
 enum class CaptureUse : uint8_t { kReplay, kTraining };
 
-// Reads every file through, for the timeline and to find any damage. A replay's core ports must be
-// ones that its captures can have. Adds each switch's extent to `extents`.
-absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, Nanos window_length,
-                                     const TopologyMaker& make_topology,
+// Reads every file through, for the timeline and to find any damage. For a replay, the settings
+// must fit the captures. Adds each switch's extent to `extents`.
+absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, const Config& config,
                                      CaptureUse use = CaptureUse::kReplay,
                                      std::vector<CaptureExtent>* extents = nullptr);
 
 // One switch's packets, from a Capture's `path`. Windows lack what `known` has and the capture no
-// longer does. `known` is then widened to what it has now.
-absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, Nanos window_length,
-                                  const Topology::Switch& origin, CaptureExtent& known);
+// longer does. `known` is then widened to what it has now. A window that seems to show packets
+// twice yields none, as a switch's counts of a lacking window are taken for lower bounds.
+absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Config& config,
+                                  const std::string& switch_name, CaptureExtent& known);
 
-// For a source whose packets all come in at port 0, such as an interface or a scenario.
-absl::Status CheckHasOnlyPortZero(const Topology::Switch& origin);
+// For a switch that reads no capture, but an interface or a scenario. All its packets come in at
+// port 0.
+absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name);
 
 }  // namespace needlepoint

@@ -1,5 +1,6 @@
 // Writes random captures of a host whose true packets are known. A window must yield only true
-// packets, and all of them unless it is marked as lacking.
+// packets, and all of them unless it is marked as lacking. With `ports` set, only damage may mark
+// it.
 #include <gmock/gmock.h>
 
 #include <random>
@@ -72,13 +73,9 @@ class Trial {
   // A slow host holds some packets for seconds before it routes them.
   Trial(uint64_t seed, bool slow)
       : random_(seed), style_(static_cast<Style>(seed % 5)), slow_(slow) {
-    const bool directed = style_ == Style::kFlags || style_ == Style::kCooked2;
-    const bool plain =
-        Below(2) == 0;  // Then the capture settles everything, if it is of that style.
-    settled_ = style_ == Style::kOneLink || (plain && directed && !slow);
-    has_bridge_ = style_ >= Style::kCooked && Below(2) == 0;
+    const bool plain = Below(2) == 0;
+    has_bridge_ = style_ == Style::kCooked2 && Below(2) == 0;
     snap_length_ = Below(2) == 0 ? 96 : 65'535;
-    settled_ &= !has_bridge_ || snap_length_ != 96;  // Cut datagrams may differ further on.
     const Ip flood = NewPacket();
     for (Nanos time = kMillisecond; time < kWindows * kSecond;
          time +=
@@ -88,7 +85,7 @@ class Trial {
       if (Below(8) == 0) {
         ip = NewPacket();
         ip.source = kHost;
-        Pass({time, port, true, 100 + port, ip}, /*counts=*/true);
+        Pass({time, port, true, 100 + port, ip}, /*counts=*/style_ == Style::kOneLink);
         continue;
       }
       if (!plain && style_ != Style::kOneLink) ip.ttl += port;
@@ -105,8 +102,8 @@ class Trial {
     const size_t count = 1 + Below(5);
     const size_t damaged = count > 2 && !slow_ && Below(2) == 0 ? 1 + Below(count - 2) : count;
     const bool backwards = Below(2) == 0;
-    settled_ &= damaged == count;
-    // A copy whose original is lost counts in its place, so the damage ends in a pause.
+    is_whole_ = damaged == count;
+    // The damage ends in a pause, so that the bridge never has more frames than its port.
     const auto start = [&](size_t piece) {
       size_t k = piece * seen_.size() / count;
       while (piece > damaged && k < seen_.size() &&
@@ -118,7 +115,7 @@ class Trial {
     for (size_t i = 0; i < count; ++i) {
       std::string bytes = kBigSection;
       const uint32_t link = style_ == Style::kCooked ? 113 : style_ == Style::kCooked2 ? 276 : 1;
-      for (uint32_t port = 0; port < kPorts; ++port)
+      for (uint32_t port = 0; port < 2 * kPorts; ++port)
         bytes += Block(1, fmt::format("{:04x} 0000 00000000", link));
       for (size_t k = start(i); k < start(i + 1); ++k) {
         bytes += Record(seen_[k]);
@@ -133,7 +130,8 @@ class Trial {
   }
 
   const Packets& truth() const { return truth_; }
-  bool settled() const { return settled_; }
+  bool is_whole() const { return is_whole_; }
+  Style style() const { return style_; }
 
  private:
   uint32_t Below(uint64_t limit) { return random_() % limit; }
@@ -155,6 +153,8 @@ class Trial {
       truth_.emplace(seen.time / kSecond, style_ == Style::kCooked ? 0 : seen.port, seen.ip.source,
                      seen.ip.Bytes().size());
     }
+    // Without directions, each side of a link has a tap of its own.
+    if (style_ == Style::kUndirected && seen.out) seen.port += kPorts;
     seen_.push_back(seen);
     seen.port += kBridge;
     if (has_bridge_ && seen.port == kBridge) seen_.push_back(seen);
@@ -200,7 +200,7 @@ class Trial {
   std::mt19937_64 random_;
   const Style style_;
   const bool slow_;
-  bool settled_ = false;
+  bool is_whole_ = false;
   bool has_bridge_ = false;
   size_t snap_length_ = 0;
   std::vector<Seen> seen_;
@@ -209,14 +209,18 @@ class Trial {
 
 class CapturesPropertyTest : public TestWithFolder {
  protected:
-  void Check(uint64_t seed, bool slow) {
-    Trial trial(seed, slow);
+  void Check(uint64_t seed, bool with_ports) {
+    Trial trial(seed, /*slow=*/seed % 2 == 0);
     std::filesystem::remove_all(folder_);
     std::filesystem::create_directory(folder_);
     for (const auto& [name, bytes] : trial.Files()) Save(name, bytes);
     CaptureExtent known;
-    const absl::StatusOr<Lanes> lanes = OpenCapture(folder_ / "edge*", kSecond, {}, known);
-    ASSERT_TRUE(lanes.ok()) << lanes.status();
+    Config config = {.window_length = kSecond};
+    if (with_ports) config.captures["edge"].ports = {0, 1, 2};
+    const absl::StatusOr<Lanes> lanes = OpenCapture(folder_ / "edge*", config, "edge", known);
+    ASSERT_EQ(lanes.ok(), with_ports || trial.style() != Style::kCooked) << lanes.status();
+    if (!lanes.ok()) return;
+    const bool is_settled = trial.is_whole() && (with_ports || trial.style() == Style::kOneLink);
     for (Window window = 0; window <= kWindows; ++window) {
       Packets got;
       const auto keep = [&](const PacketBatch& batch) {
@@ -228,9 +232,15 @@ class CapturesPropertyTest : public TestWithFolder {
       ASSERT_TRUE(ReadWindows(*lanes->at(0), {window, window}, kSecond, keep).ok());
       const Packets truth(trial.truth().lower_bound({window, 0, 0, 0}),
                           trial.truth().lower_bound({window + 1, 0, 0, 0}));
+      if (!with_ports && trial.style() == Style::kUndirected) {
+        // The busiest tap may be one by which packets leave.
+        EXPECT_TRUE(got.empty() || std::get<1>(*got.begin()) == std::get<1>(*got.rbegin()));
+        EXPECT_TRUE(lanes->at(0)->Lacks(window) || (got.empty() && truth.empty())) << window;
+        continue;
+      }
       EXPECT_TRUE(std::ranges::includes(truth, got)) << "too many in window " << window;
       if (lanes->at(0)->Lacks(window)) {
-        EXPECT_FALSE(trial.settled()) << "window " << window << " is degraded for no reason";
+        EXPECT_FALSE(is_settled) << "window " << window << " is degraded for no reason";
       } else {
         EXPECT_EQ(got.size(), truth.size()) << "in window " << window;
       }
@@ -242,8 +252,8 @@ TEST_F(CapturesPropertyTest, EveryWindowIsTrueOrLacking) {
   constexpr uint64_t kSeeds = 500;
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Check(seed, /*slow=*/false);
-    Check(seed, /*slow=*/true);
+    Check(seed, /*with_ports=*/false);
+    Check(seed, /*with_ports=*/true);
   }
 }
 

@@ -34,14 +34,19 @@ class CapturesTest : public TestWithFolder {
   }
 
   absl::StatusOr<Traffic> Open() {
-    return OpenCaptures(folder_, kWindow, [&](const std::vector<std::string>& names) {
-      names_ = names;
-      return Topology{std::vector<Topology::Switch>(names.size()), {"site"}};
-    });
+    absl::StatusOr<Traffic> traffic = OpenCaptures(folder_, {.window_length = kWindow});
+    if (!traffic.ok()) return traffic;
+    names_.clear();
+    for (const Topology::Switch& at : traffic->topology.switches) names_.push_back(at.name);
+    return traffic;
+  }
+
+  static std::shared_ptr<const CaptureIndex> Index(std::vector<CapturePiece> pieces) {
+    return std::make_shared<CaptureIndex>(*IndexCapture(std::move(pieces), kWindow));
   }
 
   Lanes Replay(const std::filesystem::path& capture) {
-    return *OpenCapture(capture, kWindow, {}, known_);
+    return *OpenCapture(capture, {.window_length = kWindow}, "a", known_);
   }
 
   // A mark for each of the first windows.
@@ -153,7 +158,9 @@ TEST_F(CapturesTest, PiecesAsEditcapCutsThemLackTheFileNumberedZero) {
       Write(fmt::format("a_{:05}_19700101{}.pcap", number++, time), packets);
     }
     known_ = {};
-    return Lacking(*OpenCapture(ListCaptures(folder_)->at(0).path, kSecond, {}, known_), 26);
+    return Lacking(
+        *OpenCapture(ListCaptures(folder_)->at(0).path, {.window_length = kSecond}, "a", known_),
+        26);
   };
   const std::string up_to_first = std::string(11, 'x') + std::string(15, '.');
   const std::string none(26, '.');
@@ -206,6 +213,41 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
   }
   ASSERT_TRUE(Open().ok());
   EXPECT_THAT(names_, ElementsAre("a", "b", "c", "d", "e", "f", "g"));
+}
+
+// Pauses of a window are usual here, so only the names tell.
+TEST_F(CapturesTest, AMissingNumberIsFoundUnderEachTimeOfTcpdump) {
+  const auto lacking = [&](const std::vector<std::string>& ends) {
+    std::filesystem::remove_all(folder_);
+    std::filesystem::create_directory(folder_);
+    for (Nanos start = 0; const std::string& end : ends) {
+      if (!end.empty()) Write("a-20231114-2213" + end, {start, start + 2'000});
+      start += 3'000;
+    }
+    known_ = {};
+    return Lacking(Replay(folder_ / "a*"), 13);
+  };
+  EXPECT_EQ(lacking({"21.pcap", "21.pcap1", "22.pcap", "22.pcap1"}), ".............");
+  EXPECT_EQ(lacking({"21.pcap", "", "21.pcap2", "22.pcap"}), "..xxxxx......");
+  EXPECT_EQ(lacking({"21.pcap", "21.pcap1", "", "22.pcap1"}), ".....xxxxx...");
+  EXPECT_EQ(lacking({"", "21.pcap1", "22.pcap", "22.pcap1"}), "xxxx.........");
+  EXPECT_EQ(lacking({"21.pcap0", "22.pcap1", "22.pcap0", "23.pcap0"}), "..xx.........");
+  EXPECT_EQ(lacking({"21.pcap.1", "22.pcap.1", "23.pcap.1", "24.pcap"}), ".............");
+}
+
+TEST_F(CapturesTest, AFullFileThatIsTheLastOfItsTimeHadANextOne) {
+  const auto full = [](Nanos start) {
+    std::vector<Nanos> times(17'000, start);
+    times.push_back(start + 2'000);
+    return times;
+  };
+  Write("a-20231114-221321.pcap", full(0));
+  Write("a-20231114-221321.pcap1", {3'000, 5'000});
+  Write("a-20231114-221322.pcap", {7'000, 9'000});
+  const Config config = {.window_length = kWindow, .captures = {{"a", {.counts_repeats = true}}}};
+  EXPECT_EQ(Lacking(*OpenCapture(folder_ / "a*", config, "a", known_), 10), "..........");
+  Write("a-20231114-221321.pcap1", full(3'000));
+  EXPECT_EQ(Lacking(*OpenCapture(folder_ / "a*", config, "a", known_), 10), ".....xxx..");
 }
 
 TEST_F(CapturesTest, ADateMayStandAnywhereInAPiecesName) {
@@ -322,10 +364,18 @@ TEST_F(CapturesTest, RefusesAFolderWithPacketsThatItWouldNotCount) {
   EXPECT_THAT(Open().status().ToString(), HasSubstr("live.pcap is a pipe"));
 }
 
+TEST_F(CapturesTest, RefusesACaptureBesideItsOwnPieces) {
+  Write("a_00000_20231114221321.pcap", {1, 2, 3, 4, 5, 6, 7, 8});
+  Write("a_00001_20231114221322.pcap", {9, 10, 11, 12, 13, 14, 15, 16});
+  EXPECT_TRUE(Open().ok());
+  Write("a.pcap", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16});
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("begin with the same packets"));
+}
+
 TEST_F(CapturesTest, RefusesACorePortThatTheCaptureCannotHave) {
   const auto capture = Write("a.pcap", {1});
-  EXPECT_TRUE(OpenCapture(capture, kWindow, {"a", 0, {0}}, known_).ok());
-  EXPECT_THAT(OpenCapture(capture, kWindow, {"a", 0, {3}}, known_).status().ToString(),
+  EXPECT_TRUE(OpenCapture(capture, {.core_ports = {{"a", {0}}}}, "a", known_).ok());
+  EXPECT_THAT(OpenCapture(capture, {.core_ports = {{"a", {3}}}}, "a", known_).status().ToString(),
               HasSubstr("port 3 of `a`, whose packets come in at port 0"));
 }
 
@@ -349,7 +399,7 @@ TEST_F(CapturesTest, ShuffledPacketsComeOutOnceInTheirWindowWithAnyMemory) {
   std::iota(times.begin(), times.end(), 0);
   for (const Nanos disorder : {1, 1'500, 100'000}) {
     std::ranges::sort(times, {}, [&](Nanos time) { return time + Mix(time) % disorder; });
-    const auto index = *IndexCapture({{Write("a", times)}}, kWindow);
+    const auto index = Index({{Write("a", times)}});
     for (const size_t memory : {size_t{0}, size_t{400'000}, kMaxHeldBytes}) {
       const auto source = *ReplayCapture(index, 0, 0, memory);
       for (const Window window : {0, 1, 2, 5, 6, 7}) {
@@ -364,13 +414,13 @@ TEST_F(CapturesTest, ShuffledPacketsComeOutOnceInTheirWindowWithAnyMemory) {
 }
 
 TEST_F(CapturesTest, AFileThatShrinksIsAnErrorNotAnUndercount) {
-  const auto index = *IndexCapture({{Write("a", {1, 2})}}, kWindow);
+  const auto index = Index({{Write("a", {1, 2})}});
   Write("a", {1});
   const auto batch = std::make_unique<PacketBatch>();
   EXPECT_THAT((*ReplayCapture(index, 0, 0))->Read(kWindow, *batch).ToString(),
               HasSubstr("changed"));
 
-  const auto pieces = *IndexCapture({{Write("b", {1, 2})}, {Write("c", {3})}}, kWindow);
+  const auto pieces = Index({{Write("b", {1, 2})}, {Write("c", {3})}});
   Write("b", {1});
   Write("c", {3, 4});
   EXPECT_THAT((*ReplayCapture(pieces, 0, 0))->Read(kWindow, *batch).ToString(),

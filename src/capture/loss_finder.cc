@@ -8,6 +8,10 @@ namespace {
 constexpr Window kEnd = kNever - 1;  // The set looks one past its members.
 constexpr const char* kRecordsDrops =
     "the capture records that it dropped packets, so results are degraded where it may have";
+constexpr const char* kLossyFilter =
+    "a capture filter such as `inbound` loses an interface's first packets, so results are "
+    "degraded "
+    "up to the first that each interface kept; capture with `tcpdump -Q in` instead";
 
 }  // namespace
 
@@ -29,6 +33,10 @@ void LossFinder::Settle(const CaptureReader::Record& record, Window window) {
   }
 }
 
+void LossFinder::Hear(uint32_t interface, Window window) {
+  if (const auto since = unheard_.extract(interface)) Mark(since.mapped(), window);
+}
+
 void LossFinder::Add(const CaptureReader::Note& note) {
   using Kind = CaptureReader::Note::Kind;
   piece_ = note.piece;
@@ -42,6 +50,12 @@ void LossFinder::Add(const CaptureReader::Note& note) {
       piece.is_anonymous = !note.names_program;
       drops_.clear();
       earliest_in_section_ = settled_in_ = kNever;
+      break;
+    case Kind::kLossyFilter:
+      // The later pieces of one run of `dumpcap` describe the interface again, without opening it.
+      if (piece_ > 0 && piece.file.first_number == 1 && piece.file.number > 1) break;
+      unheard_.try_emplace(note.interface, latest_);
+      causes_.insert(kLossyFilter);
       break;
     case Kind::kStatistics:
       piece.lost_all |= is_timeless && note.drops.value_or(0) != 0;
@@ -112,6 +126,7 @@ void LossFinder::MarkFromHere(std::string cause) {
 
 WindowSet LossFinder::Finish() {
   if (open_from_) Mark(*open_from_, kEnd);
+  for (const auto& [interface, since] : unheard_) Mark(since, kEnd);
   for (const PieceGap& gap : FindPieceGaps(pieces_, window_length_)) Mark(gap);
   return lacking_;
 }

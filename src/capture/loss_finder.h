@@ -24,11 +24,15 @@ class LossFinder {
     if (window != settled_in_ || record.follows_drops) [[unlikely]] {
       Settle(record, window);
     }
+    if (!unheard_.empty()) [[unlikely]] {
+      Hear(record.interface, window);
+    }
     last_at_[record.interface] = window;
     PieceSummary& piece = pieces_[piece_];
     if (piece.HasPackets())
       piece.longest_pause = std::max(piece.longest_pause, record.time - piece.last);
     if (piece.records++ == 0) piece.opening = record.time;
+    piece.frame_bytes += record.frame.bytes.size();
     piece.first = std::min(piece.first, record.time);
     piece.last = std::max(piece.last, record.time);
   }
@@ -51,6 +55,7 @@ class LossFinder {
   };
 
   void Settle(const CaptureReader::Record& record, Window window);
+  void Hear(uint32_t interface, Window window);
   void AddStatistics(const CaptureReader::Note& note);
   void Mark(Window a, Window b);
   void Mark(const PieceGap& gap);
@@ -71,6 +76,8 @@ class LossFinder {
 
   std::vector<Window> last_at_;      // By interface: its last record's window, or kNever.
   std::map<uint32_t, Drops> drops_;  // By interface of this section.
+  // The interfaces with a lossy filter that have had no record yet, and since when.
+  std::map<uint32_t, Window> unheard_;
 };
 
 }  // namespace needlepoint

@@ -125,9 +125,12 @@ std::string Missing(std::string_view side, const PieceSummary& piece) {
                      piece.file.path.filename().string());
 }
 
-}  // namespace
+bool AreOfOnePeriod(const CapturePiece& a, const CapturePiece& b) {
+  return a.number_in_period && b.number_in_period && a.period == b.period;
+}
 
-std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nanos window_length) {
+std::vector<PieceGap> FindGapsInSequence(const std::vector<PieceSummary>& pieces,
+                                         Nanos window_length) {
   if (pieces.size() == 1 && !pieces[0].file.number) return {};
   const Sequence sequence(pieces);
   const std::vector<Sequence::Piece>& filled = sequence.with_packets();
@@ -147,6 +150,7 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
         pause <= window_length && later.first - earlier.first - step <= step / 2;
     const bool unusual = pause / 2 > std::max(earlier.longest_pause, later.longest_pause) &&
                          (sequence.numbered() || !on_schedule);
+    if (AreOfOnePeriod(earlier.file, later.file)) continue;
     if (earlier.file.day && later.file.day == *earlier.file.day + 1) continue;
     const Evidence evidence = sequence.Between(filled[i - 1].rank, filled[i].rank);
     if (evidence == Evidence::kMissing || (evidence == Evidence::kNone && unusual)) {
@@ -172,6 +176,73 @@ std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nan
   if (after == Evidence::kMissing ||
       (!wraps && reuses_numbers && sequence.HasLossBelow(first_rank))) {
     gaps.push_back({newest->last, kNever, Missing("after", *newest)});
+  }
+  return gaps;
+}
+
+using Periods = std::map<std::string, std::vector<PieceSummary>>;
+
+// Each period's pieces, as a numbered capture of its own.
+Periods SplitIntoPeriods(const std::vector<PieceSummary>& pieces) {
+  Periods periods;
+  for (PieceSummary piece : pieces) {
+    if (!piece.file.number_in_period) continue;
+    piece.file.number = std::exchange(piece.file.number_in_period, std::nullopt);
+    periods[piece.file.period].push_back(std::move(piece));
+  }
+  return periods;
+}
+
+uint64_t PcapBytes(const PieceSummary& piece) {
+  constexpr uint64_t kHeaderBytes = 24, kRecordBytes = 16;
+  return kHeaderBytes + piece.records * kRecordBytes + piece.frame_bytes;
+}
+
+// `tcpdump -C` goes on to the next number once a file is over so many whole millions of bytes. The
+// pieces that have a next one show how many. 0 if none does.
+uint64_t SizeLimit(const Periods& periods) {
+  constexpr uint64_t kUnit = 1'000'000;
+  std::optional<uint64_t> least;
+  for (const auto& [name, period] : periods) {
+    for (size_t i = 0; i + 1 < period.size(); ++i) {
+      if (!period[i + 1].file.counts_up || !period[i].HasPackets() || period[i].is_cut) continue;
+      least = std::min(least.value_or(UINT64_MAX), PcapBytes(period[i]));
+    }
+  }
+  return least.value_or(0) / kUnit * kUnit;
+}
+
+// Ends a gap that is open at one side where the other pieces take over.
+PieceGap Enclosed(PieceGap gap, const std::vector<PieceSummary>& pieces) {
+  const PieceGap open = gap;
+  for (const PieceSummary& piece : pieces) {
+    if (!piece.HasPackets()) continue;
+    if (open.from == 0 && piece.first < open.to) {
+      gap.from = std::max(gap.from, std::min(piece.last, open.to));
+    }
+    if (open.to == kNever && piece.last > open.from) {
+      gap.to = std::min(gap.to, std::max(piece.first, open.from));
+    }
+  }
+  return gap;
+}
+
+}  // namespace
+
+std::vector<PieceGap> FindPieceGaps(const std::vector<PieceSummary>& pieces, Nanos window_length) {
+  std::vector<PieceGap> gaps = FindGapsInSequence(pieces, window_length);
+  const Periods periods = SplitIntoPeriods(pieces);
+  const uint64_t limit = SizeLimit(periods);
+  for (const auto& [name, period] : periods) {
+    // logrotate gives every dated file the same number.
+    if (!period[0].HasPackets() ||
+        (period.size() == 1 && !period[0].file.counts_up && period[0].file.number != 0))
+      continue;
+    std::vector<PieceGap> found = FindGapsInSequence(period, window_length);
+    if (const PieceSummary& last = period.back(); limit > 0 && PcapBytes(last) > limit) {
+      found.push_back({last.last, kNever, Missing("after", last)});
+    }
+    for (const PieceGap& gap : found) gaps.push_back(Enclosed(gap, pieces));
   }
   return gaps;
 }

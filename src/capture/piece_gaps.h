@@ -18,6 +18,7 @@ struct PieceSummary {
   Nanos last = 0;
   Nanos opening = 0;  // The time of its first record.
   uint64_t records = 0;
+  uint64_t frame_bytes = 0;
   Nanos longest_pause = 0;
   bool is_cut = false;
   bool lost_all = false;      // It has no packet, but is cut short or records drops.

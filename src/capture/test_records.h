@@ -23,18 +23,15 @@ inline const std::string kTcp = "04d2 0050 00000001 00000000 5002 2000 0000 0000
 inline const std::string kSyn = Ipv4("06", kTcp);
 inline const std::string kFrame = kMacs + "0800" + kSyn;
 
-inline std::string Numbered(std::string ip) { return ip.replace(10, 4, "1234"); }
-
-inline std::string FirstFragment(const std::string& ends) {
-  return Numbered(Ipv4("06", kTcp.substr(0, 37), ends, "3f")).replace(15, 4, "2000");
-}
-
-inline std::string LastFragment(const std::string& ends) {
-  return Numbered(Ipv4("06", "00000000", ends, "3f")).replace(15, 4, "0002");
-}
-
-inline std::string Interface(uint32_t link_type) {
-  return Block(1, fmt::format("{:04x} 0000 00000000", link_type));
+inline std::string Interface(uint32_t link_type, const std::string& name = "",
+                             const std::string& filter = "") {
+  const auto option = [](uint32_t code, const std::string& value) {
+    return fmt::format("{:04x} {:04x} {}{}", code, value.size(), absl::BytesToHexString(value),
+                       std::string(2 * (-value.size() % 4), '0'));
+  };
+  return Block(
+      1, fmt::format("{:04x} 0000 00000000 {} {}", link_type, name.empty() ? "" : option(2, name),
+                     filter.empty() ? "" : option(11, '\0' + filter)));
 }
 
 inline std::string RecordAt(int64_t micros, const std::string& hex = kFrame,
@@ -62,46 +59,44 @@ inline const std::string kOutbound = "0002 0004 00000002";
 
 enum class Way : uint8_t { kIn = 0, kOut = 4 };
 
-inline std::string Cooked(uint32_t interface, Way way, const std::string& ip, int neighbor = 1) {
-  return Record(1, fmt::format("{} 0000 {:08x} 0001 {:02x} {:02x} {:012x}0000 {}",
-                               ip.starts_with('6') ? "86dd" : "0800", interface,
-                               static_cast<int>(way), neighbor == 0 ? 0 : 6, neighbor, ip));
-}
+inline constexpr uint32_t kLoopbackDevice = 772;
 
-inline std::string NewPayload(int i) {
-  return Ipv4("11", fmt::format("04d2 0050 0009 0000 6{}", i));
+inline std::string Cooked(uint32_t port, Way way, const std::string& ip = kSyn,
+                          uint32_t device = 1) {
+  return Record(1, fmt::format("0800 0000 {:08x} {:04x} {:02x} 06 0200000000020000 {}", port,
+                               device, static_cast<int>(way), ip));
 }
-inline std::string NewPort(int i) { return Ipv4("11", fmt::format("04d{} 0050 0009 0000 61", i)); }
 
 class CaptureIndexTest : public TestWithFolder {
  protected:
-  std::shared_ptr<const CaptureIndex> Index(const std::string& blocks, uint32_t link_type = 1) {
-    const auto index = IndexCapture({{Save("a", kBigSection + Interface(link_type) + blocks)}},
-                                    kSecond, core_ports_);
+  // The blocks follow the first interface.
+  CaptureIndex Index(const std::string& blocks, const std::string& first = Interface(1)) {
+    const auto index = IndexCapture({{Save("a", kBigSection + first + blocks)}}, kSecond, rules_);
     EXPECT_TRUE(index.ok()) << index.status();
-    return index.value_or(std::make_shared<CaptureIndex>());
+    return index.value_or(CaptureIndex{});
   }
 
   // A mark for each of the first windows.
-  std::string Lacking(const std::string& blocks) {
-    const auto index = Index(blocks);
+  static std::string Lacking(const CaptureIndex& index) {
     std::string marks;
-    for (Window w = 0; w < 8; ++w) marks += boost::icl::contains(index->lacking, w) ? 'x' : '.';
+    for (Window w = 0; w < 8; ++w) marks += boost::icl::contains(index.lacking, w) ? 'x' : '.';
     return marks;
   }
+  std::string Lacking(const std::string& blocks) { return Lacking(Index(blocks)); }
 
-  // `k` for each record that is kept, and `-` for each that is left out.
-  std::string Fate(const std::string& blocks, uint32_t link_type = 1) {
-    const auto index = Index(blocks, link_type);
-    uint64_t last = 0;
-    for (const auto& [window, span] : index->windows) last = std::max(last, span.last_record);
+  // `k` for each record that counts, and `-` for each that does not.
+  std::string Fate(const std::string& blocks, const std::string& first = Interface(1)) {
+    const CaptureIndex index = Index(blocks, first);
+    if (!index.countable.ok()) return "refused";
     std::string marks;
-    for (uint64_t record = 0; record <= last; ++record)
-      marks += index->copies.Has(record) ? '-' : 'k';
-    return index->lacking.empty() ? marks : marks + " degraded";
+    CaptureReader reader = *CaptureReader::Open(index.pieces);
+    for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
+      marks += index.filter.Counts(record) ? 'k' : '-';
+    }
+    return index.lacking.empty() ? marks : marks + " degraded";
   }
 
-  std::vector<uint32_t> core_ports_;
+  CaptureRules rules_ = {.switch_name = "a"};
 };
 
 }  // namespace needlepoint

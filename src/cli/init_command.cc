@@ -46,8 +46,9 @@ absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(InitOptions& options) {
   std::vector<std::string> names;
   std::ranges::transform(cluster.switches, std::back_inserter(names), &deploy::SwitchEntry::name);
   NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));
-  for (const Topology::Switch& at : MakeTopology(cluster.config, names).switches)
-    NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(at));
+  for (const std::string& name : names) {
+    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, name));
+  }
   return cluster;
 }
 

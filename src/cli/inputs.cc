@@ -1,8 +1,45 @@
 #include "cli/inputs.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <cstdlib>
 
 namespace needlepoint::cli {
+namespace {
+
+// An empty list is "all".
+std::vector<uint32_t> ParsePortsOption(const std::string& text) {
+  std::vector<uint32_t> ports;
+  if (text == "all") return ports;
+  for (const auto& number : absl::StrSplit(text, ',')) {
+    if (!absl::SimpleAtoi(number, &ports.emplace_back()) || ports.back() > kHighestPort) {
+      throw CLI::ValidationError("--ports", "give `all`, or port numbers such as 2,3");
+    }
+  }
+  return ports;
+}
+
+void AddCaptureOptions(CLI::App& command, CaptureSettings& settings, CLI::Option* traces) {
+  const auto finish = [&](CLI::Option* option, const std::string& type) {
+    return option->type_name(type)->group("Inputs")->needs(traces);
+  };
+  finish(command.add_option_function<std::string>(
+             "--ports", [&](const std::string& text) { settings.ports = ParsePortsOption(text); },
+             "The ports by which traffic enters the captures, such as 2,3; or all"),
+         "LIST");
+  finish(command.add_option("--mtu", settings.mtu, "The captured links' MTU, if it is not 1500"),
+         "N")
+      ->check(CLI::Range(kLeastMtu, kMostMtu).description(""));
+  finish(
+      command.add_option_function<std::string>(
+          "--repeats", [&](const std::string& word) { settings.counts_repeats = word == "count"; },
+          "`count` turns off the `check` for packets that were captured twice"),
+      "WORD")
+      ->check(CLI::IsMember({"check", "count"}).description(""));
+}
+
+}  // namespace
 
 void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
   const auto path = [&](const std::string& name, std::string& value, const std::string& type,
@@ -24,6 +61,7 @@ void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
       ->needs(scenario);
   path("--config", options.config, "FILE", "Settings, in TOML");
   path("--strategy", options.strategy, "NAME", "A baseline planner, such as sonata");
+  AddCaptureOptions(command, options.captures, traces);
 }
 
 std::filesystem::path ClusterChoice::Path() const {

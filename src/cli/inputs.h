@@ -11,8 +11,8 @@
 
 namespace needlepoint::cli {
 
-// --queries, --traces, --train, --scenario, --windows, --seed, --first-window, --config and
-// --strategy. `options` must outlive the parsing.
+// --queries, --traces, --train, --scenario, --windows, --seed, --first-window, --config,
+// --strategy, --ports, --mtu and --repeats. `options` must outlive the parsing.
 void AddInputOptions(CLI::App& command, deploy::InputOptions& options);
 
 inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";

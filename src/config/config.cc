@@ -9,6 +9,7 @@
 
 #include "base/suggest.h"
 #include "base/time_format.h"
+#include "config/capture_tables.h"
 #include "config/toml_values.h"
 #include "config/webhook_url.h"
 
@@ -114,20 +115,6 @@ absl::Status ReadValue(const toml::node& node, std::string_view /*key*/, Strateg
   return absl::OkStatus();
 }
 
-template <typename T>
-absl::StatusOr<std::vector<T>> ReadList(const toml::node& node, std::string_view key,
-                                        std::string_view of, bool (*is_valid)(const T&)) {
-  const std::string problem = fmt::format("`{}` must be a list of {}", key, of);
-  if (!node.is_array()) return ErrorAt(node.source(), problem);
-  std::vector<T> list;
-  for (const toml::node& element : *node.as_array()) {
-    const std::optional<T> value = element.value_exact<T>();
-    if (!value || !is_valid(*value)) return ErrorAt(element.source(), problem);
-    list.push_back(*value);
-  }
-  return list;
-}
-
 absl::Status ReadValue(const toml::node& node, std::string_view key, Urls* urls) {
   const auto is_valid = [](const std::string& url) { return ParseWebhookUrl(url).has_value(); };
   NP_ASSIGN_OR_RETURN(
@@ -158,11 +145,7 @@ absl::Status ReadSites(const toml::table& table, Config& config) {
 
 absl::Status ReadCorePorts(const toml::table& table, Config& config) {
   for (const auto& [name, node] : table) {
-    NP_ASSIGN_OR_RETURN(
-        const auto ports,
-        ReadList<int64_t>(node, name, fmt::format("port numbers from 0 to {}", kHighestPort),
-                          [](const int64_t& port) { return 0 <= port && port <= kHighestPort; }));
-    config.core_ports[std::string(name.str())].assign(ports.begin(), ports.end());
+    NP_ASSIGN_OR_RETURN(config.core_ports[std::string(name.str())], ReadPorts(node, name));
   }
   return absl::OkStatus();
 }
@@ -201,6 +184,7 @@ absl::Status ReadTable(std::string_view name, const toml::node& node, Config& co
   NP_ASSIGN_OR_RETURN(const toml::table* table, AsTable(node, name));
   if (name == "sites") return ReadSites(*table, config);
   if (name == "core_ports") return ReadCorePorts(*table, config);
+  if (name == "captures") return ReadCaptureTables(*table, config.captures);
   std::vector<std::string> special;
   if (name == "switch") {
     special = {"profile"};
@@ -215,12 +199,7 @@ absl::Status ReadTable(std::string_view name, const toml::node& node, Config& co
   return absl::OkStatus();
 }
 
-template <typename T>
-toml::array ToToml(const std::vector<T>& list) {
-  toml::array array;
-  array.insert(array.end(), list.begin(), list.end());
-  return array;
-}
+using needlepoint::ToToml;
 toml::array ToToml(const Urls* urls) { return ToToml(*urls); }
 int64_t ToToml(const Count& count) { return *count.value; }
 std::string ToToml(const Duration& duration) { return FormatDuration(*duration.value); }
@@ -240,7 +219,7 @@ absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& pat
   } catch (const toml::parse_error& error) {
     return ErrorAt(error.source(), error.description());
   }
-  std::set<std::string> tables = {"sites", "core_ports"};
+  std::set<std::string> tables = {"sites", "core_ports", "captures"};
   for (const Setting& setting : Settings(base)) {
     if (!setting.table.empty()) tables.emplace(setting.table);
   }
@@ -270,6 +249,7 @@ std::string FormatConfig(const Config& config) {
   for (const auto& [name, ports] : config.core_ports) {
     table("core_ports").insert(name, ToToml(ports));
   }
+  if (!config.captures.empty()) table("captures") = FormatCaptureTables(config.captures);
   std::ostringstream text;
   text << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
   return text.str();

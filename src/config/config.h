@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "config/capture_settings.h"
 #include "packet/packet.h"
 
 namespace needlepoint {
@@ -66,6 +67,7 @@ struct Config {
   Levers levers;
   std::map<std::string, std::vector<std::string>> sites;    // Site to its switches.
   std::map<std::string, std::vector<uint32_t>> core_ports;  // By switch.
+  CaptureTables captures;
   std::vector<std::string> webhooks;
   std::vector<std::string> batch_webhooks;  // Take arrays of events.
   Nanos alert_start_hold = 0;

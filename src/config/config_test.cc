@@ -25,6 +25,13 @@ pins = false
 ams = ["ams-1", "ams-2"]
 [core_ports]
 ams-1 = [3, 4]
+[captures]
+mtu = 9000
+[captures.ams-1]
+ports = [2, 3]
+repeats = "count"
+[captures.ams-2]
+ports = "all"
 [alerts]
 webhooks = ["https://example.com/hook"]
 start_hold = "0s")";
@@ -81,6 +88,22 @@ TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
   EXPECT_THAT(Error("sites = {a = [\"x\"], b = [\"x\"]}"), HasSubstr("listed twice"));
   EXPECT_THAT(Error("window = "), HasSubstr("a.toml:1:"));
   EXPECT_THAT(Error(std::string(kMaxConfigBytes + 1, ' ')), HasSubstr("at most"));
+}
+
+TEST(Config, ReadsTheSettingsOfCaptures) {
+  const CaptureTables captures = Parsed(kFull).captures;
+  EXPECT_EQ(captures.at(kEveryCapture), CaptureSettings{.mtu = 9'000});
+  EXPECT_EQ(captures.at("ams-1"), (CaptureSettings{.ports = {{2, 3}}, .counts_repeats = true}));
+  EXPECT_EQ(captures.at("ams-2").ports, std::vector<uint32_t>{});
+  const Config odd = {.captures = {{kEveryCapture, {.mtu = 9'000}}, {"mtu", {.mtu = 4'470}}}};
+  EXPECT_EQ(Parsed(FormatConfig(odd)).captures, odd.captures);
+
+  EXPECT_THAT(Error("captures.a.port = [1]"), HasSubstr("did you mean `ports`?"));
+  EXPECT_THAT(Error("captures.a.ports = []"), HasSubstr("a list such as"));
+  EXPECT_THAT(Error("captures.a.ports = 1"), HasSubstr("a list such as"));
+  EXPECT_THAT(Error("captures.a.ports = [-1]"), HasSubstr("port numbers"));
+  EXPECT_THAT(Error("captures.mtu = 9"), HasSubstr("from 68 to"));
+  EXPECT_THAT(Error("captures.a.repeats = true"), HasSubstr(R"("check" or "count")"));
 }
 
 TEST(Config, LeavesForeignKeysAndTheBaseAlone) {

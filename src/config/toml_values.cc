@@ -1,6 +1,7 @@
 #include "config/toml_values.h"
 
 #include "base/suggest.h"
+#include "packet/packet.h"
 
 namespace needlepoint {
 
@@ -31,6 +32,14 @@ absl::Status ReadValue(const toml::node& node, std::string_view key, std::string
   if (!node.is_string()) return ErrorAt(node.source(), fmt::format("`{}` must be text", key));
   *text = node.value_or("");
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<uint32_t>> ReadPorts(const toml::node& node, std::string_view key) {
+  NP_ASSIGN_OR_RETURN(
+      const auto ports,
+      ReadList<int64_t>(node, key, fmt::format("port numbers from 0 to {}", kHighestPort),
+                        [](const int64_t& port) { return 0 <= port && port <= kHighestPort; }));
+  return std::vector<uint32_t>(ports.begin(), ports.end());
 }
 
 }  // namespace needlepoint

@@ -38,6 +38,29 @@ absl::Status ReadValue(const toml::node& node, std::string_view key, const Range
   return absl::OkStatus();
 }
 
+template <typename T>
+absl::StatusOr<std::vector<T>> ReadList(const toml::node& node, std::string_view key,
+                                        std::string_view of, bool (*is_valid)(const T&)) {
+  const std::string problem = fmt::format("`{}` must be a list of {}", key, of);
+  if (!node.is_array()) return ErrorAt(node.source(), problem);
+  std::vector<T> list;
+  for (const toml::node& element : *node.as_array()) {
+    const std::optional<T> value = element.value_exact<T>();
+    if (!value || !is_valid(*value)) return ErrorAt(element.source(), problem);
+    list.push_back(*value);
+  }
+  return list;
+}
+
+absl::StatusOr<std::vector<uint32_t>> ReadPorts(const toml::node& node, std::string_view key);
+
+template <typename T>
+toml::array ToToml(const std::vector<T>& list) {
+  toml::array array;
+  array.insert(array.end(), list.begin(), list.end());
+  return array;
+}
+
 absl::Status ReadValue(const toml::node& node, std::string_view key, bool* flag);
 absl::Status ReadValue(const toml::node& node, std::string_view key, std::string* text);
 

@@ -13,12 +13,6 @@
 namespace needlepoint::deploy {
 namespace {
 
-absl::StatusOr<Traffic> OpenFolder(const std::string& path, const Config& config, CaptureUse use,
-                                   std::vector<CaptureExtent>* extents = nullptr) {
-  return OpenCaptures(path, config.window_length, std::bind_front(MakeTopology, std::cref(config)),
-                      use, extents);
-}
-
 std::vector<std::string> NamesOf(const Topology& topology) {
   std::vector<std::string> names;
   std::ranges::transform(topology.switches, std::back_inserter(names), &Topology::Switch::name);
@@ -72,6 +66,10 @@ absl::StatusOr<Config> LoadConfig(const InputOptions& options, const traffic::Sc
   if (!options.strategy.empty()) {
     NP_ASSIGN_OR_RETURN(config.strategy, ParseStrategy(options.strategy));
   }
+  if (options.captures != CaptureSettings{}) {
+    config.captures.try_emplace(kEveryCapture);
+    for (auto& [name, settings] : config.captures) settings.Override(options.captures);
+  }
   if (scenario != nullptr && config.window_length != scenario->config().window_length) {
     return BadInput("{}: a scenario's traffic is made for its own window: set `window` in {}",
                     options.config, options.scenario);
@@ -86,6 +84,9 @@ absl::Status CheckNamesOfSwitches(const Config& config, const std::vector<std::s
                     table, name);
   };
   for (const auto& [name, ports] : config.core_ports) NP_RETURN_IF_ERROR(check("core_ports", name));
+  for (const auto& [name, settings] : config.captures) {
+    if (name != kEveryCapture) NP_RETURN_IF_ERROR(check("captures", name));
+  }
   for (const auto& [site, members] : config.sites) {
     for (const std::string& name : members) NP_RETURN_IF_ERROR(check("sites", name));
   }
@@ -104,10 +105,10 @@ absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
     inputs.traffic = inputs.scenario->traffic();
     inputs.traffic.topology = MakeTopology(inputs.config, NamesOf(inputs.traffic.topology));
     for (const Topology::Switch& at : inputs.traffic.topology.switches)
-      NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(at));
+      NP_RETURN_IF_ERROR(CheckNeedsNoCapture(inputs.config, at.name));
   } else {
-    NP_ASSIGN_OR_RETURN(inputs.traffic, OpenFolder(options.traces, inputs.config,
-                                                   CaptureUse::kReplay, &inputs.extents));
+    NP_ASSIGN_OR_RETURN(inputs.traffic, OpenCaptures(options.traces, inputs.config,
+                                                     CaptureUse::kReplay, &inputs.extents));
     inputs.traffic.timeline =
         FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
   }
@@ -138,7 +139,7 @@ absl::StatusOr<TrafficSample> LoadTraining(const InputOptions& options, const Co
     return sample;
   }
   NP_ASSIGN_OR_RETURN(const Traffic training,
-                      OpenFolder(options.train, config, CaptureUse::kTraining));
+                      OpenCaptures(options.train, config, CaptureUse::kTraining));
   NP_ASSIGN_OR_RETURN(TrafficSample sample, SampleTraffic(training, kMaxTrainingPackets));
   AssignToSwitches(sample, training.topology, topology);
   return sample;

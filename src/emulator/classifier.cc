@@ -66,8 +66,7 @@ class Classifier::Builder {
   void Add(const program::Table& table) {
     Formula match;
     if (!origin_.core_ports.empty()) {
-      WordTest at_core = InWord(NoneOf(Field::kInPort, ~0U, origin_.core_ports));
-      at_core.mask |= kOwnPacket;
+      const WordTest at_core = InWord(NoneOf(Field::kInPort, ~0U, origin_.core_ports));
       match.required.push_back({Presence(kHasFrame), Intern(at_core), /*negated=*/true});
     }
     for (const program::Rule& rule : table.match) {

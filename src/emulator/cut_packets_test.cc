@@ -65,14 +65,14 @@ TEST(CutPackets, APortNumberMayBeAsLargeAsLinuxs) {
   EXPECT_EQ(CountsIn(*plane, tables.size(), 1, {Snapped(TcpTo(1), 999, kHighestPort)}), "0 1 ");
 }
 
-TEST(CutPackets, TheSwitchsOwnPacketCountsAtACorePort) {
+TEST(CutPackets, ACorePortNeitherCountsNorCastsDoubt) {
   const std::vector<program::Table> tables = {CountIf({Equals(Field::kInPort, 7)}),
                                               CountIf({Equals(Field::kTcpFlagsAck, 1)})};
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   ASSERT_TRUE(plane->Install(Placed(ProgramOf(tables))).ok());
   EXPECT_EQ(CountsIn(*plane, tables.size(), 0,
-                     {Snapped(TcpTo(1), 999, 7), Snapped(TcpTo(1), kUpToPorts, 7 | kOwnPacket)}),
-            "1 0+ ");
+                     {Snapped(TcpTo(1), 999, 7), Snapped(TcpTo(1), kUpToPorts, 7)}),
+            "0 0 ");
 }
 
 // A switch's source does not know which switch it feeds.

@@ -44,10 +44,8 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
-  const Topology::Switch origin = MakeTopology(file.config, {node.name}).switches[0];
-  if (!node.capture.empty())
-    return OpenCapture(node.capture, file.config.window_length, origin, known);
-  NP_RETURN_IF_ERROR(CheckHasOnlyPortZero(origin));
+  if (!node.capture.empty()) return OpenCapture(node.capture, file.config, node.name, known);
+  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name));
   if (!node.interface.empty()) {
     Lanes lanes(1);
     NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, node.lower_links}));

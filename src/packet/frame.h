@@ -39,7 +39,7 @@ struct Frame {
   Link link = Link::kEthernet;
   std::string_view bytes;  // As captured, perhaps cut short.
   uint32_t wire_length = 0;
-  uint32_t in_port = 0;  // As in a Packet's kPortWord.
+  uint32_t in_port = 0;
 };
 
 // What is left of a frame, from the next header on.

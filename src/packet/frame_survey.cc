@@ -26,7 +26,7 @@ void FrameSurvey::Sample(const Frame& frame) {
   for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && may_be_cut && !cut_; ++i) {
     cut_ = IsCut(static_cast<Field>(i), packet, payload);
   }
-  const Tunnel tunnel = FindTunnel(frame).value_or(Tunnel{});
+  const Tunnel tunnel = FindTunnel(frame);
   if (tunnel.name.empty()) return;
   ++tunneled_;
   tunnel_ = tunnel.name;

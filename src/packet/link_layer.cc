@@ -249,7 +249,6 @@ class Unwrapper {
 
   // Nothing says what follows the last label, so it is told by its looks.
   uint32_t Mpls() {
-    out_.has_label = true;
     if (!Need(4)) return kUnknown;
     if (Byte(2) % 2 == 0) return Pass(4, kEtherMpls);
     rest_.Skip(4);

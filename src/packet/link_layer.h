@@ -15,7 +15,6 @@ struct Unwrapped {
   FrameRest rest;                      // From the header of `type` on.
   uint32_t type = kEtherExperimental;  // The first EtherType that is not a tag or a wrapper.
   std::optional<uint32_t> vlan_tag;    // The outer one.
-  bool has_label = false;              // Of MPLS.
   bool cut = false;                    // The capture ends before `type` can be told.
 };
 

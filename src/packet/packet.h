@@ -23,9 +23,7 @@ enum Cut : uint32_t {
 };
 static_assert(kHasDnsAnswers << kCutShift < kCutIpv4Options);
 
-// Above `in_port` in kPortWord: the switch itself sent the packet, so it counts at a core port too.
-inline constexpr uint32_t kOwnPacket = 1U << Info(Field::kInPort).width;
-inline constexpr uint32_t kHighestPort = kOwnPacket - 1;  // Also Linux's.
+inline constexpr uint32_t kHighestPort = (1U << Info(Field::kInPort).width) - 1;  // Also Linux's.
 
 // Every header field of one packet, in one cache line.
 struct alignas(64) Packet {

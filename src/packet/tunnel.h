@@ -1,7 +1,6 @@
-// Tells whether a frame is a tunnel's, and finds the frame inside. Safe on any bytes.
+// Tells whether a frame is a tunnel's. Safe on any bytes.
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "packet/frame.h"
@@ -9,15 +8,10 @@
 namespace needlepoint {
 
 struct Tunnel {
-  std::string_view name;       // Empty if it is of no known kind.
-  std::optional<Frame> inner;  // If it can be read.
-  bool only_mirrors = false;   // Its kind is used for nothing but mirror sessions.
-  bool is_esp = false;
-  bool is_open_vpn = false;
-  bool is_dns = false;
+  std::string_view name;      // Empty if the frame is of no known kind of tunnel.
+  bool only_mirrors = false;  // Its kind is used for nothing but mirror sessions.
 };
 
-// Nothing if the frame cannot be a tunnel's. Any UDP or ESP packet can, and TCP at OpenVPN's port.
-std::optional<Tunnel> FindTunnel(const Frame& frame);
+Tunnel FindTunnel(const Frame& frame);
 
 }  // namespace needlepoint

@@ -255,9 +255,7 @@ TEST_F(ScenarioFiles, HoldExactlyWhatTheFeedGives) {
   EXPECT_EQ(Must(query::ReadSources(folder_ / "queries.npq"))[0].text, scenario->Queries().text);
   for (const auto& [fed, name] :
        {std::pair(scenario->traffic(), "traces"), std::pair(scenario->training(), "train")}) {
-    const Traffic read =
-        Must(OpenCaptures(folder_ / name, config.window_length,
-                          [&](const auto& names) { return MakeTopology(config, names); }));
+    const Traffic read = Must(OpenCaptures(folder_ / name, config));
     EXPECT_EQ(read.topology.sites, fed.topology.sites);
     ASSERT_EQ(CountWindows(read.timeline), CountWindows(fed.timeline));
     for (Window window = FirstWindow(fed); fed.timeline.Contains(window); ++window) {

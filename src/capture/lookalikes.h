@@ -1,0 +1,17 @@
+// Notices switches whose captures may be the pieces of one, in a naming that is not known.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "capture/capture_files.h"
+
+namespace needlepoint {
+
+// Takes an extent for each capture. Gives a sentence for each set of captures whose names differ
+// only as rotation would make them, and of which one ends before another begins: switches are
+// captured side by side, and pieces in turn.
+std::vector<std::string> FindLookalikes(const std::vector<Capture>& captures,
+                                        const std::vector<CaptureExtent>& extents);
+
+}  // namespace needlepoint

@@ -1,5 +1,7 @@
 # What a capture lacks, or has twice
 
+The parts on copies describe code that [the capture rule](capture-rule.md) has replaced.
+
 Results said `exact` over captures that recorded drops, were cut by a snap length, or showed each
 forwarded packet twice, and over live links that were down. Small hand-made captures showed each fault.
 

@@ -39,7 +39,7 @@ This is where each stands. **Inherent** means that no program could keep the str
 |---|---|---|
 | W3 | An entry can cover all keys. | **Inherent** where spoofed sources outnumber the registers and the budget: no narrower entry is true. Why it also happens in some windows [between changes of victims](flooded-distinct-counts.md) is not known. `Starvation.KnownBugAResultKeyedBySource...` shows a first window. |
 | W4 | A small clock error moves packets to the next window; drained switches are left out; samples can fail; copies in two files count twice. | **Inherent.** Switches have no common clock, a drain is the operator's order and is listed in the result, a sample is a sample, and two files are two switches. |
-| L13 | In some captures, forwarded packets count twice. | **Restored** for late copies, tunnels and most bridges. **Open,** where a file cannot show them: the `KnownBug` tests of `CaptureIndexTest`. |
+| L13 | In some captures, forwarded packets count twice. | **Restored** by [the capture rule](capture-rule.md): frames count at stated ports. Where a file cannot show a copy, a frame is a packet. |
 | L14, W18 | Exactness assumes under 68 billion packets a second. | **Inherent** in some form: counters are finite, and a sample's chance of failing grows with the packets. It is 17 times Kestrel's rate, and 0.3.0 had the limit without saying so. |
 | W7 | A switch that misses a plan is named; an upgrade has a gap. | **Inherent:** a switch cannot count for a program that it lacks. Results say so, and [shared tables still answer](bugs/missed-plan-shared-reads.md). |
 | W19 | A drained switch's packets are not counted. | A changed meaning, kept: the answer no longer depends on whether that switch happened to report. |

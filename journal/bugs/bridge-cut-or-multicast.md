@@ -1,5 +1,7 @@
 # A bridge of cut or multicast packets counted twice
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`bridge_cut_or_multicast`).
 
 **It showed** as an `exact` 200 for 100.

@@ -1,5 +1,7 @@
 # A bridge's two sides in one interface counted twice
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** an earlier check of 35 forms of capture (K15).
 
 **It showed** as `exact` results with every forwarded packet doubled, after `mergecap` of a bridge's ports, or from a switch that mirrors two ports to one.

@@ -1,5 +1,7 @@
 # A copy that was changed twice, or changed and queued, counted again
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `captures` fixer, a model, with real captures of a Linux router. Its 30 set-ups had routing, bridging, VXLAN, and GRE, ESP, UDP and TCP tunnels made by a program on a
 `tun` or `tap`, with and without masquerading, offload and a `tbf` queue of 3 s. `dumpcap` took each in six or seven ways, and the truth was what came in at the two physical ports.
 The kernel has no GRE, IP in IP, Geneve, WireGuard or ESP of its own, so Linux's IPsec is still tested only with made-up frames.

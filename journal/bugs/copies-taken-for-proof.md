@@ -1,5 +1,7 @@
 # A guess about copies was taken for proof
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `inputs` tester: `identical_flood_dropped`, `own_packets_dropped`, `core_port_tie`, and `mpls_`, `segments_`, `bridge_`,
 `snap_` and `pppoe_counted_twice`. Copies that lay far apart in a file, or few on one interface, were known before.
 

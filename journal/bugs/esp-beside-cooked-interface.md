@@ -1,5 +1,7 @@
 # ESP counted twice if only one interface had directions
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`esp_beside_cooked_interface`).
 
 **It showed** as an `exact` 200 for 100.

@@ -1,5 +1,7 @@
 # Later IPv6 fragments of an outer packet counted
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`ipv6_outer_fragments`).
 
 **It showed** as an `exact` 200 for 100.

@@ -1,5 +1,7 @@
 # A copy that came over a second late counted twice
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** an earlier reading of the assumptions (K15).
 
 **It showed** as an `exact` result with a packet counted where it came in and again where it left. Linux holds packets for up to 3 s while it asks for a neighbour's

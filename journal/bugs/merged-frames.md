@@ -1,5 +1,7 @@
 # Packets that offload had merged counted as one, in an `exact` result
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the tester `t-clients`, an independent model (`gro_capture_exact`).
 
 **It showed** with a real `dumpcap -f inbound`, as the manual advised, on an interface with Linux's default receive offload. 4,148 packets crossed the link, and `run` counted 330, `exact`, with no warning.

@@ -1,5 +1,7 @@
 # One UDP packet dropped a headerless interface's packets
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`one_datagram_drops_tun`).
 
 **It showed** as a degraded 4 of 100, where 0.5.0 was exact.

@@ -1,5 +1,7 @@
 # A router's own packets that leave by a core port were not counted
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `t-clients` tester, an independent model (`own_packets_at_core`).
 
 **It showed** as an `exact` 0 for ten BGP packets between two routers, whose link is a core port at both. The manual said that what the host sent counts.

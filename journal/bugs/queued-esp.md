@@ -1,5 +1,7 @@
 # ESP that waited in a queue counted again
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`queued_esp_counts_twice`).
 
 **It showed** as an `exact` 200 for 100.

@@ -1,5 +1,7 @@
 # An unreadable tunnel counted twice unless its port or interface gave it away
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model, and in [the real captures](changed-copies.md) of the `captures` fixer.
 
 **It showed** so:

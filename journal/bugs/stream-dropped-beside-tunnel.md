@@ -1,5 +1,7 @@
 # Real TCP segments were dropped as a tunnel's copies
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`stream_dropped_beside_tunnel`).
 
 **It showed** as an `exact` 2,000 of 3,000 when a flow moved from a tunnel to another uplink.

@@ -1,5 +1,7 @@
 # A tunnel's end on one link counted twice if it was cut
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`tunnel_end_on_one_link_cut`).
 
 **It showed** as an `exact` 200 for 100 with `-s 96`.

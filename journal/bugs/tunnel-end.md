@@ -1,5 +1,7 @@
 # At a tunnel's end, the outer and the inner packet both counted
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `t-clients` tester, an independent model (`tunnel_end_counted_twice`).
 
 **It showed** on a real VXLAN end, captured with `dumpcap -i any -f inbound`: 400 frames came in, 100 of them in the tunnel, and `count()` was 500 and `exact`.

@@ -1,5 +1,7 @@
 # L2TP and OpenVPN on a tap counted twice
 
+**Closed** by [the capture rule](../capture-rule.md), which replaced the code and the tests below.
+
 **Found by** the `r-inputs` tester, an independent model (`udp_tunnel_on_tap_or_ppp`).
 
 **It showed** as an `exact` 200 for 100.

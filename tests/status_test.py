@@ -49,10 +49,11 @@ class StatusTest(ClusterTestCase):
         self.start({"edge.pcap": pcap([10])})
         cluster = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]
         keys = self.dir / cluster["store_credentials"]
+        needlepoint("certs", "--out", keys, "--switch", "edge").check_returncode()
 
-        def connect(folder):
-            tls = ssl.create_default_context(cafile=folder / "ca.pem")
-            tls.load_cert_chain(folder / "node.pem", folder / "node-key.pem")
+        def connect(*files):
+            tls = ssl.create_default_context(cafile=keys / "ca.pem")
+            tls.load_cert_chain(*files)
             store = http.client.HTTPSConnection(self.processes("etcd")[0]["address"], context=tls)
             self.addCleanup(store.close)
             return store
@@ -62,7 +63,8 @@ class StatusTest(ClusterTestCase):
             store.request("POST", f"/v3/kv/{method}", key)
             return json.load(store.getresponse())
 
-        full, lesser = connect(keys), connect(keys / "for-switches")
+        full = connect(keys / "node.pem", keys / "node-key.pem")
+        lesser = connect(keys / "for-switches" / "switch-edge.pem")
         self.assertRaises((ssl.SSLError, ConnectionError), call, lesser, "put")
         self.assertNotIn("kvs", call(full, "range"))
         call(full, "put")

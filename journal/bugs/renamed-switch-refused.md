@@ -16,4 +16,6 @@ The planner accepts it only from a name that is no member yet, so a move evicts 
 
 **Limit.** A new switch that takes the host and port of one that is down, with a file that lacks that one, is a rename by every sign, and is treated as one.
 
-**Tests.** `MembershipTest.OneRequestRenamesASwitch` and `ASwitchThatClaimsAnothersAddressRemovesNobody`. `ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain`, `OnlyANewNameAtTheSameAddressReplacesASwitch` and `TransportTest.ANodeWithAnAliasKnowsWhomMembersSeekAtItsAddress`.
+**Tests.** `MembershipTest.OneRequestRenamesASwitch` and `ASwitchThatClaimsAnothersAddressRemovesNobody`. `ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain`, `OnlyANewNameAtTheSameAddressReplacesASwitch` and `ASwitchReplacesAnotherOnlyIfItIsFoundAtThatAddress`.
+
+**Since then** the planners [check who answers at the address](same-name-evicts-switch.md) themselves, and no longer take the switch's word.

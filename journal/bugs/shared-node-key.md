@@ -1,4 +1,4 @@
-# One switch's key opened the whole cluster (partly open)
+# One switch's key opened the whole cluster
 
 **Found by** a model that read the code. All nodes held `node-key.pem`, whose certificate names every host.
 
@@ -21,10 +21,9 @@ for a peer that is a switch, and only for the six messages that switches send. T
 **A wrong guess:** that this needed a second authority or etcd's own users, and a stage in which old and new nodes trust each other.
 
 **Tests.** `test_the_key_that_a_switch_holds_cannot_write_to_the_store` in tests/status_test.py, which was expected to fail with the shared key,
-and `TransportTest.TheSwitchesCertificate...`. The fault tests' switches run with the lesser key.
+and `TransportTest.ASwitchsKey...`. The fault tests' switches run with the lesser key.
 
-**Still open.** All switches share the lesser key, so one switch's host can answer as another, or move it to its own address. Those counts come out as `exact`.
-A key for each host would not end false counts: a stolen switch can misreport its own packets, which every network-wide result includes, and switches may join by themselves.
-There is no revocation: a stolen key takes a new authority on every host. `TransportTest.KnownBugASwitchCannotAnswerAsAnother` shows it.
+**Left open in 0.6.0, and closed since.** All switches shared the lesser key, so one switch's host could answer as another, and a stolen key took a new authority on every host.
+Each switch now has [a key of its own](../switch-keys.md), which can be revoked. `TransportTest.ASwitchCannotAnswerAsAnother` was the expected failure.
 
 **Cost.** None at run time. An existing deployment gains only once its operator has run `certs` and replaced the folder on those hosts.

@@ -35,6 +35,7 @@ void AddCollectCommand(CLI::App& program);
 void AddRoleCommands(CLI::App& program);
 void AddDrainCommands(CLI::App& program);
 void AddNodeCommand(CLI::App& program);
+void AddRevokeCommand(CLI::App& node);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
 void AddCheckCommand(CLI::App& program);

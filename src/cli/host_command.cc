@@ -12,11 +12,11 @@ absl::Status Host(const ClusterChoice& choice, const std::string& name) {
   std::vector<deploy::NodeName> nodes = deploy::ListNodes(cluster);
   std::erase_if(nodes, [&](const deploy::NodeName& node) { return node.address.host != name; });
   if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
-  const bool only_switches = std::ranges::all_of(
-      nodes, [](const deploy::NodeName& node) { return node.role == "switch"; });
-  NP_RETURN_IF_ERROR(
-      net::LoadTls(cluster.credentials, only_switches ? net::TlsUse::kNodes : net::TlsUse::kMutual)
-          .status());
+  for (const deploy::NodeName& node : nodes) {
+    const std::string switch_name = node.role == "switch" ? node.id : "";
+    NP_RETURN_IF_ERROR(
+        net::LoadTls(cluster.credentials, net::TlsUse::kNodes, switch_name).status());
+  }
   runtime::EventLoop loop;
   loop.StopOnSignals();
   const deploy::StateFolder folder{choice.dir};

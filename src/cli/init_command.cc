@@ -103,16 +103,20 @@ absl::Status Init(InitOptions options) {
   for (const net::Address& address : cluster.AllAddresses()) hosts.insert(address.host);
   const fs::path folder = fs::absolute(options.out).lexically_normal().parent_path();
   MakePathsRelative(cluster, folder);
+  std::vector<std::string> switches;
+  for (const deploy::SwitchEntry& node : cluster.switches) switches.push_back(node.name);
   NP_RETURN_IF_ERROR(
-      net::IssueCredentials(folder / kCredentialsFolder, {hosts.begin(), hosts.end()}));
+      net::IssueCredentials(folder / kCredentialsFolder, {hosts.begin(), hosts.end()}, switches));
   NP_RETURN_IF_ERROR(deploy::WriteClusterFile(cluster, options.out));
   fmt::print(
       "Wrote {0} for {1} nodes on {2} hosts. Copy it, its inputs and {3}/ (less {4}) to each "
       "host.\n"
-      "A host that runs only switches gets {3}/{5}/ as its {3}/. Then run on each:\n"
+      "A host that runs only switches gets a {3}/ with only {6} and its own switches' files from "
+      "{3}/{5}/.\n"
+      "Then run on each:\n"
       "  needlepoint host --cluster {0} --name HOST --dir STATE\n",
       options.out, deploy::ListNodes(cluster).size(), hosts.size(), kCredentialsFolder,
-      net::kAuthorityKeyFile, net::kSwitchFolder);
+      net::kAuthorityKeyFile, net::kSwitchFolder, net::kAuthorityFile);
   return absl::OkStatus();
 }
 

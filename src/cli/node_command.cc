@@ -103,7 +103,8 @@ void AddRoleWord(CLI::App& command, NodeOptions& options) {
 
 void AddNodeCommand(CLI::App& program) {
   const auto options = std::make_shared<NodeOptions>();
-  CLI::App& node = *program.add_subcommand("node", "Add or remove a switch or a stream node");
+  CLI::App& node = *program.add_subcommand(
+      "node", "Add or remove a switch or a stream node, or revoke a switch's key");
   node.require_subcommand(1);
   node.footer("Examples:\n  needlepoint node add stream\n  needlepoint node rm switch ams-3");
 
@@ -137,6 +138,8 @@ void AddNodeCommand(CLI::App& program) {
       ->type_name("ID")
       ->required();
   AddRemoteOptions(remove, options->remote);
+
+  AddRevokeCommand(node);
 }
 
 }  // namespace needlepoint::cli

@@ -1,7 +1,6 @@
 #include "control/membership.h"
 
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
@@ -19,7 +18,6 @@ using Kind = Verdict::Kind;
 
 constexpr size_t kMaxIds = 16'384;  // For each role, with those of removed nodes.
 constexpr size_t kMaxTextBytes = 255;
-constexpr Nanos kRefusalMemory = 3 * kSecond;
 
 // These two also cancel what was scheduled from that window on.
 void Close(Member& member, Window from) {
@@ -170,6 +168,9 @@ class Editor {
     if (same && change.only_if_new) return Confirm(change, *same);
     const bool returns = same && same == last;
     if (returns && IsOpen(all[*same], from_)) return Keep(change.id, all[*same]);
+    if (const auto holder = HeldElsewhere(members_, change, from_)) {
+      return Refuse(change, fmt::format("a switch of that name may still run at {}", *holder));
+    }
     const std::vector<uint32_t> selves = OldSelves(change);
     if (std::string why = Obstacle(change, selves); !why.empty()) {
       return Refuse(change, std::move(why));
@@ -355,40 +356,16 @@ Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
   return revision;
 }
 
-void Enrollment::Receive(const protocol::Enroll& enroll) {
-  const NodeChange change{enroll.role, enroll.id,       enroll.address, enroll.site,
-                          false,       !enroll.returns, enroll.replaces};
-  if (!Validate(change).ok() || waiting_.size() >= kMaxChangesPerRequest) return;
-  waiting_[change.address] = {change, context_.environment.Now()};
-  if (!busy_) Submit();
-}
-
-// A node asks until it is in the plan, so a request that fails is not repeated here.
-void Enrollment::Submit() {
-  busy_ = !waiting_.empty();
-  if (!busy_) return;
-  Request request{.id = fmt::format("enroll-{:016x}", context_.environment.Random())};
-  // Switches that trade addresses get them only in one request.
-  std::erase_if(refused_, [this](const auto& entry) {
-    return std::abs(context_.environment.Now() - entry.second.received) > kRefusalMemory;
-  });
-  Wishes wishes = std::exchange(waiting_, {});
-  while (!refused_.empty() && wishes.size() < kMaxChangesPerRequest) {
-    wishes.insert(refused_.extract(refused_.begin()));
+std::optional<std::string> HeldElsewhere(const Members& members, const NodeChange& change,
+                                         Window from) {
+  if (!change.vacated) return std::nullopt;
+  std::optional<std::string> holder;
+  for (const uint32_t id : members.SwitchesNamed(change.id, from)) {
+    const std::string& address = members.switches[id].address;
+    if (address == change.address) return std::nullopt;
+    if (!change.vacated->contains(address)) holder = address;
   }
-  for (const auto& [address, wish] : wishes) request.nodes.push_back(wish.change);
-  scheduler_.Submit(std::move(request), [this, wishes](const absl::StatusOr<Answer>& answer) {
-    auto wish = wishes.begin();
-    for (const Verdict& verdict : answer.value_or(Answer{}).verdicts) {
-      if (verdict.kind == Kind::kRefused) refused_.insert(*wish);
-      ++wish;
-      if (Changes(verdict))
-        spdlog::info("node {} joins from window {}", verdict.name, verdict.first_window);
-      if (verdict.kind == Kind::kRefused)
-        spdlog::warn("node {} cannot join: {}", verdict.name, verdict.why);
-    }
-    Submit();
-  });
+  return holder;
 }
 
 }  // namespace needlepoint::control

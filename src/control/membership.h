@@ -1,10 +1,11 @@
 // Adds and removes switches and stream nodes.
 #pragma once
 
-#include <map>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "control/revision.h"
-#include "control/scheduler.h"
 
 namespace needlepoint::control {
 
@@ -15,28 +16,8 @@ absl::Status Validate(const NodeChange& change);
 Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
                        const std::vector<NodeChange>& changes, Window from, Window start);
 
-// Adds the nodes that start with an entry in their own cluster file which the plans lack.
-class Enrollment {
- public:
-  Enrollment(const Context& context, Scheduler& scheduler)
-      : context_(context), scheduler_(scheduler) {}
-
-  void Receive(const protocol::Enroll& enroll);
-
- private:
-  struct Wish {
-    NodeChange change;
-    Nanos received = 0;
-  };
-  using Wishes = std::map<std::string, Wish>;  // By address.
-
-  void Submit();
-
-  const Context& context_;
-  Scheduler& scheduler_;
-  Wishes waiting_;
-  Wishes refused_;
-  bool busy_ = false;
-};
+// An address at which a switch that asks by itself may still run, and so keeps it from moving.
+std::optional<std::string> HeldElsewhere(const plan::Members& members, const NodeChange& change,
+                                         Window from);
 
 }  // namespace needlepoint::control

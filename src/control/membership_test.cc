@@ -23,8 +23,25 @@ class MembershipTest : public planner::PlannersTest {
     return Apply({.role = role, .id = id, .remove = true});
   }
   void Enroll(const protocol::Enroll& enroll) {
-    Node().Receive({}, enroll, 0);
+    Ask(enroll);
     time_.RunFor(2 * kLength);
+  }
+  // Stream node 0 finds what `sightings_` has, and the other nodes find nobody.
+  void Ask(const protocol::Enroll& enroll) {
+    sent_.clear();
+    Node().Receive({}, enroll, 0);
+    const auto* seek = sent_.empty() ? nullptr : std::get_if<protocol::Seek>(&sent_.back());
+    if (seek == nullptr) return;
+    const protocol::Sighting nobody{seek->address};
+    Node().Receive({Role::kPlanner, 0}, nobody, 0);
+    for (uint32_t id = 1; id < 4; ++id) Node().Receive({Role::kStream, id}, nobody, 0);
+    const auto found = std::ranges::find(sightings_, nobody.address, &protocol::Sighting::address);
+    Node().Receive({Role::kStream, 0}, found == sightings_.end() ? nobody : *found, 0);
+  }
+  bool SaidNameIsInUse() const {
+    return std::ranges::any_of(sent_, [](const protocol::Message& message) {
+      return std::holds_alternative<protocol::NameInUse>(message);
+    });
   }
   Verdict Schedule(const NodeChange& change, Window window) {
     return Submit({.window = window, .nodes = {change}}).value().verdicts.at(0);
@@ -44,7 +61,51 @@ class MembershipTest : public planner::PlannersTest {
     for (const auto& query : Latest()->plan->queries) ++counts[query.owner];
     return counts;
   }
+
+  std::vector<protocol::Sighting> sightings_;
 };
+
+TEST_F(MembershipTest, ANameIsNotTakenWhileItMayStillAnswer) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  for (const bool hangs : {false, true}) {
+    sightings_ = {{"h:1", hangs ? "" : "lon-1", hangs}};
+    for (const bool returns : {false, true}) {
+      Enroll({.id = "lon-1", .address = "h:2", .returns = returns});
+      EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+      EXPECT_EQ(SaidNameIsInUse(), !hangs);
+    }
+  }
+  sightings_ = {{"h:1", "par-1"}};
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, AMoveNeedsOneNodeToHaveCalledButWaitsForNoDeadOne) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  for (const bool called : {false, true}) {
+    Node().Receive({}, protocol::Enroll{Role::kSwitch, "lon-1", "h:2"}, 0);
+    if (called) Node().Receive({Role::kPlanner, 0}, protocol::Sighting{"h:1"}, 0);
+    time_.RunFor(3 * kLength);
+    EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, called ? 3 : 2));
+  }
+}
+
+TEST_F(MembershipTest, OfTwoNewSwitchesWithOneNameTheFirstKeepsIt) {
+  time_.RunFor(kLength);
+  Ask({Role::kSwitch, "lon-1", "h:1"});
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  EXPECT_EQ(Members().switches[2].address, "h:1");
+}
+
+TEST_F(MembershipTest, ASwitchReplacesAnotherOnlyIfItIsFoundAtThatAddress) {
+  Apply({Role::kSwitch, "lon-0", "h:1"});
+  for (const std::string there : {"lon-0", ""}) {
+    sightings_ = {{"h:1", there}};
+    Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
+    EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  }
+}
 
 TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
@@ -76,7 +137,7 @@ TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillJoinsAsScheduled) {
 TEST_F(MembershipTest, TwoSwitchesCanTradeAddresses) {
   Apply({Role::kSwitch, "a", "h:1"});
   Apply({Role::kSwitch, "b", "h:2"});
-  Node().Receive({}, protocol::Enroll{Role::kSwitch, "a", "h:2"}, 0);
+  Ask({Role::kSwitch, "a", "h:2"});
   time_.RunFor(kSecond);
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3));
   Enroll({Role::kSwitch, "b", "h:1"});
@@ -224,6 +285,7 @@ TEST_F(MembershipTest, OneRequestRenamesASwitch) {
 TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
   Apply({Role::kSwitch, "lon-0", "h:1", "lon"});
   ASSERT_TRUE(Submit({.drain = {"lon-0"}}).ok());
+  sightings_ = {{"h:1", "lon-1"}};
   Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
   EXPECT_EQ(Members().switches[2].terms[0].last + 1, Members().switches[3].terms[0].first);
@@ -233,7 +295,9 @@ TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
 
 TEST_F(MembershipTest, OnlyANewNameAtTheSameAddressReplacesASwitch) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
+  sightings_ = {{"h:1", "ams-1"}};
   Enroll({Role::kSwitch, "ams-1", "h:1", "", "lon-1"});
+  sightings_ = {{"h:1", "lon-2"}};
   Enroll({Role::kSwitch, "lon-2", "h:1", "", "fra-1"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
 }
@@ -260,6 +324,7 @@ TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
 TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
   Enroll({Role::kSwitch, "old", "h:2"});
   Apply({Role::kSwitch, "old", "h:1"});
+  sightings_ = {{"h:1", "lon-1"}};
   Enroll({Role::kSwitch, "lon-1", "h:1", "", "old"});
   EXPECT_EQ(SiteFor(""), "lon-1");
 }

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,9 @@ struct NodeChange {
   bool remove = false;
   bool only_if_new = false;  // A node that was removed or replaced stays out.
   std::string replaces;      // As in protocol::Enroll.
+  // For a switch that asks by itself: where its name was found to answer no more. It can take the
+  // name from no other address.
+  std::optional<std::set<std::string>> vacated;
 };
 
 struct Request {

@@ -25,12 +25,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // A frame longer than `max_frame_bytes` loses the connection.
   Connection(std::shared_ptr<Socket> socket, Handlers handlers, size_t max_frame_bytes)
       : socket_(std::move(socket)),
-        has_switch_certificate_(socket_->HasSwitchCertificate()),
+        switch_key_(socket_->PeerSwitchKey()),
         handlers_(std::move(handlers)),
         max_frame_bytes_(max_frame_bytes) {}
 
   void Start() { Read(); }
-  bool has_switch_certificate() const { return has_switch_certificate_; }
+  const std::optional<SwitchKey>& switch_key() const { return switch_key_; }  // The peer's.
   void set_max_frame_bytes(size_t bytes) { max_frame_bytes_ = bytes; }
 
   // Whole frames. They are dropped if kMaxQueuedBytes are already waiting.
@@ -53,7 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Lose();
 
   const std::shared_ptr<Socket> socket_;
-  const bool has_switch_certificate_;
+  const std::optional<SwitchKey> switch_key_;
   const Handlers handlers_;
   size_t max_frame_bytes_;
   bool closed_ = false;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <openssl/pem.h>
 
+#include <set>
+
 #include "base/file.h"
 #include "base/must.h"
 #include "runtime/event_loop.h"
@@ -44,6 +46,11 @@ class CredentialsTest : public testing::Test {
     EVP_PKEY_free(key);
   }
 
+  SwitchKey KeyOf(const std::string& name) {
+    const Tls tls = Must(LoadTls(ours_ / kSwitchFolder, TlsUse::kNodes, name));
+    return SwitchKeyOf(SSL_CTX_get0_certificate(tls->native_handle())).value();
+  }
+
   absl::Status Load() { return LoadTls(ours_, TlsUse::kMutual).status(); }
 
   TemporaryFolder folder_;
@@ -79,6 +86,49 @@ TEST_F(CredentialsTest, ARenewalExtendsAnExpiredAuthority) {
                   fs::copy_options::overwrite_existing);
   }
   EXPECT_TRUE(Load().ok());
+}
+
+TEST_F(CredentialsTest, EachSwitchHasItsOwnKeyWhateverItIsCalled) {
+  const std::string long_name(254, '/');
+  const std::vector<std::string> names = {
+      "a", "A", "../ca", "node", "z\u00fcrich 1", "%2F", "/", long_name + "1", long_name + "2"};
+  ASSERT_TRUE(IssueCredentials(ours_, {}, names).ok());
+  std::set<std::string> fingerprints;
+  for (const std::string& name : names) {
+    EXPECT_EQ(KeyOf(name).name, name);
+    fingerprints.insert(KeyOf(name).fingerprint);
+  }
+  EXPECT_EQ(fingerprints.size(), names.size());
+  EXPECT_TRUE(absl::IsInvalidArgument(IssueCredentials(ours_, {}, {""})));
+}
+
+TEST_F(CredentialsTest, ARenewalKeepsASwitchsKeyButANewAuthorityDoesNot) {
+  ASSERT_TRUE(IssueCredentials(ours_, {}, {"a"}).ok());
+  const auto read = [&] {
+    return Must(ReadFile(ours_ / kSwitchFolder / SwitchKeyFile("a"), 1 << 20));
+  };
+  const std::string before = read();
+  const std::string fingerprint = KeyOf("a").fingerprint;
+  ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
+  EXPECT_NE(read(), before);
+  EXPECT_EQ(KeyOf("a").fingerprint, fingerprint);
+  for (const std::string_view file : {kAuthorityFile, kCertificateFile}) fs::remove(ours_ / file);
+  ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
+  EXPECT_NE(KeyOf("a").fingerprint, fingerprint);
+}
+
+TEST_F(CredentialsTest, ASwitchsKeyLoadsForNoOtherNode) {
+  ASSERT_TRUE(IssueCredentials(ours_, {}, {"a"}).ok());
+  const fs::path tap = ours_ / kSwitchFolder;
+  EXPECT_TRUE(LoadTls(ours_, TlsUse::kNodes, "b").ok());  // With the cluster's key.
+  EXPECT_NE(LoadTls(tap, TlsUse::kNodes, "b").status().message().find("--switch b"),
+            std::string::npos);
+  for (const std::string_view file : {kCertificateFile, kKeyFile})
+    fs::copy(tap / SwitchKeyFile("a"), tap / file);
+  fs::copy(tap / SwitchKeyFile("a"), tap / SwitchKeyFile("b"));
+  EXPECT_TRUE(absl::IsInvalidArgument(LoadTls(tap, TlsUse::kNodes, "b").status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(LoadTls(tap, TlsUse::kNodes).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(LoadTls(tap, TlsUse::kMutual).status()));
 }
 
 TEST_F(CredentialsTest, ANamesFinalDotIsDropped) {

@@ -165,12 +165,14 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
         handler_(std::move(handler)) {}
 
   uint16_t port() const override { return acceptor_.local_endpoint().port(); }
+  uint64_t accepted() const override { return accepted_; }
 
   void Accept() {
     acceptor_.async_accept([weak = weak_from_this()](ErrorCode error, tcp::socket socket) {
       const auto self = weak.lock();
       if (!self) return;
       if (error) return self->AcceptLater();
+      ++self->accepted_;
       self->Accept();
       Tune(socket);
       self->Handshake(std::make_shared<Socket>(std::move(socket), self->tls_));
@@ -210,11 +212,12 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
   const Tls tls_;
   const Handler handler_;
   size_t handshakes_ = 0;
+  uint64_t accepted_ = 0;
 };
 
-// The switches' certificate need only be the authority's, and in date.
+// A switch's certificate need only be the authority's, and in date.
 int VerifyNode(X509_STORE_CTX* check, void* /*unused*/) {
-  if (IsForSwitches(X509_STORE_CTX_get0_cert(check))) {
+  if (SwitchKeyOf(X509_STORE_CTX_get0_cert(check))) {
     X509_VERIFY_PARAM_set_purpose(X509_STORE_CTX_get0_param(check), X509_PURPOSE_ANY);
     X509_STORE_CTX_set_verify_cb(check, [](int verified, X509_STORE_CTX*) { return verified; });
   }
@@ -223,9 +226,15 @@ int VerifyNode(X509_STORE_CTX* check, void* /*unused*/) {
 
 }  // namespace
 
-absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use) {
+absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use,
+                            std::string_view switch_name) {
   namespace ssl = asio::ssl;
   if (credentials.empty()) return nullptr;
+  std::optional<std::filesystem::path> own;
+  if (!switch_name.empty()) {
+    NP_ASSIGN_OR_RETURN(own, FindSwitchKeyFile(credentials, switch_name));
+  }
+  const std::filesystem::path certificate = own.value_or(credentials / kCertificateFile);
   auto tls = std::make_shared<ssl::context>(ssl::context::tls);
   SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_mode(tls->native_handle(), SSL_MODE_RELEASE_BUFFERS);
@@ -237,8 +246,8 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
   try {
     tls->load_verify_file(file = credentials / kAuthorityFile);
     if (use == TlsUse::kApiClient) return tls;
-    tls->use_certificate_chain_file(file = credentials / kCertificateFile);
-    tls->use_private_key_file(file = credentials / kKeyFile, ssl::context::pem);
+    tls->use_certificate_chain_file(file = certificate);
+    tls->use_private_key_file(file = own.value_or(credentials / kKeyFile), ssl::context::pem);
   } catch (const boost::system::system_error& error) {
     return BadInput(
         "cannot use {}: {}; it must be from `needlepoint certs`, and readable by this user",
@@ -246,11 +255,13 @@ absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use
   }
   if (use == TlsUse::kNodes) {
     SSL_CTX_set_cert_verify_callback(tls->native_handle(), VerifyNode, nullptr);
-  } else if (IsForSwitches(SSL_CTX_get0_certificate(tls->native_handle()))) {
-    return BadInput("{} is from {}/, and only a switch can use it: this needs the cluster's own",
-                    (credentials / kCertificateFile).string(), kSwitchFolder);
   }
-  NP_RETURN_IF_ERROR(CheckCredentials(tls->native_handle(), credentials));
+  const std::optional<SwitchKey> key = SwitchKeyOf(SSL_CTX_get0_certificate(tls->native_handle()));
+  if (key && (!own || key->name != switch_name)) {
+    return BadInput("{} is the key of switch '{}', and no other node can use it",
+                    certificate.string(), key->name);
+  }
+  NP_RETURN_IF_ERROR(CheckCredentials(tls->native_handle(), credentials, certificate));
   return tls;
 }
 
@@ -292,8 +303,8 @@ bool Socket::IsClosedByPeer() {
   return poll(&state, 1, 0) != 0;
 }
 
-bool Socket::HasSwitchCertificate() {
-  return secure_ && IsForSwitches(SSL_get0_peer_certificate(secure_->native_handle()));
+std::optional<SwitchKey> Socket::PeerSwitchKey() {
+  return SwitchKeyOf(secure_ ? SSL_get0_peer_certificate(secure_->native_handle()) : nullptr);
 }
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,

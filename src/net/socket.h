@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "base/time.h"
 #include "net/address.h"
+#include "net/credentials.h"
 
 namespace needlepoint::net {
 
@@ -27,13 +28,15 @@ using Tls = std::shared_ptr<asio::ssl::context>;
 
 enum class TlsUse : uint8_t {
   kMutual,     // To etcd and its guards: each end shows a certificate, and demands one.
-  kNodes,      // The same between nodes, where either end may have the switches' certificate.
+  kNodes,      // The same between nodes, where either end may have a switch's certificate.
   kApiServer,  // Shows a certificate; clients prove themselves with tokens.
   kApiClient,  // Needs only the authority's certificate.
 };
 
-// From a folder of credentials; null if its name is empty.
-absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use);
+// From a folder of credentials; null if its name is empty. A switch gives its name, to use its own
+// key if the folder has that.
+absl::StatusOr<Tls> LoadTls(const std::filesystem::path& credentials, TlsUse use,
+                            std::string_view switch_name = "");
 
 // An AsyncReadStream and AsyncWriteStream. A peer that stays silent to the kernel's probes for
 // kSilenceLimit fails the operations in progress.
@@ -84,8 +87,8 @@ class Socket {
   bool IsQuiet();
   bool IsClosedByPeer();
 
-  // Whether the peer showed the switches' certificate, which proves no host and no other role.
-  bool HasSwitchCertificate();
+  // None unless the peer showed a switch's certificate, which proves no host and no other role.
+  std::optional<SwitchKey> PeerSwitchKey();
 
   asio::ip::tcp::socket& tcp() { return tcp_; }
   // Null on plain TCP.
@@ -118,6 +121,8 @@ class Listener {
   virtual ~Listener() = default;
 
   virtual uint16_t port() const = 0;
+  virtual uint64_t accepted()
+      const = 0;  // Connections so far, whatever became of their handshakes.
 };
 
 }  // namespace needlepoint::net

@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "net/local_peer.h"
 #include "node/fixed_settings.h"
+#include "store/revocations.h"
 
 namespace needlepoint::node {
 namespace {
@@ -14,6 +15,18 @@ using protocol::Role;
 
 constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
 constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
+constexpr Nanos kOwnAddressPatience = 500 * kMillisecond;
+constexpr Nanos kOwnAddressPeriod = 5 * kSecond;
+constexpr Nanos kRevocationPeriod = kSecond;  // On the wall clock.
+
+std::string SwitchNameOf(const deploy::ClusterFile& cluster, NodeId node) {
+  return node.role == Role::kSwitch ? cluster.switches.at(node.index).name : "";
+}
+
+bool FollowsRevocations(const deploy::ClusterFile& cluster, NodeId node) {
+  return !cluster.credentials.empty() &&
+         (node.role == Role::kStream || node.role == Role::kPlanner);
+}
 
 }  // namespace
 
@@ -44,11 +57,30 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFi
   if (self.role != Role::kSwitch) {
     NP_ASSIGN_OR_RETURN(store_tls, net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
   }
-  NP_ASSIGN_OR_RETURN(net::Tls node_tls, net::LoadTls(cluster.credentials, net::TlsUse::kNodes));
+  NP_ASSIGN_OR_RETURN(net::Tls node_tls, net::LoadTls(cluster.credentials, net::TlsUse::kNodes,
+                                                      SwitchNameOf(cluster, self)));
   std::unique_ptr<Participant> joined(
       new Participant(std::move(cluster), self, pool_threads, std::move(node_tls), store_tls));
-  if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->transport_.Listen());
+  if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->Listen());
   return joined;
+}
+
+// Off loopback a node listens on every interface, so a copy of it can start on any host, and would
+// call the others under its id. The real one may be down just then, so the check is repeated.
+absl::Status Participant::Listen() {
+  NP_RETURN_IF_ERROR(transport_.Listen());
+  if (nodes_.at(self_).IsLoopback()) return absl::OkStatus();
+  const auto checked = std::make_shared<bool>();
+  const auto check = [this, checked] {
+    transport_.CheckOwnAddress([this, checked](absl::Status status) {
+      *checked = true;
+      if (!status.ok()) loop_.Stop(std::move(status));
+    });
+  };
+  check();
+  loop_.Every(kOwnAddressPeriod, check);
+  const absl::Status waited = loop_.RunUntil([&] { return *checked; }, kOwnAddressPatience);
+  return absl::IsDeadlineExceeded(waited) ? absl::OkStatus() : waited;
 }
 
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(deploy::ClusterFile cluster) {
@@ -61,27 +93,42 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
       self_(self),
       nodes_(NodeAddresses(cluster_)),
       loop_(pool_threads),
-      transport_(
-          loop_,
-          {cluster_.id, self, nodes_, std::move(node_tls),
-           self.role == Role::kSwitch ? std::optional(runtime::NewObserver()) : std::nullopt},
-          std::bind_front(&Participant::Receive, this)),
+      transport_(loop_,
+                 {cluster_.id, self, nodes_, std::move(node_tls),
+                  self.role == Role::kSwitch ? std::optional(runtime::NewObserver()) : std::nullopt,
+                  FollowsRevocations(cluster_, self)},
+                 std::bind_front(&Participant::Receive, this)),
       store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
-      vitals_{.incarnation = loop_.Random(), .pid = getpid()} {
+      vitals_{
+          .incarnation = loop_.Random(), .pid = getpid(), .name = SwitchNameOf(cluster_, self)} {
+  NameSwitchesAsInFile();
   if (self.role != Role::kStream && self.role != Role::kPlanner) return;
   relay_ =
       std::make_unique<store::PlanRelay>(store_, loop_, std::bind_front(&Participant::Learn, this));
   relay_->Start();
+  if (!FollowsRevocations(cluster_, self)) return;
+  store::FollowRevocations(store_, loop_, kRevocationPeriod,
+                           std::bind_front(&runtime::Transport::SetRevocations, &transport_));
+}
+
+void Participant::NameSwitchesAsInFile() {
+  for (uint32_t id = 0; id < cluster_.switches.size(); ++id) {
+    transport_.SetSwitchName(id, cluster_.switches[id].name);
+  }
 }
 
 void Participant::Identify(NodeId self) {
   self_ = self;
+  namesake_.clear();
   transport_.Identify(self);
 }
 
 void Participant::Learn(const plan::Members& members) {
   const auto before = nodes_;
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    transport_.SetSwitchName(id, members.topology.switches[id].name);
+  }
   std::erase_if(nodes_, [](const auto& node) { return node.first.role != Role::kPlanner; });
   for (const Role role : {Role::kSwitch, Role::kStream}) {
     const auto& listed = role == Role::kSwitch ? members.switches : members.streams;
@@ -125,6 +172,7 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
     NP_ASSIGN_OR_RETURN(const Window present, PresentWindow(cluster_, *read->present));
     if (const auto& members = catalog->members) cluster_.Follow(*members, present, moves);
     nodes_ = NodeAddresses(cluster_);
+    NameSwitchesAsInFile();
     for (const NodeId node : cluster_.removed) nodes_.erase(node);
     for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);
     return absl::OkStatus();
@@ -149,6 +197,12 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   } else if (const auto* vitals = std::get_if<protocol::Vitals>(&message)) {
     answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
     if (on_stage_) on_stage_(from, vitals->stage);
+  } else if (const auto* seek = std::get_if<protocol::Seek>(&message)) {
+    const absl::StatusOr<net::Address> address = net::Address::Parse(seek->address);
+    if (from.role != Role::kPlanner || !address.ok()) return;
+    transport_.Seek(*address, std::bind_front(&runtime::Transport::Send, &transport_, from));
+  } else if (const auto* in_use = std::get_if<protocol::NameInUse>(&message)) {
+    namesake_ = in_use->address;
   } else if (receiver_) {
     receiver_(from, std::move(message), bytes);
   }

@@ -36,7 +36,8 @@ class Participant {
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(protocol::NodeId self);
-  bool WasDialedAs(protocol::NodeId node) const { return transport_.WasDialedAs(node); }
+  // For a switch that asked to join: where a planner found its name in use. Empty if none has.
+  const std::string& namesake() const { return namesake_; }
 
   // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
   void Learn(const plan::Members& members);
@@ -49,8 +50,7 @@ class Participant {
   // Also to those that join later.
   void ConnectToAll(protocol::Role role);
 
-  // Gets every message but Probe and Vitals. Those that come earlier are
-  // dropped.
+  // Gets every message but Probe, Vitals, Seek and NameInUse. Those that come earlier are dropped.
   void OnMessage(runtime::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
 
   void MarkReady() { vitals_.stage = Stage::kReady; }
@@ -87,6 +87,8 @@ class Participant {
  private:
   Participant(deploy::ClusterFile cluster, protocol::NodeId self, size_t pool_threads,
               net::Tls node_tls, const net::Tls& store_tls);
+  absl::Status Listen();
+  void NameSwitchesAsInFile();
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes);
 
   deploy::ClusterFile cluster_;
@@ -100,6 +102,7 @@ class Participant {
   std::unique_ptr<store::PlanRelay> relay_;
   runtime::Transport::Receiver receiver_;
   StartRecord start_;
+  std::string namesake_;
   protocol::Vitals vitals_;
   std::function<void(protocol::Vitals&)> before_answering_;
   std::map<uint64_t, Answer> answers_;

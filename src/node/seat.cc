@@ -21,16 +21,21 @@ constexpr Nanos kTimeToReseat =
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
 constexpr char kReseated[] = "the plans have given this node a new id";
 
-// Runs the loop until `obstacle` gives nothing, and logs what it gives now and then.
+// Runs the loop until `obstacle` gives nothing. Logs what it gives when that changes, and now and
+// then.
 absl::Status AwaitClear(runtime::EventLoop& loop, const std::function<std::string()>& obstacle) {
-  while (true) {
-    absl::Status waited = loop.RunUntil([&] { return obstacle().empty(); }, kSeatNoticeGap);
-    if (!absl::IsDeadlineExceeded(waited)) return waited;
-    spdlog::warn("{}", obstacle());
+  for (std::string last = obstacle(); !last.empty();) {
+    absl::Status waited = loop.RunUntil([&] { return obstacle() != last; }, kSeatNoticeGap);
+    if (!waited.ok() && !absl::IsDeadlineExceeded(waited)) return waited;
+    last = obstacle();
+    if (!last.empty()) spdlog::warn("{}", last);
   }
+  return absl::OkStatus();
 }
 
+// A switch that has met its namesake asks no more, or it would take the name when that restarts.
 void SendToAnyPlanner(Participant& self, const protocol::Enroll& enroll) {
+  if (!self.namesake().empty()) return;
   const auto index = static_cast<uint32_t>(self.loop().Random() % self.cluster().planners.size());
   self.loop().Send({Role::kPlanner, index}, enroll);
 }
@@ -67,15 +72,13 @@ bool IsDueToReseat(Participant& self, const deploy::SwitchEntry& entry, uint32_t
   return SeatIn(plans.At(kNever)->members, *next, soon) != id;
 }
 
-// Only a call that was meant for the old name shows that this process is at its address: one that
-// is given by name can be listened on from any host.
+// The planners check that this process is the one at that address.
 std::string FormerName(const Participant& self, const deploy::SwitchEntry& entry,
                        const plan::Members& members) {
   for (const uint32_t id : members.SwitchesIn(kNever)) {
     const std::string& name = members.topology.switches[id].name;
     if (members.switches[id].address == entry.address.ToString() &&
-        std::ranges::count(self.cluster().switches, name, &deploy::SwitchEntry::name) == 0 &&
-        self.WasDialedAs({Role::kSwitch, id})) {
+        std::ranges::count(self.cluster().switches, name, &deploy::SwitchEntry::name) == 0) {
       return name;
     }
   }
@@ -225,7 +228,9 @@ absl::StatusOr<runtime::Cluster> AwaitOrigin(Participant& self, switches::PlanSu
   plans.Start();
   self.MarkReady();
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
-    return plans.origin() ? "" : "waiting for a planner or a stream node to start the cluster";
+    return plans.origin() ? ""
+                          : "waiting for a planner or a stream node to start the cluster; if it "
+                            "runs, their logs say why they refuse this switch";
   }));
   const protocol::Origin origin = plans.origin().value_or(protocol::Origin{});
   NP_RETURN_IF_ERROR(CheckFixedSettings(self.cluster(), origin.settings));
@@ -241,6 +246,12 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   self.loop().Every(kSeatCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
     const std::optional<uint32_t> id = FindSeat(self, entry, plans);
+    if (!id && !self.namesake().empty()) {
+      return fmt::format(
+          "another switch {0} answers at {1}, so this one stays out. Give it a name of its own, or "
+          "if it replaces that one, run `needlepoint node add switch {0} {2}`",
+          entry.name, self.namesake(), entry.address.ToString());
+    }
     if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
     seat.id = *id;
     seat.topology = plans.At(kNever)->members.topology;

@@ -3,7 +3,7 @@
 // planner that restarts loses only measurements.
 #pragma once
 
-#include "control/membership.h"
+#include "control/enrollment.h"
 #include "control/rebuilder.h"
 #include "control/replan_trigger.h"
 #include "delivery/alerter.h"
@@ -23,8 +23,8 @@ class PlannerNode : public runtime::Node {
 
   void Start() override;
 
-  // Takes UsageReport, Enroll, and in a replay Proceed{W}: W is finished. The answer, Done{W},
-  // comes once every plan that starts by window W + kReplayLead is published.
+  // Takes UsageReport, Enroll, Sighting, and in a replay Proceed{W}: W is finished. The answer,
+  // Done{W}, comes once every plan that starts by window W + kReplayLead is published.
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
   // See Scheduler::Submit.
@@ -55,7 +55,7 @@ class PlannerNode : public runtime::Node {
   control::Rebuilder rebuilder_{context_};
   control::ClockWitness witness_{context_, calendar_};
   control::Scheduler scheduler_{context_, latest_, calendar_, witness_};
-  control::Enrollment enrollment_{context_, scheduler_};
+  control::Enrollment enrollment_{context_, latest_, scheduler_};
   control::ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   delivery::Feed results_{context_.environment, context_.store, delivery::kResultLog};
   delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};

@@ -228,9 +228,25 @@ struct Enroll {
   std::string id;  // A switch's name, or a stream node's number.
   std::string address;
   std::string site;  // Empty if the file gives none.
-  // Its old self, if it has seen that gone: a switch's former name, or a stream node's address.
+  // Its old self: a switch's former name at this address, or a stream node's address that is gone.
   std::string replaces;
   bool returns = false;  // It was a member until a restore undid that.
+};
+
+// A planner's answer to a switch's Enroll. The switch stops asking.
+struct NameInUse {
+  std::string address;  // Where another process answers under that name.
+};
+
+// A planner asks its own process, or a stream node's, which switch answers at a member's address.
+inline constexpr Nanos kSeekTimeout = 3 * kSecond;  // On the wall clock.
+struct Seek {
+  std::string address;
+};
+struct Sighting {
+  std::string address;
+  std::string name;    // Empty if none does.
+  bool hangs = false;  // The call was neither refused nor answered, as by a paused process.
 };
 
 // In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their
@@ -263,10 +279,11 @@ struct Vitals {
   int64_t packets = 0;
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
   bool reaches_store = false;         // A planner's latest check found a member with a quorum.
+  std::string name;                   // A switch's.
 };
 
-using Message =
-    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
-                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll>;
+using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
+                             Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
+                             PlanProgram, Enroll, NameInUse, Seek, Sighting>;
 
 }  // namespace needlepoint::protocol

@@ -1,13 +1,13 @@
 #include "runtime/transport.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <random>
 
-#include "base/wire_layout.h"
+#include "base/wire.h"
 #include "net/local_peer.h"
+#include "runtime/hello.h"
 
 namespace needlepoint::runtime {
 namespace {
@@ -15,56 +15,12 @@ namespace {
 using protocol::NodeId;
 
 constexpr Nanos kSweepPeriod = 100 * kMillisecond;
-constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
 constexpr Nanos kHelloTimeout = net::Socket::kSilenceLimit;
 // Sweeps come later while the loop is busy, so a thousand handshakes do not hold up all else.
 constexpr size_t kMaxDialsPerSweep = 128;
 constexpr Nanos kStallLimit = kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
-
-uint32_t ProtocolVersion() {
-  static const uint32_t kVersion = wire::LayoutOf<protocol::Message>(protocol::kProtocolRevision);
-  return kVersion;
-}
-
-// The dialer's first frame. Its layout never changes, so that any two releases can tell why they
-// cannot talk.
-struct Hello {
-  uint32_t version = ProtocolVersion();
-  std::string cluster_id;
-  NodeId from;
-  NodeId to;
-};
-
-std::string Frame(const std::string& payload) {
-  std::string frame;
-  net::AppendFrame(frame, payload);
-  return frame;
-}
-
-// A switch whose id was lost in a restore learns that only from the plans.
-bool SeeksSeat(const protocol::Message& message) {
-  return std::holds_alternative<protocol::Enroll>(message) ||
-         std::holds_alternative<protocol::WatchPlans>(message) ||
-         std::holds_alternative<protocol::FetchPlan>(message);
-}
-
-// Until it has its id, a switch calls as an observer.
-bool MayBeSwitch(NodeId node) {
-  return node.role == protocol::Role::kSwitch ||
-         (node.role == protocol::Role::kConductor && node.index != 0);
-}
-
-bool SwitchesSend(const protocol::Message& message) {
-  const auto* enroll = std::get_if<protocol::Enroll>(&message);
-  if (enroll != nullptr) return enroll->role == protocol::Role::kSwitch;
-  return SeeksSeat(message) || std::holds_alternative<protocol::Report>(message) ||
-         std::holds_alternative<protocol::Done>(message) ||
-         std::holds_alternative<protocol::Vitals>(message);
-}
-
-absl::Status ExceedsCertificate() { return BadInput("its certificate is only a switch's"); }
 
 }  // namespace
 
@@ -85,11 +41,50 @@ Transport::~Transport() {
 
 void Transport::Identify(NodeId self) {
   const bool mistaken = std::exchange(options_.self, self) != self;
+  identified_ = true;
+  for (auto& [id, peer] : peers_) {
+    if (peer.accepted && mistaken) std::exchange(peer.accepted, nullptr)->Close();
+    Watch(id);
+  }
+  DropAliasIfCalled();
+}
+
+void Transport::DropAliasIfCalled() {
+  if (!options_.alias || !identified_ || !dialed_as_.contains(options_.self)) return;
   options_.alias.reset();
   for (auto& [id, peer] : peers_) {
     if (peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
-    if (peer.accepted && mistaken) std::exchange(peer.accepted, nullptr)->Close();
     Watch(id);
+  }
+}
+
+void Transport::SetSwitchName(uint32_t id, const std::string& name) {
+  const NodeId node{protocol::Role::kSwitch, id};
+  if (rights_.SetName(id, name) && peers_.contains(node)) CheckAgain(node);
+}
+
+void Transport::SetRevocations(Revocations revocations) {
+  options_.awaits_revocations = false;
+  if (!rights_.SetRevocations(std::move(revocations))) return;
+  for (const auto& [id, peer] : peers_) CheckAgain(id);
+}
+
+absl::Status Transport::CheckPeer(const std::optional<net::SwitchKey>& key, NodeId peer) const {
+  if (!key) return absl::OkStatus();
+  if (options_.self.role == protocol::Role::kSwitch) {
+    return BadInput("it has the key of switch {}, and switches do not call each other", key->name);
+  }
+  return rights_.CheckPeer(*key, peer);
+}
+
+void Transport::CheckAgain(NodeId id) {
+  const Peer& peer = peers_.at(id);
+  for (const auto& connection : {peer.dialed, peer.accepted}) {
+    if (!connection) continue;
+    const absl::Status allowed = CheckPeer(connection->switch_key(), id);
+    if (allowed.ok()) continue;
+    Refuse(*connection, allowed);
+    Forget(id, *connection);
   }
 }
 
@@ -99,10 +94,11 @@ void Transport::SetAddress(NodeId node, const net::Address& address) {
 }
 
 absl::Status Transport::Listen() {
-  NP_ASSIGN_OR_RETURN(
-      listener_, net::Listener::Open(
-                     loop_.io(), options_.addresses.at(options_.self), options_.tls,
-                     [this](std::shared_ptr<net::Socket> socket) { Accepted(std::move(socket)); }));
+  listening_as_ = options_.addresses.at(options_.self);
+  NP_ASSIGN_OR_RETURN(listener_, net::Listener::Open(loop_.io(), listening_as_, options_.tls,
+                                                     [this](std::shared_ptr<net::Socket> socket) {
+                                                       Accepted(std::move(socket));
+                                                     }));
   return absl::OkStatus();
 }
 
@@ -182,11 +178,9 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> s
   peer.dialing = false;
   const std::string waiting = std::exchange(peer.waiting, {});
   if (!socket.ok()) return spdlog::debug("{}", std::string(socket.status().message()));
-  // Anyone may take the port of a node that is down. But root may look at any user's cluster.
-  const bool inspects = geteuid() == 0 && options_.self.role == protocol::Role::kConductor;
-  if (!inspects && net::IsToAnotherUser(**socket, geteuid())) return;
-  if ((*socket)->HasSwitchCertificate() && !MayBeSwitch(to)) {
-    return Complain("dropped a connection: " + std::string(ExceedsCertificate().message()));
+  if (IsStranger(**socket, options_.self)) return;
+  if (const absl::Status allowed = CheckPeer((*socket)->PeerSwitchKey(), to); !allowed.ok()) {
+    return Complain("dropped a connection: " + std::string(allowed.message()));
   }
   peer.dialed = std::make_shared<net::Connection>(
       *std::move(socket),
@@ -194,7 +188,7 @@ void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> s
           [this, to](net::Connection& via, std::string_view payload) { Deliver(to, via, payload); },
           [this, to](net::Connection& lost) { Forget(to, lost); }},
       net::kMaxMessageBytes);
-  peer.prefer_accepted = false;
+  peer.prefer_accepted = options_.alias.has_value();  // By that, the peer knows who answers.
   peer.dialed->Start();
   const Hello hello{
       .cluster_id = options_.cluster_id, .from = options_.alias.value_or(options_.self), .to = to};
@@ -214,13 +208,11 @@ void Transport::Accepted(std::shared_ptr<net::Socket> socket) {
       Forget(**from, via);
       *kind = nullptr;
       *from = std::exchange(*unlisted, std::nullopt);
-      Adopt(**from, via);
+      if (!Adopt(**from, via)) return;
     }
     if (*from) return Deliver(**from, via, payload, /*listed=*/!*unlisted);
-    const absl::StatusOr<NodeId> sender = ReadHello(payload);
+    const absl::StatusOr<NodeId> sender = ReadHello(payload, via);
     if (!sender.ok()) return Refuse(via, sender.status());
-    if (via.has_switch_certificate() && !MayBeSwitch(*sender))
-      return Refuse(via, ExceedsCertificate());
     const bool observes = sender->role == protocol::Role::kConductor;
     const bool listed = !observes && options_.addresses.contains(*sender);
     if (!listed && !HasRoom(observers_))
@@ -242,23 +234,31 @@ void Transport::Accepted(std::shared_ptr<net::Socket> socket) {
   });
 }
 
-void Transport::Adopt(NodeId from, net::Connection& connection) {
+bool Transport::Adopt(NodeId from, net::Connection& connection) {
+  if (const absl::Status allowed = CheckPeer(connection.switch_key(), from); !allowed.ok()) {
+    Refuse(connection, allowed);
+    return false;
+  }
   connection.set_max_frame_bytes(net::kMaxMessageBytes);
   Peer& peer = Watch(from);
   if (peer.accepted) peer.accepted->Close();  // Its dialer has given it up.
   peer.accepted = connection.shared_from_this();
-  peer.prefer_accepted = true;
+  peer.prefer_accepted = from.role != protocol::Role::kSwitch;
   connection.Write(std::exchange(peer.waiting, {}));
+  return true;
 }
 
-absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
+absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload, const net::Connection& via) {
   NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
   if (hello.version != ProtocolVersion()) {
     return BadInput("it speaks protocol version {}, and this node {}", hello.version,
                     ProtocolVersion());
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
-  if (options_.alias && hello.from.role != protocol::Role::kConductor) dialed_as_.insert(hello.to);
+  if (options_.alias && hello.from.role != protocol::Role::kConductor && !via.switch_key()) {
+    dialed_as_.insert(hello.to);
+    DropAliasIfCalled();
+  }
   // An observer may number the nodes as its own cluster file does.
   const bool may_join =
       hello.from.role != protocol::Role::kPlanner && hello.to.role == protocol::Role::kPlanner;
@@ -273,15 +273,18 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload) {
 void Transport::Deliver(NodeId from, net::Connection& connection, std::string_view payload,
                         bool listed) {
   absl::StatusOr<protocol::Message> message = wire::Decode<protocol::Message>(payload);
-  if (message.ok() && connection.has_switch_certificate() && !SwitchesSend(*message))
-    message = ExceedsCertificate();
-  if (message.ok()) {
-    peers_[from].backoff.Reset();
-    if (listed || SeeksSeat(*message)) receiver_(from, *std::move(message), payload.size());
-    return;
+  const std::optional<net::SwitchKey>& key = connection.switch_key();
+  const absl::Status allowed =
+      message.ok() && key ? CheckSwitchMaySay(*key, *message) : message.status();
+  if (!allowed.ok()) {
+    Refuse(connection, allowed);
+    return Forget(from, connection);
   }
-  Refuse(connection, message.status());
-  Forget(from, connection);
+  peers_[from].backoff.Reset();
+  if (key && options_.awaits_revocations) return;
+  // An observer picks its own number, which a role could take for a switch's id.
+  const bool known = listed && (!key || from.role == protocol::Role::kSwitch);
+  if (known || SeeksSeat(*message)) receiver_(from, *std::move(message), payload.size());
 }
 
 void Transport::Forget(NodeId id, const net::Connection& connection) {

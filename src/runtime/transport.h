@@ -11,6 +11,7 @@
 #include "net/connection.h"
 #include "protocol/messages.h"
 #include "runtime/event_loop.h"
+#include "runtime/switch_rights.h"
 
 namespace needlepoint::runtime {
 
@@ -25,8 +26,8 @@ protocol::NodeId NewObserver();
 //
 // Each listed node has one accepted connection. Observers, and callers that have not said who they
 // are, each get as many again and kSpareConnections. A node that is not listed may only ask
-// a planner for the plans, or to join. A peer with the switches' certificate may only be a switch,
-// and say what switches say.
+// a planner for the plans, or to join. A peer with a switch's key may only be that switch,
+// whichever side dialed, and say what switches say.
 //
 // It must outlive the running of its loop.
 class Transport {
@@ -37,8 +38,11 @@ class Transport {
     // A node that is not listed cannot be dialed, only answered.
     std::map<protocol::NodeId, net::Address> addresses;
     net::Tls tls;
-    // For a node that is not yet sure of its id: it dials under this one until Identify.
+    // For a node that is not yet sure of its id. It dials under this one until Identify, and then
+    // until a member has called it: a copy that runs on another host than its address is never
+    // called, and so never speaks for the node.
     std::optional<protocol::NodeId> alias;
+    bool awaits_revocations = false;  // Switches' keys are not heard until SetRevocations.
   };
   using Receiver =
       std::function<void(protocol::NodeId from, protocol::Message message, size_t bytes)>;
@@ -55,8 +59,20 @@ class Transport {
   // Lists a node, or moves it.
   void SetAddress(protocol::NodeId node, const net::Address& address);
 
+  // These close the connections that they make wrong. A switch with no name here can have no key
+  // but the cluster's.
+  void SetSwitchName(uint32_t id, const std::string& name);
+  void SetRevocations(Revocations revocations);
+
+  // Calls the address apart from any other connection, to find which switch answers there. One
+  // whose key is revoked does not count. `done` runs once.
+  void Seek(const net::Address& address, std::function<void(protocol::Sighting)> done);
+
   // On this node's own address.
   absl::Status Listen();
+
+  // After Listen, with TLS: calls that address, and gives an error if another process answers.
+  void CheckOwnAddress(const std::function<void(absl::Status)>& done);
 
   // Ahead of the first message, so that it is not late. Dials now, whatever failed before.
   void Connect(protocol::NodeId to);
@@ -68,14 +84,12 @@ class Transport {
 
   size_t QueuedBytes() const;
 
-  // Whether a member has called this node under that id while it had an alias.
-  bool WasDialedAs(protocol::NodeId node) const { return dialed_as_.contains(node); }
-
  private:
   static constexpr Nanos kMaxDialDelay = 640 * kMillisecond;
 
   struct Peer {
-    // Both may exist, if each side dialed at once. Messages leave by the newer.
+    // Both may exist, if each side dialed at once. Messages leave by the newer, except that a
+    // switch is what listens at its address: a caller does not take the place of that.
     std::shared_ptr<net::Connection> dialed;
     std::shared_ptr<net::Connection> accepted;
     bool prefer_accepted = false;
@@ -98,8 +112,11 @@ class Transport {
   void DialIfDue(protocol::NodeId to, Peer& peer);
   void Dialed(protocol::NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> socket);
   void Accepted(std::shared_ptr<net::Socket> socket);
-  absl::StatusOr<protocol::NodeId> ReadHello(std::string_view payload);
-  void Adopt(protocol::NodeId from, net::Connection& connection);
+  absl::StatusOr<protocol::NodeId> ReadHello(std::string_view payload, const net::Connection& via);
+  absl::Status CheckPeer(const std::optional<net::SwitchKey>& key, protocol::NodeId peer) const;
+  void CheckAgain(protocol::NodeId id);
+  void DropAliasIfCalled();
+  bool Adopt(protocol::NodeId from, net::Connection& connection);  // False if it is refused.
   void Deliver(protocol::NodeId from, net::Connection& connection, std::string_view payload,
                bool listed = true);
   void Forget(protocol::NodeId id, const net::Connection& connection);
@@ -113,9 +130,12 @@ class Transport {
   Options options_;
   const Receiver receiver_;
   std::shared_ptr<net::Listener> listener_;
+  net::Address listening_as_;
   std::map<protocol::NodeId, Peer> peers_;
   std::vector<protocol::NodeId> watched_;
-  std::set<protocol::NodeId> dialed_as_;
+  SwitchRights rights_;
+  bool identified_ = false;
+  std::set<protocol::NodeId> dialed_as_;  // By members, while this node had an alias.
   size_t dials_since_sweep_ = 0;
   size_t queued_at_most_ = 0;  // At the last count, and all that was sent since.
   // Each such connection holds a copy.

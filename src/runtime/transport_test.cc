@@ -14,6 +14,7 @@ using protocol::NodeId;
 using protocol::Role;
 
 constexpr NodeId kSwitch{Role::kSwitch, 0};
+constexpr NodeId kOtherSwitch{Role::kSwitch, 1};
 constexpr NodeId kStream{Role::kStream, 0};
 constexpr NodeId kConductor{Role::kConductor, 0};
 constexpr Nanos kSlice = kMillisecond;
@@ -46,6 +47,8 @@ class TransportTest : public testing::Test {
                                   std::string cluster = "ours") {
     auto made = std::make_unique<Endpoint>(
         Transport::Options{std::move(cluster), self, addresses_, std::move(tls)});
+    made->transport.SetSwitchName(kSwitch.index, "a");
+    made->transport.SetSwitchName(kOtherSwitch.index, "b");
     if (addresses_.contains(self)) {
       EXPECT_TRUE(made->transport.Listen().ok());
     }
@@ -75,9 +78,16 @@ class TransportTest : public testing::Test {
     return *net::LoadTls(folder_.path() / name, use);
   }
 
-  net::Tls SwitchCredentials(const std::string& name) {
-    Credentials(name);
-    return *net::LoadTls(folder_.path() / name / net::kSwitchFolder, net::TlsUse::kNodes);
+  net::Tls SwitchCredentials(const std::string& name, const std::string& switch_name = "a") {
+    EXPECT_TRUE(net::IssueCredentials(folder_.path() / name, {}, {switch_name}).ok());
+    return *net::LoadTls(folder_.path() / name, net::TlsUse::kNodes, switch_name);
+  }
+
+  protocol::Sighting Seek(Endpoint& seeker, Endpoint& other) {
+    std::optional<protocol::Sighting> found;
+    seeker.transport.Seek(addresses_[kSwitch], [&](auto sighting) { found = sighting; });
+    RunUntil(seeker, other, [&] { return found.has_value(); });
+    return found.value();
   }
 
   static constexpr int kTriesOfStranger = 100;
@@ -191,17 +201,31 @@ TEST_F(TransportTest, SendingDoesNotHastenTheDialing) {
   EXPECT_LT(dials, 70);  // One every 20 ms would make 150.
 }
 
-TEST_F(TransportTest, ANodeWithAnAliasKnowsWhomMembersSeekAtItsAddress) {
-  constexpr NodeId kNewcomer{Role::kSwitch, 7};
-  Endpoint newcomer({"ours", kNewcomer, {{kNewcomer, addresses_[kSwitch]}}, nullptr, kConductor});
-  ASSERT_TRUE(newcomer.transport.Listen().ok());
-  const auto sought = [&] { return newcomer.transport.WasDialedAs(kSwitch); };
-  Reaches(*Start(kConductor), newcomer, kSwitch, kTriesOfStranger);
-  Reaches(*Start(kStream, nullptr, "theirs"), newcomer, kSwitch, kTriesOfStranger);
-  EXPECT_FALSE(sought());
-  const auto member = Start(kStream);
-  member->transport.Connect(kSwitch);
-  EXPECT_TRUE(RunUntil(*member, newcomer, sought));
+TEST_F(TransportTest, ANodeSpeaksUnderItsIdOnlyOnceAMemberHasCalledIt) {
+  Endpoint node({"ours", kSwitch, addresses_, nullptr, NewObserver()});
+  ASSERT_TRUE(node.transport.Listen().ok());
+  node.transport.Identify(kSwitch);
+  Reaches(*Start(kConductor), node, kSwitch);
+  Reaches(*Start(kStream, nullptr, "theirs"), node, kSwitch, kTriesOfStranger);
+  auto member = Start(kStream);
+  ASSERT_TRUE(Reaches(node, *member, kStream));
+  EXPECT_EQ(member->last_sender.role, Role::kConductor);
+
+  ASSERT_TRUE(Reaches(*member, node, kSwitch));
+  member.reset();
+  member = Start(kStream);
+  ASSERT_TRUE(Reaches(node, *member, kStream));
+  EXPECT_EQ(member->last_sender, kSwitch);
+}
+
+TEST_F(TransportTest, ACallerDoesNotTakeThePlaceOfTheSwitchAtItsAddress) {
+  const net::Tls key = SwitchCredentials("ours");
+  const auto stream = Start(kStream, Credentials("ours"));
+  const auto real = Start(kSwitch, key);
+  ASSERT_TRUE(Reaches(*stream, *real, kSwitch));
+  Endpoint copy({"ours", kSwitch, addresses_, key});
+  ASSERT_TRUE(Reaches(copy, *stream, kStream, kMaxSlices, protocol::WatchPlans{}));
+  EXPECT_FALSE(Reaches(*stream, copy, kSwitch, kTriesOfStranger));
 }
 
 TEST_F(TransportTest, ASwitchThatIsNotListedMayOnlyAskAPlannerForThePlans) {
@@ -258,7 +282,7 @@ TEST_F(TransportTest, AdmitsOnlyHoldersOfItsOwnCertificates) {
   EXPECT_TRUE(Reaches(*Start(kStream, Credentials("ours")), *target, kSwitch));
 }
 
-TEST_F(TransportTest, TheSwitchesCertificateServesASwitchOnAnyHost) {
+TEST_F(TransportTest, ASwitchsKeyServesItOnAnyHost) {
   addresses_[kSwitch].host = "127.0.0.2";
   const net::Tls lesser = SwitchCredentials("ours");
   const net::Tls full = Credentials("ours");
@@ -267,7 +291,7 @@ TEST_F(TransportTest, TheSwitchesCertificateServesASwitchOnAnyHost) {
                       protocol::Report{}));
 }
 
-TEST_F(TransportTest, TheSwitchesCertificateServesNoOtherRole) {
+TEST_F(TransportTest, ASwitchsKeyServesNoOtherRole) {
   const net::Tls lesser = SwitchCredentials("ours");
   const net::Tls full = Credentials("ours");
   const auto reaches = [&](NodeId from, const net::Tls& own, NodeId to, const net::Tls& its,
@@ -278,8 +302,6 @@ TEST_F(TransportTest, TheSwitchesCertificateServesNoOtherRole) {
   EXPECT_FALSE(reaches(kSwitch, full, kStream, lesser, protocol::Report{}));
   EXPECT_FALSE(reaches(NewObserver(), lesser, kSwitch, lesser, protocol::Pull{}));
   EXPECT_FALSE(reaches(kSwitch, lesser, kStream, full, protocol::Enroll{.role = Role::kStream}));
-  EXPECT_FALSE(
-      net::LoadTls(folder_.path() / "ours" / net::kSwitchFolder, net::TlsUse::kMutual).ok());
 }
 
 TEST_F(TransportTest, AnotherClustersSwitchCertificateIsRefused) {
@@ -291,12 +313,83 @@ TEST_F(TransportTest, AnotherClustersSwitchCertificateIsRefused) {
                        protocol::Report{}));
 }
 
-TEST_F(TransportTest, KnownBugASwitchCannotAnswerAsAnother) {
-  constexpr NodeId kElsewhere{Role::kSwitch, 1};
-  addresses_[kElsewhere] = {"127.0.0.2", *ports_.Reserve()};
-  Endpoint impostor({"ours", kElsewhere, addresses_, SwitchCredentials("ours")});
-  EXPECT_FALSE(Reaches(impostor, *Start(kStream, Credentials("ours")), kStream, kMaxSlices,
-                       protocol::Report{}));
+TEST_F(TransportTest, ASwitchCannotAnswerAsAnother) {
+  addresses_[kOtherSwitch] = {"127.0.0.2", *ports_.Reserve()};
+  const net::Tls full = Credentials("ours");
+  for (const std::string name : {"a", "b"}) {
+    const net::Tls key = SwitchCredentials("ours", name);
+    const int tries = name == "b" ? kMaxSlices : kTriesOfStranger;
+    EXPECT_EQ(Reaches(*Start(kOtherSwitch, key), *Start(kStream, full), kStream, tries,
+                      protocol::Report{}),
+              name == "b");
+    EXPECT_EQ(Reaches(*Start(kStream, full), *Start(kOtherSwitch, key), kOtherSwitch, tries),
+              name == "b");
+  }
+}
+
+TEST(SwitchRightsTest, TheKeyThatSwitchesOnceSharedOpensNothing) {
+  EXPECT_TRUE(SwitchRights().CheckPeer({.name = "a"}, NewObserver()).ok());
+  EXPECT_FALSE(SwitchRights().CheckPeer({.name = ""}, NewObserver()).ok());
+}
+
+TEST_F(TransportTest, ASwitchWithoutAnIdCanOnlyAskToJoinUnderItsKeysName) {
+  const auto stream = Start(kStream, Credentials("ours"));
+  const auto newcomer = Start({Role::kConductor, kOtherSwitch.index}, SwitchCredentials("ours"));
+  EXPECT_TRUE(Reaches(*newcomer, *stream, kStream, kMaxSlices, protocol::Enroll{.id = "a"}));
+  RunUntil(*newcomer, *stream, [slices = 0]() mutable { return ++slices > kTriesOfStranger; });
+  stream->received.clear();
+  EXPECT_FALSE(Reaches(*newcomer, *stream, kStream, kTriesOfStranger, protocol::Report{}));
+  EXPECT_FALSE(Reaches(*newcomer, *stream, kStream, kTriesOfStranger, protocol::Enroll{.id = "b"}));
+}
+
+TEST_F(TransportTest, ANewNameOrARevocationEndsAnOpenConnection) {
+  const net::Tls key = SwitchCredentials("ours");
+  for (const bool revokes : {false, true}) {
+    const auto stream = Start(kStream, Credentials("ours"));
+    const auto node = Start(kSwitch, key);
+    ASSERT_TRUE(Reaches(*stream, *node, kSwitch));
+    if (revokes) {
+      stream->transport.SetRevocations({{"a", ""}});
+    } else {
+      stream->transport.SetSwitchName(kSwitch.index, "c");
+    }
+    EXPECT_FALSE(Reaches(*node, *stream, kStream, kTriesOfStranger, protocol::Report{}));
+    node->received.clear();
+    EXPECT_FALSE(Reaches(*stream, *node, kSwitch, kTriesOfStranger));
+  }
+}
+
+TEST_F(TransportTest, HearsNoSwitchUntilItKnowsWhichKeysAreGood) {
+  const net::Tls old_key = SwitchCredentials("ours");
+  const std::string good = *net::ReplaceSwitchKey(folder_.path() / "ours", "a");
+  Endpoint stream({"ours", kStream, addresses_, Credentials("ours"), std::nullopt, true});
+  stream.transport.SetSwitchName(kSwitch.index, "a");
+  ASSERT_TRUE(stream.transport.Listen().ok());
+  const auto is_heard = [&](const net::Tls& key, int tries) {
+    return Reaches(*Start(kSwitch, key), stream, kStream, tries, protocol::Report{});
+  };
+  EXPECT_FALSE(is_heard(old_key, kTriesOfStranger));
+  stream.transport.SetRevocations({{"a", good}});
+  EXPECT_FALSE(is_heard(old_key, kTriesOfStranger));
+  EXPECT_TRUE(is_heard(SwitchCredentials("ours"), kMaxSlices));
+}
+
+TEST_F(TransportTest, FindsWhichSwitchAnswersAtAnAddress) {
+  const auto stream = Start(kStream, Credentials("ours"));
+  EXPECT_FALSE(Seek(*stream, *stream).hangs);
+  const auto node = Start(kSwitch, SwitchCredentials("ours", "z"));
+  EXPECT_EQ(Seek(*stream, *node).name, "z");
+  EXPECT_TRUE(Seek(*stream, *stream).hangs);  // The switch's loop does not run.
+  stream->transport.SetRevocations({{"z", ""}});
+  EXPECT_EQ(Seek(*stream, *node).name, "");
+}
+
+TEST_F(TransportTest, AsksASwitchWithoutAKeyForItsName) {
+  const auto node = Start(kSwitch);
+  node->loop.Every(kSlice, [&] {
+    if (!node->received.empty()) node->loop.Send(node->last_sender, protocol::Vitals{.name = "z"});
+  });
+  EXPECT_EQ(Seek(*Start(kStream), *node).name, "z");
 }
 
 TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {

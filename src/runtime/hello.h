@@ -1,0 +1,43 @@
+// How a Transport opens a connection.
+#pragma once
+
+#include <unistd.h>
+
+#include <string>
+
+#include "base/wire_layout.h"
+#include "net/connection.h"
+#include "net/local_peer.h"
+#include "protocol/messages.h"
+
+namespace needlepoint::runtime {
+
+inline constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
+
+inline uint32_t ProtocolVersion() {
+  static const uint32_t kVersion = wire::LayoutOf<protocol::Message>(protocol::kProtocolRevision);
+  return kVersion;
+}
+
+// The dialer's first frame. Its layout never changes, so that any two releases can tell why they
+// cannot talk.
+struct Hello {
+  uint32_t version = ProtocolVersion();
+  std::string cluster_id;
+  protocol::NodeId from;
+  protocol::NodeId to;
+};
+
+inline std::string Frame(const std::string& payload) {
+  std::string frame;
+  net::AppendFrame(frame, payload);
+  return frame;
+}
+
+// Anyone may take the port of a node that is down. But root may look at any user's cluster.
+inline bool IsStranger(net::Socket& dialed, protocol::NodeId self) {
+  const bool inspects = geteuid() == 0 && self.role == protocol::Role::kConductor;
+  return !inspects && net::IsToAnotherUser(dialed, geteuid());
+}
+
+}  // namespace needlepoint::runtime

@@ -1,0 +1,211 @@
+"""Who may answer under a node's name, in a deployment whose switches have only their own keys."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tomllib
+import unittest
+
+from captures_test import pcap
+from local_cluster import ClusterTestCase, command, eventually, needlepoint
+
+SETTINGS = "[planner]\nnodes = 1\n[store]\nnodes = 1\n[stream]\nnodes = 1\n"
+QUERY = "query q { packets | reduce n = count() by switch }"
+WINDOWS = range(10, 400)
+BOTH = {"a": 1, "b": 1}
+SPARE_ADDRESS = "127.0.0.1:7499"
+
+
+class DeploymentTestCase(ClusterTestCase):
+    """Switches a and b see one packet in each window. The spare capture has two."""
+
+    host = "127.0.0.1"
+    enter = ()  # Goes before each command.
+
+    def setUp(self):
+        super().setUp()
+        self.file = self.folder / "cluster.toml"
+        self.keys = self.folder / "credentials"
+        (self.folder / "traces").mkdir()
+        for name in BOTH:
+            (self.folder / "traces" / f"{name}.pcap").write_bytes(pcap(WINDOWS))
+        (self.folder / "spare.pcap").write_bytes(pcap(sorted([*WINDOWS, *WINDOWS])))
+        inputs = ["--traces", self.folder / "traces", "--queries", self.write("q.npq", QUERY)]
+        inputs += ["--config", self.write("settings.toml", SETTINGS), "--speed", 3]
+        hosts = [f"--{role}-hosts={self.host}" for role in ("switch", "stream", "planner", "etcd")]
+        needlepoint("init", "--out", self.file, *inputs, *hosts).check_returncode()
+        self.running = {}
+        for role in "etcd", "planner", "stream":
+            self.start(role, role, 0, self.file)
+        for name in BOTH:
+            self.start(name, "switch", name, self.tap(name, name))
+        self.await_counts(BOTH)
+
+    def tap(self, label, key, edit=lambda text: text):
+        """The cluster file of a host that has only that switch's key."""
+        keys = self.folder / label / "credentials"
+        keys.mkdir(parents=True)
+        for file in "ca.pem", f"switch-{key}.pem":
+            shutil.copy(self.keys / "for-switches" / file, keys)
+        text = self.file.read_text().replace('"traces/', '"../traces/')
+        return self.write(f"{label}/cluster.toml", edit(text))
+
+    def start(self, label, role, name, file, enter=None):
+        words = command(role, "--cluster", file, "--id", name, "--dir", self.folder / "state")
+        with open(self.folder / f"{label}.log", "a") as log:
+            process = subprocess.Popen([*(enter or self.enter), *words], stdout=log, stderr=log)
+        self.running[label] = process
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        return process
+
+    def stop(self, label):
+        self.running[label].kill()
+        self.running[label].wait()
+
+    def restart(self, label):
+        self.stop(label)
+        role, _, file, _, name = self.running[label].args[len(self.enter) + 1 :][:5]
+        self.start(label, role, name, file)
+
+    def log(self, label):
+        return (self.folder / f"{label}.log").read_text()
+
+    def call(self, *arguments):
+        words = [*self.enter, *command(*arguments, "--cluster", self.file)]
+        return subprocess.run(words, capture_output=True, text=True, check=False, timeout=90)
+
+    def counts(self, windows=1):
+        """For each of the next results, the packets by switch; None unless it is exact."""
+        lines = self.call("watch", "q", "--count", windows, "--json").stdout.splitlines()
+        return [
+            {row["switch"]: row["n"] for row in result["rows"]}
+            if result["status"] == "exact"
+            else None
+            for result in map(json.loads, lines)
+        ]
+
+    def await_counts(self, expected):
+        eventually(lambda: self.counts() == [expected])
+
+
+class KeysTest(DeploymentTestCase):
+    def start_second_b(self):
+        def edit(text):
+            address = tomllib.loads(text)["cluster"]["nodes"]["switch"][1]["address"]
+            return text.replace(address, SPARE_ADDRESS).replace("traces/b.pcap", "spare.pcap")
+
+        self.start("second", "switch", "b", self.tap("second", "b", edit))
+
+    def test_a_name_that_answers_is_taken_only_on_request(self):
+        self.start_second_b()
+        eventually(lambda: "another switch b answers" in self.log("second"))
+        self.assertEqual(self.counts(4), [BOTH] * 4)
+        self.stop("b")
+        self.await_counts(None)
+        self.assertEqual(self.counts(4), [None] * 4)
+        self.restart("b")
+        self.await_counts(BOTH)
+        self.call("node", "add", "switch", "b", SPARE_ADDRESS).check_returncode()
+        self.await_counts({"a": 1, "b": 2})
+
+    def test_a_paused_switch_keeps_its_name_and_a_dead_one_does_not(self):
+        self.running["b"].send_signal(signal.SIGSTOP)
+        self.start_second_b()
+        eventually(lambda: "hangs" in self.log("planner"))
+        self.assertEqual(self.counts(3), [None] * 3)
+        self.stop("b")
+        self.await_counts({"a": 1, "b": 2})
+
+    def test_a_switch_is_renamed_with_a_key_for_its_new_name(self):
+        def rename(text):
+            return text.replace('name = "b"', 'name = "c"')
+
+        self.stop("b")
+        self.assertEqual(self.start("c", "switch", "c", self.tap("old", "b", rename)).wait(30), 2)
+        self.assertIn("--switch c", self.log("c"))
+        needlepoint("certs", "--out", self.keys, "--switch", "c").check_returncode()
+        self.start("c", "switch", "c", self.tap("new", "c", rename))
+        self.await_counts({"a": 1, "c": 1})
+
+    def test_a_revoked_key_stays_out_and_its_successor_gets_in(self):
+        self.assertEqual(self.call("node", "revoke", "nowhere").returncode, 2)
+        self.call("node", "revoke", "b").check_returncode()
+        self.await_counts(None)
+        for label in "etcd", "planner", "stream", "b":
+            self.restart(label)
+        eventually(lambda: "switch b" in self.call("status").stderr and self.counts())
+        self.assertEqual(self.counts(5), [None] * 5)
+        self.assertIn("revoked key of switch b", self.log("stream"))
+        needlepoint("certs", "--out", self.keys).check_returncode()  # A renewal keeps the key.
+        self.start_second_b()
+        self.await_counts({"a": 1, "b": 2})
+
+    def test_a_key_is_revoked_without_the_authoritys(self):
+        (self.keys / "ca-key.pem").unlink()
+        self.assertIn("It has no new one", self.call("node", "revoke", "b").stdout)
+        self.await_counts(None)
+
+
+@unittest.skipUnless(os.geteuid() == 0 and shutil.which("ip"), "needs network namespaces")
+class WrongHostTest(DeploymentTestCase):
+    """A node is started again on a second host, with its cluster file unchanged."""
+
+    host = "192.0.2.1"
+
+    def make_host(self):
+        script = "ip link set lo up && echo up && exec sleep infinity"
+        holder = subprocess.Popen(["unshare", "--net", "sh", "-c", script], stdout=subprocess.PIPE)
+        self.addCleanup(holder.communicate)
+        self.addCleanup(holder.kill)
+        if not holder.stdout.readline():
+            self.skipTest("needs network namespaces")
+        return ["nsenter", "--net", "--target", str(holder.pid)]
+
+    def setUp(self):
+        self.enter, self.elsewhere = self.make_host(), self.make_host()
+        link = f"ip link add wire type veth peer name wire netns {self.elsewhere[-1]}"
+        subprocess.run([*self.enter, *link.split()], check=True)
+        for enter, address in (self.enter, self.host), (self.elsewhere, "192.0.2.2"):
+            script = f"ip addr add {address}/24 dev wire && ip link set wire up"
+            subprocess.run([*enter, "sh", "-c", script], check=True)
+        super().setUp()
+
+    def start_copy_of_b(self):
+        file = self.tap("copy", "b", lambda text: text.replace("traces/b.pcap", "spare.pcap"))
+        return self.start("copy", "switch", "b", file, self.elsewhere)
+
+    def test_a_copy_of_a_running_node_does_not_start(self):
+        stream = self.start("twin", "stream", 0, self.file, self.elsewhere)
+        for label, process in ("copy", self.start_copy_of_b()), ("twin", stream):
+            self.assertEqual(process.wait(30), 1)
+            self.assertIn("already answers at 192.0.2.1", self.log(label))
+        self.assertEqual(self.counts(2), [BOTH] * 2)
+
+    def test_a_copy_that_started_while_the_switch_was_down_is_never_counted(self):
+        self.stop("b")
+        copy = self.start_copy_of_b()
+        self.await_counts(None)
+        self.running["planner"].send_signal(signal.SIGSTOP)  # Switches then call stream nodes.
+        self.addCleanup(self.running["planner"].send_signal, signal.SIGCONT)
+        first = json.loads(self.call("status", "--json").stdout)["window"]
+        eventually(lambda: json.loads(self.call("status", "--json").stdout)["window"] > first + 6)
+        self.running["planner"].send_signal(signal.SIGCONT)
+        self.assertEqual(self.counts(3), [None] * 3)
+        self.restart("b")
+        self.await_counts(BOTH)
+        self.assertEqual(copy.wait(30), 1)
+
+    def test_a_copy_of_a_stream_node_stops_when_the_real_one_returns(self):
+        self.stop("stream")
+        twin = self.start("twin", "stream", 0, self.file, self.elsewhere)
+        self.await_counts(BOTH)
+        self.restart("stream")
+        self.assertEqual(twin.wait(30), 1)
+        self.await_counts(BOTH)
+
+
+if __name__ == "__main__":
+    unittest.main()

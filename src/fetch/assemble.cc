@@ -182,7 +182,9 @@ class Assembly {
     std::vector<std::string> names;
     for (const uint32_t s : missing_) names.push_back(setup_.topology->switches[s].name);
     for (query::Affected& entry : result.affected) entry.switches = names;
-    if (!result.affected.empty()) result.suspects = std::move(seen.rows);
+    if (result.affected.empty()) return result;
+    result.suspects_over_threshold = !seen.rows.empty() && setup_.layouts[0].HasThreshold();
+    result.suspects = std::move(seen.rows);
     return result;
   }
 

@@ -4,9 +4,11 @@
 #include <functional>
 
 #include "bounds/operators.h"
+#include "bounds/threshold.h"
 #include "fetch/parts.h"
 #include "fetch/reader_set.h"
 #include "fetch/remedies.h"
+#include "fetch/second_pass.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -158,6 +160,8 @@ class Run : public QueryRun {
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
   bool IsCostly() const override { return extra_work_ + readers_.work() > kCostlyWork; }
+
+  std::set<uint32_t> UnevenSwitches() const override { return readers_.UnevenSwitches(); }
 
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
@@ -364,8 +368,12 @@ class Run : public QueryRun {
 
 }  // namespace
 
+bool Layout::HasThreshold() const { return program && bounds::HasThreshold(*query, *program); }
+
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
-  return std::make_unique<Run>(std::move(setup));
+  if (setup.layouts[0].query->leaves.size() < 2) return std::make_unique<Run>(std::move(setup));
+  return WithSecondPass(std::move(setup),
+                        [](const RunSetup& pass) { return std::make_unique<Run>(pass); });
 }
 
 }  // namespace needlepoint::fetch

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "bounds/relation.h"
@@ -19,6 +20,8 @@ struct Layout {
   std::shared_ptr<const bounds::SplitQuery> query;
   std::vector<bool> outsiders;  // By switch, or empty: drained, or not members, in that window.
   bool before_start = false;    // The window is earlier than the timeline's first.
+
+  bool HasThreshold() const;  // See bounds/threshold.h.
 };
 
 // What one run leaves for the next run of the same version. It only saves tuples: a run with an
@@ -125,6 +128,9 @@ class QueryRun {
 
   // Whether its steps have been slow, however few tuples it has taken.
   virtual bool IsCostly() const { return false; }
+
+  // Those that count towards some of its leaves and not others: see second_pass.h.
+  virtual std::set<uint32_t> UnevenSwitches() const { return {}; }
 
   // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.
   virtual Conclusion Finish(std::optional<query::Reason> stopped) = 0;

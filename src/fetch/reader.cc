@@ -51,8 +51,7 @@ bool Reader::IsLeftOut(uint32_t s) const {
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {
   askable_.clear();
   for (uint32_t s = 0; s < switches(); ++s) {
-    absent_[s] = silent[switch_ids()[s]] || states_[s] == State::kUnknown ||
-                 states_[s] == State::kPartial || IsLeftOut(s);
+    absent_[s] = silent[switch_ids()[s]] || states_[s] == State::kUnknown || IsLeftOut(s);
     if (!absent_[s] && !unreachable[switch_ids()[s]] && !lost_[s]) askable_.push_back(s);
   }
 }
@@ -60,9 +59,18 @@ void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& 
 std::vector<uint32_t> Reader::Missing() const {
   std::vector<uint32_t> missing;
   for (uint32_t s = 0; s < switches(); ++s) {
-    if (absent_[s] && !IsLeftOut(s)) missing.push_back(switch_ids()[s]);
+    if ((absent_[s] || states_[s] == State::kPartial) && !IsLeftOut(s))
+      missing.push_back(switch_ids()[s]);
   }
   return missing;
+}
+
+std::vector<uint32_t> Reader::AnsweredAs(State state) const {
+  std::vector<uint32_t> found;
+  for (uint32_t s = 0; s < switches(); ++s) {
+    if (states_[s] == state && !IsLeftOut(s)) found.push_back(switch_ids()[s]);
+  }
+  return found;
 }
 
 void Reader::Summarize(RoundBuilder& round) {

@@ -133,8 +133,11 @@ class Reader {
   // `silent` switches have never answered the run; `unreachable` ones are asked no more.
   void SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable);
 
-  // Switches whose packets cannot be bounded.
+  // Switches whose packets cannot be bounded. One that counted only some of them is still read.
   std::vector<uint32_t> Missing() const;
+
+  // Switches whose first answer had this state.
+  std::vector<uint32_t> AnsweredAs(program::Section::State state) const;
 
   virtual bounds::Relation Rows(const bounds::Leaf& leaf, Assume assume) = 0;
   virtual Proposal Propose(const Doubt& doubt) = 0;
@@ -151,6 +154,7 @@ class Reader {
   virtual void Anticipate(RoundBuilder& /*round*/) {}
 
   uint32_t index() const { return setup_.index; }
+  Window window() const { return setup_.window; }
   const ViewMap& map() const { return map_; }
   const std::vector<uint32_t>& switch_ids() const { return setup_.switches; }
 

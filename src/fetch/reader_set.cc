@@ -214,6 +214,25 @@ std::vector<uint32_t> ReaderSet::Missing() const {
   return {missing.begin(), missing.end()};
 }
 
+std::set<uint32_t> ReaderSet::UnevenSwitches() const {
+  using State = program::Section::State;
+  std::map<uint32_t, std::set<Window>> lacked;  // By switch. kNever stands for a whole view.
+  for (const auto& reader : readers_) {
+    for (const uint32_t s : reader->AnsweredAs(State::kUnknown)) lacked[s].insert(kNever);
+    for (const uint32_t s : reader->AnsweredAs(State::kPartial)) lacked[s].insert(reader->window());
+  }
+  std::set<uint32_t> uneven;
+  if (lacked.empty()) return uneven;
+  for (const auto& reader : readers_) {
+    for (const State state : {State::kComplete, State::kPartial}) {
+      for (const uint32_t s : reader->AnsweredAs(state)) {
+        if (lacked.contains(s) && lacked[s] != std::set{reader->window()}) uneven.insert(s);
+      }
+    }
+  }
+  return uneven;
+}
+
 std::optional<program::Key> ReaderSet::KeyFor(const KeyedReader& to, const KeyedReader& from,
                                               const program::Key& key) const {
   const std::vector<program::Operand>& own = to.map().table().keys;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "bounds/prober.h"
@@ -22,6 +23,8 @@ class ReaderSet {
   std::vector<bounds::Relation> Leaves(Assume assume);
   std::vector<bounds::Relation> Extrapolated() const;  // For the sampling baseline.
   std::vector<uint32_t> Missing() const;
+  // Those that have answered one reader, though they lack another's view or some of another window.
+  std::set<uint32_t> UnevenSwitches() const;
 
   // Null if no reader has local bounds.
   KeyedReader* leader() const { return leader_; }

@@ -136,6 +136,8 @@ Result ReadResult(const Json& json, const Columns& columns) {
   Require(json.at("status") == (result.affected.empty() ? "exact" : "degraded"),
           "`status` disagrees with `affected`");
   if (json.contains("suspects")) result.suspects = ReadRows(json["suspects"], columns);
+  result.suspects_over_threshold = json.value("suspects_over_threshold", false);
+  Require(result.suspects || !result.suspects_over_threshold, "it lacks its `suspects`");
   result.drained = ReadNames(json, "drained");
   return result;
 }

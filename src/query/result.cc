@@ -118,6 +118,7 @@ std::string FormatResult(const Result& result) {
     json["affected"].push_back(AffectedJson(entry, result.columns));
   }
   if (result.suspects) json["suspects"] = RowsJson(*result.suspects, result.columns);
+  if (result.suspects_over_threshold) json["suspects_over_threshold"] = true;
   if (!result.drained.empty()) json["drained"] = NamesJson(result.drained);
   return json.dump();
 }

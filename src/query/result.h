@@ -53,7 +53,8 @@ struct Result {
   std::vector<Column> columns;
   std::vector<Row> rows;
   std::vector<Affected> affected;            // Empty means exact.
-  std::optional<std::vector<Row>> suspects;  // With a switch missing: the answer on the data seen.
+  std::optional<std::vector<Row>> suspects;  // With a switch missing: the answer on the others.
+  bool suspects_over_threshold = false;  // Each has certainly passed one: see bounds/threshold.h.
   std::vector<std::string> drained;
 };
 

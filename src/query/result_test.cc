@@ -37,7 +37,9 @@ TEST(Result, HasTheDocumentedShape) {
 }
 
 TEST(Result, RoundTrips) {
-  const Result result = Degraded();
+  Result result = Degraded();
+  result.suspects = result.rows;
+  result.suspects_over_threshold = true;
   EXPECT_EQ(wire::Encode(ParseResult(FormatResult(result), result.columns).value()),
             wire::Encode(result));
 }

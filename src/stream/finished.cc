@@ -47,6 +47,20 @@ query::Row KeyOf(query::Row row, const std::vector<query::Column>& columns) {
   return row;
 }
 
+// Adds those of `more` whose keys `rows` lacks. False if there are none.
+bool AddOtherKeys(std::vector<query::Row>& rows, const std::vector<query::Row>& more,
+                  const std::vector<query::Column>& columns) {
+  const size_t before = rows.size();
+  std::set<query::Row> named;
+  for (const query::Row& row : rows) named.insert(KeyOf(row, columns));
+  for (const query::Row& row : more) {
+    if (!named.contains(KeyOf(row, columns))) rows.push_back(row);
+  }
+  if (rows.size() == before) return false;
+  std::ranges::sort(rows);
+  return true;
+}
+
 }  // namespace
 
 store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> make,
@@ -98,13 +112,13 @@ Finished MergeResults(Finished whole, Finished fallback) {
   const bool whole_leads = whole.result->rows.size() > fallback.result->rows.size();
   Finished& base = whole_leads ? whole : fallback;
   query::Result merged = *base.result;
-  std::set<query::Row> named;
-  for (const query::Row& row : merged.rows) named.insert(KeyOf(row, merged.columns));
-  for (const query::Row& row : (whole_leads ? fallback : whole).result->rows) {
-    if (!named.contains(KeyOf(row, merged.columns))) merged.rows.push_back(row);
+  const query::Result& other = *(whole_leads ? fallback : whole).result;
+  bool grew = AddOtherKeys(merged.rows, other.rows, merged.columns);
+  if (merged.suspects && other.suspects_over_threshold) {
+    merged.suspects_over_threshold = true;
+    grew |= AddOtherKeys(*merged.suspects, *other.suspects, merged.columns);
   }
-  if (merged.rows.size() == base.result->rows.size()) return std::move(base);
-  std::ranges::sort(merged.rows);
+  if (!grew) return std::move(base);
   absl::StatusOr<store::PackedLine> line = store::PackLine(query::FormatResult(merged));
   // The fallback has the keys that the query's admission promised.
   if (!line.ok() || merged.rows.size() > kMaxRows) return fallback;

@@ -34,7 +34,8 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
                       const Pending& pending, Nanos window_length);
 
 // Of two results for one window, the one with more rows, and with it the rows whose keys only the
-// other names. A row that is listed is certain, so those lie within its affected keys.
+// other names. A row that is listed is certain, so those lie within its affected keys. Suspects
+// that can raise alerts are merged too.
 Finished MergeResults(Finished whole, Finished fallback);
 
 }  // namespace needlepoint::stream

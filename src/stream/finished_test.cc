@@ -7,11 +7,14 @@
 namespace needlepoint::stream {
 namespace {
 
-Finished Degraded(std::vector<query::Row> rows, query::Reason reason) {
+Finished Degraded(std::vector<query::Row> rows, query::Reason reason,
+                  const std::vector<query::Row>& suspects = {}) {
   const auto result = std::make_shared<query::Result>(
       query::Result{.columns = {{"port", Type::kNumber}, {"n", Type::kNumber, true}},
                     .rows = std::move(rows),
-                    .affected = {{.reason = reason}}});
+                    .affected = {{.reason = reason}},
+                    .suspects = suspects,
+                    .suspects_over_threshold = !suspects.empty()});
   static const plan::PlannedQuery kQuery;
   const Succession succession(kQuery, std::make_shared<std::vector<uint32_t>>(1));
   return {.pending = {.succession = succession},
@@ -26,6 +29,14 @@ TEST(MergeResults, AThrottledRunsSmallRowsDoNotPushOutTheFallbacksVictim) {
   EXPECT_THAT(merged.line.bytes,
               testing::HasSubstr(R"("rows":[{"port":1,"n":4},{"port":2,"n":31},{"port":3,"n":5},)"
                                  R"({"port":9,"n":8988}])"));
+}
+
+TEST(MergeResults, TheSuspectsOfEitherRunAreKept) {
+  const Finished merged = MergeResults(Degraded({}, query::Reason::kSwitchMissing, {{1, 400}}),
+                                       Degraded({}, query::Reason::kSwitchMissing));
+  EXPECT_THAT(
+      merged.line.bytes,
+      testing::HasSubstr(R"("suspects":[{"port":1,"n":400}],"suspects_over_threshold":true)"));
 }
 
 TEST(CutToFit, RowsThatCannotFitAreNotFormattedForEachCut) {

@@ -8,6 +8,7 @@
 #include "program/limits.h"
 #include "program/match.h"
 #include "property/shared_runs.h"
+#include "property/suspects.h"
 #include "property/whole_price.h"
 #include "query/compile.h"
 #include "reference/evaluator.h"
@@ -30,6 +31,15 @@ absl::Status Broken(fmt::format_string<Args...> format, Args&&... args) {
 }
 
 constexpr size_t kReferenceBytes = 1'000'000'000;
+
+class ForgottenSnapshot : public emulator::Snapshot {
+ public:
+  std::optional<program::Section> Answer(const program::Ask& /*ask*/) override {
+    return program::Section{.state = program::Section::State::kUnknown};
+  }
+  void MarkPartial() override {}
+  int64_t Bytes() const override { return 0; }
+};
 
 class Runner {
  public:
@@ -165,6 +175,8 @@ class Runner {
     std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
     if (failed) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
+    if (failed && outage->second == Outage::kForgotten)
+      snapshot = std::make_unique<ForgottenSnapshot>();
     return absl::OkStatus();
   }
 
@@ -228,6 +240,7 @@ class Runner {
     absl::Status verdict = outcome.usage.tuples > budget
                                ? Broken("it took {} tuples", outcome.usage.tuples)
                                : Judge(outcome.result, truth);
+    if (verdict.ok()) verdict = JudgeSuspects(planned, outcome.result);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
@@ -266,6 +279,18 @@ class Runner {
     ++tally_[fmt::format("{}, {}", result.affected.empty() ? "exact" : "degraded",
                          truth.rows.empty() ? "empty" : "with rows")];
     if (!result.affected.empty()) ++tally_[std::string(ReasonName(result.affected[0].reason))];
+    return absl::OkStatus();
+  }
+
+  absl::Status JudgeSuspects(const AllocatedQuery& planned, const query::Result& result) {
+    std::set<int> lags;
+    for (const bounds::Leaf& leaf : planned.split.leaves) {
+      if (result.window - leaf.lag >= trial_.windows.first) lags.insert(leaf.lag);
+    }
+    const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
+    if (const auto fault = FindFaultInSuspects(trial_, query, lags, result))
+      return Broken("{}", *fault);
+    if (result.suspects_over_threshold) ++tally_[lags.size() > 1 ? "suspected anew" : "suspected"];
     return absl::OkStatus();
   }
 

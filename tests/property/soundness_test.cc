@@ -69,6 +69,10 @@ TEST(Results, HoldTheTruthUnderHarshLimits) {
             "overflow", "throttled", "switch_missing"});
 }
 
+TEST(Results, SuspectTheRowsOfTheSwitchesThatReported) {
+  RunSeeds(OutageTrial, 300, {"suspected", "suspected anew", "parts", "overheard"});
+}
+
 TEST(Results, ACellWithManyPinnedKeysIsReadInFewRounds) {
   Tally tally;
   EXPECT_EQ(RunTrial(CrowdedTrial(32'380), tally), absl::OkStatus());

@@ -93,6 +93,25 @@ std::string MergedQuery(size_t number, Dice& dice) {
       number, hosts, filter, rows, dice.Pick({"n", "n", "m"}), tail);
 }
 
+// All are keyed by host.
+void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
+  const std::string hosts = dice.Pick<std::string>(
+      {"packets | reduce n = count() by net.dst",
+       "packets | distinct net.dst, net.src | reduce n = count() by net.dst",
+       "packets | distinct net.dst, payload | reduce n = count() by net.dst"});
+  const std::string_view tail = dice.Pick<std::string_view>(
+      {"left join other on net.dst | filter n > 2 * m", "join other on net.dst | filter m < n",
+       "anti join other on net.dst", "anti join previous(hosts) on net.dst",
+       "left join previous(other) on net.dst | filter n > m", "top 2 by n"});
+  const std::string name = fmt::format("q{}", number);
+  std::optional<std::string>& threshold = trial.thresholds[name];
+  if (dice.Percent(80)) threshold = fmt::format("{} | filter n > {}", hosts, dice.Between(1, 8));
+  trial.queries[number] = fmt::format(
+      "query {} {{ let other = packets | filter tcp.flags & 0x10 != 0 | reduce m = count() by "
+      "net.dst;\nlet hosts = {};\nhosts | {} }}",
+      name, threshold.value_or(hosts), tail);
+}
+
 void AddOutages(Trial& trial, Dice& dice) {
   for (int64_t n = dice.Percent(25) ? dice.Between(1, 4) : 0; n > 0; --n) {
     const uint32_t index = dice.Below(trial.topology.switches.size());
@@ -223,6 +242,27 @@ Trial SkippingTrial(uint64_t seed) {
   return trial;
 }
 
+Trial OutageTrial(uint64_t seed) {
+  Dice dice(Mix(seed, 8));
+  const bool ample = dice.Percent(50);
+  Trial trial = ample ? AmpleTrial(seed) : DividedTrial(seed);
+  trial.must_be_exact = false;
+  trial.must_suspect = ample;
+  trial.shared = !ample && dice.Percent(30);
+  if (ample) trial.helpers = dice.Pick({0, 3});
+  for (size_t i = 0; i < trial.queries.size(); ++i) MakeOutageQuery(i, dice, trial);
+  trial.outages = {{{0, trial.windows.last}, Outage::kRestarted}};
+  for (uint32_t s = 0; s < trial.topology.switches.size(); ++s) {
+    const bool dead = dice.Percent(20);
+    for (Window window = trial.windows.first; window <= trial.windows.last; ++window) {
+      if (!dead && dice.Percent(85)) continue;
+      trial.outages[{s, window}] =
+          dead ? Outage::kSilent : dice.Pick({Outage::kRestarted, Outage::kForgotten});
+    }
+  }
+  return trial;
+}
+
 void Subdivide(program::Program& program, Dice& dice) {
   for (uint32_t t = 0; t < program.tables.size(); ++t) {
     program::Table& table = program.tables[t];
@@ -277,8 +317,9 @@ std::string Describe(const Trial& trial) {
       trial.budget ? std::to_string(*trial.budget) : "reserved", trial.grant, trial.max_rows,
       trial.late_queries, trial.training.size(), trial.packets.size());
   for (const auto& [where, outage] : trial.outages) {
-    text += fmt::format("window {} s{} is {}\n", where.second, where.first,
-                        outage == Outage::kSilent ? "silent" : "restarted");
+    text +=
+        fmt::format("window {} s{} is {}\n", where.second, where.first,
+                    std::array{"silent", "restarted", "forgetful"}[static_cast<size_t>(outage)]);
   }
   for (size_t i = 0; i < std::min(trial.packets.size(), kMaxDescribedPackets); ++i) {
     text += DescribePacket(trial.packets[i], config.window_length);

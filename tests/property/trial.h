@@ -15,6 +15,7 @@ namespace needlepoint::property {
 enum class Outage : uint8_t {
   kSilent,     // The switch does not answer for the window.
   kRestarted,  // It counted only the window's second half, and says so.
+  kForgotten,  // It answers that it does not have the window.
 };
 
 struct Trial {
@@ -37,6 +38,10 @@ struct Trial {
   bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
   bool shared = false;    // Each query runs twice, and the two runs share their reads.
   bool must_be_exact = false;
+
+  // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
+  std::map<std::string, std::optional<std::string>> thresholds;
+  bool must_suspect = false;  // Every row that such a query has on the switches that reported.
 };
 
 // Limits, budgets and switches are ample and sound, so nothing may be refused or degraded.
@@ -62,6 +67,10 @@ Trial SkippingTrial(uint64_t seed);
 
 // One of the three above or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
+
+// Many switches fail, under queries whose rows a missing switch leaves in doubt. Half of the trials
+// have ample limits.
+Trial OutageTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);

@@ -1,0 +1,155 @@
+#include "bounds/threshold.h"
+
+#include <algorithm>
+#include <map>
+
+#include "bounds/operators.h"
+
+namespace needlepoint::bounds {
+namespace {
+
+using query::Op;
+using query::StepKind;
+
+// What further packets can do to a value. A field of a packet has both properties.
+struct Trend {
+  bool fixed = false;   // They leave it as it is.
+  bool rising = false;  // It is not negative, and they cannot lower it.
+};
+
+// What further packets can do to a step's rows.
+struct Growth {
+  bool constant = false;    // They do nothing.
+  bool keeps_rows = false;  // They take no row away. Otherwise the trends mean nothing.
+  std::map<std::string, Trend> columns;
+};
+
+Trend TrendOf(const query::Expr& expr, const Growth& input) {
+  if (expr.op == Op::kColumn) return input.columns.at(expr.column);
+  if (expr.op == Op::kLiteral) {
+    const auto* number = std::get_if<int64_t>(&expr.literals[0]);
+    return {.fixed = true, .rising = number == nullptr || *number >= 0};
+  }
+  std::vector<Trend> args;
+  for (const query::Expr& arg : expr.args) args.push_back(TrendOf(arg, input));
+  const bool fixed = std::ranges::all_of(args, &Trend::fixed);
+  const bool rising = std::ranges::all_of(args, &Trend::rising);
+  // A condition rises if it cannot turn false.
+  switch (expr.op) {
+    case Op::kSubtract:
+    case Op::kNegate:
+      return {fixed, false};
+    case Op::kOr:
+    case Op::kAnd:
+    case Op::kAdd:
+    case Op::kMultiply:
+    case Op::kLeast:
+      return {fixed, rising};
+    case Op::kGreater:
+    case Op::kGreaterEqual:
+    case Op::kDivide:
+      return {fixed, rising && args[1].fixed};
+    case Op::kLess:
+    case Op::kLessEqual:
+      return {fixed, rising && args[0].fixed};
+    default:
+      return {fixed, rising && fixed};
+  }
+}
+
+Growth GrowthOfLeaf(const query::Step& step, const Leaf& leaf, const program::Program& program) {
+  const auto view = std::ranges::find(program.views, leaf.tap, &program::View::tap);
+  Growth growth{.keeps_rows = true};
+  for (size_t i = 0; i < step.columns.size(); ++i) {
+    const bool is_field = leaf.kind == program::TableKind::kMirror || i < leaf.key_count;
+    growth.columns[step.columns[i].name] = {
+        .fixed = is_field,
+        .rising = is_field || (view != program.views.end() &&
+                               Adds(program.tables[view->table].measures[i - leaf.key_count]))};
+  }
+  return growth;
+}
+
+// Of a map, a distinct or a reduce.
+Growth GrowthOfItems(const query::Step& step, const Growth& input) {
+  const bool groups = step.kind != StepKind::kMap;
+  Growth growth{input.constant, input.keeps_rows};
+  for (const query::Item& item : step.items) {
+    const Trend trend = growth.columns[item.name] = TrendOf(item.expr, input);
+    // Any other value may turn absent, and then its row is dropped.
+    growth.keeps_rows &= trend.fixed || (trend.rising && !groups);
+  }
+  for (const query::Aggregate& aggregate : step.aggregates) {
+    const Trend trend = TrendOf(aggregate.argument, input);
+    growth.columns[aggregate.name] =
+        groups ? Trend{.rising = trend.rising && aggregate.fold <= query::Fold::kSum} : trend;
+  }
+  return growth;
+}
+
+Growth GrowthOfJoin(const query::Step& step, Growth left, const Growth& right) {
+  const auto is_fixed = [&](const std::string& name) {
+    return left.columns.at(name).fixed && right.columns.at(name).fixed;
+  };
+  left.constant &= right.constant;
+  left.keeps_rows &= std::ranges::all_of(step.on, is_fixed) &&
+                     (step.kind == StepKind::kAntiJoin ? right.constant : right.keeps_rows);
+  if (step.kind == StepKind::kAntiJoin) return left;
+  for (auto [name, trend] : right.columns) {
+    trend.fixed &= step.kind == StepKind::kJoin || right.constant;
+    left.columns.try_emplace(name, trend);
+  }
+  return left;
+}
+
+// `earlier` is by step.
+Growth GrowthOfStep(const query::Step& step, const std::vector<Growth>& earlier) {
+  if (step.kind == StepKind::kRows) {
+    Growth listed{.constant = true, .keeps_rows = true};
+    for (const query::Column& column : step.columns) listed.columns[column.name] = {.fixed = true};
+    return listed;
+  }
+  Growth input = earlier[step.inputs[0]];
+  if (step.inputs.size() == 2) return GrowthOfJoin(step, input, earlier[step.inputs[1]]);
+  if (step.kind == StepKind::kFilter) {
+    const Trend condition = TrendOf(step.condition, input);
+    input.keeps_rows &= condition.fixed || condition.rising;
+  } else if (step.kind == StepKind::kTop) {
+    input.keeps_rows = input.constant;
+  } else {
+    return GrowthOfItems(step, input);
+  }
+  return input;
+}
+
+// 0 stands for silence, so that a ratio of two counts is not taken for a threshold.
+void MakeCountsSmall(const Growth& growth, Relation& relation) {
+  for (size_t i = 0; i < relation.columns.size(); ++i) {
+    const Trend trend = growth.columns.at(relation.columns[i].name);
+    if (trend.fixed || !trend.rising) continue;
+    for (Row& row : relation.rows) row.cells[i] = Bound::Between(0, 1);
+  }
+}
+
+}  // namespace
+
+bool HasThreshold(const SplitQuery& query, const program::Program& program) {
+  std::vector<query::Step> steps = query.steps;
+  std::vector<Relation> leaves = UnknownLeaves(query);
+  std::vector<Growth> growths;
+  for (uint32_t i = 0; i < steps.size(); ++i) {
+    query::Step& step = steps[i];
+    const Growth& growth = growths.emplace_back(
+        step.kind == StepKind::kLeaf ? GrowthOfLeaf(step, query.leaves[step.limit], program)
+                                     : GrowthOfStep(step, growths));
+    // Counts that the stream side makes are then read from a further leaf.
+    if (step.kind == StepKind::kReduce && growth.keeps_rows && !growth.constant) {
+      leaves.push_back(Evaluate(query::StepsLeadingTo(i, steps), leaves));
+      step = {.kind = StepKind::kLeaf, .columns = step.columns, .limit = std::ssize(leaves) - 1};
+    }
+    if (step.kind == StepKind::kLeaf) MakeCountsSmall(growth, leaves[step.limit]);
+  }
+  return Evaluate(query::StepsLeadingTo(steps.size() - 1, steps), std::move(leaves)).rows.empty();
+}
+
+}  // namespace needlepoint::bounds

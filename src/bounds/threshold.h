@@ -1,0 +1,14 @@
+// Tells the queries whose rows need traffic from those whose rows can come from its absence.
+#pragma once
+
+#include "bounds/split_query.h"
+#include "program/program.h"
+
+namespace needlepoint::bounds {
+
+// Whether the query has no rows while each of its counts and sums is 0 or 1. Only those are meant
+// that more packets cannot lower. So each row that it has on some of the switches stems from one
+// that has passed a threshold, whatever the other switches saw. `program` has the leaves' views.
+bool HasThreshold(const SplitQuery& query, const program::Program& program);
+
+}  // namespace needlepoint::bounds

@@ -1,0 +1,115 @@
+#include "fetch/second_pass.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/wire.h"
+
+namespace needlepoint::fetch {
+namespace {
+
+class TwoPassRun : public QueryRun {
+ public:
+  TwoPassRun(RunSetup setup, RunFactory create)
+      : setup_(std::move(setup)), create_(std::move(create)), first_(create_(setup_)) {}
+
+  int64_t Wanted(int64_t budget) override {
+    const int64_t wanted = first_->Wanted(budget);
+    second_asks_ = wanted == 0 && !first_->FallsShort() && PrepareSecond();
+    return second_asks_ ? second_->Wanted(budget) : wanted;
+  }
+
+  Demand Outlook() override {
+    const Demand demand = first_->Outlook();
+    return demand.round == 0 && PrepareSecond() ? second_->Outlook() : demand;
+  }
+
+  bool FallsShort() const override { return (second_asks_ ? second_ : first_)->FallsShort(); }
+
+  Round Next(int64_t grant) override {
+    if (!second_asks_) return first_->Next(grant);
+    Round round = second_->Next(grant);
+    for (uint32_t s = 0; s < round.asks.size(); ++s) {
+      for (const program::Ask& ask : round.asks[s]) own_asks_.insert(wire::Fingerprint(s, ask));
+    }
+    return round;
+  }
+
+  // An answer may rest on any that came before it, also to another run that shares these reads. So
+  // the first run takes them all, and the second, which has missed some, only its own.
+  void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
+              const std::vector<program::Section>& sections) override {
+    first_->Absorb(switch_index, asks, sections);
+    given_up_.erase(switch_index);
+    const auto is_own = [&](const program::Ask& ask) {
+      return own_asks_.contains(wire::Fingerprint(switch_index, ask));
+    };
+    if (second_ && !asks.empty() && std::ranges::all_of(asks, is_own))
+      second_->Absorb(switch_index, asks, sections);
+  }
+
+  void GiveUp(uint32_t switch_index) override {
+    given_up_.insert(switch_index);
+    first_->GiveUp(switch_index);
+    if (second_) second_->GiveUp(switch_index);
+  }
+
+  void Withdraw(uint32_t switch_index) override {
+    given_up_.erase(switch_index);
+    first_->Withdraw(switch_index);
+    if (second_ && !uneven_.contains(switch_index)) second_->Withdraw(switch_index);
+  }
+
+  size_t SliceCount() const override { return first_->SliceCount(); }
+
+  bool IsCostly() const override { return first_->IsCostly() || (second_ && second_->IsCostly()); }
+
+  Conclusion Finish(std::optional<query::Reason> stopped) override {
+    Conclusion conclusion = first_->Finish(stopped);
+    if (!PrepareSecond()) return conclusion;
+    Findings& findings = conclusion.findings;
+    Findings even = second_->Finish(stopped).findings;
+    findings.seen = std::move(even.seen);
+    if (findings.key != even.key) findings.key.reset();
+    if (!findings.stopped) findings.stopped = even.stopped;
+    findings.usage.rounds += even.usage.rounds;
+    return conclusion;
+  }
+
+ private:
+  // False if there is no call for a second run. That may find more uneven switches, and start anew.
+  bool PrepareSecond() {
+    const size_t known = uneven_.size();
+    for (const QueryRun* run : {first_.get(), second_.get()}) {
+      if (run != nullptr) uneven_.merge(run->UnevenSwitches());
+    }
+    if (uneven_.empty()) return false;
+    if (!has_threshold_) has_threshold_ = setup_.layouts[0].HasThreshold();
+    if (!*has_threshold_) return false;
+    if (second_ && uneven_.size() == known) return true;
+    own_asks_.clear();
+    second_ = create_(setup_);
+    for (const std::set<uint32_t>* switches : {&uneven_, &given_up_}) {
+      for (const uint32_t s : *switches) second_->GiveUp(s);
+    }
+    return true;
+  }
+
+  const RunSetup setup_;
+  const RunFactory create_;
+  const std::unique_ptr<QueryRun> first_;
+  std::unique_ptr<QueryRun> second_;
+  bool second_asks_ = false;     // The round that Wanted priced is the second run's.
+  std::set<uint64_t> own_asks_;  // Fingerprints of the second run's.
+  std::set<uint32_t> uneven_;
+  std::set<uint32_t> given_up_;
+  std::optional<bool> has_threshold_;
+};
+
+}  // namespace
+
+std::unique_ptr<QueryRun> WithSecondPass(RunSetup setup, RunFactory create) {
+  return std::make_unique<TwoPassRun>(std::move(setup), std::move(create));
+}
+
+}  // namespace needlepoint::fetch

@@ -1,0 +1,19 @@
+// A switch may count towards one of a query's leaves and not another, as when it has restarted and
+// lacks the previous window. The leaves then cannot be compared: all its traffic would look new.
+// What it has sent cannot be taken out of the sums again, so a second run leaves it out.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "fetch/query_run.h"
+
+namespace needlepoint::fetch {
+
+using RunFactory = std::function<std::unique_ptr<QueryRun>(const RunSetup&)>;
+
+// Runs the query, and then, if it has a threshold, again without any such switches. The second run
+// gives the findings' `seen` rows, and so the result's suspects. It has no say in rows or bounds.
+std::unique_ptr<QueryRun> WithSecondPass(RunSetup setup, RunFactory create);
+
+}  // namespace needlepoint::fetch

@@ -1,0 +1,73 @@
+#include "property/suspects.h"
+
+#include <algorithm>
+#include <set>
+
+#include "query/test_queries.h"
+#include "reference/evaluator.h"
+#include "reference/judge.h"
+
+namespace needlepoint::property {
+namespace {
+
+using KeySet = std::set<query::Row>;
+
+KeySet KeysIn(const std::vector<query::Row>& rows, const std::vector<query::Column>& columns) {
+  KeySet keys;
+  for (const query::Row& row : rows) keys.insert(reference::KeyOf(row, columns));
+  return keys;
+}
+
+query::Result TruthOn(std::vector<MemoryPacket> packets, const Trial& trial,
+                      const query::Query& query, Window window) {
+  Traffic traffic = MemoryTraffic(trial.topology, trial.config.window_length, std::move(packets));
+  traffic.timeline = {{trial.windows}};
+  return reference::EvaluateAll(traffic, {query}).value().at(window - trial.windows.first);
+}
+
+// A switch that restarted has reported the packets since, unless windows are compared.
+std::vector<MemoryPacket> Reported(const Trial& trial, const std::set<int>& lags, Window window) {
+  const Nanos length = trial.config.window_length;
+  std::vector<MemoryPacket> packets = trial.packets;
+  for (const int lag : lags) {
+    std::erase_if(packets, [&](const MemoryPacket& packet) {
+      const auto outage = trial.outages.find({packet.switch_index, window - lag});
+      return outage != trial.outages.end() &&
+             (outage->second != Outage::kRestarted || lags.size() > 1 ||
+              packet.time % length < length / 2);
+    });
+  }
+  return packets;
+}
+
+}  // namespace
+
+std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::Query& query,
+                                               const std::set<int>& lags,
+                                               const query::Result& result) {
+  const auto threshold = trial.thresholds.find(query.name);
+  const bool is_known = threshold != trial.thresholds.end();
+  const bool owes_all = is_known && threshold->second && trial.must_suspect && result.suspects;
+  if (!result.suspects_over_threshold && !owes_all) return std::nullopt;
+  const auto unless_rows = [&, certain = KeysIn(result.rows, result.columns)](const auto& rows) {
+    KeySet keys = KeysIn(rows, result.columns);
+    std::erase_if(keys, [&](const query::Row& key) { return certain.contains(key); });
+    return keys;
+  };
+  const KeySet suspected =
+      result.suspects_over_threshold ? unless_rows(*result.suspects) : KeySet{};
+  const KeySet reported =
+      unless_rows(TruthOn(Reported(trial, lags, result.window), trial, query, result.window).rows);
+  if (!std::ranges::includes(reported, suspected))
+    return "a suspect is no row on the switches that reported";
+  if (owes_all && suspected != reported) return "a row on the switches that reported is no suspect";
+  if (!is_known) return std::nullopt;
+  if (!threshold->second) return "it has suspects over a threshold, but no threshold";
+  const query::Result passed =
+      TruthOn(trial.packets, trial, query::CompileBody(*threshold->second), result.window);
+  if (!std::ranges::includes(KeysIn(passed.rows, passed.columns), suspected))
+    return "a suspect has not passed the threshold";
+  return std::nullopt;
+}
+
+}  // namespace needlepoint::property

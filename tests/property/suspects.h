@@ -1,0 +1,18 @@
+// Judges the suspects that can raise alerts.
+#pragma once
+
+#include <set>
+
+#include "property/trial.h"
+#include "query/result.h"
+
+namespace needlepoint::property {
+
+// `lags` are those of the windows that the query reads.
+// Suspects must be true rows on the switches that reported. Where the trial knows the query's
+// threshold, each must have passed it on all switches, and with ample limits none may be left out.
+std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::Query& query,
+                                               const std::set<int>& lags,
+                                               const query::Result& result);
+
+}  // namespace needlepoint::property

@@ -17,6 +17,8 @@ STEADY = [f"steady_{i}" for i in range(8)]
 ROWS = [{"ip.dst": "192.0.2.1", "syns": 50}, {"ip.dst": "198.51.100.7", "syns": 70}]
 FORM = {"start": "then", "labels": {}, "keys": ["ip.dst"]}
 TRUE = FORM | {"rows": ROWS}
+SUSPECTED = {"certainty": "suspected"}
+GIVEN_UP = SUSPECTED | {"reason": "no_longer_suspected"}
 
 
 def text_of(name, threshold=10):
@@ -98,9 +100,19 @@ class AlertsTest(unittest.TestCase):
 
     def faults_of(self, *events):
         fields = {"id": "a", "key": {"ip.dst": "192.0.2.1"}, "values": {"syns": 50}}
-        reasons = {"start": {}, "update": {}, "end": {"reason": "cleared"}}
-        events = [fields | {"event": kind, "window": w} | reasons[kind] for kind, w in events]
-        return " ".join(alerts.find_faults(events, self.results))
+        made = []
+        for kind, window, *changes in events:
+            event = fields | {"event": kind, "window": window, "certainty": "certain"}
+            if kind == "end":
+                event["reason"] = "cleared"
+            made.append(event | dict(*changes))
+        return " ".join(alerts.find_faults(made, self.results))
+
+    def suspect_in(self, *windows):
+        """A switch is missing throughout, and no key is in the rows."""
+        blind = self.results[2] | {"affected": [missing("a")], "suspects": []}
+        suspect = blind | {"suspects": ROWS[:1], "suspects_over_threshold": True}
+        self.results = {w: suspect if w in windows else blind for w in self.results}
 
     def test_each_event_comes_once_and_in_order(self):
         self.assertEqual(self.faults_of(("start", 1), ("end", 3)), "")
@@ -134,6 +146,33 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("may be in the answer", self.faults_of(("start", 1), ("end", 2)))
         self.results[2] = self.results[2] | {"affected": [missing("a")]}
         self.assertIn("may be in the answer", self.faults_of(("start", 1), ("end", 3)))
+
+    def test_a_suspected_key_needs_an_alert_and_no_other_gets_one(self):
+        self.suspect_in(1, 2, 3)
+        self.assertEqual(self.faults_of(("start", 1, SUSPECTED)), "")
+        self.assertIn("is suspected in 1, and has no alert", self.faults_of())
+        self.assertIn("has no row", self.faults_of(("start", 1)))
+        self.assertIn("has no row", self.faults_of(("start", 1, SUSPECTED), ("update", 2)))
+        self.results[1] = self.results[1] | {"suspects_over_threshold": False}
+        self.assertIn("has no row", self.faults_of(("start", 1, SUSPECTED)))
+
+    def test_a_suspected_alert_ends_once_it_is_not_suspected(self):
+        self.suspect_in(1)
+        start = ("start", 1, SUSPECTED)
+        self.assertEqual(self.faults_of(start, ("end", 3, GIVEN_UP)), "")
+        self.assertIn("lacks its end in 3", self.faults_of(start))
+        self.assertIn("while the key is suspected", self.faults_of(start, ("end", 2, GIVEN_UP)))
+
+    def test_a_row_makes_an_alert_certain_for_good(self):
+        row = self.results[1]
+        self.suspect_in(1, 3)
+        self.results[2] = row
+        start, update = ("start", 1, SUSPECTED), ("update", 2)
+        self.assertEqual(self.faults_of(start, update), "")
+        self.assertIn("has no alert that is certain", self.faults_of(start))
+        self.assertIn("after an event", self.faults_of(start, update, ("update", 3, SUSPECTED)))
+        given_up = ("end", 3, {"reason": "no_longer_suspected"})
+        self.assertIn("gives up an alert", self.faults_of(start, update, given_up))
 
 
 class CheckerTest(unittest.TestCase):

@@ -229,6 +229,25 @@ class LiveViewTest(PageTestCase):
         self.kill("stream", 0, 1)
         self.see("#alerts small", "n ≥ ")
 
+    def test_an_alert_is_suspected_until_the_missing_switch_is_back(self):
+        self.start_quiet()
+        self.kill("switch", 1)
+        text = """query busy {
+            let all = packets | reduce n = count() by ip.proto | filter n > 100;
+            let odd = packets | filter ip.ttl == 0 | reduce odd = count() by ip.proto;
+            all | left join odd on ip.proto | filter n > 2 * odd and ip.proto == 6 }"""
+        self.succeed("query", "add", self.write("busy.npq", text))
+        self.see("#alerts .badge", "suspected")
+        self.see("#alerts", "ip.proto 6")
+        self.see("#events .badge", "start suspected")
+        self.see("#tiles", "1 suspected")
+        self.assertNotIn("≥", self.texts("#alerts")[0])
+        self.screenshot("suspected.png")
+        self.succeed("up")
+        self.see("#events .badge", "update start suspected")
+        eventually(lambda: "suspected" not in self.texts("#alerts")[0])
+        self.see("#alerts", "ip.proto 6")
+
     def test_hidden_tabs_leave_the_browser_its_connections(self):
         self.start_quiet()
         address = self.browser.current_url

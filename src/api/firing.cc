@@ -7,6 +7,8 @@ class LatestResult {
  public:
   explicit LatestResult(delivery::ResultView result) : result_(std::move(result)) {
     for (const Json& row : result_.rows()) rows_.emplace(result_.KeyOf(row).dump(), &row);
+    for (const Json& row : result_.SuspectsOverThreshold())
+      suspects_.emplace(result_.KeyOf(row).dump(), &row);
   }
 
   Json Of(const std::string& key, const delivery::Alert& alert) const {
@@ -16,18 +18,23 @@ class LatestResult {
     const auto row = rows_.find(key);
     const bool found = row != rows_.end();
     const bool exact = !covered_.Contains(columns);
+    const auto suspect = suspects_.find(key);
+    const bool suspected = !found && !exact && suspect != suspects_.end();
     return {{"window", window},
             {"answer", found   ? "present"
                        : exact ? "absent"
                                : "unknown"},
             {"exact", exact},
-            {"values", found ? result_.ValuesOf(*row->second) : Json()}};
+            {"suspected", suspected},
+            {"values",
+             found || suspected ? result_.ValuesOf(*(found ? row : suspect)->second) : Json()}};
   }
 
  private:
   const delivery::ResultView result_;
   const delivery::CoveredKeys covered_{result_};
-  std::map<std::string, const Json*> rows_;  // By key.
+  std::map<std::string, const Json*> rows_;  // By key, like the next.
+  std::map<std::string, const Json*> suspects_;
 };
 
 }  // namespace

@@ -188,10 +188,16 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   }
   if (alerts != nullptr) {
     int64_t firing = 0;
+    int64_t suspected = 0;
     for (const auto& [name, query] : *alerts) {
-      firing += std::ranges::count_if(query.by_key, [](const auto& a) { return a.second.started; });
+      for (const auto& [key, alert] : query.by_key) {
+        firing += alert.started ? 1 : 0;
+        suspected += alert.started && alert.suspected ? 1 : 0;
+      }
     }
     out.Add("alerts_firing", "Alerts that have started and not ended.", firing);
+    out.Add("alerts_suspected", "Firing alerts that are only suspected, as a switch is missing.",
+            suspected);
   }
   return std::move(out).Format();
 }

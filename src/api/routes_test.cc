@@ -50,6 +50,26 @@ TEST_F(RoutesTest, ManyAlertsAreUnpackedOffTheEventLoop) {
   EXPECT_THAT(metrics, HasSubstr("needlepoint_alerts_firing 1000\n"));
 }
 
+TEST_F(RoutesTest, ASuspectedAlertIsListedAndCountedAsSuch) {
+  query::Result result = control::TestResult("q", kFirst + 1, {{"192.0.2.7", 900}}, {"0.0.0.0/0"});
+  result.suspects = control::TestResult("q", 0, {{"192.0.2.7", 900}, {"192.0.2.8", 800}}).rows;
+  result.suspects_over_threshold = true;
+  time_.RunUntil((result.window + 1) * kLength);
+  control::PutResults(database_, {result}, result.window);
+  time_.RunFor(2 * control::kBeat);
+  const std::string& metrics = Get("/metrics");
+  const std::string& listed = Get("/v1/alerts");
+  time_.RunFor(kSecond);
+  EXPECT_THAT(metrics, HasSubstr("needlepoint_alerts_firing 2\n"));
+  EXPECT_THAT(metrics, HasSubstr("needlepoint_alerts_suspected 1\n"));
+  const Json alerts = Json::parse(listed)["alerts"];
+  EXPECT_EQ(alerts[0]["certainty"], "certain");
+  EXPECT_EQ(alerts[0]["latest"]["suspected"], false);
+  EXPECT_EQ(alerts[1]["certainty"], "suspected");
+  EXPECT_EQ(alerts[1]["latest"]["suspected"], true);
+  EXPECT_EQ(alerts[1]["latest"]["values"]["n"], 800);
+}
+
 TEST_F(RoutesTest, ManyReadersOfAlertsShareTheWork) {
   Commit(kFirst + 1, {{"192.0.2.7", 1'000}});
   environment().SetOffloadTime(100 * kMillisecond);

@@ -56,7 +56,7 @@ std::string AffectedText(const Json& entry) {
 
 std::string SuspectsText(const Json& parent) {
   if (parent.value("suspects", Json()).empty()) return "";
-  return "  on the data seen:\n" + RowsText(parent["suspects"]);
+  return "  on the switches that reported:\n" + RowsText(parent["suspects"]);
 }
 
 }  // namespace
@@ -91,10 +91,11 @@ std::string ResultText(const Json& result) {
 }
 
 std::string EventText(const Json& event) {
+  const char* remark = event.value("certainty", "") == "suspected" ? " (suspected)"
+                       : event.value("exact", true)                ? ""
+                                                                   : " (lower bounds)";
   const std::string detail =
-      event.contains("reason")
-          ? Plain(event["reason"])
-          : Pairs(event.at("values")) + (event.value("exact", true) ? "" : " (lower bounds)");
+      event.contains("reason") ? Plain(event["reason"]) : Pairs(event.at("values")) + remark;
   return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
                                Plain(event.at("event")), Plain(event.at("query")),
                                Pairs(event.at("key")), detail, Plain(event.at("id")))) +

@@ -19,5 +19,13 @@ TEST(ResultTextTest, ShowsTheLargestRowsFirstAndNoControlCharacters) {
             "  switch_missing: any key, with n=0..; missing ams-1\n");
 }
 
+TEST(ResultTextTest, AnEventSaysWhenItIsOnlySuspected) {
+  auto event = nlohmann::ordered_json::parse(R"({"event": "start", "start": "T", "id": "a1",
+    "query": "q", "key": {"port": 80}, "values": {"n": 5}, "exact": false})");
+  EXPECT_EQ(EventText(event), "T  start   q  port=80  n=5 (lower bounds)  [a1]\n");
+  event["certainty"] = "suspected";
+  EXPECT_EQ(EventText(event), "T  start   q  port=80  n=5 (suspected)  [a1]\n");
+}
+
 }  // namespace
 }  // namespace needlepoint::cli

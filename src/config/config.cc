@@ -74,6 +74,7 @@ std::vector<Setting> Settings(Config& c) {
       {"alerts", "batch_webhooks", &c.batch_webhooks},
       {"alerts", "start_hold", Duration{{&c.alert_start_hold, 0, 24 * kHour}}},
       {"alerts", "end_hold", Duration{{&c.alert_end_hold, 0, 24 * kHour}}},
+      {"alerts", "suspected", &c.suspected_alerts},
   };
 }
 

@@ -72,6 +72,7 @@ struct Config {
   std::vector<std::string> batch_webhooks;  // Take arrays of events.
   Nanos alert_start_hold = 0;
   Nanos alert_end_hold = 6 * kSecond;
+  bool suspected_alerts = true;
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

@@ -22,9 +22,10 @@ std::string StartTimeOf(const Config& config, Window window) {
 std::string MembersOf(const Config& config, const std::string& query, const QueryAlerts& alerts,
                       const std::string& key, const Alert& alert) {
   return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-                     R"("exact":{},"since_window":{},"since":"{}")",
+                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}")",
                      wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
-                     alerts.labels, key, alert.values, alert.exact, alert.since,
+                     alerts.labels, key, alert.values, alert.exact,
+                     alert.suspected ? "suspected" : "certain", alert.since,
                      StartTimeOf(config, alert.since));
 }
 
@@ -45,6 +46,12 @@ bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::st
   return result.KeyOf(columns) == columns && covered.Contains(columns);
 }
 
+// What one result says of a key that is in its rows, or suspected.
+struct Sighting {
+  Json values;
+  bool suspected = false;
+};
+
 // One query's step over one window.
 class Step {
  public:
@@ -52,18 +59,19 @@ class Step {
       : config_(config), query_(query), window_(window), alerts_(alerts) {}
 
   void Take(const ResultView& result) {
-    std::map<std::string, Json> present = Present(result);
+    if (result.rows().empty() && result.SuspectsOverThreshold().empty() && alerts_.by_key.empty())
+      return;
+    const CoveredKeys covered(result);
+    std::map<std::string, Sighting> present = Present(result, covered);
     if (present.contains(kOverflowKey)) {
       // Keys that only wait in doubt make way for those that are in the rows.
       std::erase_if(alerts_.by_key, [&](const auto& entry) {
         return !entry.second.started && !present.contains(entry.first);
       });
-      present = Present(result);
+      present = Present(result, covered);
     }
     bytes_ = KeptBytes();
-    if (present.empty() && alerts_.by_key.empty()) return;
-    const CoveredKeys covered(result);
-    for (const auto& [key, values] : present) See(key, values, !InDoubt(result, covered, key));
+    for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
     DropIf([&](const std::string& key, Alert& alert) {
       return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
     });
@@ -99,57 +107,70 @@ class Step {
     return bytes;
   }
 
-  // Keys that already have an alert keep it; new ones get what room is left.
-  std::map<std::string, Json> Present(const ResultView& result) const {
+  // Keys that already have an alert keep it; new ones get what room is left, rows before suspects.
+  std::map<std::string, Sighting> Present(const ResultView& result,
+                                          const CoveredKeys& covered) const {
     size_t count = alerts_.by_key.size();
     size_t bytes = KeptBytes();
-    std::map<std::string, Json> present;
-    int64_t left_out = 0;
-    for (const Json& row : result.rows()) {
-      std::string key = result.KeyOf(row).dump();
-      if (!alerts_.by_key.contains(key) && !present.contains(key)) {
-        bytes += row.dump().size();
-        if (++count > kMaxAlertsPerQuery || bytes > kMaxAlertBytesPerQuery) {
-          ++left_out;
-          continue;
+    std::map<std::string, Sighting> present;
+    const auto take = [&](const Json& rows, bool suspected) {
+      int64_t left_out = 0;
+      for (const Json& row : rows) {
+        const Json columns = result.KeyOf(row);
+        if (suspected && !covered.Contains(columns)) continue;
+        std::string key = columns.dump();
+        if (!alerts_.by_key.contains(key) && !present.contains(key)) {
+          bytes += row.dump().size();
+          if (++count > kMaxAlertsPerQuery || bytes > kMaxAlertBytesPerQuery) {
+            ++left_out;
+            continue;
+          }
         }
+        present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
       }
-      present.emplace(std::move(key), result.ValuesOf(row));
-    }
-    if (left_out > 0) present[kOverflowKey] = {{"rows_without_alert", left_out}};
+      if (left_out > 0)
+        present.emplace(kOverflowKey, Sighting{{{"rows_without_alert", left_out}}, suspected});
+    };
+    take(result.rows(), false);
+    if (config_.suspected_alerts) take(result.SuspectsOverThreshold(), true);
     return present;
   }
 
-  void See(const std::string& key, const Json& values, bool exact) {
+  void See(const std::string& key, const Sighting& sighting, bool exact) {
     const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
     Alert& alert = entry->second;
     alert.absent_since = kNever;
-    const bool due = alert.started ? Doubled(alert.values, values) ||
+    // An alert that has been announced as certain stays so, and takes its values only from rows.
+    if (alert.started && !alert.suspected && sighting.suspected) return;
+    const bool confirmed =
+        std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
+    const bool due = alert.started ? confirmed || Doubled(alert.values, sighting.values) ||
                                          Span(alert.announced) > kAlertReminderInterval
                                    : Span(alert.since) >= config_.alert_start_hold;
     if (!due && !added) return;
-    std::string text = values.dump();
+    std::string text = sighting.values.dump();
     const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
     if (added || bytes <= kMaxGrownBytes) {
       bytes_ = bytes;
       alert.values = std::move(text);
       alert.exact = exact;
-    } else if (alert.started) {
+    } else if (alert.started && !confirmed) {
       return;
     }
     if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
   }
 
-  // True if the alert is over.
+  // True if the alert is over. Doubt does not keep up a suspected one, or it would last as long as
+  // any switch is missing.
   bool Miss(const std::string& key, Alert& alert, bool in_doubt) {
-    if (in_doubt) {
+    if (in_doubt && !alert.suspected) {
       alert.absent_since = kNever;
       return false;
     }
     if (!alert.started) return true;
     alert.absent_since = std::min(alert.absent_since, window_);
     if (Span(alert.absent_since) < config_.alert_end_hold) return false;
-    Emit("end", key, alert, "cleared");
+    Emit("end", key, alert, alert.suspected ? "no_longer_suspected" : "cleared");
     return true;
   }
 

@@ -20,9 +20,10 @@ struct Alert {
   Window since = 0;              // The first window that had the key.
   Window announced = 0;          // Of its latest event.
   bool started = false;          // Or else it is waiting out the start hold.
-  Window absent_since = kNever;  // The first of an unbroken run of windows certainly without it.
+  Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
   std::string values;            // As of its latest event.
   bool exact = false;            // Or else those are lower bounds.
+  bool suspected = false;        // Its key has not yet been in the rows.
   bool operator==(const Alert&) const = default;
 };
 
@@ -35,7 +36,7 @@ struct QueryAlerts {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
-                                                values, exact)
+                                                values, exact, suspected)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.

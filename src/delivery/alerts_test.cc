@@ -18,9 +18,18 @@ ResultView View(const query::Result& result) {
   return ResultView::Parse(query::FormatResult(result)).value();
 }
 
+// A switch is missing, so every key is in doubt.
+query::Result WithSuspects(Window window, const std::map<std::string, int64_t>& suspects) {
+  query::Result result = control::TestResult("q", window, {}, {"0.0.0.0/0"});
+  result.suspects = control::TestResult("q", window, suspects).rows;
+  result.suspects_over_threshold = true;
+  return result;
+}
+
 class AlertRulesTest : public testing::Test {
  protected:
-  // One window a letter: Present, Doubled, absent (.), or covered by `affected` (?).
+  // One window a letter: Present, Doubled, absent (.), covered by `affected` (?), Suspected, or
+  // suspected at twice the value (2).
   std::vector<std::string> Play(std::string_view script) {
     std::vector<std::string> story;
     for (Window window = 0; window < std::ssize(script); ++window) {
@@ -29,9 +38,13 @@ class AlertRulesTest : public testing::Test {
       if (script[window] == 'D') result = control::TestResult("q", window, {{"192.0.2.7", 2'000}});
       if (script[window] == '?') result = control::TestResult("q", window, {}, {"192.0.2.0/24"});
       if (script[window] == '.') result = control::TestResult("q", window, {}, {"198.51.100.0/24"});
+      if (script[window] == 'S') result = WithSuspects(window, kFlood);
+      if (script[window] == '2') result = WithSuspects(window, {{"192.0.2.7", 2'000}});
       for (const std::string& line : AdvanceAlerts(config_, "q", window, View(result), alerts_)) {
         const Json event = Json::parse(line);
         story.push_back(fmt::format("{} {}", event["event"].get<std::string>(), window));
+        if (event["certainty"] != "certain") story.back() += " " + event.value("certainty", "");
+        last_event_ = event;
         ids_.insert(event["id"]);
       }
     }
@@ -41,6 +54,7 @@ class AlertRulesTest : public testing::Test {
   Config config_;
   QueryAlerts alerts_;
   std::set<std::string> ids_;
+  Json last_event_;
 };
 
 TEST_F(AlertRulesTest, OneIdCarriesAFloodThroughAShortLull) {
@@ -56,6 +70,55 @@ TEST_F(AlertRulesTest, ASecondFloodHasItsOwnId) {
 
 TEST_F(AlertRulesTest, ACoveredKeyNeverEndsItsAlert) {
   EXPECT_THAT(Play("P.?????.?.."), ElementsAre("start 0", "end 10"));
+}
+
+TEST_F(AlertRulesTest, ASuspectedAlertBecomesCertainAndStaysSo) {
+  EXPECT_THAT(Play("?SS2PP2???S.."),
+              ElementsAre("start 1 suspected", "update 3 suspected", "update 4", "end 12"));
+  EXPECT_EQ(ids_.size(), 1);
+  EXPECT_EQ(last_event_["reason"], "cleared");
+}
+
+TEST_F(AlertRulesTest, ASuspectedAlertEndsThoughItsKeyStaysInDoubt) {
+  EXPECT_THAT(Play("S?S??"), ElementsAre("start 0 suspected", "end 4 suspected"));
+  EXPECT_EQ(last_event_["reason"], "no_longer_suspected");
+  EXPECT_EQ(alerts_, QueryAlerts{});
+}
+
+TEST_F(AlertRulesTest, ASuspectedKeyWaitsOutTheStartHoldWithoutABreak) {
+  config_.alert_start_hold = 9 * kSecond;
+  EXPECT_THAT(Play("SS?SPS"), ElementsAre("start 5 suspected"));
+}
+
+TEST_F(AlertRulesTest, SuspectedAlertsCanBeTurnedOff) {
+  config_.suspected_alerts = false;
+  EXPECT_THAT(Play("SSP"), ElementsAre("start 2"));
+}
+
+TEST_F(AlertRulesTest, ASuspectRaisesNoneWithoutAThresholdOrIfItIsRuledOut) {
+  query::Result result = WithSuspects(0, kFlood);
+  result.suspects_over_threshold = false;
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 0, View(result), alerts_), IsEmpty());
+  result = WithSuspects(1, kFlood);
+  result.affected[0].keys["ip.dst"] = Value(*ParsePrefix("198.51.100.0/24"));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_), IsEmpty());
+}
+
+TEST_F(AlertRulesTest, RowsGetTheirPlacesBeforeSuspects) {
+  query::Result result = WithSuspects(0, {});
+  for (uint32_t i = 0; i < kMaxAlertsPerQuery + 7; ++i)
+    result.suspects->push_back({Prefix::V4(i), 1});
+  result.rows = {result.suspects->back()};
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  EXPECT_FALSE(alerts_.by_key.at(R"({"ip.dst":"0.0.3.238"})").suspected);
+  EXPECT_TRUE(alerts_.by_key.at("null").suspected);
+  EXPECT_EQ(alerts_.by_key.at("null").values, R"({"rows_without_alert":7})");
+}
+
+TEST_F(AlertRulesTest, AnAlertThatAnEarlierReleaseStoredIsCertain) {
+  alerts_ = nlohmann::json::parse(R"({"version": 1, "labels": "{}", "by_key": {
+      "{\"ip.dst\":\"192.0.2.7\"}": {"since": 0, "started": true, "values": "{}"}}})");
+  EXPECT_THAT(Play("???S.."), ElementsAre("end 5"));
 }
 
 TEST_F(AlertRulesTest, AnAlertEndsUnderADegradedVersionWithOtherKeys) {

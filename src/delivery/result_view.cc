@@ -12,6 +12,8 @@
 namespace needlepoint::delivery {
 namespace {
 
+constexpr const char* kOverThreshold = "suspects_over_threshold";
+
 std::optional<Prefix> AsPrefix(const Json& value) {
   return value.is_string() ? ParsePrefix(value.get_ref<const std::string&>()) : std::nullopt;
 }
@@ -97,10 +99,16 @@ absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
     return json.contains(name) && json[name].is_array() && std::ranges::all_of(json[name], test);
   };
   if (!all("keys", std::mem_fn(&Json::is_string)) || !all("rows", std::mem_fn(&Json::is_object)) ||
-      !all("affected", [](const Json& entry) { return entry.contains("keys"); })) {
+      !all("affected", [](const Json& entry) { return entry.contains("keys"); }) ||
+      (json.contains(kOverThreshold) && !all("suspects", std::mem_fn(&Json::is_object)))) {
     return absl::DataLossError("a stored result is damaged");
   }
   return ResultView(std::move(json));
+}
+
+const Json& ResultView::SuspectsOverThreshold() const {
+  static const Json kNone = Json::array();
+  return json_.value(kOverThreshold, Json()) == true ? json_["suspects"] : kNone;
 }
 
 Json ResultView::KeyOf(const Json& row) const {

@@ -23,6 +23,8 @@ class ResultView {
 
   const Json& json() const { return json_; }
   const Json& rows() const { return json_["rows"]; }
+  // The suspects, if they have passed a threshold. Some may be rows, or be ruled out.
+  const Json& SuspectsOverThreshold() const;
   bool exact() const { return json_["affected"].empty(); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;

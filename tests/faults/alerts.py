@@ -16,8 +16,21 @@ class _Rows:
         self.raises_alerts = result["labels"].get("alerts") != "off"
         self._columns = result["keys"]
         self._affected = result["affected"]
-        self.by_key = {frozenset((c, r[c]) for c in self._columns): r for r in result["rows"]}
+        self.by_key = self._by_key(result["rows"])
         self.keys = self.by_key.keys()
+        suspects = self._by_key(result["suspects"] if result.get("suspects_over_threshold") else [])
+        self.suspected = {
+            key: row
+            for key, row in suspects.items()
+            if key not in self.keys and self.may_hold(dict(key))
+        }
+
+    def _by_key(self, rows):
+        return {frozenset((c, row[c]) for c in self._columns): row for row in rows}
+
+    def rows_for(self, event):
+        """By key: the rows that can cause an event of this certainty."""
+        return self.suspected if _is_suspected(event) else self.by_key
 
     @functools.cached_property
     def _cover(self):
@@ -46,8 +59,11 @@ def find_faults(events, results):
             if why := _advance(firing, event) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
         if window in rows and rows[window].raises_alerts and None not in firing:
-            for key in rows[window].keys - firing.keys():
-                yield f"{dict(key)} is in the rows of {window}, and has no alert"
+            certain = {key for key, event in firing.items() if not _is_suspected(event)}
+            for key in rows[window].keys - certain:
+                yield f"{dict(key)} is in the rows of {window}, and has no alert that is certain"
+            for key in rows[window].suspected.keys() - firing.keys():
+                yield f"{dict(key)} is suspected in {window}, and has no alert"
         for key, event in firing.items():
             if key is not None and window in rows and (kind := _overdue(event, window, rows)):
                 yield f"{dict(key)} lacks its {kind} in {window}"
@@ -56,14 +72,20 @@ def find_faults(events, results):
 def _overdue(latest, window, rows):
     """The kind of event that should have followed `latest` by this window, if any."""
     held = range(window - END_HOLD_WINDOWS + 1, window + 1)
-    if all(w in rows and not rows[w].may_hold(latest["key"]) for w in held):
+    if all(w in rows and not _keeps_alive(rows[w], latest) for w in held):
         return "end"
-    row = rows[window].by_key.get(_key_of(latest))
+    row = rows[window].rows_for(latest).get(_key_of(latest))
     if row is None or latest["window"] == window:
         return None
     values = [(old, row.get(column)) for column, old in latest["values"].items()]
     doubled = any(type(old) is type(new) is int and 0 < 2 * old <= new for old, new in values)
     return "update" if doubled or window - latest["window"] > UPDATE_GAP_WINDOWS else None
+
+
+def _keeps_alive(rows, event):
+    if _is_suspected(event):
+        return _key_of(event) in rows.suspected or _key_of(event) in rows.keys
+    return rows.may_hold(event["key"])
 
 
 def _advance(firing, event):
@@ -73,6 +95,8 @@ def _advance(firing, event):
             return "follows no end"
     elif key not in firing or firing[key]["id"] != event["id"]:
         return "follows no start"
+    elif _is_suspected(event) and not _is_suspected(firing[key]):
+        return "is suspected, after an event that was certain"
     firing[key] = event
     if event["event"] == "end":
         del firing[key]
@@ -83,12 +107,21 @@ def _lacks_cause(event, rows):
     key, window = _key_of(event), event["window"]
     if key is None or window not in rows:
         return None
-    if event["event"] == "start" and key not in rows[window].keys:
+    if event["event"] != "end" and key not in rows[window].rows_for(event):
         return "has no row"
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
     if event.get("reason") == "cleared" and any(rows[w].may_hold(event["key"]) for w in held):
         return "comes while the key may be in the answer"
+    if event.get("reason") == "no_longer_suspected":
+        if not _is_suspected(event):
+            return "gives up an alert that was certain"
+        if any(_keeps_alive(rows[w], event) for w in held):
+            return "comes while the key is suspected"
     return None
+
+
+def _is_suspected(event):
+    return event["certainty"] == "suspected"
 
 
 def _key_of(event):

@@ -18,18 +18,26 @@ const KEY = {
   title: "Key",
   cell: (alert) => (alert.key ? code(pairsText(alert.key, keyText)) : "too many keys to list"),
 };
-const valuesText = ({ values, exact }) => pairsText(values, exact === false ? atLeastText : valueText);
+export const isSuspected = ({ certainty }) => certainty === "suspected";
+const suspectedMark = (alert) => isSuspected(alert) && [" ", badge("degraded", "suspected")];
+
+// A suspected key's values are those of the switches that reported, so they bound nothing.
+function valuesText(known) {
+  const isLowerBound = known.exact === false && !isSuspected(known) && !known.suspected;
+  return pairsText(known.values, isLowerBound ? atLeastText : valueText);
+}
 const VALUES = { title: "Values", cell: valuesText };
 
 // An event has the values of its own window, but a firing alert should show the latest.
 function latestValues(alert, status) {
   const { latest } = alert;
-  if (latest?.answer === "present" && !status.health.results_stopped) return valuesText(latest);
+  const isCurrent = latest?.answer === "present" || (latest?.suspected && isSuspected(alert));
+  if (isCurrent && !status.health.results_stopped) return valuesText(latest);
   const [known, window] = latest?.values ? [latest, latest.window] : [alert, alert.values_window];
   const now = { absent: badge("plain", "ending"), unknown: badge("degraded", "in doubt") };
   const before = Object.keys(known.values ?? {}).length > 0;
   return [
-    now[latest?.answer],
+    now[isSuspected(alert) && latest && !isCurrent ? "absent" : latest?.answer],
     before && html("small", {}, `${valuesText(known)} at ${windowStart(window, status)}`),
   ];
 }
@@ -44,8 +52,9 @@ function fewOfEach(alerts) {
 }
 
 export function alertsView(alerts, status) {
+  const since = (alert) => badge(isSuspected(alert) ? "degraded" : "alarm", timeOfDay(alert.since));
   const columns = [
-    { title: "Since", cell: ({ since }) => since && badge("alarm", timeOfDay(since)) },
+    { title: "Since", cell: (alert) => alert.since && [since(alert), suspectedMark(alert)] },
     { title: "Query", cell: (alert) => queryLink(alert.query) },
     { ...KEY, cell: (alert) => (alert.more ? `and ${whole(alert.more)} more` : KEY.cell(alert)) },
     { title: "Latest values", cell: (alert) => !alert.more && latestValues(alert, status) },
@@ -56,6 +65,8 @@ export function alertsView(alerts, status) {
   return [
     isBlind && note("Results are missing, so alerts may neither start nor end."),
     table(columns, fewOfEach(newestFirst), { empty: !isBlind && "No alert is firing." }),
+    alerts.some(isSuspected) &&
+      note("A switch is missing, so a suspected alert and its values rest on the others."),
   ];
 }
 
@@ -91,7 +102,7 @@ export class EventLog {
   view() {
     const columns = [
       { title: "Window", cell: (event) => timeOfDay(event.start) },
-      { title: "Event", cell: ({ event }) => badge(EVENT_TONES[event], event) },
+      { title: "Event", cell: (one) => [badge(EVENT_TONES[one.event], one.event), suspectedMark(one)] },
       { title: "Query", cell: ({ query, window }) => queryLink(query, { window }) },
       KEY,
       VALUES,

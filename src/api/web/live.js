@@ -1,6 +1,6 @@
 // The main view: health, load, alerts, the queries, and one query in detail.
 
-import { alertsView, EventLog } from "./alerts.js";
+import { alertsView, EventLog, isSuspected } from "./alerts.js";
 import { get } from "./api.js";
 import { byId, render } from "./dom.js";
 import { counted, duration, percent, short, whole, windowStart } from "./format.js";
@@ -18,6 +18,7 @@ function tiles(status, { timeline, alerts, queries: running }) {
   // Nodes may still be reporting on the latest window.
   const load = queries.running && (loads.get(timeline.last - 1) ?? loads.get(timeline.last) ?? 0);
   const firing = new Set(alerts.map((alert) => alert.query)).size;
+  const suspected = alerts.filter(isSuspected).length;
   if (status.health.results_stopped) {
     const latest = results.window > 0 ? `the latest is of ${windowStart(results.window, status)}` : "";
     return [
@@ -27,7 +28,8 @@ function tiles(status, { timeline, alerts, queries: running }) {
   }
   return [
     tile("Alerts firing", whole(alerts.length),
-      `in ${whole(firing)} of ${counted(queries.running, "query", "queries")}`,
+      `in ${whole(firing)} of ${counted(queries.running, "query", "queries")}` +
+        (suspected > 0 ? `; ${whole(suspected)} suspected` : ""),
       alerts.length > 0 ? "alarm" : ""),
     tile("Exact results", percent(exact, all), `${whole(exact)} of the last ${whole(all)}`,
       exact < all ? "degraded" : "exact"),

@@ -81,7 +81,7 @@ function resultView(result) {
       affectedTable(result.affected, needed),
     ],
     result.suspects?.length > 0 && [
-      heading("Suspects", "the answer on the data seen"),
+      heading("Suspects", "the answer on the switches that reported"),
       rowsTable(result.suspects, result),
     ],
     result.drained?.length > 0 && note(`Drained: ${result.drained.join(", ")}`),

@@ -242,12 +242,16 @@ int64_t Findings::Tuples() const {
 }
 
 void Abridge(Findings& part, int64_t max_tuples) {
-  const int64_t relations = part.missing.empty() ? 1 : 2;
-  const auto rows = static_cast<size_t>(std::max<int64_t>(1, (max_tuples - 1) / relations));
-  if (std::max(part.seen.size(), part.bounded.size()) > rows) part.stopped = Reason::kThrottled;
-  MergeExcess(part.seen, rows);
-  MergeExcess(part.bounded, rows);
-  const int64_t left = max_tuples - 1 - std::ssize(part.seen) - std::ssize(part.bounded);
+  const int64_t room = max_tuples - 1;
+  // Each list of rows has half of the room, and what the other leaves.
+  const auto cut = [&](std::vector<bounds::Row>& rows, const std::vector<bounds::Row>& other) {
+    const int64_t most = std::max({int64_t{1}, room / 2, room - std::ssize(other)});
+    if (std::ssize(rows) > most) part.stopped = Reason::kThrottled;
+    MergeExcess(rows, most);
+  };
+  cut(part.seen, part.bounded);
+  cut(part.bounded, part.seen);
+  const int64_t left = room - std::ssize(part.seen) - std::ssize(part.bounded);
   for (program::Focus& focus : part.focus) {
     const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
     if (focus.skips && std::ssize(*focus.skips) > share) focus.skips->resize(share);

@@ -205,6 +205,17 @@ TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {
   EXPECT_TRUE(all.affected.empty());
 }
 
+TEST(Parts, FindingsThatFitAreNotAbridgedThoughASwitchIsMissing) {
+  const bounds::Row row{.cells = {bounds::Bound::Of(int64_t{7})}};
+  Findings part{.seen = {row}, .missing = {0}, .bounded = {row, row, row}};
+  Abridge(part, part.Tuples());
+  EXPECT_EQ(part.bounded.size(), 3);
+  EXPECT_EQ(part.stopped, std::nullopt);
+  Abridge(part, 4);
+  EXPECT_EQ(part.seen.size(), 1);
+  EXPECT_EQ(part.bounded.size(), 2);
+}
+
 // Each switch sees 16,000 spoofed sources, a few of them more than once.
 TEST(Parts, ATopListInAFloodTakesFewRoundsIfItHasTheTuples) {
   constexpr uint32_t kSources = 16'000;

@@ -4,11 +4,10 @@
 #include <deque>
 #include <map>
 
-#include "emulator/answer.h"
 #include "emulator/cut_packets.h"
 #include "emulator/kernel.h"
 #include "emulator/mirror_rate.h"
-#include "emulator/taps.h"
+#include "emulator/sharing_plane.h"
 #include "program/resources.h"
 
 namespace needlepoint::emulator {
@@ -17,71 +16,7 @@ namespace {
 constexpr int64_t kMostPayloadBytes = int64_t{1} << 31;  // Spills hold 32-bit offsets.
 constexpr size_t kMostFocusWaiting = 1 << 16;
 
-class SealedWindow final : public Snapshot {
- public:
-  SealedWindow(std::shared_ptr<const ProgramLayout> layout, std::vector<SealedTable> tables,
-               std::vector<bool> partial, std::vector<double> slot_read_times)
-      : layout_(std::move(layout)),
-        tables_(std::make_move_iterator(tables.begin()), std::make_move_iterator(tables.end())),
-        partial_(std::move(partial)),
-        slot_read_times_(std::move(slot_read_times)) {}
-
-  std::optional<program::Section> Answer(const program::Ask& ask) override {
-    const auto found = layout_->views.find(ask.view);
-    if (found == layout_->views.end())
-      return program::Section{.state = program::Section::State::kUnknown};
-    const program::View& view = *found->second;
-    std::optional<SealedTable>& table = tables_[view.table];
-    if (!table) return program::Section{.state = program::Section::State::kUnknown};
-    program::Section section = AnswerAsk(ask, view, *table, layout_->names);
-    if (partial_[view.table] && section.state == program::Section::State::kComplete) {
-      section.state = program::Section::State::kPartial;
-    }
-    if (section.Tuples() == 0) return std::nullopt;
-    return section;
-  }
-
-  std::vector<RegisterRun> TotalsOf(uint64_t id) const override {
-    const auto found = layout_->views.find(id);
-    if (found == layout_->views.end()) return {};
-    const program::View& view = *found->second;
-    const std::optional<SealedTable>& table = tables_[view.table];
-    if (!table) return {};
-    std::vector<RegisterRun> runs;
-    for (const uint32_t index : view.regions) {
-      const RegionLayout& region = table->refinement().regions()[index];
-      const double time = slot_read_times_[view.table] * (region.cells + region.pins);
-      runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
-    }
-    return runs;
-  }
-
-  void MarkPartial() override { partial_.assign(tables_.size(), true); }
-
-  int64_t LargestTableBytes() const override {
-    return tables_.empty() ? 0 : BytesOf(*std::ranges::max_element(tables_, {}, BytesOf));
-  }
-
-  void DropLargestTable() override { std::ranges::max_element(tables_, {}, BytesOf)->reset(); }
-
-  int64_t Bytes() const override {
-    int64_t bytes = sizeof(*this);
-    for (const auto& table : tables_) bytes += BytesOf(table);
-    return bytes;
-  }
-
- private:
-  static int64_t BytesOf(const std::optional<SealedTable>& table) {
-    return table ? table->Bytes() : 0;
-  }
-
-  std::shared_ptr<const ProgramLayout> layout_;
-  std::vector<std::optional<SealedTable>> tables_;
-  std::vector<bool> partial_;  // By table, like the next.
-  std::vector<double> slot_read_times_;
-};
-
-class Emulator final : public DataPlane {
+class Emulator final : public SharingPlane {
  public:
   Emulator(const SwitchLimits& limits, Nanos window_length, Topology topology,
            uint32_t switch_index, int workers)
@@ -124,17 +59,20 @@ class Emulator final : public DataPlane {
   void Begin(Window window) override {
     Prepare();
     writes_left_.reset();
-    window_ = window;
     if (prepared_ != nullptr) Load(std::exchange(prepared_, nullptr));
-    spill_pool_ = layout_->program->spill_pool;
-    for (size_t t = 0; t < states_.size(); ++t)
-      states_[t].Begin(taps_.refinement(t), window, spill_pool_);
+    Open(window, [this](uint32_t table) { return taps_.refinement(table); });
     taps_.Age();
-    uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
-    for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
-    const int64_t spare_bytes =
-        limits_.agent_memory_bytes / program::kSnapshotsHeld - usage_.snapshot_bytes;
-    payload_room_ = std::min(kMostPayloadBytes, usage_.payload_bytes + spare_bytes);
+  }
+
+  std::vector<TableEntries> NextEntries() override {
+    Prepare();
+    return taps_.Entries();
+  }
+
+  void BeginWith(Window window, std::span<const TableEntries> entries) override {
+    NP_CHECK(staged_ != nullptr && staged_->tables.size() == entries.size());
+    Load(std::exchange(staged_, nullptr));
+    Open(window, [&](uint32_t table) { return RefinementOf(*layout_, table, entries[table]); });
   }
 
   void Process(const PacketBatch& batch, int worker_index) override {
@@ -161,20 +99,21 @@ class Emulator final : public DataPlane {
       return nullptr;
     Flush();
     std::vector<TablePreview> tables;
-    for (TableState& state : states_) tables.push_back(state.Peek());
-    return std::make_unique<Preview>(layout_, std::move(tables), last_pairs_);
+    for (TableState& state : states_) tables.push_back({state.refinement, state.Peek()});
+    return std::make_unique<Preview>(layout_, std::move(tables), last_);
   }
 
-  std::unique_ptr<Snapshot> Seal() override {
+  std::unique_ptr<SealedWindow> SealWindow() override {
     std::vector<bool> partial(states_.size());
     for (Worker& worker : workers_) worker.cut_packets->TakePartial(partial);
     Flush();
     std::vector<SealedTable> tables;
     tables.reserve(states_.size());
     for (TableState& state : states_) tables.push_back(state.Seal(seal_scratch_));
-    NotePairs(tables);
-    return std::make_unique<SealedWindow>(layout_, std::move(tables), std::move(partial),
-                                          slot_read_times_);
+    auto sealed = std::make_unique<SealedWindow>(layout_, topology_, switch_index_,
+                                                 std::move(tables), std::move(partial));
+    last_ = sealed->AsLast();
+    return sealed;
   }
 
  private:
@@ -204,26 +143,16 @@ class Emulator final : public DataPlane {
     }
   }
 
-  void NotePairs(const std::vector<SealedTable>& tables) {
-    std::vector<std::vector<uint64_t>> by_region(tables.size());
-    for (size_t t = 0; t < tables.size(); ++t) {
-      const TableState& state = states_[t];
-      for (const RegionLayout& region : state.refinement->regions()) {
-        const uint32_t index = by_region[t].size();
-        uint64_t& packets = by_region[t].emplace_back();
-        if (state.layout.table.skip_entries > 0) {
-          packets = state.Pairs(index);
-          continue;
-        }
-        const auto [first, end] = tables[t].EntriesIn(region.first_slot, region.FirstPin());
-        for (uint32_t entry = first; entry < end; ++entry) packets += tables[t].Total(entry, 0);
-      }
-    }
-    last_pairs_.clear();
-    for (const program::View& view : layout_->program->views) {
-      for (const uint32_t region : view.regions)
-        last_pairs_[view.tap] += by_region[view.table][region];
-    }
+  void Open(Window window, const auto& refinement_of) {
+    window_ = window;
+    spill_pool_ = layout_->program->spill_pool;
+    for (uint32_t t = 0; t < states_.size(); ++t)
+      states_[t].Begin(refinement_of(t), window, spill_pool_);
+    uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
+    for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
+    const int64_t spare_bytes =
+        limits_.agent_memory_bytes / program::kSnapshotsHeld - usage_.snapshot_bytes;
+    payload_room_ = std::min(kMostPayloadBytes, usage_.payload_bytes + spare_bytes);
   }
 
   void Flush() {
@@ -237,13 +166,11 @@ class Emulator final : public DataPlane {
     running_bank_bytes_ = usage_.bank_bytes;
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
+    last_.pins.clear();
     layout_ = std::move(layout);
-    slot_read_times_.clear();
     size_t bytes = 0;
     size_t update_words = 0;
     for (const TableLayout& table : layout_->tables) {
-      slot_read_times_.push_back(static_cast<double>(program::ReadTime(table.table, limits_)) /
-                                 table.slots);
       bytes += TableState::BytesOf(table, workers_.size());
       update_words = std::max(update_words, UpdateWords(table));
     }
@@ -279,13 +206,12 @@ class Emulator final : public DataPlane {
   std::shared_ptr<const ProgramLayout> layout_;
   Window window_ = 0;
   int64_t running_bank_bytes_ = 0;
-  std::vector<double> slot_read_times_;  // By table, in nanoseconds.
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;
   std::atomic<int64_t> spill_pool_ = 0;
   std::vector<uint32_t> seal_scratch_;
-  PairsByTap last_pairs_;
+  LastWindow last_;
 };
 
 }  // namespace
@@ -295,6 +221,13 @@ std::unique_ptr<DataPlane> DataPlane::Create(const SwitchLimits& limits, Nanos w
                                              int workers) {
   NP_CHECK(workers > 0 && switch_index < topology.switches.size());
   return std::make_unique<Emulator>(limits, window_length, topology, switch_index, workers);
+}
+
+std::unique_ptr<SharingPlane> SharingPlane::Create(const SwitchLimits& limits, Nanos window_length,
+                                                   const Topology& topology,
+                                                   uint32_t switch_index) {
+  NP_CHECK(switch_index < topology.switches.size());
+  return std::make_unique<Emulator>(limits, window_length, topology, switch_index, 1);
 }
 
 }  // namespace needlepoint::emulator

@@ -75,6 +75,7 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
     thins |= region.thinning > 1;
     thinnest_shift = std::max<uint32_t>(thinnest_shift, region.sample_shift);
   }
+  slot_read_time = static_cast<double>(program::ReadTime(table, limits)) / slots;
   const auto route_to = [&](uint32_t region) {
     return region == program::kNoRegion
                ? region
@@ -116,7 +117,6 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
     : program(std::move(checked)),
       origin{switch_index, topology.switches[switch_index].site,
              topology.switches[switch_index].core_ports},
-      names{{topology.switches[switch_index]}, topology.sites},
       classifier(*program, origin) {
   tables.reserve(program->tables.size());
   for (const program::Table& table : program->tables) {

@@ -79,6 +79,7 @@ struct TableLayout {
   std::vector<RegionLayout> regions;  // With no slots yet.
   uint32_t pins = 0;
   uint32_t slots = 0;
+  double slot_read_time = 0;  // In nanoseconds.
   uint32_t sets = 0;
   uint32_t thinnest_shift = 0;
   bool thins = false;
@@ -100,7 +101,6 @@ struct ProgramLayout {
 
   const std::shared_ptr<const program::Program> program;
   const Origin origin;
-  const Topology names;  // Of this switch alone.
   const Classifier classifier;
   std::vector<TableLayout> tables;
   absl::flat_hash_map<uint64_t, const program::View*> views;

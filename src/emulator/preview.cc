@@ -31,26 +31,28 @@ struct Candidate {
 class Search {
  public:
   Search(const program::Look& look, uint32_t index, const TableLayout& layout,
-         const TablePreview& table, std::vector<Candidate>& found)
+         const TablePreview& table, const PinnedPackets* last_pins, std::vector<Candidate>& found)
       : look_(look),
         index_(index),
         layout_(layout),
-        table_(table),
+        refinement_(*table.refinement),
+        table_(table.contents),
+        last_pins_(last_pins),
         known_(look.known.begin(), look.known.end()),
         found_(found) {}
 
   void Run(const program::View& view, std::optional<uint64_t> last_packets) {
     uint64_t packets = 0;
     for (const uint32_t region : view.regions) {
-      const auto [first, end] = CellsOf(table_.refinement->regions()[region]);
+      const auto [first, end] = CellsOf(refinement_.regions()[region]);
       for (size_t cell = first; cell < end; ++cell)
         packets += table_.totals[cell * layout_.measures];
     }
     const bool flooded = last_packets && packets > kLeapFactor * *last_packets;
     cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded ? kFloodedCutoffDivisor : 1);
-    for (const uint32_t region : view.regions) SearchCells(table_.refinement->regions()[region]);
+    for (const uint32_t region : view.regions) SearchCells(refinement_.regions()[region]);
     if (!contested_.empty()) SearchSpills();
-    if (table_.last_pins == nullptr) return;
+    if (last_pins_ == nullptr) return;
     for (const uint32_t region : view.regions) SearchPins(region);
   }
 
@@ -89,15 +91,15 @@ class Search {
   // A key that one query has long had pinned is not pinned where another would follow it. One that
   // was pinned only for this window has been found already.
   void SearchPins(uint32_t index) {
-    const RegionLayout& region = table_.refinement->regions()[index];
-    const PinnedPackets& last = *table_.last_pins;
+    const RegionLayout& region = refinement_.regions()[index];
+    const PinnedPackets& last = *last_pins_;
     const double unit = UnitOf(region);
     for (size_t pin = FirstFrom(region.FirstPin()), end = FirstFrom(region.EndSlot()); pin < end;
          ++pin) {
       const size_t at = pin * layout_.measures;
       const double excess = unit * static_cast<double>(table_.totals[at + look_.measure]);
       if (excess < 1) continue;
-      const Words key = table_.refinement->KeyOfPin(table_.slots[pin]);
+      const Words key = refinement_.KeyOfPin(table_.slots[pin]);
       const uint32_t slot =
           last.refinement->PinOf(index, key, TagOf(program::HashKey(key, layout_.secret)));
       if (slot == kNoSlot) continue;
@@ -137,7 +139,7 @@ class Search {
   }
 
   void AddElements(uint32_t region, SpilledElements& spilled) const {
-    const RegionLayout& slots = table_.refinement->regions()[region];
+    const RegionLayout& slots = refinement_.regions()[region];
     std::vector<Words> held;
     for (size_t at = 0, words = SpillWords(layout_); at < table_.spills.size(); at += words) {
       if (table_.spills[at] >= slots.first_slot && table_.spills[at] < slots.EndSlot())
@@ -162,7 +164,9 @@ class Search {
   const uint32_t index_;
   double cutoff_ = 1;
   const TableLayout& layout_;
-  const TablePreview& table_;
+  const Refinement& refinement_;
+  const TablePreview::Contents& table_;
+  const PinnedPackets* const last_pins_;
   const absl::flat_hash_set<program::Key> known_;
   std::vector<Candidate>& found_;
   absl::flat_hash_map<uint32_t, Contested> contested_;  // By slot.
@@ -178,12 +182,14 @@ std::optional<program::Section> Preview::Answer(const program::Ask& ask) const {
     if (view == layout_->views.end()) continue;
     const TableLayout& layout = layout_->tables[view->second->table];
     if (look.part >= look.parts || look.measure >= layout.measures) continue;
-    Search search(look, i, layout, tables_[view->second->table], found);
-    const auto last = last_pairs_.find(view->second->tap);
+    const uint32_t table = view->second->table;
+    Search search(look, i, layout, tables_[table],
+                  last_.pins.empty() ? nullptr : last_.pins[table].get(), found);
+    const auto last = last_.pairs.find(view->second->tap);
     if (!look.for_elements) {
       search.Run(*view->second,
-                 last != last_pairs_.end() ? std::optional(last->second) : std::nullopt);
-    } else if (last != last_pairs_.end() && layout.table.skip_entries > 0) {
+                 last != last_.pairs.end() ? std::optional(last->second) : std::nullopt);
+    } else if (last != last_.pairs.end() && layout.table.skip_entries > 0) {
       search.RunForElements(*view->second, last->second);
     }
   }

@@ -26,26 +26,35 @@ struct PinnedPackets {
 
 // The cells and pins of one table that have enough packets, in the order of their slots.
 struct TablePreview {
+  struct Contents {
+    std::vector<uint32_t> slots;
+    std::vector<uint64_t> totals;   // By cell, then measure.
+    std::vector<uint64_t> counted;  // The incumbent's, likewise.
+    std::vector<uint32_t> keys;     // The incumbent's.
+    std::vector<uint32_t> spills;   // The latest; see SpillWords.
+    std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
+  };
   std::shared_ptr<const Refinement> refinement;
-  std::vector<uint32_t> slots;
-  std::vector<uint64_t> totals;   // By cell, then measure.
-  std::vector<uint64_t> counted;  // The incumbent's, likewise.
-  std::vector<uint32_t> keys;     // The incumbent's.
-  std::vector<uint32_t> spills;   // The latest; see SpillWords.
-  std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
-  std::shared_ptr<const PinnedPackets> last_pins;  // None in a program's first window.
+  Contents contents;
 };
 
 // The packets in each view's cells in the last window. If it can skip elements, those count too.
 using PairsByTap = absl::flat_hash_map<uint64_t, uint64_t>;
 
+// What a preview compares with, to tell a leap.
+struct LastWindow {
+  // By table, and null for an anonymous one. Empty in a program's first window.
+  std::vector<std::shared_ptr<const PinnedPackets>> pins;
+  PairsByTap pairs;
+};
+
 class Preview {
  public:
   Preview(std::shared_ptr<const ProgramLayout> layout, std::vector<TablePreview> tables,
-          PairsByTap last_pairs)
-      : layout_(std::move(layout)),
-        tables_(std::move(tables)),
-        last_pairs_(std::move(last_pairs)) {}
+          LastWindow last)
+      : layout_(std::move(layout)), tables_(std::move(tables)), last_(std::move(last)) {}
+
+  const TablePreview& table(size_t index) const { return tables_[index]; }
 
   // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
   std::optional<program::Section> Answer(const program::Ask& ask) const;
@@ -53,7 +62,7 @@ class Preview {
  private:
   std::shared_ptr<const ProgramLayout> layout_;
   std::vector<TablePreview> tables_;
-  PairsByTap last_pairs_;
+  LastWindow last_;
 };
 
 }  // namespace needlepoint::emulator

@@ -40,6 +40,8 @@ class SealedTable {
 
   const TableLayout& layout() const { return layout_; }
   const Refinement& refinement() const { return *refinement_; }
+  const std::shared_ptr<const Refinement>& shared_refinement() const { return refinement_; }
+  const Contents& contents() const { return contents_; }
 
   Entries EntriesOf(uint32_t region) const;
   Entries EntriesIn(uint32_t first_slot, uint32_t end_slot) const;

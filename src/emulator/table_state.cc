@@ -225,8 +225,8 @@ void TableState::MergeCopies() {
   }
 }
 
-TablePreview TableState::Peek() {
-  TablePreview preview{.refinement = refinement, .last_pins = last_pins_};
+TablePreview::Contents TableState::Peek() {
+  TablePreview::Contents preview;
   const bool names_keys = layout.key_words > 0 && !layout.table.anonymous;
   const bool skips = layout.table.skip_entries > 0;
   if (!names_keys && !skips) return preview;
@@ -261,18 +261,6 @@ uint64_t TableState::Pairs(uint32_t region) const {
          << limits.sample_shift;
 }
 
-void TableState::NotePins(const SealedTable::Contents& contents) {
-  if (layout.table.anonymous) return;  // Previews name none of its keys.
-  auto pins = std::make_shared<PinnedPackets>(PinnedPackets{refinement});
-  for (const RegionLayout& region : refinement->regions()) {
-    size_t entry =
-        std::ranges::lower_bound(contents.slots, region.FirstPin()) - contents.slots.begin();
-    for (; entry < contents.slots.size() && contents.slots[entry] < region.EndSlot(); ++entry)
-      pins->by_slot.emplace_back(contents.slots[entry], contents.totals[entry * layout.measures]);
-  }
-  last_pins_ = std::move(pins);
-}
-
 SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   MergeCopies();
   ClearCache();
@@ -286,7 +274,6 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   } else {
     for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents);
   }
-  NotePins(contents);
   contents.slots.shrink_to_fit();
   contents.totals.shrink_to_fit();
   contents.counted.shrink_to_fit();

@@ -132,7 +132,7 @@ struct TableState {
   // Takes up to BytesOf bytes of the memory. They are all 0 again after each Seal.
   TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers);
 
-  TablePreview Peek();
+  TablePreview::Contents Peek();
   // `switch_pool` is what is left of Program::spill_pool.
   void Begin(std::shared_ptr<const Refinement> refined, Window window,
              std::atomic<int64_t>& switch_pool);
@@ -152,7 +152,7 @@ struct TableState {
   // Lets the copy take those of the regions that can spill no more. Needs the lock.
   void ReleaseSpent(Words regions, Copy& copy) const;
 
-  // That a kDistinct region has counted, in unsampled units, as of the last Peek or Seal.
+  // That a kDistinct region has counted, in unsampled units, as of the last Peek.
   uint64_t Pairs(uint32_t region) const;
 
   // Takes one spill from the region's quota, or else from a pool.
@@ -187,7 +187,6 @@ struct TableState {
   void Merge(Copy& copy);
   void MergeCopies();
   void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
-  void NotePins(const SealedTable::Contents& contents);
   void ClearCache();
 
   alignas(kLineBytes) std::mutex mutex_;
@@ -195,7 +194,6 @@ struct TableState {
   std::vector<Copy> copies_;  // By worker, if there are several.
   std::atomic<int64_t>* switch_pool_ = nullptr;
   std::atomic<int64_t> borrowed_ = 0;  // From that.
-  std::shared_ptr<const PinnedPackets> last_pins_;
 };
 
 }  // namespace needlepoint::emulator

@@ -51,6 +51,21 @@ std::vector<T> Unranked(const std::vector<Ranked<T>>& ranked) {
 
 }  // namespace
 
+std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint32_t table,
+                                               const TableEntries& entries) {
+  const TableLayout& own = layout.tables[table];
+  std::vector<Refinement::Pin> pins;
+  pins.reserve(entries.pins.size());
+  for (const auto& [region, key] : entries.pins) pins.push_back({region, key});
+  std::vector<SkipList::Wish> wishes;
+  wishes.reserve(entries.skips.size());
+  for (const auto& [view, elements] : entries.skips)
+    wishes.push_back({&layout.program->views[view], elements});
+  return std::make_shared<Refinement>(
+      own, pins, entries.zooms,
+      own.table.skip_entries == 0 ? SkipList() : SkipList(own, std::move(wishes)));
+}
+
 void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
   layout_ = std::move(layout);
   refinements_.assign(layout_->tables.size(), nullptr);
@@ -118,15 +133,6 @@ int64_t Taps::WriteSkips(int64_t writes) {
     MarkStale(tap);
   }
   return written;
-}
-
-SkipList Taps::BuildSkips(uint32_t table) const {
-  if (layout_->program->tables[table].skip_entries == 0) return {};
-  std::vector<SkipList::Wish> wishes;
-  for (const program::View& view : layout_->program->views) {
-    if (view.table == table) wishes.push_back({&view, taps_.at(view.tap).skips});
-  }
-  return {layout_->tables[table], std::move(wishes)};
 }
 
 void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
@@ -206,13 +212,17 @@ int64_t Taps::Write(int64_t writes) {
   return std::ssize(unwritten);
 }
 
-std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
+TableEntries Taps::EntriesOf(uint32_t table) const {
   const TableLayout& layout = layout_->tables[table];
-  std::vector<Ranked<Refinement::Pin>> pins;
+  std::vector<Ranked<TableEntries::Pin>> pins;
+  std::vector<TableEntries::Skips> skips;
   std::vector<Ranked<Prefix>> zooms;
   for (const program::View& view : layout_->program->views) {
-    if (view.table != table || layout.key_words == 0) continue;
+    if (view.table != table) continue;
     const Tap& tap = taps_.at(view.tap);
+    const auto index = static_cast<uint32_t>(&view - layout_->program->views.data());
+    if (layout.table.skip_entries > 0) skips.push_back({index, tap.skips});
+    if (layout.key_words == 0) continue;
     for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
       const auto& [key, asked_at, written] = tap.pins[rank];
       if (!written || key.size() != layout.key_words) continue;
@@ -226,7 +236,13 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) const {
   std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
   std::ranges::stable_sort(zooms, {},
                            [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
-  return std::make_shared<Refinement>(layout, Unranked(pins), Unranked(zooms), BuildSkips(table));
+  return {Unranked(pins), Unranked(zooms), std::move(skips)};
+}
+
+std::vector<TableEntries> Taps::Entries() const {
+  std::vector<TableEntries> entries(refinements_.size());
+  for (uint32_t table = 0; table < entries.size(); ++table) entries[table] = EntriesOf(table);
+  return entries;
 }
 
 int64_t Taps::Refine(int64_t writes) {
@@ -236,7 +252,8 @@ int64_t Taps::Refine(int64_t writes) {
   int64_t written = WriteSkips(writes);
   if (has_unwritten_) written += Write(writes - written);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
-    if (refinements_[table] == nullptr) refinements_[table] = Build(table);
+    if (refinements_[table] == nullptr)
+      refinements_[table] = RefinementOf(*layout_, table, EntriesOf(table));
   }
   return written;
 }

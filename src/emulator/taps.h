@@ -10,6 +10,25 @@
 
 namespace needlepoint::emulator {
 
+// What the agent has written into one table for a window. Pins and zooms are in the order in which
+// they get room.
+struct TableEntries {
+  struct Pin {
+    uint32_t region = 0;
+    program::Key key;
+  };
+  struct Skips {
+    uint32_t view = 0;  // Its index in the program.
+    std::vector<program::Key> elements;
+  };
+  std::vector<Pin> pins;
+  std::vector<Prefix> zooms;
+  std::vector<Skips> skips;  // One for each of its views, if it has skip entries.
+};
+
+std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint32_t table,
+                                               const TableEntries& entries);
+
 class Taps {
  public:
   // Keeps the wishes of the taps that the new program still has, and starts its new ones.
@@ -29,6 +48,7 @@ class Taps {
   const std::shared_ptr<const Refinement>& refinement(size_t table) const {
     return refinements_[table];
   }
+  std::vector<TableEntries> Entries() const;  // Those of all tables' refinements.
 
  private:
   template <typename T>
@@ -52,10 +72,9 @@ class Taps {
   void MarkStale(const Tap& tap);
   void WantSkips(Tap& tap, std::vector<program::Key> elements) const;
   int64_t WriteSkips(int64_t writes);
-  SkipList BuildSkips(uint32_t table) const;
   int64_t Write(int64_t writes);
   void DividePool(uint32_t table);
-  std::shared_ptr<const Refinement> Build(uint32_t table) const;
+  TableEntries EntriesOf(uint32_t table) const;
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::map<uint64_t, Tap> taps_;

@@ -5,6 +5,7 @@
 #include "store/keys.h"
 #include "store/record.h"
 #include "store/result_log.h"
+#include "store/shared_plans.h"
 
 namespace needlepoint::store {
 
@@ -72,21 +73,14 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
                                       const std::vector<std::vector<Entry>>& chunks,
                                       const PlanBytes* base) {
   if (head.layout != PlanLayout()) return OfAnotherRelease(head);
-  plan::Plan plan;
   PlanBytes bytes;
-  StoredPlan stored;
   if (parts >= PlanParts::kWhole) {
     NP_ASSIGN_OR_RETURN(bytes.runs,
                         JoinPart(chunks[1], head.runs_bytes, base ? &base->runs : nullptr));
-    NP_ASSIGN_OR_RETURN(plan, wire::Decode<plan::Plan>(bytes.runs));
   }
   NP_ASSIGN_OR_RETURN(bytes.program,
                       JoinPart(chunks[0], head.program_bytes, base ? &base->program : nullptr));
-  NP_RETURN_IF_ERROR(DecodeProgramPart(bytes.program, plan));
-  plan.from = head.from;
-  stored.plan = std::make_shared<const plan::Plan>(std::move(plan));
-  stored.bytes = std::make_shared<const PlanBytes>(std::move(bytes));
-  return stored;
+  return DecodeShared(head.from, std::move(bytes));
 }
 
 // `read` gets the parts in order, as patches if there is a `base`.

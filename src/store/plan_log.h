@@ -56,6 +56,7 @@ enum class PlanParts : uint8_t {
 struct PlanBytes {
   std::string program;
   std::string runs;  // Empty if only the program was loaded.
+  bool operator==(const PlanBytes&) const = default;
 };
 
 struct StoredPlan {

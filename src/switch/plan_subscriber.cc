@@ -7,6 +7,7 @@
 
 #include "base/compress.h"
 #include "base/hash.h"
+#include "store/shared_plans.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -39,11 +40,7 @@ absl::StatusOr<store::StoredPlan> Decode(const protocol::PlanProgram& program, W
   NP_ASSIGN_OR_RETURN(std::string bytes,
                       program.base == 0 ? Decompress(program.packed, program.size)
                                         : ApplyPatch(base->program, program.packed, program.size));
-  plan::Plan plan{.from = from};
-  NP_RETURN_IF_ERROR(store::DecodeProgramPart(bytes, plan));
-  return store::StoredPlan{
-      .plan = std::make_shared<const plan::Plan>(std::move(plan)),
-      .bytes = std::make_shared<const store::PlanBytes>(store::PlanBytes{std::move(bytes)})};
+  return store::DecodeShared(from, {std::move(bytes)});
 }
 
 }  // namespace

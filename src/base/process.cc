@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -164,6 +165,11 @@ void AskForTurnsOf(Nanos length) {
     return;
   attributes.runtime = length;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void KeepFreedMemory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The most that it allows.
+  mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
 ResourceUse ResourceUseOf(pid_t pid) {

@@ -68,6 +68,10 @@ uint64_t RaiseOpenFileLimit();
 // correspondingly fewer. Linux before 6.12 ignores that.
 void AskForTurnsOf(Nanos length);
 
+// Each window needs about as much memory as the last. If that went back to the system in between,
+// the page faults would take a quarter of a switch's time, most of it around the close.
+void KeepFreedMemory();
+
 struct ResourceUse {
   Nanos cpu = 0;
   int64_t peak_memory_bytes = 0;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/process.h"
 #include "cli/inputs.h"
 #include "deploy/node_name.h"
 #include "etcd/etcd_store.h"
@@ -45,13 +46,6 @@ absl::Status RunRole(const std::string& role, const RoleOptions& options, const 
     if (!etcd::IsRestoredStore(ended) && !node::IsReseated(ended)) return ended;
     spdlog::warn("{}: starting again", std::string(ended.message()));
   }
-}
-
-// Each window needs about as much memory as the last. If that went back to the system in between,
-// the page faults would take a quarter of a switch's time, most of it around the close.
-void KeepFreedMemory() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The most that it allows.
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
 }
 
 // A switch builds its tables and snapshots on whichever thread is free. With an arena for each

@@ -112,7 +112,8 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat) {
 
 }  // namespace
 
-absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index) {
+absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
+                       std::unique_ptr<emulator::DataPlane> plane) {
   const auto threads = static_cast<size_t>(file.switches[index].threads);
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kSwitch, index},
@@ -121,7 +122,9 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index) {
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;
   CaptureExtent known = entry.captured.value_or(CaptureExtent{});
-  const auto open = [&] { return OpenSource(self->cluster(), entry, timeline, known); };
+  const auto open = [&, reads = plane == nullptr] {
+    return reads ? OpenSource(self->cluster(), entry, timeline, known) : Lanes();
+  };
   // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
   // timeline, and is read before the switch is ready, so that the clock does not start without it.
   Lanes lanes;
@@ -136,7 +139,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index) {
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
   cluster.topology = seat.topology;
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
-                            static_cast<int>(threads), open);
+                            static_cast<int>(threads), open, std::move(plane));
   if (!entry.interface.empty()) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {

@@ -4,11 +4,14 @@
 #include <filesystem>
 
 #include "deploy/cluster_file.h"
+#include "emulator/data_plane.h"
 #include "etcd/etcd_guard.h"
 
 namespace needlepoint::node {
 
-absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index);
+// With a `plane` in place of the emulator, it reads no packets.
+absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
+                       std::unique_ptr<emulator::DataPlane> plane = nullptr);
 absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index);
 
 // Planner 0 also makes the first plan and starts the cluster, if that has not been done.

@@ -1,10 +1,8 @@
 #include "sim/world.h"
 
-#include "control/allocation_log.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
-#include "stream/stream_node.h"
-#include "switch/switch_node.h"
+#include "stream/timing.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -20,23 +18,7 @@ const T* PeerSays(const protocol::Message& message) {
   return peer != nullptr ? std::get_if<T>(peer) : nullptr;
 }
 
-plan::Members FoundersOf(const Workload& workload) {
-  const runtime::Cluster cluster = workload.founders.value_or(workload.cluster);
-  plan::Members members = plan::FirstMembers(cluster.topology, cluster.config.stream_nodes);
-  for (uint32_t id = 0; id < members.switches.size(); ++id) {
-    members.switches[id].address = AddressOf({Role::kSwitch, id});
-  }
-  for (uint32_t id = 0; id < members.streams.size(); ++id) {
-    members.streams[id].address = AddressOf({Role::kStream, id});
-  }
-  return members;
-}
-
 }  // namespace
-
-std::string AddressOf(NodeId node) {
-  return fmt::format("{}-{}:7400", RoleName(node.role), node.index);
-}
 
 World::World(const Workload& workload, Dice dice, Tamper tamper)
     : workload_(workload),
@@ -58,15 +40,6 @@ World::World(const Workload& workload, Dice dice, Tamper tamper)
   }
 }
 
-std::vector<NodeId> World::Nodes(Role role) const {
-  const runtime::Cluster& cluster = workload_.cluster;
-  std::vector<NodeId> nodes(role == Role::kSwitch   ? std::ssize(cluster.topology.switches)
-                            : role == Role::kStream ? cluster.config.stream_nodes
-                                                    : cluster.config.planner_nodes);
-  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = {role, index};
-  return nodes;
-}
-
 std::shared_ptr<allocate::Planner> World::MakePlanner() const {
   const runtime::Cluster& cluster = workload_.cluster;
   return allocate::Planner::Create(
@@ -75,12 +48,10 @@ std::shared_ptr<allocate::Planner> World::MakePlanner() const {
 }
 
 void World::PublishFirstPlan() {
-  const allocate::Decision decision = MakePlanner()->StartWith(
-      FoundersOf(workload_), workload_.first_queries, kFirstWindow, dice_.Next());
-  const store::Publication publication =
-      control::PrepareAllocation(decision.plan, control::MakeCatalog(decision.plan), nullptr, 0);
-  for (const store::Txn& txn : publication.body) NP_CHECK(database_.Apply(txn).ok());
-  NP_CHECK(database_.Apply(publication.commit).ok());
+  const allocate::Decision decision =
+      MakePlanner()->StartWith(MembersOf(workload_.founders.value_or(workload_.cluster)),
+                               workload_.first_queries, kFirstWindow, dice_.Next());
+  for (const store::Txn& txn : WritesOfFirst(decision.plan)) NP_CHECK(database_.Apply(txn).ok());
   for (size_t i = 0; i < decision.verdicts.size(); ++i) {
     history_.changes.push_back({workload_.first_queries[i], decision.verdicts[i], time_.Now()});
   }
@@ -127,28 +98,20 @@ void World::Boot(NodeId node) {
   process.store = std::make_unique<RemoteStore>(
       RemoteStore::Site{time_, database_, conditions_, history_, writer_}, node,
       *process.environment, dice_.Fork());
-  process.node = MakeNode(node, process);
-  process.node->Start();
+  StartRole(node, process);
 }
 
-std::unique_ptr<runtime::Node> World::MakeNode(NodeId id, Process& process) const {
+void World::StartRole(NodeId id, Process& process) const {
   const runtime::Cluster& cluster = workload_.cluster;
   runtime::Environment& environment = *process.environment;
   if (id.role == Role::kSwitch) {
-    process.plans =
-        std::make_unique<switches::PlanSubscriber>(environment, cluster.config, id.index);
-    process.plans->Start();
-    return std::make_unique<switches::SwitchNode>(cluster, id.index, environment, *process.plans,
-                                                  *traffic_.open(id.index), 1,
-                                                  std::bind_front(traffic_.open, id.index));
+    process.StartSwitch(cluster, id.index, environment, *traffic_.open(id.index),
+                        std::bind_front(traffic_.open, id.index));
+  } else if (id.role == Role::kStream) {
+    process.StartStream(cluster, id.index, environment, *process.store);
+  } else {
+    process.StartPlanner(cluster, id.index, environment, *process.store, MakePlanner());
   }
-  process.relay = std::make_unique<store::PlanRelay>(*process.store, environment);
-  process.relay->Start();
-  if (id.role == Role::kStream) {
-    return std::make_unique<stream::StreamNode>(cluster, id.index, environment, *process.store);
-  }
-  return std::make_unique<planner::PlannerNode>(cluster, id.index, environment, *process.store,
-                                                MakePlanner());
 }
 
 void World::SetClockError(NodeId node, Nanos error) {
@@ -186,9 +149,8 @@ void World::Carry(NodeId from, NodeId to, Nanos transit, protocol::Message messa
     Process* process = Find(to);
     if (process == nullptr) return;
     process->environment->After(0, [=, this, message = std::move(message)]() mutable {
-      if (process->relay) process->relay->Receive(from, message);
       if (budgeted && to.role == Role::kStream) NoteIntake(to, message);
-      process->node->Receive(from, std::move(message), 1);
+      process->Receive(from, std::move(message), 1);
     });
   });
 }

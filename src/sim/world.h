@@ -4,30 +4,23 @@
 #include <map>
 #include <memory>
 
-#include "planner/planner_node.h"
 #include "sim/remote_store.h"
+#include "sim/roles.h"
 #include "sim/workload.h"
-#include "store/plan_relay.h"
-#include "switch/plan_subscriber.h"
 
 namespace needlepoint::sim {
 
 // Changes a message on its way, to plant a bug.
 using Tamper = std::function<void(const History& so_far, Nanos now, protocol::Message& message)>;
 
-std::string AddressOf(NodeId node);
-
 class World {
  public:
-  struct Process {
+  struct Surroundings {
     std::unique_ptr<runtime::VirtualEnvironment> environment;
     std::unique_ptr<RemoteStore> store;
-    std::unique_ptr<store::PlanRelay> relay;          // Of a stream node or a planner.
-    std::unique_ptr<switches::PlanSubscriber> plans;  // Of a switch.
-    std::unique_ptr<runtime::Node> node;
+  };
+  struct Process : Surroundings, Roles {
     std::vector<std::shared_ptr<void>> connections;  // Of clients. They die before the node.
-
-    planner::PlannerNode& AsPlanner() const { return static_cast<planner::PlannerNode&>(*node); }
   };
 
   // Publishes the first plan and starts every node.
@@ -38,7 +31,7 @@ class World {
   History& history() { return history_; }
   store::MemoryDatabase& database() { return database_; }
 
-  std::vector<NodeId> Nodes(Role role) const;
+  std::vector<NodeId> Nodes(Role role) const { return NodesOf(workload_.cluster, role); }
 
   Process* Find(NodeId node) { return hosts_.at(node).process.get(); }  // Null if it is down.
   void Kill(NodeId node) { hosts_.at(node).process.reset(); }
@@ -52,7 +45,7 @@ class World {
   };
 
   std::shared_ptr<allocate::Planner> MakePlanner() const;
-  std::unique_ptr<runtime::Node> MakeNode(NodeId id, Process& process) const;
+  void StartRole(NodeId id, Process& process) const;
   void PublishFirstPlan();
   void RestoreStore();
   void NotePut(const store::Entry& put);

@@ -73,15 +73,17 @@ struct Pump::Shared {
 };
 
 Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
-           Lanes lanes, int workers, OpenLanes reopen)
+           Lanes lanes, int workers, OpenLanes reopen, std::unique_ptr<emulator::DataPlane> plane)
     : environment_(environment), shared_(std::make_shared<Shared>()) {
   workers = std::max(1, workers);
   shared_->unpaced = cluster.unpaced;
   shared_->lanes = std::move(lanes);
   shared_->reopen = std::move(reopen);
   shared_->batches.resize(workers);
-  shared_->plane = emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
-                                               cluster.topology, index, workers);
+  shared_->plane =
+      plane ? std::move(plane)
+            : emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
+                                          cluster.topology, index, workers);
 }
 
 Pump::~Pump() { shared_->stopped = true; }

@@ -32,8 +32,9 @@ class Pump {
     bool can_wait = false;  // All the lanes can.
   };
 
+  // Without a `plane`, it makes an emulator.
   Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
-       Lanes lanes, int workers, OpenLanes reopen);
+       Lanes lanes, int workers, OpenLanes reopen, std::unique_ptr<emulator::DataPlane> plane);
   ~Pump();
 
   bool CanReopen() const;

@@ -32,11 +32,12 @@ constexpr size_t kMaxFocusMessages = 4'096;
 
 SwitchNode::SwitchNode(const runtime::Cluster& cluster, uint32_t index,
                        runtime::Environment& environment, PlanSubscriber& plans, Lanes lanes,
-                       int workers, OpenLanes reopen)
+                       int workers, OpenLanes reopen, std::unique_ptr<emulator::DataPlane> plane)
     : cluster_(cluster),
       environment_(environment),
       plans_(plans),
-      pump_(cluster, index, environment, std::move(lanes), workers, std::move(reopen)),
+      pump_(cluster, index, environment, std::move(lanes), workers, std::move(reopen),
+            std::move(plane)),
       archive_(environment, cluster.config.limits.agent_memory_bytes) {}
 
 void SwitchNode::Start() {

@@ -18,9 +18,10 @@ class SwitchNode : public runtime::Node {
  public:
   // The environment needs `workers` threads to offload to, and two more. With `reopen`, the
   // switch recovers from a read error, and from a clock that was far ahead. The caller starts
-  // `plans`.
+  // `plans`. A `plane` takes the place of the emulator.
   SwitchNode(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
-             PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr);
+             PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr,
+             std::unique_ptr<emulator::DataPlane> plane = nullptr);
 
   // For an interface, whose packets get their times from this host's clock. Call it before Start.
   void WatchClock(ClockWatch::Clock raw) {

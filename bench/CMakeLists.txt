@@ -5,3 +5,5 @@ add_dependencies(benchmarks tuples_bench)
 add_executable(rival_bench EXCLUDE_FROM_ALL rival_bench.cc rival_input.cc)
 target_link_libraries(rival_bench np_allocate np_traffic)
 add_dependencies(benchmarks rival_bench)
+
+add_subdirectory(rig)

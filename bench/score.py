@@ -53,14 +53,14 @@ def parse_setting(text: str) -> tuple[str, Any]:
     return key, tomllib.loads(f"value = {value}")["value"]
 
 
-def parse_arguments() -> argparse.Namespace:
+def make_parser(description: str | None) -> argparse.ArgumentParser:
     names = [
         f"{size}-{shape}"
         for size in ("small", "kestrel")
         for shape in targets.SCENARIOS
         if (FOLDER / f"{size}-{shape}.toml").exists()
     ]
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     add = parser.add_argument
     add("scenario", choices=names)
     add("--seed", type=int, default=101)
@@ -71,12 +71,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--threads", type=int, metavar="N", help="for the reference; also gives each switch one")
     add("--keep-truth", action="store_true", help="even if the code that makes it has changed")
     add("--cache", type=Path, default=ROOT / "build" / "bench-cache", metavar="DIR")
-    return parser.parse_args()
+    return parser
 
 
-def main() -> int:
-    given = parse_arguments()
-    options = Options(
+def make_options(given: argparse.Namespace) -> Options:
+    return Options(
         program=find_program(),
         out=given.cache,
         cache=given.cache.resolve(),
@@ -91,7 +90,11 @@ def main() -> int:
         threads=given.threads,
         keep_truth=given.keep_truth,
     )
-    lab = Lab(options)
+
+
+def main() -> int:
+    given = make_parser(__doc__).parse_args()
+    lab = Lab(make_options(given))
     scenario = lab.scenario(given.scenario) | dict(given.set)
     shape = given.scenario.partition("-")[2]
     tables = list(targets.target_tables(lab, given.scenario, scenario, shape))

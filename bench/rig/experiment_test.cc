@@ -1,0 +1,94 @@
+#include <gmock/gmock.h>
+
+#include "rig/test_scenario.h"
+
+namespace needlepoint::rig {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr int kAll = TestScenario::kWindows;
+
+TEST(Experiment, ARecordingGivesTheSameResultsWithoutPacketsOrPlanning) {
+  TestScenario scenario;
+  const Outcome first = scenario.Run();
+  EXPECT_EQ(first.Counted(), kAll);
+  EXPECT_EQ(first.stats["rig"]["plans"], "live");
+  EXPECT_THAT(first.results, HasSubstr(R"("rows":[{)"));
+  EXPECT_GT(first.stats["tuples_by_kind"]["sightings"], 0);
+
+  scenario.experiment.threads = 1;
+  scenario.experiment.most_drift_percent = 0;
+  const Outcome second = scenario.Run();
+  EXPECT_EQ(second.Counted(), 0);
+  EXPECT_EQ(second.stats["rig"]["plans"], "recorded");
+  EXPECT_EQ(second.results, first.results);
+  EXPECT_EQ(second.stats["tuples_by_kind"], first.stats["tuples_by_kind"]);
+}
+
+TEST(Experiment, OtherPinsAreReportedOrFedBack) {
+  TestScenario scenario;
+  scenario.Run();
+  scenario.Write("levers.look_ahead = false\n");
+  scenario.experiment.plans = Experiment::Plans::kRecorded;
+  const Outcome cached = scenario.Run();
+  EXPECT_EQ(cached.Counted(), 0);
+  EXPECT_GT(cached.stats["rig"]["windows"][1]["entries_unasked"], 0);
+
+  scenario.experiment.most_drift_percent = 0;
+  const Outcome fed_back = scenario.Run();
+  EXPECT_EQ(fed_back.stats["rig"]["windows"][0]["counted"], false);  // Its pins are from training.
+  EXPECT_EQ(fed_back.stats["rig"]["windows"][1]["counted"], true);
+  EXPECT_NE(fed_back.stats["tuple_bytes"], cached.stats["tuple_bytes"]);
+  EXPECT_EQ(scenario.Run().Counted(), 0);
+}
+
+TEST(Experiment, OtherPacketsUnderTheSameProgramEmptyTheCache) {
+  TestScenario scenario;
+  scenario.Run();
+  scenario.Write("attacks.per_minute = 60\n");
+  scenario.experiment.plans = Experiment::Plans::kRecorded;
+  EXPECT_EQ(scenario.Run().Counted(), kAll);
+}
+
+TEST(Experiment, OtherSettingsArePlannedAnew) {
+  TestScenario scenario;
+  scenario.Run();
+  scenario.Write("switch.register_bits_per_stage = 400_000\n");
+  const Outcome smaller = scenario.Run();
+  EXPECT_EQ(smaller.stats["rig"]["plans"], "live");
+  EXPECT_EQ(smaller.Counted(), kAll);
+}
+
+TEST(Experiment, FaultsCostTimeOrPrecisionButNoResult) {
+  TestScenario scenario;
+  const Outcome calm = scenario.Run();
+  EXPECT_LT(calm.stats["delivery_seconds_worst"], 1);
+  EXPECT_THAT(calm.results, Not(HasSubstr("switch_missing")));
+  const auto run_with = [&](Fault::Kind kind, const std::string& target) {
+    scenario.experiment.faults = {{kind, target, 5'500 * kMillisecond, 4 * kSecond}};
+    Outcome outcome = scenario.Run();
+    EXPECT_EQ(outcome.stats["results"], calm.stats["results"]) << target;
+    EXPECT_EQ(outcome.stats["late"], 0) << target;
+    EXPECT_GT(outcome.stats["delivery_seconds_worst"], 1) << target;
+    return outcome;
+  };
+  EXPECT_THAT(run_with(Fault::Kind::kKill, "stream-1").results, Not(HasSubstr("switch_missing")));
+  EXPECT_THAT(run_with(Fault::Kind::kKill, "switch-1").results, HasSubstr("switch_missing"));
+  run_with(Fault::Kind::kPause, "stream-0");
+  run_with(Fault::Kind::kCut, "store");
+}
+
+TEST(Experiment, RefusesWhatIsNotThere) {
+  TestScenario scenario;
+  std::ostringstream results;
+  scenario.experiment.plans = Experiment::Plans::kRecorded;
+  EXPECT_THAT(rig::Run(scenario.experiment, results).status().ToString(), HasSubstr("no plans"));
+  scenario.experiment.faults = {{.target = "stream-3"}};
+  EXPECT_THAT(rig::Run(scenario.experiment, results).status().ToString(),
+              HasSubstr("there is no `stream-3`"));
+}
+
+}  // namespace
+}  // namespace needlepoint::rig

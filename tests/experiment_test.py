@@ -1,0 +1,47 @@
+"""The rig's one command, at a tiny size, with every answer checked."""
+
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+DRIVER = Path(__file__).parent.parent / "bench" / "experiment.py"
+TINY = ["small-storm", "--windows", "4", "--packets-per-second", "20000", "--seed", "1"]
+FAULTS = "wrong, missing, doubled, out-of-order or late results"
+
+
+class RigTest(unittest.TestCase):
+    def setUp(self):
+        self.folder = self.enterContext(tempfile.TemporaryDirectory())
+
+    def figures(self, *options):
+        """The first table's cells for each run, by the name of their row."""
+        command = [sys.executable, DRIVER, *TINY, "--cache", self.folder, *options]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+        table = done.stdout.split("\n\n")[2].splitlines()
+        rows = [[cell.strip() for cell in line.split("|")] for line in table]
+        figures = {row[1]: row[3:-2] for row in rows}
+        self.assertEqual(set(figures[FAULTS]), {"0"})
+        self.assertEqual(figures["results compared"], figures["results in all"])
+        return figures
+
+    def test_a_recording_serves_a_run_with_faults(self):
+        first = self.figures()
+        self.assertEqual(first[""], ["virtual time, live plans, 4 of 4 counted"])
+        faults = "--fault kill stream-1 5.9 3 --fault cut site-02 8 4 --link-mbit 100"
+        second = self.figures(*faults.split())
+        mode = "virtual time, recorded plans, 0 of 4 counted, 100 Mbit/s, faults: 2"
+        self.assertEqual(second[""], [mode])
+        down = "windows with a switch down, scored apart"
+        self.assertEqual(first[down], ["0"])
+        self.assertNotEqual(second[down], ["0"])
+
+    def test_a_recording_serves_real_processes(self):
+        figures = self.figures("--wall-clock", "--lead", "6")
+        self.assertEqual(figures[""][1], "wall clock, recorded plans, cached windows")
+        virtual, real = figures["results in all"]
+        self.assertEqual(real, virtual)
+        self.assertEqual(figures["windows with a switch down, scored apart"], ["0", "0"])
+        self.assertGreater(float(figures["exact, of those with rows"][1].rstrip("%")), 90)

@@ -1,11 +1,14 @@
 include(GoogleTest)
 
+# For tests/pinned and tests/alone.
+set(NEEDLEPOINT_LOCKS ${CMAKE_BINARY_DIR}/locks)
+
 # needlepoint_module(NAME [WALL_CLOCK] [USES folder...] [LIBRARIES target...] [EXCLUDE file...])
 #
 # Builds the current folder as np_NAME, and its *_test.cc files as NAME_test. A folder sees only
 # the headers of the folders that it USES, directly or not, so the layering cannot be bypassed.
-# WALL_CLOCK marks tests with real timeouts, which run while no other test does. A test with
-# KnownBug in its name shows an open bug, and must fail.
+# WALL_CLOCK marks tests with real timeouts or sockets, which get cores and ports of their own. A
+# test with KnownBug in its name shows an open bug, and must fail.
 function(needlepoint_module name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "WALL_CLOCK" "" "USES;LIBRARIES;EXCLUDE")
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
@@ -42,7 +45,14 @@ function(needlepoint_module name)
     target_compile_definitions(${name}_test PRIVATE NEEDLEPOINT_SOURCE_DIR="${CMAKE_SOURCE_DIR}")
     add_dependencies(tests ${name}_test)
     set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
-    set(properties LABELS unit TIMEOUT 1800 RUN_SERIAL ${arg_WALL_CLOCK})
+    set(properties LABELS unit TIMEOUT 1800)
+    if(arg_WALL_CLOCK)
+      set(properties LABELS timed_unit TIMEOUT 1800 PROCESSORS 4)
+      # Despite its name, this is the one way to put a command before each discovered test.
+      set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR
+                   ${CMAKE_SOURCE_DIR}/tests/pinned ${NEEDLEPOINT_LOCKS} 4
+                   ${CMAKE_SOURCE_DIR}/tests/alone ${NEEDLEPOINT_LOCKS}/ports)
+    endif()
     gtest_discover_tests(${name}_test ${discovery} TEST_FILTER -*KnownBug* PROPERTIES ${properties})
     gtest_discover_tests(${name}_test ${discovery} TEST_FILTER *KnownBug*
                          PROPERTIES ${properties} WILL_FAIL ON)

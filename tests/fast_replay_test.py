@@ -7,6 +7,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from local_cluster import needlepoint
+from schedule import needs
 
 BASE = Path(__file__).resolve().parent.parent / "scenarios" / "small-surge.toml"
 WINDOWS = 300
@@ -33,6 +34,7 @@ budget = 4_000
 """
 
 
+@needs(seconds=60)
 class FastReplayTest(unittest.TestCase):
     def test_every_query_is_committed_without_a_gap(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

@@ -8,6 +8,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from schedule import needs
+
 
 def has_network_namespaces():
     if os.geteuid() != 0 or not all(map(shutil.which, ("nft", "ip", "unshare"))):
@@ -15,6 +17,7 @@ def has_network_namespaces():
     return subprocess.run(["unshare", "--net", "true"], check=False).returncode == 0
 
 
+@needs(cores=8, seconds=120)
 class FaultsTest(unittest.TestCase):
     def assert_promises_hold(self, *arguments):
         folder = tempfile.mkdtemp(prefix="needlepoint-faults-")
@@ -27,6 +30,7 @@ class FaultsTest(unittest.TestCase):
     def test_promises_hold(self):
         self.assert_promises_hold("run", "short")
 
+    @needs(cores=16, seconds=500)
     @unittest.skipIf(len(os.sched_getaffinity(0)) < 8, "needs 8 cores")
     def test_with_more_queries_than_fit(self):
         self.assert_promises_hold("run", "crowded", "--seed", "1")

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint, processes_using
+from schedule import needs
 
 SCENARIOS = Path(__file__).parent.parent / "scenarios"
 Json = dict[str, Any]
@@ -99,6 +100,7 @@ class MembershipTestCase(ClusterTestCase):
                     self.assertEqual(result["rows"], [{"n": sum(true.values())}], result)
 
 
+@needs(cores=8, seconds=70)
 class GrowAndShrinkTest(MembershipTestCase):
     scenario_text = f"""
     base = "{SCENARIOS / "small-storm.toml"}"
@@ -164,6 +166,7 @@ class GrowAndShrinkTest(MembershipTestCase):
         self.assert_scenario_right(range(grown + 1, shrunk))
 
 
+@needs(seconds=60)
 class ClusterFileTest(MembershipTestCase):
     scenario_text = f"""
     base = "{SCENARIOS / "demo.toml"}"

@@ -11,6 +11,7 @@ import urllib.request
 from pathlib import Path
 
 from local_cluster import ClusterTestCase, command, eventually, fetch, needlepoint
+from schedule import needs
 
 DASHBOARD = Path(__file__).parent.parent / "docs" / "grafana-dashboard.json"
 CUSTOMERS = 200
@@ -61,6 +62,7 @@ class Pager(http.server.BaseHTTPRequestHandler):
         pass
 
 
+@needs(seconds=90)
 class OperatorWeekTest(ClusterTestCase):
     def setUp(self):
         super().setUp()

@@ -6,6 +6,7 @@ import signal
 import time
 
 from local_cluster import ClusterTestCase, fetch
+from schedule import needs
 
 SURGE_START = 3
 STRUCK_WINDOW = SURGE_START + 2
@@ -46,6 +47,7 @@ def status_of(planner):
     return json.loads(fetch(planner["api"], "/v1/status"))
 
 
+@needs(cores=8)
 class PeakTest(ClusterTestCase):
     def strike_at_the_peak(self, blow):
         self.succeed("up", "--scenario", self.write("surge.toml", SCENARIO))

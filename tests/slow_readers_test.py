@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from captures_test import pcap
 from local_cluster import ClusterTestCase, command
+from schedule import needs
 
 ROWS = 4000
 
@@ -23,6 +24,7 @@ def wide_query(texts):
     }}"""
 
 
+@needs(seconds=120)
 class SlowReadersTest(ClusterTestCase):
     def inputs(self, windows, query):
         traces = self.folder / "traces"

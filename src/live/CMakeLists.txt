@@ -1,1 +1,1 @@
-needlepoint_module(live USES packet)
+needlepoint_module(live WALL_CLOCK USES packet)

@@ -4,11 +4,12 @@
 
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
-#include <fmt/core.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <utility>
+
+#include "base/format.h"
 
 #define NP_CHECK(condition)                                                                \
   do {                                                                                     \

@@ -1,0 +1,68 @@
+# The time of a build and of CI
+
+## The problem
+
+At 0.6.0, CI took 45 to 55 minutes on 32 cores, and a first `make` took 52 core-minutes, which is 26 minutes on two cores.
+The aims were 25 minutes from cold with every check kept, and 15 core-minutes. No fault test's limits, timing, workload or seed could change.
+
+A review of the build log and the scripts found where the time went:
+
+| | minutes |
+|---|---|
+| Compiling four times and linting once, about 530 core-minutes, one after another | about 17 |
+| The three fault tests, one after another, with nothing beside them | 10 to 12 |
+| 18 Python files, four at a time; three runs of the unit tests, 177 of them one at a time; fuzzing | about 20 |
+
+All figures below are CPU seconds from single runs of GCC 12 on a 32-core virtual machine that other work kept full. Two runs of one
+command differed by a few percent.
+
+## Compiling
+
+| trial | before → after | kept |
+|---|---|---|
+| Batches: all 24 `stream` sources; 14 `cli` sources; 3 test sources | 264 → 65 s; 296 → 48 s; 83 → 31 s | yes |
+| Batches of 12, the whole first `make` | 52 → 21.4 core-minutes | yes |
+| fmt's formatter compiled once, one `stream` batch | 33.9 → 29.6 s | yes |
+| No garbage collection below 1 GB, the same batch | 33.9 → 31.2 s, and 0.9 → 1.1 GB | yes, at 0.9 GB |
+| Those two, and batches of 16, the whole first `make` | 21.4 → 19.0 core-minutes, and at most 1.3 → 1.8 GB | yes |
+| ccache, 3 sources from a second checkout | 50 → 1.1 s | yes |
+| lld | 4.7 → 1.0 s for a link | yes |
+| A precompiled header of the standard library, Abseil, spdlog and JSON, two batches | 33.1 → 33.2 s, and 27.0 → 25.9 s with false warnings | no |
+| `-g0`, one batch | 33.9 → 33.1 s | no: stack traces lose their lines |
+| `-O1`, 3 sources | 67 → 51 s | no: it changes the product |
+| Clang 22, 2 sources | 47 → 34 s | no: every measured speed is GCC's |
+
+**The aim of 15 core-minutes is missed.** In two batches, two thirds of the time went to optimizing, and only 14 to 21% to parsing. I had expected
+a precompiled header to save that parsing, and it saved next to nothing.
+
+To find dear templates, I summed the size of each function over all object files. Of 12.7 MB of code, 1.5 MB was fmt's, and only 81 kB of that
+was distinct: fmt 9.1 lets each object that logs through spdlog compile the whole formatter. The next repeats are the standard containers (1.0 MB),
+our own types' copies and destructors (0.9 MB), JSON (0.8 MB) and CLI11 (0.4 MB). Each is spread over many functions, and none was tried.
+
+### What batches cost
+
+About 80 file-local names had to change. Most clashes are compile errors, but not all. `frame_parser_test.cc` had a local `kSyn`, and a header
+had another. In one batch, the later tests would silently have read the local one. Compiling each folder as one batch did not show that, and
+nor did it show `using testing::Field`, which broke a header only when no earlier source had included it. Comparing each local name with the
+headers' names found both.
+
+Editing one source now rebuilds its batch: 30 to 50 s, against 13 s for `stream/job.cc` alone.
+
+## The schedule
+
+I timed each Python test of 0.6.0 but the fault tests, four at a time on four cores. All passed. Together they took 1,726 s and 1,250 CPU seconds, so a test keeps
+less than one core busy. The longest took 124 s. The tests on the wall clock in C++ took 126 s, one at a time.
+
+**No test had ever had cores of its own.** The Python files asked for eight through CTest's `PROCESSOR_AFFINITY`, and I first built on that. A trial that
+printed its own affinity showed all 32 cores: Debian's CTest accepts the property and ignores it. `tests/pinned` now claims cores, and has a test.
+
+| choice | why |
+|---|---|
+| One entry for each Python test, not each file | The longest file took seven minutes, and its longest test 84 s. |
+| 4 cores for a test, 8 for those that strike nodes under load, 16 for `crowded` | Two would do for most, but would save about a minute, as `crowded` sets the floor. The fault tests have passed on half of what they get. |
+| The widest tests start first | CTest gives each core that comes free to whatever fits, so a wide test that waits would run last and alone. |
+| Nothing is compiled beside a test on the wall clock | That would save a few minutes. But pinning does not divide the disk, the memory's bandwidth or a core's second thread. |
+| `WALL_CLOCK` still marks whole folders | Only 20 of the store's 74 tests used real time. Side by side, the others cost little, and a mark on each test is one that a new test would lack. |
+| The builds and clang-tidy take their jobs from one pipe of tokens | Ninja 1.11 cannot share make's job server. Five commands with 32 jobs each could need 200 GB. With a fixed part each, the slowest would finish on a fifth of the machine. |
+| The fuzzers wait for an idle machine | They run for a fixed time, so on a busy one they would try fewer inputs. |
+| clang-tidy records a hash of every file that a passing source read | A second run of `stream/job.cc` takes 0.15 s, not 5.9. Unlike `SINCE`, it checks a changed header's users. It gains nothing from cold. |

@@ -202,9 +202,10 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
 }
 
 void Janitor::Compact() {
-  if (sweeps_.size() <= kHistorySweeps) return survey_.reset();
-  context_.store.Compact(sweeps_[sweeps_.size() - 1 - kHistorySweeps],
-                         [this](const absl::Status&) { survey_.reset(); });
+  if (sweeps_.size() > kHistorySweeps) {
+    context_.store.Compact(sweeps_[sweeps_.size() - 1 - kHistorySweeps]);
+  }
+  survey_.reset();
 }
 
 // A store that is full refuses writes, and compacting is what frees it.

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "etcd/etcd_compactor.h"
+#include "etcd/etcd_json.h"
 #include "etcd/etcd_store.h"
 #include "net/credentials.h"
 #include "store/keys.h"
@@ -32,12 +34,11 @@ EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
   return endpoints;
 }
 
-// The sum of a Prometheus counter's series for etcd's Snapshot call.
-uint64_t CountOfCopies(const std::string& metrics, const char* metric) {
+// The sum of those series of a Prometheus metric that have the label.
+uint64_t SumOf(const std::string& metrics, const char* metric, const char* label = "") {
   double total = 0;
   for (const absl::string_view line : absl::StrSplit(metrics, '\n')) {
-    if (!absl::StartsWith(line, metric) || !absl::StrContains(line, "method=\"Snapshot\""))
-      continue;
+    if (!absl::StartsWith(line, metric) || !absl::StrContains(line, label)) continue;
     if (double value = 0; absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value))
       total += value;
   }
@@ -126,8 +127,12 @@ absl::Status EtcdAdmin::Remove(size_t member) {
   if (listed.is_null()) return absl::OkStatus();
   NP_RETURN_IF_ERROR(
       Call(healthy_, "/v3/cluster/member/remove", {{"ID", Child(listed, "ID")}}).status());
-  // A log records that an entry was committed only with the next one. This deletes nothing.
-  return Call(healthy_, "/v3/kv/deleterange", {{"key", "AA=="}}).status();
+  // A log records that an entry was committed only with the next one.
+  return CatchUp(healthy_);
+}
+
+absl::Status EtcdAdmin::CatchUp(size_t member, Nanos patience) {
+  return Call(member, kEmptyWritePath, EmptyWrite(), patience).status();
 }
 
 absl::StatusOr<std::vector<size_t>> EtcdAdmin::Add(size_t member, bool as_learner) {
@@ -159,28 +164,60 @@ absl::Status EtcdAdmin::Put(const std::string& key, const std::string& value) {
   return Call(options_.self, "/v3/kv/put", put).status();
 }
 
-void EtcdAdmin::ClearSpaceAlarm() {
-  const size_t self = options_.self;
-  const auto status = [&] { return Call(self, "/v3/maintenance/status").value_or(json()); };
+absl::Status EtcdAdmin::ClearSpaceAlarm() {
+  const auto status = [&] {
+    return Call(options_.self, "/v3/maintenance/status").value_or(json());
+  };
   const json before = status();
-  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return;
+  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return absl::OkStatus();
   // Only defragmenting shows what is free: etcd's figure for the size in use goes stale while
   // nothing is written. It is slow, so it is done once for each revision.
-  const uint64_t revision = NumberField(Child(before, "header"), "revision");
-  if (revision != defragmented_at_) {
+  if (const store::Revision revision = RevisionOf(before); revision != defragmented_at_) {
     spdlog::error("the store is far past store_quota_bytes, and takes no write until it has room");
-    const json compaction = {{"revision", std::to_string(revision)}, {"physical", true}};
-    Call(self, "/v3/kv/compaction", compaction, kMaintenancePatience).IgnoreError();
-    if (!Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience).ok())
-      return;
+    NP_RETURN_IF_ERROR(Defragment(revision));
     defragmented_at_ = revision;
   }
   const auto size = static_cast<double>(NumberField(status(), "dbSize"));
-  if (size == 0 || size >= kFullShare * static_cast<double>(options_.LimitBytes())) return;
+  if (size == 0 || size >= kFullShare * static_cast<double>(options_.LimitBytes())) {
+    return absl::OkStatus();
+  }
   LiftSpaceAlarm();
   if (size >= kCrowdedShare * static_cast<double>(options_.quota_bytes)) {
     Put(store::kCrowdedKey, "").IgnoreError();
   }
+  return absl::OkStatus();
+}
+
+// A member that lags is sent the leader's file. If etcd before 3.4.38 is defragmenting then, it may
+// put its old file back over that one. The compaction goes through the log, so any copy that was
+// counted before it is in place before the defragmenting begins.
+absl::Status EtcdAdmin::Defragment(store::Revision newest) {
+  const size_t self = options_.self;
+  NP_ASSIGN_OR_RETURN(const Copies before, CountCopies());
+  const auto compacted = Send(self, CompactionRequest(newest, newest), kMaintenancePatience);
+  if (!HasCompacted(compacted.status())) return compacted.status();
+  const auto done = Call(self, "/v3/maintenance/defragment", json::object(), kMaintenancePatience);
+  const absl::StatusOr<Copies> after = CountCopies();
+  if (!after.ok() || absl::IsDeadlineExceeded(done.status()) ||
+      after->received + after->arriving != before.received) {
+    return absl::DataLossError(
+        "this member may have been sent a copy of the store while it defragmented");
+  }
+  return done.status();
+}
+
+absl::StatusOr<EtcdAdmin::Copies> EtcdAdmin::CountCopies() {
+  NP_ASSIGN_OR_RETURN(const std::string metrics, Metrics(kMaintenancePatience));
+  return Copies{SumOf(metrics, "etcd_network_snapshot_receive_success"),
+                SumOf(metrics, "etcd_network_snapshot_receive_inflights")};
+}
+
+absl::StatusOr<std::string> EtcdAdmin::Metrics(Nanos patience) {
+  NP_ASSIGN_OR_RETURN(
+      net::HttpResponse response, loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
+        client_.member(options_.self).Send({.method = "GET", .target = "/metrics"}, patience, done);
+      }));
+  return std::move(response.body);
 }
 
 std::optional<int64_t> EtcdAdmin::BytesInUse(size_t member) {
@@ -190,11 +227,11 @@ std::optional<int64_t> EtcdAdmin::BytesInUse(size_t member) {
 }
 
 std::optional<uint64_t> EtcdAdmin::CopyProgress() {
-  const auto metrics = loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
-    client_.member(options_.self).Send({.method = "GET", .target = "/metrics"}, kSecond, done);
-  });
+  const absl::StatusOr<std::string> metrics = Metrics(kSecond);
   if (!metrics.ok()) return std::nullopt;
-  const auto total = [&](const char* metric) { return CountOfCopies(metrics->body, metric); };
+  const auto total = [&](const char* metric) {
+    return SumOf(*metrics, metric, R"(method="Snapshot")");
+  };
   if (total("grpc_server_started_total") <= total("grpc_server_handled_total")) return std::nullopt;
   return total("grpc_server_msg_sent_total");
 }

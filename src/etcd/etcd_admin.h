@@ -3,6 +3,7 @@
 
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_health.h"
+#include "store/store.h"
 
 namespace needlepoint::etcd {
 
@@ -14,6 +15,9 @@ class EtcdAdmin {
   // Whether the member can serve a linearizable read.
   bool HasQuorum(size_t member) { return QuorumTerm(member).has_value(); }
   std::optional<uint64_t> QuorumTerm(size_t member);  // The term in which it has served one.
+
+  // Returns once the member has applied every earlier write, which a read does not prove.
+  absl::Status CatchUp(size_t member, Nanos patience = 0);
 
   // Every member's guard, in order.
   GuardStates AskGuards();
@@ -35,13 +39,21 @@ class EtcdAdmin {
   absl::Status BeginEpoch();
 
   // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
-  void ClearSpaceAlarm();
+  // After kDataLoss, the member's file cannot be trusted.
+  absl::Status ClearSpaceAlarm();
   void LiftSpaceAlarm();  // Whether there is room or not.
 
   std::optional<int64_t> BytesInUse(size_t member);  // Of its file.
 
   // Rises as this member sends copies of its file. None unless one is under way.
   std::optional<uint64_t> CopyProgress();
+
+  // Of the leader's file, to this member since it started.
+  struct Copies {
+    uint64_t received = 0;
+    uint64_t arriving = 0;
+  };
+  absl::StatusOr<Copies> CountCopies();
 
   // Puts kCrowdedKey when the data nears the quota, and deletes it once there is room again.
   void RationSpace();
@@ -52,6 +64,8 @@ class EtcdAdmin {
                                       const nlohmann::json& body = nlohmann::json::object(),
                                       Nanos patience = 0);
   absl::Status Put(const std::string& key, const std::string& value);
+  absl::Status Defragment(store::Revision newest);
+  absl::StatusOr<std::string> Metrics(Nanos patience);
   bool IsAt(const nlohmann::json& listed, size_t member) const;
   // Null if it is not a member.
   absl::StatusOr<nlohmann::json> Find(size_t member);
@@ -62,7 +76,7 @@ class EtcdAdmin {
   net::HttpClient peer_port_;
   EtcdHealth health_;
   size_t healthy_ = 0;
-  uint64_t defragmented_at_ = 0;  // A revision.
+  store::Revision defragmented_at_ = 0;
 };
 
 }  // namespace needlepoint::etcd

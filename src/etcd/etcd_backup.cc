@@ -204,8 +204,7 @@ absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions&
   absl::Status failure =
       absl::UnavailableError("the store has no quorum: see `needlepoint status`");
   for (size_t member = 0; member < options.members.size(); ++member) {
-    // A member that has served this read has applied every earlier write.
-    if (!admin.HasQuorum(member)) continue;
+    if (!admin.HasQuorum(member) || !admin.CatchUp(member, kPatience).ok()) continue;
     unlink(partial.c_str());
     Output out(partial);
     if (!out.status().ok()) return BadInput("{}", std::string(out.status().message()));

@@ -28,6 +28,11 @@ net::HttpRequest GatewayRequest(std::string path, const nlohmann::json& body);
 // The least of reads that a member answers only while it is part of a quorum.
 net::HttpRequest QuorumProbe();
 
+// Deletes nothing. But it goes through the log, so the member that answers it has applied every
+// earlier write. It is taken even by a store that is full.
+inline constexpr char kEmptyWritePath[] = "/v3/kv/deleterange";
+inline nlohmann::json EmptyWrite() { return {{"key", "AA=="}}; }
+
 // As from an HttpClient, kUnavailable means that nothing was applied.
 absl::StatusOr<nlohmann::json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response);
 
@@ -53,6 +58,7 @@ class EtcdClient {
 
   size_t size() const { return members_.size(); }
   size_t current() const { return current_; }
+  Nanos patience() const { return patience_; }  // For an ordinary call.
   net::HttpClient& member(size_t index) { return members_[index].http; }
 
   // Moves on to the next member, if calls go to this one.

@@ -9,6 +9,7 @@
 #include <boost/beast/http.hpp>
 
 #include "base/must.h"
+#include "etcd/etcd_admin.h"
 #include "etcd/etcd_store.h"
 
 namespace needlepoint::etcd {
@@ -25,11 +26,19 @@ struct FakeMember {
     boost::asio::write(caller->tcp(), boost::asio::buffer(bytes), caller_has_left);
   }
 
-  void Answer(const Caller& caller) {
-    const std::string body = json{{"header", {{"raft_term", term}}}}.dump();
+  void Reply(const Caller& caller, const std::string& body, int status = 200) {
     Write(caller,
-          fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+          fmt::format("HTTP/1.1 {} OK\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body));
     Read(caller);
+  }
+
+  void Answer(const Caller& caller) {
+    Reply(caller, json{{"header", {{"raft_term", term}, {"revision", revision}}}}.dump());
+  }
+
+  static void Announce(const Caller& watcher, store::Revision put) {
+    const json event = {{"kv", {{"key", absl::Base64Escape("k")}, {"mod_revision", put}}}};
+    Write(watcher, json{{"result", {{"events", json::array({event})}}}}.dump() + "\n");
   }
 
   void Read(const Caller& caller) {
@@ -37,6 +46,9 @@ struct FakeMember {
         std::make_shared<std::pair<boost::beast::flat_buffer, http::request<http::string_body>>>();
     http::async_read(*caller, in->first, in->second, [=, this](net::ErrorCode error, size_t) {
       if (error) return;
+      const std::string path(in->second.target());
+      asked[path].push_back(json::parse(in->second.body(), nullptr, /*allow_exceptions=*/false));
+      if (script.contains(path)) return script[path](caller);
       if (in->second.target() == "/v3/watch") Write(caller, "HTTP/1.1 200 OK\r\n\r\n");
       if (in->second.target() == "/v3/kv/txn" && answers_calls) return Answer(answered = caller);
       if (in->second.target() != QuorumProbe().target) return held.push_back(caller);
@@ -50,6 +62,10 @@ struct FakeMember {
   bool answers_calls = false;
   Caller answered;  // The latest of those.
   int term = 1;
+  store::Revision revision = 0;
+  std::map<std::string, std::function<void(const Caller&)>>
+      script;                                      // By path; comes before all else.
+  std::map<std::string, std::vector<json>> asked;  // The bodies, by path.
   std::vector<Caller> probes;
   std::vector<Caller> held;  // All other requests.
 };
@@ -130,9 +146,7 @@ TEST_F(EtcdClientTest, AWatchTakesEachPutFromTheFirstOfTwoMembersToGiveIt) {
   }
   ASSERT_EQ(streams.size(), 2);
   const auto put = [&](size_t stream, store::Revision revision) {
-    const json event = {{"kv", {{"key", absl::Base64Escape("k")}, {"mod_revision", revision}}}};
-    FakeMember::Write(streams[stream],
-                      json{{"result", {{"events", json::array({event})}}}}.dump() + "\n");
+    FakeMember::Announce(streams[stream], revision);
   };
   put(0, 2);
   ASSERT_TRUE(Eventually([&] { return !seen.empty(); }));
@@ -160,6 +174,147 @@ TEST_F(EtcdClientTest, AWatchReconnectsWhereTheFirstCallAfterAnOutageIsAnswered)
   run();
   ASSERT_TRUE(Eventually([&] { return outcome.has_value(); }));
   EXPECT_TRUE(Eventually([&] { return member.held.back() == member.answered; }));
+}
+
+TEST_F(EtcdClientTest, CompactionsGoOneAtATimeAndWaitAtEachMemberInTurn) {
+  EtcdStore store(loop_, endpoints_);
+  for (FakeMember& member : members_) member.revision = 1'000;
+  store::Revision wanted = 10;
+  store.Compact(wanted);
+  for (size_t turn = 0; turn < members_.size(); ++turn) {
+    FakeMember& member = members_[turn];
+    ASSERT_TRUE(Eventually([&] { return !member.held.empty(); }));
+    EXPECT_EQ(member.asked["/v3/kv/compaction"].at(0),
+              (json{{"revision", std::to_string(wanted)}, {"physical", true}}));
+    for (int sweep = 0; sweep < 5; ++sweep) {
+      store.Compact(wanted += 10);
+      ASSERT_TRUE(loop_.Sleep(10 * kMillisecond).ok());
+    }
+    EXPECT_EQ(Held(), turn + 1);
+    member.Answer(member.held[0]);
+  }
+}
+
+TEST_F(EtcdClientTest, CompactionsPassOverASilentMember) {
+  endpoints_.election_timeout = kMillisecond;
+  EtcdStore store(loop_, endpoints_);
+  members_[0].silent = true;
+  members_[1].revision = members_[2].revision = 1'000;
+  store.Compact(10);
+  EXPECT_TRUE(Eventually([&] { return Held() > 0; }));
+  EXPECT_TRUE(members_[0].held.empty());
+}
+
+// One member, which has the faults that etcd 3.4.23 has.
+class FaultyEtcdTest : public EtcdClientTest {
+ protected:
+  static constexpr store::Revision kQueue = 128;
+
+  absl::Status Read() {
+    return loop_.Await<absl::StatusOr<store::TxnResult>>([&](auto done) { store_.Run({}, done); })
+        .status();
+  }
+
+  void Follow(store::Revision after) {
+    store_.Wait({"k"}, after, [this](const absl::StatusOr<store::Changes>& changes) {
+      seen_ = changes.value().through;
+      Follow(seen_);
+    });
+  }
+
+  // The stream that is open once there have been so many.
+  FakeMember::Caller Stream(size_t count) {
+    EXPECT_TRUE(Eventually([&] { return member_.held.size() == count; }));
+    return member_.held.back();
+  }
+
+  void AnswerWritesWith(store::Revision revision) {
+    member_.script[kEmptyWritePath] = [=, this](const auto& caller) {
+      member_.Reply(caller, json{{"header", {{"revision", revision}}}}.dump());
+    };
+  }
+
+  // Of a guard whose member is full. The member has this metric once it has defragmented.
+  absl::Status ClearSpaceAlarm(const std::string& metric) {
+    const auto always = [this](const char* path, const std::string& body) {
+      member_.script[path] = [=, this](const auto& caller) { member_.Reply(caller, body); };
+    };
+    always("/v3/maintenance/status", R"({"errors": ["NOSPACE"], "header": {"revision": "9"}})");
+    always("/v3/kv/compaction", "{}");
+    always("/metrics", "etcd_network_snapshot_receive_success{From=\"a\"} 1\n");
+    member_.script["/v3/maintenance/defragment"] = [&](const auto& caller) {
+      always("/metrics", "etcd_network_snapshot_receive_success{From=\"a\"} 1\n" + metric);
+      member_.Answer(caller);
+    };
+    return admins_.emplace_back(loop_, EtcdOptions{.members = {{endpoints_.members[0]}}}, nullptr)
+        .ClearSpaceAlarm();
+  }
+
+  FakeMember& member_ = members_[0];
+  EtcdStore store_{loop_, {{endpoints_.members[0]}}};
+  std::list<EtcdAdmin> admins_;
+  store::Revision seen_ = 0;
+};
+
+TEST_F(FaultyEtcdTest, AWatchTakesNothingFromPastAGap) {
+  member_.script["/v3/kv/range"] = [this](const auto& caller) {
+    member_.Reply(caller, R"({"code": 11, "message": "compacted"})", 400);
+  };
+  Follow(1);
+  const FakeMember::Caller stream = Stream(1);
+  for (store::Revision put = 2; put <= 1 + kQueue; ++put) FakeMember::Announce(stream, put);
+  ASSERT_TRUE(Eventually([&] { return seen_ == 1 + kQueue; }));
+  ASSERT_TRUE(loop_.Sleep(50 * kMillisecond).ok());
+  FakeMember::Announce(stream, 1'000);
+  ASSERT_TRUE(Eventually([&] { return seen_ == 1'000 || member_.held.size() == 2; }));
+  ASSERT_EQ(seen_, 1 + kQueue);
+  EXPECT_EQ(member_.asked["/v3/watch"][1]["create_request"]["start_revision"],
+            std::to_string(seen_ + 1));
+}
+
+TEST_F(FaultyEtcdTest, AWatchThatKeepsUpKeepsItsStream) {
+  Follow(1);
+  const FakeMember::Caller stream = Stream(1);
+  for (store::Revision put = 2; put < 3 * kQueue; ++put) {
+    FakeMember::Announce(stream, put);
+    const size_t checks = (put - 1) / (kQueue / 4);
+    ASSERT_TRUE(Eventually([&] { return seen_ == put && member_.probes.size() >= checks; }));
+  }
+  EXPECT_EQ(member_.held.size(), 1);
+  EXPECT_EQ(member_.asked["/v3/kv/range"].at(0)["revision"], std::to_string(1 + kQueue / 4));
+}
+
+TEST_F(FaultyEtcdTest, AReadOfAnOldStateFailsAndIsNoRestore) {
+  member_.answers_calls = true;
+  member_.revision = 10;
+  ASSERT_EQ(Read(), absl::OkStatus());
+  member_.revision = 7;
+  AnswerWritesWith(10);
+  EXPECT_TRUE(absl::IsUnavailable(Read()));
+  member_.revision = 10;
+  EXPECT_EQ(Read(), absl::OkStatus());
+
+  member_.revision = 7;
+  AnswerWritesWith(7);
+  EXPECT_TRUE(IsRestoredStore(Read()));
+}
+
+TEST_F(FaultyEtcdTest, AReadThatIsOlderThanAWatchedPutFails) {
+  member_.answers_calls = true;
+  member_.revision = 10;
+  AnswerWritesWith(12);
+  Follow(10);
+  FakeMember::Announce(Stream(1), 12);
+  ASSERT_TRUE(Eventually([&] { return seen_ == 12; }));
+  EXPECT_TRUE(absl::IsUnavailable(Read()));
+}
+
+TEST_F(FaultyEtcdTest, AMemberThatIsSentACopyWhileItDefragmentsIsNotTrusted) {
+  EXPECT_EQ(ClearSpaceAlarm(""), absl::OkStatus());
+  for (const char* metric : {"etcd_network_snapshot_receive_success{From=\"b\"} 1\n",
+                             "etcd_network_snapshot_receive_inflights_total{From=\"a\"} 1\n"}) {
+    EXPECT_TRUE(absl::IsDataLoss(ClearSpaceAlarm(metric))) << metric;
+  }
 }
 
 }  // namespace

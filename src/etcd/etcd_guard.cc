@@ -233,9 +233,8 @@ class Guard {
       }
       if (term) {
         if (!state_.serving) last_whole_ = net::SteadyNow();
-        TendInQuorum();
-        if (IsHeldByAReader()) {
-          spdlog::warn("this member cannot free space, as if a backup had stalled: starting over");
+        if (const absl::Status fit = TendInQuorum(); !fit.ok()) {
+          spdlog::warn("{}: starting over", std::string(fit.message()));
           return absl::OkStatus();
         }
         last_quorum = net::SteadyNow();
@@ -278,15 +277,18 @@ class Guard {
     if (absl::IsFailedPrecondition(promoted)) state_.voting = voted;
   }
 
-  void TendInQuorum() {
+  // Fails if etcd has to be started over.
+  absl::Status TendInQuorum() {
     if (!state_.serving) MarkRejoined(options_);
     trusted_ = state_.removing = false;
     state_.serving = state_.voting = true;
     failed_attempts_ = failed_starts_ = 0;
     if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
-    admin_.ClearSpaceAlarm();
+    if (absl::Status cleared = admin_.ClearSpaceAlarm(); absl::IsDataLoss(cleared)) return cleared;
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > kMembersOfQuorum) RemoveLostMember();
+    if (!IsHeldByAReader()) return absl::OkStatus();
+    return absl::AbortedError("this member cannot free space, as if a backup had stalled");
   }
 
   // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.

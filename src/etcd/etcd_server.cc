@@ -16,6 +16,8 @@ constexpr int kHeartbeatsPerElection = 5;            // etcd's least.
 constexpr Nanos kLoneHeartbeat = 10 * kMillisecond;  // A lone member waits for its own election.
 constexpr Nanos kHelpTimeout = 30 * kSecond;
 constexpr size_t kMaxHelpBytes = 1 << 20;
+// etcd syncs and sleeps after each batch, which with its default of 1,000 is most of the time.
+constexpr int kCompactionBatchKeys = 10'000;
 
 // Releases of etcd differ in which of their flags are experimental.
 struct Program {
@@ -105,6 +107,7 @@ absl::StatusOr<Process> StartEtcd(const EtcdOptions& options, EtcdStart how,
       fmt::format("{}={}ms", program.Flag("watch-progress-notify-interval"),
                   kWatchProgressPeriod / kMillisecond),
       program.Flag("backend-bbolt-freelist-type") + "=map",
+      fmt::format("{}={}", program.Flag("compaction-batch-limit"), kCompactionBatchKeys),
       "--pre-vote",
       // The guard changes members only through a live quorum. The check would add a 5 s wait.
       "--strict-reconfig-check=false",

@@ -1,9 +1,8 @@
 #include "etcd/etcd_store.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 
+#include "etcd/etcd_json.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -20,79 +19,12 @@ constexpr Nanos kWatchRetrySpread = 200 * kMillisecond;
 constexpr Nanos kWatchIdleLimit = 2 * kSecond;
 constexpr size_t kStreamsPerWatch = 2;
 constexpr size_t kMaxWatchBufferBytes = 8 << 20;
+// A member queues so many messages for a stream. If that queue is full when the stream's next
+// revision is compacted away, etcd before 3.4.31 skips ahead without a word.
+constexpr size_t kWatchQueueMessages = 128;
+constexpr size_t kMessagesBetweenChecks = kWatchQueueMessages / 4;
 
 constexpr char kRestored[] = "the store was restored from an earlier state, or replaced";
-constexpr char kCompacted[] = "etcdserver: mvcc: required revision has been compacted";
-
-// Fields at their defaults are left out, as parsing requests is a quarter of etcd's work.
-json ToJson(const store::KeyRange& range) {
-  json fields = {{"key", absl::Base64Escape(range.first)}};
-  if (!range.end.empty()) fields["range_end"] = absl::Base64Escape(range.end);
-  return fields;
-}
-
-json ToJson(const store::Condition& condition) {
-  json compare = ToJson(condition.range);
-  if (condition.kind == store::Condition::Kind::kModifiedBefore)
-    compare["result"] = "LESS";  // Or EQUAL.
-  if (condition.kind == store::Condition::Kind::kValueEquals) {
-    compare.update({{"target", "VALUE"}, {"value", absl::Base64Escape(condition.value)}});
-  } else {
-    compare.update({{"target", "MOD"}, {"mod_revision", std::to_string(condition.revision)}});
-  }
-  return compare;
-}
-
-json ToJson(const store::Operation& operation) {
-  if (operation.kind == store::Operation::Kind::kPut) {
-    return {{"request_put",
-             {{"key", absl::Base64Escape(operation.range.first)},
-              {"value", absl::Base64Escape(operation.value)}}}};
-  }
-  json range = ToJson(operation.range);
-  if (operation.kind == store::Operation::Kind::kDelete) return {{"request_delete_range", range}};
-  if (operation.limit != 0) range["limit"] = std::to_string(operation.limit);
-  if (operation.as_of > 0) range["revision"] = std::to_string(operation.as_of);
-  if (operation.keys_only) range["keys_only"] = true;
-  // Any explicit order makes etcd read the whole range before it applies the limit.
-  if (operation.descending) range["sort_order"] = "DESCEND";
-  if (operation.modified_after > 0) {
-    range["min_mod_revision"] = std::to_string(operation.modified_after + 1);
-  }
-  return {{"request_range", range}};
-}
-
-template <typename T>
-json ToJson(const std::vector<T>& list) {
-  json array = json::array();
-  for (const T& element : list) array.push_back(ToJson(element));
-  return array;
-}
-
-store::Revision RevisionOf(const json& response) {
-  return static_cast<store::Revision>(NumberField(Child(response, "header"), "revision"));
-}
-
-store::Revision ModifiedAt(const json& pair) {
-  return static_cast<store::Revision>(NumberField(pair, "mod_revision"));
-}
-
-store::Entry ToEntry(const json& pair) {
-  return {BytesField(pair, "key"), BytesField(pair, "value"), ModifiedAt(pair)};
-}
-
-store::TxnResult ToResult(const EtcdClient::Answer& answer) {
-  store::TxnResult result{.succeeded = Child(answer.body, "succeeded") == true,
-                          .revision = RevisionOf(answer.body),
-                          .repeated = answer.repeated};
-  for (const json& response : Child(answer.body, "responses")) {
-    std::vector<store::Entry>& entries = result.entries.emplace_back();
-    for (const json& pair : Child(Child(response, "response_range"), "kvs")) {
-      entries.push_back(ToEntry(pair));
-    }
-  }
-  return result;
-}
 
 bool PutsAResult(const store::Operation& operation) {
   return operation.kind == store::Operation::Kind::kPut &&
@@ -162,6 +94,10 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     std::string partial_line;
     net::Backoff backoff;
     bool created_before = false;
+    store::Revision through = 0;  // Of its own messages.
+    size_t messages = 0;          // Since it was opened, like the next.
+    size_t sound_messages = 0;    // No gap can come before so many.
+    net::HttpClient::Cancel cancel_check;
   };
 
   void Later(Nanos delay, std::function<void()> callback) {
@@ -172,11 +108,14 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 
   void Open(Stream& stream) {
     if (stream.cancel || !failure_.ok()) return;
-    json create = ToJson(range_);
+    json create = RangeJson(range_);
     create.update({{"start_revision", std::to_string(held_.through + 1)},
                    {"progress_notify", true},
                    {"filters", {"NODELETE"}}});
     stream.partial_line.clear();
+    stream.through = held_.through;
+    stream.messages = 0;
+    stream.sound_messages = kWatchQueueMessages;
     net::HttpRequest request = GatewayRequest("/v3/watch", {{"create_request", create}});
     request.patience_if_slow = kSlowWatchSilenceLimit;
     stream.cancel = client_.member(stream.member)
@@ -188,12 +127,12 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 
   static void Close(Stream& stream) {
     if (const auto cancel = std::exchange(stream.cancel, nullptr)) cancel();
+    if (const auto cancel = std::exchange(stream.cancel_check, nullptr)) cancel();
   }
   void CloseAll() { std::ranges::for_each(streams_, Close); }
 
   // To a member that has no stream, if there is one.
   void Move(Stream& stream) {
-    Close(stream);
     client_.Avoid(stream.member);
     for (size_t step = 1; step < client_.size(); ++step) {
       const size_t member = (stream.member + step) % client_.size();
@@ -201,11 +140,33 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       stream.member = member;
       break;
     }
-    Later(std::max(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
-                   stream.backoff.Next(net::SteadyNow(), loop_.Random())),
-          [this, &stream] {
-            if (done_) Open(stream);
-          });
+    Reopen(stream,
+           std::max(kWatchRetryDelay + static_cast<Nanos>(loop_.Random() % kWatchRetrySpread),
+                    stream.backoff.Next(net::SteadyNow(), loop_.Random())));
+  }
+
+  void Reopen(Stream& stream, Nanos delay) {
+    Close(stream);
+    Later(delay, [this, &stream] {
+      if (done_) Open(stream);
+    });
+  }
+
+  // A gap that opens from now on lies behind a whole queue of messages that are still to come. One
+  // that has opened already shows as a compaction past the stream's revision.
+  void CheckForGap(Stream& stream) {
+    json read = RangeJson({range_.first});
+    read.update({{"revision", std::to_string(stream.through)},
+                 {"serializable", true},
+                 {"count_only", true}});
+    const auto answered = [&stream,
+                           sound = stream.messages + kWatchQueueMessages](const auto& response) {
+      stream.cancel_check = nullptr;
+      if (GatewayAnswer(response).ok()) stream.sound_messages = sound;
+    };
+    stream.cancel_check =
+        client_.member(stream.member)
+            .Send(GatewayRequest("/v3/kv/range", read), kWatchSilenceLimit, answered);
   }
 
   void Receive(Stream& stream, std::string_view bytes) {
@@ -234,16 +195,24 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       return;
     }
     stream.backoff.Reset();
+    // A new stream is told if what it asks for is gone.
+    if (++stream.messages > stream.sound_messages) return Reopen(stream, 0);
+    Take(stream, result);
+    if (stream.messages % kMessagesBetweenChecks == 0 && !stream.cancel_check) CheckForGap(stream);
+  }
+
+  void Take(Stream& stream, const json& message) {
     // The header's revision says how far the watch has come only in a progress notice.
-    if (!result.contains("events")) held_.through = std::max(held_.through, RevisionOf(result));
-    const store::Revision known = held_.through;
-    for (const json& event : Child(result, "events")) {
-      if (ModifiedAt(Child(event, "kv")) <= known) continue;
+    if (!message.contains("events")) stream.through = std::max(stream.through, RevisionOf(message));
+    for (const json& event : Child(message, "events")) {
+      const store::Revision modified = ModifiedAt(Child(event, "kv"));
+      stream.through = std::max(stream.through, modified);
+      if (modified <= held_.through) continue;
       store::Entry entry = ToEntry(Child(event, "kv"));
-      held_.through = entry.modified;
       held_bytes_ += sizeof entry + entry.key.size() + entry.value.size();
       held_.puts.push_back(std::move(entry));
     }
+    held_.through = std::max(held_.through, stream.through);
   }
 
   void HandOver() {
@@ -295,17 +264,13 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
   if (fenced) txn.conditions.push_back(EpochIs(*epoch_));
   if (!fenced) txn.then.push_back(store::Get({store::kEpochKey}));
   txn.otherwise.push_back(store::Get({store::kEpochKey}));
-  const json request = {{"compare", ToJson(txn.conditions)},
-                        {"success", ToJson(txn.then)},
-                        {"failure", ToJson(txn.otherwise)}};
-  client_.Call("/v3/kv/txn", request,
+  client_.Call("/v3/kv/txn", TxnJson(txn),
                [this, fenced, needs_room, seen = latest_,
                 done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
                  NoteOutcome(answer.status());
                  if (!answer.ok()) return done(answer.status());
                  store::TxnResult result = ToResult(*answer);
-                 // A store that was founded anew has no epoch to show it.
-                 if (result.revision < seen) return done(StartAgain());
+                 if (result.revision < seen) return ExplainStepBack(seen, done);
                  latest_ = std::max(latest_, result.revision);
                  if (!fenced || !result.succeeded) {
                    if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
@@ -317,6 +282,17 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
                  }
                  done(std::move(result));
                });
+}
+
+// A store that was founded anew has no epoch to show it. But etcd before 3.4.42 may also answer a
+// read from an old state, after its leader was paused. A write's revision is never old.
+void EtcdStore::ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done) {
+  client_.Call(
+      kEmptyWritePath, EmptyWrite(),
+      [this, seen, done = std::move(done)](const absl::StatusOr<EtcdClient::Answer>& answer) {
+        if (answer.ok() && RevisionOf(answer->body) < seen) return done(StartAgain());
+        done(absl::UnavailableError("etcd answered from an old state"));
+      });
 }
 
 absl::Status EtcdStore::TakeEpoch(store::TxnResult& result) {
@@ -348,15 +324,12 @@ void EtcdStore::Wait(store::KeyRange range, store::Revision after,
     watch =
         watches_.insert(watch, std::make_shared<Watch>(loop_, client_, range, after, check_epoch));
   }
-  (*watch)->Serve(after, std::move(done));
-}
-
-void EtcdStore::Compact(store::Revision revision, std::function<void(absl::Status)> done) {
-  client_.Call("/v3/kv/compaction", {{"revision", std::to_string(revision)}},
-               [done = std::move(done)](const absl::StatusOr<EtcdClient::Answer>& response) {
-                 const bool already = response.status().message() == kCompacted;
-                 done(already ? absl::OkStatus() : response.status());
-               });
+  (*watch)->Serve(after, [this, done = std::move(done)](absl::StatusOr<store::Changes> changes) {
+    if (changes.ok() && !changes->puts.empty()) {
+      latest_ = std::max(latest_, changes->puts.back().modified);
+    }
+    done(std::move(changes));
+  });
 }
 
 }  // namespace needlepoint::etcd

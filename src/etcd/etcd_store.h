@@ -4,6 +4,7 @@
 #include <list>
 
 #include "etcd/etcd_client.h"
+#include "etcd/etcd_compactor.h"
 #include "store/store.h"
 
 namespace needlepoint::etcd {
@@ -32,7 +33,7 @@ class EtcdStore : public store::Store {
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;
   void Wait(store::KeyRange range, store::Revision after,
             std::function<void(absl::StatusOr<store::Changes>)> done) override;
-  void Compact(store::Revision revision, std::function<void(absl::Status)> done) override;
+  void Compact(store::Revision revision) override { compactor_.Want(revision); }
 
   // Empty if the store was never restored, or has not answered yet.
   std::string epoch() const { return epoch_.value_or(""); }
@@ -42,14 +43,16 @@ class EtcdStore : public store::Store {
 
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(store::TxnResult& result);
+  void ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done);
   absl::Status StartAgain();
   void NoteOutcome(const absl::Status& status);
 
   runtime::EventLoop& loop_;
   EtcdClient client_;
+  EtcdCompactor compactor_{loop_, client_};
   std::list<std::shared_ptr<Watch>> watches_;
   std::optional<std::string> epoch_;
-  store::Revision latest_ = 0;  // Of the answers so far.
+  store::Revision latest_ = 0;  // Of the answers and puts so far.
   bool cut_off_ = false;        // The latest transaction got no answer.
 };
 

@@ -49,8 +49,12 @@ class EtcdStoreTest : public testing::Test {
     return loop_.Await<absl::StatusOr<store::Changes>>(
         [&](auto done) { store_->Wait(range, after, done); });
   }
-  absl::Status Compact(store::Revision revision) {
-    return loop_.Await<absl::Status>([&](auto done) { store_->Compact(revision, done); });
+  bool HasHistoryAt(store::Revision revision) {
+    return !absl::IsOutOfRange(Run({.then = {{.range = {"a"}, .as_of = revision}}}).status());
+  }
+  void CompactAndWait(store::Revision revision) {
+    store_->Compact(revision);
+    EXPECT_TRUE(Eventually([&] { return !HasHistoryAt(revision - 1); }));
   }
   bool Holds(store::Condition condition) { return Run({{std::move(condition)}}).value().succeeded; }
 
@@ -135,8 +139,8 @@ TEST_F(EtcdStoreTest, WaitGivesEachPutOnceAndSaysWhenHistoryIsGone) {
   ASSERT_TRUE(Run({.then = {store::Delete({"a/1"})}}).ok());
   const store::Revision last = Create("a/3");
   EXPECT_EQ(Follow(range, through, 1), Keys{"a/3"});
-  EXPECT_TRUE(Compact(last).ok());
-  EXPECT_TRUE(Compact(last).ok());
+  Create("c");
+  CompactAndWait(last);
   EXPECT_TRUE(absl::IsOutOfRange(Wait(range, origin).status()));
 }
 
@@ -145,8 +149,30 @@ TEST_F(EtcdStoreTest, ReadsWhatWasDeletedUntilItIsCompactedAway) {
   const store::Txn earlier{.then = {{.range = {"a"}, .as_of = Create("a")}}};
   ASSERT_TRUE(Run({.then = {store::Delete({"a"})}}).ok());
   EXPECT_EQ(Run(earlier).value().entries.at(0).size(), 1);
-  EXPECT_TRUE(Compact(Create("b")).ok());
+  const store::Revision later = Create("b");
+  Create("c");
+  CompactAndWait(later);
   EXPECT_FALSE(Run(earlier).ok());
+}
+
+TEST_F(EtcdStoreTest, TheNewestRevisionIsCompactedOnlyOnceThereIsANewer) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const store::Revision put = Create("a");
+  store_->Compact(Run({.then = {store::Delete({"a"})}}).value().revision);
+  ASSERT_TRUE(Eventually([&] { return !HasHistoryAt(put - 1); }));
+  EXPECT_TRUE(HasHistoryAt(put));
+  Create("b");
+  EXPECT_TRUE(Eventually([&] { return !HasHistoryAt(put); }));
+}
+
+TEST_F(EtcdStoreTest, AWatchGivesEveryPutOfALongRun) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  store::Revision through = Create("b");
+  for (int i = 0; i < 400; ++i) {
+    const std::string key = "a/" + store::Padded(i);
+    Create(key);
+    ASSERT_EQ(Follow(store::PrefixRange("a/"), through, 1), Keys{key});
+  }
 }
 
 TEST_F(EtcdStoreTest, TakesABurstOfTransactions) {
@@ -214,14 +240,39 @@ TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
   // Early alarms may be due to free pages, which defragmenting gives back.
   ASSERT_TRUE(Eventually([&] {
     if (!absl::IsResourceExhausted(fill())) return false;
-    admin_->ClearSpaceAlarm();
+    admin_->ClearSpaceAlarm().IgnoreError();
     return absl::IsResourceExhausted(fill());
   }));
+  const store::Revision deleted =
+      Run({.then = {store::Delete({"a/" + store::Padded(1), "a0"})}}).value().revision;
+  admin_->ClearSpaceAlarm().IgnoreError();
+  EXPECT_TRUE(HasHistoryAt(deleted - 1));  // The newest revision is never compacted.
   ASSERT_TRUE(Run({.then = {store::Delete(store::PrefixRange("a/"))}}).ok());
   EXPECT_TRUE(Eventually([&] {
-    admin_->ClearSpaceAlarm();
+    admin_->ClearSpaceAlarm().IgnoreError();
     return fill().ok();
   }));
+}
+
+// The guard relies on this name to tell whether a member has been sent a copy.
+TEST_F(EtcdStoreTest, AMemberCountsTheCopiesThatItIsSent) {
+  etcd_.options.entries_between_snapshots = 100;
+  ASSERT_NO_FATAL_FAILURE(StartCluster(3));
+  EXPECT_EQ(admin_->CountCopies().value().received, 0);
+  etcd_.members.pop_back();
+  constexpr int kPastTheKeptLog = 5'300;
+  for (int written = 0, pending = 0; written < kPastTheKeptLog;) {
+    for (; pending < 100; ++pending) {
+      store_->Run({.then = {store::Put("k", "")}}, [&](const auto& result) {
+        --pending;
+        written += result.ok() ? 1 : 0;
+      });
+    }
+    ASSERT_TRUE(loop_.RunUntil([&] { return pending == 0; }).ok());
+  }
+  const auto member = StartEtcd(etcd_.options, EtcdStart::kAsIs, {0, 1, 2});
+  ASSERT_TRUE(Eventually([&] { return admin_->HasQuorum(2); }));
+  EXPECT_GT(admin_->CountCopies().value().received, 0);
 }
 
 TEST_F(EtcdStoreTest, TheLogsEndIsReadFromDiskAcrossSegments) {
@@ -318,7 +369,8 @@ TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
     return Run({.then = {store::Put(key, std::string(100'000, 'x'))}}).status();
   };
   const auto commit = [&] {
-    admin_->ClearSpaceAlarm();  // It compacts, if the writes have outrun etcd's figure of its size.
+    // It compacts, if the writes have outrun etcd's figure of its size.
+    admin_->ClearSpaceAlarm().IgnoreError();
     return rationed();
   };
   // The alarm refuses writes too, but only until the file is defragmented.
@@ -330,13 +382,13 @@ TEST_F(EtcdStoreTest, ResultsLeaveRoomForTheWritesThatDeleteThem) {
   }));
   absl::StatusOr<store::Revision> deleted;
   ASSERT_TRUE(Eventually([&] {
-    admin_->ClearSpaceAlarm();
+    admin_->ClearSpaceAlarm().IgnoreError();
     deleted = loop_.Await<absl::StatusOr<store::Revision>>(
         [&](auto done) { store::DeleteResultsBefore(*store_, next, done); });
     return deleted.ok();
   }));
   EXPECT_TRUE(absl::IsResourceExhausted(rationed()));
-  ASSERT_EQ(Compact(*deleted), absl::OkStatus());
+  store_->Compact(*deleted);
   EXPECT_TRUE(Eventually([&] { return commit().ok(); }));
 }
 
@@ -358,7 +410,7 @@ TEST_F(EtcdStoreTest, ABurstPastTheQuotaStopsNoWriteThatMakesRoom) {
   const auto deleted = loop_.Await<absl::StatusOr<store::Revision>>(
       [&](auto done) { store::DeleteResultsBefore(*store_, next, done); });
   ASSERT_EQ(deleted.status(), absl::OkStatus());
-  ASSERT_EQ(Compact(*deleted), absl::OkStatus());
+  store_->Compact(*deleted);
   EXPECT_TRUE(Eventually([&] {
     admin_->RationSpace();
     return commit(next).ok();

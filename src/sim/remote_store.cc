@@ -72,8 +72,8 @@ void RemoteStore::Wait(store::KeyRange range, store::Revision after,
   });
 }
 
-void RemoteStore::Compact(store::Revision revision, std::function<void(absl::Status)> done) {
-  Reachable() ? local_.Compact(revision, std::move(done)) : Fail(std::move(done));
+void RemoteStore::Compact(store::Revision revision) {
+  if (Reachable()) local_.Compact(revision);
 }
 
 }  // namespace needlepoint::sim

@@ -164,10 +164,7 @@ void MemoryStore::Wait(KeyRange range, Revision after,
   WakeAfter(idle ? kWaitTimeout : 0, waiters_made_);
 }
 
-void MemoryStore::Compact(Revision revision, std::function<void(absl::Status)> done) {
-  environment_.After(
-      0, [done = std::move(done), status = database_.Compact(revision)] { done(status); });
-}
+void MemoryStore::Compact(Revision revision) { database_.Compact(revision).IgnoreError(); }
 
 void MemoryStore::WakeAfter(Nanos delay, uint64_t waiter) {
   environment_.After(delay, [this, waiter] {

@@ -53,7 +53,7 @@ class MemoryStore : public Store {
   void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) override;
   void Wait(KeyRange range, Revision after,
             std::function<void(absl::StatusOr<Changes>)> done) override;
-  void Compact(Revision revision, std::function<void(absl::Status)> done) override;
+  void Compact(Revision revision) override;
 
  private:
   struct Waiter {

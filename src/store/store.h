@@ -80,8 +80,9 @@ class Store {
   virtual void Wait(KeyRange range, Revision after,
                     std::function<void(absl::StatusOr<Changes>)> done) = 0;
 
-  // Discards overwritten and deleted values from before the revision.
-  virtual void Compact(Revision revision, std::function<void(absl::Status)> done) = 0;
+  // Lets the store discard overwritten and deleted values from before the revision. It does so at
+  // its own pace, so this may be called often.
+  virtual void Compact(Revision revision) = 0;
 };
 
 }  // namespace needlepoint::store

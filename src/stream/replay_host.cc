@@ -82,11 +82,7 @@ void ReplayHost::Wait(store::KeyRange range, store::Revision after,
   });
 }
 
-void ReplayHost::Compact(store::Revision revision, std::function<void(absl::Status)> done) {
-  store_.Compact(revision, [this, done = std::move(done)](const absl::Status& status) {
-    Allow(Schedule(0, ""), [done, status] { done(status); });
-  });
-}
+void ReplayHost::Compact(store::Revision revision) { store_.Compact(revision); }
 
 void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
   if (auto* peer = std::get_if<protocol::PeerMessage>(&message)) {

@@ -47,7 +47,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;
   void Wait(store::KeyRange range, store::Revision after,
             std::function<void(absl::StatusOr<store::Changes>)> done) override;
-  void Compact(store::Revision revision, std::function<void(absl::Status)> done) override;
+  void Compact(store::Revision revision) override;
 
   SharedEvent Schedule(Nanos delay, std::string waits_for);
   void Allow(const SharedEvent& event, std::function<void()> run);

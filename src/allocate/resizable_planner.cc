@@ -198,7 +198,7 @@ class ResizablePlanner : public Planner {
   absl::Status MatchAgain(Allocation& plan, const Topology& before, const Network& network) const {
     bool changed = false;
     for (AllocatedQuery& running : plan.queries) {
-      NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+      NP_ASSIGN_OR_RETURN(const auto compiled, query::CompileStored({running.name, running.text}));
       const query::Query& query = compiled.at(0);
       if (SplitsAlike(query, before, network.topology)) continue;
       std::vector<AllocatedQuery> forms =

@@ -31,7 +31,7 @@ absl::StatusOr<AllocatedQuery> FormOf(const AllocatedQuery& former, const query:
 }
 
 absl::Status Resume(AllocatedQuery& running, const Training& training, const Network& network) {
-  NP_ASSIGN_OR_RETURN(const auto compiled, query::Compile({{running.name, running.text}}));
+  NP_ASSIGN_OR_RETURN(const auto compiled, query::CompileStored({running.name, running.text}));
   if (compiled.size() != 1) return BadInput("the text of {} is not one query", running.name);
   NP_ASSIGN_OR_RETURN(AllocatedQuery form, FormOf(running, compiled.front(), training, network));
   running.labels = form.labels;

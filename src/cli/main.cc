@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/typed_text.h"
 #include "cli/command.h"
 #include "cli/usage_error.h"
 
@@ -19,6 +20,21 @@ constexpr std::array kCommands = {
     AddDrainCommands,    AddNodeCommand,    AddInitCommand,  AddHostCommand,  AddCollectCommand,
     AddCertsCommand,     AddBackupCommands, AddRoleCommands,
 };
+
+// CLI11 would read 010 as eight.
+void RefuseLeadingZeros(CLI::App& command) {
+  static constexpr std::array kWholeNumbers = {"N", "MS", "PORT", "SIZE", "WINDOWS"};
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (std::ranges::count(kWholeNumbers, type.substr(0, type.find(':'))) == 0) continue;
+    option->transform(CLI::Validator(
+        [](const std::string& value) {
+          return HasLeadingZero(value) ? "a number may not begin with a zero" : "";
+        },
+        ""));
+  }
+  for (CLI::App* inner : command.get_subcommands({})) RefuseLeadingZeros(*inner);
+}
 
 ExitStatus Report(const absl::Status& status) {
   fmt::print(stderr, "needlepoint: {}\n", std::string(status.message()));
@@ -39,6 +55,7 @@ ExitStatus Main(int count, char** arguments) {
   program.require_subcommand(0, 1);
   program.failure_message(DescribeUsageError);
   for (const auto add : kCommands) add(program);
+  RefuseLeadingZeros(program);
   try {
     program.parse(count, arguments);
   } catch (const CLI::ParseError& error) {

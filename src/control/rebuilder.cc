@@ -37,7 +37,7 @@ std::vector<query::Query> CompileMissing(const std::vector<Catalog::Query>& list
   for (const AllocatedQuery& query : rebuilt.all.queries) names_by_text.erase(query.text);
   std::vector<query::Query> queries;
   for (const auto& [text, name] : names_by_text) {
-    absl::StatusOr<std::vector<query::Query>> compiled = query::Compile({{name, text}});
+    absl::StatusOr<std::vector<query::Query>> compiled = query::CompileStored({name, text});
     if (compiled.ok() && compiled->size() != 1) compiled = BadInput("its text is not one query");
     if (!compiled.ok()) {
       rebuilt.failures[text] = "it no longer compiles: " + std::string(compiled.status().message());

@@ -2,6 +2,7 @@
 #include "base/wire.h"
 #include "control/former_plan.h"
 #include "planner/test_planners.h"
+#include "query/compile.h"
 #include "store/keys.h"
 #include "store/plan_follower.h"
 
@@ -139,6 +140,19 @@ TEST_F(RebuilderTest, KeepsNamesVersionsAndWindowsInEveryPlan) {
   EXPECT_TRUE(FindQuery(*Latest()->plan, "brief")->expires);
   EXPECT_EQ(Change(TestChange(TestSource("kept"))).kind, allocate::Verdict::Kind::kUnchanged);
   EXPECT_EQ(Change(TestChange(TestSource("removed"))).version, 2);
+}
+
+TEST_F(RebuilderTest, KeepsAQueryWhoseNumbersMayNoLongerBeTypedSo) {
+  Restart(0);
+  const query::SourceFile old{
+      "old", "query old { packets | filter tcp.dstport == 080 | reduce n = count() }"};
+  Change({"old", query::CompileStored(old).value().at(0)});
+  planners_[0].reset();
+  MakeForeign();
+  Restart(0);
+  time_.RunFor(10 * kBeat);
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
+  EXPECT_NE(FindQuery(*Latest()->plan, "old"), nullptr);
 }
 
 TEST_F(RebuilderTest, StartsOverAfterALostReply) {

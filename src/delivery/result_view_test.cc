@@ -84,6 +84,17 @@ TEST(WhyTest, RefusesWhatARenamedColumnCannotHold) {
   EXPECT_EQ(Ask(result, "198.51.100.7/24,80"), "error");
 }
 
+TEST(WhyTest, ReadsNumbersAsAQueryDoes) {
+  const query::Result result{.columns = {{"length", Type::kNumber}, {"flags", Type::kNumber}},
+                             .rows = {{int64_t{1'000}, int64_t{18}}, {int64_t{-1}, int64_t{0}}}};
+  for (const std::string typed : {"1000,18", "1_000, 0x12", "-1,0"}) {
+    EXPECT_EQ(Ask(result, typed), "present") << typed;
+  }
+  for (const std::string typed : {"1,000", "1000,018", "1000,18 # two", "1000,"}) {
+    EXPECT_EQ(Ask(result, typed), "error") << typed;
+  }
+}
+
 TEST(WhyTest, FindsATextThatLooksLikeANamedColumn) {
   const query::Result result{.columns = {{"user", Type::kText}, {"port", Type::kNumber}},
                              .rows = {{"user=bob", int64_t{80}}, {"port=1", int64_t{81}}}};

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/typed_text.h"
 #include "packet/prefix.h"
 #include "query/lexer.h"
 #include "query/result.h"
@@ -33,14 +34,25 @@ std::string Unescaped(std::string_view text) {
   return bytes;
 }
 
+// As the query language writes it, or with a sign.
+std::optional<int64_t> NumberIn(const std::string& typed) {
+  if (HasLeadingZero(typed)) return std::nullopt;
+  if (int64_t number = 0; absl::SimpleAtoi(typed, &number)) return number;
+  const query::SourceFile file{.text = typed};
+  const absl::StatusOr<std::vector<query::Token>> tokens = query::Tokenize(file);
+  if (!tokens.ok() || tokens->front().span.Text() != typed) return std::nullopt;
+  const query::Token& token = tokens->front();
+  if (token.kind != query::TokenKind::kLiteral || token.type != Type::kNumber) return std::nullopt;
+  return std::get<int64_t>(token.value);
+}
+
 // None if the column cannot hold it.
 std::vector<std::string> ValuesOf(const std::string& typed, Type type) {
   const std::string trimmed = Trimmed(typed);
   if (type != Type::kText) {
-    int64_t number = 0;
-    const bool valid = type == Type::kNumber ? absl::SimpleAtoi(trimmed, &number)
-                                             : ParsePrefix(trimmed).has_value();
-    return valid || trimmed == "null" ? std::vector{trimmed} : std::vector<std::string>{};
+    if (trimmed == "null" || (type != Type::kNumber && ParsePrefix(trimmed))) return {trimmed};
+    const std::optional<int64_t> number = type == Type::kNumber ? NumberIn(trimmed) : std::nullopt;
+    return number ? std::vector{std::to_string(*number)} : std::vector<std::string>{};
   }
   std::vector<std::string> values;
   for (const std::string& bytes : {Unescaped(typed), typed, Unescaped(trimmed), trimmed}) {

@@ -7,6 +7,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
+#include "base/typed_text.h"
 #include "net/names.h"
 
 namespace needlepoint::net {
@@ -25,8 +26,16 @@ absl::StatusOr<Address> Address::Parse(std::string_view text) {
     return BadInput("'{}' is not an address such as host:7000", text);
   }
   std::string_view host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return Address{WithoutFinalDot(host), static_cast<uint16_t>(port)};
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  } else if (host.find(':') != std::string_view::npos) {
+    return BadInput("'{}' is not an address such as host:7000 or [2001:db8::1]:7000", text);
+  }
+  Address address{WithoutFinalDot(host), static_cast<uint16_t>(port)};
+  if (IsMistypedIp(address.host)) {
+    return BadInput("'{}' is not an address: IPv4 has four numbers, with no leading zeros", text);
+  }
+  return address;
 }
 
 std::string Address::ToString() const {

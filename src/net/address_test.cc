@@ -17,6 +17,13 @@ TEST(AddressTest, NeedsAHostAndAPortInRange) {
   }
 }
 
+TEST(AddressTest, RefusesWhatCouldBeReadAsAnother) {
+  for (const char* text : {"2001:db8::1", "192.0.2.010:7000", "192.0.2:7000", "0xc0.0.2.1:7000"}) {
+    EXPECT_FALSE(Address::Parse(text).ok()) << text;
+  }
+  EXPECT_TRUE(Address::Parse("010.example:7000").ok());
+}
+
 TEST(AddressTest, ListensEverywhereUnlessOnLoopback) {
   EXPECT_EQ((Address{"127.0.0.2"}.ListenIp()), "127.0.0.2");
   EXPECT_EQ((Address{"localhost"}.ListenIp()), "127.0.0.1");

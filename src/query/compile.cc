@@ -12,6 +12,7 @@
 #include "query/result.h"
 #include "query/step_checker.h"
 #include "query/term_checker.h"
+#include "query/typed_numbers.h"
 
 namespace needlepoint::query {
 namespace {
@@ -233,9 +234,7 @@ absl::Status CheckQueryNames(const std::vector<syntax::File>& files) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files) {
+absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& files, bool typed) {
   std::vector<SourceFile> clean;
   clean.reserve(files.size());  // Spans point at the elements.
   std::vector<syntax::File> parsed;
@@ -243,7 +242,9 @@ absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files)
   for (const SourceFile& file : files) {
     bytes += file.text.size();
     NP_RETURN_IF_ERROR(CheckSourceSize(file.path, bytes));
-    NP_ASSIGN_OR_RETURN(parsed.emplace_back(), Parse(clean.emplace_back(Cleaned(file))));
+    clean.push_back(Cleaned(file));
+    if (typed) NP_RETURN_IF_ERROR(CheckTypedNumbers(clean.back()));
+    NP_ASSIGN_OR_RETURN(parsed.emplace_back(), Parse(clean.back()));
   }
   NP_RETURN_IF_ERROR(CheckQueryNames(parsed));
   NP_ASSIGN_OR_RETURN(Definitions definitions, Gather(parsed));
@@ -254,6 +255,16 @@ absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files)
     }
   }
   return queries;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files) {
+  return CompileFiles(files, /*typed=*/true);
+}
+
+absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file) {
+  return CompileFiles({file}, /*typed=*/false);
 }
 
 int Lookback(const Query& query) {

@@ -24,6 +24,10 @@ const std::vector<SourceFile>& StockSources();
 // The files share their constants and templates, and may use the stock templates.
 absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files);
 
+// For a text that was accepted before, maybe by an earlier release. It keeps its meaning, though
+// Compile would refuse how a number in it is typed.
+absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file);
+
 // How many windows back the query reads through `previous`.
 int Lookback(const Query& query);
 

@@ -1,5 +1,6 @@
 """Webhooks, against receivers on loopback."""
 
+import collections
 import http.server
 import json
 import os
@@ -11,6 +12,14 @@ from typing import Any
 from unittest import mock
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+ONE_ALERT = """
+network = {switches = 1, packets_per_second = 100}
+stream.nodes = 1
+planner.nodes = 1
+queries.text = "query any { packets | reduce n = count() }"
+"""
+Post = collections.namedtuple("Post", "path headers event time")
 
 
 class Pager(http.server.BaseHTTPRequestHandler):
@@ -38,6 +47,79 @@ class SlowPager(Pager):
         super().do_POST()
 
 
+class ScriptedPager(Pager):
+    """Its server's `answer` gives the status and the headers for a path."""
+
+    def do_POST(self):
+        event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.calls.append(Post(self.path, self.headers, event["id"], time.monotonic()))
+        status, headers = self.server.answer(self.path)
+        self.send_response(status)
+        for name, value in {**headers, "Content-Length": 0}.items():
+            self.send_header(name, value)
+        self.end_headers()
+
+
+def scripted_receiver(test, answer, address="127.0.0.1"):
+    server = test.enterContext(http.server.ThreadingHTTPServer((address, 0), ScriptedPager))
+    server.calls, server.answer = [], answer
+    server.origin = f"http://{address}:{server.server_port}"
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    test.addCleanup(server.shutdown)
+    return server
+
+
+def post_one_alert(test, *urls):
+    """Raises one alert, and ends once every URL has taken it."""
+    test.succeed(
+        *("run", "--scenario", test.write("s.toml", ONE_ALERT), "--windows", 1),
+        *("--config", test.write("c.toml", f"alerts.webhooks = {json.dumps(urls)}")),
+    )
+
+
+class ConventionsTest(ClusterTestCase):
+    def test_a_post_has_the_usual_headers_and_waits_as_it_is_asked_to(self):
+        answers = [(200, {}), (429, {"Retry-After": 2})]
+        pager = scripted_receiver(self, lambda _: answers.pop())
+        post_one_alert(self, pager.origin)
+        first, second = pager.calls
+        self.assertRegex(first.headers["User-Agent"] or "", r"^Needlepoint/\d")
+        self.assertEqual(first.headers.get_all("Host"), [f"127.0.0.1:{pager.server_port}"])
+        self.assertEqual(first.headers["Accept"], "*/*")
+        self.assertEqual(first.headers["Content-Type"], "application/json")
+        self.assertGreaterEqual(second.time - first.time, 2)
+
+    def test_a_redirect_that_keeps_the_post_is_followed_with_the_login(self):
+        moves = {"/old": (308, {"Location": "/new"}), "/new": (307, {"location": "new/"})}
+        pager = scripted_receiver(self, lambda path: moves.get(path, (204, {})))
+        post_one_alert(self, pager.origin.replace("//", "//a:b@") + "/old")
+        self.assertEqual([call.path for call in pager.calls], ["/old", "/new", "/new/"])
+        sent = {(call.event, call.headers["Authorization"]) for call in pager.calls}
+        self.assertEqual(sent, {(pager.calls[0].event, "Basic YTpi")})
+
+    def test_other_redirects_are_errors_that_lose_no_event(self):
+        strangers = [
+            scripted_receiver(self, lambda _: (200, {}), ip) for ip in ("127.0.0.1", "127.0.0.2")
+        ]
+        moves = {
+            "/found": [(302, {"Location": "/login"})],
+            "/port": [(307, {"Location": strangers[0].origin + "/secret"})],
+            "/host": [(308, {"Location": strangers[1].origin})],
+            "/loop": [(307, {"Location": "/loop"})] * 6,
+        }
+        pager = scripted_receiver(
+            self, lambda path: moves[path].pop() if moves.get(path) else (200, {})
+        )
+        post_one_alert(self, *(pager.origin + path for path in moves))
+        posts = collections.Counter(call.path for call in pager.calls)
+        self.assertEqual(posts, {"/found": 2, "/port": 2, "/host": 2, "/loop": 7})
+        self.assertEqual([stranger.calls for stranger in strangers], [[], []])
+        log = "".join(path.read_text() for path in self.dir.glob("logs/planner-*.log"))
+        self.assertIn(f"307, a redirect to {strangers[0].origin} that is not safe", log)
+        self.assertIn("too many redirects", log)
+        self.assertNotIn("secret", log)
+
+
 class HttpsWebhookTest(ClusterTestCase):
     def authority(self, name):
         folder = self.folder / name
@@ -54,6 +136,15 @@ class HttpsWebhookTest(ClusterTestCase):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
         return server
+
+    def test_a_redirect_to_https_on_the_same_host_is_followed(self):
+        trusted = self.authority("trusted")
+        pager = self.receiver(trusted)
+        secure = f"https://localhost:{pager.server_port}/page"
+        plain = scripted_receiver(self, lambda _: (308, {"Location": secure}))
+        with mock.patch.dict(os.environ, SSL_CERT_FILE=str(trusted / "ca.pem")):
+            post_one_alert(self, f"http://a:b@localhost:{plain.server_port}/")
+        self.assertEqual([call[:2] for call in pager.calls], [("/page", "Basic YTpi")])
 
     def test_only_a_trusted_receiver_of_the_right_name_gets_events(self):
         trusted = self.authority("trusted")

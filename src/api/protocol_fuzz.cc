@@ -1,6 +1,7 @@
 // Takes the input as each kind of text that the API's server or client reads.
 #include "api/protocol.h"
 #include "api/sse_parser.h"
+#include "api/webhook_client.h"
 #include "base/time_format.h"
 #include "delivery/log.h"
 #include "delivery/result_view.h"
@@ -30,6 +31,15 @@ void AsRecord(const std::string& text) {
   store::ParseCatalog(text).IgnoreError();
 }
 
+void AsReceiversAnswer(const std::string& text) {
+  RetryAfter({.headers = {{"retry-after", text}, {"date", text}}}, 0);
+  const size_t gap = text.find('\n');
+  const WebhookUrl usual{.host = "example.com", .port = 80, .target = "/a/b?c"};
+  const std::optional<WebhookUrl> to =
+      ResolveLocation(ParseWebhookUrl(text.substr(0, gap)).value_or(usual), text.substr(gap + 1));
+  NP_CHECK(!to || (to->Origin() + to->target).find_first_of(" \r\n") == std::string::npos);
+}
+
 void AsParameter(const std::string& text) {
   delivery::Position::Parse(text).IgnoreError();
   net::Address::Parse(text).IgnoreError();
@@ -45,6 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   needlepoint::api::AsChange(text);
   needlepoint::api::AsReply(text);
   needlepoint::api::AsRecord(text);
+  needlepoint::api::AsReceiversAnswer(text);
   needlepoint::api::AsParameter(text);
   return 0;
 }

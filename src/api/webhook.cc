@@ -1,10 +1,8 @@
 #include "api/webhook.h"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include "api/limits.h"
-#include "config/webhook_url.h"
 #include "net/trace_clock.h"
 
 namespace needlepoint::api {
@@ -26,15 +24,6 @@ Nanos PatienceFor(size_t events) {
 // Only these blame the event itself; sending it for ever would hold up all the later ones.
 bool Rejects(int status) { return status == 400 || status == 413 || status == 422; }
 
-net::Tls PublicTls() {
-  namespace ssl = net::asio::ssl;
-  auto tls = std::make_shared<ssl::context>(ssl::context::tls_client);
-  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
-  tls->set_default_verify_paths();
-  tls->set_verify_mode(ssl::verify_peer);
-  return tls;
-}
-
 }  // namespace
 
 // URLs often hold secrets, so messages leave them out.
@@ -43,27 +32,19 @@ absl::StatusOr<std::unique_ptr<Webhook>> Webhook::Create(net::asio::io_context& 
                                                          const std::string& url) {
   const std::optional<WebhookUrl> to = ParseWebhookUrl(url);
   if (!to) return BadInput("each webhook must be an http:// or https:// URL");
-  net::HttpRequest request{
-      .target = to->target,
-      .headers = {{"Content-Type", "application/json"}, {"Host", to->host_header}},
-      .needs_only_status = true};
-  if (to->login)
-    request.headers.emplace_back("Authorization", "Basic " + absl::Base64Escape(*to->login));
-  return std::make_unique<Webhook>(
-      node, url, net::HttpClient(io, {to->host, to->port}, to->secure ? PublicTls() : nullptr),
-      std::move(request));
+  return std::make_unique<Webhook>(io, node, url, *to);
 }
 
-Webhook::Webhook(planner::PlannerNode& node, const std::string& url, net::HttpClient client,
-                 net::HttpRequest request)
+Webhook::Webhook(net::asio::io_context& io, planner::PlannerNode& node, const std::string& url,
+                 const WebhookUrl& to)
     : node_(node),
       batched_(std::ranges::count(node.context().cluster.config.batch_webhooks, url) > 0),
       cursor_(node.context(), url,
               [this] {
                 if (std::exchange(awaits_cursor_, false)) Pump();
               }),
-      client_(std::move(client)),
-      request_(std::move(request)),
+      client_(io, to),
+      retry_(io),
       batch_events_(batched_ ? kMaxBatchEvents : 1) {}
 
 void Webhook::Start() {
@@ -77,8 +58,7 @@ void Webhook::Subscribe(std::optional<Position> position) {
   Subscription::Open(node_.events(), {.position = position, .from = 0, .from_oldest = true},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
                        if (absl::IsOutOfRange(subscription.status())) {
-                         spdlog::error("the webhook at {} has lost events: {}",
-                                       client_.address().ToString(),
+                         spdlog::error("the webhook at {} has lost events: {}", client_.Origin(),
                                        std::string(subscription.status().message()));
                          return Subscribe(std::nullopt);
                        }
@@ -107,16 +87,16 @@ void Webhook::ReadPage() {
 }
 
 void Webhook::Post() {
-  net::HttpRequest request = request_;
+  std::string body;
   size_t events = 0;
   for (const size_t most = std::min(batch_events_, pending_.size()); events < most; ++events) {
     const std::string& line = pending_[events].line();
-    if (events > 0 && request.body.size() + line.size() > kMaxBatchBytes) break;
-    if (batched_) request.body += events == 0 ? '[' : ',';
-    request.body += line;
+    if (events > 0 && body.size() + line.size() > kMaxBatchBytes) break;
+    if (batched_) body += events == 0 ? '[' : ',';
+    body += line;
   }
-  if (batched_) request.body += ']';
-  client_.Send(std::move(request), PatienceFor(events),
+  if (batched_) body += ']';
+  client_.Post(std::move(body), PatienceFor(events),
                [this, events, began = net::SteadyNow()](const auto& response) {
                  Posted(events, net::SteadyNow() - began, response);
                });
@@ -130,13 +110,10 @@ void Webhook::Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpRe
   }
   if (status / 100 != 2) {
     const bool give_up = Rejects(status) && ++rejections_ >= kMaxRejections;
-    spdlog::warn("the webhook at {} failed ({}); {}", client_.address().ToString(),
+    spdlog::warn("the webhook at {} failed ({}); {}", client_.Origin(),
                  response.ok() ? std::to_string(status) : std::string(response.status().message()),
                  give_up ? "skipping this event" : "will retry");
-    if (!give_up) {
-      return node_.context().environment.After(
-          kFirstRetry << std::min(failures_++, kMaxRetryDoublings), [this] { Pump(); });
-    }
+    if (!give_up) return RetryLater(response);
   }
   failures_ = rejections_ = 0;
   if (batched_ && events == batch_events_ && took < kPatience) {
@@ -146,6 +123,15 @@ void Webhook::Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpRe
   pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(events));
   cursor_.Advance(saved_, events);
   Pump();
+}
+
+void Webhook::RetryLater(const absl::StatusOr<net::HttpResponse>& response) {
+  const Nanos backoff = kFirstRetry << std::min(failures_++, kMaxRetryDoublings);
+  const Nanos asked = response.ok() ? RetryAfter(*response, net::WallNow()) : 0;
+  retry_.expires_after(std::chrono::nanoseconds(std::max(backoff, asked)));
+  retry_.async_wait([this](net::ErrorCode cancelled) {
+    if (!cancelled) Pump();
+  });
 }
 
 void Webhook::Restart() {

@@ -3,9 +3,9 @@
 
 #include <deque>
 
+#include "api/webhook_client.h"
 #include "delivery/subscription.h"
 #include "delivery/webhook_cursor.h"
-#include "net/http_client.h"
 #include "planner/planner_node.h"
 
 namespace needlepoint::api {
@@ -18,8 +18,8 @@ class Webhook {
                                                          planner::PlannerNode& node,
                                                          const std::string& url);
 
-  Webhook(planner::PlannerNode& node, const std::string& url, net::HttpClient client,
-          net::HttpRequest request);
+  Webhook(net::asio::io_context& io, planner::PlannerNode& node, const std::string& url,
+          const WebhookUrl& to);
 
   void Start();
 
@@ -29,13 +29,14 @@ class Webhook {
   void ReadPage();
   void Post();
   void Posted(size_t events, Nanos took, const absl::StatusOr<net::HttpResponse>& response);
+  void RetryLater(const absl::StatusOr<net::HttpResponse>& response);
   void Restart();
 
   planner::PlannerNode& node_;
   const bool batched_;  // Each body is an array of events.
   delivery::WebhookCursor cursor_;
-  net::HttpClient client_;
-  net::HttpRequest request_;
+  WebhookClient client_;
+  net::asio::steady_timer retry_;  // The node's timers follow trace time, and a receiver does not.
   std::shared_ptr<delivery::Subscription> subscription_;
   std::deque<delivery::Delivery> pending_;
   delivery::Position saved_;  // The last that the cursor was given.

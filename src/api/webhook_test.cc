@@ -146,6 +146,19 @@ TEST_F(ServerTest, ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes) {
   EXPECT_EQ(sizes[1], 1);
 }
 
+TEST(RetryAfterTest, IsSecondsOrADateAndHasALimit) {
+  const auto seconds = [](std::map<std::string, std::string> headers) {
+    return RetryAfter({.headers = std::move(headers)}, 20 * kSecond) / kSecond;
+  };
+  EXPECT_EQ(seconds({{"retry-after", "120"}}), 120);
+  EXPECT_EQ(seconds({{"retry-after", "Thu, 01 Jan 1970 00:01:00 GMT"}}), 40);
+  EXPECT_EQ(seconds({{"retry-after", "Sun, 06 Nov 1994 08:49:37 GMT"},
+                     {"date", "Sun, 06 Nov 1994 08:49:30 GMT"}}),
+            7);
+  EXPECT_EQ(seconds({{"retry-after", "9223372036854775807"}}), 600);
+  for (const char* text : {"", "-5", "soon"}) EXPECT_EQ(seconds({{"retry-after", text}}), 0);
+}
+
 // Its answers have a whole header, and a body that does not end cleanly.
 class SloppyReceiverTest : public ServerTest {
  protected:

@@ -119,11 +119,11 @@ absl::Status ReadValue(const toml::node& node, std::string_view /*key*/, Strateg
 absl::Status ReadValue(const toml::node& node, std::string_view key, Urls* urls) {
   const auto is_valid = [](const std::string& url) { return ParseWebhookUrl(url).has_value(); };
   NP_ASSIGN_OR_RETURN(
-      *urls,
-      ReadList<std::string>(
-          node, key,
-          "http:// or https:// URLs. Percent-encode a space, `#`, or `@` in a password, as in %40",
-          is_valid));
+      *urls, ReadList<std::string>(
+                 node, key,
+                 "http:// or https:// URLs. Percent-encode a space, `#`, `/`, `?`, `%` or `@` in a "
+                 "password, as in %40",
+                 is_valid));
   return absl::OkStatus();
 }
 

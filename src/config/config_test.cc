@@ -81,8 +81,10 @@ TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
   EXPECT_THAT(Error("levers.pins = 1"), HasSubstr("true or false"));
   EXPECT_THAT(Error("core_ports.a = [2147483648]"), HasSubstr("port numbers"));
   EXPECT_THAT(Error("alerts.webhooks = [\"example.com\"]"), HasSubstr("URLs"));
-  for (const std::string url : {"http://a@b:c@example.com", "http://", "http://example.com:0",
-                                "http://example.com:99999", "http://example.com/a b"}) {
+  for (const std::string url :
+       {"http://a@b:c@example.com", "http://", "http://example.com:0", "http://example.com:99999",
+        "http://example.com/a b", "http://a:b@c@example.com/d", "http://a:12x/y@example.com",
+        "http://a:/b@example.com", "http://192.0.2.010/", "http://192.0.2/", "http://a%2fb/"}) {
     EXPECT_THAT(Error("alerts.batch_webhooks = [\"" + url + "\"]"), HasSubstr("URLs")) << url;
   }
   EXPECT_THAT(Error("sites = {a = [\"x\"], b = [\"x\"]}"), HasSubstr("listed twice"));

@@ -1,5 +1,7 @@
 #include "net/http_client.h"
 
+#include <absl/strings/ascii.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -199,8 +201,15 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void Finish() {
     const Done done = End(parser_->is_done() && parser_->keep_alive() && !write_error_);
     if (!done) return;
-    done(HttpResponse{static_cast<int>(parser_->get().result_int()),
-                      std::move(parser_->get().body())});
+    HttpResponse response{static_cast<int>(parser_->get().result_int()),
+                          std::move(parser_->get().body())};
+    if (needs_only_status_) {
+      for (const auto& field : parser_->get()) {
+        response.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())),
+                                 std::string(field.value()));
+      }
+    }
+    done(std::move(response));
   }
 
   absl::Status Error(absl::StatusCode code, std::string_view what) const {

@@ -1,6 +1,7 @@
 // HTTP/1.1 requests to one server, over a pool of kept-alive connections.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct HttpRequest {
 struct HttpResponse {
   int status = 0;
   std::string body;
+  std::map<std::string, std::string>
+      headers;  // With `needs_only_status`. Names are in small letters.
 };
 
 // An error is kUnavailable only if the request was never sent. After any other, the server may

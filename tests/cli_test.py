@@ -15,6 +15,7 @@ from local_cluster import (
     ClusterTestCase,
     command,
     eventually,
+    fetch,
     needlepoint,
     processes_using,
 )
@@ -193,6 +194,13 @@ class RunTest(ClusterTestCase):
             self.assertEqual(done.returncode, 2)
             self.assertIn(f"did you mean {hint}", done.stderr)
 
+    def test_a_number_is_not_read_as_octal(self):
+        done = needlepoint(
+            "gen", "--scenario", DEMO, "--out", self.folder / "g", "--windows", "010"
+        )
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("--windows: a number may not begin with a zero", done.stderr)
+
     def test_a_setting_that_cannot_apply_is_an_error(self):
         inputs = self.capture("ams", [3000])
         for setting, cause in (
@@ -265,6 +273,25 @@ class StandingClusterTest(ClusterTestCase):
         self.assertEqual([process["state"] for process in after], ["up", "up"])
         self.assertNotEqual(after[0]["pid"], before[0]["pid"])
         self.assertEqual(after[1]["pid"], before[1]["pid"])
+
+    def test_a_change_is_refused_if_its_version_or_its_window_has_passed(self):
+        self.succeed("up", "--scenario", DEMO)
+        self.add_query("total")
+        edit = self.write("edit.npq", "query total { packets | reduce bytes = sum(ip.len) }")
+        self.assertIn("version 2", self.succeed("query", "add", "--replaces", "total=1", edit))
+        for words, status, message in (
+            (["add", self.folder / "total.npq", "--replaces", "total=1"], 3, "version 2, not 1"),
+            (["rm", "total", "--replaces", "total=1"], 3, "version 2, not 1"),
+            (["rm", "total", "--replaces", "2"], 2, "NAME=VERSION"),
+            (["rm", "total", "--replaces", "totl=2"], 2, "totl"),
+        ):
+            done = needlepoint("query", *words, "--dir", self.dir)
+            self.assertEqual(done.returncode, status, done.stderr)
+            self.assertIn(message, done.stderr)
+        late = {"remove": ["total"], "window": self.status()["window"] - 1}
+        with self.assertRaisesRegex(OSError, "409"):
+            fetch(self.processes("planner")[0]["api"], "/v1/changes", late)
+        self.assertIn("sum(ip.len)", self.succeed("query", "show", "total"))
 
     def test_queries_and_results_survive_down(self):
         self.succeed("up", "--scenario", DEMO)

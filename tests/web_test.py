@@ -420,6 +420,58 @@ class EditorTest(PageTestCase):
             self.see("#outcome-title", "Submitted")
             self.assertIn("sum(ip.len)", self.succeed("query", "show", "total"))
 
+    def replace_total(self, field):
+        text = f"query total {{ packets | reduce most = max({field}) }}"
+        self.succeed("query", "add", self.write("total.npq", text))
+
+    def edit_total(self):
+        self.start_quiet()
+        self.add_query("total")
+        self.follow("Edit")
+        self.see("#outcome", "unchanged")
+        self.type("#source", "query total { packets | reduce bytes = sum(ip.len) }")
+
+    def test_a_version_that_came_during_the_editing_is_not_replaced_unasked(self):
+        self.edit_total()
+        self.replace_total("ip.ttl")
+        self.browser.refresh()
+        self.find("#add").click()
+        self.assertIn("you began with version 1, and it is now at 2", self.question().text)
+        self.replace_total("frame.len")
+        self.question().accept()
+        self.see("#outcome-title", "Refused")
+        self.see("#outcome", "total is at version 3, not 2")
+        self.assertIn("max(frame.len)", self.succeed("query", "show", "total"))
+
+        self.find("#add").click()
+        self.question().accept()
+        self.see("#outcome", "admitted total version 4")
+        self.see("#outcome-title", "Submitted")
+        self.type("#source", "query total { packets | reduce own = count() }")
+        self.find("#add").click()  # The version that this tab added needs no question.
+        eventually(lambda: "own" in self.succeed("query", "show", "total"))
+
+    def test_a_query_that_was_removed_during_the_editing_does_not_return_unasked(self):
+        self.edit_total()
+        self.succeed("query", "rm", "total")
+        self.find("#add").click()
+        self.assertIn("total has been removed", self.question().text)
+        self.question().dismiss()
+        eventually(self.find("#add").is_enabled)
+        self.assertNotIn("total", self.succeed("query", "ls"))
+
+    def test_only_the_version_on_show_is_removed(self):
+        self.start_quiet()
+        self.add_query("total")
+        self.see("#detail", "Remove")
+        self.find("#detail button").click()
+        self.question()
+        self.replace_total("ip.ttl")
+        self.question().accept()
+        self.assertIn("total is at version 2, not 1", self.question().text)
+        self.question().accept()
+        self.assert_runs("total")
+
     def test_a_change_whose_reply_is_lost_is_made_once_and_shown_as_made(self):
         self.start_quiet()
         self.follow("Editor")

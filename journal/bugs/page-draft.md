@@ -6,6 +6,6 @@
 
 **Cause.** Neither asked.
 
-**Fix.** Both ask. Add does not for the query that was opened with Edit.
+**Fix.** Both ask. Add does not for the query that was opened with Edit, [unless it has changed since](page-overwrites-newer-version.md).
 
 **Test.** `test_neither_a_draft_nor_a_running_query_is_replaced_unasked` in `web_test.py`.

@@ -17,7 +17,7 @@ constexpr std::pair<StatusCode, int> kHttpStatuses[] = {
     {StatusCode::kOutOfRange, 410},         {StatusCode::kInvalidArgument, 413},
     {StatusCode::kInvalidArgument, 431},    {StatusCode::kDataLoss, 500},
     {StatusCode::kFailedPrecondition, 500}, {StatusCode::kUnavailable, 429},
-    {StatusCode::kUnavailable, 503}};
+    {StatusCode::kUnavailable, 503},        {StatusCode::kAlreadyExists, 409}};
 constexpr int kUnavailable = 503;
 
 // Stops at once on a body that would take far more memory or stack than its size.
@@ -68,6 +68,10 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
     for (const auto& node : value.get_ref<const nlohmann::json::array_t&>()) {
       to.nodes.push_back(ReadNode(node, name == "remove_nodes"));
     }
+  } else if (name == "replaces") {
+    for (const auto& [query, version] : value.get_ref<const nlohmann::json::object_t&>()) {
+      to.replaces[query] = Whole(version);
+    }
   } else if (name == "prune") {
     value.get_to(to.prune);
   } else if (name == "windows") {
@@ -75,9 +79,10 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
   } else if (name == "window") {
     to.window = Whole(value);
   } else {
-    return BadInput("unknown field `{}`. {}", name,
-                    DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain",
-                                      "undrain", "window", "add_nodes", "remove_nodes"}));
+    return BadInput(
+        "unknown field `{}`. {}", name,
+        DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain", "undrain",
+                          "window", "add_nodes", "remove_nodes", "replaces"}));
   }
   return absl::OkStatus();
 }
@@ -103,6 +108,7 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
                                                                 {"site", node.site}});
   }
   if (request.window) json["window"] = *request.window;
+  if (!request.replaces.empty()) json["replaces"] = request.replaces;
   return Dump(json);
 }
 
@@ -130,7 +136,8 @@ absl::StatusOr<control::Request> CompileChangeRequest(const ChangeRequest& chang
                            .drain = change.drain,
                            .undrain = change.undrain,
                            .window = change.window,
-                           .nodes = change.nodes};
+                           .nodes = change.nodes,
+                           .replaces = change.replaces};
   std::vector<query::Query> queries;
   if (!change.sources.empty()) {
     NP_ASSIGN_OR_RETURN(queries, query::Compile(change.sources));
@@ -171,6 +178,11 @@ absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
   } catch (const Json::exception& error) {
     return absl::InternalError(fmt::format("cannot read the planner's answer: {}", error.what()));
   }
+}
+
+absl::Status ConflictOf(const control::Answer& answer) {
+  if (answer.conflict.empty()) return absl::OkStatus();
+  return absl::AlreadyExistsError("nothing was changed: " + answer.conflict);
 }
 
 int HttpStatusOf(const absl::Status& status) {

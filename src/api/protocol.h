@@ -1,6 +1,7 @@
 // What the API's server and client must agree on: the bodies of a change, and errors.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -24,6 +25,7 @@ struct ChangeRequest {
   std::vector<std::string> undrain;
   std::optional<Window> window;
   std::vector<control::NodeChange> nodes;
+  std::map<std::string, int64_t> replaces;
 };
 
 // Bytes that are not UTF-8 become U+FFFD.
@@ -35,6 +37,10 @@ absl::StatusOr<control::Request> CompileChangeRequest(const ChangeRequest& chang
 
 Json AnswerJson(const control::Answer& answer);
 absl::StatusOr<control::Answer> ParseAnswer(const Json& json);
+
+// The error for an answer with a conflict, or else OK.
+absl::Status ConflictOf(const control::Answer& answer);
+inline bool IsConflict(const absl::Status& status) { return absl::IsAlreadyExists(status); }
 
 int HttpStatusOf(const absl::Status& status);
 std::string FormatError(const absl::Status& status);

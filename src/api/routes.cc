@@ -284,7 +284,8 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
     node_.Submit(std::move(request),
                  OrFail<control::Answer>(respond, [respond](const control::Answer& answer) {
-                   respond(Reply::Of(AnswerJson(answer)));
+                   const absl::Status made = ConflictOf(answer);
+                   respond(made.ok() ? Reply::Of(AnswerJson(answer)) : Reply::Error(made));
                  }));
   };
   node_.context().Compute(compile, OrFail<control::Request>(respond, submit));

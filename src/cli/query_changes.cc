@@ -1,5 +1,6 @@
 #include "cli/query_changes.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -39,6 +40,20 @@ absl::Status CheckEncoding(const LoadedQueries& loaded) {
   if (std::ranges::equal(received, loaded.queries, {}, meaning, meaning)) return absl::OkStatus();
   return BadInput("{}: some text is not UTF-8; save the file as UTF-8, or write bytes as \\xHH",
                   absl::StrJoin(altered, ", "));
+}
+
+absl::StatusOr<std::map<std::string, int64_t>> ParseVersions(
+    const std::vector<std::string>& pairs) {
+  std::map<std::string, int64_t> versions;
+  for (const std::string& pair : pairs) {
+    const size_t equals = pair.find('=');
+    int64_t version = 0;
+    if (equals == std::string::npos || !absl::SimpleAtoi(pair.substr(equals + 1), &version) ||
+        version < 0 || !versions.emplace(pair.substr(0, equals), version).second) {
+      return BadInput("--replaces {}: write NAME=VERSION, once for each query", pair);
+    }
+  }
+  return versions;
 }
 
 std::string OutcomeText(const Verdict& verdict) {
@@ -141,12 +156,15 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
     NP_ASSIGN_OR_RETURN(LoadedQueries loaded, LoadQueryFiles(options.paths));
     request.sources = std::move(loaded.sources);
   }
+  NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
-  NP_ASSIGN_OR_RETURN(const control::Answer answer,
-                      options.dry_run ? client->DryRun(request) : client->Change(request));
-  NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(answer)) + '\n'
-                                               : AnswerText(answer, options)));
-  return StatusOf(answer);
+  const auto answer = options.dry_run ? client->DryRun(request) : client->Change(request);
+  if (api::IsConflict(answer.status()))
+    return OverLimit("{}", std::string(answer.status().message()));
+  NP_RETURN_IF_ERROR(answer.status());
+  NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(*answer)) + '\n'
+                                               : AnswerText(*answer, options)));
+  return StatusOf(*answer);
 }
 
 absl::Status RunQuery(const ChangeOptions& options) {

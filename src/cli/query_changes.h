@@ -9,6 +9,7 @@ struct ChangeOptions {
   Remote remote;
   api::ChangeRequest request;  // Its sources come from `paths`.
   std::vector<std::string> paths;
+  std::vector<std::string> replaces;  // Each is NAME=VERSION.
   bool dry_run = false;
   bool explain = false;
   std::string expression;  // Of `query run`.

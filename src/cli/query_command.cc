@@ -97,6 +97,11 @@ CLI::App& AddChange(CLI::App& query, const std::shared_ptr<ChangeOptions>& optio
   command.add_flag("--explain", options->explain, "Also show each plan")->needs(dry_run);
   command.add_option("--request-id", options->request.id, "Repeats under one id make one change")
       ->type_name("TEXT");
+  command
+      .add_option("--replaces", options->replaces,
+                  "Change nothing unless the query is at this version; 0 if it must be new")
+      ->type_name("NAME=VERSION")
+      ->allow_extra_args(false);
   AddRemoteOptions(command, options->remote);
   return command;
 }

@@ -17,8 +17,9 @@ struct Receipt {
   Window from = 0;
   std::vector<allocate::Verdict> verdicts;
   uint64_t timing = 0;  // Earlier releases stored none.
+  std::string conflict;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing, conflict)
 
 uint64_t TimingOf(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.window.value_or(kNever));
@@ -32,6 +33,9 @@ uint64_t Fingerprint(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.prune, request.drain, request.undrain);
   for (const allocate::Change& change : request.changes) {
     hash = wire::Fingerprint(hash, change.name, change.query ? change.query->text : "");
+  }
+  for (const auto& [name, version] : request.replaces) {
+    hash = wire::Fingerprint(hash, name, version);
   }
   if (request.nodes.empty()) return hash;
   std::string bytes = wire::Encode(hash, request.nodes.size());
@@ -55,6 +59,10 @@ absl::Status Validate(const Request& request) {
   absl::flat_hash_set<std::string> names;
   for (const allocate::Change& change : request.changes) {
     if (!names.insert(change.name).second) return BadInput("{} is named twice", change.name);
+  }
+  for (const auto& [name, version] : request.replaces) {
+    if (names.contains(name)) continue;
+    return BadInput("`replaces` names {}, which the request neither adds nor removes", name);
   }
   const bool others = !request.changes.empty() || request.prune || request.dry_run ||
                       !request.drain.empty() || !request.undrain.empty();
@@ -82,7 +90,8 @@ store::KeyRange CutoffsFrom(store::Revision arrived) {
 store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + request.id}; }
 
 std::string FormatReceipt(const Request& request, const Answer& answer) {
-  return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts, TimingOf(request)});
+  return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts, TimingOf(request),
+                            answer.conflict});
 }
 
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt) {
@@ -91,7 +100,9 @@ absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view rec
       (parsed.timing != 0 && parsed.timing != TimingOf(request))) {
     return BadInput("request id '{}' was already used for another change", request.id);
   }
-  return Answer{parsed.from, std::move(parsed.verdicts)};
+  return Answer{.from = parsed.from,
+                .verdicts = std::move(parsed.verdicts),
+                .conflict = std::move(parsed.conflict)};
 }
 
 }  // namespace needlepoint::control

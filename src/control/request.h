@@ -1,6 +1,7 @@
 // What a client asks of the planners, and the receipt that makes asking twice harmless.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -52,18 +53,24 @@ struct Request {
   std::vector<std::string> drain;         // Switch names.
   std::vector<std::string> undrain;
   bool dry_run = false;
-  // For replays: the first window with a result of the changes, or without one for a removal. They
-  // start later if they come too late for that.
+  // The first window with a result of the changes, or without one for a removal.
   std::optional<Window> window;
   std::vector<NodeChange> nodes;  // In place of all other changes.
   uint64_t drafted_for = 0;       // A hash of the members that the changes' drafts were priced for.
   std::optional<store::Revision> arrived;  // One that the store had reached when the request came.
+  // The version that each of these queries must have, or 0 if it must not exist.
+  std::map<std::string, int64_t> replaces;
+  bool may_start_late =
+      false;  // Past `window`, in place of being refused. For a scenario's changes.
 };
 
 struct Answer {
   Window from = 0;                          // When the switches change.
   std::vector<allocate::Verdict> verdicts;  // For each change, then for each pruned query.
   std::vector<std::string> explanations;    // For each verdict of a dry run; empty if it has none.
+  // If not empty, why no part of the request was made. It is stored like any other answer, so that
+  // a slower copy of the request cannot be made after all.
+  std::string conflict;
 };
 
 absl::Status Validate(const Request& request);

@@ -6,6 +6,7 @@
 
 #include "allocate/admission.h"
 #include "base/wire.h"
+#include "control/conflict.h"
 #include "control/membership.h"
 #include "query/compile.h"
 
@@ -218,14 +219,16 @@ size_t Additions(const Request& request) {
 }
 
 void KeepDrafts(const Revision& revision, size_t index, Request& request) {
+  if (!revision.answers[index].conflict.empty()) return;
   for (size_t i = 0; i < request.changes.size(); ++i) {
     request.changes[i].draft = revision.drafts[index][i];
   }
   request.drafted_for = revision.drafted_for;
 }
 
-Revision Revise(allocate::Planner& planner, const Snapshot& base,
-                const std::vector<Request>& requests, Window from, bool opening) {
+Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Request> requests,
+                Window from, bool opening) {
+  std::vector<Answer> answers = RefuseConflicts(requests, base, from, opening);
   const Window start = StartOf(requests[0], from);  // One that is scheduled goes alone.
   if (!requests[0].nodes.empty()) {
     return ReviseMembers(planner, base, requests[0].nodes, from, start);
@@ -242,7 +245,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base,
   decision.plan.drains = NextDrains(*base.plan, requests, from);
   if (opening && requests[0].window) SkipWarmUp(decision, start);
 
-  Revision revision{.answers = std::vector<Answer>(requests.size(), {from}),
+  Revision revision{.answers = std::move(answers),
                     .drafted_for = wire::Fingerprint(base.plan->members)};
   revision.drafts.resize(requests.size());
   if (!requests[0].drain.empty() || !requests[0].undrain.empty()) revision.answers[0].from = start;
@@ -292,7 +295,7 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
       continue;
     }
     if (added.size() == max_added) return {};
-    auto compiled = query::Compile({{query->name, query->text}});
+    auto compiled = query::CompileStored({query->name, query->text});
     if (!compiled.ok() || compiled->size() != 1) return {};
     compiled->front().text = query->text;
     const int64_t windows = query->last_window == kNever ? 0 : query->last_window - from + 1;

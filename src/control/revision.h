@@ -33,9 +33,9 @@ size_t Additions(const Request& request);
 void KeepDrafts(const Revision& revision, size_t index, Request& request);
 
 // The requests are valid, and no two name the same query. `opening` says that nothing came before
-// `from`, so that `previous` needs no warming up.
-Revision Revise(allocate::Planner& planner, const Snapshot& base,
-                const std::vector<Request>& requests, Window from, bool opening);
+// `from`, so that `previous` needs no warming up. A request with a conflict changes nothing.
+Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Request> requests,
+                Window from, bool opening);
 
 // Carries a new layout of an older plan's queries over to those of `base`. Gives no plan if a query
 // that was added meanwhile would fare worse under it, or if over `max_added` were.

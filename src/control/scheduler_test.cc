@@ -77,10 +77,14 @@ TEST_F(SchedulerTest, AChangeStartsAtTheNextBoundaryThatLeavesTimeToStage) {
   EXPECT_EQ(Change(TestChange(TestSource("late"))).first_window, kFirst + 2);
 }
 
-TEST_F(SchedulerTest, AScheduledChangeThatWouldReachSwitchesLateStartsAWindowLater) {
+TEST_F(SchedulerTest, AScenariosChangeThatWouldReachSwitchesLateStartsAWindowLater) {
   Start();
   const auto schedule = [&](const std::string& name) {
-    return Submit({.changes = {TestChange(TestSource(name))}, .window = kFirst + 2}).value().from;
+    return Submit({.changes = {TestChange(TestSource(name))},
+                   .window = kFirst + 2,
+                   .may_start_late = true})
+        .value()
+        .from;
   };
   time_.RunUntil((kFirst + 2) * kLength - 2 * kSecond);
   EXPECT_EQ(schedule("early"), kFirst + 2);

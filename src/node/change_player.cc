@@ -24,7 +24,8 @@ ChangePlayer::Queue ChangePlayer::ReadChanges(Window from, Window through) const
     for (const traffic::QueryChange& change : deploy::ChangesAt(inputs_, scenario_.get(), window)) {
       control::Request request{.id = fmt::format("scenario-{}-{}", window, position++),
                                .changes = {{change.name}},
-                               .window = window};
+                               .window = window,
+                               .may_start_late = true};
       if (!change.text.empty()) {
         auto compiled = query::Compile({{change.name, change.text}});
         NP_CHECK(compiled.ok() && compiled->size() == 1);  // The generator wrote it.

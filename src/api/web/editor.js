@@ -8,9 +8,10 @@ import { badge, note, queryLink } from "./widgets.js";
 const PATH = "editor";
 const DRAFT_KEY = "draft";
 const KEPT_KEY = "kept"; // The text as it was last loaded from the cluster, or added to it.
-const EDITED_KEY = "edited"; // The query that the draft was loaded from.
+const BASES_KEY = "bases"; // The name and version of each query that the draft was made from.
 const PAUSE_MS = 500;
 const BAD_INPUT = 400;
+const CONFLICT = 409;
 const VERDICT_TONES = { admitted: "exact", coarse: "degraded", refused: "alarm" };
 
 function verdictView({ name, kind, version, first_window, why, explanation }, isMade) {
@@ -35,20 +36,39 @@ function errorView({ message }) {
 
 function titleOf(error, isMade) {
   if (error.status === BAD_INPUT) return "Error";
+  if (error.status === CONFLICT) return "Refused";
   return isMade && isInDoubt(error) ? "Not confirmed" : "Failed";
 }
 
-// Asks first if the text would replace a query that it was not loaded from.
-async function mayAdd(sources) {
+const versionsOf = (queries) => new Map(queries.map(({ name, version }) => [name, version]));
+const getBases = () => new Map(JSON.parse(sessionStorage.getItem(BASES_KEY)));
+const setBases = (versions) => sessionStorage.setItem(BASES_KEY, JSON.stringify([...versions]));
+
+// What the user may not know of a query that is to be replaced. Version 0 stands for no query.
+function surprise(name, version, base) {
+  if (version === base) return null;
+  if (base === 0) return `A query named ${name} exists already.`;
+  if (version === 0) return `${name} has been removed since you began with version ${base}.`;
+  return `${name} has changed: you began with version ${base}, and it is now at ${version}.`;
+}
+
+// The versions that the change must still find, or null if the user calls it off. It asks first if
+// they are not those that the text was made from.
+async function versionsToReplace(sources) {
   const [{ verdicts }, { queries, failed }] =
     await Promise.all([post("plans", { sources }), get("queries")]);
-  const others = new Set([...queries, ...failed].map(({ name }) => name));
-  others.delete(sessionStorage.getItem(EDITED_KEY));
-  const replaced = verdicts
-    .filter(({ name, kind }) => others.has(name) && ["admitted", "coarse"].includes(kind))
-    .map(({ name }) => name);
-  return replaced.length === 0
-    || confirm(`Replace ${replaced.join(", ")}? The source that runs now is not kept.`);
+  const listed = versionsOf([...queries, ...failed]);
+  const bases = getBases();
+  // The two answers may be of different moments, and the dry run compared the text with its own.
+  const present = verdicts.map(({ name, kind, version }) =>
+    ({ name, kind, version: kind === "unchanged" ? version : listed.get(name) ?? 0 }));
+  const surprises = present
+    .filter(({ kind }) => kind !== "unchanged")
+    .map(({ name, version }) => surprise(name, version, bases.get(name) ?? 0))
+    .filter(Boolean);
+  const question = "Add your text all the same? A source that it replaces is not kept.";
+  if (surprises.length > 0 && !confirm([...surprises, question].join("\n"))) return null;
+  return Object.fromEntries(versionsOf(present));
 }
 
 export class EditorView {
@@ -82,7 +102,7 @@ export class EditorView {
       if (isSafe || confirm(`Discard your draft, and edit ${query.name}?`)) {
         this.source.value = query.text;
         for (const key of [DRAFT_KEY, KEPT_KEY]) sessionStorage.setItem(key, query.text);
-        sessionStorage.setItem(EDITED_KEY, query.name);
+        setBases(versionsOf([query]));
       }
     }
     if (query || !this.isChecked) this.check();
@@ -101,17 +121,19 @@ export class EditorView {
     byId("add").disabled = true;
     clearTimeout(this.pause);
     const sources = this.sources();
-    const asked = mayAdd(sources);
-    const agreed = await asked.catch(() => this.showOutcome(asked, false));
-    if (agreed) {
-      const made = change({ sources }).then((answer) => {
-        const isKept = answer.verdicts.every(({ kind }) => kind !== "refused");
+    const asked = versionsToReplace(sources);
+    const replaces = await asked.catch(() => this.showOutcome(asked, false));
+    if (replaces) {
+      const made = change({ sources, replaces }).then((answer) => {
+        const running = answer.verdicts.filter(({ kind }) => kind !== "refused");
+        const isKept = running.length === answer.verdicts.length;
         if (isKept) sessionStorage.setItem(KEPT_KEY, sources[0].text);
+        setBases(new Map([...getBases(), ...versionsOf(running)]));
         return answer;
       });
       await this.showOutcome(made, true);
     }
-    if (agreed === false) this.check();
+    if (replaces === null) this.check();
     byId("add").disabled = false;
   }
 

@@ -110,7 +110,8 @@ function titleView({ name, query, result }) {
       !query && badge("alarm", "not running")),
     query && [
       html("a", { href: linkTo({ view: "editor", query: name }) }, "Edit"),
-      html("button", { type: "button", "data-remove": name }, "Remove"),
+      html("button", { type: "button", "data-remove": name, "data-version": query.version },
+        "Remove"),
     ]);
 }
 
@@ -152,7 +153,8 @@ export function showLoading(name) {
 }
 
 export function followRemoveClick(event) {
-  const name = event.target.dataset.remove;
+  const { remove: name, version } = event.target.dataset;
   if (!name || !confirm(`Remove ${name}? Its alerts will end.`)) return;
-  change({ remove: [name] }).catch((error) => alert(error.message));
+  change({ remove: [name], replaces: { [name]: Number(version) } })
+    .catch((error) => alert(error.message));
 }

@@ -1,0 +1,43 @@
+#include "control/conflict.h"
+
+#include "control/revision.h"
+
+namespace needlepoint::control {
+namespace {
+
+// 0 if the query has ended by `from`, or never was.
+int64_t NewestVersion(const Snapshot& base, const std::string& name, Window from) {
+  const auto failed = base.catalog.failed.find(name);
+  if (failed != base.catalog.failed.end()) return failed->second.version;
+  const auto* query = FindQuery(*base.plan, name);
+  return query != nullptr && query->last_window >= from ? query->version : 0;
+}
+
+// Empty if there is none.
+std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
+  for (const auto& [name, expected] : request.replaces) {
+    const int64_t newest = NewestVersion(base, name, from);
+    if (newest == expected) continue;
+    if (newest == 0) return fmt::format("there is no query {}, so no version {}", name, expected);
+    if (expected == 0) return fmt::format("{} exists already, at version {}", name, newest);
+    return fmt::format("{} is at version {}, not {}", name, newest, expected);
+  }
+  const Window earliest = from + (opening ? 0 : Lookback(request));
+  if (!request.window || request.may_start_late || *request.window >= earliest) return "";
+  return fmt::format("it is too late for window {}; the earliest that was possible is {}",
+                     *request.window, earliest);
+}
+
+}  // namespace
+
+std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapshot& base,
+                                    Window from, bool opening) {
+  std::vector<Answer> answers;
+  for (Request& request : requests) {
+    answers.push_back({.from = from, .conflict = FindConflict(request, base, from, opening)});
+    if (!answers.back().conflict.empty()) request = {.dry_run = request.dry_run};
+  }
+  return answers;
+}
+
+}  // namespace needlepoint::control

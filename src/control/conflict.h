@@ -1,0 +1,17 @@
+// Whether a request still means what its sender meant.
+#pragma once
+
+#include <vector>
+
+#include "control/latest_plan.h"
+#include "control/request.h"
+
+namespace needlepoint::control {
+
+// A request has a conflict if a version that it replaces is not the newest in `base`, or if a plan
+// that starts at `from` is too late for its window. This empties each such request, and gives every
+// request's answer so far. `opening` is as for Revise.
+std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapshot& base,
+                                    Window from, bool opening);
+
+}  // namespace needlepoint::control

@@ -1,0 +1,117 @@
+#include "planner/test_planners.h"
+
+namespace needlepoint::control {
+namespace {
+
+class ConflictTest : public planner::PlannersTest {
+ protected:
+  void SetUp() override {
+    Start();
+    Change(Edit(1));
+  }
+
+  static allocate::Change Edit(int threshold) { return TestChange(TestSource("q", threshold)); }
+  std::string ConflictOf(Request request) { return Submit(std::move(request)).value().conflict; }
+  int64_t Version() { return FindQuery(*Latest()->plan, "q")->version; }
+};
+
+TEST_F(ConflictTest, AStaleVersionStopsTheWholeRequest) {
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 1}}}), "");
+  const store::Revision published = Latest()->head.published;
+  for (const bool dry_run : {true, false}) {
+    EXPECT_EQ(ConflictOf({.changes = {TestChange(TestSource("other")), Edit(3)},
+                          .drain = {"ams-1"},
+                          .dry_run = dry_run,
+                          .replaces = {{"q", 1}}}),
+              "q is at version 2, not 1");
+  }
+  EXPECT_EQ(ConflictOf({.changes = {{"q"}}, .replaces = {{"q", 1}}}), "q is at version 2, not 1");
+  EXPECT_EQ(Latest()->head.published, published);
+}
+
+TEST_F(ConflictTest, ALargeRequestIsCheckedToo) {
+  Request request{.changes = {Edit(2)}, .replaces = {{"q", 5}}};
+  for (int i = 0; i < 20; ++i) request.changes.push_back(Filler("new", i));
+  EXPECT_EQ(ConflictOf(request), "q is at version 1, not 5");
+  EXPECT_EQ(Latest()->plan->queries.size(), 1);
+}
+
+TEST_F(ConflictTest, VersionZeroStandsForNoQuery) {
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 0}}}),
+            "q exists already, at version 1");
+  Change({"q"});
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 1}}}),
+            "there is no query q, so no version 1");
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 0}}}), "");
+}
+
+TEST_F(ConflictTest, OfRivalsForOneVersionOnlyOneIsMade) {
+  int made = 0;
+  int refused = 0;
+  for (int rival = 0; rival < 6; ++rival) {
+    const auto count = [&](const absl::StatusOr<Answer>& answer) {
+      ++(answer.value().conflict.empty() ? made : refused);
+    };
+    Node(rival % 3).Submit({.id = fmt::format("rival {}", rival),
+                            .changes = {Edit(10 + rival)},
+                            .replaces = {{"q", 1}}},
+                           count);
+  }
+  const std::string beside = ConflictOf({.changes = {TestChange(TestSource("other"))}});
+  time_.RunFor(2 * kLength);
+  EXPECT_EQ(made, 1);
+  EXPECT_EQ(refused, 5);
+  EXPECT_EQ(Version(), 2);
+  EXPECT_EQ(beside, "");
+  EXPECT_NE(FindQuery(*Latest()->plan, "other"), nullptr);
+}
+
+TEST_F(ConflictTest, ARepeatGetsTheFirstAnswer) {
+  const Request early{.id = "early", .changes = {Edit(3)}, .replaces = {{"q", 2}}};
+  const Request right{
+      .id = "right", .changes = {Edit(2)}, .window = kFirst + 4, .replaces = {{"q", 1}}};
+  for (int copy = 0; copy < 2; ++copy) {
+    EXPECT_EQ(ConflictOf(early), "q is at version 1, not 2");
+    EXPECT_EQ(ConflictOf(right), "");
+    time_.RunFor(6 * kLength);
+  }
+  EXPECT_EQ(Version(), 2);
+  EXPECT_FALSE(Submit({.id = "early", .changes = {Edit(3)}}).ok());
+}
+
+TEST_F(ConflictTest, OnlyTheRequestsOwnQueriesCanBeNamed) {
+  EXPECT_TRUE(
+      absl::IsInvalidArgument(Submit({.changes = {Edit(2)}, .replaces = {{"p", 1}}}).status()));
+}
+
+TEST_F(ConflictTest, NoKindOfChangeIsMovedPastItsWindow) {
+  const store::Revision published = Latest()->head.published;
+  Window next = kFirst + 10;
+  for (const Window before_next : {5, 1, 0}) {
+    for (Request request :
+         {Request{.changes = {Edit(2)}}, Request{.changes = {{"q"}}}, Request{.drain = {"ams-1"}},
+          Request{.nodes = {{.address = "192.0.2.1:7000"}}}}) {
+      time_.RunUntil(++next * kLength - 300 * kMillisecond);
+      request.window = next - before_next;
+      EXPECT_EQ(ConflictOf(request),
+                fmt::format("it is too late for window {}; the earliest that was possible is {}",
+                            *request.window, next + 1));
+    }
+  }
+  EXPECT_EQ(Latest()->head.published, published);
+  EXPECT_EQ(Submit({.changes = {Edit(2)}, .window = next + 1}).value().verdicts.at(0).first_window,
+            next + 1);
+}
+
+TEST_F(ConflictTest, AWindowMustLeaveTimeForPrevious) {
+  time_.RunUntil((kFirst + 10) * kLength);
+  Request request{
+      .changes = {TestChange("query p { let now = packets | reduce n = count(); previous(now) }")},
+      .window = kFirst + 11};
+  EXPECT_THAT(ConflictOf(request), testing::HasSubstr("too late"));
+  request.window = kFirst + 12;
+  EXPECT_EQ(Submit(request).value().verdicts.at(0).first_window, kFirst + 12);
+}
+
+}  // namespace
+}  // namespace needlepoint::control

@@ -114,6 +114,12 @@ class QueryRun {
   virtual void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
                       const std::vector<program::Section>& sections) = 0;
 
+  // The same for the answer to a run that shares this one's reads. It must be given them all.
+  virtual void Overhear(uint32_t switch_index, const std::vector<program::Ask>& asks,
+                        const std::vector<program::Section>& sections) {
+    Absorb(switch_index, asks, sections);
+  }
+
   // The switch is asked no more. If it never answered, the result names it.
   virtual void GiveUp(uint32_t switch_index) = 0;
 

@@ -1,9 +1,6 @@
 #include "fetch/second_pass.h"
 
-#include <algorithm>
 #include <set>
-
-#include "base/wire.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -27,25 +24,25 @@ class TwoPassRun : public QueryRun {
   bool FallsShort() const override { return (second_asks_ ? second_ : first_)->FallsShort(); }
 
   Round Next(int64_t grant) override {
-    if (!second_asks_) return first_->Next(grant);
-    Round round = second_->Next(grant);
+    Round round = (second_asks_ ? second_ : first_)->Next(grant);
     for (uint32_t s = 0; s < round.asks.size(); ++s) {
-      for (const program::Ask& ask : round.asks[s]) own_asks_.insert(wire::Fingerprint(s, ask));
+      if (!round.asks[s].empty()) asked_by_second_[s] = second_asks_;
     }
     return round;
   }
 
-  // An answer may rest on any that came before it, also to another run that shares these reads. So
-  // the first run takes them all, and the second, which has missed some, only its own.
   void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
               const std::vector<program::Section>& sections) override {
+    Overhear(switch_index, asks, sections);
+    if (asked_by_second_[switch_index]) second_->Absorb(switch_index, asks, sections);
+  }
+
+  // Another run's answer may rest on any that came before it. So the first run takes them all, and
+  // the second, which has missed some, takes only its own.
+  void Overhear(uint32_t switch_index, const std::vector<program::Ask>& asks,
+                const std::vector<program::Section>& sections) override {
     first_->Absorb(switch_index, asks, sections);
     given_up_.erase(switch_index);
-    const auto is_own = [&](const program::Ask& ask) {
-      return own_asks_.contains(wire::Fingerprint(switch_index, ask));
-    };
-    if (second_ && !asks.empty() && std::ranges::all_of(asks, is_own))
-      second_->Absorb(switch_index, asks, sections);
   }
 
   void GiveUp(uint32_t switch_index) override {
@@ -87,7 +84,7 @@ class TwoPassRun : public QueryRun {
     if (!has_threshold_) has_threshold_ = setup_.layouts[0].HasThreshold();
     if (!*has_threshold_) return false;
     if (second_ && uneven_.size() == known) return true;
-    own_asks_.clear();
+    asked_by_second_.assign(asked_by_second_.size(), false);
     second_ = create_(setup_);
     for (const std::set<uint32_t>* switches : {&uneven_, &given_up_}) {
       for (const uint32_t s : *switches) second_->GiveUp(s);
@@ -99,8 +96,9 @@ class TwoPassRun : public QueryRun {
   const RunFactory create_;
   const std::unique_ptr<QueryRun> first_;
   std::unique_ptr<QueryRun> second_;
-  bool second_asks_ = false;     // The round that Wanted priced is the second run's.
-  std::set<uint64_t> own_asks_;  // Fingerprints of the second run's.
+  bool second_asks_ = false;  // The round that Wanted priced is the second run's.
+  // By switch: its latest question was the second run's.
+  std::vector<bool> asked_by_second_ = std::vector<bool>(setup_.topology->switches.size());
   std::set<uint32_t> uneven_;
   std::set<uint32_t> given_up_;
   std::optional<bool> has_threshold_;

@@ -41,10 +41,10 @@ constexpr uint32_t kLongVictim = 0x0a000002;   // From window 12 on.
 constexpr uint32_t kHostOfDeadSwitch = 0x0a000003;
 constexpr uint32_t kHostOfRestartedSwitch = 0x0a000004;
 
-Workload OutageWorkload() {
+Workload OutageWorkload(int64_t budget) {
   Workload workload;
   runtime::Cluster& cluster = workload.cluster;
-  cluster.config = {.window_length = kWindowLength, .stream_nodes = 3};
+  cluster.config = {.window_length = kWindowLength, .stream_nodes = 3, .budget = budget};
   cluster.config.levers.solver = false;
   cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2", "s3"});
   cluster.timeline.stretches = {{kFirstWindow, kNever}};
@@ -86,9 +86,10 @@ std::map<std::string, std::vector<std::string>> StoredEvents(World& world) {
 
 TEST(SuspectedAlerts, AttacksRaiseThemAcrossFailoverAndSilenceDoesNot) {
   spdlog::set_level(spdlog::level::off);
-  const Workload workload = OutageWorkload();
   for (uint32_t failing = 0; failing < 3; ++failing) {
     SCOPED_TRACE(fmt::format("stream node and planner {} fail", failing));
+    // A short budget has the stream nodes lower the limits of their questions.
+    const Workload workload = OutageWorkload(std::array{2'000'000, 6'000, 3'000}[failing]);
     World world(workload, Dice(failing), nullptr);
     const auto run_into = [&](Window w) {
       world.time().RunUntil(StartOf(kFirstWindow + w) + 2 * kSecond);

@@ -92,7 +92,7 @@ void Job::Overhear() {
     worker_.Apply([this, &answer](fetch::QueryRun& run) {
       std::vector asks = {answer.ask};
       asks[0].view = shared_->ViewOf(member_).view->id;
-      run.Absorb(answer.switch_index, asks, answer.sections);
+      run.Overhear(answer.switch_index, asks, answer.sections);
       priced_ = false;
     });
   }

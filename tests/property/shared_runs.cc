@@ -54,7 +54,7 @@ class SharingPair {
       if (auto section = snapshot->Answer(ask)) sections.push_back(*std::move(section));
       runs_[asker]->Absorb(s, {ask}, sections);
       if (ask.view != view_ || ask.window != window_) continue;
-      runs_[1 - asker]->Absorb(s, {ask}, sections);
+      runs_[1 - asker]->Overhear(s, {ask}, sections);
       if (asker == 1 && !sections.empty()) overheard_ += sections[0].Tuples();
     }
   }

@@ -31,6 +31,7 @@ class Host : public runtime::Environment {
       : hardware_(hardware), id_(id), clock_(start) {}
 
   Nanos Now() override;
+  Nanos Steady() override { return Now(); }
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(protocol::NodeId /*to*/, protocol::Message /*message*/) override {}
   void Offload(std::function<void()> work, std::function<void()> done) override;

@@ -26,4 +26,4 @@ To stop instead would let one switch's clock stop all results.
 **Its reviewer saw two things, once each.** With the switches in service dead or wrong, healthy drained ones could not be undrained, as they no longer outvoted them. A request that undrains now also asks the switches that it undrains.
 The first mend asked all members, so that drained switches with wrong clocks refused a good one's return (`SchedulerTest.SwitchesThatStayDrainedHaveNoSayOnAnothersReturn`).
 And if every switch is drained, they all vote again, so wrong clocks among them stop results, as they did before this fix, until a good one is undrained.
-With no witnesses at all, a node that had been paused could never trust its clock again, and a plan does not say which switches were drained last. That is **open**: `Witnesses.KnownBugNoDrainedSwitchJudgesAClock`.
+With no witnesses at all, a node that had been paused could never trust its clock again, and a plan does not say which switches were drained last. [One time for the cluster](../cluster-time.md) closed that: a node carries the time through a pause, and needs no witness. The tests are `Witnesses.NoDrainedSwitchJudgesAClock` and `ClockErrors.EverySwitchIsDrainedAndWrong`.

@@ -9,3 +9,5 @@
 **Fix.** A switch that agrees confirms the clock unless most disagree.
 
 **Test.** `NodeClock.IsTrustedAgainOnceHalfOfTheSwitchesAgree`.
+
+**Since replaced.** The votes are gone: see [one time for the cluster](../cluster-time.md). Tests of the votes themselves went with them.

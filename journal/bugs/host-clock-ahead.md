@@ -21,3 +21,5 @@ And the janitor counted the retention back from the latest result alone; it now 
 
 **Tests.** `Recovery.ASwitchOnItsHostDoesNotVouchForAStreamNodesClock` and `ANewNodeThatHearsNoSwitchBelievesItsPeersClocks`,
 `SchedulerTest.OneSwitchThatSharesItsErrorDoesNotVouchForAClock`, and `JanitorTest.ResultsThatAreDatedFarAheadDeleteNothing`.
+
+**Since replaced.** The votes are gone: see [one time for the cluster](../cluster-time.md). Tests of the votes themselves went with them.

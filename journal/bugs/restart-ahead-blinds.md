@@ -20,3 +20,5 @@ still pings and answers, so right nodes find each other, and a vote lapses after
 
 **Tests.** `Recovery.ANewNodeDoesNotRunAheadOfItsPeersWhileNoneHearsASwitch` (8 of its 10 cases failed before), `Recovery.OneSlowClockStopsNoResultsWhileNoNodeHearsASwitch`
 and `NodeClock.OneSlowPeerHoldsANewNodeBackOnlyUntilItIsGoneOrASwitchAgrees`.
+
+**Since replaced.** The votes are gone: see [one time for the cluster](../cluster-time.md). Tests of the votes themselves went with them.

@@ -1,4 +1,4 @@
-# In a cold start, one slow clock holds back the only right one (open)
+# In a cold start, one slow clock held back the only right one
 
 **Found by** the tester `r-clocks`, an independent model (`slow_peer_stops` and `slow_planner`). The fixes that [hold back a fast clock](unwitnessed-clock.md) caused both.
 
@@ -9,7 +9,9 @@
 
 **Cause.** Two clocks that disagree look the same whichever is wrong, and the rule then believes the slower.
 
-**Why the fixes stay.** Letting a node's own vote break the tie would bring back the older bugs for two nodes, and those were worse: windows were spent before they came, and changes were put off for good.
-A third witness could break it, such as the other role's clocks or the date of the latest plan. That was not tried.
+**Why the fixes stayed.** Letting a node's own vote break the tie would bring back the older bugs for two nodes, and those were worse: windows were spent before they came, and changes were put off for good.
+A third witness could break it, such as the other role's clocks or the date of the latest plan.
 
-**Tests.** `Recovery.KnownBugOneSlowClockOfTwoStopsNoResultsInAColdStart` and `ColdStartTest.KnownBugARightPlannerTakesChangesBesideOneSlowOne`.
+**Fix.** [One time for the cluster](../cluster-time.md). The third witness is the time that planners store, and peers have no vote.
+
+**Tests.** `Recovery.OneSlowClockOfTwoStopsNoResultsInAColdStart` and `ColdStartTest.ARightPlannerTakesChangesBesideOneSlowOne`.

@@ -22,3 +22,5 @@ and one switch could never outvote a clock that had been right.
 A switch whose clock is over 0.25 s behind no longer answers even a run's first round.
 
 **Test.** `Recovery.StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch`: 42 of its 60 cases failed before.
+
+**Since replaced.** The votes are gone: see [one time for the cluster](../cluster-time.md). Tests of the votes themselves went with them.

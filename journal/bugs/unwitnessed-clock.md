@@ -11,8 +11,7 @@ The rule is one-sided, so the slowest planner always takes changes, and so does 
 
 **Cost.** A ping to each other planner for such a change. Of two planners, a right one refuses while the other is behind and nothing else is up.
 
-**Open.** A fast planner that hears no other node, or mostly planners that share its error, has nothing to check by. To refuse then would leave a lone planner without queries until a switch is up.
-The cure is to let a later plan supersede one that lies far ahead. That was not tried: the plan log and all its followers rely on plans' first windows never falling.
+**Left open then.** A fast planner that heard no other node, or mostly planners that shared its error, had nothing to check by.
+[One time for the cluster](../cluster-time.md) closed that, and replaced this fix: such a planner counts on from the stored time, and answers 503 unless its clock agrees with that.
 
-**Tests.** `ColdStartTest`, and `RevisionTest.APlannerThatHearsOnlyTheStoreChecksItsClockByTheResults`.
-`ColdStartTest.KnownBugAFastPlannerThatWasAlonePutsOffNoLaterChange` shows what is open.
+**Tests.** `ColdStartTest`.

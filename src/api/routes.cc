@@ -147,9 +147,13 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
       nodes.push_back({"switch", name, members.switches[ids[0]].address, "missing"});
   }
   if (due < started_) due.reset();
-  return JudgeHealth(
+  Health health = JudgeHealth(
       nodes, snapshot->catalog, results_.LatestWindows(), due,
       AlertLag(cluster, node_.results().SettledAt(INT64_MAX), node_.events().SettledAt(INT64_MAX)));
+  if (std::string problem = node_.TimeProblem(); !problem.empty()) {
+    health.problems.insert(health.problems.begin(), std::move(problem));
+  }
+  return health;
 }
 
 // Only once someone looks, as it reads a hundred windows of every query. While the store is away,

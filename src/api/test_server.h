@@ -36,6 +36,14 @@ class ServerTest : public testing::Test {
 
   void Start() {
     control::PutFirstPlan(database_, cluster_);
+    loop_.SetSender([this](protocol::NodeId to, const protocol::Message& pull) {
+      if (!std::holds_alternative<protocol::Pull>(pull)) return;
+      loop_.After(0, [=, this] {
+        for (auto& one : planners_) {
+          if (one) one->node.Receive(to, control::TellTime(pull, loop_.Now()), 0);
+        }
+      });
+    });
     for (uint32_t i = 0; i < 2; ++i) {
       planners_.push_back(std::make_unique<Process>(*this, i));
       addresses_.push_back({"127.0.0.1", planners_.back()->server->port()});

@@ -29,6 +29,7 @@ void AddRunCommand(CLI::App& program);
 void AddUpCommand(CLI::App& program);
 void AddDownCommand(CLI::App& program);
 void AddStatusCommand(CLI::App& program);
+void AddSetTimeCommand(CLI::App& program);
 void AddInitCommand(CLI::App& program);
 void AddHostCommand(CLI::App& program);
 void AddCollectCommand(CLI::App& program);

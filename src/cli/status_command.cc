@@ -162,6 +162,11 @@ absl::Status Status(const StatusOptions& options) {
   Progress progress;
   const absl::Status read = store_serves ? ReadProgress(*self, progress) : absl::OkStatus();
   api::Health health = Judge(processes, progress);
+  for (const auto& [incarnation, answer] : self->answers()) {
+    if (answer.node.role == protocol::Role::kSwitch || answer.vitals.time_problem.empty()) continue;
+    health.problems.insert(health.problems.begin(), answer.vitals.time_problem);
+    break;
+  }
   if (!read.ok()) {
     health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
   }

@@ -25,22 +25,11 @@ class Calendar {
   void Release(Window window) { released_ = std::max(released_.value_or(window), window); }
   bool Released(Window window) const { return released_ && window <= *released_; }
 
-  // A stream node has just committed the window.
-  void NoteReport(Window window);
-  bool reports_flowing() const { return reports_flowing_; }
-
-  // Fails while results are flowing but lie far from this node's clock: a plan scheduled by a clock
-  // that is hours ahead would hold up every later change.
-  absl::Status CheckClock() const;
-
  private:
   Window Next(Window window) const;
 
   const Context& context_;
   std::optional<Window> released_;
-  Window reported_ = 0;
-  int64_t reports_ = 0;
-  bool reports_flowing_ = false;
 };
 
 }  // namespace needlepoint::control

@@ -175,15 +175,6 @@ TEST_F(RevisionTest, APauseDuringPlanningPutsOffNoChange) {
   EXPECT_LE(from, Now() + 3);
 }
 
-TEST_F(RevisionTest, APlannerThatHearsOnlyTheStoreChecksItsClockByTheResults) {
-  Start();
-  time_.RunFor(kBeat);
-  planners_[0]->environment.SetClockError(7'200 * kSecond);
-  PutResults(database_, {TestResult("other", kFirst)});
-  time_.RunFor(kBeat);
-  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {OnPort("q", 1)}}).status()));
-}
-
 TEST_F(RevisionTest, TheLimitOnSchedulingCountsFromNow) {
   Start();
   ASSERT_TRUE(Submit({.drain = {"ams-1"}, .window = kFirst + 90}).ok());

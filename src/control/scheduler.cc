@@ -3,7 +3,6 @@
 #include <set>
 
 #include "allocate/admission.h"
-#include "plan/witnesses.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -14,6 +13,8 @@ constexpr size_t kMaxBatchRequests = 100;
 static_assert(kMaxBatchRequests + 3 <= store::kMaxTxnOperations);
 constexpr int kMaxAttempts = 16;
 constexpr Nanos kMaxBackoff = 40 * kMillisecond;
+// A planner that has just started learns it by then, if most switches are up.
+constexpr Nanos kLongestWaitForTime = 1'700 * kMillisecond;
 constexpr Window kMaxScheduleWindows = 100;
 constexpr Window kMaxPlanAheadWindows = 2;
 
@@ -82,9 +83,20 @@ void Scheduler::Enqueue(Job job) {
   if (!busy_) Begin();
 }
 
-void Scheduler::Begin() {
+void Scheduler::Begin(Nanos waited) {
   busy_ = !queue_.empty();
   if (!busy_) return;
+  if (!clock_.Sure()) {
+    if (waited < clock_.Real(kLongestWaitForTime)) {
+      return clock_.After(kRetryDelay, [this, waited] { Begin(waited + kRetryDelay); });
+    }
+    busy_ = false;
+    for (const Job& job : std::exchange(queue_, {})) {
+      job.done(absl::UnavailableError(fmt::format(
+          "planner {} does not know the time: see `needlepoint status`", context_.index)));
+    }
+    return;
+  }
   turn_.Take([this](const absl::Status& taken) { taken.ok() ? ReadBase() : FailAll(taken); });
 }
 
@@ -97,7 +109,7 @@ void Scheduler::ReadBase() {
   latest_.Read([this](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return FailAll(base.status());
     TakeBatch();
-    if (batch_[0].layout) return CheckClock(*base);
+    if (batch_[0].layout) return Prepare(*base);
     ReadReceipts(*base);
   });
 }
@@ -149,30 +161,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
         batch_.push_back(std::move(jobs[i]));
       }
     }
-    batch_.empty() ? Finish({}) : CheckClock(base);
-  });
-}
-
-// Drained switches may be the cure for those in service, so they have a say on their own return.
-void Scheduler::CheckClock(const SharedSnapshot& base) {
-  const Window present = base->Present(calendar_.Current());
-  std::vector<plan::Drain> drains = base->plan->drains;
-  for (const Job& job : batch_) {
-    for (const std::string& name : job.request.undrain) SetDrained(drains, name, false, present);
-  }
-  std::vector<uint32_t> switches = plan::WitnessesIn(base->plan->members, drains, present);
-  witness_.Ask(std::move(switches), [this, base](ClockWitness::Finding finding) {
-    if (finding == ClockWitness::Finding::kWrong) {
-      return FailBatch(absl::UnavailableError(
-          fmt::format("planner {}'s clock disagrees with the switches'", context_.index)));
-    }
-    if (finding == ClockWitness::Finding::kAheadOfPlanners) {
-      return FailBatch(absl::UnavailableError(
-          fmt::format("planner {}'s clock is ahead of the other planners'", context_.index)));
-    }
-    const absl::Status plausible =
-        finding == ClockWitness::Finding::kRight ? absl::OkStatus() : calendar_.CheckClock();
-    plausible.ok() ? Prepare(base) : FailBatch(plausible);
+    batch_.empty() ? Finish({}) : Prepare(base);
   });
 }
 

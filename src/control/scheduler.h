@@ -7,10 +7,10 @@
 #include <memory>
 
 #include "control/calendar.h"
-#include "control/clock_witness.h"
 #include "control/pricer.h"
 #include "control/rehearsals.h"
 #include "control/turn.h"
+#include "timekeeping/cluster_clock.h"
 
 namespace needlepoint::control {
 
@@ -19,8 +19,8 @@ inline constexpr size_t kMaxQueuedRequests = 512;
 class Scheduler {
  public:
   Scheduler(const Context& context, LatestPlan& latest, const Calendar& calendar,
-            ClockWitness& witness)
-      : context_(context), latest_(latest), calendar_(calendar), witness_(witness) {}
+            timekeeping::ClusterClock& clock)
+      : context_(context), latest_(latest), calendar_(calendar), clock_(clock) {}
 
   // An answer means that the change is durable. After kUnavailable it may or may not have been
   // made: ask again with the same id. Requests that wait together share one plan.
@@ -50,12 +50,11 @@ class Scheduler {
   size_t Waiting() const { return queue_.size() + pricer_.waiting() + rehearsals_.waiting(); }
   void Route(Request request, Callback<Answer> done);
   void Enqueue(Job job);
-  void Begin();
+  void Begin(Nanos waited = 0);
   void ReadBase();
   void EndTurn();
   void TakeBatch();
   void ReadReceipts(const SharedSnapshot& base);
-  void CheckClock(const SharedSnapshot& base);
   void Prepare(const SharedSnapshot& base);
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
   Nanos Lead(int percent) const { return context_.WindowLength() * percent / 100; }
@@ -72,7 +71,7 @@ class Scheduler {
   const Context& context_;
   LatestPlan& latest_;
   const Calendar& calendar_;
-  ClockWitness& witness_;
+  timekeeping::ClusterClock& clock_;
   Pricer pricer_{context_, latest_};
   Rehearsals rehearsals_{context_, latest_, calendar_};
   Turn turn_{context_};

@@ -101,6 +101,7 @@ TEST_F(SchedulerTest, AChangeScheduledFarAheadHoldsUpNoOther) {
       Submit({.changes = {{"old"}, TestChange(TestSource("replaced", 5))}, .window = far}).value();
   EXPECT_EQ(answer.verdicts.at(0).first_window, far);
   EXPECT_EQ(answer.verdicts.at(1).first_window, far);
+  time_.RunFor(kBeat);
   EXPECT_EQ(Change(TestChange(TestSource("urgent"))).first_window, kFirst + 2);
   std::vector<std::string> spans;
   for (const auto& query : Latest()->catalog.queries) {
@@ -218,6 +219,8 @@ TEST_F(SchedulerTest, APlannerThatIsOnlySlowKeepsItsTurn) {
 
 TEST_F(SchedulerTest, APlannerThatDiesInItsTurnIsPassedOver) {
   Start();
+  time_.RunFor(kBeat / 2);
+  planners_[0]->environment.SetOffloadTime(60 * kMillisecond);
   Node(0).Submit({"lost", {TestChange(TestSource("lost"))}}, [](auto) {});
   time_.RunFor(100 * kMillisecond);
   planners_[0].reset();
@@ -237,54 +240,6 @@ TEST_F(SchedulerTest, AClockThatIsBehindCannotChangeACommittedWindow) {
   Start();
   PutResults(database_, {TestResult("other", kFirst + 500)});
   EXPECT_GT(Change(TestChange(TestSource("q"))).first_window, kFirst + 501);
-}
-
-TEST_F(SchedulerTest, AClockThatIsHoursAheadSchedulesNothing) {
-  Start();
-  planners_[0]->environment.SetClockError(7'200 * kSecond);
-  Node().Receive({protocol::Role::kStream}, protocol::UsageReport{kFirst}, 0);
-  EXPECT_TRUE(absl::IsUnavailable(Submit({.changes = {TestChange(TestSource("q"))}}).status()));
-  EXPECT_EQ(Latest()->head.from, kFirst);
-}
-
-TEST_F(SchedulerTest, OneSwitchThatSharesItsErrorDoesNotVouchForAClock) {
-  ASSERT_GT(cluster_.topology.switches.size(), 1);
-  Start();
-  planners_[0]->environment.SetClockError(7'200 * kSecond);
-  Node().Receive({protocol::Role::kStream}, protocol::UsageReport{kFirst}, 0);
-  const auto answer = Await<Answer>([&](auto done) {
-    Node().Submit({.id = "a", .changes = {TestChange(TestSource("q"))}}, done);
-    time_.RunFor(100 * kMillisecond);
-    const protocol::Report report{.id = std::get<protocol::Pull>(sent_.back()).id,
-                                  .clock = planners_[0]->environment.Now()};
-    Node().Receive({protocol::Role::kSwitch, 0}, report, 0);
-  });
-  EXPECT_TRUE(absl::IsUnavailable(answer.status()));
-}
-
-TEST_F(SchedulerTest, ADrainedSwitchIsAskedTheTimeOnlyForItsReturn) {
-  Start();
-  ASSERT_TRUE(Submit({.drain = {"ams-1"}}).ok());
-  sent_.clear();
-  ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("q"))}}).ok());
-  const auto is_pull = [](const auto& sent) {
-    return std::holds_alternative<protocol::Pull>(sent);
-  };
-  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size() - 1);
-  sent_.clear();
-  ASSERT_TRUE(Submit({.undrain = {"ams-1"}}).ok());
-  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), cluster_.topology.switches.size());
-}
-
-TEST_F(SchedulerTest, SwitchesThatStayDrainedHaveNoSayOnAnothersReturn) {
-  Start();
-  ASSERT_TRUE(Submit({.drain = {"ams-1", "fra-1"}}).ok());
-  sent_.clear();
-  ASSERT_TRUE(Submit({.undrain = {"ams-1"}}).ok());
-  const auto is_pull = [](const auto& sent) {
-    return std::holds_alternative<protocol::Pull>(sent);
-  };
-  EXPECT_EQ(std::ranges::count_if(sent_, is_pull), 1);
 }
 
 TEST_F(SchedulerTest, PruningSparesQueriesThatExpireAndADryRunChangesNothing) {

@@ -21,6 +21,12 @@ inline std::shared_ptr<allocate::Planner> TestPlanner(const runtime::Cluster& cl
   return allocate::Planner::Create(cluster.config, cluster.topology, {});
 }
 
+// What a switch answers a planner.
+inline protocol::Report TellTime(const protocol::Message& pull, Nanos clock,
+                                 std::optional<Nanos> carried = std::nullopt) {
+  return {.id = std::get<protocol::Pull>(pull).id, .clock = clock, .carried_time = carried};
+}
+
 inline std::string TestSource(const std::string& name, int threshold = 100) {
   return fmt::format("query {} {{ packets | reduce n = count() by ip.dst | filter n > {} }}", name,
                      threshold);

@@ -10,7 +10,7 @@
 namespace needlepoint::delivery {
 namespace {
 
-const std::string kStatePrefix = "alerts/state/";
+const std::string kStatePrefix(kAlertStatePrefix);
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;

@@ -20,6 +20,7 @@
 namespace needlepoint::delivery {
 
 inline constexpr const char* kAlertCursorKey = "alerts/cursor";
+inline constexpr std::string_view kAlertStatePrefix = "alerts/state/";
 
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 

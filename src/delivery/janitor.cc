@@ -51,7 +51,8 @@ void Janitor::Sweep() {
   read.then.insert(read.then.end(),
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                     store::GetKeys(control::Receipts()), store::Get(WebhookCursors()),
-                    store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey})});
+                    store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey}),
+                    timekeeping::StoredTime::Read()});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
     DeletePlans();
@@ -60,7 +61,7 @@ void Janitor::Sweep() {
 
 absl::Status Janitor::Read(store::TxnResult result) {
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(6);
+  const auto found = std::span(result.entries).last(7);
   for (const store::Entry& entry : found[0]) {
     NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
   }
@@ -69,6 +70,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
   survey_->receipts = std::move(found[2]);
   survey_->repeats = std::move(found[4]);
   survey_->crowded = !found[5].empty();
+  survey_->time = timekeeping::StoredTime::Decode(found[6]);
   for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
@@ -125,16 +127,17 @@ void Janitor::DeleteReceipts() {
   Run(std::move(txn), [this] { DeleteReceipts(); });
 }
 
-// Judged by commits and sweeps, so that a wrong clock deletes nothing.
+// Age is judged by commits and sweeps, and by the stored time, whichever gives less.
 Window Janitor::Horizon() const {
   const Nanos length = context_.WindowLength();
-  // Either the stream nodes' clocks or this one may be far ahead.
-  const Window now =
-      context_.cluster.unpaced ? kNever : context_.WindowAt(context_.environment.Now());
+  const auto [time, leapt] = survey_->time;
+  const Window now = context_.cluster.unpaced ? kNever : context_.WindowAt(time);
   const Window end = survey_->cursors.settled + idle_sweeps_ * kSweepInterval / length;
   Window horizon = CountBack(context_.cluster.timeline, std::min(end, now),
                              (context_.cluster.config.retention + length - 1) / length);
   horizon = CountPastStretches(survey_->repeats, horizon);
+  // A leap may be an error of all clocks, so it must age nothing.
+  if (leapt > 0 && time - leapt < context_.cluster.config.retention) horizon = 0;
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);

@@ -8,6 +8,7 @@
 #include "delivery/scales.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
+#include "timekeeping/stored_time.h"
 
 namespace needlepoint::delivery {
 
@@ -40,6 +41,7 @@ class Janitor {
     std::vector<store::Entry> receipts;
     std::vector<store::Entry> repeats;
     bool crowded = false;
+    timekeeping::StoredTime time;
   };
 
   absl::Status Read(store::TxnResult result);

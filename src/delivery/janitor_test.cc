@@ -66,6 +66,27 @@ TEST_F(JanitorTest, ResultsThatAreDatedFarAheadDeleteNothing) {
   EXPECT_EQ(OldestResult(), kFirst);
 }
 
+TEST_F(JanitorTest, ABootWithEveryClockAheadAgesNoResult) {
+  constexpr Window kLeap = 10'000;
+  cluster_.config.retention = 40 * kLength;
+  Start();
+  Play(10);
+  for (uint32_t i = 0; i < planners_.size(); ++i) {
+    clock_errors_[i] = switch_clock_errors_[i] = kLeap * kLength;
+    Restart(i);
+  }
+  const auto play_until = [&](Window end) {
+    for (Window window = time_.Now() / kLength; window < end; ++window) {
+      time_.RunUntil((window + 1) * kLength);
+      control::PutResults(database_, {control::TestResult("q", window + kLeap)}, window + kLeap);
+    }
+  };
+  play_until(kFirst + 40);
+  EXPECT_EQ(OldestResult(), kFirst);
+  play_until(kFirst + 60);
+  EXPECT_GT(OldestResult(), kFirst + kLeap);
+}
+
 class IdleJanitorTest : public JanitorTest {
  protected:
   void SetUp() override {
@@ -206,9 +227,9 @@ TEST_F(JanitorTest, ARequestThatOutlastsItsReceiptIsNotMadeAgain) {
 TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   cluster_.config.retention = 20 * kLength;
   cluster_.timeline = {{{kFirst, kFirst + 9}, {kFirst + 5'000}}};
+  time_.RunFor(5'016 * kLength);
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  for (const auto& planner : planners_) planner->environment.SetClockError(5'016 * kLength);
   for (const Window window : {kFirst, kFirst + 4, kFirst + 5, kFirst + 5'015}) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
   }
@@ -219,9 +240,8 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
 TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
   constexpr Window kLater = kFirst + 1'000'000;
   cluster_.config.retention = 20 * kLength;
+  time_.RunUntil((kLater + 31) * kLength);
   Start();
-  for (const auto& planner : planners_)
-    planner->environment.SetClockError((kLater + 31 - kFirst) * kLength);
   for (const Window window : {kFirst, kLater, kLater + 30}) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
   }
@@ -232,10 +252,9 @@ TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
 TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
   constexpr Window kLater = kFirst + 10'000;
   cluster_.config.retention = 20 * kLength;
+  time_.RunUntil((kLater + 31) * kLength);
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  for (const auto& planner : planners_)
-    planner->environment.SetClockError((kLater + 31 - kFirst) * kLength);
   const auto floor_after = [&](Window window) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
     time_.RunFor(6 * kSweepInterval);
@@ -253,9 +272,9 @@ TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
 
 TEST_F(JanitorTest, AStretchThatIsShorterThanTheRetentionUsesUpNoneOfIt) {
   cluster_.config.retention = 60 * kLength;
+  time_.RunFor(100 * kLength);
   Start();
   Change(control::TestChange(control::TestSource("q")));
-  for (const auto& planner : planners_) planner->environment.SetClockError(100 * kLength);
   control::PutResults(
       database_, {control::TestResult("q", kFirst - 100), control::TestResult("r", kFirst - 100)},
       0);

@@ -157,7 +157,9 @@ absl::Status EtcdAdmin::PromoteSelf() {
   return Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(self, "ID")}}).status();
 }
 
-absl::Status EtcdAdmin::BeginEpoch() { return Put(store::kEpochKey, net::RandomHex(kEpochBytes)); }
+std::string NewEpoch() { return net::RandomHex(kEpochBytes); }
+
+absl::Status EtcdAdmin::BeginEpoch() { return Put(store::kEpochKey, NewEpoch()); }
 
 absl::Status EtcdAdmin::Put(const std::string& key, const std::string& value) {
   const json put = {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}};

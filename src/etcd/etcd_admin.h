@@ -79,4 +79,7 @@ class EtcdAdmin {
   store::Revision defragmented_at_ = 0;
 };
 
+// For store::kEpochKey. Every node that meets it starts again.
+std::string NewEpoch();
+
 }  // namespace needlepoint::etcd

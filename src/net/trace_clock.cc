@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ctime>
 
 namespace needlepoint::net {
 namespace {
@@ -22,10 +23,18 @@ Nanos SteadyNow() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+Nanos BootNow() {
+  timespec now = {};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
+
+Nanos TraceClock::TraceDuration(Nanos wall_duration) const {
+  return speed == 1 ? wall_duration : Bounded(static_cast<long double>(wall_duration) * speed);
+}
+
 Nanos TraceClock::At(Nanos wall) const {
-  const Nanos elapsed = wall - wall_origin;
-  Nanos trace =
-      trace_origin + (speed == 1 ? elapsed : Bounded(static_cast<long double>(elapsed) * speed));
+  Nanos trace = trace_origin + TraceDuration(wall - wall_origin);
   for (size_t i = 1; i < timeline.stretches.size(); ++i) {
     const Nanos from = (timeline.stretches[i - 1].last + 1 + kWindowsAroundJump) * window_length;
     const Nanos to = (timeline.stretches[i].first - kWindowsAroundJump) * window_length;

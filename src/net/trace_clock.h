@@ -11,6 +11,9 @@ Nanos WallNow();
 // From an arbitrary origin. It never steps.
 Nanos SteadyNow();
 
+// The same, but it also runs while the host is suspended.
+Nanos BootNow();
+
 // The default is the wall clock itself.
 struct TraceClock {
   // Time to finish a stretch before the clock jumps, and to prepare the next after it.
@@ -25,6 +28,7 @@ struct TraceClock {
   Nanos window_length = kSecond;
 
   Nanos At(Nanos wall) const;
+  Nanos TraceDuration(Nanos wall_duration) const;
   Nanos WallDuration(Nanos trace_duration) const;
 };
 

@@ -6,6 +6,7 @@
 #include "deploy/node_name.h"
 #include "node/fixed_settings.h"
 #include "store/plan_log.h"
+#include "timekeeping/carried_time.h"
 
 namespace needlepoint::node {
 namespace {
@@ -50,8 +51,11 @@ std::vector<std::string> Notes(const allocate::Decision& decision, allocate::Ver
 // Succeeds also if another process has started the cluster meanwhile.
 absl::Status Commit(Participant& self, allocate::Decision decision) {
   runtime::EventLoop& loop = self.loop();
+  // This host's clock may be the wrong one.
+  Nanos lead = self.OthersLead().value_or(0);
+  if (std::abs(lead) <= timekeeping::kTolerance) lead = 0;
   while (true) {
-    StartRecord start = ChooseStart(self.cluster(), net::WallNow());
+    StartRecord start = ChooseStart(self.cluster(), net::WallNow() + lead);
     start.refusals = Notes(decision, allocate::Verdict::Kind::kRefused);
     start.coarse = Notes(decision, allocate::Verdict::Kind::kCoarse);
     MoveTo(decision.plan, start.first_window);
@@ -63,7 +67,7 @@ absl::Status Commit(Participant& self, allocate::Decision decision) {
         [&](auto done) { store::Publish(self.store(), std::move(publication), done); });
     if (published.ok() && published->succeeded && self.cluster().speed > 0) {
       spdlog::info("published the first plan; its window begins in {} ms",
-                   (start.wall - net::WallNow()) / kMillisecond);
+                   (start.wall - net::WallNow() - lead) / kMillisecond);
     }
     if (!absl::IsUnavailable(published.status())) return published.status();
     NP_RETURN_IF_ERROR(loop.Sleep(kReadinessRetryDelay));

@@ -190,6 +190,7 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   if (relay_) relay_->Receive(from, message);
   if (std::holds_alternative<protocol::Probe>(message)) {
     const ResourceUse use = ResourceUseOf(getpid());
+    vitals_.clock = loop_.Now();
     vitals_.cpu = use.cpu;
     vitals_.peak_memory_bytes = use.peak_memory_bytes;
     if (before_answering_) before_answering_(vitals_);
@@ -208,8 +209,21 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   }
 }
 
-void Participant::ProbeAll() {
-  for (const auto& [node, address] : nodes_) transport_.Send(node, protocol::Probe{});
+void Participant::SendToAll(const protocol::Message& message) {
+  for (const auto& [node, address] : nodes_) transport_.Send(node, message);
+}
+
+std::optional<Nanos> Participant::OthersLead() {
+  std::map<bool, std::vector<Nanos>> leads;  // By whether they are of other roles.
+  for (const auto& [incarnation, answer] : answers_) {
+    const Nanos age = loop_.clock().TraceDuration(net::SteadyNow() - answer.received);
+    const Nanos clock = std::clamp<Nanos>(answer.vitals.clock, -kNever / 2, kNever / 2);
+    leads[answer.node.role != Role::kSwitch].push_back(clock + age - loop_.Now());
+  }
+  if (leads.empty()) return std::nullopt;
+  std::vector<Nanos>& first = leads.begin()->second;
+  std::ranges::sort(first);
+  return first[(first.size() - 1) / 2];
 }
 
 absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos timeout) {

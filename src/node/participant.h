@@ -71,7 +71,12 @@ class Participant {
   };
   const std::map<uint64_t, Answer>& answers() const { return answers_; }
 
-  void ProbeAll();
+  void SendToAll(const protocol::Message& message);
+  void ProbeAll() { SendToAll(protocol::Probe{}); }
+
+  // What the median switch's clock is ahead of this host's, by the answers. If no switch has
+  // answered, the median node's.
+  std::optional<Nanos> OthersLead();
 
   // Probes until every other node has answered anew that it is at `stage` or later. Gives those
   // that had not by the timeout.

@@ -107,7 +107,8 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat) {
     return Serve(*self, host);
   }
   stream::StreamNode node(cluster, index, self->loop(), self->store());
-  return Serve(*self, node);
+  return Serve(*self, node,
+               [&](protocol::Vitals& vitals) { vitals.time_problem = node.TimeProblem(); });
 }
 
 }  // namespace
@@ -193,7 +194,10 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index) {
   NP_RETURN_IF_ERROR(server->Serve(node));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
-  const auto fill = [&](protocol::Vitals& vitals) { vitals.refusals = player.refusals(); };
+  const auto fill = [&](protocol::Vitals& vitals) {
+    vitals.refusals = player.refusals();
+    vitals.time_problem = node.TimeProblem();
+  };
   if (scenario && cluster.unpaced && index == 0) {
     node.Start();
     const absl::Cleanup drain = [&] { self->loop().Drain(); };

@@ -303,9 +303,11 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
     const auto plan = plans.At(kNever);
     if (!plan) return;
     const std::optional<uint32_t> last = LastSeat(self, entry, *plan);
-    const std::string epoch = plans.origin().value_or(protocol::Origin{}).epoch;
-    if (last && homecoming->Asks(self, entry, *plan, *last, epoch)) return;
-    if (IsDueToReseat(self, entry, id, plans))
+    const protocol::Origin origin = plans.origin().value_or(protocol::Origin{});
+    if (last && homecoming->Asks(self, entry, *plan, *last, origin.epoch)) return;
+    // `set-time` moves the start of a cluster that began in the future.
+    const bool start_moved = origin.first_window != self.start().first_window;
+    if (start_moved || IsDueToReseat(self, entry, id, plans))
       return self.loop().Stop(absl::AbortedError(kReseated));
     retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
   });

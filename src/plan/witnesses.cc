@@ -6,11 +6,10 @@ namespace needlepoint::plan {
 
 std::vector<uint32_t> WitnessesIn(const Members& members, const std::vector<Drain>& drains,
                                   Window window) {
-  const std::vector<uint32_t> all = members.SwitchesIn(window);
   std::vector<uint32_t> undrained;
-  std::ranges::set_difference(all, DrainedIn(drains, members, window),
+  std::ranges::set_difference(members.SwitchesIn(window), DrainedIn(drains, members, window),
                               std::back_inserter(undrained));
-  return undrained.empty() ? all : undrained;
+  return undrained;
 }
 
 }  // namespace needlepoint::plan

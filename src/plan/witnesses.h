@@ -1,4 +1,4 @@
-// The switches by which a node judges its own clock and its own links.
+// The switches by which a node tells the time, and judges its own links.
 #pragma once
 
 #include <vector>
@@ -8,7 +8,7 @@
 namespace needlepoint::plan {
 
 // The ids of the window's members, in order. Drained ones may be off or have any time, so they are
-// left out, unless there are no others.
+// left out.
 std::vector<uint32_t> WitnessesIn(const Members& members, const std::vector<Drain>& drains,
                                   Window window);
 

@@ -5,7 +5,7 @@
 namespace needlepoint::plan {
 namespace {
 
-TEST(Witnesses, KnownBugNoDrainedSwitchJudgesAClock) {
+TEST(Witnesses, NoDrainedSwitchJudgesAClock) {
   const Members members = FirstMembers({.switches = {{"a", 0}}}, 1);
   EXPECT_TRUE(WitnessesIn(members, {{"a", 0, kNever}}, 5).empty());
 }

@@ -5,17 +5,17 @@ namespace needlepoint::planner {
 PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                          runtime::Environment& environment, store::Store& store,
                          std::shared_ptr<allocate::Planner> planner, size_t max_retained_bytes)
-    : context_{std::move(cluster), index, environment, store, std::move(planner)},
+    : clock_(cluster, environment, store),
+      context_{std::move(cluster), index, clock_, store, std::move(planner)},
       janitor_(context_, latest_, max_retained_bytes) {}
 
 void PlannerNode::Start() {
-  results_.Observe([this](const delivery::SharedRecord& record) {
-    janitor_.scales().WeighResult(*record);
-    // Shows a clock that is ahead even if no node can be heard. The store stops one that is behind.
-    if (record->window <= calendar_.Current()) calendar_.NoteReport(record->window);
-  });
+  results_.Observe(
+      [this](const delivery::SharedRecord& record) { janitor_.scales().WeighResult(*record); });
   events_.Observe(
       [this](const delivery::SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
+  clock_.Start();
+  time_keeper_.Start();
   results_.Start();
   events_.Start();
   leadership_.Start();
@@ -26,6 +26,10 @@ void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
   latest_.Read([this](const absl::StatusOr<control::SharedSnapshot>& latest) {
     if (absl::IsFailedPrecondition(latest.status()) && leadership_.Leading()) rebuilder_.Run();
+    if (latest.ok()) {
+      const allocate::Allocation& plan = *(*latest)->plan;
+      clock_.Follow(plan.members, plan.drains, plan.from);
+    }
     scheduler_.WarmUp();
     alerter_.SetActive(leadership_.Leading());
     if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
@@ -43,9 +47,9 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
   } else if (const auto* sighting = std::get_if<protocol::Sighting>(&message)) {
     enrollment_.Receive(from, *sighting);
   } else if (const auto* reading = std::get_if<protocol::Report>(&message)) {
-    witness_.Receive(from.index, *reading);
-  } else if (const auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
-    if (from.role == protocol::Role::kPlanner) witness_.Receive(from.index, *peer);
+    if (from.role == protocol::Role::kSwitch) time_keeper_.Receive(from.index, *reading);
+  } else if (const auto* order = std::get_if<protocol::SetTime>(&message)) {
+    if (from.role == protocol::Role::kConductor) clock_.Hear(*order);
   } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     OnProceed(from, proceed->window);
   }
@@ -53,7 +57,6 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
 
 void PlannerNode::OnUsage(uint32_t node, const protocol::UsageReport& report) {
   usage_.Note(node, report);
-  calendar_.NoteReport(report.window);
   for (const protocol::UsageReport::Entry& entry : report.entries) {
     context_.planner->Observe(entry.query, entry.version, report.window, entry.usage);
   }

@@ -10,6 +10,7 @@
 #include "delivery/feed.h"
 #include "delivery/janitor.h"
 #include "planner/leadership.h"
+#include "planner/time_keeper.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::planner {
@@ -23,8 +24,8 @@ class PlannerNode : public runtime::Node {
 
   void Start() override;
 
-  // Takes UsageReport, Enroll, Sighting, and in a replay Proceed{W}: W is finished. The answer,
-  // Done{W}, comes once every plan that starts by window W + kReplayLead is published.
+  // Takes UsageReport, Enroll, Sighting, SetTime, and in a replay Proceed{W}: W is finished. The
+  // answer, Done{W}, comes once every plan that starts by window W + kReplayLead is published.
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
   // See Scheduler::Submit.
@@ -36,6 +37,7 @@ class PlannerNode : public runtime::Node {
   const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
+  std::string TimeProblem() { return clock_.Problem(); }
   int64_t replans() const { return replan_trigger_.published(); }
   control::LatestPlan& latest() { return latest_; }
   delivery::Feed& results() { return results_; }
@@ -48,13 +50,14 @@ class PlannerNode : public runtime::Node {
   void Release(protocol::NodeId conductor, Window window);
   void SendDone(protocol::NodeId conductor, Window window);
 
+  timekeeping::ClusterClock clock_;
   const control::Context context_;
+  TimeKeeper time_keeper_{context_, clock_};
   control::Calendar calendar_{context_};
   Leadership leadership_{context_};
   control::LatestPlan latest_{context_};
   control::Rebuilder rebuilder_{context_};
-  control::ClockWitness witness_{context_, calendar_};
-  control::Scheduler scheduler_{context_, latest_, calendar_, witness_};
+  control::Scheduler scheduler_{context_, latest_, calendar_, clock_};
   control::Enrollment enrollment_{context_, latest_, scheduler_};
   control::ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   delivery::Feed results_{context_.environment, context_.store, delivery::kResultLog};

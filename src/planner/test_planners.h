@@ -52,13 +52,18 @@ class PlannersTest : public testing::Test {
   static constexpr Window kFirst = 1'000;
   static constexpr Nanos kLength = 3 * kSecond;
 
+  static SlowEnvironment& WithClockError(SlowEnvironment& environment, Nanos error) {
+    environment.SetClockError(error);
+    return environment;
+  }
+
   struct Process {
     Process(PlannersTest& test, uint32_t index)
         : environment(test.time_, std::bind_front(&PlannersTest::Send, &test, index),
                       ++test.seeds_),
           store(environment, test.database_),
-          node(test.cluster_, index, environment, store, test.make_planner_(test.cluster_),
-               test.max_bytes_) {
+          node(test.cluster_, index, WithClockError(environment, test.clock_errors_[index]), store,
+               test.make_planner_(test.cluster_), test.max_bytes_) {
       node.Start();
     }
     SlowEnvironment environment;
@@ -66,14 +71,18 @@ class PlannersTest : public testing::Test {
     PlannerNode node;
   };
 
-  // Only other planners are there to receive.
+  // Only switches are there to receive, and they only tell the time.
   void Send(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
-    if (to.role != protocol::Role::kPlanner) return sent_.push_back(message);
+    if (!std::holds_alternative<protocol::Pull>(message)) return sent_.push_back(message);
+    if (silent_switches_.contains(to.index)) return;
+    const Nanos error = switch_clock_errors_[to.index];
+    // One with a wrong clock has just booted.
+    const protocol::Report report = control::TellTime(
+        message, time_.Now() + error, error == 0 ? std::optional(time_.Now()) : std::nullopt);
     time_.After(kMillisecond, [=, this] {
-      if (!planners_.at(to.index)) return;
-      planners_[to.index]->environment.After(0, [=, this] {
-        planners_[to.index]->node.Receive({protocol::Role::kPlanner, from}, message, 0);
-      });
+      if (!planners_.at(from)) return;
+      planners_[from]->environment.After(
+          0, [=, this] { planners_[from]->node.Receive(to, report, 0); });
     });
   }
 
@@ -134,6 +143,9 @@ class PlannersTest : public testing::Test {
   runtime::VirtualTime time_{kFirst * kLength};
   store::MemoryDatabase database_;
   std::vector<protocol::Message> sent_;
+  std::set<uint32_t> silent_switches_;
+  std::map<uint32_t, Nanos> switch_clock_errors_;
+  std::array<Nanos, 3> clock_errors_ = {};  // With which planners start.
   std::array<std::unique_ptr<Process>, 3> planners_;
 };
 

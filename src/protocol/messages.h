@@ -44,6 +44,7 @@ struct Pull {
   int64_t max_tuples = std::numeric_limits<int64_t>::max();
   // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
   Nanos earliest = std::numeric_limits<Nanos>::min();
+  bool time_agreed = false;  // `sent` is the cluster's time, and not the sender's best guess.
 };
 
 // One tuple, besides its sections.
@@ -59,6 +60,8 @@ struct Report {
   uint32_t asks_left = 0;   // The last ones, from the first whose section did not fit.
   bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
   Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
+  // The cluster's time, carried forward from when the switch's clock last agreed with it.
+  std::optional<Nanos> carried_time;
 };
 
 // Stream node to switch, after a window's runs or an audit.
@@ -68,8 +71,8 @@ struct Committed {
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
 };
 
-// Between stream nodes; each counts as one tuple. A node whose clock is suspect does not answer.
-// Planners ask each other the time with them too.
+// Between stream nodes; each counts as one tuple. A node that may be ahead of the time does not
+// answer.
 struct Ping {
   Nanos sent = 0;
   std::vector<uint32_t> unheard;  // Some of the switches that do not answer the sender.
@@ -267,6 +270,11 @@ struct Stepped {
   std::vector<Letter> mail;
 };
 
+// An operator's command to every node: if its host's clock agrees, that is the cluster's time.
+struct SetTime {
+  Nanos time = 0;
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -280,10 +288,12 @@ struct Vitals {
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
   bool reaches_store = false;         // A planner's latest check found a member with a quorum.
   std::string name;                   // A switch's.
+  Nanos clock = 0;                    // Its host's.
+  std::string time_problem;           // For a person; empty if there is none.
 };
 
 using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
                              Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
-                             PlanProgram, Enroll, NameInUse, Seek, Sighting>;
+                             PlanProgram, Enroll, NameInUse, Seek, Sighting, SetTime>;
 
 }  // namespace needlepoint::protocol

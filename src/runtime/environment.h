@@ -30,6 +30,9 @@ class Environment {
   // Trace time. It can step either way.
   virtual Nanos Now() = 0;
 
+  // Runs at the same rate from an arbitrary origin, also through a pause, and never steps.
+  virtual Nanos Steady() = 0;
+
   // The delay is in trace time, and clock steps do not change it.
   virtual void After(Nanos delay, std::function<void()> callback) = 0;
 

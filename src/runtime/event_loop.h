@@ -26,6 +26,7 @@ class EventLoop : public Environment {
   ~EventLoop() override { Drain(); }
 
   Nanos Now() override { return clock_.At(net::WallNow()); }
+  Nanos Steady() override { return clock_.TraceDuration(net::BootNow() - began_); }
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(protocol::NodeId to, protocol::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
@@ -70,6 +71,7 @@ class EventLoop : public Environment {
   net::asio::io_context io_;
   std::optional<net::asio::signal_set> signals_;
   net::TraceClock clock_;
+  const Nanos began_ = net::BootNow();
   Sender sender_;
   absl::Status stopped_;
   std::mt19937_64 random_{std::random_device{}() ^ static_cast<uint64_t>(net::WallNow())};

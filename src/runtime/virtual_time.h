@@ -37,6 +37,7 @@ class VirtualEnvironment : public Environment {
       : time_(time), sender_(std::move(sender)), seed_(seed) {}
 
   Nanos Now() override { return time_.Now() + clock_error_; }
+  Nanos Steady() override { return time_.Now() - began_; }
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(protocol::NodeId to, protocol::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;
@@ -63,6 +64,7 @@ class VirtualEnvironment : public Environment {
   void Deliver(std::function<void()> callback);
 
   VirtualTime& time_;
+  const Nanos began_ = time_.Now();
   Sender sender_;
   uint64_t seed_;
   uint64_t draws_ = 0;

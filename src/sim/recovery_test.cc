@@ -43,7 +43,6 @@ TEST(Recovery, ASwitchOnItsHostDoesNotVouchForAStreamNodesClock) {
   spdlog::set_level(spdlog::level::off);
   for (const auto& [switches, nodes] : {std::pair(3, 3), {2, 3}, {2, 2}, {4, 3}}) {
     for (const bool from_boot : {false, true}) {
-      if (from_boot && nodes == 2) continue;  // Two clocks against two: nothing tells which.
       for (int host = 0; host < 2; ++host) {
         SCOPED_TRACE(fmt::format("{} switches, {} nodes, host {}, from boot {}", switches, nodes,
                                  host, from_boot));
@@ -132,7 +131,7 @@ TEST(Recovery, OneSlowClockStopsNoResultsWhileNoNodeHearsASwitch) {
   }
 }
 
-TEST(Recovery, KnownBugOneSlowClockOfTwoStopsNoResultsInAColdStart) {
+TEST(Recovery, OneSlowClockOfTwoStopsNoResultsInAColdStart) {
   spdlog::set_level(spdlog::level::off);
   ExpectResultsInTheirTimeWithoutSwitches(2, 2, 1, -kFarAhead);
 }
@@ -156,6 +155,144 @@ TEST(Recovery, StreamNodesWhoseClocksAreAllWrongWaitAndBlameNoSwitch) {
       }
     }
   }
+}
+
+std::vector<NodeId> AllNodes(const World& world) {
+  std::vector<NodeId> all;
+  for (const Role role : {Role::kSwitch, Role::kStream, Role::kPlanner}) {
+    std::ranges::copy(world.Nodes(role), std::back_inserter(all));
+  }
+  return all;
+}
+
+void SetClocks(World& world, const std::vector<NodeId>& nodes, Nanos error, bool boot = false) {
+  for (const NodeId node : nodes) {
+    if (boot) world.Kill(node);
+    world.SetClockError(node, error);
+    world.Boot(node);
+  }
+}
+
+// With a change meanwhile, which may be refused. Then all is repaired.
+void ExpectNothingDatedAhead(World& world) {
+  world.time().RunFor(2 * kWindowLength);
+  const auto change = [&](const std::string& name) {
+    const query::Query query = query::CompileBody("packets | reduce n = count()", name);
+    world.Find({Role::kPlanner, 0})->AsPlanner().Submit({name, {{name, query}}}, [](auto) {});
+  };
+  change("meanwhile");
+  world.time().RunUntil(CloseOf(kHealWindow));
+  SetClocks(world, AllNodes(world), 0);
+  world.conditions().cuts.clear();
+  world.time().RunFor(kWindowLength);
+  change("afterwards");
+  world.time().RunUntil(CloseOf(kLastWindow) + 2 * kSecond);
+  std::map<std::string, std::string> last;
+  for (const auto& [result, time, node] : world.history().commits) {
+    ASSERT_GE(time, CloseOf(result.window));
+    if (result.window != kLastWindow) continue;
+    last[result.query] = nlohmann::json::parse(result.line)["status"];
+  }
+  EXPECT_EQ(last[kCanary], "exact");
+  EXPECT_EQ(last["afterwards"], "exact");
+  for (const auto& [from, time] : world.history().plans) {
+    EXPECT_GT(StartOf(from), time);
+    EXPECT_LE(StartOf(from), time + 2 * kWindowLength);
+  }
+}
+
+class ClockErrors : public testing::TestWithParam<Nanos> {
+ protected:
+  ClockErrors() {
+    spdlog::set_level(spdlog::level::off);
+    world_.time().RunUntil(CloseOf(kFirstWindow + 2) + kSecond);
+    std::erase_if(centre_, [](NodeId node) { return node.role == Role::kSwitch; });
+  }
+  void CutSwitchesFrom(uint32_t first) {
+    for (const NodeId near : centre_) {
+      for (NodeId far{Role::kSwitch, first}; far.index < 4; ++far.index) {
+        world_.conditions().cuts.insert({{near, far}, {far, near}});
+      }
+    }
+  }
+
+  const Workload workload_ = CalmWorkload(4, 3);
+  World world_{workload_, Dice(0), nullptr};
+  std::vector<NodeId> centre_ = AllNodes(world_);  // The stream nodes and planners.
+};
+INSTANTIATE_TEST_SUITE_P(Of, ClockErrors, testing::Values(kFarAhead, 2 * kSecond, -kFarAhead));
+
+TEST_P(ClockErrors, EveryClockSteps) {
+  SetClocks(world_, AllNodes(world_), GetParam());
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, EveryClockStepsAndThenAllButTheSwitchesBoot) {
+  SetClocks(world_, AllNodes(world_), GetParam());
+  SetClocks(world_, centre_, GetParam(), /*boot=*/true);
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, EveryClockStepsAndThenTheSwitchesBoot) {
+  SetClocks(world_, AllNodes(world_), GetParam());
+  SetClocks(world_, world_.Nodes(Role::kSwitch), GetParam(), /*boot=*/true);
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, EveryHostButOnePlannersBootsWrong) {
+  std::vector<NodeId> nodes = AllNodes(world_);
+  nodes.pop_back();
+  SetClocks(world_, nodes, GetParam(), /*boot=*/true);
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, TheCentreBootsWrongAndHearsNoSwitch) {
+  CutSwitchesFrom(0);
+  SetClocks(world_, centre_, GetParam(), /*boot=*/true);
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, TheCentreBootsWrongAndHearsOnlyItsOwnHalfOfTheSwitches) {
+  CutSwitchesFrom(2);
+  SetClocks(world_, {{Role::kSwitch, 0}, {Role::kSwitch, 1}}, GetParam(), /*boot=*/true);
+  SetClocks(world_, centre_, GetParam(), /*boot=*/true);
+  ExpectNothingDatedAhead(world_);
+}
+
+TEST_P(ClockErrors, EverySwitchIsDrainedAndWrong) {
+  const auto submit = [this](const control::Request& request) {
+    auto taken = std::make_shared<bool>();
+    world_.Find({Role::kPlanner, 0})->AsPlanner().Submit(request, [taken](const auto& answer) {
+      *taken = answer.ok();
+    });
+    world_.time().RunFor(3 * kWindowLength);
+    EXPECT_TRUE(*taken);
+  };
+  submit({.id = "a", .drain = {"s0", "s1", "s2", "s3"}});
+  SetClocks(world_, world_.Nodes(Role::kSwitch), GetParam(), /*boot=*/true);
+  world_.time().RunFor(kWindowLength);
+  submit({.id = "b", .changes = {{"gone"}}});
+  EXPECT_GE(CloseOf(world_.history().commits.back().result.window + 2), world_.time().Now());
+}
+
+TEST(Recovery, AnOperatorConfirmsACorrectionOfEveryClock) {
+  spdlog::set_level(spdlog::level::off);
+  const Workload workload = CalmWorkload(4, 3);
+  World world(workload, Dice(0), nullptr);
+  SetClocks(world, AllNodes(world), -kSecond, /*boot=*/true);
+  world.time().RunUntil(CloseOf(kFirstWindow + 2));
+  planner::PlannerNode& planner = world.Find({Role::kPlanner, 0})->AsPlanner();
+  EXPECT_EQ(planner.TimeProblem(), "");
+  SetClocks(world, AllNodes(world), 0);
+  world.time().RunFor(2 * kWindowLength);
+  EXPECT_TRUE(planner.TimeProblem().starts_with("Most switches' clocks are 1.0 s ahead"));
+  // The other nodes follow most switches.
+  for (uint32_t index = 0; index < 3; ++index) {
+    world.Find({Role::kSwitch, index})
+        ->node->Receive({Role::kConductor}, protocol::SetTime{world.time().Now()}, 1);
+  }
+  ExpectNothingDatedAhead(world);
+  EXPECT_EQ(planner.TimeProblem(), "");
 }
 
 TEST(Drains, PreviousIsTheEarlierWindowsOwnResult) {

@@ -227,6 +227,10 @@ absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
   return cursors;
 }
 
+Operation PutCursor(const std::string& query, const Cursor& cursor) {
+  return Put(CursorKey(query), EncodeValue(cursor));
+}
+
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done) {
   store.Run({.then = CursorReads()}, [done = std::move(done)](absl::StatusOr<TxnResult> result) {
     done(result.ok() ? DecodeCursors(*result) : result.status());
@@ -247,7 +251,7 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
     txn.conditions.push_back(FloorUnchanged(known));
   }
   for (const NewResult& result : results) AddPuts(txn, query, result, now);
-  txn.then.push_back(Put(CursorKey(query), EncodeValue(moved)));
+  txn.then.push_back(PutCursor(query, moved));
   return moved;
 }
 

@@ -124,6 +124,8 @@ std::vector<Operation> CursorReads(Revision known = 0);
 std::vector<Operation> CursorReadsOf(std::span<const std::string> queries);
 absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result);
 
+Operation PutCursor(const std::string& query, const Cursor& cursor);
+
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done);
 
 struct NewResult {

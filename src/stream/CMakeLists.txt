@@ -1,1 +1,1 @@
-needlepoint_module(stream USES store)
+needlepoint_module(stream USES timekeeping)

@@ -81,7 +81,7 @@ std::vector<uint32_t> Peers::FailedPredecessors(bool able) {
 
 void Peers::AskAround() {
   const Nanos awake = context_.clock.Awake();
-  const bool has_question = !puller_.Unheard().empty() || context_.clock.ReliesOnPeers();
+  const bool has_question = !puller_.Unheard().empty();
   if (!has_question || puller_.PeersHearMore()) asked_since_ = awake;
   if (!has_question) return;
   // A peer has to probe the switch, and says what it found in its next pong.
@@ -101,8 +101,7 @@ void Peers::AskAround() {
 void Peers::Receive(uint32_t node, const protocol::Pong& pong) {
   Peer& peer = peers_[node];
   // A node with another idea of the time cannot be relied on to close windows.
-  if (!context_.clock.Compare({protocol::Role::kStream, node}, pong.sent, pong.clock,
-                              pong.reaches_switches)) {
+  if (!context_.clock.Compare(pong.sent, pong.clock)) {
     peer.disagreed = context_.clock.Awake();
     return;
   }

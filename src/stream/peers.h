@@ -30,8 +30,7 @@ class Peers {
   std::vector<uint32_t> FailedPredecessors(bool able);
 
   // If any switch does not answer this node, pings a few others to learn if it answers them. They
-  // change until one says so: a node's neighbours often share its faults. Likewise if this
-  // node's clock relies on theirs.
+  // change until one says so: a node's neighbours often share its faults.
   void AskAround();
 
   void Receive(uint32_t node, const protocol::Pong& pong);

@@ -46,8 +46,8 @@ int64_t SwitchRequest::Cost() const {
 double SwitchRequest::Booked() const { return fill * static_cast<double>(Cost()); }
 
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
-Puller::Puller(const Context& context)
-    : context_(context), next_id_(context.environment.Random() / 4 + 1) {}
+Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
+    : context_(context), time_(time), next_id_(context.environment.Random() / 4 + 1) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
   if (switch_index >= links_.size()) links_.resize(switch_index + 1);
@@ -130,7 +130,7 @@ void Puller::SendProbes() {
     }
     if (link.last_sent && awake - *link.last_sent < interval) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
-    const bool untried = lapse_ && link.last_sent <= lapse_;
+    const bool untried = lapse_ ? link.last_sent <= lapse_ : !link.last_sent && !time_.Agreed();
     if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < kMostVainProbes)) continue;
     if (context_.budget.Available() <= 0) return;
     Probe(index);
@@ -183,7 +183,7 @@ bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
 }
 
 bool Puller::NeedsProbe(const Link& link) const {
-  return link.unanswered_since || link.doubted || context_.clock.InDoubt() ||
+  return link.unanswered_since || link.doubted || !time_.Agreed() ||
          std::ranges::any_of(link.requests, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
@@ -197,14 +197,15 @@ void Puller::Probe(uint32_t switch_index) {
     if (probe.window == 0 || context_.SinceClose(window) >= 0)
       probe.window = std::max(probe.window, window);
   }
-  if (probe.window == 0 && links_[switch_index].doubted && !context_.clock.InDoubt()) {
+  if (probe.window == 0 && links_[switch_index].doubted && time_.Agreed()) {
     probe.window = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
   }
   Send(std::move(probe), {});
 }
 
 void Puller::Send(Sent sent, std::vector<program::Ask> asks) {
-  sent.clock = context_.environment.Now();
+  sent.clock = time_.Now();
+  sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
   Link& link = links_[sent.switch_index];
   const Nanos answerable = AnswerableAt(sent.window);
@@ -225,7 +226,8 @@ void Puller::Send(Sent sent, std::vector<program::Ask> asks) {
                       sent.clock + context_.timing.pull_life,
                       std::move(asks),
                       sent.grant - 1,
-                      sent.clock - context_.timing.clock_tolerance};
+                      sent.clock - context_.timing.clock_tolerance,
+                      time_.Agreed()};
   context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
                                          ? kPullsPerSizeSample * wire::Encode(pull).size()
                                          : 0);
@@ -292,11 +294,10 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     round_due_ = context_.clock.Awake() + context_.timing.answer_gap;
     if (--round_pulls_ == 0) context_.wake();
   }
-  if (context_.roster.IsWitness(switch_index))
-    context_.clock.Compare({protocol::Role::kSwitch, switch_index}, sent.clock, report.clock);
-  if (!context_.clock.Agrees(sent.clock, report.clock)) {
+  time_.Hear(switch_index, sent.steady, report);
+  if (!context_.clock.Compare(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
-    if (!context_.clock.Trusted()) ForgiveSilence();
+    if (!time_.NotAhead()) ForgiveSilence();
     return;
   }
   if (report.only_clock) return;

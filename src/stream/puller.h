@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "stream/context.h"
+#include "timekeeping/cluster_clock.h"
 
 namespace needlepoint::stream {
 
@@ -39,7 +40,7 @@ struct SwitchRequest {
 // where the grant ends, and the requests that it left go in a later pull.
 class Puller {
  public:
-  explicit Puller(const Context& context);
+  Puller(const Context& context, timekeeping::ClusterClock& time);
 
   // Cuts the request down, if need be, to what one grant can cover.
   void Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request);
@@ -116,6 +117,7 @@ class Puller {
     uint32_t switch_index = 0;
     Window window = 0;
     Nanos clock = 0;
+    Nanos steady = 0;
     Nanos awake = 0;
     int64_t grant = 1;  // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
@@ -138,6 +140,7 @@ class Puller {
   void Deliver(const Sent& sent, protocol::Report report);
 
   const Context& context_;
+  timekeeping::ClusterClock& time_;
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.

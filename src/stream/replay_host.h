@@ -38,6 +38,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   };
 
   Nanos Now() override { return elapsed_ + skipped_; }
+  Nanos Steady() override { return Now(); }
   void After(Nanos delay, std::function<void()> callback) override;
   void Send(protocol::NodeId to, protocol::Message message) override;
   void Offload(std::function<void()> work, std::function<void()> done) override;

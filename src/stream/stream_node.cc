@@ -21,12 +21,13 @@ StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Enviro
                        store::Store& store, RunFactory make_run)
     : cluster_(std::move(cluster)),
       timing_(cluster_.config.window_length),
-      clock_(environment, timing_),
+      time_(cluster_, environment, store),
+      clock_(time_, timing_),
       budget_(clock_, timing_, cluster_.config.budget / cluster_.config.stream_nodes),
       roster_(FirstRoster(cluster_)),
       context_{cluster_,
                index,
-               environment,
+               time_,
                timing_,
                clock_,
                budget_,
@@ -34,13 +35,14 @@ StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Enviro
                [this] { Wake(); },
                std::bind_front(&StreamNode::Tell, this)},
       results_(context_, store),
-      puller_(context_),
+      puller_(context_, time_),
       peers_(context_, puller_),
       committer_(context_, results_),
       look_ahead_(context_, results_, puller_, committer_),
       runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
 
 void StreamNode::Start() {
+  time_.Start();
   results_.Start();
   FollowMembers(Closing());
   HoldForEarlierProcess();
@@ -67,8 +69,10 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   puller_.Tick();
-  if (clock_.Trusted() || clock_.ReliesOnPeers()) peers_.AskAround();
-  if (clock_.Trusted()) results_.PassOver(peers_.FailedPredecessors(IsAble()));
+  if (time_.NotAhead()) {
+    peers_.AskAround();
+    results_.PassOver(peers_.FailedPredecessors(IsAble()));
+  }
   AnswerPings();
   Step();
 }
@@ -90,6 +94,9 @@ void StreamNode::Receive(protocol::NodeId from, protocol::Message message, size_
     const auto* part = std::get_if<protocol::PartReport>(peer);
     budget_.Receive(part != nullptr ? part->Tuples() : 1, bytes);
     ReceiveFromPeer(from.index, std::move(*peer));
+  } else if (const auto* order = std::get_if<protocol::SetTime>(&message)) {
+    budget_.Receive(1, bytes);
+    if (from.role == protocol::Role::kConductor) time_.Hear(*order);
   } else if (std::holds_alternative<protocol::WatchPlans>(message) ||
              std::holds_alternative<protocol::FetchPlan>(message)) {
     budget_.Receive(1, bytes);  // The process's plan relay answers it.
@@ -118,8 +125,8 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message) {
 }
 
 void StreamNode::AnswerPings() {
-  if (pings_.empty() || !(clock_.Trusted() || clock_.ReliesOnPeers())) return;
-  const bool reaches = clock_.Trusted() && puller_.ReachesSwitches();
+  if (pings_.empty() || !time_.NotAhead()) return;
+  const bool reaches = puller_.ReachesSwitches();
   for (auto& [peer, ping] : std::exchange(pings_, {})) {
     std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
     Tell(peer, protocol::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
@@ -135,8 +142,13 @@ Window StreamNode::Closing() const {
 }
 
 void StreamNode::FollowMembers(Window closing) {
+  const auto latest = cluster_.unpaced ? nullptr : results_.plans().LatestLoaded(kNever);
+  if (const RosterSource source(closing, latest.get());
+      latest && std::exchange(witnesses_of_, source) != source) {
+    time_.Follow(latest->members, latest->drains, latest->from);
+  }
   const auto plan = results_.plans().LatestLoaded(closing);
-  const std::pair<Window, const plan::Plan*> source(closing, plan.get());
+  const RosterSource source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
     const Roster before =
         std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
@@ -145,7 +157,6 @@ void StreamNode::FollowMembers(Window closing) {
     for (const uint32_t index : roster_.witnesses) {
       if (!before.IsWitness(index)) puller_.ForgiveSilence(index);
     }
-    clock_.KeepOnlyVotesOf(roster_.witnesses);
   }
   const int64_t nodes = context_.nodes();
   // Without planners, each switch watches and fetches plans at one of the nodes.
@@ -159,11 +170,10 @@ void StreamNode::Step() {
   // Between ticks, a pause or a step of the clock has not been allowed for yet.
   if (resting_ || clock_.Leaping()) return;
   const Window closing = Closing();
-  results_.Advance(clock_.Trusted() ? closing : std::min(closing, results_.settled()));
+  results_.Advance(time_.NotAhead() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
-  // A node in doubt must also learn whose clocks count.
   FollowMembers(closing);
-  if (clock_.Trusted()) {
+  if (time_.NotAhead()) {
     look_ahead_.Advance();
     const bool reaches = puller_.ReachesSwitches();
     runner_.Begin(closing, IsAble());
@@ -171,11 +181,10 @@ void StreamNode::Step() {
   } else {
     runner_.AbandonAll();
   }
-  clock_.NoteWork(began);
   puller_.Flush();
   committer_.Flush();
   committer_.Announce(runner_.Windows());
-  if (clock_.Trusted()) ReportUsageIfDue(closing);
+  if (time_.NotAhead()) ReportUsageIfDue(closing);
   RestAfter(context_.environment.Now() - began);
 }
 

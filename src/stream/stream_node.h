@@ -21,7 +21,11 @@ class StreamNode : public runtime::Node {
   // Unless it hears from them, it has nothing to say to its peers before this time.
   Nanos QuietUntil() const;
 
+  std::string TimeProblem() { return time_.Problem(); }
+
  private:
+  using RosterSource = std::pair<Window, const plan::Plan*>;
+
   void Tick();
   void Wake();
   void Step();
@@ -37,6 +41,7 @@ class StreamNode : public runtime::Node {
 
   const runtime::Cluster cluster_;
   const Timing timing_;
+  timekeeping::ClusterClock time_;
   NodeClock clock_;
   TupleBudget budget_;
   Roster roster_;
@@ -48,8 +53,9 @@ class StreamNode : public runtime::Node {
   LookAhead look_ahead_;
   Runner runner_;
 
-  std::pair<Window, const plan::Plan*> roster_of_;
-  std::map<uint32_t, protocol::Ping> pings_;  // They wait while the clock is in doubt.
+  RosterSource roster_of_;
+  RosterSource witnesses_of_;                 // Of the time.
+  std::map<uint32_t, protocol::Ping> pings_;  // They wait while the time may be ahead.
   Nanos relays_until_ = 0;
   bool waking_ = false;
   bool resting_ = false;

@@ -293,6 +293,7 @@ class Rig : public testing::Test {
 
   void Answer(protocol::NodeId from, uint32_t to, const protocol::Pull& pull) {
     protocol::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
+    report.carried_time = report.clock;
     report.holds_from = time_.Now() / kWindow - switches_[from.index].windows_held;
     int64_t tuples = 1;
     for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {

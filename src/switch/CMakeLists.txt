@@ -1,2 +1,2 @@
-needlepoint_module(switch USES store)
+needlepoint_module(switch USES timekeeping)
 target_link_libraries(switch_bench np_allocate np_traffic)

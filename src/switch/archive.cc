@@ -66,7 +66,12 @@ bool Archive::IsReady(Window window) const {
   return window < expected_ && (being_read_.empty() || window < being_read_.begin()->first);
 }
 
+void Archive::SetTime(Nanos time) {
+  if (carried_time_.Confirm(time)) last_read_ = std::numeric_limits<Window>::min();
+}
+
 void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
+  if (pull.time_agreed) carried_time_.Confirm(pull.sent);
   if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
     return ReportClock(from, pull);
   }
@@ -90,8 +95,10 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
 void Archive::ReportClock(protocol::NodeId to, const protocol::Pull& pull) {
   if (!told_clock_.insert(to).second) return;
   environment_.After(kClockReportGap, [this, to] { told_clock_.erase(to); });
-  environment_.Send(
-      to, protocol::Report{.id = pull.id, .clock = environment_.Now(), .only_clock = true});
+  environment_.Send(to, protocol::Report{.id = pull.id,
+                                         .clock = environment_.Now(),
+                                         .only_clock = true,
+                                         .carried_time = carried_time_.Now()});
 }
 
 void Archive::AnswerWaiting() {
@@ -194,6 +201,7 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
     report.sections.push_back(*std::move(section));
   }
   report.clock = environment_.Now();
+  report.carried_time = carried_time_.Now();
   if (report.clock <= pull.expires) environment_.Send(to, std::move(report));
 }
 

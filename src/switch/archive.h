@@ -13,6 +13,7 @@
 #include "emulator/data_plane.h"
 #include "runtime/environment.h"
 #include "switch/register_reader.h"
+#include "timekeeping/carried_time.h"
 
 namespace needlepoint::switches {
 
@@ -43,6 +44,9 @@ class Archive {
   void ExpectFrom(Window window);
 
   void Answer(protocol::NodeId from, protocol::Pull pull);
+
+  // The cluster may have gone back, and discarded what it read of later windows.
+  void SetTime(Nanos time);
 
   void ReleaseBefore(Window window);
   void DropFrom(Window window);
@@ -79,6 +83,7 @@ class Archive {
 
   runtime::Environment& environment_;
   const int64_t memory_bytes_;
+  timekeeping::CarriedTime carried_time_{environment_};
   Snapshots snapshots_;
   std::pair<Window, std::unique_ptr<emulator::Preview>> preview_;
   int64_t bytes_ = 0;

@@ -59,6 +59,8 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
   if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     archive_.Answer(from, std::move(*pull));
+  } else if (const auto* order = std::get_if<protocol::SetTime>(&message)) {
+    if (from.role == protocol::Role::kConductor) archive_.SetTime(order->time);
   } else if (auto* committed = std::get_if<protocol::Committed>(&message)) {
     archive_.ReleaseBefore(committed->oldest_needed);
     if (committed->focus.empty()) return;

@@ -1,0 +1,159 @@
+#include "base/time_format.h"
+#include "cli/inputs.h"
+#include "cli/terminal.h"
+#include "node/participant.h"
+#include "packet/timeline.h"
+#include "planner/rewind.h"
+#include "store/keys.h"
+#include "timekeeping/carried_time.h"
+#include "timekeeping/stored_time.h"
+
+namespace needlepoint::cli {
+namespace {
+
+constexpr Nanos kNodePatience = 2 * kSecond;
+constexpr int kMostRewindFailures = 10;
+// The order is repeated for as long as nodes take to start again and ask the switches.
+constexpr int kOrderRepeats = 40;
+constexpr Nanos kOrderGap = 100 * kMillisecond;
+
+struct SetTimeOptions {
+  ClusterChoice cluster;
+  bool discard = false;
+};
+
+class TimeSetter {
+ public:
+  TimeSetter(node::Participant& self, node::StartRecord start)
+      : self_(self), loop_(self.loop()), start_(std::move(start)) {}
+
+  absl::Status Run(bool discard) {
+    self_.TakeStart(start_);
+    NP_RETURN_IF_ERROR(self_.AwaitStage(Stage::kLoading, kNodePatience).status());
+    const std::optional<Nanos> lead = self_.OthersLead();
+    if (!lead) return absl::UnavailableError("no node answers: start the cluster first");
+    if (std::abs(*lead) > timekeeping::kTolerance) {
+      return absl::FailedPreconditionError(fmt::format(
+          "this host's clock is {:.1f} s from most switches', so nothing was changed: put the "
+          "clocks right first",
+          static_cast<double>(std::abs(*lead)) / kSecond));
+    }
+    NP_ASSIGN_OR_RETURN(const Window ahead, CountWindowsAhead());
+    if (ahead > 0 && !discard) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the store is {} windows ahead of the clocks, so nothing was changed: if it is now {}, "
+          "add --discard to delete what is dated later",
+          ahead, NowText()));
+    }
+    // First, so that nothing more is dated ahead.
+    NP_RETURN_IF_ERROR(Order(kOrderRepeats / 4));
+    const bool rewinds = ahead > 0;
+    if (rewinds) NP_RETURN_IF_ERROR(RewindStore(Present()));
+    if (rewinds) NP_RETURN_IF_ERROR(Order(kOrderRepeats));
+    return Print(fmt::format(
+        "The cluster's time is {}.{}\n", NowText(),
+        rewinds ? " What was dated later is discarded, and `watch` must start again." : ""));
+  }
+
+ private:
+  using Stage = node::Participant::Stage;
+
+  Nanos Length() const { return self_.cluster().config.window_length; }
+  Window Present() { return WindowOf(loop_.Now() + timekeeping::kTolerance, Length()); }
+  std::string NowText() { return FormatInstant(loop_.Now() / kSecond * kSecond); }
+
+  template <typename T>
+  absl::StatusOr<T> Await(const auto& start) {
+    return loop_.Await<absl::StatusOr<T>>(start);
+  }
+
+  absl::StatusOr<planner::Dated> ReadDated() {
+    NP_ASSIGN_OR_RETURN(store::TxnResult read, Await<store::TxnResult>([&](auto done) {
+                          self_.store().Run(planner::Dated::Reads(), done);
+                        }));
+    return planner::Dated::Decode(std::move(read));
+  }
+
+  absl::StatusOr<Window> CountWindowsAhead() {
+    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated());
+    NP_ASSIGN_OR_RETURN(const auto passed, Await<timekeeping::TimePassed>([&](auto done) {
+                          timekeeping::ReadTimePassed(self_.store(), Length(), done);
+                        }));
+    // A cluster may be waiting for the start that its file gives.
+    const bool waits = dated.latest_result < 0 && self_.cluster().start > net::WallNow();
+    return std::max(waits ? 0 : dated.WindowsAhead(Present()),
+                    WindowOf(passed.time, Length()) - Present());
+  }
+
+  absl::Status Order(int repeats) {
+    for (; repeats > 0; --repeats) {
+      self_.SendToAll(protocol::SetTime{loop_.Now()});
+      NP_RETURN_IF_ERROR(loop_.Sleep(kOrderGap));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status RewindStore(Window present) {
+    for (int failures = 0;;) {
+      const absl::StatusOr<bool> done = TakeStep(present);
+      if (done.ok() && *done) return absl::OkStatus();
+      if (done.ok() || ++failures < kMostRewindFailures) continue;
+      return absl::UnavailableError(fmt::format("the repair is unfinished, so run it again: {}",
+                                                std::string(done.status().message())));
+    }
+  }
+
+  // Whether it was the last.
+  absl::StatusOr<bool> TakeStep(Window present) {
+    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated());
+    NP_ASSIGN_OR_RETURN(const auto latest, Await<control::Snapshot>([&](auto done) {
+                          control::LoadSnapshot(self_.store(), loop_, dated.heads.back(), done);
+                        }));
+    NP_ASSIGN_OR_RETURN(auto step, planner::Rewind(dated, latest, present, loop_.Random()));
+    if (step.is_last) {
+      std::vector<store::Operation>& writes = step.writes.commit.then;
+      writes.push_back(timekeeping::StoredTime{loop_.Now(), loop_.Now()}.Put());
+      writes.push_back(store::Put(store::kEpochKey, etcd::NewEpoch()));
+      const deploy::ClusterFile& file = self_.cluster();
+      if (start_.first_window > present && file.speed == 1 && file.timeline.stretches.empty()) {
+        writes.push_back(node::PutStart(node::StartAt(file, present * Length())));
+      }
+    }
+    NP_ASSIGN_OR_RETURN(const auto written, Await<store::TxnResult>([&](auto done) {
+                          store::Publish(self_.store(), std::move(step.writes), done);
+                        }));
+    if (!written.succeeded) return absl::AbortedError("a node still works by the old time");
+    return step.is_last;
+  }
+
+  node::Participant& self_;
+  runtime::EventLoop& loop_;
+  const node::StartRecord start_;
+};
+
+absl::Status SetTime(const SetTimeOptions& options) {
+  NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
+  if (cluster.speed == 0) return BadInput("an unpaced replay has no clock to set");
+  NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
+  if (!self->FollowPlans(2 * kNodePatience, deploy::ClusterFile::Moves::kPast).ok()) {
+    return absl::UnavailableError("the store does not answer: see `needlepoint status`");
+  }
+  NP_ASSIGN_OR_RETURN(const auto start, node::ReadStart(self->loop(), self->store()));
+  if (!start) return absl::FailedPreconditionError("the cluster has not started");
+  return TimeSetter(*self, *start).Run(options.discard);
+}
+
+}  // namespace
+
+void AddSetTimeCommand(CLI::App& program) {
+  const auto options = std::make_shared<SetTimeOptions>();
+  CLI::App& command = AddCommand(
+      program, "set-time", "Tell a cluster that its hosts' clocks are right, after they were set",
+      "needlepoint set-time\nneedlepoint set-time --discard --cluster cluster.toml",
+      [options] { return SetTime(*options); });
+  AddClusterOptions(command, options->cluster);
+  command.add_flag("--discard", options->discard,
+                   "Delete the results and alert events that are dated in the future");
+}
+
+}  // namespace needlepoint::cli

@@ -1,0 +1,170 @@
+#include "planner/rewind.h"
+
+#include "control/packed_record.h"
+#include "delivery/alerter.h"
+#include "delivery/scales.h"
+#include "delivery/webhook_cursor.h"
+#include "store/keys.h"
+
+namespace needlepoint::planner {
+namespace {
+
+constexpr size_t kKeysPerStep = 64;
+constexpr size_t kBytesPerStep = store::kMaxTxnBytes / 2;
+constexpr Window kMostPlanLead = 100;  // That a slow change can have.
+
+// The places of the reads, after those of the cursors.
+enum Read : uint8_t { kHeads = 3, kRepeats, kAlertStates, kAlertCursor, kWebhooks, kEventsSettled };
+
+using Operations = std::vector<store::Operation>;
+
+// Returns the first window that is then owed.
+Window RewindCursors(const Dated& dated, const store::Cursors& cursors, Window present,
+                     Operations& writes) {
+  Window owed = std::min(cursors.settled, present);
+  for (const auto& [query, cursor] : cursors.by_query) {
+    Window last = std::min(cursor.last, present - 1);
+    // A stretch is stored under its last window, so it goes whole.
+    for (const store::Entry& entry : dated.read.entries[kRepeats]) {
+      const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+      if (one && one->query == query && one->last >= present) last = std::min(last, one->first - 1);
+    }
+    owed = std::min(owed, last + 1);
+    if (last == cursor.last) continue;
+    writes.push_back(store::PutCursor(query, {std::min(cursor.first, last + 1), last}));
+  }
+  return std::max(owed, std::min(cursors.floor, present));
+}
+
+// An alert that has started keeps its `since`, which is part of its id.
+absl::Status RewindAlerts(const Dated& dated, Window present, Operations& writes) {
+  for (const store::Entry& entry : dated.read.entries[kAlertStates]) {
+    NP_ASSIGN_OR_RETURN(const auto old, control::UnpackRecord<delivery::QueryAlerts>(entry.value));
+    delivery::QueryAlerts alerts = old;
+    for (auto& [key, alert] : alerts.by_key) {
+      if (!alert.started) alert.since = std::min(alert.since, present - 1);
+      alert.announced = std::min(alert.announced, present - 1);
+      if (alert.absent_since >= present) alert.absent_since = kNever;
+    }
+    if (alerts != old) writes.push_back(store::Put(entry.key, control::PackRecord(alerts)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RewindReaders(const Dated& dated, Window owed, Operations& writes) {
+  for (const Read read : {kAlertCursor, kWebhooks}) {
+    for (const store::Entry& entry : dated.read.entries[read]) {
+      NP_ASSIGN_OR_RETURN(auto position, delivery::Position::Parse(entry.value));
+      position.low = std::min(position.low, owed);
+      position.from = std::min(position.from, owed);
+      writes.push_back(store::Put(entry.key, position.ToString()));
+    }
+  }
+  const Window settled = delivery::DecodeSettled(dated.read.entries[kEventsSettled]);
+  writes.push_back(delivery::kEventLog.settled.Put(std::min(settled, owed)));
+  return absl::OkStatus();
+}
+
+// Whatever was to start or end after `present` does so with the next window.
+allocate::Allocation RewindPlan(allocate::Allocation plan, Window present) {
+  const auto is_void = [present](Window& first, Window& last) {
+    first = std::min(first, present + 1);
+    if (last != kNever) last = std::min(last, present);
+    return first > last;
+  };
+  const auto rewind = [&](auto& spans, auto first, auto last) {
+    for (auto span = spans.begin(); span != spans.end();) {
+      span = is_void((*span).*first, (*span).*last) ? spans.erase(span) : std::next(span);
+    }
+  };
+  rewind(plan.queries, &allocate::AllocatedQuery::first_window,
+         &allocate::AllocatedQuery::last_window);
+  rewind(plan.drains, &plan::Drain::first, &plan::Drain::last);
+  for (auto* members : {&plan.members.switches, &plan.members.streams}) {
+    for (plan::Member& member : *members) {
+      rewind(member.terms, &plan::Member::Term::first, &plan::Member::Term::last);
+    }
+  }
+  for (allocate::AllocatedQuery& query : plan.queries) {
+    query.revised_for = std::min(query.revised_for, present);
+  }
+  return plan;
+}
+
+// The latest plan takes the place of all that start after `present`.
+store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& latest, Window present,
+                                Window owed, uint64_t id) {
+  allocate::Allocation plan = RewindPlan(*latest.plan, present);
+  plan.from = dated.heads.front().from <= present ? present + 1 : owed;
+  store::Catalog catalog = control::MakeCatalog(plan, latest.catalog.last_versions);
+  catalog.failed = latest.catalog.failed;
+  control::Snapshot base = latest;
+  base.head.from = plan.from - 1;
+  store::Publication publication = control::PrepareAllocation(plan, catalog, &base, id);
+  publication.commit.then.push_back(
+      store::Delete({store::PlanHeadKey(plan.from + 1), store::PlanHeads().end}));
+  return publication;
+}
+
+}  // namespace
+
+store::Txn Dated::Reads() {
+  store::Txn txn{.then = store::CursorReads()};
+  NP_CHECK(txn.then.size() == kHeads);
+  txn.then.insert(txn.then.end(),
+                  {store::Get(store::PlanHeads()), store::Get(store::kRepeats.From(0)),
+                   store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
+                   store::Get({delivery::kAlertCursorKey}), store::Get(delivery::WebhookCursors()),
+                   delivery::kEventLog.settled.Read()});
+  return txn;
+}
+
+absl::StatusOr<Dated> Dated::Decode(store::TxnResult read) {
+  Dated dated{std::move(read)};
+  for (const store::Entry& entry : dated.read.entries[kHeads]) {
+    NP_ASSIGN_OR_RETURN(dated.heads.emplace_back(), store::ParsePlanHead(entry));
+  }
+  if (dated.heads.empty()) return absl::UnavailableError("there is no plan yet");
+  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(dated.read));
+  dated.latest_result = cursors.settled - 1;
+  for (const auto& [query, cursor] : cursors.by_query) {
+    dated.latest_result = std::max(dated.latest_result, cursor.last);
+  }
+  return dated;
+}
+
+Window Dated::WindowsAhead(Window present) const {
+  const Window planned = heads.back().from - present;
+  return std::max<Window>({latest_result + 1 - present, planned > kMostPlanLead ? planned : 0, 0});
+}
+
+absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& latest,
+                                  Window present, uint64_t id) {
+  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(dated.read));
+  Operations writes;
+  const Window owed = RewindCursors(dated, cursors, present, writes);
+  NP_RETURN_IF_ERROR(RewindAlerts(dated, present, writes));
+  RewindStep step{.is_last = writes.empty()};
+  if (step.is_last) step.writes = ReplacePlans(dated, latest, present, owed, id);
+  store::Txn& txn = step.writes.commit;
+  txn.conditions.clear();
+  for (const store::Operation& read : Dated::Reads().then) {
+    txn.conditions.push_back(store::UnchangedSince(read.range, dated.read.revision));
+  }
+  for (size_t i = 0, bytes = 0; i < std::min(writes.size(), kKeysPerStep); ++i) {
+    if (bytes += writes[i].value.size(); i == 0 || bytes <= kBytesPerStep) {
+      txn.then.push_back(std::move(writes[i]));
+    }
+  }
+  if (!step.is_last) return step;
+  NP_RETURN_IF_ERROR(RewindReaders(dated, owed, txn.then));
+  for (const store::WindowKeys& keys :
+       {store::kResults, store::kRepeats, delivery::kEventLog.keys, delivery::kWeights}) {
+    txn.then.push_back(store::Delete(keys.From(present)));
+  }
+  txn.then.insert(txn.then.end(), {store::kFloor.Put(std::min(cursors.floor, present)),
+                                   store::kSettled.Put(owed), store::Delete({store::kSwept.key})});
+  return step;
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,58 @@
+#include "planner/time_keeper.h"
+
+#include "timekeeping/stored_time.h"
+
+namespace needlepoint::planner {
+namespace {
+
+// In real time.
+constexpr Nanos kAskingGap = 2 * kSecond;
+constexpr Nanos kAskingGapInDoubt = 300 * kMillisecond;
+constexpr Nanos kLeastLeap = 30 * kSecond;  // Longer than a restart of all planners.
+
+}  // namespace
+
+void TimeKeeper::Start() {
+  if (context_.cluster.unpaced) return;
+  Ask();
+  Store();
+}
+
+void TimeKeeper::Ask() {
+  const std::vector<uint32_t>& witnesses = clock_.witnesses();
+  for (const uint32_t index : witnesses) {
+    clock_.Send({protocol::Role::kSwitch, index}, protocol::Pull{.id = first_id_ + clock_.Steady(),
+                                                                 .sent = clock_.Now(),
+                                                                 .expires = kNever,
+                                                                 .time_agreed = clock_.Agreed()});
+  }
+  const Nanos gap = clock_.Agreed()     ? kAskingGap
+                    : witnesses.empty() ? control::kRetryDelay
+                                        : kAskingGapInDoubt;
+  clock_.After(clock_.Real(gap), [this] { Ask(); });
+}
+
+void TimeKeeper::Receive(uint32_t switch_index, const protocol::Report& report) {
+  clock_.Hear(switch_index, static_cast<Nanos>(report.id - first_id_), report);
+}
+
+void TimeKeeper::Store() {
+  const auto again = [this](const auto&) { clock_.After(control::kBeat, [this] { Store(); }); };
+  const auto update = [this, again](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok() || !clock_.Sure()) return again(read);
+    const auto stored = timekeeping::StoredTime::Decode(read->entries[0]);
+    const Nanos now = clock_.Now();
+    // An outage of the store that this planner has lived through is no leap.
+    const Nanos expected = stored_offset_ ? clock_.Steady() + *stored_offset_ : stored.time;
+    const bool leapt = stored.time > 0 && now - expected > clock_.Real(kLeastLeap);
+    const timekeeping::StoredTime next{now, leapt ? now : std::min(stored.leapt, now)};
+    context_.store.Run({.then = {next.Put()}},
+                       [this, again, offset = now - clock_.Steady()](const auto& written) {
+                         if (written.ok()) stored_offset_ = offset;
+                         again(written);
+                       });
+  };
+  context_.store.Run({.then = {timekeeping::StoredTime::Read()}}, update);
+}
+
+}  // namespace needlepoint::planner

@@ -1,0 +1,37 @@
+// The cluster's time as a switch remembers it.
+#pragma once
+
+#include <cstdlib>
+#include <optional>
+
+#include "runtime/environment.h"
+
+namespace needlepoint::timekeeping {
+
+// Clocks that are so close agree.
+inline constexpr Nanos kTolerance = 250 * kMillisecond;
+
+// What the host's clock is ahead of its steady one. It changes only when the clock is set.
+inline Nanos OwnOffset(runtime::Environment& host) { return host.Now() - host.Steady(); }
+
+class CarriedTime {
+ public:
+  explicit CarriedTime(runtime::Environment& host) : host_(host) {}
+
+  // Given the cluster's time of a moment ago. If the host's clock agrees, that is carried from now.
+  bool Confirm(Nanos time) {
+    if (time < host_.Now() - kTolerance || time > host_.Now() + kTolerance) return false;
+    offset_ = OwnOffset(host_);
+    return true;
+  }
+
+  std::optional<Nanos> Now() const {
+    return offset_ ? std::optional(host_.Steady() + *offset_) : std::nullopt;
+  }
+
+ private:
+  runtime::Environment& host_;
+  std::optional<Nanos> offset_;
+};
+
+}  // namespace needlepoint::timekeeping

@@ -1,0 +1,110 @@
+"""Real processes whose hosts' clocks are all wrong, and `set-time`."""
+
+import json
+import os
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from faults.clocks import Clocks
+from faults.cluster import Cluster, scenario_inputs
+from local_cluster import eventually, needlepoint
+
+SCENARIO = """
+training_windows = 1
+[network]
+switches = 3
+sites = 1
+packets_per_second = 3_000
+destinations = 5_000
+sources = 20_000
+customers = 1
+[stream]
+nodes = 2
+[queries]
+text = "query total { packets | reduce n = count() }"
+"""
+WINDOW_SECONDS = 3
+HOURS = 3_600
+
+
+def window_now(error=0):
+    return int((time.time() + error) // WINDOW_SECONDS)
+
+
+class ClocksTest(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (self.folder / "scenario.toml").write_text(SCENARIO)
+        inputs = scenario_inputs(self.folder / "scenario.toml")
+        self.cluster = self.enterContext(
+            Cluster(os.environ["NEEDLEPOINT"], inputs, self.folder, clocks=Clocks(self.folder))
+        )
+        self.nodes = [node for node in self.cluster.nodes if not node.startswith("etcd/")]
+        self.cluster.start(node for node in self.cluster.nodes if node not in self.nodes)
+        for node in self.nodes:
+            self.cluster.clocks.environment(node)
+
+    def boot(self, error, wrong=None):
+        self.cluster.clocks.set_error(wrong or self.nodes, error)
+        self.cluster.start(self.nodes)
+        self.cluster.await_ready()
+
+    def command(self, *arguments):
+        return needlepoint(*arguments, "--cluster", self.cluster.deployment.file)
+
+    def status_of(self, window, query="total"):
+        path = f"/v1/queries/{query}/result?window={window}"
+        return self.cluster.deployment.call(0, path)[1].get("status")
+
+    def await_exact(self, error=0, query="total"):
+        """Gives a window that has just closed by a clock with that error."""
+        eventually(lambda: self.status_of(window_now(error) - 1, query) == "exact")
+        return window_now(error) - 1
+
+    def put_clocks_right(self, advice):
+        self.cluster.clocks.set_error(self.nodes, 0)
+        eventually(lambda: advice in self.command("status").stderr)
+        self.assertEqual(self.command("status").returncode, 1)
+        self.assertIn(advice, json.dumps(self.cluster.deployment.get("/v1/status")))
+
+    def assert_repairs(self, *flags, query="total"):
+        done = self.command("set-time", *flags)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.await_exact(query=query)
+        eventually(lambda: self.command("status").returncode == 0)
+
+    def test_every_host_boots_hours_ahead(self):
+        self.boot(0)
+        earlier = self.await_exact()
+        self.cluster.kill(self.nodes)
+        self.boot(2 * HOURS)
+        future = self.await_exact(2 * HOURS)
+        (self.folder / "q.npq").write_text("query added { packets | reduce n = count() }")
+        self.assertEqual(self.command("query", "add", self.folder / "q.npq").returncode, 0)
+        self.assertIn("put the clocks right", self.command("set-time", "--discard").stderr)
+        self.put_clocks_right("needlepoint set-time --discard")
+        self.assertIn("add --discard", self.command("set-time").stderr)
+        self.assertEqual(self.status_of(future), "exact")
+        self.assert_repairs("--discard", query="added")
+        self.assertEqual(self.status_of(earlier), "exact")
+        self.assertIsNone(self.status_of(future))
+        self.assertTrue(all(map(self.status_of, range(earlier, self.await_exact()))))
+
+    def test_a_cluster_begins_hours_ahead(self):
+        self.boot(2 * HOURS)
+        self.await_exact(2 * HOURS)
+        self.put_clocks_right("needlepoint set-time --discard")
+        self.assert_repairs("--discard")
+
+    def test_a_cluster_begins_hours_behind(self):
+        self.boot(-2 * HOURS)
+        earlier = self.await_exact(-2 * HOURS)
+        self.put_clocks_right("ahead of the cluster's time")
+        self.assert_repairs()
+        self.assertEqual(self.status_of(earlier), "exact")
+
+    def test_the_planner_that_begins_a_cluster_is_hours_ahead(self):
+        self.boot(2 * HOURS, wrong=["planner/0"])
+        self.await_exact()

@@ -14,8 +14,8 @@
 namespace needlepoint::rig {
 
 struct RecordedPlans {
-  uint64_t inputs = 0;  // A hash of the settings, the queries and the first window.
-  Window last = 0;      // The last window that they are for.
+  uint64_t inputs = 0;            // A hash of the settings and the first queries.
+  std::vector<uint64_t> changes;  // One of the scenario's changes, for each window that they cover.
   std::vector<PlanWrite> writes;
   std::vector<std::string> refusals;
 };

@@ -42,15 +42,24 @@ class Runner {
 
   // Of all that decides the plans, but for the planner's code and what the stream nodes report.
   uint64_t HashPlanInputs() const {
-    return wire::Fingerprint(FormatConfig(inputs_.config), first_, inputs_.scenario->Queries(),
+    return wire::Fingerprint(FormatConfig(inputs_.config), inputs_.scenario->Queries(),
                              inputs_.scenario->PacketsPerWindow());
+  }
+
+  std::vector<uint64_t> HashChanges() const {
+    std::vector<uint64_t> hashes;
+    for (Window window = first_; window <= last_; ++window)
+      hashes.push_back(wire::Fingerprint(window, inputs_.scenario->ChangesAt(window)));
+    return hashes;
   }
 
   absl::Status StartPlans() {
     std::optional<RecordedPlans> recorded = cache_.ReadPlans();
-    const bool covers = recorded && recorded->last >= last_;
+    const bool covers = recorded && recorded->changes.size() >= changes_.size() &&
+                        std::equal(changes_.begin(), changes_.end(), recorded->changes.begin());
     if (experiment_.plans == Experiment::Plans::kRecorded && !covers) {
-      return BadInput("{} has no plans for these windows: run with live plans", experiment_.cache);
+      return BadInput("{} has no plans for these windows and changes: run with live plans",
+                      experiment_.cache);
     }
     live_ = experiment_.plans == Experiment::Plans::kLive || !covers ||
             (experiment_.plans == Experiment::Plans::kAuto && recorded->inputs != plan_inputs_);
@@ -129,8 +138,10 @@ class Runner {
     if (!live_) return absl::OkStatus();
     statistics_.NoteRefusals(cluster_.Refusals());
     const std::set<std::string>& refusals = statistics_.refusals();
-    return cache_.WritePlans(
-        {plan_inputs_, window, cluster_.store().plan_writes(), {refusals.begin(), refusals.end()}});
+    return cache_.WritePlans({plan_inputs_,
+                              {changes_.begin(), changes_.begin() + (window - first_ + 1)},
+                              cluster_.store().plan_writes(),
+                              {refusals.begin(), refusals.end()}});
   }
 
   ordered_json Summarize() {
@@ -158,6 +169,7 @@ class Runner {
   const Window first_ = inputs_.traffic.timeline.stretches.front().first;
   const Window last_ = inputs_.traffic.timeline.stretches.front().last;
   const uint64_t plan_inputs_ = HashPlanInputs();
+  const std::vector<uint64_t> changes_ = HashChanges();
   const runtime::Cluster nodes_{inputs_.config, inputs_.traffic.topology, inputs_.traffic.timeline};
   const Network network_ = Network::Of(inputs_);
   const Cache cache_{experiment_.cache};

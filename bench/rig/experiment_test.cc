@@ -52,9 +52,11 @@ TEST(Experiment, OtherPacketsUnderTheSameProgramEmptyTheCache) {
   EXPECT_EQ(scenario.Run().Counted(), kAll);
 }
 
-TEST(Experiment, OtherSettingsArePlannedAnew) {
+TEST(Experiment, OtherChangesOrSettingsArePlannedAnew) {
   TestScenario scenario;
   scenario.Run();
+  scenario.Write("queries.changes_per_minute = 60\n");
+  EXPECT_EQ(scenario.Run().stats["rig"]["plans"], "live");
   scenario.Write("switch.register_bits_per_stage = 400_000\n");
   const Outcome smaller = scenario.Run();
   EXPECT_EQ(smaller.stats["rig"]["plans"], "live");

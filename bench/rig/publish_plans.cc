@@ -52,10 +52,11 @@ absl::Status PublishPlans(const deploy::ClusterFile& cluster, const Cache& cache
   if (!recorded) return BadInput("the cache has no plans of this build: use `rig run` first");
   NP_ASSIGN_OR_RETURN(std::vector<TimedPlan> plans, Readdress(*recorded, cluster.MakeMembers()));
   const Window first = plans.front().publication.head.from;
+  const Window through = first + std::ssize(recorded->changes) - 1;
   if (cluster.speed == 0 || cluster.timeline.AtOrAfter(0) != first ||
-      cluster.timeline.AtOrAfter(recorded->last + 1) != kNever) {
+      cluster.timeline.AtOrAfter(through + 1) != kNever) {
     return BadInput("the cluster file needs a speed, and `timeline = [{{first = {}, last = {}}}]`",
-                    first, recorded->last);
+                    first, through);
   }
   NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
   runtime::EventLoop& loop = self->loop();

@@ -39,7 +39,7 @@ class TestScenario {
         << "network.switches = 4\nnetwork.sites = 2\nnetwork.packets_per_second = 20_000\n"
         << "network.rare_packets_per_second = 20\nnetwork.destinations = 20_000\n"
         << "network.sources = 20_000\nqueries.count = 16\nqueries.network_wide = 16\n"
-        << "queries.changes_per_minute = 20\nstream.nodes = 3\n"
+        << "stream.nodes = 3\n"
         << more;
   }
 

@@ -93,11 +93,9 @@ void StoreClient::Wait(store::KeyRange range, store::Revision after,
        std::move(done));
 }
 
-void StoreClient::Compact(store::Revision revision, std::function<void(absl::Status)> done) {
-  const auto serve = [&server = server_, revision](const auto& reply) {
-    reply(server.database().Compact(revision), 0);
-  };
-  Call(0, kStorePatience, serve, std::move(done));
+void StoreClient::Compact(store::Revision revision) {
+  host_.Post(server_, host_.hardware().step, 0,
+             [&server = server_, revision] { server.store().Compact(revision); });
 }
 
 }  // namespace needlepoint::rig

@@ -44,7 +44,7 @@ class StoreClient : public store::Store {
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) override;
   void Wait(store::KeyRange range, store::Revision after,
             std::function<void(absl::StatusOr<store::Changes>)> done) override;
-  void Compact(store::Revision revision, std::function<void(absl::Status)> done) override;
+  void Compact(store::Revision revision) override;
 
  private:
   // `serve(reply)` runs on the server, and calls `reply(answer, bytes)` there.

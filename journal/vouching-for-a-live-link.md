@@ -52,5 +52,6 @@ The switch process with no traffic and 1 s windows, in percent of a core. Each f
 
 ## What it does not cover
 
-[The host's own filters](bugs/filters-below-an-interface.md) below a tunnel or a bridge; what is lost before the host; and a driver that hides its drops or counts them late.
+What is lost before the host, and a driver that hides its drops or counts them late.
 Forcing a driver's counters up to date with `ETHTOOL_GSTATS` might mend the last, but needs a real card to try.
+[The host's own filters](bugs/filters-below-an-interface.md) below a tunnel or a bridge were on this list, until the switch compared the frames at each link with those below it.

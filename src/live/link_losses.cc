@@ -12,6 +12,8 @@ std::string Problem(const std::string& what, const absl::Status& status) {
   return what + ": " + std::string(status.message());
 }
 
+std::string Unknown(const std::string& what) { return what + " are unknown; set `lower_links`"; }
+
 }  // namespace
 
 absl::StatusOr<LinkLosses> LinkLosses::Open(const LinkState& interface, LowerLinks lower_links) {
@@ -24,10 +26,11 @@ absl::StatusOr<LinkLosses> LinkLosses::Open(const LinkState& interface, LowerLin
 absl::StatusOr<std::vector<std::string>> LinkLosses::Look(const LinkState& interface) {
   NP_ASSIGN_OR_RETURN(const std::vector<LinkState> way, FindWay(interface));
   NP_RETURN_IF_ERROR(CheckLinks(way));
+  NP_RETURN_IF_ERROR(CheckDeliveries(way, interface.index));
   NP_RETURN_IF_ERROR(CheckIpStack(way));
   for (const LinkState& link : way) {
     if (link.feed == Feed::kUnknown && !lower_links_) {
-      doubts_.push_back("the links below " + link.name + " are unknown; set `lower_links`");
+      doubts_.push_back(Unknown("the links below " + link.name));
     } else if (LiesOnEveryLink(link) && !doubts_.empty()) {
       doubts_.push_back(link.name + " may get frames by any link; set its `dev`, or `lower_links`");
     }
@@ -100,6 +103,64 @@ absl::Status LinkLosses::CheckLink(const LinkState& now, Watched& link) {
     doubts_.push_back(
         fmt::format("{0} has dropped frames, or got damaged ones{1}; see `ip -s -s link show {0}`",
                     now.name, claims_.full() ? ", or frames of too many protocols" : ""));
+  }
+  return absl::OkStatus();
+}
+
+// The links on which to count what comes for `upper`, such that each frame is on one. A lower link
+// that takes only some of the frames below it is passed over, if `upper`'s can be told there too.
+std::set<int> LinkLosses::SourcesOf(const LinkState& upper,
+                                    const std::vector<LinkState>& way) const {
+  const bool is_tunnel = upper.feed == Feed::kTunnel;
+  std::set<int> sources;
+  std::set<int> seen = {upper.index};
+  for (std::vector<const LinkState*> passed = {&upper}; !passed.empty();) {
+    const LinkState& above = *passed.back();
+    passed.pop_back();
+    for (const LinkState& link : way) {
+      const bool is_declared = lower_links_ && std::ranges::count(*lower_links_, link.name) > 0;
+      const bool is_below = link.index == above.parent || link.master == above.index ||
+                            (is_tunnel && (is_declared || LiesOnEveryLink(upper)));
+      if (!is_below || !seen.insert(link.index).second) continue;
+      if (!upper.JoinsPorts() && (is_tunnel ? link.feed == Feed::kLinks : link.JoinsPorts())) {
+        passed.push_back(&link);
+      } else {
+        sources.insert(link.index);
+      }
+    }
+  }
+  return sources;
+}
+
+absl::Status LinkLosses::CheckDeliveries(const std::vector<LinkState>& way, int interface) {
+  if (lower_links_ && lower_links_->empty()) return absl::OkStatus();
+  std::map<int, DeliveryCheck> before = std::exchange(deliveries_, {});
+  for (std::vector<int> pending = {interface}; !pending.empty();) {
+    const auto link = std::ranges::find(way, pending.back(), &LinkState::index);
+    pending.pop_back();
+    if (link == way.end() || link->feed == Feed::kOutside || link->feed == Feed::kUnknown ||
+        deliveries_.contains(link->index)) {
+      continue;
+    }
+    std::optional<FramePattern> sent = FramesMeantFor(*link);
+    if (!sent) {
+      if (!lower_links_) doubts_.push_back(Unknown("the frames that come for " + link->name));
+      continue;
+    }
+    Delivery delivery = {link->index, SourcesOf(*link, way), *std::move(sent),
+                         FramesDeliveredTo(*link)};
+    pending.insert(pending.end(), delivery.sources.begin(), delivery.sources.end());
+    if (auto known = before.extract(link->index); known && known.mapped().delivery() == delivery) {
+      deliveries_.insert(std::move(known));
+    } else {
+      NP_ASSIGN_OR_RETURN(DeliveryCheck check, DeliveryCheck::Open(std::move(delivery)));
+      deliveries_.emplace(link->index, std::move(check));
+    }
+    NP_ASSIGN_OR_RETURN(const bool is_whole, deliveries_.at(link->index).IsWhole());
+    if (is_whole) continue;
+    doubts_.push_back(link->name +
+                      " has not got just the frames that came for it on the links below; see the "
+                      "host's firewall and tc filters");
   }
   return absl::OkStatus();
 }

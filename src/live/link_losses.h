@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "live/delivery_check.h"
 #include "live/link_state.h"
 #include "live/protocol_claims.h"
 
@@ -16,7 +17,8 @@ namespace needlepoint {
 using LowerLinks = std::optional<std::vector<std::string>>;
 
 // The rule: an interface has had all its frames if every link on their way is known, has stayed
-// up, has no XDP program, and has counted no loss. No loss is explained away.
+// up, has no XDP program, has counted no loss, and has got what came for it on the links below. No
+// loss is explained away.
 class LinkLosses {
  public:
   static absl::StatusOr<LinkLosses> Open(const LinkState& interface, LowerLinks lower_links);
@@ -38,12 +40,15 @@ class LinkLosses {
   absl::StatusOr<std::vector<LinkState>> FindWay(const LinkState& interface);
   absl::Status CheckLinks(const std::vector<LinkState>& way);
   absl::Status CheckLink(const LinkState& now, Watched& link);
+  std::set<int> SourcesOf(const LinkState& upper, const std::vector<LinkState>& way) const;
+  absl::Status CheckDeliveries(const std::vector<LinkState>& way, int interface);
   absl::Status CheckIpStack(const std::vector<LinkState>& way);
 
   LowerLinks lower_links_;
   LinkTable table_;
   ProtocolClaims claims_;
-  std::map<int, Watched> links_;  // By index.
+  std::map<int, Watched> links_;             // By index.
+  std::map<int, DeliveryCheck> deliveries_;  // By the index of the link that gets the frames.
   uint64_t ip_stack_losses_ = 0;
   std::vector<std::string> doubts_;  // Of the look in progress.
 };

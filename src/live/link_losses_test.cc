@@ -13,6 +13,7 @@ namespace {
 using Commands = std::vector<std::string>;
 using testing::Contains;
 using testing::HasSubstr;
+using testing::Pair;
 
 const std::string kTunnel = " up type vxlan id 5 dstport 4789";
 constexpr uint16_t kRareProtocol = 0x88b5;
@@ -47,6 +48,15 @@ bool LosesOnce(PacketSource& source, const std::function<void()>& fault) {
   return LosesPackets(source) && !LosesPackets(source);
 }
 
+// The kernel may take a second to give a bridge its carrier.
+bool StopsLosing(PacketSource& source) {
+  for (int i = 0; i < 300; ++i) {
+    if (!LosesPackets(source)) return true;
+    absl::SleepFor(absl::Milliseconds(10));
+  }
+  return false;
+}
+
 // Gives `test` a source on `interface`, after the commands of `ip link` have made it.
 void OnAStack(const Commands& commands, LiveInterface interface,
               const std::function<void(PacketSource&)>& test) {
@@ -56,8 +66,7 @@ void OnAStack(const Commands& commands, LiveInterface interface,
     interface.in_port = kTestPort;
     const auto source = OpenInterface(interface);
     ASSERT_TRUE(source.ok()) << source.status();
-    // The kernel may take a second to give a new bridge its carrier.
-    for (int i = 0; i < 200 && LosesPackets(**source); ++i) absl::SleepFor(absl::Milliseconds(10));
+    ASSERT_TRUE(StopsLosing(**source));
     test(**source);
   });
 }
@@ -87,6 +96,10 @@ INSTANTIATE_TEST_SUITE_P(
               {"upper"},
               {"add upper up type bridge", "add name leg up type veth peer name other",
                "set other up", "set leg master upper", "set near master upper"}},
+        Stack{"BridgeWithATunnelLeg",
+              {"upper"},
+              {"add upper up type bridge", "add leg master upper up type vxlan id 6 dstport 4789",
+               "set near master upper"}},
         Stack{"Tunnel", {"upper"}, {"add upper" + kTunnel + " dev near"}},
         Stack{"TunnelOnABridge",
               {"upper"},
@@ -132,6 +145,25 @@ TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkIsDown) {
       RunIp("link set " + end + " up");
     }
   });
+}
+
+TEST_P(LinkLossesOfAStack, LosesPacketsIfALinkWasDownBetweenTwoLooksAndRecovers) {
+  Run([](PacketSource& source) {
+    RunIp("link set far down");
+    RunIp("link set far up");
+    EXPECT_TRUE(LosesPackets(source));
+    EXPECT_TRUE(StopsLosing(source));
+  });
+}
+
+// The kernel counts it as dropped only if it has a tag, or the link has a filter or a macvlan.
+TEST(LinkLosses, ARareProtocolWithoutATagCostsACardOrATunnelNoWindow) {
+  for (const std::string interface : {"near", "upper"}) {
+    OnAStack({"add upper" + kTunnel + " dev near"}, {interface}, [](PacketSource& source) {
+      Inject("far", FrameOf({kRareProtocol}));
+      EXPECT_FALSE(LosesPackets(source));
+    });
+  }
 }
 
 // It stays attached while the descriptor is open.
@@ -230,7 +262,7 @@ TEST(LinkLosses, CannotVouchForALinkInAnotherNamespace) {
 }
 
 // To the tunnel of OnATunnel. A checksum of 0 stands for none.
-std::string TunnelFrame(const std::string& udp_checksum = {0, 0}) {
+std::string TunnelFrame(const std::string& udp_checksum = {0, 0}, char identification = 0) {
   Flow flow = kTestFlow;
   flow.destination_port = 4789;
   const std::string payload = std::string("\x08\0\0\0\0\0\x05\0", 8) + UdpFrame("inner");
@@ -238,6 +270,10 @@ std::string TunnelFrame(const std::string& udp_checksum = {0, 0}) {
   frame.replace(0, ETH_ALEN, ETH_ALEN, '\x02');
   frame.replace(frame.size() - payload.size() - udp_checksum.size(), udp_checksum.size(),
                 udp_checksum);
+  // The IPv4 checksum makes up for the identification.
+  const uint32_t sum = Load16(frame, ETH_HLEN + 10) + Load16(frame, ETH_HLEN + 4) - identification;
+  frame.replace(ETH_HLEN + 4, 2, {0, identification});
+  frame.replace(ETH_HLEN + 10, 2, {static_cast<char>(sum >> 8), static_cast<char>(sum)});
   return frame;
 }
 
@@ -252,13 +288,82 @@ void OnATunnel(const std::function<void(PacketSource&)>& test) {
            });
 }
 
-TEST(LinkLosses, KnownBugTheHostsFirewallDropsATunnelsPacketsUnseen) {
+// It drops the packets whose identification is 1, after the capture on "near" would have seen it.
+void AddFirewall(const std::string& family, const std::string& hook) {
+  ASSERT_TRUE(Succeeds(
+      fmt::format("nft 'add table {0} t; add chain {0} t c {{ type filter hook {1} priority 0; }}; "
+                  "add rule {0} t c ip id 1 drop'",
+                  family, hook)));
+}
+
+// How many frames the next read has of the tunnel, inner or outer, and whether it tells of a loss.
+std::pair<size_t, bool> Deliver(PacketSource& source, char identification) {
+  const uint64_t before = source.Lost();
+  Inject("far", TunnelFrame({0, 0}, identification));
+  const size_t frames = UdpPayloads(source, absl::GetCurrentTimeNanos()).size();
+  return {frames, source.Lost() != before};
+}
+
+TEST_P(LinkLossesOfAStack, WhatAFilterDropsBelowTheInterfaceIsALoss) {
+  Run([](PacketSource& source) {
+    const bool is_stacked = GetParam().interface.name != "near";
+    const bool is_tunnel = GetParam().name.starts_with("Tunnel");
+    const std::string receiver = GetParam().name == "TunnelOnABridge" ? "middle"
+                                 : is_tunnel                          ? "near"
+                                                                      : GetParam().interface.name;
+    RunIp("link set " + receiver + " address 02:02:02:02:02:02");
+    RunIp("address add 192.0.2.2/24 dev " + receiver);
+    AddFirewall("netdev", "ingress device near");
+    LosesPackets(source);
+    EXPECT_THAT(Deliver(source, 2), Pair(1, false));
+    EXPECT_THAT(Deliver(source, 1), Pair(is_stacked ? 0 : 1, is_stacked));
+    EXPECT_THAT(Deliver(source, 2), Pair(1, false));
+  });
+}
+
+TEST(LinkLosses, ATunnelLosesWhatTheHostRefusesForAnyReason) {
+  const std::vector<std::function<void()>> faults = {
+      [] { AddFirewall("ip", "input"); }, [] { AddFirewall("ip", "prerouting"); },
+      [] { RunIp("address flush dev near"); },
+      [] { RunIp("link set near address 02:02:02:02:02:04"); },
+      [] { RunIp("xfrm policy add dir in action block"); }};
+  for (const auto& fault : faults) {
+    OnATunnel([&](PacketSource& source) {
+      fault();
+      EXPECT_FALSE(LosesPackets(source));
+      EXPECT_THAT(Deliver(source, 1), Pair(0, true));
+      EXPECT_FALSE(LosesPackets(source));
+    });
+  }
+}
+
+TEST(LinkLosses, AFirewallThatDropsOtherPacketsCostsATunnelNothing) {
   OnATunnel([](PacketSource& source) {
     ASSERT_TRUE(
         Succeeds("nft 'add table ip t; add chain ip t c { type filter hook input priority 0; "
-                 "policy drop; }'"));
-    Inject("far", TunnelFrame());
-    EXPECT_TRUE(LosesPackets(source));
+                 "policy drop; }; add rule ip t c udp dport 4789 accept'"));
+    Inject("far", UdpFrame("other").replace(0, ETH_ALEN, ETH_ALEN, '\x02'));
+    EXPECT_THAT(Deliver(source, 1), Pair(1, false));
+  });
+}
+
+TEST(LinkLosses, FramesOnTheirWayAreNoLossAndHideNone) {
+  OnATunnel([](PacketSource& /*source*/) {
+    AddFirewall("ip", "input");
+    const LinkState upper = LinkTable().Named("upper").value();
+    LinkLosses losses = LinkLosses::Open(upper, {}).value();
+    const std::jthread sender([](const std::stop_token& stop) {
+      const std::string frame = TunnelFrame({0, 0}, 2);
+      while (!stop.stop_requested()) Inject("far", frame);
+    });
+    int false_alarms = 0;
+    for (int i = 0; i < 20; ++i) {
+      // A sender that is held up inside the kernel keeps a frame on its way.
+      for (int tries = 0; tries < 100 && !losses.Look(upper)->empty(); ++tries) ++false_alarms;
+      Inject("far", TunnelFrame({0, 0}, 1));
+      EXPECT_THAT(*losses.Look(upper), Contains(HasSubstr("upper has not got")));
+    }
+    EXPECT_LT(false_alarms, 20);
   });
 }
 

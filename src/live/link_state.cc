@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <linux/ethtool.h>
 #include <linux/if.h>
+#include <linux/if_bonding.h>
+#include <linux/if_tunnel.h>
 #include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
@@ -71,6 +73,27 @@ uint64_t Losses(const rtnl_link_stats64& counts) {
          counts.rx_frame_errors;
 }
 
+// `data` has the attributes of the link's kind.
+void ReadWhatPicksFrames(std::string_view data, LinkState& link) {
+  if (link.kind == "vlan") {
+    link.id = Take<uint16_t>(Attribute(data, IFLA_VLAN_ID));
+  } else if (link.kind == "vxlan") {
+    link.udp_port = boost::endian::big_to_native(Take<uint16_t>(Attribute(data, IFLA_VXLAN_PORT)));
+    if (Take<uint8_t>(Attribute(data, IFLA_VXLAN_COLLECT_METADATA)) != 0) return;
+    link.id = Take<uint32_t>(Attribute(data, IFLA_VXLAN_ID));
+  } else if (link.feed == Feed::kTunnel) {
+    const std::string_view remote =
+        Attribute(data, IsIpInIp(link.kind) ? int{IFLA_IPTUN_REMOTE} : int{IFLA_GRE_REMOTE});
+    if (remote.find_first_not_of('\0') != remote.npos) link.remote = remote;
+  }
+}
+
+bool IsBackupOfABond(std::string_view info) {
+  return Text(Attribute(info, IFLA_INFO_SLAVE_KIND)) == "bond" &&
+         Take<uint8_t>(Attribute(Attribute(info, IFLA_INFO_SLAVE_DATA), IFLA_BOND_SLAVE_STATE)) ==
+             BOND_STATE_BACKUP;
+}
+
 template <typename Value>
 std::string Request(uint16_t flags, int index, uint16_t type, const Value& value) {
   const struct Message {
@@ -90,15 +113,19 @@ std::string Request(uint16_t flags, int index, uint16_t type, const Value& value
 LinkState ParseLink(std::string_view message) {
   const auto link = Take<ifinfomsg>(message);
   const auto get = [&](uint16_t type) { return Attribute(After(message, sizeof(link)), type); };
-  LinkState state = {.index = link.ifi_index,
-                     .name = Text(get(IFLA_IFNAME)),
-                     .hardware_type = link.ifi_type,
-                     .has_carrier = (link.ifi_flags & IFF_LOWER_UP) != 0,
-                     .carrier_changes = Take<uint32_t>(get(IFLA_CARRIER_CHANGES)),
-                     .has_xdp_program = Take<uint8_t>(Attribute(
-                                            get(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
-                     .losses = Losses(Take<rtnl_link_stats64>(get(IFLA_STATS64)))};
-  const std::string kind = Text(Attribute(get(IFLA_LINKINFO), IFLA_INFO_KIND));
+  LinkState state = {
+      .index = link.ifi_index,
+      .name = Text(get(IFLA_IFNAME)),
+      .kind = Text(Attribute(get(IFLA_LINKINFO), IFLA_INFO_KIND)),
+      .hardware_type = link.ifi_type,
+      .has_carrier = (link.ifi_flags & IFF_LOWER_UP) != 0,
+      .carrier_changes = Take<uint32_t>(get(IFLA_CARRIER_CHANGES)),
+      .has_xdp_program =
+          Take<uint8_t>(Attribute(get(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
+      .losses = Losses(Take<rtnl_link_stats64>(get(IFLA_STATS64))),
+      .master = IsBackupOfABond(get(IFLA_LINKINFO)) ? 0 : Take<int>(get(IFLA_MASTER)),
+      .address = std::string(get(IFLA_ADDRESS))};
+  const std::string& kind = state.kind;
   // One end of a pair names the other as its parent, though that one's frames go the other way.
   if (IsAmong(kind, kPairKinds)) {
     state.feed = Feed::kOutside;
@@ -109,6 +136,7 @@ LinkState ParseLink(std::string_view message) {
     const std::string_view data = Attribute(get(IFLA_LINKINFO), IFLA_INFO_DATA);
     state.parent = Take<int>(kind == "vxlan" ? Attribute(data, IFLA_VXLAN_LINK) : get(IFLA_LINK));
     state.feed = FeedOf(kind, state.parent);
+    ReadWhatPicksFrames(data, state);
   }
   return state;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,8 +20,11 @@ enum class Feed : uint8_t {
 };
 
 struct LinkState {
+  bool JoinsPorts() const { return kind == "bridge" || kind == "bond" || kind == "team"; }
+
   int index = 0;
   std::string name;
+  std::string kind;            // As `ip link` names it. A network card has none.
   uint16_t hardware_type = 0;  // An ARPHRD_ number.
   Feed feed = Feed::kUnknown;
   int parent = 0;  // The link that it lies on, if it names one in this namespace.
@@ -30,7 +34,19 @@ struct LinkState {
   bool has_xdp_program = false;
   // The sum of its counters of dropped and damaged incoming frames. A frame may be in several.
   uint64_t losses = 0;
+
+  int master =
+      0;  // The link that it is a port of. 0 for a bond's backup, whose frames are ignored.
+  // What picks its frames from those below it.
+  std::string address;
+  std::optional<uint32_t> id;  // Of a VLAN, or of a VXLAN that has only one.
+  uint16_t udp_port = 0;
+  std::string remote;  // The IP address of a GRE or IP-in-IP tunnel's other end, if it has one.
 };
+
+inline bool IsIpInIp(std::string_view kind) {
+  return kind == "ipip" || kind == "sit" || kind == "ip6tnl";
+}
 
 // From the body of an RTM_NEWLINK message.
 LinkState ParseLink(std::string_view message);

@@ -1,6 +1,7 @@
 #include "live/link_state.h"
 
 #include <gtest/gtest.h>
+#include <linux/if_tunnel.h>
 #include <linux/rtnetlink.h>
 
 namespace needlepoint {
@@ -56,6 +57,31 @@ TEST(LinkState, AKindThatNamesNoLinkIsUnknownUnlessListed) {
   EXPECT_EQ(feed("vlan", parent + elsewhere), Feed::kUnknown);
   EXPECT_EQ(feed("wireguard"), Feed::kUnknown);
   EXPECT_EQ(feed("openvswitch"), Feed::kUnknown);
+}
+
+TEST(LinkState, HasWhatPicksALinksFrames) {
+  const auto of_kind = [](const std::string& kind, uint16_t type, const std::string& value) {
+    return LinkWith(MakeAttribute(IFLA_LINKINFO,
+                                  MakeAttribute(IFLA_INFO_KIND, kind) +
+                                      MakeAttribute(IFLA_INFO_DATA, MakeAttribute(type, value))));
+  };
+  EXPECT_EQ(of_kind("vlan", IFLA_VLAN_ID, BytesOf(uint16_t{7})).id, 7);
+  EXPECT_EQ(of_kind("vxlan", IFLA_VXLAN_COLLECT_METADATA, "\1").id, std::nullopt);
+  EXPECT_EQ(of_kind("erspan", IFLA_GRE_REMOTE, "abcd").remote, "abcd");
+  EXPECT_EQ(of_kind("sit", IFLA_IPTUN_REMOTE, "abcd").remote, "abcd");
+  EXPECT_EQ(of_kind("gre", IFLA_GRE_REMOTE, BytesOf(0)).remote, "");
+}
+
+TEST(LinkState, ABondsBackupIsNoPortOfIt) {
+  const auto master = [](char state) {
+    const std::string data = MakeAttribute(IFLA_BOND_SLAVE_STATE, {state});
+    return LinkWith(MakeAttribute(IFLA_MASTER, BytesOf(4)) +
+                    MakeAttribute(IFLA_LINKINFO, MakeAttribute(IFLA_INFO_SLAVE_KIND, "bond") +
+                                                     MakeAttribute(IFLA_INFO_SLAVE_DATA, data)))
+        .master;
+  };
+  EXPECT_EQ(master(0), 4);
+  EXPECT_EQ(master(1), 0);
 }
 
 }  // namespace

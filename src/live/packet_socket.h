@@ -2,16 +2,20 @@
 #pragma once
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
+
+#include <optional>
+#include <vector>
 
 #include "base/file.h"
 
 namespace needlepoint {
 
 // It gets no frame until it is bound.
-inline absl::StatusOr<Descriptor> OpenPacketSocket() {
-  Descriptor opened(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+inline absl::StatusOr<Descriptor> OpenPacketSocket(int type = SOCK_RAW) {
+  Descriptor opened(socket(AF_PACKET, type | SOCK_CLOEXEC, 0));
   if (!opened.is_open()) return SystemError("a packet socket, which needs CAP_NET_RAW");
   return opened;
 }
@@ -19,6 +23,19 @@ inline absl::StatusOr<Descriptor> OpenPacketSocket() {
 template <typename T>
 bool SetOption(const Descriptor& socket, int option, const T& value, int level = SOL_PACKET) {
   return setsockopt(socket.number(), level, option, &value, sizeof(value)) == 0;
+}
+
+inline bool SetFilter(const Descriptor& socket, std::vector<sock_filter> code) {
+  const sock_fprog filter = {static_cast<uint16_t>(code.size()), code.data()};
+  return SetOption(socket, SO_ATTACH_FILTER, filter, SOL_SOCKET);
+}
+
+// Since the last call. `tp_packets` includes the drops.
+inline std::optional<tpacket_stats> TakeCounts(const Descriptor& socket) {
+  tpacket_stats counts = {};
+  socklen_t size = sizeof(counts);
+  if (getsockopt(socket.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) != 0) return {};
+  return counts;
 }
 
 // Does nothing if it is so bound already. The index 0 stands for all links.

@@ -24,11 +24,6 @@ constexpr int kMaxFramesHeardAtOnce = 64;
 constexpr sock_filter kTakeNothing = {BPF_RET | BPF_K, 0, 0, 0};
 constexpr sock_filter kTakeOneByte = {BPF_RET | BPF_K, 0, 0, 1};
 
-bool SetFilter(const Descriptor& socket, std::vector<sock_filter> code) {
-  const sock_fprog filter = {static_cast<uint16_t>(code.size()), code.data()};
-  return SetOption(socket, SO_ATTACH_FILTER, filter, SOL_SOCKET);
-}
-
 }  // namespace
 
 absl::StatusOr<ProtocolClaims> ProtocolClaims::Open() {

@@ -87,10 +87,8 @@ void ReceiveRing::Advance() {
 }
 
 uint64_t ReceiveRing::TakeDrops() {
-  tpacket_stats counts = {};
-  socklen_t size = sizeof(counts);
-  if (getsockopt(socket_.number(), SOL_PACKET, PACKET_STATISTICS, &counts, &size) != 0) return 1;
-  return counts.tp_drops;
+  const std::optional<tpacket_stats> counts = TakeCounts(socket_);
+  return counts ? counts->tp_drops : 1;
 }
 
 bool ReceiveRing::IsBound() const {

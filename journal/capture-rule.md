@@ -28,11 +28,11 @@ A Python model of the rule came first. Its counts equalled those of `tshark -Y` 
 ## Details that changed in the building
 
 - **Core ports are not among the ports left.** The model degraded a capture of one core port and one other, without directions. But to name the core port says the same as `ports` with the other,
-  and such captures were exact in 0.6.0.
+  and such captures were exact in 0.6.0. Without directions that gave [a wrong answer](bugs/capture-rule-review.md), so twins are now sought there too.
 - **Ethernet addresses of 0 make no loopback.** The model took them for one. Two ports with blanked addresses would then both have counted, in an `exact` result. Only the name `lo` or the link type does now.
   Such frames are still spared the checks on length and repeats, as a pcap file of `lo` has no other sign.
 - **Two copies that a file does show** had been caught only by the guessing: `cat` of two interfaces' pcapng files, which makes both port 0, and a capture that is kept beside its own `editcap` pieces.
-  The check below misses both in a busy window, as its sample ends before the copies begin. They are refused, by the interfaces' names and by the pieces' first eight records.
+  The check below misses both in a busy window, as its sample ends before the copies begin. They are refused, by the interfaces' names and by [the pieces' first records](bugs/capture-rule-review.md).
 - **Two passes.** Which port counts is known only at the end of the file, and the checks must see only the frames that count. Keeping their state for every port and window would take 24 kB for each.
   So a capture is read again if the rule leaves out more than the settings did. One port, or any capture with `ports`, is read once.
 

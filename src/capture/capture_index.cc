@@ -2,7 +2,7 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "base/hash.h"
+#include "capture/overlap_check.h"
 #include "capture/repeat_check.h"
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
@@ -23,29 +23,6 @@ void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
   std::ranges::stable_sort(pieces, {}, [&](const CapturePiece& piece) {
     return std::pair(starts[piece.path], piece.number);
   });
-}
-
-// A capture that is kept beside its own pieces, or a copy of a piece, would count twice.
-absl::Status CheckPiecesDiffer(const std::vector<CapturePiece>& pieces) {
-  constexpr uint64_t kRecordsCompared = 8;
-  if (pieces.size() == 1) return absl::OkStatus();
-  std::map<uint64_t, std::filesystem::path> by_start;
-  for (const CapturePiece& piece : pieces) {
-    absl::StatusOr<CaptureReader> reader = CaptureReader::Open({piece.path});
-    if (!reader.ok()) continue;
-    uint64_t start = 0;
-    for (CaptureReader::Record record; reader->record() < kRecordsCompared && reader->Peek(record);
-         reader->Advance()) {
-      start = HashBytes(record.frame.bytes, Mix(start, record.time));
-    }
-    if (reader->record() < kRecordsCompared) continue;
-    if (const auto [other, is_new] = by_start.emplace(start, piece.path); !is_new) {
-      return BadInput(
-          "{} and {} begin with the same packets, which would count twice: move one away",
-          other->second.string(), piece.path.string());
-    }
-  }
-  return absl::OkStatus();
 }
 
 void StartSpansAtEarliestRecords(CaptureIndex& index) {
@@ -126,6 +103,41 @@ void MarkAllLacking(CaptureIndex& index) {
   }
 }
 
+// What a core port brings leaves by another port, and was counted where it entered the network.
+// Without directions, only twins show that a capture has such frames.
+class TransitCheck {
+ public:
+  explicit TransitCheck(const CaptureRules& rules)
+      : rules_(rules),
+        applies_(!rules.core_ports.empty() && !rules.ports && !rules.counts_repeats) {}
+
+  void Add(const CaptureReader::Record& record, Window window) {
+    if (!applies_ || record.has_direction) return;
+    const bool is_core = std::ranges::count(rules_.core_ports, record.frame.in_port) > 0;
+    (is_core ? has_core_ : has_others_) = true;
+    repeats_.Add(record.frame, record.time, window, is_core);
+  }
+
+  void Finish(CaptureIndex& index) {
+    if (!has_core_ || !has_others_ || repeats_.Finish().empty()) return;
+    MarkAllLacking(index);
+    for (const auto& [window, span] : index.windows) index.doubled.insert(window);
+    index.warnings.push_back(fmt::format(
+        "packets show at several ports, with no direction, so what a core port brought may count "
+        "again as it leaves. Its switch counts nothing, and results are degraded. Capture with "
+        "`tcpdump -i any -y LINUX_SLL2`; or, if the other ports have incoming frames only, give "
+        "--ports or set `ports` under [captures.{}]",
+        rules_.switch_name));
+  }
+
+ private:
+  const CaptureRules& rules_;
+  const bool applies_;
+  RepeatCheck repeats_;
+  bool has_core_ = false;
+  bool has_others_ = false;
+};
+
 // Fills in the index's spans and known times, and passes each record and its window to `visit`.
 // The reader's listener sets `starts_piece`.
 template <typename Visit>
@@ -166,19 +178,25 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index.pieces));
   LossFinder losses(pieces, window_length);
   PortCensus ports(rules);
+  OverlapCheck overlaps;
   bool starts_piece = true;
   reader.Listen([&, wanted = PortFilter::Of(rules)](const CaptureReader::Note& note) {
     using Kind = CaptureReader::Note::Kind;
     starts_piece |= note.kind == Kind::kNewPiece;
     if (note.kind == Kind::kNewSection) ports.StartSection();
+    if (note.kind == Kind::kNewSection || note.kind == Kind::kNewPiece)
+      overlaps.StartPart(note.piece);
     if (note.kind != Kind::kLossyFilter || wanted.CountsPort(note.interface, false)) {
       losses.Add(note);
     }
   });
   FrameChecks checks(rules);
+  TransitCheck transit(rules);
   const auto visit = [&](const CaptureReader::Record& record, Window window) {
     ports.Add(reader.section(), record);
     losses.Add(record, window);
+    overlaps.Add(reader.record(), record);
+    transit.Add(record, window);
     if (assumed.Counts(record)) checks.Add(record, window);
   };
   NP_RETURN_IF_ERROR(ReadSpans(reader, starts_piece, index, visit));
@@ -189,9 +207,11 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   index.lacking = losses.Finish();
   index.filter = ports.Choose();
   index.countable = ports.Check();
+  if (index.filter == assumed) index.countable.Update(overlaps.Finish(index.pieces));
   index.warnings = ports.Warnings();
   if (ports.IsInDoubt()) MarkAllLacking(index);
   checks.Finish(index);
+  transit.Finish(index);
   std::ranges::copy(losses.causes(), std::back_inserter(index.warnings));
   return index;
 }
@@ -206,9 +226,7 @@ absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nano
   for (PortFilter assumed = PortFilter::Of(rules);;) {
     NP_ASSIGN_OR_RETURN(CaptureIndex index,
                         IndexAssuming(assumed, pieces, window_length, rules, before));
-    if (std::exchange(assumed, index.filter) != index.filter) continue;
-    index.countable.Update(CheckPiecesDiffer(pieces));
-    return index;
+    if (std::exchange(assumed, index.filter) == index.filter) return index;
   }
 }
 

@@ -28,7 +28,7 @@ struct CaptureIndex {
   Nanos window_length = 0;
   std::map<Window, Span> windows;  // Those with packets.
   WindowSet lacking;               // Those that are known to lack some.
-  std::set<Window> doubled;        // Those of them that seem to show packets twice.
+  std::set<Window> doubled;        // Those of them whose packets may count twice.
   PortFilter filter;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;

@@ -85,6 +85,14 @@ TEST_F(CaptureIndexTest, OnlyFramesThatCountOnALinkWithAnMtuAreMeasured) {
   EXPECT_EQ(Fate(Cooked(2, Way::kIn) + Cooked(3, Way::kOut, Long(14'532)), any), "k-");
 }
 
+TEST_F(CaptureIndexTest, ASectionThatRepeatsAnEarlierOneIsRefused) {
+  const std::string next = kBigSection + Interface(1);
+  EXPECT_EQ(Fate(Record(1) + Record(3) + next + Record(2) + Record(4)), "kkkk");
+  EXPECT_EQ(Fate(Record(1) + Record(3) + next + Record(1) + Record(3)), "refused");
+  const std::string shared = Record(2) + Record(3, kOtherMacs + "0800" + kSyn);
+  EXPECT_EQ(Fate(Record(1) + shared + next + shared + Record(4)), "refused");
+}
+
 TEST_F(CaptureIndexTest, APortNumberOfOver31BitsIsRefused) {
   EXPECT_EQ(Fate(Cooked(0x7fffffff, Way::kIn, kSyn), Interface(kCooked2)), "k");
   const std::string bytes = kBigSection + Interface(kCooked2) + Cooked(0x80000000, Way::kIn, kSyn);

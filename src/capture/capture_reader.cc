@@ -224,6 +224,7 @@ bool CaptureReader::ReadCookedHeader(Record& record) {
   const bool second = record.frame.link == Link::kLinuxCooked2;
   if (second && bytes.size() >= 8) record.frame.in_port = Load32(bytes, 4);
   if (bytes.size() >= (second ? 11 : 4)) {
+    record.has_direction = true;
     record.is_outgoing = Load8(bytes, second ? 10 : 1) == kOutgoing;
     record.device = DeviceOfLinux(Load16(bytes, second ? 8 : 2));
   }
@@ -365,7 +366,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
   record.time = static_cast<Nanos>(time);
   record.has_time = type != kSimplePacketBlock;
   record.frame.bytes = {body.data() + header_bytes, captured};
-  record.is_outgoing = false;
+  record.has_direction = record.is_outgoing = false;
   record.follows_drops =
       type == kObsoletePacketBlock && Read16(body, 2) != 0 && Read16(body, 2) != 0xffff;
   const std::string_view options = After(body, header_bytes + (size_t{captured} + 3) / 4 * 4);
@@ -378,6 +379,7 @@ bool CaptureReader::ReadPacketBlock(uint32_t type, std::string_view body, Record
 bool CaptureReader::ReadPacketOptions(std::string_view options, Record& record) {
   return ReadOptions(options, [&](uint32_t code, std::string_view value) {
     if (code == kPacketFlags && value.size() == 4) {
+      record.has_direction = (Read32(value, 0) & 3) != 0;
       record.is_outgoing = (Read32(value, 0) & 3) == 2;
     } else if (code == kDropCount && value.size() == 8) {
       record.follows_drops |= Read64(value, 0) != 0 && Read64(value, 0) != kUnknownCount;

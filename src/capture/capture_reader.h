@@ -36,6 +36,7 @@ class CaptureReader {
     Frame frame;             // Valid until the reader is next used.
     uint32_t interface = 0;  // In its section.
     Device device = Device::kOther;
+    bool has_direction = false;
     bool is_outgoing = false;    // By its own mark.
     bool has_time = true;        // A pcapng simple packet block has none.
     bool follows_drops = false;  // Since its interface's last record.
@@ -192,7 +193,7 @@ inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   if (fraction > kSecond || (captured == 0 && record.time == 0)) return FailDamaged();
   record.frame.bytes = {bytes.data() + header_bytes, captured};
   record.frame.wire_length = Read32(bytes, 12);
-  record.is_outgoing = false;
+  record.has_direction = record.is_outgoing = false;
   record.has_time = true;
   record.follows_drops = false;
   return SetInterface(0, record);

@@ -209,8 +209,8 @@ class Trial {
 
 class CapturesPropertyTest : public TestWithFolder {
  protected:
-  void Check(uint64_t seed, bool with_ports) {
-    Trial trial(seed, /*slow=*/seed % 2 == 0);
+  void Check(uint64_t seed, bool slow, bool with_ports) {
+    Trial trial(seed, slow);
     std::filesystem::remove_all(folder_);
     std::filesystem::create_directory(folder_);
     for (const auto& [name, bytes] : trial.Files()) Save(name, bytes);
@@ -236,7 +236,7 @@ class CapturesPropertyTest : public TestWithFolder {
         // The busiest tap may be one by which packets leave.
         EXPECT_TRUE(got.empty() || std::get<1>(*got.begin()) == std::get<1>(*got.rbegin()));
         EXPECT_TRUE(lanes->at(0)->Lacks(window) || (got.empty() && truth.empty())) << window;
-        continue;
+        if (!got.empty() && std::get<1>(*got.begin()) >= kPorts) continue;
       }
       EXPECT_TRUE(std::ranges::includes(truth, got)) << "too many in window " << window;
       if (lanes->at(0)->Lacks(window)) {
@@ -252,8 +252,10 @@ TEST_F(CapturesPropertyTest, EveryWindowIsTrueOrLacking) {
   constexpr uint64_t kSeeds = 500;
   for (uint64_t seed = 0; seed < kSeeds; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Check(seed, /*with_ports=*/false);
-    Check(seed, /*with_ports=*/true);
+    for (const bool slow : {false, true}) {
+      Check(seed, slow, /*with_ports=*/false);
+      Check(seed, slow, /*with_ports=*/true);
+    }
   }
 }
 

@@ -369,7 +369,23 @@ TEST_F(CapturesTest, RefusesACaptureBesideItsOwnPieces) {
   Write("a_00001_20231114221322.pcap", {9, 10, 11, 12, 13, 14, 15, 16});
   EXPECT_TRUE(Open().ok());
   Write("a.pcap", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16});
-  EXPECT_THAT(Open().status().ToString(), HasSubstr("begin with the same packets"));
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("would count twice"));
+}
+
+TEST_F(CapturesTest, RefusesAPieceThatBeginsInsideAnother) {
+  Write("a.pcap", {1, 2, 3, 4, 5, 6});
+  Write("a.pcap1", {4, 7, 8});
+  EXPECT_TRUE(Open().ok());
+  Write("a.pcap1", {4, 5});
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("a.pcap1 begins with packets that"));
+}
+
+TEST_F(CapturesTest, AFloodOfEqualPacketsMayGoOnInTheNextPiece) {
+  std::vector<Nanos> times(20, 5);
+  Write("a.pcap1", times);
+  times[0] = 1;
+  Write("a.pcap", times);
+  EXPECT_TRUE(Open().ok());
 }
 
 TEST_F(CapturesTest, RefusesACorePortThatTheCaptureCannotHave) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <regex>
+#include <sstream>
 
 namespace needlepoint {
 namespace {
@@ -12,14 +13,16 @@ namespace {
 // Interfaces and threads are written in turns, so pieces may overlap by a little of their length.
 constexpr int64_t kLengthPerOverlap = 10;
 
-// The name, less all that a count or `strftime` may have put there.
+// The first word that no count or `strftime` can have put there.
 std::string FixedPartOfName(const std::string& name) {
   static const std::regex kChanging(
       "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|"
       "nov(ember)?|dec(ember)?|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?|"
       R"(\d[ _-]?[ap]m|part|old|\.p?cap(ng)?|[-\d_.:+~() ])",
       std::regex::icase);
-  return std::regex_replace(name, kChanging, "");
+  std::string word;
+  std::istringstream(std::regex_replace(name, kChanging, " ")) >> word;
+  return word;
 }
 
 bool AreInTurn(const CaptureExtent& earlier, const CaptureExtent& later) {
@@ -34,6 +37,23 @@ bool IsNumberedAfterExtension(const std::string& name) {
   return std::regex_search(name, kNumbered);
 }
 
+// Short captures, such as made-up ones, may be that much alike by chance.
+std::optional<std::string> FindCopies(const std::vector<Capture>& captures,
+                                      const std::vector<CaptureExtent>& extents) {
+  constexpr uint64_t kFewestPackets = 100;
+  std::map<std::tuple<Nanos, Nanos, uint64_t>, size_t> known;
+  for (size_t i = 0; i < captures.size(); ++i) {
+    const CaptureExtent& extent = extents[i];
+    const auto [other, is_new] = known.try_emplace({extent.first, extent.last, extent.packets}, i);
+    if (is_new || extent.packets < kFewestPackets) continue;
+    return fmt::format(
+        "\"{}\" and \"{}\" look like copies of one capture, but are read as different switches, so "
+        "the packets of both count",
+        captures[other->second].switch_name, captures[i].switch_name);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<std::string> FindLookalikes(const std::vector<Capture>& captures,
@@ -43,6 +63,7 @@ std::vector<std::string> FindLookalikes(const std::vector<Capture>& captures,
     if (extents[i].packets > 0) by_name[FixedPartOfName(captures[i].switch_name)].push_back(i);
   }
   std::vector<std::string> sentences;
+  if (const auto copies = FindCopies(captures, extents)) sentences.push_back(*copies);
   for (auto& [fixed, alike] : by_name) {
     if (alike.size() < 2) continue;
     // The one that ends first, and of the others the one that begins last.

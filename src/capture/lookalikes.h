@@ -1,4 +1,4 @@
-// Notices switches whose captures may be the pieces of one, in a naming that is not known.
+// Notices switches whose captures may be copies or pieces of one, in a naming that is not known.
 #pragma once
 
 #include <string>
@@ -8,9 +8,9 @@
 
 namespace needlepoint {
 
-// Takes an extent for each capture. Gives a sentence for each set of captures whose names differ
-// only as rotation would make them, and of which one ends before another begins: switches are
-// captured side by side, and pieces in turn.
+// Takes an extent for each capture. Gives a sentence for each set of captures whose names begin
+// alike, and of which one ends before another begins: switches are captured side by side, and
+// pieces in turn. Gives one more if two have the same first time, last time and number of packets.
 std::vector<std::string> FindLookalikes(const std::vector<Capture>& captures,
                                         const std::vector<CaptureExtent>& extents);
 

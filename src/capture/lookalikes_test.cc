@@ -23,6 +23,11 @@ TEST(Lookalikes, CapturesInTurnWithLikeNamesMayBePieces) {
       {"node-231114-00000123", "node-231114-00000124"},  // Arkime
       {"1700000000.123456", "1700000100.123456"},        // n2disk
       {"edge-0000", "edge-0001"},                        // PcapSplitter
+      {"edge-aa", "edge-ab"},
+      {"edge-0259-CEST", "edge-0200-CET"},
+      {"edge-14.Mär", "edge-01.Okt"},
+      {"wireshark_eth0AB12CD", "wireshark_eth0XY34ZW"},
+      {"edge", "edge.pcap.bak"},
       {"edge", "edge_part2"},
       {"edge", "edge (1)"}};
   for (const auto& [first, second] : names) {
@@ -36,6 +41,14 @@ TEST(Lookalikes, CapturesInTurnWithLikeNamesMayBePieces) {
 
 TEST(Lookalikes, SuricatasThreadsArePiecesThoughSideBySide) {
   EXPECT_EQ(CountLookalikes("log.pcap.1", "log.pcap.2", 0), 1);
+}
+
+TEST(Lookalikes, CapturesOfEqualTimesAndLengthMayBeCopies) {
+  const auto find = [](uint64_t packets) {
+    return FindLookalikes({{"ams"}, {"backup"}}, {{1, kSecond, 500}, {1, kSecond, packets}});
+  };
+  EXPECT_THAT(find(500), testing::ElementsAre(testing::HasSubstr("look like copies")));
+  EXPECT_THAT(find(501), testing::IsEmpty());
 }
 
 TEST(Lookalikes, AnEmptyCaptureHasNoTime) {

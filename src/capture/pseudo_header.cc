@@ -38,6 +38,7 @@ void TakeDirection(CaptureReader::Record& record) {
   Frame& frame = record.frame;
   frame.link = Link::kSerial;
   if (frame.bytes.empty()) return;
+  record.has_direction = true;
   record.is_outgoing = Load8(frame.bytes, 0) != 0;
   frame.bytes.remove_prefix(1);
   frame.wire_length -= std::min(frame.wire_length, 1U);

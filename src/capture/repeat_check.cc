@@ -16,12 +16,18 @@ constexpr Nanos kLongestTwin = kMillisecond;
 constexpr size_t kFewestDifferentTwins = 8;
 constexpr uint64_t kMostFramesPerTwin = 20;
 constexpr size_t kMostHeldSamples = 1 << 16;
+constexpr size_t kFurtherBytes = 64;  // Enough to reach the numbers of a packet in a tunnel.
 
 bool IsAllZero(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
 
+struct Fingerprint {
+  uint64_t key = 0;
+  std::string_view further;
+};
+
 // What routing and translation leave of an IP packet. Nothing if it has no identification, sequence
 // number or payload: such packets are equal by chance, as in generated traffic.
-std::optional<uint64_t> RepeatKey(std::string_view ip, bool v4) {
+std::optional<Fingerprint> FingerprintOf(std::string_view ip, bool v4) {
   const uint32_t protocol = Load8(ip, v4 ? 9 : 6);
   const size_t header_bytes = v4 ? (Load8(ip, 0) & 0xf) * 4 : kIpv6HeaderBytes;
   const size_t length = v4 ? Load16(ip, 2) : kIpv6HeaderBytes + Load16(ip, 4);
@@ -35,7 +41,10 @@ std::optional<uint64_t> RepeatKey(std::string_view ip, bool v4) {
   const std::string_view kind =
       tcp ? After(rest, 12).substr(0, 4) : rest.substr(0, protocol == kProtoUdp ? 0 : 2);
   const uint64_t header = Mix(length << 8 | protocol, identification_and_fragment);
-  return HashBytes(kind, HashBytes(numbers, header));
+  // A router may lower the segment size among a SYN's options.
+  const bool is_syn = tcp && kind.size() > 1 && (Load8(kind, 1) & 0x02) != 0;
+  return Fingerprint{HashBytes(kind, HashBytes(numbers, header)),
+                     After(rest, 20).substr(0, is_syn ? 0 : kFurtherBytes)};
 }
 
 }  // namespace
@@ -47,13 +56,26 @@ void RepeatCheck::Enter(Window window) {
   taken_here_ = &taken_[window];
 }
 
-void RepeatCheck::Take(const Frame& frame, Nanos time) {
+bool RepeatCheck::Take(const Frame& frame, Nanos time) {
   const Unwrapped found = Unwrap(frame);
   const bool v4 = found.type == kEtherIpv4;
-  if (!v4 && found.type != kEtherIpv6) return;
-  if (!found.rest.Captured(v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes)) return;
-  ++*taken_here_;
-  if (const auto key = RepeatKey(found.rest.bytes, v4)) samples_.push_back({window_, *key, time});
+  if (!v4 && found.type != kEtherIpv6) return false;
+  if (!found.rest.Captured(v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes)) return false;
+  if (const auto print = FingerprintOf(found.rest.bytes, v4)) {
+    samples_.push_back({window_, print->key, time, std::string(print->further)});
+  }
+  return true;
+}
+
+bool RepeatCheck::IsTwin(std::span<const Sample> of_one_key) {
+  if (std::ssize(of_one_key) > kMostFramesOfTwin) return false;
+  if (of_one_key.back().time - of_one_key.front().time > kLongestTwin) return false;
+  for (const Sample& a : of_one_key) {
+    for (const Sample& b : of_one_key) {
+      if (&a != &b && a.further.starts_with(b.further)) return true;
+    }
+  }
+  return false;
 }
 
 void RepeatCheck::CountTwins() {
@@ -62,11 +84,9 @@ void RepeatCheck::CountTwins() {
     end = std::find_if(first, samples_.end(), [&](const Sample& sample) {
       return sample.window != first->window || sample.key != first->key;
     });
-    if (end - first < 2 || end - first > kMostFramesOfTwin) continue;
-    if (end[-1].time - first->time > kLongestTwin) continue;
-    ++twins_;
+    if (!IsTwin({first, end})) continue;
+    ++twins_[first->window];
     if (twin_keys_.size() < kFewestDifferentTwins) twin_keys_.insert(first->key);
-    with_twins_.insert(first->window);
   }
   samples_.clear();
 }
@@ -74,9 +94,18 @@ void RepeatCheck::CountTwins() {
 std::set<Window> RepeatCheck::Finish() {
   CountTwins();
   uint64_t frames = 0;
-  for (const auto& [window, taken] : taken_) frames += taken;
-  if (twin_keys_.size() < kFewestDifferentTwins || twins_ * kMostFramesPerTwin < frames) return {};
-  return with_twins_;
+  for (const auto& [window, taken] : taken_) frames += taken[0] + taken[1];
+  uint64_t twins = 0;
+  bool one_window_shows_it = false;
+  std::set<Window> with_twins;
+  for (const auto& [window, count] : twins_) {
+    twins += count;
+    one_window_shows_it |= count * kMostFramesPerTwin >= kFramesPerWindow;
+    with_twins.insert(window);
+  }
+  const bool all_show_it =
+      twin_keys_.size() >= kFewestDifferentTwins && twins * kMostFramesPerTwin >= frames;
+  return all_show_it || one_window_shows_it ? with_twins : std::set<Window>();
 }
 
 }  // namespace needlepoint

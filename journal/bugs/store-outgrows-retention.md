@@ -36,9 +36,11 @@ The pacing is in `EtcdCompactor`, on the wall clock. `Store::Compact` now only s
 | 0.6.0 | 204 MB | 213 MB | 222 MB | 7.9 s, with one asked for every 5 s |
 | now | 201 MB | 201 MB | 201 MB | 1.4 s |
 
-Each part was not measured alone in a cluster: the first table gives the batches' share, and at this size they suffice.
+With real results in place of the other keys (1,000 queries, 1 s windows, a retention of 450 s), 454,000 keys took 180 MB at 480 s, and 180 MB at 640 s. A compaction took 1 s.
+
+The two parts were not measured apart in a cluster. The first table gives the batches' share, and at this size they suffice.
 
 **The script needs more than four cores.** With four, its 2,100 queries fell behind in all runs, before and after the fix. Results are deleted by the last window that is complete, so deletion fell behind too.
-0.6.0 deleted nothing in time in two runs. With the fix the script passed, as a compaction took 1.9 s, but the space in use was still rising at its end. That pass is no evidence, which is why the run above was made.
+0.6.0 deleted nothing in time in two runs. With the fix the script passed, as a compaction took 1.9 s, but the space in use was still rising at its end. That pass is no evidence, which is why the runs above were made.
 
 **Tests.** `EtcdClientTest.CompactionsGoOneAtATimeAndWaitAtEachMemberInTurn` and `CompactionsPassOverASilentMember`.

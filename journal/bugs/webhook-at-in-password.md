@@ -22,3 +22,5 @@ Ordinary clients follow a 301, 302 or 303 with a GET, which drops the event. Pos
 Proxies are not supported, and the manual says so.
 
 **Tests.** `Config.RefusesValuesOfTheWrongKindOrSize`, `WebhookUrlTest`, `RetryAfterTest`, and `ConventionsTest` in `webhook_test.py`. `protocol_fuzz` takes URLs, `Location` and `Retry-After`.
+
+Fuzzing with Boost.URL compiled from its source tripped one of its own assertions, on a scheme followed by a backquote. Debian's library has no assertions, and without them 780,000 inputs showed no fault under the address sanitizer.

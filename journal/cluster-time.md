@@ -2,7 +2,7 @@
 
 ## The problem
 
-Stream nodes and planners each voted on whether to trust their own wall clock, in two schemes that nine bug fixes had patched.
+Stream nodes and planners each voted on whether to trust their own wall clock, in two schemes that many bug fixes had patched.
 The stream node's had three ballots, three kinds of vote and three standings. An independent model tester still broke 0.6.0 three ways, on real processes:
 
 | fault | 0.6.0 | now |
@@ -42,6 +42,7 @@ None of these was built; each failed on paper against a case that has a test.
 - After a stop of everything, over half of the switches must be up before results are current or changes are taken. In 0.6.0, half were enough for results, and none for changes.
 - After such a stop, the time is agreed 1.4 s after a node starts, as it must first see that no planner stores it.
 - Each planner asks every switch every 2 s, and writes one key a second. In return a change no longer waits a round trip to the switches.
+- More code, not less: about 600 lines net outside tests, of which `set-time` and its rewind are 360.
 - A slew that most switches share is followed, since Linux slews its steady clocks too. It loses no window, as the time never goes back.
 
 ## Wrong guesses

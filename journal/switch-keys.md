@@ -40,7 +40,7 @@ switch's key may now only ask for plans, and to join.
 ## Limits
 
 - A stolen key can misreport its own switch's packets until it is revoked.
-- A restore undoes the revocations since its backup, like any other change.
+- A restore undid the revocations since its backup. [Nodes now put them back](bugs/namesake-review.md), unless all of them have lost their disks too.
 - The key of stream nodes, planners and etcd is still one key, and cannot be revoked.
 
 **Tests.** `TransportTest.ASwitchCannotAnswerAsAnother` and the three after it, `CredentialsTest`, and tests/keys_test.py.

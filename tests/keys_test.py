@@ -90,18 +90,70 @@ class DeploymentTestCase(ClusterTestCase):
     def await_counts(self, expected):
         eventually(lambda: self.counts() == [expected])
 
+    def address_of_b(self):
+        return tomllib.loads(self.file.read_text())["cluster"]["nodes"]["switch"][1]["address"]
+
+    def start_second_b(self, address=SPARE_ADDRESS, label="second", enter=None):
+        def edit(text):
+            text = text.replace(self.address_of_b(), address)
+            return text.replace("traces/b.pcap", "spare.pcap")
+
+        self.start(label, "switch", "b", self.tap(label, "b", edit), enter)
+
+    def await_verdict_on_second_b(self):
+        eventually(lambda: "stays out" in self.log("second") or self.counts() != [None])
+
 
 class KeysTest(DeploymentTestCase):
-    def start_second_b(self):
-        def edit(text):
-            address = tomllib.loads(text)["cluster"]["nodes"]["switch"][1]["address"]
-            return text.replace(address, SPARE_ADDRESS).replace("traces/b.pcap", "spare.pcap")
+    def test_a_switch_moves_to_another_name_of_its_own_host_and_port(self):
+        self.stop("b")
+        self.start_second_b(self.address_of_b().replace(self.host, "localhost"))
+        eventually(lambda: "stays out" in self.log("second") or "joins" in self.log("planner"))
+        self.assertNotIn("stays out", self.log("second"))
+        self.await_counts({"a": 1, "b": 2})
 
-        self.start("second", "switch", "b", self.tap("second", "b", edit))
+    def test_a_namesake_stays_out_when_it_is_the_first_to_start_again(self):
+        self.start_second_b()
+        eventually(lambda: "stays out" in self.log("second"))
+        for label in "b", "second":
+            self.stop(label)
+        (self.folder / "second.log").unlink()
+        self.restart("planner")
+        self.await_counts(None)
+        self.restart("second")
+        self.await_verdict_on_second_b()
+        self.assertEqual(self.counts(3), [None] * 3)
+        self.restart("b")
+        self.await_counts(BOTH)
+
+    @unittest.expectedFailure  # Nothing tells this from a move.
+    def test_a_namesake_that_first_starts_while_the_switch_is_stopped_does_not_oust_it(self):
+        self.stop("b")
+        self.start_second_b()
+        eventually(lambda: "stays out" in self.log("second") or "joins" in self.log("planner"))
+        self.restart("b")
+        self.assertNotIn({"a": 1, "b": 2}, self.counts(6))
+
+    def test_a_revocation_outlasts_a_restore_with_every_node_stopped(self):
+        backup = self.folder / "backup"
+        self.call("backup", backup).check_returncode()
+        self.call("node", "revoke", "b").check_returncode()
+        self.await_counts(None)
+        self.running["etcd"].terminate()
+        self.running["etcd"].wait()
+        for label in "planner", "stream":
+            self.stop(label)
+        self.call("restore", backup, "--dir", self.folder / "state").check_returncode()
+        for label in "etcd", "planner", "stream":
+            self.restart(label)
+        eventually(self.counts)
+        self.assertEqual(self.counts(6), [None] * 6)
+        self.start_second_b()
+        self.await_counts({"a": 1, "b": 2})
 
     def test_a_name_that_answers_is_taken_only_on_request(self):
         self.start_second_b()
-        eventually(lambda: "another switch b answers" in self.log("second"))
+        eventually(lambda: "stays out" in self.log("second"))
         self.assertEqual(self.counts(4), [BOTH] * 4)
         self.stop("b")
         self.await_counts(None)
@@ -176,6 +228,20 @@ class WrongHostTest(DeploymentTestCase):
     def start_copy_of_b(self):
         file = self.tap("copy", "b", lambda text: text.replace("traces/b.pcap", "spare.pcap"))
         return self.start("copy", "switch", "b", file, self.elsewhere)
+
+    def test_a_switch_that_is_cut_off_keeps_its_name(self):
+        self.stop("b")
+        self.start_second_b("192.0.2.2:7499", "far", self.elsewhere)
+        self.await_counts({"a": 1, "b": 2})
+        set_wire = [*self.elsewhere, "ip", "link", "set", "wire"]
+        subprocess.run([*set_wire, "down"], check=True)
+        self.await_counts(None)
+        self.start_second_b(f"{self.host}:7499")
+        self.await_verdict_on_second_b()
+        self.assertEqual(self.counts(3), [None] * 3)
+        self.stop("second")
+        subprocess.run([*set_wire, "up"], check=True)
+        self.await_counts({"a": 1, "b": 2})
 
     def test_a_copy_of_a_running_node_does_not_start(self):
         stream = self.start("twin", "stream", 0, self.file, self.elsewhere)

@@ -31,6 +31,6 @@ but the two would share one id's connections and spend its budget twice.
 A call that is taken and not answered means neither yes nor no. Counting it as gone would let a pause cost a switch its name. Counting it as there would turn away, for good, a switch that
 trades addresses with one that is still reading its capture. So the newcomer just asks again.
 
-**Limits.** A switch that none of those nodes can reach cannot be told from a dead one.
+**Limits.** A switch that none of those nodes can reach cannot be told from a dead one. It counted as dead until [a review](namesake-review.md), which also lists what is still open.
 
 **Tests.** tests/keys_test.py; `MembershipTest.ANameIsNotTakenWhileItMayStillAnswer` and the three after it; `TransportTest.ANodeSpeaksUnderItsIdOnlyOnceAMemberHasCalledIt` and the next.

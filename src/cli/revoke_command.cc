@@ -26,13 +26,13 @@ absl::Status Revoke(const ClusterChoice& choice, const std::string& name) {
     return BadInput("the cluster has no switch {}", name);
   }
   const absl::StatusOr<std::string> fingerprint = net::ReplaceSwitchKey(folder, name);
-  const auto stored = self->loop().Await<absl::StatusOr<store::TxnResult>>([&](auto done) {
-    self->store().Run({.then = {store::RevokeAllBut(name, fingerprint.value_or(""))}}, done);
+  const auto stored = self->loop().Await<absl::Status>([&](auto done) {
+    store::RevokeAllBut(self->store(), name, fingerprint.value_or(""), net::WallNow(), done);
   });
   if (!stored.ok()) {
     return absl::UnavailableError(
         fmt::format("the store did not confirm the revocation, so run this again: {}",
-                    std::string(stored.status().message())));
+                    std::string(stored.message())));
   }
   if (!fingerprint.ok()) {
     return Print(

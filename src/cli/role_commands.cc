@@ -56,9 +56,9 @@ absl::Status RunSwitch(deploy::ClusterFile cluster, uint32_t index) {
   return node::RunSwitch(std::move(cluster), index);
 }
 
-absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index) {
+absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index, const std::string& dir) {
   KeepFreedMemory();
-  return node::RunStream(cluster, index);
+  return node::RunStream(cluster, index, dir);
 }
 
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
@@ -79,8 +79,14 @@ CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string&
 
 void AddRoleCommands(CLI::App& program) {
   const auto options = std::make_shared<RoleOptions>();
-  AddRole(program, "planner", "Run one planner in the foreground", "0", options, node::RunPlanner);
-  AddRole(program, "stream", "Run one stream node in the foreground", "17", options, RunStream);
+  AddRole(program, "planner", "Run one planner in the foreground", "0", options,
+          [options](deploy::ClusterFile cluster, uint32_t index) {
+            return node::RunPlanner(std::move(cluster), index, options->cluster.dir);
+          });
+  AddRole(program, "stream", "Run one stream node in the foreground", "17", options,
+          [options](const deploy::ClusterFile& cluster, uint32_t index) {
+            return RunStream(cluster, index, options->cluster.dir);
+          });
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);
   CLI::App& etcd = AddRole(program, "etcd",
                            "Run one etcd member in the foreground, guarded against a stale disk",

@@ -28,7 +28,7 @@ void AddressCheck::Ask(const std::string& address, std::vector<uint32_t> stream_
       static_cast<Nanos>(kSightingPatience * std::max(context_.cluster.speed, 1.0));
   environment.After(patience, [this, address, number = round.number] {
     const auto open = rounds_.find(address);
-    if (open != rounds_.end() && open->second.number == number) Finish(address, "");
+    if (open != rounds_.end() && open->second.number == number) Finish(address);
   });
 }
 
@@ -36,14 +36,15 @@ void AddressCheck::Receive(protocol::NodeId from, const protocol::Sighting& sigh
   const auto open = rounds_.find(sighting.address);
   if (open == rounds_.end() || open->second.awaited.erase(from) == 0) return;
   Round& round = open->second;
-  round.heard = true;
-  round.hangs |= sighting.hangs;
-  if (!sighting.name.empty() || round.awaited.empty()) Finish(sighting.address, sighting.name);
+  if (!round.best || sighting.kind > round.best->kind) round.best = sighting;
+  if (sighting.kind == protocol::Sighting::Kind::kFound || round.awaited.empty())
+    Finish(sighting.address);
 }
 
-void AddressCheck::Finish(const std::string& address, const std::string& name) {
+void AddressCheck::Finish(const std::string& address) {
   const Round round = std::move(rounds_.extract(address).mapped());
-  const protocol::Sighting sighting{address, name, name.empty() && (round.hangs || !round.heard)};
+  const protocol::Sighting sighting =
+      round.best.value_or(protocol::Sighting{address, protocol::Sighting::Kind::kHangs});
   for (const Done& done : round.waiting) done(sighting);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ class AddressCheck {
 
   explicit AddressCheck(const Context& context) : context_(context) {}
 
-  // `done` gets the name that any of them heard. It is dropped if too many wait for that address.
+  // `done` gets the weightiest of their findings. It is dropped if too many wait for that address.
   // If none of them reports, the address counts as one that hangs.
   void Ask(const std::string& address, std::vector<uint32_t> stream_nodes, Done done);
 
@@ -28,12 +29,11 @@ class AddressCheck {
   struct Round {
     uint64_t number = 0;
     std::set<protocol::NodeId> awaited;
-    bool heard = false;
-    bool hangs = false;
+    std::optional<protocol::Sighting> best;
     std::vector<Done> waiting;
   };
 
-  void Finish(const std::string& address, const std::string& name);
+  void Finish(const std::string& address);
 
   const Context& context_;
   std::map<std::string, Round> rounds_;  // By address.

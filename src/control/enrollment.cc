@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "control/membership.h"
+#include "store/keys.h"
+#include "store/record.h"
 
 namespace needlepoint::control {
 namespace {
 
 constexpr Nanos kRefusalMemory = 3 * kSecond;
+constexpr std::string_view kContestedPrefix = "contested/";
 
 }  // namespace
 
@@ -43,14 +46,31 @@ void Enrollment::CheckName(protocol::NodeId from, NodeChange change) {
 
 void Enrollment::JudgeHolder(protocol::NodeId from, NodeChange change,
                              const protocol::Sighting& sighting) {
-  if (sighting.name != change.id && !sighting.hangs) {
-    change.vacated.value().insert(sighting.address);
-    return CheckName(from, std::move(change));
+  using enum protocol::Sighting::Kind;
+  if (sighting.kind == kHangs) {
+    return spdlog::warn(
+        "switch {} cannot join from {}: a process that may be that switch hangs at {}", change.id,
+        change.address, sighting.address);
   }
-  spdlog::warn("switch {} cannot join from {}: {} at {}", change.id, change.address,
-               sighting.hangs ? "a process that may be that switch hangs" : "it still answers",
-               sighting.address);
-  if (!sighting.hangs) context_.environment.Send(from, protocol::NameInUse{sighting.address});
+  const bool may_run = sighting.kind == kUnreachable || sighting.name == change.id;
+  const std::string key = std::string(kContestedPrefix) + change.id;
+  store::Txn txn{.conditions = {store::NoKeyIn({key})}};
+  if (may_run) txn.then = {store::Put(key, store::FormatRecord(nlohmann::json::object()))};
+  context_.store.Run(
+      std::move(txn), [=, this](const absl::StatusOr<store::TxnResult>& done) mutable {
+        if (!done.ok()) return;
+        if (done->succeeded && !may_run) {
+          change.vacated.value().insert(sighting.address);
+          return CheckName(from, std::move(change));
+        }
+        spdlog::warn("switch {} cannot join from {} without `node add`: {} at {}", change.id,
+                     change.address,
+                     !may_run ? "its name has been claimed twice, and the member is"
+                     : sighting.kind == kFound ? "it still answers"
+                                               : "it cannot be reached, but may still run",
+                     sighting.address);
+        context_.environment.Send(from, protocol::NameInUse{sighting.address});
+      });
 }
 
 void Enrollment::Queue(const NodeChange& change) {

@@ -9,8 +9,11 @@
 
 namespace needlepoint::control {
 
-// A switch takes a member's name only once that no longer answers at the member's address, and
-// takes a member's address only if it answers there itself.
+// A switch takes a member's name only if the member's address is found vacant, and takes a member's
+// address only if it answers there itself.
+//
+// Once a switch has been turned away, the store has `contested/<name>`, and only a request moves
+// that name. Otherwise the order of the next restart would decide who has it.
 class Enrollment {
  public:
   Enrollment(const Context& context, const LatestPlan& latest, Scheduler& scheduler)

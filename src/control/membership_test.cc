@@ -9,6 +9,7 @@ using allocate::Verdict;
 using protocol::Role;
 using testing::ElementsAre;
 using Kind = Verdict::Kind;
+using enum protocol::Sighting::Kind;
 
 class MembershipTest : public planner::PlannersTest {
  protected:
@@ -68,14 +69,42 @@ class MembershipTest : public planner::PlannersTest {
 TEST_F(MembershipTest, ANameIsNotTakenWhileItMayStillAnswer) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   for (const bool hangs : {false, true}) {
-    sightings_ = {{"h:1", hangs ? "" : "lon-1", hangs}};
+    sightings_ = {{"h:1", hangs ? kHangs : kFound, hangs ? "" : "lon-1"}};
     for (const bool returns : {false, true}) {
       Enroll({.id = "lon-1", .address = "h:2", .returns = returns});
       EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
       EXPECT_EQ(SaidNameIsInUse(), !hangs);
     }
   }
-  sightings_ = {{"h:1", "par-1"}};
+}
+
+TEST_F(MembershipTest, ANameIsTakenOnceAnotherSwitchAnswersWhereItHung) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  sightings_ = {{"h:1", kHangs}};
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  sightings_ = {{"h:1", kFound, "par-1"}};
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, ANameThatNoNodeCanReachIsMovedOnlyByRequest) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Node().Receive({}, protocol::Enroll{Role::kSwitch, "lon-1", "h:2"}, 0);
+  Node().Receive({Role::kPlanner, 0}, protocol::Sighting{"h:1", kUnreachable}, 0);
+  time_.RunFor(3 * kLength);
+  EXPECT_TRUE(SaidNameIsInUse());
+  Restart(0);
+  time_.RunFor(kLength);
+  Enroll({Role::kSwitch, "lon-1", "h:2"});  // Its host is back, and it is about to start.
+  EXPECT_TRUE(SaidNameIsInUse());
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  Apply({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, OneCallerThatIsCutOffDoesNotStopAMove) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  sightings_ = {{"h:1", kUnreachable}};
   Enroll({Role::kSwitch, "lon-1", "h:2"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
@@ -101,7 +130,7 @@ TEST_F(MembershipTest, OfTwoNewSwitchesWithOneNameTheFirstKeepsIt) {
 TEST_F(MembershipTest, ASwitchReplacesAnotherOnlyIfItIsFoundAtThatAddress) {
   Apply({Role::kSwitch, "lon-0", "h:1"});
   for (const std::string there : {"lon-0", ""}) {
-    sightings_ = {{"h:1", there}};
+    sightings_ = {{"h:1", there.empty() ? kVacant : kFound, there}};
     Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
     EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
   }
@@ -285,7 +314,7 @@ TEST_F(MembershipTest, OneRequestRenamesASwitch) {
 TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
   Apply({Role::kSwitch, "lon-0", "h:1", "lon"});
   ASSERT_TRUE(Submit({.drain = {"lon-0"}}).ok());
-  sightings_ = {{"h:1", "lon-1"}};
+  sightings_ = {{"h:1", kFound, "lon-1"}};
   Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
   EXPECT_EQ(Members().switches[2].terms[0].last + 1, Members().switches[3].terms[0].first);
@@ -295,9 +324,9 @@ TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
 
 TEST_F(MembershipTest, OnlyANewNameAtTheSameAddressReplacesASwitch) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
-  sightings_ = {{"h:1", "ams-1"}};
+  sightings_ = {{"h:1", kFound, "ams-1"}};
   Enroll({Role::kSwitch, "ams-1", "h:1", "", "lon-1"});
-  sightings_ = {{"h:1", "lon-2"}};
+  sightings_ = {{"h:1", kFound, "lon-2"}};
   Enroll({Role::kSwitch, "lon-2", "h:1", "", "fra-1"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
 }
@@ -324,7 +353,7 @@ TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
 TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
   Enroll({Role::kSwitch, "old", "h:2"});
   Apply({Role::kSwitch, "old", "h:1"});
-  sightings_ = {{"h:1", "lon-1"}};
+  sightings_ = {{"h:1", kFound, "lon-1"}};
   Enroll({Role::kSwitch, "lon-1", "h:1", "", "old"});
   EXPECT_EQ(SiteFor(""), "lon-1");
 }

@@ -316,6 +316,14 @@ bool IsRefused(const absl::Status& status) {
   return absl::EndsWith(status.message(), ErrorCode(asio::error::connection_refused).message());
 }
 
+bool IsDropped(const absl::Status& status) {
+  const std::array<ErrorCode, 4> drops = {asio::error::connection_reset, asio::error::broken_pipe,
+                                          asio::error::eof, asio::ssl::error::stream_truncated};
+  return std::ranges::any_of(drops, [&](const ErrorCode& drop) {
+    return absl::EndsWith(status.message(), drop.message());
+  });
+}
+
 absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,
                                                          const Address& address, Tls tls,
                                                          Handler handler) {

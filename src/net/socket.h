@@ -108,6 +108,8 @@ void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos ti
 
 // Whether a Dial failed because the host said that nothing listens there.
 bool IsRefused(const absl::Status& status);
+// Or that the peer took the call and then dropped it, as a process that ends does.
+bool IsDropped(const absl::Status& status);
 
 // Accepts connections until it is destroyed, and passes on those that finish their handshake.
 class Listener {

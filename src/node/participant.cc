@@ -5,7 +5,6 @@
 #include "base/process.h"
 #include "net/local_peer.h"
 #include "node/fixed_settings.h"
-#include "store/revocations.h"
 
 namespace needlepoint::node {
 namespace {
@@ -17,7 +16,6 @@ constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
 constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
 constexpr Nanos kOwnAddressPatience = 500 * kMillisecond;
 constexpr Nanos kOwnAddressPeriod = 5 * kSecond;
-constexpr Nanos kRevocationPeriod = kSecond;  // On the wall clock.
 
 std::string SwitchNameOf(const deploy::ClusterFile& cluster, NodeId node) {
   return node.role == Role::kSwitch ? cluster.switches.at(node.index).name : "";
@@ -103,13 +101,19 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
       vitals_{
           .incarnation = loop_.Random(), .pid = getpid(), .name = SwitchNameOf(cluster_, self)} {
   NameSwitchesAsInFile();
+  if (self.role == Role::kSwitch)
+    vitals_.address = cluster_.switches[self.index].address.ToString();
   if (self.role != Role::kStream && self.role != Role::kPlanner) return;
   relay_ =
       std::make_unique<store::PlanRelay>(store_, loop_, std::bind_front(&Participant::Learn, this));
   relay_->Start();
-  if (!FollowsRevocations(cluster_, self)) return;
-  store::FollowRevocations(store_, loop_, kRevocationPeriod,
-                           std::bind_front(&runtime::Transport::SetRevocations, &transport_));
+}
+
+void Participant::FollowRevocations(const std::filesystem::path& dir) {
+  if (!FollowsRevocations(cluster_, self_)) return;
+  revocations_ = std::make_unique<store::RevocationFollower>(
+      store_, loop_, dir / fmt::format("revoked-{}.json", cluster_.id),
+      std::bind_front(&runtime::Transport::SetRevocations, &transport_));
 }
 
 void Participant::NameSwitchesAsInFile() {

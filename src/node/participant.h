@@ -10,6 +10,7 @@
 #include "node/start_record.h"
 #include "runtime/transport.h"
 #include "store/plan_relay.h"
+#include "store/revocations.h"
 
 namespace needlepoint::node {
 
@@ -36,8 +37,11 @@ class Participant {
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(protocol::NodeId self);
-  // For a switch that asked to join: where a planner found its name in use. Empty if none has.
+  // For a switch that was turned away: the address of the member with its name. Otherwise empty.
   const std::string& namesake() const { return namesake_; }
+
+  // A planner or a stream node hears no switch's key without this. It keeps a file in `dir`.
+  void FollowRevocations(const std::filesystem::path& dir);
 
   // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
   void Learn(const plan::Members& members);
@@ -105,6 +109,7 @@ class Participant {
   etcd::EtcdStore store_;
   etcd::EtcdAdmin store_admin_;
   std::unique_ptr<store::PlanRelay> relay_;
+  std::unique_ptr<store::RevocationFollower> revocations_;
   runtime::Transport::Receiver receiver_;
   StartRecord start_;
   std::string namesake_;

@@ -92,10 +92,12 @@ class ReplayedPlanner : public runtime::Node {
 };
 
 // Changes `seat` if the plans give the node another id.
-absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat) {
+absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
+                         const std::filesystem::path& dir) {
   const uint32_t index = seat;
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
+  self->FollowRevocations(dir);
   WatchStreamSeat(*self, seat);
   self->ConnectToAll(Role::kSwitch);
   NP_ASSIGN_OR_RETURN(const runtime::Cluster cluster, self->AwaitCluster());
@@ -152,7 +154,8 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 
-absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index) {
+absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index,
+                       const std::filesystem::path& dir) {
   NP_ASSIGN_OR_RETURN(const net::Address address, FindStreamAddress(file, index));
   if (!file.credentials.empty())
     NP_RETURN_IF_ERROR(net::CheckNamesHost(file.credentials, address.host));
@@ -161,7 +164,7 @@ absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index) {
     std::ranges::replace(own.streams, address, net::Address{});
     own.streams.resize(std::max<size_t>(own.streams.size(), index + 1));
     own.streams[index] = address;
-    absl::Status ended = RunStreamAs(std::move(own), index);
+    absl::Status ended = RunStreamAs(std::move(own), index, dir);
     // After a restore, the plans may lack an address that only they gave. It then joins again.
     if (etcd::IsRestoredStore(ended) && std::ranges::count(file.streams, address) == 0) continue;
     if (!IsReseated(ended)) return ended;
@@ -169,9 +172,11 @@ absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index) {
   }
 }
 
-absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index) {
+absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
+                        const std::filesystem::path& dir) {
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
+  self->FollowRevocations(dir);
   const deploy::ClusterFile& own = self->cluster();
   NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
                       net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));

@@ -33,7 +33,7 @@ absl::Status AwaitClear(runtime::EventLoop& loop, const std::function<std::strin
   return absl::OkStatus();
 }
 
-// A switch that has met its namesake asks no more, or it would take the name when that restarts.
+// A switch that has been turned away asks no more.
 void SendToAnyPlanner(Participant& self, const protocol::Enroll& enroll) {
   if (!self.namesake().empty()) return;
   const auto index = static_cast<uint32_t>(self.loop().Random() % self.cluster().planners.size());
@@ -248,7 +248,8 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
     const std::optional<uint32_t> id = FindSeat(self, entry, plans);
     if (!id && !self.namesake().empty()) {
       return fmt::format(
-          "another switch {0} answers at {1}, so this one stays out. Give it a name of its own, or "
+          "switch {0} is at {1} and may still run, so this one stays out. Give it a name of its "
+          "own, or "
           "if it replaces that one, run `needlepoint node add switch {0} {2}`",
           entry.name, self.namesake(), entry.address.ToString());
     }

@@ -238,7 +238,7 @@ struct Enroll {
 
 // A planner's answer to a switch's Enroll. The switch stops asking.
 struct NameInUse {
-  std::string address;  // Where another process answers under that name.
+  std::string address;  // Where another process may run under that name.
 };
 
 // A planner asks its own process, or a stream node's, which switch answers at a member's address.
@@ -247,9 +247,16 @@ struct Seek {
   std::string address;
 };
 struct Sighting {
+  // Of several callers' findings, the last in this order counts.
+  enum class Kind : uint8_t {
+    kUnreachable,  // Nothing shows whether a switch runs there.
+    kVacant,       // The host refused the call, or what answered is no switch with that address.
+    kHangs,        // The call was taken and not answered, as by a paused process.
+    kFound,
+  };
   std::string address;
-  std::string name;    // Empty if none does.
-  bool hangs = false;  // The call was neither refused nor answered, as by a paused process.
+  Kind kind = Kind::kVacant;
+  std::string name;  // With kFound.
 };
 
 // In an unpaced replay, stream nodes keep virtual time, in steps that they all take together. Their
@@ -287,9 +294,10 @@ struct Vitals {
   int64_t packets = 0;
   std::vector<std::string> refusals;  // Of a scenario's changes, for a person.
   bool reaches_store = false;         // A planner's latest check found a member with a quorum.
-  std::string name;                   // A switch's.
   Nanos clock = 0;                    // Its host's.
   std::string time_problem;           // For a person; empty if there is none.
+  std::string name;                   // A switch's, as in its cluster file.
+  std::string address;                // Likewise.
 };
 
 using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,

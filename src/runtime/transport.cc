@@ -167,8 +167,10 @@ void Transport::DialIfDue(NodeId to, Peer& peer) {
   peer.dialing = true;
   peer.last_dial = now;
   peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
-  net::Dial(loop_.io(), options_.addresses.at(to), options_.tls, kDialTimeout,
-            [this, to](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+  const net::Address& address = options_.addresses.at(to);
+  net::Dial(loop_.io(), address, options_.tls, kDialTimeout,
+            [this, to, address](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              if (options_.addresses.at(to) != address) socket = absl::AbortedError("it has moved");
               Dialed(to, std::move(socket));
             });
 }

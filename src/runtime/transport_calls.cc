@@ -5,27 +5,33 @@
 namespace needlepoint::runtime {
 
 void Transport::Seek(const net::Address& address, std::function<void(protocol::Sighting)> done) {
+  using enum protocol::Sighting::Kind;
   const auto call = std::make_shared<std::weak_ptr<net::Connection>>();
   const auto pending = std::make_shared<decltype(done)>(std::move(done));
-  const auto finish = [=](const std::string& name, bool hangs = false) {
+  const auto finish = [=](protocol::Sighting::Kind kind, const std::string& name = "") {
     if (const auto connection = call->lock()) connection->Close();
     if (const auto report = std::exchange(*pending, nullptr))
-      report({address.ToString(), name, hangs});
+      report({address.ToString(), kind, name});
   };
-  const auto on_frame = [finish](net::Connection& /*via*/, std::string_view payload) {
+  // A switch listens on every interface, so one that has moved may answer at its old address too.
+  const auto on_frame = [=](net::Connection& via, std::string_view payload) {
     const auto message = wire::Decode<protocol::Message>(payload).value_or(protocol::Probe{});
     const auto* vitals = std::get_if<protocol::Vitals>(&message);
-    finish(vitals != nullptr ? vitals->name : "");
+    if (vitals == nullptr || vitals->address != address.ToString()) return finish(kVacant);
+    finish(kFound, via.switch_key() ? via.switch_key()->name : vitals->name);
   };
   const auto on_dialed = [=, this](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
-    if (!*pending || !socket.ok() || IsStranger(**socket, options_.self)) return finish("");
-    if (const auto key = (*socket)->PeerSwitchKey()) {
-      return finish(rights_.CheckKey(*key).ok() ? key->name : "");
-    }
+    if (net::IsDropped(socket.status())) return finish(kHangs);
+    if (!socket.ok()) return finish(net::IsRefused(socket.status()) ? kVacant : kUnreachable);
+    if (!*pending || IsStranger(**socket, options_.self)) return finish(kVacant);
+    const std::optional<net::SwitchKey> key = (*socket)->PeerSwitchKey();
+    if (key && key->name.empty()) return finish(kUnreachable);  // It is yet to be upgraded.
+    if (key && options_.awaits_revocations) return finish(kHangs);
+    if (key && !rights_.CheckKey(*key).ok()) return finish(kVacant);
+    // Any other node hangs up on a call that is meant for a switch.
+    const auto on_lost = [=](net::Connection& /*lost*/) { finish(key ? kHangs : kVacant); };
     const auto connection = std::make_shared<net::Connection>(
-        *std::move(socket),
-        net::Connection::Handlers{on_frame, [finish](net::Connection&) { finish(""); }},
-        net::kMaxMessageBytes);
+        *std::move(socket), net::Connection::Handlers{on_frame, on_lost}, net::kMaxMessageBytes);
     *call = connection;
     connection->Start();
     const Hello hello{
@@ -33,7 +39,7 @@ void Transport::Seek(const net::Address& address, std::function<void(protocol::S
     connection->Write(Frame(wire::Encode(hello)) +
                       Frame(wire::Encode(protocol::Message(protocol::Probe{}))));
   };
-  loop_.AfterWall(protocol::kSeekTimeout, [finish] { finish("", /*hangs=*/true); });
+  loop_.AfterWall(protocol::kSeekTimeout, [finish] { finish(kHangs); });
   net::Dial(loop_.io(), address, options_.tls, kDialTimeout, on_dialed);
 }
 

@@ -26,6 +26,7 @@ struct Endpoint {
       : transport(loop, std::move(options), [this](NodeId from, protocol::Message message, size_t) {
           last_sender = from;
           received.push_back(std::move(message));
+          if (vitals) loop.Send(from, *vitals);
         }) {}
 
   void RunSlice() {
@@ -36,6 +37,7 @@ struct Endpoint {
 
   bool of_another_user = false;
   NodeId last_sender;
+  std::optional<protocol::Vitals> vitals;  // Its answer to every message.
   EventLoop loop;
   Transport transport;
   std::vector<protocol::Message> received;
@@ -375,21 +377,37 @@ TEST_F(TransportTest, HearsNoSwitchUntilItKnowsWhichKeysAreGood) {
 }
 
 TEST_F(TransportTest, FindsWhichSwitchAnswersAtAnAddress) {
+  using enum protocol::Sighting::Kind;
   const auto stream = Start(kStream, Credentials("ours"));
-  EXPECT_FALSE(Seek(*stream, *stream).hangs);
+  EXPECT_EQ(Seek(*stream, *stream).kind, kVacant);
   const auto node = Start(kSwitch, SwitchCredentials("ours", "z"));
+  node->vitals = {.name = "claimed", .address = addresses_[kSwitch].ToString()};
   EXPECT_EQ(Seek(*stream, *node).name, "z");
-  EXPECT_TRUE(Seek(*stream, *stream).hangs);  // The switch's loop does not run.
+  EXPECT_EQ(Seek(*stream, *stream).kind, kHangs);  // The switch's loop does not run.
   stream->transport.SetRevocations({{"z", ""}});
-  EXPECT_EQ(Seek(*stream, *node).name, "");
+  EXPECT_EQ(Seek(*stream, *node).kind, kVacant);
 }
 
 TEST_F(TransportTest, AsksASwitchWithoutAKeyForItsName) {
   const auto node = Start(kSwitch);
-  node->loop.Every(kSlice, [&] {
-    if (!node->received.empty()) node->loop.Send(node->last_sender, protocol::Vitals{.name = "z"});
-  });
+  node->vitals = {.name = "z", .address = addresses_[kSwitch].ToString()};
   EXPECT_EQ(Seek(*Start(kStream), *node).name, "z");
+  node->vitals->address = "elsewhere:1";
+  EXPECT_EQ(Seek(*Start(kStream), *node).kind, protocol::Sighting::Kind::kVacant);
+}
+
+TEST_F(TransportTest, AFailedHandshakeDoesNotShowThatASwitchHasGone) {
+  EXPECT_EQ(
+      Seek(*Start(kStream, Credentials("ours")), *Start(kSwitch, SwitchCredentials("theirs"))).kind,
+      protocol::Sighting::Kind::kUnreachable);
+}
+
+TEST_F(TransportTest, ADialThatIsUnderWayWhenANodeMovesIsNotUsed) {
+  const auto stream = Start(kStream);
+  const auto former = Start(kSwitch);
+  stream->transport.Connect(kSwitch);
+  stream->transport.SetAddress(kSwitch, {"127.0.0.1", *ports_.Reserve()});
+  EXPECT_FALSE(Reaches(*stream, *former, kSwitch, kTriesOfStranger));
 }
 
 TEST_F(TransportTest, ChecksThatTheCertificateNamesTheHost) {

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <ranges>
+
 #include "base/file.h"
 #include "cli/command.h"
 #include "packet/timeline.h"
@@ -14,7 +17,7 @@ struct GenOptions {
 };
 
 // Only traces/ marks a folder as earlier output, and its captures are checked when they are
-// replaced. Any other queries.npq or config.toml may be the user's own work.
+// replaced. Any other queries.npq, customers.csv or config.toml may be the user's own work.
 absl::Status CheckNothingIsLost(const GenOptions& options, const traffic::Scenario& scenario) {
   const std::filesystem::path folder = options.out;
   if (!options.queries_only && is_directory(folder / "traces")) return absl::OkStatus();
@@ -23,6 +26,10 @@ absl::Status CheckNothingIsLost(const GenOptions& options, const traffic::Scenar
     return BadInput("{} is not this scenario's; move it, or pick another folder", path.string());
   };
   NP_RETURN_IF_ERROR(check(folder / "queries.npq", scenario.Queries().text));
+  if (const auto path = folder / "customers.csv"; exists(path)) {
+    const std::string table = scenario.CustomersTable();
+    if (!table.empty()) NP_RETURN_IF_ERROR(check(path, table));
+  }
   if (options.queries_only) return absl::OkStatus();
   return check(folder / "config.toml", FormatConfig(scenario.config()));
 }
@@ -37,10 +44,12 @@ absl::Status Gen(const GenOptions& options) {
   fmt::print(stderr, "Wrote {}. Switches: {}; windows: {}.\n", options.out,
              traffic.topology.switches.size(), CountWindows(traffic.timeline));
   const auto [first, last] = traffic.timeline.stretches.front();
-  for (Window window = first; window <= last; ++window) {
-    if (scenario->ChangesAt(window).empty()) continue;
+  const auto windows = std::views::iota(first, last + 1);
+  if (std::ranges::any_of(windows, [&](Window w) { return !scenario->ChangesAt(w).empty(); })) {
     fmt::print(stderr, "queries.npq has the first window's queries; later changes are left out.\n");
-    break;
+  }
+  if (std::ranges::any_of(windows, [&](Window w) { return !scenario->OutagesIn(w).empty(); })) {
+    fmt::print(stderr, "The captures have every packet; the outages are left out.\n");
   }
   return absl::OkStatus();
 }
@@ -60,7 +69,7 @@ void AddGenCommand(CLI::App& program) {
   command.add_option("--out", options->out, "The folder for the files")
       ->type_name("DIR")
       ->required();
-  command.add_flag("--queries-only", options->queries_only, "Write only queries.npq");
+  command.add_flag("--queries-only", options->queries_only, "Write only queries.npq and its table");
   command.add_option("--windows", options->changes.windows, "Replaces the number of windows")
       ->type_name("N");
   command.add_option("--seed", options->changes.seed, "Replaces the seed")->type_name("N");

@@ -28,6 +28,24 @@ int HostBits(const Prefix& prefix) { return std::min(32, (prefix.v6 ? 64 : 32) -
 
 }  // namespace
 
+bool CanSurge(Kind kind) { return kind == Kind::kSynFlood || kind == Kind::kUdpAmplification; }
+
+uint32_t ValuePerPacket(Kind kind) { return kind == Kind::kSynFlood ? 1 : kLargePacketBytes; }
+
+std::vector<Packet> TypicalPackets(Kind kind, const Prefix& victim) {
+  std::vector<Packet> packets;
+  if (kind == Kind::kSynFlood) {
+    for (const uint16_t port : {kHttpPort, kHttpsPort}) {
+      packets.push_back(MakeTcp({victim, victim, EphemeralPort(0), port}, kSyn));
+    }
+    return packets;
+  }
+  for (const uint16_t port : kAmplifierPorts) {
+    packets.push_back(MakeDatagram({victim, victim, port, EphemeralPort(0)}, kLargePayloadBytes));
+  }
+  return packets;
+}
+
 AttackPackets::AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key,
                              std::span<const double> weights)
     : kind_(kind),

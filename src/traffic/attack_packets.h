@@ -12,11 +12,20 @@
 
 namespace needlepoint::traffic {
 
+// Whether an attack of this kind can have many victims.
+bool CanSurge(Kind kind);
+
+// What each packet adds to the leading count or sum of a kind that CanSurge.
+uint32_t ValuePerPacket(Kind kind);
+
+// One of each form that such an attack sends to the victim.
+std::vector<Packet> TypicalPackets(Kind kind, const Prefix& victim);
+
 class AttackPackets {
  public:
   // `value` is what the query's leading count or sum is to reach in a window. The victims are
   // addresses, except for a superspreader (the prefixes that it sweeps) and carpet bombing (a net).
-  // Only a SYN flood may have several addresses, which share it by `weights`, or else evenly.
+  // A kind that CanSurge may have several addresses, which share it by `weights`, or else evenly.
   AttackPackets(Kind kind, double value, std::vector<Prefix> victims, uint64_t key,
                 std::span<const double> weights = {});
 

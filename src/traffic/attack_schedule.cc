@@ -2,40 +2,20 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
-#include <set>
 
 #include "traffic/applications.h"
+#include "traffic/surge.h"
 
 namespace needlepoint::traffic {
 namespace {
 
-constexpr int64_t kOneIn = 5;  // Attacks that are pulses, and attacks that are spread.
+constexpr int64_t kOneIn = kPulseOneIn;  // And as many attacks are spread.
 constexpr size_t kMaxRecentAttacks = 1'024;
 constexpr size_t kCandidateVictims = 256;
 constexpr double kLatestAbruptStart = 0.9;  // Of a window; its packets need some time.
-constexpr double kSurgeSiteShare = 2.0 / 3;
 
 // An attack takes more switches if it would add more than this to a mean switch's load.
 constexpr double kMostAddedLoad = 0.5;
-
-class AttackStream final : public Stream {
- public:
-  // Holds the attack's packets `first`, `first + step` and so on.
-  AttackStream(Extent extent, const AttackPackets& packets, int64_t window, uint64_t first,
-               uint64_t step)
-      : Stream(extent), packets_(packets), window_(window), first_(first), step_(step) {}
-
-  void Write(uint64_t first, uint64_t end, Placer& placer) override {
-    packets_.Write(first_ + first * step_, step_, end - first, window_, placer);
-  }
-
- private:
-  const AttackPackets& packets_;
-  int64_t window_;
-  uint64_t first_;
-  uint64_t step_;
-};
 
 // Exactly one number in each run of kOneIn.
 bool IsPicked(uint64_t key, int64_t number) {
@@ -48,32 +28,7 @@ bool NeedsQuietVictim(Kind kind) {
          kind == Kind::kSlowConnections || kind == Kind::kSuddenlyPopular;
 }
 
-std::vector<uint32_t> AllSwitches(const Network& network) {
-  std::vector<uint32_t> switches(network.topology.switches.size());
-  std::iota(switches.begin(), switches.end(), 0);
-  return switches;
-}
-
-Nanos ToNanos(double seconds) { return std::llround(seconds * kSecond); }
-
 }  // namespace
-
-std::unique_ptr<Stream> PlannedAttack::StreamFor(const Network& network,
-                                                 const LaneWindow& where) const {
-  const auto entry = std::ranges::find(switches, where.switch_index);
-  if (entry == switches.end()) return nullptr;
-  const Nanos length = network.settings.config.window_length;
-  const auto fraction = [&](Nanos time) {
-    return std::clamp(static_cast<double>(time - where.window * length) / length, 0.0, 1.0);
-  };
-  Stream::Extent extent = {.start = fraction(summary.start), .end = fraction(summary.end)};
-  const double part = summary.abrupt && extent.start > 0 ? 1 : extent.end - extent.start;
-  const auto total = static_cast<uint64_t>(std::ceil(part * packets.per_window()));
-  const uint64_t step = switches.size() * network.Lanes();
-  const uint64_t first = where.lane * switches.size() + (entry - switches.begin());
-  extent.packets = (total + step - 1 - first) / step;
-  return std::make_unique<AttackStream>(extent, packets, where.window, first, step);
-}
 
 AttackSchedule::AttackSchedule(const Network& network, const QuerySet& query_set)
     : network_(network), query_set_(query_set) {
@@ -85,79 +40,33 @@ AttackSchedule::AttackSchedule(const Network& network, const QuerySet& query_set
         std::make_shared<PlannedAttack>(Plan(query_set.Listed(listed.query), listed.multiple,
                                              timing, listed.spread, listed.victim, random)));
   }
-  if (network.settings.surge.windows > 0) AddSurge();
-}
-
-// With replacements it is two series of waves, each with half of the nets, that change in turn.
-void AttackSchedule::AddSurge() {
-  const Settings& settings = network_.settings;
-  const SurgeSettings& surge = settings.surge;
-  Random random(Key(settings.seed, Topic::kSurge));
-  std::vector<uint32_t> nets = network_.destinations.NetsIn({});
-  random.Shuffle(nets);
-  const size_t at_once = std::min<size_t>(nets.size(), surge.prefixes);
-  std::set<uint32_t> sites;
-  while (sites.size() < std::min<size_t>(surge.sites, network_.topology.sites.size())) {
-    sites.insert(random.Below(network_.topology.sites.size()));
-  }
-
-  const Nanos length = settings.config.window_length;
-  const Nanos start = surge.start_window * length + ToNanos(surge.delay_seconds);
-  const Nanos end = start + surge.windows * length;
-  if (surge.replace_seconds == 0) {
-    return AddSurgeWave(std::span(nets).first(at_once), 1, {start, end}, sites, random);
-  }
-  const Nanos period = ToNanos(surge.replace_seconds);
-  const size_t half = at_once / 2;
-  for (Nanos from = start - period; from < end; from += period) {
-    AddSurgeWave(std::span(nets).first(half), 0.5,
-                 {std::max(from, start), std::min(from + 2 * period, end)}, sites, random);
-    std::ranges::rotate(nets, nets.begin() + half);
+  for (PlannedAttack& flood : PlanSurge(network)) {
+    fixed_.push_back(std::make_shared<PlannedAttack>(std::move(flood)));
   }
 }
 
-// Two floods of the same victims: one at the chosen sites, and one at all the others.
-void AttackSchedule::AddSurgeWave(std::span<const uint32_t> nets, double share,
-                                  const Timing& timing, const std::set<uint32_t>& sites,
-                                  Random& random) {
-  const Settings& settings = network_.settings;
-  std::vector<Prefix> victims;
-  for (const uint32_t net : nets) {
-    for (uint32_t host = 0; host < settings.surge.hosts; ++host) {
-      victims.push_back(network_.destinations.Address({net, host}));
-    }
-  }
-  std::ranges::sort(victims);
-  std::vector<double> weights(settings.surge.rate_spread > 1 ? victims.size() : 0);
-  for (double& weight : weights) weight = random.LogUniform(1, settings.surge.rate_spread);
-  const double shares =
-      weights.empty() ? victims.size() : std::reduce(weights.begin(), weights.end());
+size_t AttackSchedule::Targets() const {
+  return query_set_.kinds().size() + network_.settings.listed_limits.size();
+}
 
-  std::vector<uint32_t> inside;
-  std::vector<uint32_t> outside;
-  for (const uint32_t i : AllSwitches(network_)) {
-    (sites.contains(network_.topology.switches[i].site) ? inside : outside).push_back(i);
-  }
-
-  const double syns = share * (settings.surge.factor - 1) * kSynShare * settings.PacketsPerWindow();
-  const Attack summary = {.kind = "surge",
-                          .multiple = settings.surge.factor,
-                          .start = timing.start,
-                          .end = timing.end,
-                          .victims = victims,
-                          .packets_per_victim = syns / shares};
-  const auto add = [&](const Attack& attack, double part, const std::vector<uint32_t>& switches) {
-    fixed_.push_back(std::make_shared<PlannedAttack>(PlannedAttack{
-        attack, AttackPackets(Kind::kSynFlood, part * syns, victims, random.Bits(), weights),
-        switches}));
-  };
-  add(summary, outside.empty() ? 1 : kSurgeSiteShare, inside);
-  if (!outside.empty())
-    add({.start = summary.start, .end = summary.end}, 1 - kSurgeSiteShare, outside);
+std::optional<uint32_t> AttackSchedule::LimitOf(int64_t number) const {
+  const size_t turn = number % Targets();
+  if (turn < query_set_.kinds().size()) return std::nullopt;
+  return turn - query_set_.kinds().size();
 }
 
 Kind AttackSchedule::KindOf(int64_t number) const {
-  return query_set_.kinds()[number % query_set_.kinds().size()];
+  if (const auto limit = LimitOf(number)) return network_.settings.listed_limits[*limit].kind;
+  return query_set_.kinds()[number % Targets()];
+}
+
+DrawnQuery AttackSchedule::TargetOf(int64_t number, const Timing& timing, Random& random) const {
+  if (const auto limit = LimitOf(number)) {
+    const uint32_t customer = random.Below(network_.destinations.customers().size());
+    return query_set_.Limit(*limit, {customer, random.Chance(kIpv6Share)});
+  }
+  const Nanos length = network_.settings.config.window_length;
+  return query_set_.DrawTarget(KindOf(number), timing.start / length, timing.end / length, random);
 }
 
 AttackSchedule::Timing AttackSchedule::TimingOf(int64_t number) const {
@@ -166,10 +75,18 @@ AttackSchedule::Timing AttackSchedule::TimingOf(int64_t number) const {
   const uint64_t key = Key(settings.seed, Topic::kAttackTiming);
   const Nanos start = ToNanos(number * 60 / settings.attacks.per_minute) +
                       static_cast<Nanos>(ToUnit(Key(key, number)) * length);
-  if (!IsPicked(Key(key, -1), number)) return {start, start + ToNanos(settings.attacks.seconds)};
-  // The telnet query fires only in the window after the guesses.
-  const int64_t windows = KindOf(number) == Kind::kTelnetPayload ? 2 : 1;
-  return {start, (start / length + windows) * length, true};
+  if (IsPicked(Key(key, -1), number)) {
+    // The telnet query fires only in the window after the guesses.
+    const int64_t windows = KindOf(number) == Kind::kTelnetPayload ? 2 : 1;
+    return {start, (start / length + windows) * length, true};
+  }
+  // Steps of the golden ratio give even a short run its shares. Pulses take no part in them.
+  const AttackSettings& attacks = settings.attacks;
+  const double place = ToUnit(Key(key, -2) + number * kGoldenRatio) * (kOneIn - 1) / kOneIn;
+  if (place < attacks.long_share) return {start, start + ToNanos(attacks.long_seconds)};
+  const Nanos ramp =
+      place < attacks.long_share + attacks.ramp_share ? ToNanos(attacks.ramp_seconds) : 0;
+  return {start, start + ramp + ToNanos(attacks.seconds), false, ramp};
 }
 
 // Half are unused addresses, and half are existing hosts.
@@ -220,10 +137,11 @@ PlannedAttack AttackSchedule::Plan(const DrawnQuery& query, double multiple, con
                     .start = timing.start,
                     .end = timing.end,
                     .spread = spread,
-                    .victims = victims};
+                    .victims = victims,
+                    .ramp = timing.ramp};
   if (packets.source()) summary.sources = {*packets.source()};
   // A host that gains its sources over two windows is not suddenly popular.
-  summary.abrupt = timing.pulse || query.kind == Kind::kSuddenlyPopular;
+  summary.abrupt = timing.pulse || (query.kind == Kind::kSuddenlyPopular && timing.ramp == 0);
   if (const Nanos length = settings.config.window_length; summary.abrupt) {
     summary.start -= std::max<Nanos>(0, summary.start % length - kLatestAbruptStart * length);
   }
@@ -235,12 +153,10 @@ std::shared_ptr<const PlannedAttack> AttackSchedule::Drawn(int64_t number) const
   if (const auto found = recent_.find(number); found != recent_.end()) return found->second;
   if (recent_.size() == kMaxRecentAttacks) recent_.clear();
   const Settings& settings = network_.settings;
-  const Nanos length = settings.config.window_length;
   const uint64_t key = Key(settings.seed, Topic::kAttack);
   Random random(Key(key, number));
   const Timing timing = TimingOf(number);
-  const DrawnQuery query =
-      query_set_.DrawTarget(KindOf(number), timing.start / length, timing.end / length, random);
+  const DrawnQuery query = TargetOf(number, timing, random);
   const double multiple =
       random.LogUniform(settings.attacks.min_multiple, settings.attacks.max_multiple);
   return recent_[number] = std::make_shared<PlannedAttack>(
@@ -257,9 +173,9 @@ AttackSchedule::Attacks AttackSchedule::In(int64_t window) const {
   for (const auto& attack : fixed_) {
     if (overlaps(attack->summary.start, attack->summary.end)) attacks.push_back(attack);
   }
-  if (window < 0 || settings.attacks.per_minute == 0 || query_set_.kinds().empty()) return attacks;
+  if (window < 0 || settings.attacks.per_minute == 0 || Targets() == 0) return attacks;
   const double per_second = settings.attacks.per_minute / 60;
-  const double since = (window - 2) * settings.WindowSeconds() - settings.attacks.seconds;
+  const double since = (window - 2) * settings.WindowSeconds() - settings.LongestAttackSeconds();
   const auto last = static_cast<int64_t>((window + 1) * settings.WindowSeconds() * per_second);
   for (auto number = std::max<int64_t>(0, since * per_second); number <= last; ++number) {
     const Timing timing = TimingOf(number);

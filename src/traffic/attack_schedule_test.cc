@@ -1,11 +1,14 @@
 #include "traffic/attack_schedule.h"
 
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "base/time_format.h"
 #include "reference/evaluator.h"
 #include "traffic/test_scenario.h"
 
@@ -188,6 +191,63 @@ TEST(Attacks, HostileSurgeStartsLateIsUnevenAndMoves) {
   std::ranges::sort(rates);
   EXPECT_NEAR(rates.back() / rates.front(), 30, 5);
   EXPECT_NEAR(rates[80] / rates.front(), std::sqrt(30), 1.5);
+}
+
+TEST(Attacks, SomeLastMinutesOrRampUp) {
+  const auto scenario = ParseScenario("base = 'small-customers.toml'", {.windows = 1'000});
+  const Window first = FirstWindow(scenario->traffic());
+  std::map<Nanos, Attack> attacks;
+  for (Window window = first; window < first + 1'000; ++window) {
+    for (const Attack& attack : scenario->AttacksIn(window)) attacks[attack.start] = attack;
+  }
+  std::map<Nanos, int> by_seconds;
+  for (const auto& [start, attack] : attacks) {
+    ++by_seconds[(attack.end - start) / kSecond];
+    const Window last = std::min(first + 999, WindowOf(attack.end - 1, 3 * kSecond));
+    EXPECT_EQ(std::ranges::count(scenario->AttacksIn(last), start, &Attack::start), 1);
+    EXPECT_EQ(attack.ramp, attack.end - start == 90 * kSecond ? 60 * kSecond : 0);
+  }
+  EXPECT_EQ(attacks.size(), 300);
+  EXPECT_NEAR(by_seconds[180], 30, 5);
+  EXPECT_NEAR(by_seconds[90], 30, 5);
+}
+
+// Each attack's packets come to its multiple of the limit in the table's row for its victim.
+TEST(Attacks, RampUpToTheirCustomersLimit) {
+  const auto scenario = ParseScenario(R"(
+    windows = 12
+    network = {packets_per_second = 1_000, customers = 50, customer_prefixes = 200}
+    attacks = {per_minute = 20, seconds = 9, ramp_share = 0.8, ramp_seconds = 18, min_multiple = 9}
+    limit = [{name = "syn", kind = "new_tcp_connections"}])");
+  const std::vector<std::string> lines =
+      absl::StrSplit(scenario->CustomersTable(), '\n', absl::SkipEmpty());
+  EXPECT_EQ(lines[0], "prefix,customer,syn_limit");
+  EXPECT_EQ(lines.size(), 1 + 200);
+  const auto limit_of = [&](const Prefix& victim) {
+    for (const std::string& line : lines | std::views::drop(1)) {
+      const std::vector<std::string> cells = absl::StrSplit(line, ',');
+      if (ParsePrefix(cells[0])->Contains(victim)) return std::stod(cells[2]);
+    }
+    return 0.0;
+  };
+  const Traffic traffic = scenario->traffic();
+  int rising = 0;
+  for (Window window = FirstWindow(traffic); traffic.timeline.Contains(window); ++window) {
+    std::map<Prefix, double> syns;
+    ForEachPacket(traffic, window, [&](const PacketBatch& batch, uint32_t i) {
+      syns[batch.packets[i].Address(Field::kNetDst)] += IsSyn(batch.packets[i]);
+    });
+    for (const Attack& attack : scenario->AttacksIn(window)) {
+      const double age = ToSeconds(window * 3 * kSecond - attack.start);
+      if (attack.ramp == 0 || age < 0 || age > 24) continue;
+      const double strength = std::min(1.0, (age + 1.5) / 18);
+      rising += strength < 1;
+      EXPECT_EQ(attack.query, "syn");
+      EXPECT_NEAR(syns[attack.victims[0]], strength * attack.multiple * limit_of(attack.victims[0]),
+                  5);
+    }
+  }
+  EXPECT_GT(rising, 20);
 }
 
 TEST(Attacks, ProbesGoToRandomPortsInTrainingToo) {

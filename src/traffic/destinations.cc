@@ -18,7 +18,7 @@ Destinations::Destinations(uint64_t seed, const NetworkSettings& settings)
       law_(groups_ * kRows, settings.rank_offset) {
   const uint32_t nets = groups_ * kNetsPerGroup;
   const auto ipv6_nets = static_cast<uint32_t>(std::lround(nets * kIpv6Share));
-  customers_ = DrawCustomers(seed, settings.customers, settings.nested_customers, nets - ipv6_nets);
+  customers_ = DrawCustomers(seed, settings, nets - ipv6_nets);
   Random random(Key(seed, Topic::kDestinations));
   nets_.reserve(nets);
   PlaceNets(false, nets - ipv6_nets, random);

@@ -16,7 +16,10 @@ namespace {
 
 constexpr uint32_t kShufflePrime = 7'919;  // Larger than a batch, so coprime with any size of one.
 static_assert(kShufflePrime > PacketBatch::kCapacity);
-static_assert(2 * kMaxAttacksAtOnce + 32 < PacketBatch::kCapacity / 2);
+// A window holds up to three waves of a surge, in two IP versions, each with a stream for each
+// burst.
+constexpr int kMaxSurgeStreams = 3 * 2 * (kMaxBurstsPerWindow + 1);
+static_assert(2 * kMaxAttacksAtOnce + kMaxSurgeStreams + 32 < PacketBatch::kCapacity * 3 / 4);
 
 // What the lanes of a switch have in common. Thread-safe.
 class SwitchTables {
@@ -54,7 +57,9 @@ class SlicedWindow {
         maker_(world.network, *popularity_, tables.homes(), where.switch_index),
         attacks_(world.attacks.In(where.window)),
         streams_(BenignStreams(world.network, maker_, where)) {
-    for (const auto& attack : attacks_) streams_.push_back(attack->StreamFor(world.network, where));
+    for (const auto& attack : attacks_) {
+      std::ranges::move(attack->StreamsFor(world.network, where), std::back_inserter(streams_));
+    }
     std::erase_if(streams_, [](const auto& s) { return !s || s->extent().packets == 0; });
     double peak = 0;  // Packets a window, were all streams to run at once.
     for (const auto& stream : streams_) peak += Rate(stream->extent());

@@ -6,6 +6,8 @@
 #include <map>
 #include <numeric>
 
+#include "base/parallel.h"
+
 namespace needlepoint::traffic {
 namespace {
 
@@ -113,6 +115,35 @@ DrawnQuery QuerySet::Listed(uint32_t index) const {
   return {
       listed.name, listed.kind, listed.scope,
       listed.threshold > 0 ? listed.threshold : AlertThreshold(listed.kind, listed.scope, random)};
+}
+
+DrawnQuery QuerySet::Limit(uint32_t index, const Scope& scope) const {
+  const ListedLimit& limit = network_.settings.listed_limits[index];
+  Random random(Key(network_.settings.seed, Topic::kLimit, HashBytes(limit.name),
+                    scope.customer.value_or(-1), scope.v6));
+  return {limit.name, limit.kind, scope, AlertThreshold(limit.kind, scope, random)};
+}
+
+std::string QuerySet::CustomersTable() const {
+  const std::vector<ListedLimit>& limits = network_.settings.listed_limits;
+  if (limits.empty()) return "";
+  std::string header = "prefix,customer";
+  for (const ListedLimit& limit : limits) header += fmt::format(",{}_limit", limit.name);
+  std::vector<std::string> rows(network_.destinations.customers().size());
+  NP_CHECK(ParallelFor(rows.size(), CoreCount(), [&](size_t customer, size_t) {
+             for (const bool v6 : {false, true}) {
+               const Scope scope = {customer, v6};
+               std::vector<int64_t> values;
+               for (uint32_t i = 0; i < limits.size(); ++i)
+                 values.push_back(Limit(i, scope).threshold);
+               for (const Prefix& prefix : network_.destinations.Prefixes(scope)) {
+                 rows[customer] += fmt::format("{},customer_{},{}\n", FormatPrefix(prefix),
+                                               customer + 1, fmt::join(values, ","));
+               }
+             }
+             return absl::OkStatus();
+           }).ok());
+  return fmt::format("{}\n{}", header, fmt::join(rows, ""));
 }
 
 std::vector<DrawnQuery> QuerySet::Initial() const {

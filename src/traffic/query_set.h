@@ -38,6 +38,10 @@ class QuerySet {
   // changed until `last`.
   DrawnQuery DrawTarget(Kind kind, int64_t first, int64_t last, Random& random) const;
 
+  // The query that looks up a limit, as it is for one customer.
+  DrawnQuery Limit(uint32_t index, const Scope& scope) const;
+  std::string CustomersTable() const;
+
   // With the constants that they use.
   std::string Source(const std::vector<DrawnQuery>& queries) const;
 

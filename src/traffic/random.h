@@ -32,6 +32,9 @@ enum class Topic : uint8_t {
   kListedAttack,
   kSurge,
   kSample,
+  kBursts,
+  kOutage,
+  kLimit,
 };
 
 template <typename... Parts>

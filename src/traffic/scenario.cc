@@ -41,7 +41,7 @@ class GeneratedScenario final : public Scenario {
   }
 
   TrafficSample SampleTraining(uint64_t max_packets) const override {
-    return traffic::SampleTraining(world_->network, max_packets);
+    return traffic::SampleTraining(*world_, max_packets);
   }
 
   query::SourceFile Queries() const override {
@@ -50,6 +50,8 @@ class GeneratedScenario final : public Scenario {
                                       more.text + (more.file_text.empty() ? "" : "\n") +
                                       more.file_text};
   }
+
+  std::string CustomersTable() const override { return world_->query_set.CustomersTable(); }
 
   std::vector<QueryChange> ChangesAt(Window window) const override {
     if (!Holds(window)) return {};
@@ -68,6 +70,17 @@ class GeneratedScenario final : public Scenario {
     }
     return attacks;
   }
+
+  bool HasOutages() const override {
+    return settings().SwitchesDown() > 0 || !settings().listed_outages.empty();
+  }
+
+  std::vector<Outage> OutagesIn(Window window) const override {
+    if (!Holds(window)) return {};
+    return world_->outages.In(window);
+  }
+
+  absl::Status CheckOutages() const { return world_->outages.CheckNames(); }
 
  private:
   const Settings& settings() const { return world_->network.settings; }
@@ -113,7 +126,11 @@ absl::StatusOr<std::shared_ptr<const Scenario>> Generate(absl::StatusOr<Settings
       settings.windows < 1 || (settings.windows > most && settings.windows != kNever)) {
     return BadInput("{}: the number of windows must be from 1 to {}", path, most);
   }
-  return std::make_shared<const GeneratedScenario>(std::move(settings), path);
+  auto scenario = std::make_shared<const GeneratedScenario>(std::move(settings), path);
+  if (const absl::Status named = scenario->CheckOutages(); !named.ok()) {
+    return BadInput("{}: {}", path, std::string(named.message()));
+  }
+  return scenario;
 }
 
 }  // namespace

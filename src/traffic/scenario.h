@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "packet/source.h"
 #include "query/compile.h"
+#include "traffic/attack.h"
 
 namespace needlepoint::traffic {
 
@@ -19,17 +20,11 @@ struct QueryChange {
   std::string text;  // Self-contained source of the new or replaced query; empty removes it.
 };
 
-struct Attack {
-  std::string kind;     // A stock query's name, or "surge".
-  std::string query;    // The one that it is sized against; empty for the surge.
-  double multiple = 0;  // Of that query's threshold, over a whole window.
-  Nanos start = 0;
-  Nanos end = 0;
-  bool spread = false;          // Evenly over all switches.
-  std::vector<Prefix> sources;  // Empty if spoofed or many.
-  std::vector<Prefix> victims;
-  bool abrupt = false;            // Its first window has the packets of a whole one.
-  double packets_per_victim = 0;  // Of the surge: the fewest, in a whole window.
+// Whole windows in which a switch answers nobody. Its packets still belong to the true results.
+struct Outage {
+  std::string switch_name;
+  Timeline::Stretch windows;
+  bool keeps_counting = false;  // It is only cut off. Otherwise it is down, and loses all it held.
 };
 
 struct ScenarioOptions {
@@ -57,7 +52,7 @@ class Scenario {
   // The packets a second that each switch is expected to see in the window, attacks included.
   virtual std::vector<double> LoadsIn(Window window) const = 0;
 
-  // These keep the scenario alive. Training is the windows before the first, without attacks.
+  // These keep the scenario alive. Training is the windows before the first.
   virtual Traffic traffic() const = 0;
   virtual Traffic training() const = 0;
 
@@ -67,11 +62,18 @@ class Scenario {
   // The queries that run from the first window.
   virtual query::SourceFile Queries() const = 0;
 
+  // As CSV: each prefix, its customer and that customer's limits. Empty if there are no limits.
+  virtual std::string CustomersTable() const = 0;
+
   // Those that start in the window, in order.
   virtual std::vector<QueryChange> ChangesAt(Window window) const = 0;
 
   // Those with packets in the window.
   virtual std::vector<Attack> AttacksIn(Window window) const = 0;
+
+  virtual bool HasOutages() const = 0;
+  // Those that hold the window. One switch may have several.
+  virtual std::vector<Outage> OutagesIn(Window window) const = 0;
 };
 
 }  // namespace needlepoint::traffic

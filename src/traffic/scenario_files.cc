@@ -67,6 +67,9 @@ absl::Status WriteScenarioQueries(const Scenario& scenario, const fs::path& fold
   const query::SourceFile queries = scenario.Queries();
   NP_RETURN_IF_ERROR(query::Compile({queries}).status());
   NP_RETURN_IF_ERROR(MakeFolder(folder));
+  if (const std::string table = scenario.CustomersTable(); !table.empty()) {
+    NP_RETURN_IF_ERROR(ReplaceFile(folder / "customers.csv", table));
+  }
   return ReplaceFile(folder / "queries.npq", queries.text);
 }
 

@@ -12,7 +12,7 @@ namespace needlepoint::traffic {
 // hold anything else, since a replay would take it for one more switch.
 absl::Status WriteScenarioFiles(const Scenario& scenario, const std::filesystem::path& folder);
 
-// Only queries.npq.
+// Only queries.npq, and customers.csv if the scenario has that table.
 absl::Status WriteScenarioQueries(const Scenario& scenario, const std::filesystem::path& folder);
 
 }  // namespace needlepoint::traffic

@@ -186,6 +186,8 @@ TEST(Scenario, WorksAtTheEdgesOfItsSettings) {
        {"switches = 1, packets_per_second = 1",
         "switches = 300, destinations = 1000, sources = 1000",
         "customers = 1000, nested_customers = 100, destinations = 1000", "customers = 0, drift = 0",
+        "customers = 20_000, nested_customers = 100, customer_prefixes = 180_000",
+        "customers = 560, nested_customers = 100, customer_prefixes = 5_040",
         "customers = 2, nested_customers = 1, destinations = 20_000_000, rank_offset = 1",
         "rank_offset = 1e12, drift = 1, interleaved_flows = 1"}) {
     const auto scenario = ParseScenario(fmt::format(
@@ -224,6 +226,21 @@ TEST(Scenario, RefusesBadSettings) {
       {"network.nested_customers = 9", "at most half"},
       {"attacks.per_minute = 6", "need drawn queries"},
       {"queries.count = 9\nattacks.per_minute = 999", "would overlap"},
+      {"[[query]]\nname = 'a'", "`kind` is missing"},
+      {"[[limit]]\nkind = 'syn_flood'\n[[query]]\nkind = 'syn_flood'\n", "a second query"},
+      {"network.customers = 0\n[[limit]]\nkind = 'syn_flood'", "needs `customers`"},
+      {"network.customer_prefixes = 19", "from 2 to 9 times"},
+      {"network.customer_prefixes = 91", "from 2 to 9 times"},
+      {"attacks = {long_share = 0.5, ramp_share = 0.4}", "the rest are pulses"},
+      {"surge.kind = 'port_scan'", "syn_flood or udp_amplification"},
+      {"surge = {prefixes = 2, ipv6_share = 0.1}", "without a net"},
+      {"surge.burst_seconds = 0.01", "at least 1/10 of a window"},
+      {"surge.min_gap_seconds = 9", "exceeds `max_gap_seconds`"},
+      {"training_windows = 0\nsurge.training_share = 0.1", "needs `training_windows`"},
+      {"network.switches = 1\noutages.share = 0.1", "at most half of the switches"},
+      {"outages = {share = 0.1, seconds = 1}", "a window or more"},
+      {"[[outage]]\nof = 'rack'", "`of` must be"},
+      {"[[outage]]\nof = 'site'\nname = 'switch-1'", "`switch-1`, which is no site"},
       {"first_window = 9_000_000_000", "the first window must be"},
   };
   for (const auto& [text, message] : cases) {

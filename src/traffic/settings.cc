@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
 #include <limits>
 #include <variant>
@@ -11,6 +12,7 @@
 #include "base/file.h"
 #include "config/toml_values.h"
 #include "query/limits.h"
+#include "traffic/conflicts.h"
 
 namespace needlepoint::traffic {
 namespace {
@@ -18,8 +20,9 @@ namespace {
 constexpr int kMaxBaseDepth = 8;
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
 constexpr int64_t kMaxQueries = query::kMaxQueries;
-constexpr int64_t kMaxCustomers = 1'000;
-constexpr int64_t kMaxWindows = 100'000;  // Before or in a surge, or in training.
+constexpr int64_t kMaxCustomers = 20'000;
+constexpr int64_t kMaxNestedCustomers = 100;  // Each takes a whole /12 for its host.
+constexpr int64_t kMaxWindows = 100'000;      // Before or in a surge, or in training.
 constexpr double kMaxSeconds = 1e7;
 constexpr double kMaxMultiple = 1'000;
 constexpr double kMaxProbeShare = 0.2;  // Only about a quarter of all SYNs are single packets.
@@ -29,16 +32,31 @@ using Real = Ranged<double>;
 
 struct Entry {
   std::string_view key;
-  std::variant<Whole, Real, bool*, std::string*> target;
+  std::variant<Whole, Real, bool*, std::string*, Kind*> target;
 };
 using Entries = std::vector<Entry>;
+
+absl::Status ReadEntry(const toml::node& node, std::string_view key, const auto& target) {
+  return ReadValue(node, key, target);
+}
+
+absl::Status ReadEntry(const toml::node& node, std::string_view key, Kind* kind) {
+  std::string name;
+  NP_RETURN_IF_ERROR(ReadValue(node, key, &name));
+  std::vector<std::string> names;
+  for (uint32_t i = 0; i < kKinds; ++i) names.emplace_back(Describe(static_cast<Kind>(i)).name);
+  const auto found = std::ranges::find(names, name);
+  if (found == names.end()) return UnknownNameAt(node.source(), "kind", name, names);
+  *kind = static_cast<Kind>(found - names.begin());
+  return absl::OkStatus();
+}
 
 absl::Status ReadKnown(const toml::table& table, const Entries& entries) {
   for (const Entry& entry : entries) {
     const toml::node* node = table.get(entry.key);
     if (node == nullptr) continue;
     NP_RETURN_IF_ERROR(std::visit(
-        [&](const auto& target) { return ReadValue(*node, entry.key, target); }, entry.target));
+        [&](const auto& target) { return ReadEntry(*node, entry.key, target); }, entry.target));
   }
   return absl::OkStatus();
 }
@@ -75,7 +93,8 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings, std::str
         {"rank_offset", Real{&n.rank_offset, 1, 1e12}},
         {"drift", Real{&n.drift, 0, 1}},
         {"customers", Whole{&n.customers, 0, kMaxCustomers}},
-        {"nested_customers", Whole{&n.nested_customers, 0, kMaxCustomers / 10}},
+        {"nested_customers", Whole{&n.nested_customers, 0, kMaxNestedCustomers}},
+        {"customer_prefixes", Whole{&n.customer_prefixes, 0, kMaxInteger}},
         {"interleaved_flows", Whole{&n.interleaved_flows, 1, 10'000'000}},
         {"probe_share", Real{&n.probe_share, 0, kMaxProbeShare}}}},
       {"queries",
@@ -90,9 +109,14 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings, std::str
        {{"per_minute", Real{&a.per_minute, 0, 1'000}},
         {"seconds", Real{&a.seconds, 0.01, kMaxSeconds}},
         {"min_multiple", Real{&a.min_multiple, 0.01, kMaxMultiple}},
-        {"max_multiple", Real{&a.max_multiple, 0.01, kMaxMultiple}}}},
+        {"max_multiple", Real{&a.max_multiple, 0.01, kMaxMultiple}},
+        {"long_share", Real{&a.long_share, 0, 1}},
+        {"long_seconds", Real{&a.long_seconds, 0.01, kMaxSeconds}},
+        {"ramp_share", Real{&a.ramp_share, 0, 1}},
+        {"ramp_seconds", Real{&a.ramp_seconds, 0.01, kMaxSeconds}}}},
       {"surge",
-       {{"start_window", Whole{&s.start_window, 0, kMaxWindows}},
+       {{"kind", &s.kind},
+        {"start_window", Whole{&s.start_window, 0, kMaxWindows}},
         {"windows", Whole{&s.windows, 0, kMaxWindows}},
         {"factor", Real{&s.factor, 1, kMaxMultiple}},
         {"prefixes", Whole{&s.prefixes, 1, 10'000}},
@@ -100,36 +124,50 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings, std::str
         {"sites", Whole{&s.sites, 1, 10'000}},
         {"delay_seconds", Real{&s.delay_seconds, 0, kMaxSeconds}},
         {"rate_spread", Real{&s.rate_spread, 1, kMaxMultiple}},
-        {"replace_seconds", Real{&s.replace_seconds, 0, kMaxSeconds}}}},
+        {"replace_seconds", Real{&s.replace_seconds, 0, kMaxSeconds}},
+        {"ipv6_share", Real{&s.ipv6_share, 0, 1}},
+        {"site_share", Real{&s.site_share, 0.01, 1}},
+        {"burst_seconds", Real{&s.burst_seconds, 0, kMaxSeconds}},
+        {"min_gap_seconds", Real{&s.min_gap_seconds, 0.001, kMaxSeconds}},
+        {"max_gap_seconds", Real{&s.max_gap_seconds, 0.001, kMaxSeconds}},
+        {"times", Whole{&s.times, 1, kMaxSurgeTimes}},
+        {"pause_windows", Whole{&s.pause_windows, 1, kMaxWindows}},
+        {"training_share", Real{&s.training_share, 0, 1}}}},
+      {"outages",
+       {{"share", Real{&settings.outages.share, 0, 0.5}},
+        {"seconds", Real{&settings.outages.seconds, 0.01, kMaxSeconds}}}},
   };
+}
+
+// Of a [[query]] or a [[limit]]. Gives it its default name, if it has none.
+absl::Status CheckQuery(const toml::node& node, const Settings& settings, Kind kind, bool v6,
+                        std::string& name) {
+  if (!node.as_table()->contains("kind")) return ErrorAt(node.source(), "`kind` is missing");
+  if (name.empty()) name = fmt::format("{}{}", Describe(kind).name, v6 ? "_v6" : "");
+  const auto is_word = [](char c) { return absl::ascii_isalnum(c) || c == '_'; };
+  if (absl::ascii_isdigit(name[0]) || !std::ranges::all_of(name, is_word)) {
+    return ErrorAt(node.source(),
+                   "`name` must be letters, digits and _, and not start with a digit");
+  }
+  if (std::ranges::count(settings.listed_queries, name, &ListedQuery::name) > 0 ||
+      std::ranges::count(settings.listed_limits, name, &ListedLimit::name) > 0) {
+    return ErrorAt(node.source(),
+                   fmt::format("a second query is called `{}`; give it a `name`", name));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ReadQuery(const toml::node& node, Settings& settings) {
   ListedQuery query;
-  std::string kind;
   int64_t customer = 0;
   NP_RETURN_IF_ERROR(ReadTable(node, "[query]",
                                {{"name", &query.name},
-                                {"kind", &kind},
+                                {"kind", &query.kind},
                                 {"customer", Whole{&customer, 0, settings.network.customers}},
                                 {"ipv6", &query.scope.v6},
                                 {"threshold", Whole{&query.threshold, 1, 1'000'000'000'000}}}));
-  std::vector<std::string> kinds;
-  for (uint32_t i = 0; i < kKinds; ++i) kinds.emplace_back(Describe(static_cast<Kind>(i)).name);
-  const auto found = std::ranges::find(kinds, kind);
-  if (found == kinds.end()) return UnknownNameAt(node.source(), "kind", kind, kinds);
-  query.kind = static_cast<Kind>(found - kinds.begin());
   if (customer > 0) query.scope.customer = customer - 1;
-  if (query.name.empty()) query.name = kind + (query.scope.v6 ? "_v6" : "");
-  const auto is_word = [](char c) { return absl::ascii_isalnum(c) || c == '_'; };
-  if (absl::ascii_isdigit(query.name[0]) || !std::ranges::all_of(query.name, is_word)) {
-    return ErrorAt(node.source(),
-                   "`name` must be letters, digits and _, and not start with a digit");
-  }
-  if (std::ranges::count(settings.listed_queries, query.name, &ListedQuery::name) > 0) {
-    return ErrorAt(node.source(),
-                   fmt::format("a second query is called `{}`; give it a `name`", query.name));
-  }
+  NP_RETURN_IF_ERROR(CheckQuery(node, settings, query.kind, query.scope.v6, query.name));
   settings.listed_queries.push_back(query);
   return absl::OkStatus();
 }
@@ -169,6 +207,31 @@ absl::Status ReadAttack(const toml::node& node, Settings& settings) {
   return absl::OkStatus();
 }
 
+absl::Status ReadLimit(const toml::node& node, Settings& settings) {
+  ListedLimit limit;
+  NP_RETURN_IF_ERROR(ReadTable(node, "[limit]", {{"name", &limit.name}, {"kind", &limit.kind}}));
+  NP_RETURN_IF_ERROR(CheckQuery(node, settings, limit.kind, false, limit.name));
+  settings.listed_limits.push_back(limit);
+  return absl::OkStatus();
+}
+
+absl::Status ReadOutage(const toml::node& node, Settings& settings) {
+  ListedOutage outage;
+  std::string of = "switch";
+  NP_RETURN_IF_ERROR(ReadTable(node, "[outage]",
+                               {{"of", &of},
+                                {"name", &outage.name},
+                                {"start_window", Whole{&outage.start_window, 0, kMaxWindows}},
+                                {"windows", Whole{&outage.windows, 1, kMaxWindows}},
+                                {"keeps_counting", &outage.keeps_counting}}));
+  outage.of_site = of == "site";
+  if (!outage.of_site && of != "switch") {
+    return ErrorAt(node.source(), R"(`of` must be "switch" or "site")");
+  }
+  settings.listed_outages.push_back(outage);
+  return absl::OkStatus();
+}
+
 absl::Status ReadList(const toml::table& root, std::string_view name,
                       absl::Status (*read)(const toml::node&, Settings&), Settings& settings) {
   const toml::node* node = root.get(name);
@@ -200,7 +263,7 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
   std::string query_file;
   const auto tables = Tables(settings, query_file);
   std::vector<std::string> own = Keys(top);
-  own.insert(own.end(), {"base", "query", "attack"});
+  own.insert(own.end(), {"base", "query", "attack", "limit", "outage"});
   for (const auto& table : tables) own.push_back(table.first);
   // This checks the size and the syntax, so that the parse below cannot throw.
   NP_RETURN_IF_ERROR(ParseConfig(text, path, {}, own).status());
@@ -226,46 +289,22 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
                         ReadBeside(path, query_file, *root.at_path("queries.file").node()));
   }
   NP_RETURN_IF_ERROR(ReadList(root, "query", ReadQuery, settings));
+  NP_RETURN_IF_ERROR(ReadList(root, "limit", ReadLimit, settings));
+  NP_RETURN_IF_ERROR(ReadList(root, "outage", ReadOutage, settings));
   return ReadList(root, "attack", ReadAttack, settings);
 }
 
-// Of settings that limit each other, and may come from different files.
-std::string FindConflict(const Settings& settings) {
-  const NetworkSettings& network = settings.network;
-  const AttackSettings& attacks = settings.attacks;
-  if (2 * network.nested_customers > network.customers) {
-    return "`nested_customers` may be at most half of `customers`";
-  }
-  if (4 * network.rare_packets_per_second > network.packets_per_second) {
-    return "`rare_packets_per_second` may be at most a quarter of `packets_per_second`";
-  }
-  for (const ListedQuery& query : settings.listed_queries) {
-    if (query.scope.customer >= network.customers) {
-      return fmt::format("query `{}` is for a customer past `customers`", query.name);
-    }
-  }
-  if (attacks.min_multiple > attacks.max_multiple) return "`min_multiple` exceeds `max_multiple`";
-  if (settings.queries.count == 0 && attacks.per_minute + settings.queries.changes_per_minute > 0) {
-    return "drawn attacks and changes need drawn queries: set `count` under [queries]";
-  }
-  if (attacks.per_minute / 60 * (attacks.seconds + 3 * settings.WindowSeconds()) >=
-      kMaxAttacksAtOnce) {
-    return fmt::format("more than {} attacks would overlap: lower `per_minute` or `seconds`",
-                       kMaxAttacksAtOnce);
-  }
-  if (const SurgeSettings& surge = settings.surge;
-      surge.replace_seconds > 0 &&
-      (surge.prefixes < 2 || surge.replace_seconds < settings.WindowSeconds() ||
-       surge.windows * settings.WindowSeconds() > kMaxSurgeReplacements * surge.replace_seconds)) {
-    return fmt::format(
-        "`replace_seconds` needs two `prefixes` or more, and must be at least a window "
-        "and 1/{} of the surge",
-        kMaxSurgeReplacements);
-  }
-  return "";
+}  // namespace
+
+int64_t Settings::SwitchesDown() const {
+  constexpr double kRoundingError = 1e-9;
+  return static_cast<int64_t>(std::ceil(outages.share * network.switches - kRoundingError));
 }
 
-}  // namespace
+double Settings::LongestAttackSeconds() const {
+  return std::max(attacks.seconds + (attacks.ramp_share > 0 ? attacks.ramp_seconds : 0),
+                  attacks.long_share > 0 ? attacks.long_seconds : 0);
+}
 
 absl::StatusOr<Settings> ParseSettings(std::string_view text, const std::string& path) {
   Settings settings;

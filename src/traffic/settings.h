@@ -17,6 +17,10 @@ inline constexpr Nanos kLatestTime = 4'000'000'000 * kSecond;    // Captures can
 inline constexpr int kMaxAttacksAtOnce = 100;
 
 inline constexpr int kMaxSurgeReplacements = 100;
+inline constexpr int kMaxSurgeTimes = 100;
+inline constexpr int kMaxBurstsPerWindow = 10;
+
+inline constexpr int64_t kPulseOneIn = 5;  // Of drawn attacks.
 
 struct NetworkSettings {
   int64_t switches = 4;
@@ -29,6 +33,7 @@ struct NetworkSettings {
   double drift = 0.3;
   int64_t customers = 10;
   int64_t nested_customers = 0;
+  int64_t customer_prefixes = 0;  // Of all customers, in both IP versions; 0 leaves it to chance.
   int64_t interleaved_flows = 100'000;
   double probe_share = 0;  // Of SYNs: single packets to random ports.
 };
@@ -48,9 +53,14 @@ struct AttackSettings {
   double seconds = 30;
   double min_multiple = 1.2;
   double max_multiple = 20;
+  double long_share = 0;
+  double long_seconds = 180;
+  double ramp_share = 0;
+  double ramp_seconds = 60;  // Before its `seconds` at full strength.
 };
 
 struct SurgeSettings {
+  Kind kind = Kind::kSynFlood;
   int64_t start_window = 5;  // Counted from the first.
   int64_t windows = 0;
   double factor = 50;
@@ -60,6 +70,19 @@ struct SurgeSettings {
   double delay_seconds = 0;    // From the start of `start_window`.
   double rate_spread = 1;      // The highest rate that a victim may get, over the lowest.
   double replace_seconds = 0;  // How often half of the nets are replaced; 0 is never.
+  double ipv6_share = 0;
+  double site_share = 2.0 / 3;
+  double burst_seconds = 0;  // 0: it never lets up.
+  double min_gap_seconds = 0.2;
+  double max_gap_seconds = 3;
+  int64_t times = 1;
+  int64_t pause_windows = 3;  // Between those times.
+  double training_share = 0;  // Of its packets and nets, for one in the last training window.
+};
+
+struct OutageSettings {
+  double share = 0;  // Of the switches, rounded up.
+  double seconds = 60;
 };
 
 // The destinations that a query watches.
@@ -84,6 +107,20 @@ struct ListedAttack {
   std::optional<Prefix> victim;
 };
 
+// A column of the customers' table: each customer's own threshold for a kind of query.
+struct ListedLimit {
+  std::string name;  // Of the query that looks it up.
+  Kind kind = Kind::kNewTcpConnections;
+};
+
+struct ListedOutage {
+  bool of_site = false;  // Or of one switch.
+  std::string name;      // Empty: drawn.
+  int64_t start_window = 0;
+  int64_t windows = 10;
+  bool keeps_counting = false;
+};
+
 struct Settings {
   Config config;
   int64_t seed = 1;
@@ -94,11 +131,16 @@ struct Settings {
   QuerySettings queries;
   AttackSettings attacks;
   SurgeSettings surge;
+  OutageSettings outages;
   std::vector<ListedQuery> listed_queries;
   std::vector<ListedAttack> listed_attacks;
+  std::vector<ListedLimit> listed_limits;
+  std::vector<ListedOutage> listed_outages;
 
   double WindowSeconds() const { return static_cast<double>(config.window_length) / kSecond; }
   double PacketsPerWindow() const { return network.packets_per_second * WindowSeconds(); }
+  int64_t SwitchesDown() const;         // At any time, by `outages`.
+  double LongestAttackSeconds() const;  // Of the drawn ones.
 };
 
 // `path` names the text in errors, and a `base` file is looked for beside it.

@@ -15,14 +15,16 @@
 namespace needlepoint::traffic {
 namespace {
 
-const Network& Kestrel() {
-  static const Network network(Must(LoadSettings(ShippedPath("kestrel-calm"))));
-  return network;
+const World& KestrelWorld() {
+  static const World world(Must(LoadSettings(ShippedPath("kestrel-calm"))));
+  return world;
 }
+
+const Network& Kestrel() { return KestrelWorld().network; }
 
 // Of the last training window of the full-size network.
 const TrafficSample& Sample() {
-  static const TrafficSample sample = SampleTraining(Kestrel(), 1'000'000);
+  static const TrafficSample sample = SampleTraining(KestrelWorld(), 1'000'000);
   return sample;
 }
 

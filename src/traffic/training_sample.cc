@@ -10,15 +10,17 @@ namespace {
 
 class Sampler {
  public:
-  Sampler(const Network& network, double fraction, uint64_t max_packets)
-      : network_(network),
+  Sampler(const World& world, double fraction, uint64_t max_packets)
+      : network_(world.network),
+        attacks_(world.attacks),
         fraction_(fraction),
         log_miss_(std::log1p(-fraction)),
         room_(max_packets),
-        random_(Key(network.settings.seed, Topic::kSample)) {}
+        random_(Key(network_.settings.seed, Topic::kSample)) {}
 
   void AddWindow(int64_t window) {
     const Popularity popularity(network_.settings, network_.destinations, window);
+    const AttackSchedule::Attacks attacks = attacks_.In(window);
     for (uint32_t i = 0; i < network_.topology.switches.size(); ++i) {
       const HomeDestinations homes(network_.ingress, network_.destinations, i);
       const FlowMaker maker(network_, popularity, homes, i);
@@ -26,6 +28,11 @@ class Sampler {
       for (uint32_t lane = 0; lane < network_.Lanes(); ++lane) {
         for (const auto& stream : BenignStreams(network_, maker, {i, lane, window})) {
           AddStream(*stream, network_.settings.first_window + window);
+        }
+        for (const auto& attack : attacks) {
+          for (const auto& stream : attack->StreamsFor(network_, {i, lane, window})) {
+            AddStream(*stream, network_.settings.first_window + window);
+          }
         }
       }
     }
@@ -52,7 +59,7 @@ class Sampler {
 
   void AddStream(Stream& stream, Window window) {
     const Nanos length = network_.settings.config.window_length;
-    const uint64_t packets = stream.extent().packets;
+    const auto [packets, start, end] = stream.extent();
     std::vector<uint64_t> taken;
     for (uint64_t i = DrawGap(); i < packets && room_ > 0;) {
       if (sample_.batches.back()->Full()) StartBatch(sample_.batches.back()->switch_index);
@@ -60,8 +67,8 @@ class Sampler {
       const uint32_t first = batch.size;
       for (taken.clear(); i < packets && room_ > 0 && !batch.Full(); i += 1 + DrawGap(), --room_) {
         taken.push_back(i);
-        batch.Add(window * length + static_cast<Nanos>(static_cast<double>(i) / packets * length),
-                  {}, {});
+        const double time = start + (end - start) * (static_cast<double>(i) / packets);
+        batch.Add(window * length + static_cast<Nanos>(time * length), {}, {});
       }
       Placer placer(batch, first, 1);
       stream.WriteScattered(taken, placer);
@@ -69,6 +76,7 @@ class Sampler {
   }
 
   const Network& network_;
+  const AttackSchedule& attacks_;
   double fraction_;
   double log_miss_;
   uint64_t room_;
@@ -78,14 +86,18 @@ class Sampler {
 
 }  // namespace
 
-TrafficSample SampleTraining(const Network& network, uint64_t max_packets) {
-  const Settings& settings = network.settings;
+TrafficSample SampleTraining(const World& world, uint64_t max_packets) {
+  const Settings& settings = world.network.settings;
   if (settings.training_windows == 0 || max_packets == 0) return {};
   // Chance and rounding move the count; aim low enough that the limit is hardly ever met.
   const double aim = std::max(0.5 * max_packets, max_packets - 5 * std::sqrt(max_packets));
-  const double windows =
-      std::min<double>(aim / settings.PacketsPerWindow(), settings.training_windows);
-  Sampler sampler(network, std::min(1.0, windows), max_packets);
+  double busiest = settings.PacketsPerWindow();  // Only the last window can hold an attack.
+  for (const auto& attack : world.attacks.In(-1)) {
+    busiest +=
+        attack->summary.PartIn(-1, settings.config.window_length) * attack->packets.per_window();
+  }
+  const double windows = std::min<double>(aim / busiest, settings.training_windows);
+  Sampler sampler(world, std::min(1.0, windows), max_packets);
   for (int64_t back = std::max<int64_t>(1, windows); back > 0; --back) sampler.AddWindow(-back);
   return std::move(sampler).Finish();
 }

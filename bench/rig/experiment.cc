@@ -26,6 +26,7 @@ class Runner {
 
   absl::StatusOr<ordered_json> Run() {
     for (const Fault& fault : experiment_.faults) NP_RETURN_IF_ERROR(cluster_.Schedule(fault));
+    NP_RETURN_IF_ERROR(ScheduleOutages());
     NP_ASSIGN_OR_RETURN(const bool kept, cache_.DropIfStale(network_, experiment_.threads));
     if (!kept) spdlog::warn("the cached windows are not what the switches count now");
     NP_RETURN_IF_ERROR(StartPlans());
@@ -39,6 +40,23 @@ class Runner {
 
  private:
   Nanos StartOf(Window window) const { return window * inputs_.config.window_length; }
+
+  // A switch that was down starts again while it is still cut off, so that it counts all of the
+  // next window.
+  absl::Status ScheduleOutages() {
+    for (Window window = first_; window <= last_; ++window) {
+      for (const auto& [name, windows, keeps_counting] : inputs_.scenario->OutagesIn(window)) {
+        if (windows.first != window) continue;
+        const Nanos at = StartOf(window - first_);
+        const Nanos lasts = StartOf(windows.last + 1 - window);
+        NP_RETURN_IF_ERROR(cluster_.Schedule({Fault::Kind::kCut, name, at, lasts}));
+        if (keeps_counting) continue;
+        NP_RETURN_IF_ERROR(
+            cluster_.Schedule({Fault::Kind::kKill, name, at, lasts - StartOf(1) / 2}));
+      }
+    }
+    return absl::OkStatus();
+  }
 
   // Of all that decides the plans, but for the planner's code and what the stream nodes report.
   uint64_t HashPlanInputs() const {

@@ -52,6 +52,21 @@ TEST(Experiment, OtherPacketsUnderTheSameProgramEmptyTheCache) {
   EXPECT_EQ(scenario.Run().Counted(), kAll);
 }
 
+TEST(Experiment, PlaysTheScenariosOutages) {
+  TestScenario scenario;
+  scenario.Write("outage = [{name = 'switch-2', start_window = 2, windows = 1}]\n");
+  std::istringstream lines(scenario.Run().results);
+  std::map<Window, int> lacking;
+  for (std::string line; std::getline(lines, line);) {
+    lacking[nlohmann::json::parse(line)["window"]] += line.find("switch-2") != std::string::npos;
+  }
+  const Window first = lacking.begin()->first;
+  EXPECT_EQ(lacking[first], 0);
+  EXPECT_GT(lacking[first + 2], 10);
+  EXPECT_LE(lacking[first + 3], 2);  // Only the queries that use `previous`.
+  EXPECT_EQ(lacking[first + 4], 0);
+}
+
 TEST(Experiment, OtherChangesOrSettingsArePlannedAnew) {
   TestScenario scenario;
   scenario.Run();

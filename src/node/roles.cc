@@ -11,6 +11,7 @@
 #include "live/live_source.h"
 #include "net/credentials.h"
 #include "node/change_player.h"
+#include "node/failing_switch.h"
 #include "node/first_plan.h"
 #include "node/node_watch.h"
 #include "node/participant.h"
@@ -39,6 +40,13 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
   inputs.first_window = timeline.AtOrAfter(0);
   inputs.windows = CountWindows(timeline);
   return deploy::LoadScenario(inputs);
+}
+
+// Null unless the inputs are a scenario with outages.
+absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadOutages(
+    const deploy::InputOptions& inputs, const Timeline& timeline) {
+  NP_ASSIGN_OR_RETURN(auto scenario, LoadPlacedScenario(inputs, timeline));
+  return scenario && scenario->HasOutages() ? scenario : nullptr;
 }
 
 // The batches' switch and site do not matter: the data plane knows its own.
@@ -106,6 +114,12 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
   self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
   if (cluster.unpaced) {
     stream::ReplayHost host(cluster, index, self->loop(), self->store());
+    NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, cluster.timeline));
+    if (outages) {
+      host.SetUnreachable([&](uint32_t at, Nanos from, Nanos to) {
+        return IsUnreachable(*outages, cluster.topology.switches.at(at).name, from, to);
+      });
+    }
     return Serve(*self, host);
   }
   stream::StreamNode node(cluster, index, self->loop(), self->store());
@@ -141,6 +155,16 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   }
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
   cluster.topology = seat.topology;
+  WatchSeat(*self, entry, seat.id, plans);
+  if (entry.capture.empty() && entry.interface.empty()) {
+    NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, timeline));
+    if (outages) {
+      if (plane) return BadInput("a scenario's outages need switches that count their own packets");
+      FailingSwitch node(cluster, seat.id, self->loop(), plans, *outages,
+                         static_cast<int>(threads));
+      return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
+    }
+  }
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), open, std::move(plane));
   if (!entry.interface.empty()) node.WatchClock(switches::RawNow);
@@ -150,7 +174,6 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
       if (!node.status().ok()) self->loop().Stop(node.status());
     });
   }
-  WatchSeat(*self, entry, seat.id, plans);
   return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 

@@ -89,10 +89,13 @@ void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
     stepped_.mail.push_back({to.index, std::move(*peer)});
   } else if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     const Nanos answered = std::max(Now() + timing_.one_way, timing_.Close(pull->window));
+    // A switch begins a window, and so may go down, `one_way` early: see ReplayClock.
+    if (unreachable_(to.index, Now() + timing_.one_way, answered + 2 * timing_.one_way)) return;
     const SharedEvent arrival = Schedule(answered + timing_.one_way - Now(), "a switch");
     const uint64_t id = pull->id;
     Launch(flights_[id] = {to, std::move(*pull), answered, arrival});
-  } else {
+  } else if (const Nanos arrives = Now() + timing_.one_way;
+             to.role != protocol::Role::kSwitch || !unreachable_(to.index, arrives, arrives)) {
     real_.Send(to, std::move(message));
   }
 }

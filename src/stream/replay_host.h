@@ -19,6 +19,12 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   ReplayHost(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& real,
              store::Store& store, RunFactory make_run = fetch::QueryRun::Create);
 
+  // Whether a switch is out of reach at any moment between two virtual times.
+  using Unreachable = std::function<bool(uint32_t switch_index, Nanos from, Nanos to)>;
+  // Messages to and from such a switch are lost. A switch cannot see to that itself, as it does not
+  // know the virtual time.
+  void SetUnreachable(Unreachable unreachable) { unreachable_ = std::move(unreachable); }
+
   void Start() override;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
@@ -64,6 +70,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   const Topology topology_;
   runtime::Environment& real_;
   store::Store& store_;
+  Unreachable unreachable_ = [](uint32_t, Nanos, Nanos) { return false; };
   Nanos elapsed_ = 0;  // Timers go by this.
   Nanos skipped_;      // What the clock is ahead of that.
   std::multimap<Nanos, SharedEvent> events_;

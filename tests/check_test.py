@@ -51,6 +51,16 @@ class CheckTest(unittest.TestCase):
         status, score = self.check("--truth", self.truth)
         self.assertEqual((status, score["refused"], score["worst_query"]), (3, 1, name))
 
+    def test_a_switch_is_healthy_unless_it_is_said_to_be_down(self):
+        result = self.results[0]
+        entry = {"keys": {}, "reason": "switch_missing", "bounds": {}, "switches": ["switch-1"]}
+        result.update(status="degraded", affected=[entry])
+        keys = ("results_naming_healthy_switch", "windows_with_switch_missing")
+        down = ["--down", f"switch-1:{result['window']}:{result['window']}"]
+        for options, expected in (([], [1, 0]), (down, [0, 1])):
+            status, score = self.check("--truth", self.truth, "--baseline", self.truth, *options)
+            self.assertEqual((status, [score[key] for key in keys]), (0, expected))
+
     def test_one_truth_serves_a_run_that_started_at_any_window(self):
         start = ["--first-window", self.results[0]["window"] + 1000]
         shifted = needlepoint("reference", *INPUTS, *start).stdout
@@ -80,6 +90,10 @@ class CheckTest(unittest.TestCase):
             (["reference", *INPUTS, "--shard", "4/4"], "--shard"),
             (["check", self.folder / "absent", *INPUTS], "absent"),
             (["check", self.truth, *INPUTS, "--truth", os.devnull], "no result could be checked"),
+            (["check", self.truth, *INPUTS, "--down", "switch-1:5"], "SWITCH:FIRST:LAST"),
+            (["check", self.truth, *INPUTS, "--down", "other:1:2"], "no switch named `other`"),
+            (["check", self.truth, *INPUTS, "--stats", self.truth], "no delivery times"),
+            (["check", self.truth, *INPUTS, "--baseline", SCENARIO], "not a whole run"),
         ):
             done = needlepoint(*arguments)
             self.assertEqual(done.returncode, 2)

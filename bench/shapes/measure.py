@@ -35,12 +35,6 @@ def share(figure: dict[str, Any]) -> str:
     return f"{percent:>6} of {figure['of']:<5}"
 
 
-def all_windows(score: dict[str, Any], among: str) -> dict[str, int]:
-    """No switch fails here, so the windows that name one as missing count too."""
-    parts = score["exact"][among], score["exact_with_switch_missing"][among]
-    return {key: sum(part[key] for part in parts) for key in ("count", "of")}
-
-
 def admissions(log: Path) -> dict[str, Counter[str]]:
     """By kind, how many queries were refused or made coarser, and for lack of what."""
     kinds: dict[str, Counter[str]] = defaultdict(Counter)
@@ -61,10 +55,10 @@ def report(folder: Path, score: dict[str, Any]) -> None:
     print("Queries:", listed(sum(admitted.values(), Counter[str]())) or "none refused or coarse")
     for fault in score["faults"]:
         print(" ", fault)
-    print(f"Exact where there are rows: {share(all_windows(score, 'not_empty'))}")
-    print(f"Exact among all results:    {share(all_windows(score, 'all'))}")
-    if windows := score["windows_with_switch_missing"]:
-        print(f"{windows} windows name a missing switch, and the kinds' shares leave them out")
+    print(f"Exact where there are rows: {share(score['exact']['not_empty'])}")
+    print(f"Exact among all results:    {share(score['exact']['all'])}")
+    if results := score["results_naming_healthy_switch"]:
+        print(f"{results} results name a healthy switch as missing")
     print(
         f"Tuples a second: {stats['tuples_per_second_mean']:,.0f} mean, "
         f"{stats['tuples_per_second_peak']:,.0f} peak. CPU: {stats['cpu_seconds']:.0f} s"

@@ -1,4 +1,4 @@
-needlepoint_module(cli USES replay reference EXCLUDE main.cc)
+needlepoint_module(cli USES replay scoring EXCLUDE main.cc)
 
 add_executable(needlepoint main.cc)
 target_link_libraries(needlepoint np_cli)

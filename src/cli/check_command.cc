@@ -1,8 +1,14 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "base/file.h"
 #include "cli/terminal.h"
 #include "cli/truth.h"
+#include "scoring/alert_score.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -17,6 +23,9 @@ struct CheckOptions {
   std::string results;
   std::vector<std::string> truth_files;
   std::optional<int64_t> change_delay;
+  std::vector<std::string> down;
+  std::string stats;
+  std::string baseline;
   // Tells whether each degraded result without rows is truly empty. Off, as it reads the packets
   // again. Turn it on if the truth is partial and many results are degraded. See
   // journal/counting-rules.md.
@@ -94,6 +103,56 @@ std::vector<Assignment> AddUndecided(std::vector<Assignment> wanted,
   return wanted;
 }
 
+// `text` is SWITCH:FIRST:LAST, with windows numbered as in results.
+absl::StatusOr<reference::Outage> ParseOutage(const std::string& text, const Topology& topology) {
+  std::vector<std::string> parts = absl::StrSplit(text, ':');
+  Timeline::Stretch windows;
+  const size_t count = parts.size();
+  if (count < 3 || !absl::SimpleAtoi(parts[count - 2], &windows.first) ||
+      !absl::SimpleAtoi(parts[count - 1], &windows.last) || windows.first > windows.last) {
+    return BadInput(
+        "--down {}: write SWITCH:FIRST:LAST, with the first and last windows that it was down",
+        text);
+  }
+  parts.resize(count - 2);
+  const std::string name = fmt::format("{}", fmt::join(parts, ":"));
+  if (std::ranges::count(topology.switches, name, &Topology::Switch::name) == 0) {
+    return BadInput("--down {}: there is no switch named `{}`", text, name);
+  }
+  return reference::Outage{name, windows};
+}
+
+absl::StatusOr<scoring::DeliverySeconds> ReadDeliveries(const std::string& path) {
+  scoring::DeliverySeconds seconds;
+  if (path.empty()) return seconds;
+  NP_ASSIGN_OR_RETURN(const Lines lines, ReadLines(path));
+  try {
+    const auto stats = nlohmann::json::parse(fmt::format("{}", fmt::join(lines, "")));
+    for (const auto& window : stats.at("first_windows")) {
+      for (const auto& [query, delay] : window.at("delivery_seconds_by_query").items()) {
+        seconds[{query, window.at("window").get<Window>()}] = delay.get<double>();
+      }
+    }
+  } catch (const nlohmann::json::exception&) {
+    return BadInput("{} has no delivery times: give what this version's `run --stats` wrote", path);
+  }
+  return seconds;
+}
+
+absl::StatusOr<std::optional<reference::OwedResults>> ReadBaseline(const std::string& path,
+                                                                   const Workload& workload) {
+  if (path.empty()) return std::nullopt;
+  NP_ASSIGN_OR_RETURN(const Lines lines, ReadLines(path));
+  reference::OwedResults baseline(ScheduleAsRun(workload, FindAnswered(lines)),
+                                  workload.traffic.timeline, workload.traffic.window_length);
+  for (const std::string& line : lines) baseline.AddResultLine(line);
+  if (const reference::Faults faults = baseline.faults(); lines.empty() || faults.Total() > 0) {
+    return BadInput("{} is not a whole run of the same queries and windows: {}", path,
+                    lines.empty() ? "it is empty" : faults.examples.front());
+  }
+  return baseline;
+}
+
 absl::Status PassOrFail(const reference::Report& report) {
   if (report.faults.Total() > 0) {
     return absl::DataLossError(fmt::format("the results have faults: {}", report.faults.Total()));
@@ -105,6 +164,12 @@ absl::Status PassOrFail(const reference::Report& report) {
 absl::Status Check(const CheckOptions& options) {
   NP_ASSIGN_OR_RETURN(const Lines results, ReadLines(options.results));
   NP_ASSIGN_OR_RETURN(Workload workload, LoadWorkload(options.truth.inputs));
+  for (const std::string& text : options.down) {
+    NP_ASSIGN_OR_RETURN(workload.outages.emplace_back(),
+                        ParseOutage(text, workload.traffic.topology));
+  }
+  NP_ASSIGN_OR_RETURN(const auto deliveries, ReadDeliveries(options.stats));
+  NP_ASSIGN_OR_RETURN(const auto baseline, ReadBaseline(options.baseline, workload));
   const reference::Answered answered = FindAnswered(results);
   const int64_t max_delay = options.change_delay.value_or(
       options.truth.inputs.first_window ? kLiveChangeDelayWindows : 0);
@@ -135,7 +200,10 @@ absl::Status Check(const CheckOptions& options) {
         }));
   }
 
-  reference::Report report = reference::Score(owed_results, workload.attacks);
+  reference::Report report = reference::Score(owed_results, workload.attacks, workload.outages);
+  scoring::ScoreAlerts({workload.config, owed_results, workload.attacks,
+                        baseline ? &*baseline : nullptr, deliveries},
+                       report);
   report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
     return BadInput(
@@ -174,6 +242,21 @@ void AddCheckCommand(CLI::App& program) {
                               kLiveChangeDelayWindows))
       ->type_name("WINDOWS")
       ->check(CLI::Range(0, 1'000).description(""));
+  command
+      .add_option(
+          "--down", options->down,
+          "A switch that was really down, beside a scenario's own outages; repeat it for each")
+      ->type_name("SWITCH:FIRST:LAST")
+      ->allow_extra_args(false);
+  command
+      .add_option("--stats", options->stats,
+                  "What `run --stats` wrote, for the seconds to each alert")
+      ->type_name("FILE");
+  command
+      .add_option("--baseline", options->baseline,
+                  "The results of a run without the outages; by default, alerts are timed against "
+                  "the truth")
+      ->type_name("FILE");
   command.add_flag("--decide", options->decide,
                    "With --truth, also evaluate the degraded results without rows that it lacks");
   command.add_flag("--floor", options->floor,

@@ -6,10 +6,10 @@
 #include <set>
 
 #include "base/hash.h"
-#include "packet/make_packet.h"
 #include "packet/timeline.h"
 #include "query/compile.h"
 #include "reference/probes.h"
+#include "traffic/attack_packets.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -19,7 +19,7 @@ constexpr size_t kMinGroupBytes = 1 << 20;
 constexpr double kMinSievedPacketsPerWindow = 1e8;
 constexpr int kWindowsToNameSlowConnections = 3;
 
-reference::Injection ToInjection(const traffic::Attack& attack) {
+reference::Injection ToInjection(const traffic::Attack& attack, Nanos window_length) {
   reference::Injection injection = {attack.kind, attack.query,   attack.multiple, attack.start,
                                     attack.end,  attack.sources, attack.victims};
   injection.abrupt = attack.abrupt;
@@ -27,13 +27,16 @@ reference::Injection ToInjection(const traffic::Attack& attack) {
   std::ranges::sort(injection.sources);
   std::ranges::sort(injection.victims);
   if (attack.kind == "slow_connections") injection.windows_to_name = kWindowsToNameSlowConnections;
-  if (attack.kind == "surge") {
-    // A surge is SYNs to its victims' web ports, from any source.
+  if (attack.surge_kind) {
     for (const Prefix& victim : attack.victims) {
-      for (const uint16_t port : {80, 443}) {
-        injection.packets.push_back(MakeTcp({victim, victim, 49'152, port}, /*flags=*/0x02));
-      }
+      std::ranges::copy(traffic::TypicalPackets(*attack.surge_kind, victim),
+                        std::back_inserter(injection.packets));
     }
+  }
+  if (attack.ramp > 0 || !attack.bursts.empty()) {
+    injection.part_in = [attack, window_length](Window window) {
+      return attack.PartIn(window, window_length);
+    };
   }
   return injection;
 }
@@ -135,7 +138,8 @@ absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options) {
 
   LogSkippedWindows(timeline);
 
-  Workload workload = {inputs.traffic, scenario != nullptr ? scenario->PacketsPerWindow() : 0};
+  Workload workload = {inputs.config, inputs.traffic,
+                       scenario != nullptr ? scenario->PacketsPerWindow() : 0};
   const Window first = timeline.AtOrAfter(reference::kAllWindows.first);
   NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(options, scenario));
   for (const query::Query& query : queries)
@@ -147,9 +151,13 @@ absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options) {
     for (const traffic::QueryChange& change : deploy::ChangesAt(options, scenario, window)) {
       NP_RETURN_IF_ERROR(AddToWorkload(change, workload));
     }
+    for (const traffic::Outage& outage : scenario->OutagesIn(window)) {
+      if (outage.windows.first != window) continue;
+      workload.outages.push_back({outage.switch_name, outage.windows, outage.keeps_counting});
+    }
     for (const traffic::Attack& attack : scenario->AttacksIn(window)) {
       if (window == first || WindowOf(attack.start, inputs.traffic.window_length) == window) {
-        workload.attacks.push_back(ToInjection(attack));
+        workload.attacks.push_back(ToInjection(attack, inputs.traffic.window_length));
       }
     }
   }

@@ -24,11 +24,13 @@ void AddTruthOptions(CLI::App& command, TruthOptions& options);
 bool IsChosen(const std::string& name, const TruthOptions& options);
 
 struct Workload {
+  Config config;
   Traffic traffic;
   double packets_per_window = 0;  // Known only for a scenario.
   std::vector<Window> windows;
   std::vector<reference::Submission> submissions;
   std::vector<reference::Injection> attacks;
+  std::vector<reference::Outage> outages;
 };
 
 absl::StatusOr<Workload> LoadWorkload(const deploy::InputOptions& options);

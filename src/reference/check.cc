@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "packet/timeline.h"
+#include "query/compile.h"
 #include "reference/judge.h"
-#include "reference/probes.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -21,6 +20,15 @@ constexpr int kNarrowIpv6Bits = 48;
 
 bool HasSwitchMissing(const Result& result) {
   return std::ranges::count(result.affected, query::Reason::kSwitchMissing, &Affected::reason) > 0;
+}
+
+std::set<std::string> MissingSwitches(const Entry& entry) {
+  std::set<std::string> names;
+  if (!entry.result) return names;
+  for (const Affected& affected : entry.result->affected) {
+    names.insert(affected.switches.begin(), affected.switches.end());
+  }
+  return names;
 }
 
 const Prefix* PrefixOf(const std::variant<Value, query::Range>& key) {
@@ -56,10 +64,9 @@ void AddTo(ExactShare& share, const Entry& entry) {
   if (!empty) share.not_empty.Add(entry.Exact());
 }
 
-std::set<Row> KeysOf(const std::vector<Row>& rows, const Result& of) {
-  std::set<Row> keys;
-  for (const Row& row : rows) keys.insert(KeyOf(row, of.columns));
-  return keys;
+// Of an entry with a truth.
+std::set<Row> NamedKeys(const Entry& entry) {
+  return entry.result ? KeysOf(entry.result->rows, *entry.truth) : std::set<Row>();
 }
 
 // What would page an operator. A strategy that only estimates gives its answer as suspects.
@@ -67,21 +74,6 @@ std::set<Row> Alarms(const Result& result) {
   std::set<Row> keys = KeysOf(result.rows, result);
   if (result.suspects && !HasSwitchMissing(result)) keys.merge(KeysOf(*result.suspects, result));
   return keys;
-}
-
-// Whether the row's addresses are the attack's.
-bool Involves(const Injection& attack, const Row& row, const std::vector<query::Column>& columns) {
-  bool any = false;
-  for (size_t i = 0; i < columns.size(); ++i) {
-    const auto* address = std::get_if<Prefix>(&row[i]);
-    const auto& parties = columns[i].name.ends_with(".src") ? attack.sources : attack.victims;
-    if (address == nullptr || parties.empty()) continue;
-    const auto next = std::ranges::lower_bound(parties, *address);
-    any = (next != parties.end() && next->Overlaps(*address)) ||
-          (next != parties.begin() && std::prev(next)->Overlaps(*address));
-    if (!any) return false;
-  }
-  return any;
 }
 
 std::string KindOf(const query::Query& query) {
@@ -93,15 +85,34 @@ std::string SizeClass(double multiple) {
   return multiple < 2 ? "1x to 2x" : multiple < 5 ? "2x to 5x" : "5x and more";
 }
 
+// The name with the lowest exact share; empty if none has a result.
+template <typename Value>
+std::string FindWorst(const std::map<std::string, Value>& scores, auto exact_of) {
+  std::string worst;
+  double lowest = 0;
+  for (const auto& [name, score] : scores) {
+    const ExactShare& exact = std::invoke(exact_of, score);
+    if (exact.all.of == 0 || (!worst.empty() && exact.Lower().Ratio() >= lowest)) continue;
+    worst = name;
+    lowest = exact.Lower().Ratio();
+  }
+  return worst;
+}
+
 class Scorer {
  public:
-  Scorer(const OwedResults& owed_results, const std::vector<Injection>& attacks)
-      : owed_results_(owed_results), length_(owed_results.window_length()), attacks_(attacks) {}
+  Scorer(const OwedResults& owed_results, const std::vector<Injection>& attacks,
+         const std::vector<Outage>& outages)
+      : owed_results_(owed_results),
+        length_(owed_results.window_length()),
+        attacks_(attacks),
+        attack_rows_(owed_results, attacks),
+        outages_(outages) {}
 
   Report Score() {
     report_.faults = owed_results_.faults();
     FindWindows();
-    FindSurgeReach();
+    ScoreSwitchesNamed();
     std::map<std::string, ExactShare> exact_by_query;
     std::map<std::string, bool> checked;
     for (const auto& [name, account] : owed_results_.accounts()) {
@@ -113,16 +124,15 @@ class Scorer {
     }
     for (const auto& [name, exact] : exact_by_query) {
       report_.queries_checked.Add(checked[name]);
-      if (report_.worst_query.empty() ||
-          exact.Lower().Ratio() < report_.worst_query_exact.Lower().Ratio()) {
-        report_.worst_query = name;
-        report_.worst_query_exact = exact;
-      }
       if (report_.worst_query_over_all.of == 0 ||
           exact.all.Ratio() < report_.worst_query_over_all.Ratio()) {
         report_.worst_query_over_all = exact.all;
       }
     }
+    report_.worst_query = FindWorst(exact_by_query, std::identity());
+    report_.worst_query_exact = exact_by_query[report_.worst_query];
+    report_.worst_kind = FindWorst(report_.by_kind, &KindScore::exact);
+    report_.worst_kind_in_surge = FindWorst(report_.by_kind, &KindScore::exact_in_surge);
     for (const Injection& attack : attacks_) ScoreDetection(attack);
     return report_;
   }
@@ -133,38 +143,48 @@ class Scorer {
     Window first_alarm = kNever;
   };
 
-  // The part of the window that the attack lasts.
-  double Overlap(const Injection& attack, Window window) const {
-    const Nanos overlap =
-        std::min(attack.end, (window + 1) * length_) - std::max(attack.start, window * length_);
-    return static_cast<double>(std::max<Nanos>(overlap, 0)) / static_cast<double>(length_);
-  }
-
   void FindWindows() {
     std::set<Window> windows;
     for (const auto& [name, account] : owed_results_.accounts()) {
       for (const auto& [window, entry] : account.entries) {
         windows.insert(window);
-        if (entry.result && HasSwitchMissing(*entry.result)) switch_missing_.insert(window);
+        if (outages_.AnyIn(window)) apart_.insert(window);
       }
     }
     if (!windows.empty()) report_.first_window = *windows.begin();
     report_.windows = std::ssize(windows);
-    report_.windows_with_switch_missing = std::ssize(switch_missing_);
   }
 
-  void FindSurgeReach() {
-    std::vector<const query::Query*> queries;
-    for (const auto& [name, account] : owed_results_.accounts())
-      queries.push_back(&account.assignment.query);
-    for (const Injection& attack : attacks_) {
-      if (!attack.query.empty()) continue;
-      surge_start_ = std::min(surge_start_, WindowOf(attack.start, length_));
-      const std::vector<bool> reached = AreReached(queries, attack.packets);
-      auto& reached_queries = surges_[&attack];
-      for (size_t i = 0; i < queries.size(); ++i) {
-        if (reached[i]) reached_queries.insert(queries[i]);
+  // A result that names a switch which was out sets its window apart. One that names any other
+  // is a miss.
+  void ScoreSwitchesNamed() {
+    for (const auto& [name, account] : owed_results_.accounts()) {
+      const query::Query& query = account.assignment.query;
+      for (const auto& [window, entry] : account.entries) {
+        bool names_healthy = false;
+        for (const std::string& missing : MissingSwitches(entry)) {
+          if (outages_.Explain(missing, window, query::Lookback(query))) {
+            apart_.insert(window);
+          } else {
+            names_healthy = true;
+            report_.healthy_switches_named[missing].insert(window - report_.first_window);
+          }
+        }
+        if (!names_healthy) continue;
+        ++report_.results_naming_healthy_switch;
+        NoteMiss("names a healthy switch", query, window);
       }
+    }
+    report_.windows_with_switch_missing = std::ssize(apart_);
+  }
+
+  void ScoreApart(const Account& account, const Entry& entry) {
+    AddTo(report_.exact_with_switch_missing, entry);
+    if (!entry.truth) return;
+    const std::set<Row> named = NamedKeys(entry);
+    for (const AttackRows::Caused& caused : attack_rows_.In(account, *entry.truth)) {
+      if (caused.age < caused.attack->windows_to_name) continue;
+      report_.attack_rows_named_with_switch_missing.Add(named.contains(caused.key));
     }
   }
 
@@ -173,7 +193,7 @@ class Scorer {
       ++report_.results;
       report_.results_checked.Add(entry.truth.has_value());
     }
-    if (switch_missing_.contains(window)) return AddTo(report_.exact_with_switch_missing, entry);
+    if (apart_.contains(window)) return ScoreApart(account, entry);
     AddTo(report_.exact, entry);
     AddTo(of_query, entry);
     const query::Query& query = account.assignment.query;
@@ -183,13 +203,9 @@ class Scorer {
     report_.undecided += entry.Undecided() ? 1 : 0;
     ScoreKind(account, window, entry);
 
-    bool during_surge = false;
-    bool surged = false;
-    for (const auto& [surge, reached] : surges_) {
-      if (Overlap(*surge, window) == 0) continue;
-      during_surge = true;
-      surged |= reached.contains(&query);
-    }
+    const bool during_surge = attack_rows_.IsSurging(window);
+    const bool surged = attack_rows_.IsSurged(query, window);
+    if (during_surge) AddTo(report_.by_kind[KindOf(query)].exact_in_surge, entry);
     if (during_surge) AddTo(report_.exact_in_surge, entry);
     if (during_surge && !surged) {
       AddTo(report_.exact_missed_by_surge, entry);
@@ -203,7 +219,7 @@ class Scorer {
         if (!CoversAllKeys(affected)) continue;
         ++report_.entries_covering_all;
         ++ScoreOf(window).entries_covering_all;
-        report_.entries_covering_all_later += window == surge_start_ ? 0 : 1;
+        report_.entries_covering_all_later += window == attack_rows_.surge_start() ? 0 : 1;
         NoteMiss("entries that cover all keys", query, window);
       }
     }
@@ -226,22 +242,18 @@ class Scorer {
   void ScoreRows(const Account& account, const Entry& entry, bool surged) {
     const Result& truth = *entry.truth;
     const query::Query& query = account.assignment.query;
-    const std::set<Row> named = entry.result ? KeysOf(entry.result->rows, truth) : std::set<Row>();
+    const std::set<Row> named = NamedKeys(entry);
     const std::set<Row> alarms = entry.result ? Alarms(*entry.result) : std::set<Row>();
     CountFalseAlarms(query, alarms, KeysOf(truth.rows, truth));
     const auto coverage = entry.result ? std::optional(Coverage(*entry.result)) : std::nullopt;
 
-    for (const Row& row : truth.rows) {
-      const Injection* attack = FindCause(account, truth, row, surged);
-      if (attack == nullptr) continue;
-      const Row key = KeyOf(row, truth.columns);
+    for (const auto& [row, key, attack, age, multiple] : attack_rows_.In(account, truth)) {
       if (attack->query == truth.query) {
         Sighting& sighting = sightings_[attack];
         sighting.caused_a_row = true;
         if (alarms.contains(key))
           sighting.first_alarm = std::min(sighting.first_alarm, truth.window);
       }
-      const int64_t age = truth.window - WindowOf(attack->start, length_) + 1;
       if (age >= attack->windows_to_name) {
         const bool is_named = named.contains(key);
         report_.attack_rows_named.Add(is_named);
@@ -249,7 +261,6 @@ class Scorer {
             .Add(is_named);
         report_.by_kind[KindOf(query)].attack_rows_named.Add(is_named);
         ScoreOf(truth.window).attack_rows_named.Add(is_named);
-        const std::optional<double> multiple = Multiple(*attack, query, truth.window, row);
         if (!multiple) {
           Count(report_.attack_rows_named_of_unknown_size, is_named, "unnamed, of unknown size",
                 query, truth.window);
@@ -259,7 +270,7 @@ class Scorer {
         }
       }
       if (age >= 3) {
-        const bool exact = coverage && !entry.wrong && coverage->Of(row).empty();
+        const bool exact = coverage && !entry.wrong && coverage->Of(*row).empty();
         report_.attack_rows_exact.Add(exact);
         if (!surged) {
           Count(report_.attack_rows_exact_outside_surge, exact,
@@ -276,46 +287,6 @@ class Scorer {
       ++report_.false_alarms;
       ++report_.false_alarms_by_kind[KindOf(query)];
     }
-  }
-
-  // An attack causes the rows with its addresses in its own query, and those in any other query
-  // that are not known to have been there in the window before it began.
-  const Injection* FindCause(const Account& account, const Result& truth, const Row& row,
-                             bool surged) const {
-    const Injection* cause = nullptr;
-    for (const Injection& attack : attacks_) {
-      if (Overlap(attack, truth.window) == 0 || (attack.query.empty() && !surged) ||
-          !Involves(attack, row, truth.columns)) {
-        continue;
-      }
-      if (attack.query == truth.query) return &attack;
-      const auto before = account.entries.find(WindowOf(attack.start, length_) - 1);
-      const bool known = before != account.entries.end() && before->second.truth;
-      const Row key = KeyOf(row, truth.columns);
-      const auto has_key = [&](const Row& old) { return KeyOf(old, truth.columns) == key; };
-      if (!known || std::ranges::none_of(before->second.truth->rows, has_key)) cause = &attack;
-    }
-    return cause;
-  }
-
-  // The row's size as a multiple of its query's threshold: its own value where the query outputs
-  // that, else what the attack or the query's further tests tell of it, if anything.
-  std::optional<double> Multiple(const Injection& attack, const query::Query& query, Window window,
-                                 const Row& row) const {
-    const double part = attack.abrupt ? 1 : Overlap(attack, window);
-    const double given = attack.query == query.name ? attack.multiple * part : 0;
-    double least = 0;
-    if (const std::optional<Threshold> threshold = FindThreshold(query)) {
-      const auto unit = static_cast<double>(std::max<int64_t>(threshold->value, 1));
-      if (const auto* value =
-              threshold->column ? std::get_if<int64_t>(&row[*threshold->column]) : nullptr) {
-        return static_cast<double>(*value) / unit;
-      }
-      const double passed =
-          threshold->highest > threshold->value ? static_cast<double>(threshold->highest) : 0;
-      least = std::max(passed, attack.packets_per_victim * part) / unit;
-    }
-    return given > 0 || least > 0 ? std::optional(std::max(given, least)) : std::nullopt;
   }
 
   // Counts a case towards a share, and notes where it was if it fails.
@@ -345,17 +316,18 @@ class Scorer {
   const OwedResults& owed_results_;
   const Nanos length_;
   const std::vector<Injection>& attacks_;
-  std::set<Window> switch_missing_;
-  Window surge_start_ = kNever;
-  std::map<const Injection*, std::set<const query::Query*>> surges_;  // With whom they reach.
+  const AttackRows attack_rows_;
+  const Outages outages_;
+  std::set<Window> apart_;  // Those with a switch out.
   std::map<const Injection*, Sighting> sightings_;
   Report report_;
 };
 
 }  // namespace
 
-Report Score(const OwedResults& owed_results, const std::vector<Injection>& attacks) {
-  return Scorer(owed_results, attacks).Score();
+Report Score(const OwedResults& owed_results, const std::vector<Injection>& attacks,
+             const std::vector<Outage>& outages) {
+  return Scorer(owed_results, attacks, outages).Score();
 }
 
 }  // namespace needlepoint::reference

@@ -49,7 +49,7 @@ class CheckTest : public testing::Test {
       EXPECT_TRUE(owed_results.AddTruthLine(FormatResult(truth)).ok());
     for (const Result& result : results_) owed_results.AddResultLine(FormatResult(result));
     for (const std::string& line : more_lines) owed_results.AddResultLine(line);
-    return Score(owed_results, attacks_);
+    return Score(owed_results, attacks_, outages_);
   }
 
   std::string Faults(const std::vector<std::string>& more_lines = {}) {
@@ -64,6 +64,7 @@ class CheckTest : public testing::Test {
       {CompileBody("packets | filter udp.length > 0 | distinct ip.dst", "udp")}};
   std::vector<Injection> attacks_ = {
       {"syn_flood", "flood", 3, 1'500 * kMillisecond, 5 * kSecond, {}, {kVictim}}};
+  std::vector<Outage> outages_;
   Traffic traffic_;
   std::vector<Result> truth_;
   std::vector<Result> results_;
@@ -152,6 +153,9 @@ TEST_F(CheckTest, SizesARowWithoutValuesByItsAttackOrItsTests) {
   EXPECT_EQ(at_twice("n > 2"), "3/3");
   attacks_[0].abrupt = true;
   EXPECT_EQ(at_twice("n > 2"), "4/4");
+  attacks_[0].part_in = [](Window window) { return window / 4.0; };
+  EXPECT_EQ(at_twice("n > 2"), "2/2");
+  attacks_[0].part_in = nullptr;
   attacks_[0].query = "another";
   EXPECT_EQ(at_twice("n > 2"), "0/0");
   EXPECT_EQ(ShowShare(Check().attack_rows_named_of_unknown_size), "4/4");
@@ -169,11 +173,57 @@ TEST_F(CheckTest, ARefusedQueryCountsAgainstTheExactShare) {
   EXPECT_EQ(ShowShare(report.exact.all), "5/10");
 }
 
-TEST_F(CheckTest, WindowsWithASwitchMissingAreScoredApart) {
+TEST_F(CheckTest, WindowsWithASwitchReallyDownAreScoredApart) {
+  outages_ = {{"a", {2, 2}}};
   Flood(2).affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"a"}}};
   const Report report = Check();
   EXPECT_EQ(ShowShare(report.exact.all), "8/8");
   EXPECT_EQ(ShowShare(report.exact_with_switch_missing.all), "1/2");
+  EXPECT_EQ(ShowShare(report.attack_rows_named_with_switch_missing), "1/1");
+  EXPECT_EQ(report.results_naming_healthy_switch, 0);
+}
+
+TEST_F(CheckTest, NamingAHealthySwitchIsAMiss) {
+  Flood(2).affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"a"}}};
+  const Report report = Check();
+  EXPECT_EQ(ShowShare(report.exact.all), "9/10");
+  EXPECT_EQ(report.windows_with_switch_missing, 0);
+  EXPECT_EQ(report.results_naming_healthy_switch, 1);
+
+  outages_ = {{"b", {2, 2}}};
+  EXPECT_EQ(nlohmann::json::parse(FormatReportAsJson(Check()))["healthy_switches_named"].dump(),
+            R"({"a":"2"})");
+}
+
+TEST_F(CheckTest, AnOutageExplainsOnlyTheResultsThatNeededTheSwitchThen) {
+  const auto named_in_vain = [&](Outage outage) {
+    outages_ = {std::move(outage)};
+    truth_ = results_ = *EvaluateAll(traffic_, {assignments_[0].query, assignments_[1].query});
+    for (Window window = 0; window < 5; ++window) {
+      Udp(window).affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"a"}}};
+    }
+    return Check().healthy_switches_named["a"];
+  };
+  EXPECT_THAT(named_in_vain({"a", {3, 3}}), ElementsAre(0, 4));
+  assignments_[1].query = CompileBody(
+      "let hosts = packets | distinct ip.dst; hosts | join previous(hosts) on ip.dst", "udp");
+  EXPECT_THAT(named_in_vain({"a", {3, 3}}), ElementsAre(0));
+  EXPECT_THAT(named_in_vain({"a", {3, 3}, true}), ElementsAre(0, 4));
+}
+
+TEST_F(CheckTest, NamesTheWorstKindOfQuery) {
+  attacks_ = {{.kind = "surge",
+               .start = 3 * kSecond,
+               .end = 5 * kSecond,
+               .victims = {kVictim},
+               .packets = {kSyn}}};
+  for (const Window window : {0, 1}) Degrade(Udp(window), "10.0.0.1");
+  Degrade(Flood(3), "10.0.0.1");
+  const auto score = nlohmann::json::parse(FormatReportAsJson(Check()));
+  EXPECT_EQ(score["worst_kind"], "udp");
+  EXPECT_EQ(score["worst_kind_exact"]["share"], 0.6);
+  EXPECT_EQ(score["worst_kind_in_surge"], "flood");
+  EXPECT_EQ(score["worst_kind_in_surge_exact"]["share"], 0.5);
 }
 
 TEST_F(CheckTest, EstimatesFindAttacksAndRaiseFalseAlarmsButNameNothing) {

@@ -164,6 +164,12 @@ Row KeyOf(const Row& row, const Columns& columns) {
   return key;
 }
 
+std::set<Row> KeysOf(const std::vector<Row>& rows, const Result& of) {
+  std::set<Row> keys;
+  for (const Row& row : rows) keys.insert(KeyOf(row, of.columns));
+  return keys;
+}
+
 Coverage::Coverage(const Result& result) : result_(result) {
   for (const Affected& entry : result.affected) {
     const Prefix* longest = nullptr;

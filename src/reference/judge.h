@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,6 +17,7 @@ std::optional<std::string> FindFault(const query::Result& result, const query::R
 
 // The row's key columns.
 query::Row KeyOf(const query::Row& row, const std::vector<query::Column>& columns);
+std::set<query::Row> KeysOf(const std::vector<query::Row>& rows, const query::Result& of);
 
 // Finds the `affected` entries that cover a row, without trying each one.
 class Coverage {

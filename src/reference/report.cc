@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <ranges>
 
 namespace needlepoint::reference {
 namespace {
@@ -16,6 +18,26 @@ constexpr size_t kMaxShownQueries = 5;  // For each kind of miss.
 double MeanSeconds(const Detection& detection) {
   return std::reduce(detection.seconds.begin(), detection.seconds.end()) /
          static_cast<double>(detection.seconds.size());
+}
+
+double Quantile(std::vector<double> values, double share) {
+  const auto place = values.begin() + static_cast<size_t>(std::ceil(share * values.size())) - 1;
+  std::ranges::nth_element(values, place);
+  return *place;
+}
+
+Json Quantiles(const std::vector<double>& values) {
+  if (values.empty()) return {};
+  return {{"p50", Quantile(values, 0.5)},
+          {"p99", Quantile(values, 0.99)},
+          {"worst", Quantile(values, 1)},
+          {"of", values.size()}};
+}
+
+const ExactShare& OfKind(const Report& report, const std::string& kind,
+                         ExactShare KindScore::*exact) {
+  static const ExactShare kNone;
+  return kind.empty() ? kNone : report.by_kind.at(kind).*exact;
 }
 
 Json ToJson(const Share& share) {
@@ -38,8 +60,18 @@ Json ToJson(const Detection& detection) {
           {"seconds_worst", any ? Json(std::ranges::max(detection.seconds)) : Json()}};
 }
 
+Json ToJson(const AlertScore& score) {
+  return {{"victims_alerted", ToJson(score.victims_alerted)},
+          {"victims_at_twice_in_time", ToJson(score.victims_at_twice_in_time)},
+          {"windows_to_alert", Quantiles(score.windows_to_alert)},
+          {"seconds_to_alert", Quantiles(score.seconds_to_alert)},
+          {"false_suspected", ToJson(score.false_suspected)},
+          {"suspected_unchecked", score.suspected_unchecked}};
+}
+
 Json ToJson(const KindScore& score) {
   return {{"exact", ToJson(score.exact)},
+          {"exact_in_surge", ToJson(score.exact_in_surge)},
           {"exact_from_third_window", ToJson(score.exact_from_third_window)},
           {"attack_rows_named", ToJson(score.attack_rows_named)},
           {"reasons", score.reasons}};
@@ -57,17 +89,19 @@ Json ToJson(const std::map<int64_t, WindowScore>& windows) {
 }
 
 // Such as "0, 5-14".
-std::string ListWindows(const std::map<int64_t, int64_t>& counts) {
+std::string ListWindows(const std::set<int64_t>& windows) {
   std::vector<std::string> stretches;
-  for (const auto& [window, count] : counts) {
-    if (counts.contains(window - 1)) continue;
+  for (const int64_t window : windows) {
+    if (windows.contains(window - 1)) continue;
     int64_t last = window;
-    while (counts.contains(last + 1)) ++last;
+    while (windows.contains(last + 1)) ++last;
     stretches.push_back(last == window ? std::to_string(window)
                                        : fmt::format("{}-{}", window, last));
   }
   return fmt::format("{}", fmt::join(stretches, ", "));
 }
+
+Json ToJson(const std::set<int64_t>& windows) { return ListWindows(windows); }
 
 // The queries with the most misses come first.
 Json ToJson(const Misses& misses) {
@@ -75,7 +109,10 @@ Json ToJson(const Misses& misses) {
   for (const auto& [query, counts] : misses) {
     int64_t total = 0;
     for (const auto& [window, count] : counts) total += count;
-    json.push_back({{"query", query}, {"count", total}, {"windows", ListWindows(counts)}});
+    const auto windows = std::views::keys(counts);
+    json.push_back({{"query", query},
+                    {"count", total},
+                    {"windows", ListWindows({windows.begin(), windows.end()})}});
   }
   std::ranges::stable_sort(json.get_ref<Json::array_t&>(), std::greater(),
                            [](const Json& each) { return each.at("count").get<int64_t>(); });
@@ -106,6 +143,21 @@ class Text {
                     (detection.seconds.empty()
                          ? ""
                          : fmt::format(", after {:.1f} s on average", MeanSeconds(detection))));
+  }
+  void Line(std::string_view label, const std::vector<double>& values) {
+    if (values.empty()) return;
+    Line(label, fmt::format("p50 {:.3g}, p99 {:.3g}, worst {:.3g}", Quantile(values, 0.5),
+                            Quantile(values, 0.99), Quantile(values, 1)));
+  }
+
+  void Lines(const AlertScore& score) {
+    Line("Victims that got an alert", score.victims_alerted);
+    Line("  in time, at twice the threshold or more", score.victims_at_twice_in_time);
+    Line("  windows to the alert", score.windows_to_alert);
+    Line("  seconds to the alert", score.seconds_to_alert);
+    Line("Suspected alerts that are false", score.false_suspected);
+    if (score.suspected_unchecked > 0)
+      Line("Suspected alerts not checked", score.suspected_unchecked);
   }
 
   void List(std::string_view what, const Misses& misses) {
@@ -141,14 +193,20 @@ std::string FormatReport(const Report& report) {
   out.Line("Queries refused (no result at all)", report.refused);
   if (report.delayed_changes > 0)
     out.Line("Query changes later than scheduled", report.delayed_changes);
+  out.Line("Results that name a healthy switch", report.results_naming_healthy_switch);
   out.Line("Exact", report.exact.all);
   out.Line("  where the true answer is not empty", report.exact.not_empty);
   if (report.undecided > 0)
     out.Line("  degraded, and only assumed not to be empty", report.undecided);
   out.Line("  worst query, " + report.worst_query, report.worst_query_exact.Lower());
+  out.Line("  worst kind, " + report.worst_kind,
+           OfKind(report, report.worst_kind, &KindScore::exact).Lower());
   out.Line("  in the surge's windows", report.exact_in_surge.Lower());
+  out.Line("  worst kind in them, " + report.worst_kind_in_surge,
+           OfKind(report, report.worst_kind_in_surge, &KindScore::exact_in_surge).Lower());
   out.Line("  queries that the surge misses", report.exact_missed_by_surge.Lower());
   out.Line("Exact in windows with a switch missing", report.exact_with_switch_missing.Lower());
+  out.Line("Attack rows named in those windows", report.attack_rows_named_with_switch_missing);
   out.Line("Affected entries no wider than a /24 or /48", report.narrow_entries);
   out.Line("Affected entries that cover all keys", report.entries_covering_all);
   out.Line("Attack rows named", report.attack_rows_named);
@@ -162,6 +220,7 @@ std::string FormatReport(const Report& report) {
   for (const auto& [size, detection] : report.detection_by_size) out.Line("  " + size, detection);
   for (const auto& [kind, detection] : report.detection_by_kind) out.Line("  " + kind, detection);
   out.Line("False alarms", report.false_alarms);
+  if (report.alerts) out.Lines(*report.alerts);
   if (report.floor_tuples_per_second) {
     out.Line("Floor, in tuples a second", fmt::format("{:.0f}", *report.floor_tuples_per_second));
   }
@@ -186,7 +245,14 @@ std::string FormatReportAsJson(const Report& report) {
       {"refused", report.refused},
       {"delayed_changes", report.delayed_changes},
       {"faults", report.faults.examples},
+      {"results_naming_healthy_switch", report.results_naming_healthy_switch},
+      {"healthy_switches_named", ToJson(report.healthy_switches_named)},
       {"exact", ToJson(report.exact)},
+      {"worst_kind", report.worst_kind},
+      {"worst_kind_exact", ToJson(OfKind(report, report.worst_kind, &KindScore::exact))},
+      {"worst_kind_in_surge", report.worst_kind_in_surge},
+      {"worst_kind_in_surge_exact",
+       ToJson(OfKind(report, report.worst_kind_in_surge, &KindScore::exact_in_surge))},
       {"worst_query", report.worst_query},
       {"worst_query_exact", ToJson(report.worst_query_exact)},
       {"worst_query_over_all", ToJson(report.worst_query_over_all)},
@@ -195,6 +261,8 @@ std::string FormatReportAsJson(const Report& report) {
       {"exact_in_surge", ToJson(report.exact_in_surge)},
       {"exact_missed_by_surge", ToJson(report.exact_missed_by_surge)},
       {"exact_with_switch_missing", ToJson(report.exact_with_switch_missing)},
+      {"attack_rows_named_with_switch_missing",
+       ToJson(report.attack_rows_named_with_switch_missing)},
       {"narrow_entries", ToJson(report.narrow_entries)},
       {"entries_covering_all", report.entries_covering_all},
       {"entries_covering_all_later", report.entries_covering_all_later},
@@ -210,6 +278,7 @@ std::string FormatReportAsJson(const Report& report) {
       {"detection_by_size", ToJson(report.detection_by_size)},
       {"false_alarms", report.false_alarms},
       {"false_alarms_by_kind", report.false_alarms_by_kind},
+      {"alerts", report.alerts ? ToJson(*report.alerts) : Json()},
       {"by_kind", ToJson(report.by_kind)},
       {"by_window", ToJson(report.by_window)},
       {"misses", ToJson(report.misses)},

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ struct ExactShare {
 // Of the queries with one `kind` label, or of one query without that label.
 struct KindScore {
   ExactShare exact;
+  ExactShare exact_in_surge;
   Share exact_from_third_window;  // Of each query's own.
   Share attack_rows_named;
   std::map<std::string, int64_t> reasons;  // Degraded results that give each.
@@ -50,6 +52,18 @@ struct Detection {
   std::vector<double> seconds;  // For each one found: from its start to that window's end.
 };
 
+// A victim is a key of an attack row, in a query that raises alerts.
+struct AlertScore {
+  Share victims_alerted;
+  Share victims_at_twice_in_time;  // At most a window after the baseline's alert, if it has one.
+  // For each victim that got an alert: from the close of its first true window to the close of the
+  // alert's, and on to that result's delivery where that is known.
+  std::vector<double> windows_to_alert;
+  std::vector<double> seconds_to_alert;
+  Share false_suspected;            // Of the suspected alerts whose first window has a truth.
+  int64_t suspected_unchecked = 0;  // The others.
+};
+
 // How many cases missed, by query name and by window, counted from the run's first.
 using Misses = std::map<std::string, std::map<int64_t, int64_t>>;
 
@@ -63,10 +77,15 @@ struct Report {
   Share queries_checked;
   Share results_checked;
   Faults faults;
+  int64_t results_naming_healthy_switch = 0;
+  std::map<std::string, std::set<int64_t>> healthy_switches_named;  // With the windows.
+  std::optional<AlertScore> alerts;  // Score leaves them to scoring::ScoreAlerts.
 
-  // From here on, windows with a switch missing count only in `exact_with_switch_missing`.
-  ExactShare exact;
+  // In the windows with a switch really out, which count in nothing after these.
   ExactShare exact_with_switch_missing;
+  Share attack_rows_named_with_switch_missing;
+
+  ExactShare exact;
   ExactShare exact_labelled;  // Queries with a `kind` label, as a scenario's drawn ones have.
   ExactShare exact_in_surge;
   ExactShare exact_missed_by_surge;
@@ -74,6 +93,8 @@ struct Report {
   std::string worst_query;
   ExactShare worst_query_exact;
   Share worst_query_over_all;  // The lowest `all` of any query.
+  std::string worst_kind;      // These two are in `by_kind`, or empty.
+  std::string worst_kind_in_surge;
 
   Share narrow_entries;
   int64_t entries_covering_all = 0;

@@ -23,6 +23,10 @@ bool IsThrottled(const nlohmann::json& result) {
          });
 }
 
+bool HasAny(const nlohmann::json& result, const char* list) {
+  return result.contains(list) && !result[list].empty();
+}
+
 }  // namespace
 
 void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
@@ -35,7 +39,11 @@ void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
       cluster_.speed > 0 && delay > api::kDeadlineWindows * cluster_.config.window_length ? 1 : 0;
   const int64_t milliseconds = (std::max<Nanos>(delay, 0) + kMillisecond - 1) / kMillisecond;
   ++results_by_delay_[milliseconds];
-  ++first_windows_[result.window][milliseconds];
+  Deliveries& deliveries = first_windows_[result.window];
+  ++deliveries.all[milliseconds];
+  if (HasAny(json, "rows") || HasAny(json, "suspects")) {
+    deliveries.seconds_by_query[result.query] = ToSeconds(milliseconds * kMillisecond);
+  }
   if (first_windows_.size() > kMaxListedWindows)
     first_windows_.erase(std::prev(first_windows_.end()));
 }
@@ -97,11 +105,12 @@ ordered_json Statistics::IdleWhileThrottled() const {
 
 ordered_json Statistics::FirstWindows() const {
   ordered_json list = ordered_json::array();
-  for (const auto& [window, delays] : first_windows_) {
+  for (const auto& [window, deliveries] : first_windows_) {
     list.push_back({{"window", window},
                     {"tuples", TuplesAfter(window)},
                     {"throttled", throttled_windows_.contains(window)},
-                    {"results_by_delivery_milliseconds", delays}});
+                    {"results_by_delivery_milliseconds", deliveries.all},
+                    {"delivery_seconds_by_query", deliveries.seconds_by_query}});
   }
   return list;
 }

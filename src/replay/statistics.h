@@ -34,6 +34,10 @@ class Statistics {
 
  private:
   using Histogram = std::map<int64_t, int64_t>;  // Results by delay in milliseconds, rounded up.
+  struct Deliveries {
+    Histogram all;
+    std::map<std::string, double> seconds_by_query;  // Of the results that can start an alert.
+  };
 
   double DelaySeconds(double quantile) const;
   int64_t TuplesAfter(Window window) const;
@@ -49,7 +53,7 @@ class Statistics {
   int64_t exact_ = 0;
   int64_t late_ = 0;
   Histogram results_by_delay_;
-  std::map<Window, Histogram> first_windows_;
+  std::map<Window, Deliveries> first_windows_;
   std::set<Window> throttled_windows_;
   std::set<std::string> refusals_;
 

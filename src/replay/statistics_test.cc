@@ -41,7 +41,17 @@ TEST_F(StatisticsTest, TheIdleBudgetIsThatAfterWindowsWithAThrottledResult) {
   const auto stats = statistics_.ToJson(kSecond);
   EXPECT_EQ(stats["budget_idle_while_throttled"], 0.75);
   EXPECT_EQ(stats["first_windows"][1].dump(), R"({"window":1,"tuples":1500000,"throttled":true,)"
-                                              R"("results_by_delivery_milliseconds":[[1000,1]]})");
+                                              R"("results_by_delivery_milliseconds":[[1000,1]],)"
+                                              R"("delivery_seconds_by_query":{}})");
+}
+
+TEST_F(StatisticsTest, TimesEachResultThatCanStartAnAlert) {
+  statistics_.NoteResult({.query = "a", .line = R"({"status":"exact","rows":[]})"}, kSecond);
+  statistics_.NoteResult({.query = "b", .line = R"({"status":"exact","rows":[{}]})"}, kSecond / 4);
+  statistics_.NoteResult({.query = "c", .line = R"({"status":"degraded","suspects":[{}]})"},
+                         kSecond);
+  EXPECT_EQ(statistics_.ToJson(kSecond)["first_windows"][0]["delivery_seconds_by_query"].dump(),
+            R"({"b":0.25,"c":1.0})");
 }
 
 TEST_F(StatisticsTest, ARestartedSwitchIsTheSumOfItsProcesses) {

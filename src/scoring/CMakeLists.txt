@@ -1,0 +1,1 @@
+needlepoint_module(scoring USES reference delivery)

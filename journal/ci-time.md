@@ -66,3 +66,14 @@ printed its own affinity showed all 32 cores: Debian's CTest accepts the propert
 | The builds and clang-tidy take their jobs from one pipe of tokens | Ninja 1.11 cannot share make's job server. Five commands with 32 jobs each could need 200 GB. With a fixed part each, the slowest would finish on a fifth of the machine. |
 | The fuzzers wait for an idle machine | They run for a fixed time, so on a busy one they would try fewer inputs. |
 | clang-tidy records a hash of every file that a passing source read | A second run of `stream/job.cc` takes 0.15 s, not 5.9. Unlike `SINCE`, it checks a changed header's users. It gains nothing from cold. |
+
+## What the parts add up to
+
+| work | core-minutes | minutes on 32 cores |
+|---|---|---|
+| Compiling: release with its tests, AddressSanitizer, ThreadSanitizer, fuzzers | about 35, 60, 27, 23 | 4.5 |
+| clang-tidy, at 7 s a source, and three runs of the tests without deadlines | about 70 and 70 | 4.5 |
+| The fuzzers, and the sanitizers' tests on the wall clock | | 1.5 |
+| The other tests on the wall clock, with `crowded` taken as eight minutes | | 10 |
+
+With two minutes to install packages, that predicts 22 to 23 minutes. The last three rows are estimates, and none is a time of the whole.

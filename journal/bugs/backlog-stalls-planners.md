@@ -6,6 +6,6 @@
 
 **Cause.** A page was 128 records of any size.
 
-**Fix.** A page ends with the record that takes it past 1 MiB, and a scan asks for fewer records while they are large. For one large result, see bugs/large-result-blocks-planner.md.
+**Fix.** A page ends with the record that takes it past 1 MiB, and a scan asks for fewer records while they are large. For one large result, see large-result-blocks-planner.md.
 
 **Test.** `SubscriptionTest.APageOfLargeResultsIsShort`.

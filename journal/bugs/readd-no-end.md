@@ -6,6 +6,6 @@
 
 **Cause.** The alerter looked at the latest plan once a second, and forgot a removal that it had not acted on.
 
-**Fix.** By the rule in [bugs/end-overwritten.md](end-overwritten.md). The events now follow from the results alone, also if no planner ran during the gap.
+**Fix.** By the rule in [end-overwritten.md](end-overwritten.md). The events now follow from the results alone, also if no planner ran during the gap.
 
 **Test.** `AlerterTest.AQueryThatComesBackBeginsNewAlertsEvenIfNoPlannerSawItGo`.

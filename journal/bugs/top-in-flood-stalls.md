@@ -13,7 +13,7 @@
 
 **Fixes.**
 
-1. The rivals' doubts are one bundle, which the unsure rows share: see bugs/above-average-blowup.md.
+1. The rivals' doubts are one bundle, which the unsure rows share: see above-average-blowup.md.
 2. A run that holds 20,000 tuples, and has the budget to finish, stops naming and goes for the exact result. It returns to naming if the budget then falls short.
 3. A run notes its slowest step, with the wait for the thread. It ends, with what it knows, once three more such steps would take it past 5 s.
 

@@ -5,6 +5,7 @@ With NEEDLEPOINT_SCREENSHOTS set to a folder, the tests leave pictures there.
 
 import json
 import os
+import re
 import shutil
 import socket
 import tomllib
@@ -244,7 +245,9 @@ class LiveViewTest(PageTestCase):
         self.assertNotIn("≥", self.texts("#alerts")[0])
         self.screenshot("suspected.png")
         self.succeed("up")
-        self.see("#events .badge", "update start suspected")
+        # The switch counts part of a window first, which may double the suspected value.
+        events = r"update (update suspected )*start suspected$"
+        eventually(lambda: re.search(events, " ".join(self.texts("#events .badge"))))
         eventually(lambda: "suspected" not in self.texts("#alerts")[0])
         self.see("#alerts", "ip.proto 6")
 

@@ -45,6 +45,13 @@ A namesake that first starts while the member's process is stopped, on a host th
 are `exact` without it. Requiring `node add` for every move would close this, and end moves by editing the file. Degrading results when a former self returns would let any old host that boots do so.
 `test_a_namesake_that_first_starts_while_the_switch_is_stopped_does_not_oust_it` is the expected failure.
 
+Moves by request alone were then looked into, by reading, and not built. No fault test moves a switch by its file, and `up` gives no member a new port. Four things would have to change with the rule:
+
+1. After a restore from before a move, the switch rejoins by itself today, as docs/store.md promises. It would need `node add`.
+2. A move by request cancels a scheduled removal, and a move by the file does not.
+3. Two switches could trade addresses only in one API request, as `node add switch` takes one switch.
+4. `ClusterFile::Follow` assumes that a switch that has moved in its file will join from there.
+
 ## What held
 
 - A switch's key was refused by etcd's client and peer ports and by the guard, got 401 from the API, and loaded for no other switch, role or command.
@@ -66,5 +73,6 @@ are `exact` without it. Requiring `node add` for every move would close this, an
 Nothing under tests/faults changed, and its switches still run without the cluster's key.
 
 This change in turn moved the last step of `ANameIsNotTakenWhileItMayStillAnswer` to `ANameIsTakenOnceAnotherSwitchAnswersWhereItHung`, as a name that was refused once no longer moves by itself.
+Another model read that and the change's other edits to tests, and found them as strict: the step keeps its assertion, and the sightings only changed their type.
 
 **Tests.** tests/keys_test.py, `RevocationsTest`, `MembershipTest.ANameThatNoNodeCanReachIsMovedOnlyByRequest`, and `TransportTest.AFailedHandshakeDoesNotShowThatASwitchHasGone` and the next.

@@ -7,7 +7,7 @@ nothing showed how much of their gain came from that one shape. `check` could no
 ## The first scores
 
 Seed 1, unpaced, with real processes. Every result was checked, and none was wrong, missing, doubled or refused. None named a healthy switch.
-The stream side and the switch are 0.6.0's. **The 200-switch runs had a hundredth of the packet rate,** with the full registers and budget, which flatters them.
+The stream side and the switch work as in 0.6.0, with suspected alerts added where the table says so. **The 200-switch runs had a hundredth of the packet rate,** with the full registers and budget, which flatters them.
 
 | 20 windows | `small-mixed` | `kestrel-mixed` at 1% |
 |---|---|---|
@@ -22,18 +22,20 @@ The stream side and the switch are 0.6.0's. **The 200-switch runs had a hundredt
 The exact share hides the failure. The surge reaches only a few queries, and those lose half of their rows. At 200 switches, 31 of the 34 degraded `udp_amplification` results give `overflow`,
 and 3 give `throttled`. So the switch loses the information, and more tuples would not help. A query can also hold only 1,000 alerts, and this surge has 16,384 victims.
 
-| | `small-storm` | `small-outage` | the same, without suspected alerts |
-|---|---|---|---|
-| windows | 200 | 200 | 20 |
-| victims at twice the threshold, alerted in time (target 99%) | 57 of 57 | 56 of 57, against the storm's run | 3 of 4 |
-| all victims alerted | 106 of 106 | 104 of 106 | 8 of 9 |
-| false suspected alerts (target under 2%) | none raised | 0 of 39 | none raised |
-| attack rows named | 99.4% | 73.3% | 76 of 78 |
-| seconds to alert: p50, p99, worst | 0.2, 1.66, 15.2 | 0.2, 3.2, 15.2 | 0.2, 0.32, 0.32 |
+| | `small-storm` | `small-outage` | `kestrel-outage` at 1% | `small-outage` |
+|---|---|---|---|---|
+| windows; suspected alerts | 200; yes | 200; yes | 20; yes | 20; no |
+| victims at twice the threshold, alerted in time (target 99%) | 57 of 57 | 56 of 57 | 7 of 7 | 3 of 4 |
+| timed against | the truth | the storm's run | the truth | the truth |
+| all victims alerted | 106 of 106 | 104 of 106 | 11 of 11 | 8 of 9 |
+| false suspected alerts (target under 2%) | none raised | 0 of 39 | 0 of 2 | |
+| attack rows named | 99.4% | 73.3% | 84 of 86 | 76 of 78 |
+| seconds to alert: p50, p99, worst | 0.2, 1.66, 15.2 | 0.2, 3.2, 15.2 | 0.2, 2.02, 2.02 | 0.2, 0.32, 0.32 |
 
 The one miss with suspected alerts was a `superspreader`, and the one without them a `suddenly_popular`.
 
-**A wrong guess:** that the scenario's own 20 windows could test a target of 99%. They hold four such victims, and 200 windows hold 57.
+**A wrong guess:** that the scenario's own 20 windows could test a target of 99%. They hold four to seven such victims, and 200 windows hold 57.
+Neither scenario has been run at the full rate.
 
 ## Taking a switch down
 

@@ -82,4 +82,4 @@ The full table takes 38 core-seconds to draw, as each of its 60,000 limits comes
 ## The old scenarios are unchanged
 
 `gen` from 0.6.0 and from this change gave the same hashes for: the queries of all 15 scenarios; twelve windows and the training of eleven of them at up to 40,000 packets a second, `kestrel-storm`, `-surge` and `-hostile` among them;
-and seven windows of `small-hostile` at its own rate.
+and seven windows of `small-hostile` at its own rate. Only `config.toml` differs, by the new setting for suspected alerts. `reference` also gives the same true results around the attacks of those seven windows.

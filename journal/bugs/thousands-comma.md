@@ -21,6 +21,8 @@ TOML and JSON refuse leading zeros themselves.
 
 **Stored queries** are compiled again after an upgrade, and whenever members change. One with `080` would have stopped as `failed`. So the check is a pass of its own, which `CompileStored` leaves out.
 
+**A wrong first version** looked at the text of every token, and so refused IPv6 addresses such as `0064:ff9b::/96`, which have one reading. A review found it. The check now looks only at numbers.
+
 **Set aside.** Taking `1,500` as one number in `query why`: `80,443`, typed for a query with one key column, would then get "absent" in place of an error.
 
 **Tests.** `TypedNumbersTest`, `RebuilderTest.KeepsAQueryWhoseNumbersMayNoLongerBeTypedSo`, `WhyTest.ReadsNumbersAsAQueryDoes`, `AddressTest.RefusesWhatCouldBeReadAsAnother`, and `test_a_number_is_not_read_as_octal` in `cli_test.py`.

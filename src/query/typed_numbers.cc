@@ -82,7 +82,9 @@ absl::Status ThousandsComma(const Span& span, bool may_be_list) {
 absl::Status CheckTypedNumbers(const SourceFile& file) {
   NP_ASSIGN_OR_RETURN(const std::vector<Token> tokens, Tokenize(file));
   const std::vector<bool> in_tight_set = InTightSets(tokens);
-  const auto has_zero = [](const Token& token) { return HasLeadingZero(token.span.Text()); };
+  const auto has_zero = [](const Token& token) {
+    return token.type == Type::kNumber && HasLeadingZero(token.span.Text());
+  };
   for (Tokens rest = tokens; !rest.empty();) {
     const Tokens group = rest.first(GroupedLength(rest));
     const bool zero = std::ranges::any_of(group, has_zero);

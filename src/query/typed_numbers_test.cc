@@ -37,6 +37,14 @@ TEST(TypedNumbersTest, TakesListsThatAreClear) {
   }
 }
 
+TEST(TypedNumbersTest, AnIpv6AddressMayBeginWithAZero) {
+  for (const std::string test :
+       {"in 0064:ff9b::/96", "in {0100::/64}", "== 0000:0000:0000:0000:0000:0000:0000:0001"}) {
+    const SourceFile file{"a.npq", "query q { packets | filter ipv6.dst " + test + " }"};
+    EXPECT_EQ(Compile({file}).status(), absl::OkStatus()) << test;
+  }
+}
+
 TEST(TypedNumbersTest, AStoredTextKeepsItsMeaning) {
   EXPECT_EQ(CompileStored(WithArguments("{080},1,500")).status(), absl::OkStatus());
 }

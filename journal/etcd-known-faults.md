@@ -37,7 +37,7 @@ An answer with a lower revision was taken for a new store: the node started agai
 **Now** such an answer fails as unavailable, unless an empty write, which goes through the log, shows a lower revision too. Watched puts count as seen. `backup` used a read to prove that its member had every write, and now uses that empty write.
 Changes and results were safe already, as their commits are conditional, and an old read makes the janitor delete less.
 
-**What stays.** A planner cannot tell that a read is old if it has seen nothing newer. A client that has just come from another planner may then get a list that is a moment old, or 400 for its stream's id. Sending every read through the log would cure that, for a sync on three disks each, and with long scans holding up commits.
+**What stays.** A planner cannot tell that a read is old if it has seen nothing newer. A client that has just come from another planner may then get a list that is a moment old, or 400 for its stream's id (`KnownBugAReadIsNeverOlderThanAnotherNodesWrite`). Sending every read through the log would cure that, for a sync on three disks each, and with long scans holding up commits.
 
 ## Defragmenting while a snapshot arrives (20659): applied; not reproduced
 

@@ -34,3 +34,27 @@ The project's own tests cover the same in `ACaptureThatHidesItsPortsNeedsTheSett
 | `HasTheLossesOfTheLinksBelowIt` | the same two | **It had lost the bridge with a tunnel as a port.** That stack is back. |
 | `WhatALowerLinkDoesNotUnderstandIsNoLoss` | `OtherProtocolsAreNoLossAndHideNone` | **It had lost a lower link that is down between two looks, and the recovery.** `LosesPacketsIfALinkWasDownBetweenTwoLooksAndRecovers` has both, on each stack. |
 | That test and `AFrameThatTheKernelDropsAfterTheCaptureIsNoLoss`: a rare protocol | `ARareProtocolIsNoLossOnceItHasBeenHeard` | Weaker, and partly without need. An untagged one costs a card or a tunnel no window, which a new test requires. A tagged one must cost one: to excuse its drop is the guess that hid real losses. |
+
+## Filters below a link (b6f1cf4), and overlapping pieces (610fe79)
+
+| old test | replacement | verdict |
+|---|---|---|
+| `KnownBugTheHostsFirewallDropsATunnelsPacketsUnseen` | `ATunnelLosesWhatTheHostRefusesForAnyReason` | Stricter. It drops at the same hook and in four other ways, and requires that there is no loss before and after. `AFirewallThatDropsOtherPacketsCostsATunnelNothing` checks the other side. |
+| `RefusesACaptureBesideItsOwnPieces` | the same, with new words | The same files and the same refusal. Its words also matched the error for a repeated section, whose advice differs, so it now requires its own. |
+
+## Paced compactions (a366fe8)
+
+| old test | replacement | verdict |
+|---|---|---|
+| `WaitGivesEachPutOnceAndSaysWhenHistoryIsGone` | the same, with one more put before it compacts | As strict for the watch. **It had lost that a revision may be compacted twice,** which was the only check of `HasCompacted` against a real member's words. Now `CompactingARevisionAgainIsNoFailure`. |
+| `ReadsWhatWasDeletedUntilItIsCompactedAway` | the same, with one more put | As strict. It waits for the history to go, where it waited for an answer. |
+| `TheSpaceAlarmLiftsOnceThereIsRoom` | the same, with two deletions | Weaker, of necessity: one deletion used to make room, and the newest revision is now [never compacted](etcd-known-faults.md). The test pins that too. A store that only its last deletion would free stays full until its quota is raised. The janitor's deletions of results also put a key, so a full store never took those. |
+| `ResultsLeaveRoomForTheWritesThatDeleteThem`, `ABurstPastTheQuotaStopsNoWriteThatMakesRoom` | the same, with no status from `Compact` | As strict. Each still requires that a commit succeeds, which needs the compaction. |
+
+An old read at a node that has seen nothing newer was left open without a test. It is now `KnownBugAReadIsNeverOlderThanAnotherNodesWrite`.
+
+## Changes that come too late (48489d7)
+
+| old test | replacement | verdict |
+|---|---|---|
+| `AScheduledChangeThatWouldReachSwitchesLateStartsAWindowLater` | `AScenariosChangeThatWouldReachSwitchesLateStartsAWindowLater`, `NoKindOfChangeIsMovedPastItsWindow` | As strict. The first keeps both moments and both windows, for a scenario's changes. The second requires, at the same 300 ms before the boundary, that a client's change of any kind is refused, and that the window which the refusal names can be had. |

@@ -369,7 +369,7 @@ TEST_F(CapturesTest, RefusesACaptureBesideItsOwnPieces) {
   Write("a_00001_20231114221322.pcap", {9, 10, 11, 12, 13, 14, 15, 16});
   EXPECT_TRUE(Open().ok());
   Write("a.pcap", {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16});
-  EXPECT_THAT(Open().status().ToString(), HasSubstr("would count twice"));
+  EXPECT_THAT(Open().status().ToString(), HasSubstr("begins with packets that"));
 }
 
 TEST_F(CapturesTest, RefusesAPieceThatBeginsInsideAnother) {

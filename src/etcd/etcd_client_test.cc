@@ -309,6 +309,16 @@ TEST_F(FaultyEtcdTest, AReadThatIsOlderThanAWatchedPutFails) {
   EXPECT_TRUE(absl::IsUnavailable(Read()));
 }
 
+// Another planner has made revision 10 and told its client, who now comes to this one.
+TEST_F(FaultyEtcdTest, KnownBugAReadIsNeverOlderThanAnotherNodesWrite) {
+  member_.answers_calls = true;
+  member_.revision = 7;
+  AnswerWritesWith(10);
+  const auto read =
+      loop_.Await<absl::StatusOr<store::TxnResult>>([&](auto done) { store_.Run({}, done); });
+  EXPECT_TRUE(!read.ok() || read->revision >= 10);
+}
+
 TEST_F(FaultyEtcdTest, AMemberThatIsSentACopyWhileItDefragmentsIsNotTrusted) {
   EXPECT_EQ(ClearSpaceAlarm(""), absl::OkStatus());
   for (const char* metric : {"etcd_network_snapshot_receive_success{From=\"b\"} 1\n",

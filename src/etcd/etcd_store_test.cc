@@ -9,6 +9,7 @@
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_alone.h"
 #include "etcd/etcd_backup.h"
+#include "etcd/etcd_compactor.h"
 #include "etcd/test_etcd.h"
 #include "store/keys.h"
 #include "store/result_log.h"
@@ -163,6 +164,22 @@ TEST_F(EtcdStoreTest, TheNewestRevisionIsCompactedOnlyOnceThereIsANewer) {
   EXPECT_TRUE(HasHistoryAt(put));
   Create("b");
   EXPECT_TRUE(Eventually([&] { return !HasHistoryAt(put); }));
+}
+
+// A new leader, or the guard of a full store, may ask for what another has had compacted.
+TEST_F(EtcdStoreTest, CompactingARevisionAgainIsNoFailure) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  EtcdClient client(loop_, etcd_.endpoints);
+  const store::Revision newest = Create("a");
+  const auto compact = [&](store::Revision revision) {
+    const auto response = loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
+      client.member(0).Send(CompactionRequest(revision, revision + 1), kPatience, done);
+    });
+    return GatewayAnswer(response).status();
+  };
+  EXPECT_EQ(compact(newest - 1), absl::OkStatus());
+  EXPECT_TRUE(HasCompacted(compact(newest - 1)));
+  EXPECT_FALSE(HasCompacted(compact(newest + 1)));
 }
 
 TEST_F(EtcdStoreTest, AWatchGivesEveryPutOfALongRun) {

@@ -72,7 +72,7 @@ The false alert was for a real victim, which had 636 sources a window earlier, w
 
 ## Left open
 
-- A certain alert still cannot end while any switch is missing and not drained. Where one always is, such alerts pile up towards their query's limit.
+- A certain alert still cannot be cleared while any switch is missing and not drained. It [gives way at the limit](bugs/alerts-in-doubt-fill-the-limit.md).
+  Until then, a later attack on its key raises no event if it is only suspected.
 - The second run begins only once the first is done. In a surge that leaves no tuples for it, a query that compares windows suspects nothing
   in the one or two windows after a switch comes back.
-- Suspected alerts share their query's limit of 1,000 with certain ones, and rows go first. With every switch up, the same keys would take those places.

@@ -174,6 +174,12 @@ class AlertsTest(unittest.TestCase):
         given_up = ("end", 3, {"reason": "no_longer_suspected"})
         self.assertIn("gives up an alert", self.faults_of(start, update, given_up))
 
+    def test_only_the_limit_displaces_an_alert_and_never_that_of_a_row(self):
+        self.results[2] = self.results[1]
+        faults = self.faults_of(("start", 1), ("end", 2, {"reason": "displaced"}))
+        self.assertIn("though there is room", faults)
+        self.assertIn("displaces a row", faults)
+
 
 class CheckerTest(unittest.TestCase):
     """Each test doctors a run in which one query is replaced, by a request sent twice."""

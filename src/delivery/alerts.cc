@@ -52,6 +52,18 @@ struct Sighting {
   bool suspected = false;
 };
 
+// What some alerts take of their query's limits.
+struct Load {
+  size_t count = 0;
+  size_t bytes = 0;
+
+  void Add(const std::string& key, const std::string& values) {
+    ++count;
+    bytes += key.size() + values.size();
+  }
+  bool Fits() const { return count <= kMaxAlertsPerQuery && bytes <= kMaxAlertBytesPerQuery; }
+};
+
 // One query's step over one window.
 class Step {
  public:
@@ -63,18 +75,12 @@ class Step {
       return;
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
-    if (present.contains(kOverflowKey)) {
-      // Keys that only wait in doubt make way for those that are in the rows.
-      std::erase_if(alerts_.by_key, [&](const auto& entry) {
-        return !entry.second.started && !present.contains(entry.first);
-      });
-      present = Present(result, covered);
-    }
-    bytes_ = KeptBytes();
-    for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
     DropIf([&](const std::string& key, Alert& alert) {
       return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
     });
+    if (MakeRoomFor(present)) present = Present(result, covered);
+    bytes_ = KeptBytes();
+    for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
   }
 
   // The windows from `first` up to this one had no packets, and so no results.
@@ -107,26 +113,35 @@ class Step {
     return bytes;
   }
 
-  // Keys that already have an alert keep it; new ones get what room is left, rows before suspects.
+  // Rows come before suspects. Of each, the keys that have an alert keep it, and new ones get what
+  // room is left. The alerts of other keys do not count, as they can give way.
   std::map<std::string, Sighting> Present(const ResultView& result,
                                           const CoveredKeys& covered) const {
-    size_t count = alerts_.by_key.size();
-    size_t bytes = KeptBytes();
+    Load load;
     std::map<std::string, Sighting> present;
     const auto take = [&](const Json& rows, bool suspected) {
-      int64_t left_out = 0;
+      std::vector<std::pair<std::string, const Json*>> fresh;
       for (const Json& row : rows) {
         const Json columns = result.KeyOf(row);
-        if (suspected && !covered.Contains(columns)) continue;
         std::string key = columns.dump();
-        if (!alerts_.by_key.contains(key) && !present.contains(key)) {
-          bytes += row.dump().size();
-          if (++count > kMaxAlertsPerQuery || bytes > kMaxAlertBytesPerQuery) {
-            ++left_out;
-            continue;
-          }
+        if (present.contains(key) || (suspected && !covered.Contains(columns))) continue;
+        if (const auto kept = alerts_.by_key.find(key); kept != alerts_.by_key.end()) {
+          load.Add(key, kept->second.values);
+          present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
+        } else {
+          fresh.emplace_back(std::move(key), &row);
         }
-        present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
+      }
+      int64_t left_out = 0;
+      for (auto& [key, row] : fresh) {
+        if (present.contains(key)) continue;
+        Json values = load.Fits() ? result.ValuesOf(*row) : Json();
+        load.Add(key, values.dump());
+        if (load.Fits()) {
+          present.emplace(std::move(key), Sighting{std::move(values), suspected});
+        } else {
+          ++left_out;
+        }
       }
       if (left_out > 0)
         present.emplace(kOverflowKey, Sighting{{{"rows_without_alert", left_out}}, suspected});
@@ -136,10 +151,43 @@ class Step {
     return present;
   }
 
+  // Ends alerts until the new keys fit: first those that have gone longest without being a row or
+  // suspected. True if that reached keys that are still suspected.
+  bool MakeRoomFor(const std::map<std::string, Sighting>& present) {
+    Load load;
+    for (const auto& [key, sighting] : present) {
+      if (key != kOverflowKey && !alerts_.by_key.contains(key))
+        load.Add(key, sighting.values.dump());
+    }
+    if (load.count == 0) return false;
+    std::vector<std::tuple<Window, Window, std::string>> others;
+    for (const auto& [key, alert] : alerts_.by_key) {
+      if (key == kOverflowKey) continue;
+      const auto seen = present.find(key);
+      if (seen != present.end() && !seen->second.suspected) {
+        load.Add(key, alert.values);
+      } else {
+        others.emplace_back(seen == present.end() ? alert.unseen_since : kNever, alert.announced,
+                            key);
+      }
+    }
+    std::ranges::sort(others, std::greater());
+    bool took_suspects = false;
+    for (const auto& [unseen_since, announced, key] : others) {
+      Alert& alert = alerts_.by_key.at(key);
+      load.Add(key, alert.values);
+      if (load.Fits()) continue;
+      took_suspects |= present.contains(key);
+      if (alert.started) Emit("end", key, alert, "displaced");
+      alerts_.by_key.erase(key);
+    }
+    return took_suspects;
+  }
+
   void See(const std::string& key, const Sighting& sighting, bool exact) {
     const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
     Alert& alert = entry->second;
-    alert.absent_since = kNever;
+    alert.absent_since = alert.unseen_since = kNever;
     // An alert that has been announced as certain stays so, and takes its values only from rows.
     if (alert.started && !alert.suspected && sighting.suspected) return;
     const bool confirmed =
@@ -163,6 +211,7 @@ class Step {
   // True if the alert is over. Doubt does not keep up a suspected one, or it would last as long as
   // any switch is missing.
   bool Miss(const std::string& key, Alert& alert, bool in_doubt) {
+    alert.unseen_since = std::min(alert.unseen_since, window_);
     if (in_doubt && !alert.suspected) {
       alert.absent_since = kNever;
       return false;

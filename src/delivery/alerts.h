@@ -11,7 +11,8 @@
 
 namespace needlepoint::delivery {
 
-// Rows past this many raise one alert between them, which has no key.
+// Alerts whose keys a result lacks give way to new ones. Its own keys past this many raise one
+// alert between them, which has no key.
 inline constexpr size_t kMaxAlertsPerQuery = 1'000;
 inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
 inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
@@ -21,6 +22,7 @@ struct Alert {
   Window announced = 0;          // Of its latest event.
   bool started = false;          // Or else it is waiting out the start hold.
   Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
+  Window unseen_since = kNever;  // The same for those in which it is neither a row nor suspected.
   std::string values;            // As of its latest event.
   bool exact = false;            // Or else those are lower bounds.
   bool suspected = false;        // Its key has not yet been in the rows.
@@ -36,7 +38,7 @@ struct QueryAlerts {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
-                                                values, exact, suspected)
+                                                unseen_since, values, exact, suspected)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <ctime>
+#include <random>
 
 #include "control/test_support.h"
 
@@ -23,6 +24,22 @@ query::Result WithSuspects(Window window, const std::map<std::string, int64_t>& 
   query::Result result = control::TestResult("q", window, {}, {"0.0.0.0/0"});
   result.suspects = control::TestResult("q", window, suspects).rows;
   result.suspects_over_threshold = true;
+  return result;
+}
+
+using Counts = std::map<std::string, size_t>;
+
+std::vector<query::Row> Hosts(uint32_t first, uint32_t count) {
+  std::vector<query::Row> rows;
+  for (uint32_t i = 0; i < count; ++i) rows.push_back({Prefix::V4(first + i), 1});
+  return rows;
+}
+
+query::Result InOutage(Window window, std::vector<query::Row> rows,
+                       std::vector<query::Row> suspects = {}) {
+  query::Result result = WithSuspects(window, {});
+  result.rows = std::move(rows);
+  result.suspects = std::move(suspects);
   return result;
 }
 
@@ -49,6 +66,25 @@ class AlertRulesTest : public testing::Test {
       }
     }
     return story;
+  }
+
+  // Counts the events, by kind or by an end's reason.
+  Counts Take(const query::Result& result) {
+    Counts counts;
+    for (const std::string& line :
+         AdvanceAlerts(config_, "q", result.window, View(result), alerts_)) {
+      const Json event = Json::parse(line);
+      const std::string kind = event.value("reason", event.value("event", ""));
+      ++counts[event["key"].is_null() ? "shared" : kind];
+    }
+    return counts;
+  }
+
+  bool HasAlert(const Value& host) const {
+    query::Result result = control::TestResult("q", 0);
+    result.rows = {{host, 1}};
+    const ResultView view = View(result);
+    return alerts_.by_key.contains(view.KeyOf(view.rows()[0]).dump());
   }
 
   Config config_;
@@ -113,6 +149,74 @@ TEST_F(AlertRulesTest, RowsGetTheirPlacesBeforeSuspects) {
   EXPECT_FALSE(alerts_.by_key.at(R"({"ip.dst":"0.0.3.238"})").suspected);
   EXPECT_TRUE(alerts_.by_key.at("null").suspected);
   EXPECT_EQ(alerts_.by_key.at("null").values, R"({"rows_without_alert":7})");
+}
+
+TEST_F(AlertRulesTest, AlertsLeftInDoubtGiveWayToNewAttacks) {
+  ASSERT_EQ(Take(InOutage(0, Hosts(0, 1'000))), (Counts{{"start", 1'000}}));
+  ASSERT_THAT(Take(InOutage(1, Hosts(0, 997))), IsEmpty());
+  ASSERT_THAT(Take(InOutage(2, Hosts(0, 1))), IsEmpty());
+  EXPECT_EQ(Take(InOutage(3, Hosts(5'000, 1), Hosts(6'000, 2))),
+            (Counts{{"displaced", 3}, {"start", 3}}));
+  for (const uint32_t host : {997, 998, 999}) EXPECT_FALSE(HasAlert(Prefix::V4(host)));
+  EXPECT_EQ(Take(InOutage(4, Hosts(7'000, 996))), (Counts{{"displaced", 996}, {"start", 996}}));
+  for (const uint32_t host : {0, 5'000, 6'000, 6'001}) EXPECT_TRUE(HasAlert(Prefix::V4(host)));
+}
+
+TEST_F(AlertRulesTest, AlertsGiveWayWhenTheirBytesAreAtTheLimit) {
+  const auto with_long_keys = [](Window window) {
+    query::Result result = InOutage(window, {});
+    result.columns[0] = {"name", Type::kText};
+    result.affected[0].keys.clear();
+    for (int i = 0; i < 90; ++i)
+      result.rows.push_back({fmt::format("{:1000}{:1000}", window, i), 1});
+    return result;
+  };
+  for (Window window = 0; window < 5; ++window) {
+    EXPECT_EQ(Take(with_long_keys(window))["start"], 90);
+    EXPECT_LE(alerts_.by_key.size(), kMaxAlertBytesPerQuery / 2'000);
+  }
+}
+
+TEST_F(AlertRulesTest, OnlyARowDisplacesAKeyThatIsStillSuspected) {
+  ASSERT_EQ(Take(InOutage(0, {}, Hosts(10, 1'000))), (Counts{{"start", 1'000}}));
+  EXPECT_EQ(Take(InOutage(1, Hosts(0, 1), Hosts(10, 1'000))),
+            (Counts{{"displaced", 1}, {"start", 1}, {"shared", 1}}));
+  EXPECT_THAT(Take(InOutage(2, Hosts(0, 1), Hosts(10, 1'000))), IsEmpty());
+  EXPECT_EQ(Take(InOutage(3, Hosts(0, 1), Hosts(5, 1'005))), (Counts{{"shared", 1}}));
+}
+
+TEST_F(AlertRulesTest, AnAlertThatIsOverIsClearedAndNotDisplaced) {
+  config_.alert_end_hold = 0;
+  query::Result result = control::TestResult("q", 0);
+  result.rows = Hosts(0, 1'001);
+  ASSERT_EQ(Take(result), (Counts{{"start", 1'000}, {"shared", 1}}));
+  result.window = 1;
+  result.rows = Hosts(1, 1'000);
+  EXPECT_EQ(Take(result), (Counts{{"cleared", 1}, {"start", 1}, {"shared", 1}}));
+}
+
+// A planner that takes over has only the stored state.
+TEST_F(AlertRulesTest, EveryKeyHasAnAlertWhileNoMoreThanTheLimitArePresent) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  const auto some_hosts = [&] { return Hosts(random() % 3'000, random() % 500); };
+  size_t displaced = 0;
+  for (Window window = 0; window < 30; ++window) {
+    const query::Result result = InOutage(window, some_hosts(), some_hosts());
+    QueryAlerts stored = nlohmann::json(alerts_);
+    ASSERT_EQ(stored, alerts_);
+    Counts counts = Take(result);
+    displaced += counts["displaced"];
+    ASSERT_EQ(counts["shared"], 0);
+    ASSERT_LE(alerts_.by_key.size(), kMaxAlertsPerQuery);
+    ASSERT_TRUE(counts["displaced"] == 0 || alerts_.by_key.size() == kMaxAlertsPerQuery);
+    for (const query::Row& row : result.rows) ASSERT_TRUE(HasAlert(row[0]));
+    for (const query::Row& row : *result.suspects) ASSERT_TRUE(HasAlert(row[0]));
+  }
+  EXPECT_GT(displaced, kMaxAlertsPerQuery);
+}
+
+TEST_F(AlertRulesTest, KnownBugASuspectedAttackOnAKeyLongInDoubtHasAnEvent) {
+  EXPECT_EQ(Play("P" + std::string(200, '?') + "S").size(), 2);
 }
 
 TEST_F(AlertRulesTest, AnAlertThatAnEarlierReleaseStoredIsCertain) {

@@ -4,9 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "delivery/alerts.h"
 #include "delivery/log.h"
 #include "packet/make_packet.h"
 #include "query/compile.h"
+#include "sim/checkers.h"
+#include "sim/clients.h"
 #include "sim/world.h"
 #include "store/keys.h"
 
@@ -67,18 +70,48 @@ Workload OutageWorkload(int64_t budget) {
   return workload;
 }
 
-// By query, from the window of the first fault on.
-std::map<std::string, std::vector<std::string>> StoredEvents(World& world) {
-  const store::Txn read{.then = {store::Get(delivery::kEventLog.keys.From(kFirstWindow + 4))}};
-  std::map<std::string, std::vector<std::string>> events;
-  const store::TxnResult stored = world.database().Apply(read).value();
-  for (const store::Entry& entry : stored.entries[0]) {
-    const delivery::Record record = delivery::kEventLog.Decode(entry).value();
-    for (const std::string& line : record.lines) {
+using LinesByQuery = std::map<std::string, std::vector<std::string>>;
+
+std::vector<delivery::Record> RecordsOf(const delivery::Log& log, World& world) {
+  const store::KeyRange windows{log.keys.From(kFirstWindow).first,
+                                log.keys.From(kLastWindow + 1).first};
+  const store::TxnResult stored = world.database().Apply({.then = {store::Get(windows)}}).value();
+  std::vector<delivery::Record> records;
+  for (const store::Entry& entry : stored.entries[0]) records.push_back(log.Decode(entry).value());
+  return records;
+}
+
+LinesByQuery StoredLines(World& world) {
+  LinesByQuery lines;
+  for (const delivery::Record& record : RecordsOf(delivery::kEventLog, world))
+    std::ranges::copy(record.lines, std::back_inserter(lines[record.query]));
+  return lines;
+}
+
+// What a planner that never failed would have stored.
+LinesByQuery LinesOfResults(const Config& config, World& world) {
+  LinesByQuery lines;
+  std::map<std::string, delivery::QueryAlerts> open;
+  for (const delivery::Record& record : RecordsOf(delivery::kResultLog, world)) {
+    const auto result = delivery::ResultView::Parse(record.lines[0]).value();
+    for (std::string& line :
+         delivery::AdvanceAlerts(config, record.query, record.window, result, open[record.query]))
+      lines[record.query].push_back(std::move(line));
+  }
+  return lines;
+}
+
+// In short, from the window of the first fault on.
+LinesByQuery StoredEvents(World& world) {
+  LinesByQuery events;
+  for (const auto& [query, lines] : StoredLines(world)) {
+    for (const std::string& line : lines) {
       const nlohmann::json event = nlohmann::json::parse(line);
-      events[record.query].push_back(fmt::format(
-          "{} {} {} {}", record.window - kFirstWindow, event["event"].get<std::string>(),
-          event["key"]["ip.dst"].get<std::string>(), event["certainty"].get<std::string>()));
+      const Window window = event["window"].get<Window>() - kFirstWindow;
+      if (window < 4) continue;
+      events[query].push_back(fmt::format("{} {} {} {}", window, event["event"].get<std::string>(),
+                                          event["key"]["ip.dst"].get<std::string>(),
+                                          event["certainty"].get<std::string>()));
     }
   }
   return events;
@@ -109,7 +142,7 @@ TEST(SuspectedAlerts, AttacksRaiseThemAcrossFailoverAndSilenceDoesNot) {
 
     auto events = StoredEvents(world);
     const std::vector<std::string> of_floods = {
-        "8 start 10.0.0.1 suspected", "12 start 10.0.0.2 suspected", "12 end 10.0.0.1 suspected",
+        "8 start 10.0.0.1 suspected", "12 end 10.0.0.1 suspected", "12 start 10.0.0.2 suspected",
         "14 update 10.0.0.2 certain"};
     EXPECT_EQ(events["flood"], of_floods);
     EXPECT_EQ(events["worst"], of_floods);
@@ -118,6 +151,67 @@ TEST(SuspectedAlerts, AttacksRaiseThemAcrossFailoverAndSilenceDoesNot) {
                                      "12 start 10.0.0.2 suspected", "14 end 10.0.0.2 suspected"));
     EXPECT_THAT(events["unanswered"], testing::IsEmpty());
   }
+}
+
+TEST(SuspectedAlerts, KnownBugARestartCostsNoneOnAShortBudget) {
+  spdlog::set_level(spdlog::level::off);
+  const auto is_suspected = [](const Workload& workload, bool restarts) {
+    World world(workload, Dice(1), nullptr);
+    world.time().RunUntil(StartOf(kFirstWindow + 4));
+    world.Kill({Role::kSwitch, kDeadSwitch});
+    world.time().RunUntil(StartOf(kFirstWindow + 7) + 2 * kSecond);
+    if (restarts) world.Kill({Role::kSwitch, kRestartedSwitch});
+    world.Boot({Role::kSwitch, kRestartedSwitch});
+    world.time().RunUntil(StartOf(kFirstWindow + 13));
+    return std::ranges::count(StoredEvents(world)["popular"], "8 start 10.0.0.1 suspected") > 0;
+  };
+  for (int64_t budget = 300; budget <= 900; budget += 50) {
+    const Workload workload = OutageWorkload(budget);
+    EXPECT_GE(is_suspected(workload, true), is_suspected(workload, false)) << budget;
+  }
+}
+
+// Returns how many suspected alerts started.
+int64_t CheckUnderRandomFaults(uint64_t seed) {
+  Dice dice(seed);
+  Workload workload = OutageWorkload(dice.Pick({2'000'000, 12'000, 6'000, 3'000}));
+  workload.tight = true;
+  World world(workload, dice.Fork(), nullptr);
+  const Schedule schedule = ScheduleFaults(world, dice.Fork());
+  Watcher watcher(world, dice.Fork());
+  for (Window window = kFirstWindow + 2; window < kHealWindow; ++window) {
+    world.time().RunUntil(StartOf(window) + dice.Between(0, kWindowLength - 1));
+    world.Kill({Role::kSwitch, kDeadSwitch});
+    if (dice.Percent(25)) world.Kill({Role::kSwitch, kRestartedSwitch});
+    if (dice.Percent(70)) world.Boot({Role::kSwitch, kRestartedSwitch});
+  }
+  for (const NodeId node : world.Nodes(Role::kSwitch)) world.Boot(node);
+  world.time().RunUntil(CloseOf(kLastWindow + 2));
+
+  Counters counters;
+  const Severity severity = std::max(schedule.severity, Severity::kSwitches);
+  for (const Violation& violation : Check(workload, severity, world.history(), counters))
+    ADD_FAILURE() << violation.what;
+  EXPECT_EQ(StoredLines(world), LinesOfResults(workload.cluster.config, world));
+  int64_t suspected = 0;
+  for (const auto& [query, events] : StoredEvents(world)) {
+    for (const std::string& event : events) {
+      if (!event.ends_with("suspected") || event.find("start") == std::string::npos) continue;
+      EXPECT_THAT(event, testing::ContainsRegex("10.0.0.[12] ")) << query;
+      ++suspected;
+    }
+  }
+  return suspected;
+}
+
+TEST(SuspectedAlerts, NameOnlyVictimsAndFollowFromTheResultsUnderRandomFaults) {
+  spdlog::set_level(spdlog::level::off);
+  int64_t suspected = 0;
+  for (uint64_t seed = 0; seed < 20 / kSanitizerSlowdown; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    suspected += CheckUnderRandomFaults(seed);
+  }
+  EXPECT_GT(suspected, 0);
 }
 
 }  // namespace

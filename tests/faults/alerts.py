@@ -7,6 +7,7 @@ from .rules import Cover
 
 END_HOLD_WINDOWS = 2  # The default. By default there is no start hold.
 UPDATE_GAP_WINDOWS = 100  # Five minutes.
+MAX_ALERTS = 1_000  # Keys and values are short here, so their bytes do not reach the limit first.
 
 
 class _Rows:
@@ -58,6 +59,8 @@ def find_faults(events, results):
         for event in by_window[window]:
             if why := _advance(firing, event) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
+        if len(firing) < MAX_ALERTS and "displaced" in (e.get("reason") for e in by_window[window]):
+            yield f"an alert is displaced in {window}, though there is room"
         if window in rows and rows[window].raises_alerts and None not in firing:
             certain = {key for key, event in firing.items() if not _is_suspected(event)}
             for key in rows[window].keys - certain:
@@ -112,6 +115,8 @@ def _lacks_cause(event, rows):
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
     if event.get("reason") == "cleared" and any(rows[w].may_hold(event["key"]) for w in held):
         return "comes while the key may be in the answer"
+    if event.get("reason") == "displaced" and key in rows[window].keys:
+        return "displaces a row"
     if event.get("reason") == "no_longer_suspected":
         if not _is_suspected(event):
             return "gives up an alert that was certain"

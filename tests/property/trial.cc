@@ -98,18 +98,27 @@ void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
   const std::string hosts = dice.Pick<std::string>(
       {"packets | reduce n = count() by net.dst",
        "packets | distinct net.dst, net.src | reduce n = count() by net.dst",
-       "packets | distinct net.dst, payload | reduce n = count() by net.dst"});
+       "packets | distinct net.dst, payload | reduce n = count() by net.dst",
+       "packets | reduce n = sum(tcp.len) by net.dst",
+       "packets | reduce c = count() by net.dst, switch | reduce n = sum(c) by net.dst"});
+  const std::string_view other = dice.Pick<std::string_view>(
+      {"", "", "| distinct net.dst, net.src", "| distinct net.dst, payload"});
   const std::string_view tail = dice.Pick<std::string_view>(
-      {"left join other on net.dst | filter n > 2 * m", "join other on net.dst | filter m < n",
-       "anti join other on net.dst", "anti join previous(hosts) on net.dst",
-       "left join previous(other) on net.dst | filter n > m", "top 2 by n"});
+      {"hosts | left join other on net.dst | filter n > 2 * m",
+       "hosts | join other on net.dst | filter m < n", "hosts | anti join other on net.dst",
+       "hosts | anti join previous(hosts) on net.dst",
+       "hosts | left join previous(other) on net.dst | filter n > m", "hosts | top 2 by n",
+       "let last = previous(hosts); hosts | anti join previous(last) on net.dst",
+       "hosts | anti join previous(other) on net.dst | top 2 by n",
+       "let last = hosts | map net.dst, m = n;\n"
+       "hosts | join previous(last) on net.dst | filter n > m"});
   const std::string name = fmt::format("q{}", number);
   std::optional<std::string>& threshold = trial.thresholds[name];
   if (dice.Percent(80)) threshold = fmt::format("{} | filter n > {}", hosts, dice.Between(1, 8));
   trial.queries[number] = fmt::format(
-      "query {} {{ let other = packets | filter tcp.flags & 0x10 != 0 | reduce m = count() by "
-      "net.dst;\nlet hosts = {};\nhosts | {} }}",
-      name, threshold.value_or(hosts), tail);
+      "query {} {{ let other = packets | filter tcp.flags & 0x10 != 0 {} | reduce m = count() by "
+      "net.dst;\nlet hosts = {};\n{} }}",
+      name, other, threshold.value_or(hosts), tail);
 }
 
 void AddOutages(Trial& trial, Dice& dice) {

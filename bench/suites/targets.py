@@ -131,6 +131,7 @@ def figures(lab: Lab, scenario: Scenario, shape: str) -> Iterator[Figure]:
     if lab.options.speed == 1:
         yield from map(delivery, ("p50", "p99"), DELIVERY_SECONDS.get(shape, (None, None)))
     yield count("results that name a healthy switch", "results_naming_healthy_switch")
+    yield count("windows with a switch down, scored apart", "windows_with_switch_missing")
     yield Figure("results compared", lambda run: run.score["results_checked"]["count"])
     yield count("degraded results only assumed not to be empty", "undecided")
     yield count("results in all", "results")

@@ -179,7 +179,8 @@ int64_t CheckUnderRandomFaults(uint64_t seed) {
   World world(workload, dice.Fork(), nullptr);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
   Watcher watcher(world, dice.Fork());
-  for (Window window = kFirstWindow + 2; window < kHealWindow; ++window) {
+  // Every host is new in the first window. Those alerts must clear, or they would hide false ones.
+  for (Window window = kFirstWindow + 4; window < kHealWindow; ++window) {
     world.time().RunUntil(StartOf(window) + dice.Between(0, kWindowLength - 1));
     world.Kill({Role::kSwitch, kDeadSwitch});
     if (dice.Percent(25)) world.Kill({Role::kSwitch, kRestartedSwitch});

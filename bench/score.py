@@ -54,12 +54,7 @@ def parse_setting(text: str) -> tuple[str, Any]:
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:
-    names = [
-        f"{size}-{shape}"
-        for size in ("small", "kestrel")
-        for shape in targets.SCENARIOS
-        if (FOLDER / f"{size}-{shape}.toml").exists()
-    ]
+    names = sorted(path.stem for size in ("small", "kestrel") for path in FOLDER.glob(f"{size}-*"))
     parser = argparse.ArgumentParser(description=description, allow_abbrev=False)
     add = parser.add_argument
     add("scenario", choices=names)

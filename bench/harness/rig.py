@@ -2,7 +2,10 @@
 
 import json
 import subprocess
-from contextlib import ExitStack
+import sys
+import time
+import uuid
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -13,6 +16,7 @@ from harness.scenario import Scenario
 
 NODE_HOST = "127.0.0.1"
 SWITCH_HOST = "127.0.0.2"
+KEPT_SECONDS = 2 * 86_400  # Longer than true results take to compute.
 
 
 @dataclass(frozen=True)
@@ -25,7 +29,7 @@ class RigOptions:
 
 
 class RigLab(Lab):
-    """Nothing of a run is kept but its recording, and its files until the next."""
+    """No run stands in for a later one, as those of a Lab do."""
 
     def __init__(self, options: Options, rig: RigOptions) -> None:
         super().__init__(options)
@@ -43,16 +47,22 @@ class RigLab(Lab):
     def _truth(self, scenario: Scenario) -> Path:
         return self.rig.truth or super()._truth(scenario)
 
+    def _check(self, *arguments: object) -> str:
+        stats = json.loads(Path(str(arguments[0])).with_suffix(".stats").read_text())
+        return super()._check(*arguments, *(f"--down={each}" for each in stats.get("down", [])))
+
     def _results(self, job: Job) -> Path:
-        name = "wall-clock" if self.on_wall_clock else "virtual-time"
+        """Under a new name each time, as runs may go side by side."""
+        for old in self.options.cache.glob("played-*"):
+            with suppress(FileNotFoundError):
+                if time.time() - old.stat().st_mtime > KEPT_SECONDS:
+                    old.unlink()
         with TemporaryDirectory(dir=self.options.cache) as scratch:
             results = Path(scratch, "results.jsonl")
             run = self._play if self.on_wall_clock else self._simulate
             run(job.scenario, results)
-            # The lab keeps a score under the name of the results' file.
-            kept = self.options.cache / f"rig-{name}-{digest(results.read_bytes())}.jsonl"
-            for old in self.options.cache.glob(f"rig-{name}-*"):
-                old.unlink()
+            kept = self.options.cache / f"played-{uuid.uuid4().hex}.jsonl"
+            print(f"The results are in {kept}", file=sys.stderr)
             results.with_suffix(".stats").replace(kept.with_suffix(".stats"))
             return results.replace(kept)
 

@@ -125,7 +125,12 @@ absl::Status Cluster::Schedule(const Fault& fault) {
     return BadInput("there is no `{}`: a target is like store, stream-0, planner-0, {} or {}",
                     fault.target, cluster.topology.switches[0].name, cluster.topology.sites[0]);
   }
+  const Nanos length = cluster.config.window_length;
   for (NodeHost* host : hosts) {
+    if (host->node().role == Role::kSwitch) {
+      down_.push_back(fmt::format("{}:{}:{}", cluster.topology.switches[host->node().index].name,
+                                  at / length, (at + fault.lasts) / length));
+    }
     faults_.emplace(at, [=] {
       if (fault.kind != Fault::Kind::kKill) return hold_up(host);
       host->Kill();
@@ -162,7 +167,10 @@ nlohmann::ordered_json Cluster::Measurements() const {
                                           {"busiest_cpu_seconds", ToSeconds(most_cpu)},
                                           {"longest_queue_seconds", ToSeconds(queue)}};
   }
-  return {{"roles", roles}, {"tuples_by_kind", all.Tuples()}, {"messages", all.Messages()}};
+  return {{"roles", roles},
+          {"tuples_by_kind", all.Tuples()},
+          {"messages", all.Messages()},
+          {"down", down_}};
 }
 
 std::vector<std::string> Cluster::Refusals() const {

@@ -49,7 +49,8 @@ class Cluster {
   // Takes whole steps.
   void RunUntil(Nanos time);
 
-  // Of the run so far: tuples by kind, messages by type, and each role's CPU time and queues.
+  // Of the run so far: tuples by kind, messages by type, each role's CPU time and queues, and the
+  // switches that faults take down.
   nlohmann::ordered_json Measurements() const;
   std::vector<std::string> Refusals() const;  // Of the scenario's changes.
 
@@ -66,6 +67,7 @@ class Cluster {
   std::map<protocol::Role, std::vector<NodeHost*>> by_role_;
   std::unique_ptr<Stepper> stepper_;
   std::multimap<Nanos, std::function<void()>> faults_;
+  std::vector<std::string> down_;  // Switches with faults, as `check --down` takes them.
 };
 
 }  // namespace needlepoint::rig

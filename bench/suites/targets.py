@@ -68,7 +68,7 @@ def operator_queries(scenario: Scenario) -> Iterator[Figure]:
 
 
 def exactness(shape: str) -> Iterator[Figure]:
-    yield share("exact share of the drawn queries", "exact_labelled", EXACT[shape])
+    yield share("exact share of the drawn queries", "exact_labelled", EXACT.get(shape))
     yield Figure("exact, of all results", lambda run: run.score["exact"]["all"]["share"], percent)
     worst = {"calm": 0.9, "storm": 0.9}.get(shape)
     yield share("worst query, empty answers included", "worst_query_over_all", worst)
@@ -77,7 +77,7 @@ def exactness(shape: str) -> Iterator[Figure]:
         yield share("attack rows named", "attack_rows_named", named)
         twice = 1 if shape in STEADY else None
         yield share("the same, at twice the threshold", "attack_rows_named_at_twice", twice)
-    if shape in ("surge", "hostile"):
+    if shape in ("surge", "hostile", "mixed"):
         regular = shape == "surge"
         yield share("the same, first window", "attack_rows_named_first", 0.9 if regular else None)
         yield share("the same, later windows", "attack_rows_named_later", 0.99 if regular else None)

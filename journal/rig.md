@@ -50,7 +50,7 @@ To see what that costs, `small-surge` (seed 601, 20 windows, every result checke
 | budget × 0.5 | 78.2 | 80.0 | 36.2 | 39.4 |
 | no previews | 83.4 | 81.9 | 74.7 | 75.4 |
 
-In the surge's second window a fifth to a third of the pins differed, in the first and last of those. So the error is small beside the changes, but **it hid the whole cost of turning previews off.**
+In the surge's second window a quarter to a third of the pins differed, in the first and last of those. So the error is small beside the changes, but **it hid the whole cost of turning previews off.**
 It was not measured at full size, where a missed victim weighs more.
 
 ## Against the published figures

@@ -52,6 +52,8 @@ None of these was built; each failed on paper against a case that has a test.
 - The first test for a leap compared with the settled mark too. Stream nodes can move that before any planner is up, which hides the leap.
 - A replay that jumps over gaps could be read on both sides of a jump. Such replays use the host's clock.
 
+A [review](bugs/cluster-time-review.md) found seven more faults.
+
 ## Tests
 
 `ClockErrors` in `src/sim/recovery_test.cc`, `src/planner/time_keeper_test.cc`, `src/planner/rewind_test.cc`, `JanitorTest.ABootWithEveryClockAheadAgesNoResult` and `tests/clocks_test.py`.

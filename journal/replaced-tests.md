@@ -58,3 +58,18 @@ An old read at a node that has seen nothing newer was left open without a test. 
 | old test | replacement | verdict |
 |---|---|---|
 | `AScheduledChangeThatWouldReachSwitchesLateStartsAWindowLater` | `AScenariosChangeThatWouldReachSwitchesLateStartsAWindowLater`, `NoKindOfChangeIsMovedPastItsWindow` | As strict. The first keeps both moments and both windows, for a scenario's changes. The second requires, at the same 300 ms before the boundary, that a client's change of any kind is refused, and that the window which the refusal names can be had. |
+
+## The cluster's time (685c247)
+
+The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, took out one exemption (two clocks against two), and made a known bug pass. No limit, timing, workload or seed there is weaker.
+
+| old test | replacement | verdict |
+|---|---|---|
+| `clock_witness_test`: clocks step in a cluster that has never heard a switch | `ColdStartTest.*`, where they boot wrong | Stricter in the fault. **But the known bug of the fast planner now let the switches answer before its check.** `AStepPutsOffNoLaterChangeThoughNoSwitchEverAnswers` has the old case, and passes. |
+| The same file: a slow planner takes a change itself | `ARightPlannerTakesChangesBesideOneSlowOne`, `APlannersOwnClockDoesNotMatter` | Weaker by design: while no switch is heard, the slow planner answers 503. The right one now takes the change, which was a known bug. |
+| `AClockThatIsHoursAheadSchedulesNothing`, `APlannerThatHearsOnlyTheStore...`, `OneSwitchThatSharesItsError...` | `TimeKeeperTest.*`, `ClockErrors.*` | As strict. A change must be refused or start within two windows, and each plan's start is checked. |
+| Two tests of which drained switches are asked | `DrainedSwitchesHaveNoSay`, `EverySwitchIsDrainedAndWrong` | As strict. They check the outcome in place of the messages. |
+| `node_clock_test`, three tests of the votes | `LongStopTest.*`, `Recovery.*`, `ClockErrors.*` | As strict for half of the switches and for a slow peer. **Nothing tested a node whose own count of the time is wrong, and that hid a [fault](bugs/cluster-time-review.md).** Now `AnIdleNodeWhoseMachineWasFrozenLearnsTheTime`. |
+| `DrainedSwitchesDoNotVouchForAClock`: no results | the same: three exact ones and no more | Stricter in its check, **but a step after the start no longer asks anyone to vouch.** `DrainedSwitchesDoNotVouchForTheClockThatANodeBootsWith` does. |
+| Four tests of the janitor, which stepped the planners' clocks | the same, with the time really passing | As strict: the windows and the expected floors are the same. They leave out the wait after a leap, which `ABootWithEveryClockAheadAgesNoResult` covers. The review made them store the time first, and changed no check. |
+| `APlannerThatDiesInItsTurnIsPassedOver`, `AChangeScheduledFarAheadHoldsUpNoOther` | the same, with other waits | As strict. A change no longer waits for switches, so the waits restore the old moments. The first still asserts that the planner died in its turn. |

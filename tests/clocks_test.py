@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import tempfile
 import time
 import unittest
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from faults.clocks import Clocks
 from faults.cluster import Cluster, scenario_inputs
-from local_cluster import eventually, needlepoint
+from local_cluster import command, eventually, needlepoint
 
 SCENARIO = """
 training_windows = 1
@@ -104,6 +105,24 @@ class ClocksTest(unittest.TestCase):
         self.put_clocks_right("ahead of the cluster's time")
         self.assert_repairs()
         self.assertEqual(self.status_of(earlier), "exact")
+
+    def test_a_few_slow_clocks_discard_nothing(self):
+        self.boot(0)
+        true = self.await_exact()
+        switches = [node for node in self.nodes if node.startswith("switch/")]
+        slow_host = self.cluster.clocks.environment(switches[0])
+
+        def assert_refused():
+            discard = command("set-time", "--discard", "--cluster", self.cluster.deployment.file)
+            done = subprocess.run(discard, env=slow_host, capture_output=True, check=False)
+            self.assertIn(b"nothing was changed", done.stderr)
+            self.assertEqual(self.status_of(true), "exact")
+
+        self.cluster.clocks.set_error(switches, -HOURS)
+        assert_refused()
+        self.cluster.kill(switches[1:])
+        self.cluster.clocks.set_error(self.nodes, -HOURS)
+        assert_refused()
 
     def test_the_planner_that_begins_a_cluster_is_hours_ahead(self):
         self.boot(2 * HOURS, wrong=["planner/0"])

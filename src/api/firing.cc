@@ -51,7 +51,7 @@ Json FiringJson(const Config& config, const delivery::OpenAlerts& open,
     for (const auto& [key, alert] : alerts.by_key) {
       if (!alert.started) continue;
       Json& entry = list.emplace_back(DescribeAlert(config, query, alerts, key, alert));
-      entry["values_window"] = alert.announced;
+      entry["values_window"] = alert.ValuesWindow();
       entry["latest"] = result ? result->Of(key, alert) : Json();
     }
   }

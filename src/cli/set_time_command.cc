@@ -3,6 +3,7 @@
 #include "cli/terminal.h"
 #include "node/participant.h"
 #include "packet/timeline.h"
+#include "plan/witnesses.h"
 #include "planner/rewind.h"
 #include "store/keys.h"
 #include "timekeeping/carried_time.h"
@@ -22,6 +23,21 @@ struct SetTimeOptions {
   bool discard = false;
 };
 
+// Of the clocks that agree with this host's.
+struct Tally {
+  absl::Status Check() const {
+    if (2 * agreeing > asked) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("only {} of {} {} answer with this host's time, so nothing was changed: start "
+                    "any that are down, and put the clocks right first",
+                    agreeing, asked, nodes));
+  }
+
+  std::string_view nodes;
+  size_t asked = 0;
+  size_t agreeing = 0;
+};
+
 class TimeSetter {
  public:
   TimeSetter(node::Participant& self, node::StartRecord start)
@@ -30,15 +46,12 @@ class TimeSetter {
   absl::Status Run(bool discard) {
     self_.TakeStart(start_);
     NP_RETURN_IF_ERROR(self_.AwaitStage(Stage::kLoading, kNodePatience).status());
-    const std::optional<Nanos> lead = self_.OthersLead();
-    if (!lead) return absl::UnavailableError("no node answers: start the cluster first");
-    if (std::abs(*lead) > timekeeping::kTolerance) {
-      return absl::FailedPreconditionError(fmt::format(
-          "this host's clock is {:.1f} s from most switches', so nothing was changed: put the "
-          "clocks right first",
-          static_cast<double>(std::abs(*lead)) / kSecond));
+    if (self_.answers().empty()) {
+      return absl::UnavailableError("no node answers: start the cluster first");
     }
-    NP_ASSIGN_OR_RETURN(const Window ahead, CountWindowsAhead());
+    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated(Present()));
+    NP_ASSIGN_OR_RETURN(const Window ahead, CountWindowsAhead(dated));
+    NP_RETURN_IF_ERROR(CheckClocks(dated, /*deletes=*/ahead > 0));
     if (ahead > 0 && !discard) {
       return absl::FailedPreconditionError(fmt::format(
           "the store is {} windows ahead of the clocks, so nothing was changed: if it is now {}, "
@@ -67,15 +80,39 @@ class TimeSetter {
     return loop_.Await<absl::StatusOr<T>>(start);
   }
 
-  absl::StatusOr<planner::Dated> ReadDated() {
+  absl::StatusOr<planner::Dated> ReadDated(Window present) {
     NP_ASSIGN_OR_RETURN(store::TxnResult read, Await<store::TxnResult>([&](auto done) {
-                          self_.store().Run(planner::Dated::Reads(), done);
+                          self_.store().Run(planner::Dated::Reads(present), done);
                         }));
     return planner::Dated::Decode(std::move(read));
   }
 
-  absl::StatusOr<Window> CountWindowsAhead() {
-    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated());
+  absl::StatusOr<control::Snapshot> LoadLatest(const planner::Dated& dated) {
+    return Await<control::Snapshot>(
+        [&](auto done) { control::LoadSnapshot(self_.store(), loop_, dated.heads.back(), done); });
+  }
+
+  // Clocks that are slow take true results for the future's. So before anything is deleted, silent
+  // switches count as dissent, and the other hosts have a say too.
+  absl::Status CheckClocks(const planner::Dated& dated, bool deletes) {
+    NP_ASSIGN_OR_RETURN(const control::Snapshot latest, LoadLatest(dated));
+    const std::vector<uint32_t> witnesses = plan::WitnessesIn(
+        latest.plan->members, latest.plan->drains, std::max(latest.plan->from, Present()));
+    Tally switches{"undrained switches"};
+    Tally others{"stream nodes and planners"};
+    for (const auto& [incarnation, answer] : self_.answers()) {
+      const bool is_switch = answer.node.role == protocol::Role::kSwitch;
+      if (is_switch && !std::ranges::binary_search(witnesses, answer.node.index)) continue;
+      Tally& tally = is_switch ? switches : others;
+      ++tally.asked;
+      tally.agreeing += std::abs(self_.LeadOf(answer)) <= timekeeping::kTolerance;
+    }
+    if (deletes) switches.asked = witnesses.size();
+    if (switches.asked > 0) NP_RETURN_IF_ERROR(switches.Check());
+    return deletes || switches.asked == 0 ? others.Check() : absl::OkStatus();
+  }
+
+  absl::StatusOr<Window> CountWindowsAhead(const planner::Dated& dated) {
     NP_ASSIGN_OR_RETURN(const auto passed, Await<timekeeping::TimePassed>([&](auto done) {
                           timekeeping::ReadTimePassed(self_.store(), Length(), done);
                         }));
@@ -105,10 +142,8 @@ class TimeSetter {
 
   // Whether it was the last.
   absl::StatusOr<bool> TakeStep(Window present) {
-    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated());
-    NP_ASSIGN_OR_RETURN(const auto latest, Await<control::Snapshot>([&](auto done) {
-                          control::LoadSnapshot(self_.store(), loop_, dated.heads.back(), done);
-                        }));
+    NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated(present));
+    NP_ASSIGN_OR_RETURN(const control::Snapshot latest, LoadLatest(dated));
     NP_ASSIGN_OR_RETURN(auto step, planner::Rewind(dated, latest, present, loop_.Random()));
     if (step.is_last) {
       std::vector<store::Operation>& writes = step.writes.commit.then;

@@ -93,8 +93,7 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
   awaited_.clear();
   for (const auto& [query, alerts] : open_) {
     Window had = stored_settled_ - 1;
-    for (const auto& [key, alert] : alerts.by_key)
-      had = std::max({had, alert.since, alert.announced});
+    for (const auto& [key, alert] : alerts.by_key) had = std::max(had, alert.ValuesWindow());
     awaited_[query] = WindowAfter(had);
   }
   std::optional<Position> position;

@@ -267,6 +267,22 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   return std::move(step.events);
 }
 
+void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
+  const Json end = Json::parse(event, nullptr, false);
+  if (!end.is_object() || end.value("event", "") != "end") return;
+  const Alert alert{.since = end.value("since_window", kNever),
+                    .started = true,
+                    .values = end.value("values", Json::object()).dump(),
+                    .exact = end.value("exact", false),
+                    .suspected = end.value("certainty", "") == "suspected"};
+  if (alert.since >= before) return;
+  if (alerts.by_key.empty()) {
+    alerts.version = end.value("version", 0);
+    alerts.labels = end.value("labels", Json::object()).dump();
+  }
+  alerts.by_key.emplace(end.value("key", Json()).dump(), alert);
+}
+
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
                                    std::string_view reason, QueryAlerts& alerts) {
   Step step(config, query, window, alerts);

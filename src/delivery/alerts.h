@@ -18,6 +18,9 @@ inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values
 inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
 
 struct Alert {
+  // Of its latest event, if it has one. After `set-time --discard`, that may be before `since`.
+  Window ValuesWindow() const { return announced > 0 ? announced : since; }
+
   Window since = 0;              // The first window that had the key.
   Window announced = 0;          // Of its latest event.
   bool started = false;          // Or else it is waiting out the start hold.
@@ -50,6 +53,10 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
                                    std::string_view reason, QueryAlerts& alerts);
+
+// If the event ends an alert that began before that window, opens it again, unless its key has
+// another. It is then announced with its next sighting.
+void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
 
 // What all of an alert's events share: its id, query, labels, key and start, and its values.
 Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,

@@ -1,4 +1,5 @@
 #include "planner/test_planners.h"
+#include "timekeeping/stored_time.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -14,6 +15,12 @@ class JanitorTest : public planner::PlannersTest {
                           std::min(window, stuck));
     }
     time_.RunFor(2 * kSweepInterval);
+  }
+  // With no recent leap of the time, which would put off all expiry.
+  void StartIn(Window window) {
+    time_.RunUntil(window * kLength);
+    ASSERT_TRUE(database_.Apply({.then = {timekeeping::StoredTime{time_.Now()}.Put()}}).ok());
+    Start();
   }
   Window OldestResult() {
     return store::kResults.Parse(Stored(store::kResults.From(0))[0].key)->window;
@@ -85,6 +92,21 @@ TEST_F(JanitorTest, ABootWithEveryClockAheadAgesNoResult) {
   EXPECT_EQ(OldestResult(), kFirst);
   play_until(kFirst + 60);
   EXPECT_GT(OldestResult(), kFirst + kLeap);
+}
+
+// As after an upgrade from a release that stored no time.
+TEST_F(JanitorTest, AFirstBootWithEveryClockAheadAgesNoResult) {
+  constexpr Window kLeap = 10'000;
+  cluster_.config.retention = 40 * kLength;
+  for (uint32_t i = 0; i < planners_.size(); ++i)
+    clock_errors_[i] = switch_clock_errors_[i] = kLeap * kLength;
+  Start();
+  control::PutResults(database_, {control::TestResult("q", kFirst)}, kFirst);
+  for (Window window = kFirst; window < kFirst + 30; ++window) {
+    time_.RunUntil((window + 1) * kLength);
+    control::PutResults(database_, {control::TestResult("q", window + kLeap)}, window + kLeap);
+  }
+  EXPECT_EQ(OldestResult(), kFirst);
 }
 
 class IdleJanitorTest : public JanitorTest {
@@ -227,8 +249,7 @@ TEST_F(JanitorTest, ARequestThatOutlastsItsReceiptIsNotMadeAgain) {
 TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
   cluster_.config.retention = 20 * kLength;
   cluster_.timeline = {{{kFirst, kFirst + 9}, {kFirst + 5'000}}};
-  time_.RunFor(5'016 * kLength);
-  Start();
+  StartIn(kFirst + 5'016);
   Change(control::TestChange(control::TestSource("q")));
   for (const Window window : {kFirst, kFirst + 4, kFirst + 5, kFirst + 5'015}) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
@@ -240,8 +261,7 @@ TEST_F(JanitorTest, TheWindowsThatAReplaySkipsUseUpNoRetention) {
 TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
   constexpr Window kLater = kFirst + 1'000'000;
   cluster_.config.retention = 20 * kLength;
-  time_.RunUntil((kLater + 31) * kLength);
-  Start();
+  StartIn(kLater + 31);
   for (const Window window : {kFirst, kLater, kLater + 30}) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
   }
@@ -252,8 +272,7 @@ TEST_F(JanitorTest, DeletionPassesALongStopAtOnce) {
 TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
   constexpr Window kLater = kFirst + 10'000;
   cluster_.config.retention = 20 * kLength;
-  time_.RunUntil((kLater + 31) * kLength);
-  Start();
+  StartIn(kLater + 31);
   Change(control::TestChange(control::TestSource("q")));
   const auto floor_after = [&](Window window) {
     control::PutResults(database_, {control::TestResult("q", window)}, window);
@@ -272,8 +291,7 @@ TEST_F(JanitorTest, AStretchIsKeptFromBeforeItsFirstWindowForAsLongAsItsLast) {
 
 TEST_F(JanitorTest, AStretchThatIsShorterThanTheRetentionUsesUpNoneOfIt) {
   cluster_.config.retention = 60 * kLength;
-  time_.RunFor(100 * kLength);
-  Start();
+  StartIn(kFirst + 100);
   Change(control::TestChange(control::TestSource("q")));
   control::PutResults(
       database_, {control::TestResult("q", kFirst - 100), control::TestResult("r", kFirst - 100)},

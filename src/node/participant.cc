@@ -217,12 +217,15 @@ void Participant::SendToAll(const protocol::Message& message) {
   for (const auto& [node, address] : nodes_) transport_.Send(node, message);
 }
 
+Nanos Participant::LeadOf(const Answer& answer) {
+  const Nanos age = loop_.clock().TraceDuration(net::SteadyNow() - answer.received);
+  return std::clamp<Nanos>(answer.vitals.clock, -kNever / 2, kNever / 2) + age - loop_.Now();
+}
+
 std::optional<Nanos> Participant::OthersLead() {
   std::map<bool, std::vector<Nanos>> leads;  // By whether they are of other roles.
   for (const auto& [incarnation, answer] : answers_) {
-    const Nanos age = loop_.clock().TraceDuration(net::SteadyNow() - answer.received);
-    const Nanos clock = std::clamp<Nanos>(answer.vitals.clock, -kNever / 2, kNever / 2);
-    leads[answer.node.role != Role::kSwitch].push_back(clock + age - loop_.Now());
+    leads[answer.node.role != Role::kSwitch].push_back(LeadOf(answer));
   }
   if (leads.empty()) return std::nullopt;
   std::vector<Nanos>& first = leads.begin()->second;

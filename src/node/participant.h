@@ -78,8 +78,9 @@ class Participant {
   void SendToAll(const protocol::Message& message);
   void ProbeAll() { SendToAll(protocol::Probe{}); }
 
-  // What the median switch's clock is ahead of this host's, by the answers. If no switch has
-  // answered, the median node's.
+  // What that node's clock is ahead of this host's.
+  Nanos LeadOf(const Answer& answer);
+  // The median switch's. If no switch has answered, the median node's.
   std::optional<Nanos> OthersLead();
 
   // Probes until every other node has answered anew that it is at `stage` or later. Gives those

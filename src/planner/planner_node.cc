@@ -22,6 +22,18 @@ void PlannerNode::Start() {
   Beat();
 }
 
+std::string PlannerNode::TimeProblem() {
+  constexpr Window kSlack = 2;  // No repair is needed for what will soon have passed.
+  std::string problem = clock_.Problem();
+  if (!problem.empty() || context_.cluster.unpaced || !clock_.Agreed()) return problem;
+  const Window ahead = results_.SettledAt(INT64_MAX) - calendar_.Current();
+  if (ahead <= kSlack) return "";
+  return fmt::format(
+      "Results are stored {} windows ahead of the cluster's time, so no new ones are made. If the "
+      "clocks are right, run `needlepoint set-time --discard`.",
+      ahead);
+}
+
 void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
   latest_.Read([this](const absl::StatusOr<control::SharedSnapshot>& latest) {

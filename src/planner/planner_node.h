@@ -37,7 +37,7 @@ class PlannerNode : public runtime::Node {
   const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
-  std::string TimeProblem() { return clock_.Problem(); }
+  std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
   int64_t replans() const { return replan_trigger_.published(); }
   control::LatestPlan& latest() { return latest_; }
   delivery::Feed& results() { return results_; }

@@ -10,11 +10,20 @@ namespace needlepoint::planner {
 namespace {
 
 constexpr size_t kKeysPerStep = 64;
+constexpr int64_t kEventsPerStep = 32;
 constexpr size_t kBytesPerStep = store::kMaxTxnBytes / 2;
 constexpr Window kMostPlanLead = 100;  // That a slow change can have.
 
 // The places of the reads, after those of the cursors.
-enum Read : uint8_t { kHeads = 3, kRepeats, kAlertStates, kAlertCursor, kWebhooks, kEventsSettled };
+enum Read : uint8_t {
+  kHeads = 3,
+  kRepeats,
+  kAlertStates,
+  kAlertCursor,
+  kWebhooks,
+  kEventsSettled,
+  kEvents
+};
 
 using Operations = std::vector<store::Operation>;
 
@@ -43,10 +52,34 @@ absl::Status RewindAlerts(const Dated& dated, Window present, Operations& writes
     delivery::QueryAlerts alerts = old;
     for (auto& [key, alert] : alerts.by_key) {
       if (!alert.started) alert.since = std::min(alert.since, present - 1);
-      alert.announced = std::min(alert.announced, present - 1);
+      alert.announced = std::min(alert.announced, present);
       if (alert.absent_since >= present) alert.absent_since = kNever;
     }
     if (alerts != old) writes.push_back(store::Put(entry.key, control::PackRecord(alerts)));
+  }
+  return absl::OkStatus();
+}
+
+// Deletes some of the future's events. An alert of the past that loses its end is opened again, or
+// else the log and a receiver that lags would never end it.
+absl::Status RewindEvents(const Dated& dated, Window present, Operations& writes) {
+  const std::vector<store::Entry>& states = dated.read.entries[kAlertStates];
+  const std::vector<store::Entry>& events = dated.read.entries[kEvents];
+  for (const store::Entry& entry : events) {
+    NP_ASSIGN_OR_RETURN(const delivery::Record record, delivery::kEventLog.Decode(entry));
+    const std::string key = std::string(delivery::kAlertStatePrefix) + record.query;
+    delivery::QueryAlerts alerts;
+    const auto state = std::ranges::find(states, key, [](auto& one) { return one.key; });
+    if (state != states.end()) {
+      NP_ASSIGN_OR_RETURN(alerts, control::UnpackRecord<delivery::QueryAlerts>(state->value));
+    }
+    const size_t open = alerts.by_key.size();
+    for (const std::string& event : record.lines) delivery::ReopenAlert(event, present, alerts);
+    if (alerts.by_key.size() > open) {
+      writes.push_back(store::Put(key, control::PackRecord(alerts)));
+      break;
+    }
+    writes.push_back(store::Delete({entry.key}));
   }
   return absl::OkStatus();
 }
@@ -108,14 +141,17 @@ store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& lat
 
 }  // namespace
 
-store::Txn Dated::Reads() {
+store::Txn Dated::Reads(Window present) {
   store::Txn txn{.then = store::CursorReads()};
   NP_CHECK(txn.then.size() == kHeads);
   txn.then.insert(txn.then.end(),
-                  {store::Get(store::PlanHeads()), store::Get(store::kRepeats.From(0)),
+                  {store::Get(store::PlanHeads()),
+                   store::Get(store::kRepeats.From(0)),
                    store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
-                   store::Get({delivery::kAlertCursorKey}), store::Get(delivery::WebhookCursors()),
-                   delivery::kEventLog.settled.Read()});
+                   store::Get({delivery::kAlertCursorKey}),
+                   store::Get(delivery::WebhookCursors()),
+                   delivery::kEventLog.settled.Read(),
+                   {.range = delivery::kEventLog.keys.From(present), .limit = kEventsPerStep}});
   return txn;
 }
 
@@ -144,11 +180,12 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   Operations writes;
   const Window owed = RewindCursors(dated, cursors, present, writes);
   NP_RETURN_IF_ERROR(RewindAlerts(dated, present, writes));
+  if (writes.empty()) NP_RETURN_IF_ERROR(RewindEvents(dated, present, writes));
   RewindStep step{.is_last = writes.empty()};
   if (step.is_last) step.writes = ReplacePlans(dated, latest, present, owed, id);
   store::Txn& txn = step.writes.commit;
   txn.conditions.clear();
-  for (const store::Operation& read : Dated::Reads().then) {
+  for (const store::Operation& read : Dated::Reads(present).then) {
     txn.conditions.push_back(store::UnchangedSince(read.range, dated.read.revision));
   }
   for (size_t i = 0, bytes = 0; i < std::min(writes.size(), kKeysPerStep); ++i) {
@@ -158,8 +195,7 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   }
   if (!step.is_last) return step;
   NP_RETURN_IF_ERROR(RewindReaders(dated, owed, txn.then));
-  for (const store::WindowKeys& keys :
-       {store::kResults, store::kRepeats, delivery::kEventLog.keys, delivery::kWeights}) {
+  for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kWeights}) {
     txn.then.push_back(store::Delete(keys.From(present)));
   }
   txn.then.insert(txn.then.end(), {store::kFloor.Put(std::min(cursors.floor, present)),

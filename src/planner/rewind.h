@@ -7,7 +7,7 @@ namespace needlepoint::planner {
 
 // The store at one revision, as far as it holds windows.
 struct Dated {
-  static store::Txn Reads();
+  static store::Txn Reads(Window present);
   static absl::StatusOr<Dated> Decode(store::TxnResult read);
 
   // The windows from `present` on that have results, or that a plan has passed over.

@@ -22,7 +22,27 @@ class RewindTest : public PlannersTest {
     time_.RunFor(2 * kLength);
   }
   void Add(const std::string& name) { Change(control::TestChange(control::TestSource(name))); }
-  Dated Read() { return Dated::Decode(database_.Apply(Dated::Reads()).value()).value(); }
+  Dated Read() { return Dated::Decode(database_.Apply(Dated::Reads(Now())).value()).value(); }
+
+  static auto Attacked(const std::string& query, Window window) {
+    return TestResult(query, window, {{"192.0.2.1", 1'000}});
+  }
+  std::vector<std::string> Events() {
+    std::vector<std::string> all;
+    for (const store::Entry& entry : Stored(delivery::kEventLog.keys.From(0))) {
+      std::ranges::copy(delivery::kEventLog.Decode(entry).value().lines, std::back_inserter(all));
+    }
+    return all;
+  }
+  // The queries that have open alerts.
+  std::vector<std::string> Open() {
+    const std::string prefix(delivery::kAlertStatePrefix);
+    std::vector<std::string> queries;
+    for (const store::Entry& entry : Stored(store::PrefixRange(prefix))) {
+      queries.push_back(entry.key.substr(prefix.size()));
+    }
+    return queries;
+  }
 
   RewindStep NextStep(Window present) {
     const control::SharedSnapshot latest = Latest();
@@ -88,14 +108,97 @@ TEST_F(RewindTest, KeepsThePastAndEveryChangeAndTakesBackTheFuture) {
     PutResults(database_, {TestResult("q0", window, {{"192.0.2.2", 1'000}})}, window);
   }
   time_.RunFor(2 * kLength);
-  std::vector<std::string> events;
-  for (const store::Entry& entry : Stored(delivery::kEventLog.keys.From(0))) {
-    std::ranges::copy(delivery::kEventLog.Decode(entry).value().lines, std::back_inserter(events));
-  }
   using testing::AllOf, testing::HasSubstr;
-  EXPECT_THAT(events,
+  EXPECT_THAT(Events(),
               testing::UnorderedElementsAre(AllOf(HasSubstr("\"start\","), HasSubstr("192.0.2.2")),
                                             AllOf(HasSubstr("\"end\","), HasSubstr("192.0.2.1"))));
+}
+
+TEST_F(RewindTest, AnAlertOfTheFutureEndsWithItsQueryAndNoSooner) {
+  Start();
+  Add("kept");
+  time_.RunFor(2 * kLength);
+  PutResults(database_, {TestResult("kept", kFirst + 1)}, kFirst + 2);
+  BootAll(kLeap);
+  Add("added");
+  allocate::Change brief = control::TestChange(control::TestSource("brief"));
+  brief.windows = 50;
+  Change(brief);
+  time_.RunFor(3 * kLength);
+  const Window ahead = Now() + kLeap - 1;
+  control::PutRepeated(database_, kFirst + 2, TestResult("kept", ahead - 1), kLength);
+  PutResults(database_, {Attacked("added", ahead), Attacked("brief", ahead)}, ahead);
+  time_.RunFor(kLength);
+  ASSERT_THAT(Open(), testing::ElementsAre("added", "brief"));
+
+  const Window present = Now();
+  RewindTo(present);
+  for (Window window = kFirst + 2; window < present + 6; ++window) {
+    time_.RunUntil(std::max(time_.Now(), (window + 1) * kLength));
+    if (window > present) PutResults(database_, {Attacked("added", window)}, window);
+    PutResults(database_, {TestResult("kept", window)}, window);
+  }
+  time_.RunFor(kLength);
+  EXPECT_THAT(Open(), testing::ElementsAre("added"));
+  EXPECT_THAT(Events(), testing::ElementsAre(testing::AllOf(testing::HasSubstr("\"end\","),
+                                                            testing::HasSubstr("brief"))));
+}
+
+class PastAlertTest : public RewindTest {
+ protected:
+  // An alert begins in true time and ends in the future, perhaps to begin again. After the repair,
+  // its key stays away.
+  void ExpectItsEndAfterTheRepair(bool begins_again) {
+    Start();
+    Add("q");
+    time_.RunFor(2 * kLength);
+    PutResults(database_, {Attacked("q", kFirst + 1)}, kFirst + 2);
+    time_.RunFor(kLength);
+    BootAll(kLeap);
+    const Window ahead = Now() + kLeap - 10;
+    control::PutRepeated(database_, kFirst + 2, Attacked("q", ahead - 1), kLength);
+    for (Window window = ahead; window < ahead + 9; ++window) {
+      PutResults(database_, {TestResult("q", window)}, window);
+    }
+    if (begins_again) PutResults(database_, {Attacked("q", ahead + 9)}, ahead + 9);
+    time_.RunFor(kLength);
+    ASSERT_THAT(Events(), testing::Contains(testing::HasSubstr("\"end\",")));
+
+    RewindTo(Now());
+    time_.RunFor(9 * kLength);
+    for (Window window = kFirst + 2; window < Now(); ++window) {
+      PutResults(database_, {TestResult("q", window)}, window);
+    }
+    time_.RunFor(kLength);
+    const auto of_the_alert = [](const char* type) {
+      return testing::AllOf(testing::HasSubstr(fmt::format("\"event\":\"{}\"", type)),
+                            testing::HasSubstr(R"("key":{"ip.dst":"192.0.2.1"})"),
+                            testing::HasSubstr(fmt::format("\"since_window\":{},", kFirst + 1)));
+    };
+    EXPECT_THAT(Events(), testing::IsSupersetOf({of_the_alert("start"), of_the_alert("end")}));
+    EXPECT_TRUE(Open().empty());
+  }
+};
+
+TEST_F(PastAlertTest, EndsAgainIfItsEndWasDiscarded) { ExpectItsEndAfterTheRepair(false); }
+
+TEST_F(PastAlertTest, KnownBugEndsAgainThoughItsKeyHasALaterAlert) {
+  ExpectItsEndAfterTheRepair(true);
+}
+
+TEST_F(RewindTest, StatusAsksAgainIfTheRepairEndedOnceItHadSetTheTime) {
+  Start();
+  BootAll(kLeap);
+  PutResults(database_, {TestResult("q", Now() + kLeap - 1)}, Now() + kLeap);
+  time_.RunFor(kLength);
+  EXPECT_EQ(Node().TimeProblem(), "");
+  switch_clock_errors_.clear();
+  planners_[0]->environment.SetClockError(0);
+  Node().Receive({protocol::Role::kConductor}, protocol::SetTime{time_.Now()}, 0);
+  time_.RunFor(kLength);
+  EXPECT_THAT(Node().TimeProblem(), testing::HasSubstr("needlepoint set-time --discard"));
+  RewindTo(Now());
+  EXPECT_EQ(Node().TimeProblem(), "");
 }
 
 TEST_F(RewindTest, WorksAfterThePastHasExpired) {

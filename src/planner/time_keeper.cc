@@ -42,9 +42,13 @@ void TimeKeeper::Store() {
     if (!read.ok() || !clock_.Sure()) return again(read);
     const auto stored = timekeeping::StoredTime::Decode(read->entries[0]);
     const Nanos now = clock_.Now();
+    // Earlier releases stored no time.
+    const Nanos last = stored.time > 0
+                           ? stored.time
+                           : context_.cluster.timeline.AtOrAfter(0) * context_.WindowLength();
     // An outage of the store that this planner has lived through is no leap.
-    const Nanos expected = stored_offset_ ? clock_.Steady() + *stored_offset_ : stored.time;
-    const bool leapt = stored.time > 0 && now - expected > clock_.Real(kLeastLeap);
+    const Nanos expected = stored_offset_ ? clock_.Steady() + *stored_offset_ : last;
+    const bool leapt = now - expected > clock_.Real(kLeastLeap);
     const timekeeping::StoredTime next{now, leapt ? now : std::min(stored.leapt, now)};
     context_.store.Run({.then = {next.Put()}},
                        [this, again, offset = now - clock_.Steady()](const auto& written) {

@@ -55,6 +55,35 @@ TEST_F(TimeKeeperTest, DrainedSwitchesHaveNoSay) {
   EXPECT_TRUE(Submit({.undrain = {"fra-1"}}).ok());
 }
 
+TEST_F(TimeKeeperTest, AnOutageOfTheStoreIsNoSignThatThePlannersAreGone) {
+  Start();
+  time_.RunFor(2 * kLength + kSecond / 2);
+  switch_clock_errors_ = {{0, kHour}, {1, kHour}};
+  Boot(0, kHour);
+  time_.RunFor(kLength);
+  for (const auto& planner : planners_) planner->store.cut_off = true;
+  time_.RunFor(kLength);
+  planners_[0]->store.cut_off = false;
+  time_.RunFor(kSecond / 3);
+  for (const auto& planner : planners_) planner->store.cut_off = false;
+  ExpectRefused("a", 0);
+  ExpectStartsSoon("a", 1);
+}
+
+TEST_F(TimeKeeperTest, AStepPutsOffNoLaterChangeThoughNoSwitchEverAnswers) {
+  silent_switches_ = {0, 1};
+  Start();
+  planners_[0]->environment.SetClockError(kHour);
+  planners_[1]->environment.SetClockError(-kHour / 2);
+  ExpectRefused("a", 0);
+  ExpectStartsSoon("a", 2);
+  planners_[1].reset();
+  planners_[2].reset();
+  ExpectRefused("b", 0);
+  planners_[0]->environment.SetClockError(0);
+  ExpectStartsSoon("b", 0);
+}
+
 // The store and planners are up, and no switch or stream node is.
 class ColdStartTest : public TimeKeeperTest {
  protected:

@@ -183,7 +183,7 @@ bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
 }
 
 bool Puller::NeedsProbe(const Link& link) const {
-  return link.unanswered_since || link.doubted || !time_.Agreed() ||
+  return link.unanswered_since || link.doubted || time_.NeedsAnswers() ||
          std::ranges::any_of(link.requests, [](const auto& e) { return e.lock()->pull != 0; });
 }
 

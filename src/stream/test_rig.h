@@ -165,6 +165,7 @@ class Rig : public testing::Test {
     bool store_down = false;
     bool cut_from_switches = false;
     std::set<uint32_t> lost_switches;
+    Nanos clock_error = 0;  // With which it boots.
     int runs = 0;
     int offers = 0;  // Of parts, sent to it.
     std::vector<std::pair<Nanos, int64_t>> intake;
@@ -250,6 +251,7 @@ class Rig : public testing::Test {
     auto& [environment, store, node] = *host.process;
     environment = std::make_unique<runtime::VirtualEnvironment>(
         time_, std::bind_front(&Rig::Route, this, index), time_.Now());
+    environment->SetClockError(host.clock_error);
     store = std::make_unique<FallibleStore>(*environment, database_, host.store_down);
     const auto make_run = [this, &host](const fetch::RunSetup& setup) {
       ++host.runs;

@@ -29,6 +29,28 @@ TEST_F(WitnessesTest, DrainedSwitchesDoNotVouchForAClock) {
   EXPECT_EQ(Results("q").size(), 3);
 }
 
+TEST_F(WitnessesTest, DrainedSwitchesDoNotVouchForTheClockThatANodeBootsWith) {
+  LaunchWithMostDrained(1, Query("q", 0));
+  for (FakeSwitch& fake : Drained()) fake.clock_error = 10 * kWindow;
+  hosts_[0].clock_error = 10 * kWindow;
+  Boot(0);
+  ExpectExact("q", 3, kSecond);
+  EXPECT_EQ(Results("q").size(), 3);
+}
+
+// Its steady clock stood still, so every other clock is now ahead of it.
+TEST_F(WitnessesTest, AnIdleNodeWhoseMachineWasFrozenLearnsTheTime) {
+  constexpr Window kFrozen = 1'200;
+  Publish(kFirst, {});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1));
+  for (FakeSwitch& fake : switches_) fake.clock_error = kFrozen * kWindow;
+  hosts_[0].process->environment->SetClockError(kFrozen * kWindow);
+  Publish(kFirst + kFrozen + 4, {Query("q", 0)});
+  time_.RunUntil(Close(kFirst + 8));
+  EXPECT_FALSE(Results("q").empty());
+}
+
 TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {
   cluster_.config.budget = 8'000;
   plan::PlannedQuery wide = Divisible("wide", 0);

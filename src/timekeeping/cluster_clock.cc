@@ -17,6 +17,7 @@ constexpr Nanos kPatience = 2 * kSecond;  // For the switches, before the store'
 constexpr Nanos kPlannersGone = 1'300 * kMillisecond;  // If none has stored the time for so long.
 // No divisor of a second, so that some read comes just after a planner's write.
 constexpr Nanos kStoreReadGap = 230 * kMillisecond;
+constexpr Nanos kLongestReadGap = kSecond;
 
 constexpr Nanos kJudgingGap = 20 * kMillisecond;  // So that answers are judged in batches.
 
@@ -39,6 +40,7 @@ ClusterClock::ClusterClock(const runtime::Cluster& cluster, runtime::Environment
       is_replay_(cluster.unpaced || cluster.timeline.stretches.size() > 1),
       began_(host.Steady()),
       offset_(OwnOffset(host)),
+      own_offset_(offset_),
       agreed_(is_replay_),
       floor_(std::min(offset_, cluster.timeline.AtOrAfter(0) * window_length_ - began_)) {}
 
@@ -48,9 +50,12 @@ void ClusterClock::ReadStore() {
   if (agreed_) return;
   ReadTimePassed(store_, window_length_, [this](const absl::StatusOr<TimePassed>& passed) {
     After(Real(kStoreReadGap), [this] { ReadStore(); });
+    // While the store is away, planners cannot write to it.
+    const Nanos gap = Steady() - read_;
+    read_ += gap;
+    unwritten_for_ += gap < Real(kLongestReadGap) ? gap : Real(kStoreReadGap);
+    if (!passed.ok() || !stored_ || stored_->by_planners != passed->by_planners) unwritten_for_ = 0;
     if (!passed.ok()) return;
-    read_ = Steady();
-    if (!stored_ || stored_->by_planners != passed->by_planners) read_first_ = read_;
     stored_ = *passed;
     if (passed->time > 0) floor_ = std::max(floor_, passed->time - read_);
     Judge();
@@ -93,12 +98,16 @@ void ClusterClock::JudgeSoon() {
 void ClusterClock::Judge() {
   const Nanos before = offset_;
   const std::optional<Range> carried = Majority(kCarried);
+  const Nanos own = OwnOffset(host_);
+  const bool steps = std::abs(own - std::exchange(own_offset_, own)) > kTolerance;
+  stepped_ = agreed_ && (steps || (stepped_ && !carried));
+  if (agreed_ && steps) readings_.clear();
   if (agreed_) {
     if (carried) offset_ = std::clamp(offset_, carried->low, carried->high);
   } else if (!stored_) {
     return;
   } else if (IsOwnClockRight()) {
-    offset_ = OwnOffset(host_);
+    offset_ = own;
     agreed_ = true;
   } else if (carried && Margin(carried->low, kCarried) > 0) {
     offset_ = carried->low;
@@ -152,7 +161,7 @@ bool ClusterClock::IsOwnClockRight() {
   if (stored_->time > 0 && host_.Now() + kTolerance < stored_->time) return false;
   if (Margin(own, kCarried) >= 0) return true;
   return Margin(own, kCarriedOrClock) > 0 &&
-         (own <= floor_ + kTolerance || read_ - read_first_ >= Real(kPlannersGone));
+         (own <= floor_ + kTolerance || unwritten_for_ >= Real(kPlannersGone));
 }
 
 bool ClusterClock::NotAhead() const {

@@ -33,8 +33,10 @@ class ClusterClock : public runtime::Environment {
   void Hear(uint32_t switch_index, Nanos asked, const protocol::Report& report);
   void Hear(const protocol::SetTime& order);
 
-  // Most switches or an operator have told the time. Until then, ask the witnesses.
+  // Most switches or an operator have told the time.
   bool Agreed() const { return agreed_; }
+  // Until then, and after a step of the host's clock, which may show that its machine was frozen.
+  bool NeedsAnswers() const { return !agreed_ || stepped_; }
   // Now has come for certain, so earlier windows have closed.
   bool NotAhead() const;
   // And it is not behind either, so later windows have yet to begin.
@@ -92,12 +94,13 @@ class ClusterClock : public runtime::Environment {
   const Nanos began_;     // On the steady clock.
 
   Nanos offset_;
+  Nanos own_offset_;  // When the answers were last judged.
   bool agreed_;
-  Nanos floor_;  // The offset is at least this, by the store.
+  bool stepped_ = false;  // And most switches have not answered since.
+  Nanos floor_;           // The offset is at least this, by the store.
   std::optional<TimePassed> stored_;
-  // On the steady clock: when that was read, and when the planners' time was first read as it is.
-  Nanos read_ = 0;
-  Nanos read_first_ = 0;
+  Nanos read_ = 0;           // When the last reading of it ended, on the steady clock.
+  Nanos unwritten_for_ = 0;  // How long the store has worked with no planner storing the time.
   std::vector<uint32_t> witnesses_;
   std::map<uint32_t, Reading> readings_;
   bool judging_ = false;

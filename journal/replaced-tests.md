@@ -73,3 +73,12 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `DrainedSwitchesDoNotVouchForAClock`: no results | the same: three exact ones and no more | Stricter in its check, **but a step after the start no longer asks anyone to vouch.** `DrainedSwitchesDoNotVouchForTheClockThatANodeBootsWith` does. |
 | Four tests of the janitor, which stepped the planners' clocks | the same, with the time really passing | As strict: the windows and the expected floors are the same. They leave out the wait after a leap, which `ABootWithEveryClockAheadAgesNoResult` covers. The review made them store the time first, and changed no check. |
 | `APlannerThatDiesInItsTurnIsPassedOver`, `AChangeScheduledFarAheadHoldsUpNoOther` | the same, with other waits | As strict. A change no longer waits for switches, so the waits restore the old moments. The first still asserts that the planner died in its turn. |
+
+## Other changes
+
+| old test | replacement | verdict |
+|---|---|---|
+| Four tests of the janitor (db01d49) | the same, with the time stored before the planners start | As strict. No expectation changed, and a start without a stored time has its own test. |
+| `WindowsWithASwitchMissingAreScoredApart` (6a827ff) | `WindowsWithASwitchReallyDownAreScoredApart`, `NamingAHealthySwitchIsAMiss` | Stricter. The first keeps both shares, and the second requires a miss where no switch was down. |
+| `AttacksRaiseThemAcrossFailoverAndSilenceDoesNot` (b14d7f1) | the same, with two events of one window swapped | As strict. It still requires the whole list, in the order that the manual now gives. |
+| The page's test of a suspected alert | the same, with any number of suspected updates before the certain one | It failed once with an extra update. A switch that returns in mid-window can double a suspected value, and that is an update by the rules. The first and last events are required as before. |

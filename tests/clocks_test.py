@@ -68,7 +68,8 @@ class ClocksTest(unittest.TestCase):
         self.cluster.clocks.set_error(self.nodes, 0)
         eventually(lambda: advice in self.command("status").stderr)
         self.assertEqual(self.command("status").returncode, 1)
-        self.assertIn(advice, json.dumps(self.cluster.deployment.get("/v1/status")))
+        # `status` speaks for whichever node asked the switches first, not only for this planner.
+        eventually(lambda: advice in json.dumps(self.cluster.deployment.get("/v1/status")))
 
     def assert_repairs(self, *flags, query="total"):
         done = self.command("set-time", *flags)

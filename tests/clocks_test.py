@@ -61,15 +61,25 @@ class ClocksTest(unittest.TestCase):
 
     def await_exact(self, error=0, query="total"):
         """Gives a window that has just closed by a clock with that error."""
-        eventually(lambda: self.status_of(window_now(error) - 1, query) == "exact")
-        return window_now(error) - 1
+
+        def exact_window():
+            window = window_now(error) - 1
+            return self.status_of(window, query) == "exact" and window
+
+        return eventually(exact_window)
 
     def put_clocks_right(self, advice):
+        def planner_advises():
+            return advice in json.dumps(self.cluster.deployment.get("/v1/status"))
+
+        def status_advises():
+            status = self.command("status")
+            return advice in status.stderr and status.returncode == 1
+
         self.cluster.clocks.set_error(self.nodes, 0)
-        eventually(lambda: advice in self.command("status").stderr)
-        self.assertEqual(self.command("status").returncode, 1)
-        # `status` speaks for whichever node asked the switches first, not only for this planner.
-        eventually(lambda: advice in json.dumps(self.cluster.deployment.get("/v1/status")))
+        eventually(status_advises)
+        # `status` speaks for whichever node asked the switches first. A planner can lag by 4 s.
+        eventually(lambda: planner_advises() and status_advises() and planner_advises(), 10)
 
     def assert_repairs(self, *flags, query="total"):
         done = self.command("set-time", *flags)

@@ -35,12 +35,14 @@ def fetch(address: str, path: str, post: object = None) -> str:
         return str(response.read().decode())
 
 
-def eventually(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not condition():
+def eventually(condition: Callable[[], object], seconds: float = PATIENCE_SECONDS) -> object:
+    """Gives the condition's first true value."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
         if time.monotonic() > deadline:
             raise AssertionError("the condition never held")
         time.sleep(0.05)
+    return value
 
 
 def processes_using(folder: Path) -> list[int]:

@@ -67,13 +67,26 @@ printed its own affinity showed all 32 cores: Debian's CTest accepts the propert
 | The fuzzers wait for an idle machine | They run for a fixed time, so on a busy one they would try fewer inputs. |
 | clang-tidy records a hash of every file that a passing source read | A second run of `stream/job.cc` takes 0.15 s, not 5.9. Unlike `SINCE`, it checks a changed header's users. It gains nothing from cold. |
 
-## What the parts add up to
+## The whole
 
-| work | core-minutes | minutes on 32 cores |
+Two runs of `.ci/run` on 32 cores, each in a new clone with an empty compiler cache, and with the packages already installed. The first six rows overlap.
+
+| seconds | db01d49 | 24a83cd |
 |---|---|---|
-| Compiling: release with its tests, AddressSanitizer, ThreadSanitizer, fuzzers | about 35, 60, 27, 23 | 4.5 |
-| clang-tidy, at 7 s a source, and three runs of the tests without deadlines | about 70 and 70 | 4.5 |
-| The fuzzers, and the sanitizers' tests on the wall clock | | 1.5 |
-| The other tests on the wall clock, with `crowded` taken as eight minutes | | 10 |
+| Compiling: release with its tests; fuzzers | 365; 268 | 292; 206 |
+| Compiling: AddressSanitizer; ThreadSanitizer | 689; 388 | 569; 291 |
+| Linters | 678 | 560 |
+| Tests without deadlines: release | 33 | 40 |
+| The same: AddressSanitizer | 156 | 129 |
+| The same: ThreadSanitizer | 505 | 439 |
+| Tests on the wall clock: release | 555 | 530 |
+| The same: AddressSanitizer; ThreadSanitizer | 33; 55 | 31; 46 |
+| Fuzzers | 31 | 31 |
+| **In all** | **26 min 18 s** | **22 min 57 s** |
+| Tests that passed, of 4,402 | 4,401 | 4,402 |
 
-With two minutes to install packages, that predicts 22 to 23 minutes. The last three rows are estimates, and none is a time of the whole.
+The first run shared the machine with other tests for its first ten minutes. Its one failure was a [race in a test](replaced-tests.md#other-changes).
+Installing the packages on a new machine was not timed, and may add two minutes.
+
+The prediction from the parts was 20 to 21 minutes without that. It had the tests without deadlines too cheap: under ThreadSanitizer alone they take 94 core-minutes,
+and the longest takes over four minutes. They and `crowded`, at eight minutes, now set the time.

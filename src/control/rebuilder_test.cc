@@ -14,34 +14,18 @@ using testing::HasSubstr;
 using testing::Key;
 
 std::string EncodeAsFormer(const allocate::Allocation& plan) {
-  FormerPlan former{.from = plan.from, .spare_cut = plan.spare_cut};
+  former::Plan<false> stored{.from = plan.from, .spare_cut = plan.spare_cut};
   for (const allocate::AllocatedQuery& query : plan.queries) {
-    former.queries.push_back({query.name,
-                              query.version,
-                              query.text,
-                              query.labels,
-                              query.first_window,
-                              query.last_window,
-                              query.split,
-                              query.owner,
-                              query.reservation,
-                              query.expected_tuples,
-                              query.coarse,
-                              query.fallback,
-                              query.meaning,
-                              query.expires,
-                              query.coarseness,
-                              {},
-                              query.live_tuples,
-                              query.revised_for});
-    for (const allocate::Tap& tap : query.taps) {
-      former.queries.back().taps.push_back(
-          {tap.id, tap.source, tap.role, tap.measure, tap.threshold, tap.exact_counts, tap.origins,
-           tap.load, tap.need, tap.kept, tap.kept_spare, tap.want, tap.isolated, tap.sample_shift,
-           tap.thinning, tap.parts, tap.crowded});
+    CarryQuery(query, stored.queries.emplace_back());
+    for (size_t i = 0; i < query.taps.size(); ++i) {
+      const split::Source& source = query.taps[i].source;
+      former::Tap<false>& tap = stored.queries.back().taps[i];
+      CarryShape(source.shape, tap.shape);
+      tap.scope_field = source.scope_field;
+      tap.scope = source.scope;
     }
   }
-  return wire::Encode(former);
+  return wire::Encode(stored);
 }
 
 // How each version counts, and with what room.
@@ -94,7 +78,7 @@ class RebuilderTest : public planner::PlannersTest {
           Await<Snapshot>([&](auto done) { LoadSnapshot(store_, environment_, old, done); });
       const std::string part = EncodeAsFormer(*stored.value().plan);
       nlohmann::json head = nlohmann::json::parse(entry.value);
-      head["layout"] = kFormerPlanLayout;
+      head["layout"] = former::kLayoutOf050;
       head.erase("state_layout");
       head["queries_bytes"] = part.size();
       Write(store::Put(entry.key, head.dump()));

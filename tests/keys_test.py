@@ -100,6 +100,10 @@ class DeploymentTestCase(ClusterTestCase):
 
         self.start(label, "switch", "b", self.tap(label, "b", edit), enter)
 
+    def move_b(self, address=SPARE_ADDRESS):
+        self.call("node", "add", "switch", "b", address).check_returncode()
+        self.await_counts({"a": 1, "b": 2})
+
     def await_verdict_on_second_b(self):
         eventually(lambda: "stays out" in self.log("second") or self.counts() != [None])
 
@@ -107,10 +111,9 @@ class DeploymentTestCase(ClusterTestCase):
 class KeysTest(DeploymentTestCase):
     def test_a_switch_moves_to_another_name_of_its_own_host_and_port(self):
         self.stop("b")
-        self.start_second_b(self.address_of_b().replace(self.host, "localhost"))
-        eventually(lambda: "stays out" in self.log("second") or "joins" in self.log("planner"))
-        self.assertNotIn("stays out", self.log("second"))
-        self.await_counts({"a": 1, "b": 2})
+        address = self.address_of_b().replace(self.host, "localhost")
+        self.start_second_b(address)
+        self.move_b(address)
 
     def test_a_namesake_stays_out_when_it_is_the_first_to_start_again(self):
         self.start_second_b()
@@ -126,13 +129,13 @@ class KeysTest(DeploymentTestCase):
         self.restart("b")
         self.await_counts(BOTH)
 
-    @unittest.expectedFailure  # Nothing tells this from a move.
     def test_a_namesake_that_first_starts_while_the_switch_is_stopped_does_not_oust_it(self):
         self.stop("b")
         self.start_second_b()
         eventually(lambda: "stays out" in self.log("second") or "joins" in self.log("planner"))
         self.restart("b")
         self.assertNotIn({"a": 1, "b": 2}, self.counts(6))
+        self.await_counts(BOTH)
 
     def test_a_revocation_outlasts_a_restore_with_every_node_stopped(self):
         backup = self.folder / "backup"
@@ -148,7 +151,8 @@ class KeysTest(DeploymentTestCase):
             self.restart(label)
         eventually(self.counts)
         self.assertEqual(self.counts(6), [None] * 6)
-        self.start_second_b()
+        self.stop("b")
+        self.start_second_b(self.address_of_b())
         self.await_counts({"a": 1, "b": 2})
 
     def test_a_name_that_answers_is_taken_only_on_request(self):
@@ -160,16 +164,15 @@ class KeysTest(DeploymentTestCase):
         self.assertEqual(self.counts(4), [None] * 4)
         self.restart("b")
         self.await_counts(BOTH)
-        self.call("node", "add", "switch", "b", SPARE_ADDRESS).check_returncode()
-        self.await_counts({"a": 1, "b": 2})
+        self.move_b()
 
-    def test_a_paused_switch_keeps_its_name_and_a_dead_one_does_not(self):
+    def test_a_paused_switch_keeps_its_name(self):
         self.running["b"].send_signal(signal.SIGSTOP)
         self.start_second_b()
-        eventually(lambda: "hangs" in self.log("planner"))
+        eventually(lambda: "stays out" in self.log("second"))
         self.assertEqual(self.counts(3), [None] * 3)
-        self.stop("b")
-        self.await_counts({"a": 1, "b": 2})
+        self.running["b"].send_signal(signal.SIGCONT)
+        self.await_counts(BOTH)
 
     def test_a_switch_is_renamed_with_a_key_for_its_new_name(self):
         def rename(text):
@@ -193,7 +196,7 @@ class KeysTest(DeploymentTestCase):
         self.assertIn("revoked key of switch b", self.log("stream"))
         needlepoint("certs", "--out", self.keys).check_returncode()  # A renewal keeps the key.
         self.start_second_b()
-        self.await_counts({"a": 1, "b": 2})
+        self.move_b()
 
     def test_a_key_is_revoked_without_the_authoritys(self):
         (self.keys / "ca-key.pem").unlink()
@@ -232,7 +235,7 @@ class WrongHostTest(DeploymentTestCase):
     def test_a_switch_that_is_cut_off_keeps_its_name(self):
         self.stop("b")
         self.start_second_b("192.0.2.2:7499", "far", self.elsewhere)
-        self.await_counts({"a": 1, "b": 2})
+        self.move_b("192.0.2.2:7499")
         set_wire = [*self.elsewhere, "ip", "link", "set", "wire"]
         subprocess.run([*set_wire, "down"], check=True)
         self.await_counts(None)

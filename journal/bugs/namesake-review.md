@@ -1,4 +1,4 @@
-# Four ways round the rules for names and keys (fixed), and one that is left
+# Five ways round the rules for names and keys (fixed)
 
 **Found by** a model that had not written [the keys](../switch-keys.md) or [the rule for namesakes](same-name-evicts-switch.md), and used them as an operator would.
 Each was reproduced on a deployment of two switches, in which the namesake's capture has twice the real switch's packets.
@@ -39,18 +39,21 @@ A plain count would let a node that was away overwrite a revocation made after t
 | `restore` copies them from the disk that it replaces | That disk is often what was lost. |
 | A new key's certificate outranks the older ones | The stolen key is good until the new one calls, and for ever if there is none. |
 
-## Still open
+## Moves by request
 
-A namesake that first starts while the member's process is stopped, on a host that is up, takes the name. That is the manual's move, step for step. When the former member returns it stays out, and results
-are `exact` without it. Requiring `node add` for every move would close this, and end moves by editing the file. Degrading results when a former self returns would let any old host that boots do so.
-`test_a_namesake_that_first_starts_while_the_switch_is_stopped_does_not_oust_it` is the expected failure.
+The rules above left one way in. A namesake that first started while the member's process was stopped, on a host that was up, took the name. That was the manual's move, step for step,
+and results were then `exact` without the member. So now only a request gives a member switch another address. That rule replaces the `contested` records and the planner's refusal message.
 
-Moves by request alone were then looked into, by reading, and not built. No fault test moves a switch by its file, and `up` gives no member a new port. Four things would have to change with the rule:
+| option | why not |
+|---|---|
+| Call it a move, and say so in the manual | A slip in a copied file would still give a silent undercount. |
+| Degrade results when the former member returns | The windows before its return stay wrong, and any old host that boots could degrade every result. |
+| Give the name back to the former member | After a real move, that is the same undercount the other way round. |
 
-1. After a restore from before a move, the switch rejoins by itself today, as docs/store.md promises. It would need `node add`.
-2. A move by request cancels a scheduled removal, and a move by the file does not.
-3. Two switches could trade addresses only in one API request, as `node add switch` takes one switch.
-4. `ClusterFile::Follow` assumes that a switch that has moved in its file will join from there.
+The price is one command for each move, and two switches trade addresses only in one API request. A switch whose move was undone by a restore still returns by itself, as a request had moved it.
+Any holder of the key can claim that, so the earlier address must still be found vacant.
+
+Tests of moves by the file now move by request, or return after a restore, with the same expectations. A dead switch now keeps its name, so that one test checks the opposite.
 
 ## What held
 

@@ -9,30 +9,22 @@
 
 namespace needlepoint::control {
 
-// A switch takes a member's name only if the member's address is found vacant, and takes a member's
-// address only if it answers there itself.
-//
-// Once a switch has been turned away, the store has `contested/<name>`, and only a request moves
-// that name. Otherwise the order of the next restart would decide who has it.
+// Only a request gives a member switch another address, as nothing tells a move from a second host
+// with its name. One whose move a restore undid gets it back if the earlier address is found
+// vacant. A switch takes a member's address only if it answers there itself.
 class Enrollment {
  public:
   Enrollment(const Context& context, const LatestPlan& latest, Scheduler& scheduler)
       : context_(context), latest_(latest), scheduler_(scheduler) {}
 
-  void Receive(protocol::NodeId from, const protocol::Enroll& enroll);
+  void Receive(const protocol::Enroll& enroll);
   void Receive(protocol::NodeId from, const protocol::Sighting& sighting) {
     addresses_.Receive(from, sighting);
   }
 
  private:
-  struct Wish {
-    NodeChange change;
-    Nanos received = 0;
-  };
-  using Wishes = std::map<std::string, Wish>;  // By address.
-
-  void CheckName(protocol::NodeId from, NodeChange change);
-  void JudgeHolder(protocol::NodeId from, NodeChange change, const protocol::Sighting& sighting);
+  void CheckName(NodeChange change);
+  void JudgeHolder(NodeChange change, const protocol::Sighting& sighting);
   void Queue(const NodeChange& change);
   void Submit();
 
@@ -40,8 +32,7 @@ class Enrollment {
   const LatestPlan& latest_;
   Scheduler& scheduler_;
   AddressCheck addresses_{context_};
-  Wishes waiting_;
-  Wishes refused_;
+  std::map<std::string, NodeChange> waiting_;  // By address.
   bool busy_ = false;
 };
 

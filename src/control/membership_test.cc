@@ -39,11 +39,6 @@ class MembershipTest : public planner::PlannersTest {
     const auto found = std::ranges::find(sightings_, nobody.address, &protocol::Sighting::address);
     Node().Receive({Role::kStream, 0}, found == sightings_.end() ? nobody : *found, 0);
   }
-  bool SaidNameIsInUse() const {
-    return std::ranges::any_of(sent_, [](const protocol::Message& message) {
-      return std::holds_alternative<protocol::NameInUse>(message);
-    });
-  }
   Verdict Schedule(const NodeChange& change, Window window) {
     return Submit({.window = window, .nodes = {change}}).value().verdicts.at(0);
   }
@@ -66,6 +61,16 @@ class MembershipTest : public planner::PlannersTest {
   std::vector<protocol::Sighting> sightings_;
 };
 
+protocol::Enroll ReturnAfterRestore() { return {.id = "lon-1", .address = "h:2", .returns = true}; }
+
+TEST_F(MembershipTest, OnlyARequestMovesANameEvenFromAVacantAddress) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
+  Apply({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
 TEST_F(MembershipTest, ANameIsNotTakenWhileItMayStillAnswer) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   for (const bool hangs : {false, true}) {
@@ -73,50 +78,49 @@ TEST_F(MembershipTest, ANameIsNotTakenWhileItMayStillAnswer) {
     for (const bool returns : {false, true}) {
       Enroll({.id = "lon-1", .address = "h:2", .returns = returns});
       EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
-      EXPECT_EQ(SaidNameIsInUse(), !hangs);
     }
   }
 }
 
-TEST_F(MembershipTest, ANameIsTakenOnceAnotherSwitchAnswersWhereItHung) {
+TEST_F(MembershipTest, ANameReturnsOnceAnotherSwitchAnswersWhereItHung) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   sightings_ = {{"h:1", kHangs}};
-  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  Enroll(ReturnAfterRestore());
   sightings_ = {{"h:1", kFound, "par-1"}};
-  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  Enroll(ReturnAfterRestore());
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
-TEST_F(MembershipTest, ANameThatNoNodeCanReachIsMovedOnlyByRequest) {
+TEST_F(MembershipTest, ANameThatNoNodeCanReachDoesNotReturn) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
-  Node().Receive({}, protocol::Enroll{Role::kSwitch, "lon-1", "h:2"}, 0);
+  Node().Receive({}, ReturnAfterRestore(), 0);
   Node().Receive({Role::kPlanner, 0}, protocol::Sighting{"h:1", kUnreachable}, 0);
   time_.RunFor(3 * kLength);
-  EXPECT_TRUE(SaidNameIsInUse());
-  Restart(0);
-  time_.RunFor(kLength);
-  Enroll({Role::kSwitch, "lon-1", "h:2"});  // Its host is back, and it is about to start.
-  EXPECT_TRUE(SaidNameIsInUse());
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
-  Apply({Role::kSwitch, "lon-1", "h:2"});
-  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
-TEST_F(MembershipTest, OneCallerThatIsCutOffDoesNotStopAMove) {
+TEST_F(MembershipTest, OneCallerThatIsCutOffDoesNotStopAReturn) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   sightings_ = {{"h:1", kUnreachable}};
-  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  Enroll(ReturnAfterRestore());
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
-TEST_F(MembershipTest, AMoveNeedsOneNodeToHaveCalledButWaitsForNoDeadOne) {
+TEST_F(MembershipTest, AReturnNeedsOneNodeToHaveCalledButWaitsForNoDeadOne) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   for (const bool called : {false, true}) {
-    Node().Receive({}, protocol::Enroll{Role::kSwitch, "lon-1", "h:2"}, 0);
+    Node().Receive({}, ReturnAfterRestore(), 0);
     if (called) Node().Receive({Role::kPlanner, 0}, protocol::Sighting{"h:1"}, 0);
     time_.RunFor(3 * kLength);
     EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, called ? 3 : 2));
   }
+}
+
+TEST_F(MembershipTest, ARemovedSwitchsNameIsFreeForAnotherAddress) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  Remove(Role::kSwitch, "lon-1");
+  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
 TEST_F(MembershipTest, OfTwoNewSwitchesWithOneNameTheFirstKeepsIt) {
@@ -136,10 +140,10 @@ TEST_F(MembershipTest, ASwitchReplacesAnotherOnlyIfItIsFoundAtThatAddress) {
   }
 }
 
-TEST_F(MembershipTest, ASwitchThatMovesByItselfStillLeavesAsScheduled) {
+TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillLeavesAsScheduled) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   Schedule({.role = Role::kSwitch, .id = "lon-1", .remove = true}, kFirst + 50);
-  Enroll({Role::kSwitch, "lon-1", "h:2"});
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
   EXPECT_THAT(Members().SwitchesIn(kFirst + 49), ElementsAre(0, 1, 3));
   EXPECT_THAT(Members().SwitchesIn(kFirst + 50), ElementsAre(0, 1));
 }
@@ -166,10 +170,8 @@ TEST_F(MembershipTest, ASwitchWhoseFileAddsASiteStillJoinsAsScheduled) {
 TEST_F(MembershipTest, TwoSwitchesCanTradeAddresses) {
   Apply({Role::kSwitch, "a", "h:1"});
   Apply({Role::kSwitch, "b", "h:2"});
-  Ask({Role::kSwitch, "a", "h:2"});
-  time_.RunFor(kSecond);
-  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2, 3));
-  Enroll({Role::kSwitch, "b", "h:1"});
+  EXPECT_EQ(Apply({Role::kSwitch, "a", "h:2"}).kind, Kind::kRefused);
+  ASSERT_TRUE(Submit({.nodes = {{Role::kSwitch, "b", "h:1"}, {Role::kSwitch, "a", "h:2"}}}).ok());
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 4, 5));
   EXPECT_EQ(Members().FindSwitchAt("b", "h:1", ""), 4);
 }
@@ -361,6 +363,7 @@ TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
 TEST_F(MembershipTest, ASiteFromARequestOutlastsAMove) {
   Enroll({Role::kSwitch, "lon-1", "h:2", "lon"});
   Apply({Role::kSwitch, "lon-1", "h:2", "par"});
+  Apply({Role::kSwitch, "lon-1", "h:1"});
   Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
   EXPECT_EQ(SiteFor("lon"), "par");
   EXPECT_EQ(SiteFor("rome"), "no seat");

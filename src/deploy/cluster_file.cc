@@ -322,8 +322,9 @@ void ClusterFile::Follow(const plan::Members& members, Window present, Moves mov
                                              switches.begin());
     if (index == switches.size()) {
       switches.push_back({.name = name});
-    } else if (!members.FindSwitchAt(name, switches[index].address.ToString(), "")) {
-      continue;  // The file has moved it, and it will ask to join from there.
+    } else if (selves.empty() &&
+               !members.FindSwitchAt(name, switches[index].address.ToString(), "")) {
+      continue;  // It has left, and will ask to join from the file's new address.
     }
     if (selves.empty()) removed.insert({Role::kSwitch, index});
     if (std::exchange(switches[index].address, address_of(member)) != address_of(member)) {

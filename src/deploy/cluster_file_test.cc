@@ -57,6 +57,13 @@ TEST_F(ClusterFileTest, FollowsAStreamNodeThatWasReplacedAtAnotherAddress) {
   EXPECT_EQ(cluster_.streams[1].ToString(), "new:1");
 }
 
+TEST_F(ClusterFileTest, AMemberSwitchIsWhereThePlansSayAndNotWhereTheFileDoes) {
+  plan::Members members = cluster_.MakeMembers();
+  members.switches[0].address = "member:1";
+  cluster_.Follow(members, 0);
+  EXPECT_EQ(cluster_.switches[0].address.ToString(), "member:1");
+}
+
 TEST_F(ClusterFileTest, NodesKeepTheirPlacesUntilAScheduledChangeIsDue) {
   const net::Address own = cluster_.switches[0].address;
   plan::Members members = cluster_.MakeMembers();

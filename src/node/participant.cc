@@ -124,7 +124,6 @@ void Participant::NameSwitchesAsInFile() {
 
 void Participant::Identify(NodeId self) {
   self_ = self;
-  namesake_.clear();
   transport_.Identify(self);
 }
 
@@ -206,8 +205,6 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
     const absl::StatusOr<net::Address> address = net::Address::Parse(seek->address);
     if (from.role != Role::kPlanner || !address.ok()) return;
     transport_.Seek(*address, std::bind_front(&runtime::Transport::Send, &transport_, from));
-  } else if (const auto* in_use = std::get_if<protocol::NameInUse>(&message)) {
-    namesake_ = in_use->address;
   } else if (receiver_) {
     receiver_(from, std::move(message), bytes);
   }

@@ -37,8 +37,6 @@ class Participant {
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(protocol::NodeId self);
-  // For a switch that was turned away: the address of the member with its name. Otherwise empty.
-  const std::string& namesake() const { return namesake_; }
 
   // A planner or a stream node hears no switch's key without this. It keeps a file in `dir`.
   void FollowRevocations(const std::filesystem::path& dir);
@@ -54,7 +52,7 @@ class Participant {
   // Also to those that join later.
   void ConnectToAll(protocol::Role role);
 
-  // Gets every message but Probe, Vitals, Seek and NameInUse. Those that come earlier are dropped.
+  // Gets every message but Probe, Vitals and Seek. Those that come earlier are dropped.
   void OnMessage(runtime::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
 
   void MarkReady() { vitals_.stage = Stage::kReady; }
@@ -113,7 +111,6 @@ class Participant {
   std::unique_ptr<store::RevocationFollower> revocations_;
   runtime::Transport::Receiver receiver_;
   StartRecord start_;
-  std::string namesake_;
   protocol::Vitals vitals_;
   std::function<void(protocol::Vitals&)> before_answering_;
   std::map<uint64_t, Answer> answers_;

@@ -33,9 +33,7 @@ absl::Status AwaitClear(runtime::EventLoop& loop, const std::function<std::strin
   return absl::OkStatus();
 }
 
-// A switch that has been turned away asks no more.
 void SendToAnyPlanner(Participant& self, const protocol::Enroll& enroll) {
-  if (!self.namesake().empty()) return;
   const auto index = static_cast<uint32_t>(self.loop().Random() % self.cluster().planners.size());
   self.loop().Send({Role::kPlanner, index}, enroll);
 }
@@ -83,6 +81,20 @@ std::string FormerName(const Participant& self, const deploy::SwitchEntry& entry
     }
   }
   return "";
+}
+
+std::string WhyUnseated(const deploy::SwitchEntry& entry, const switches::PlanSubscriber& plans) {
+  const std::string own = entry.address.ToString();
+  if (const auto plan = plans.At(kNever)) {
+    const std::vector<uint32_t> named = plan->members.SwitchesNamed(entry.name, plan->from);
+    if (!named.empty() && plan->members.switches[named.back()].address != own) {
+      return fmt::format(
+          "switch {0} is at {1}, so this one stays out. Give it a name of its own, or if it "
+          "replaces that one, run `needlepoint node add switch {0} {2}`",
+          entry.name, plan->members.switches[named.back()].address, own);
+    }
+  }
+  return "waiting for a plan that lists this switch; the planners' logs may say why";
 }
 
 // It asks for a seat, or tells the planners that its file names the site that a request gave it.
@@ -246,14 +258,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   self.loop().Every(kSeatCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
     const std::optional<uint32_t> id = FindSeat(self, entry, plans);
-    if (!id && !self.namesake().empty()) {
-      return fmt::format(
-          "switch {0} is at {1} and may still run, so this one stays out. Give it a name of its "
-          "own, or "
-          "if it replaces that one, run `needlepoint node add switch {0} {2}`",
-          entry.name, self.namesake(), entry.address.ToString());
-    }
-    if (!id) return "waiting for a plan that lists this switch; the planners' logs may say why";
+    if (!id) return WhyUnseated(entry, plans);
     seat.id = *id;
     seat.topology = plans.At(kNever)->members.topology;
     return "";

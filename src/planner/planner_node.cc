@@ -55,7 +55,7 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
   if (const auto* report = std::get_if<protocol::UsageReport>(&message)) {
     OnUsage(from.index, *report);
   } else if (const auto* enroll = std::get_if<protocol::Enroll>(&message)) {
-    enrollment_.Receive(from, *enroll);
+    enrollment_.Receive(*enroll);
   } else if (const auto* sighting = std::get_if<protocol::Sighting>(&message)) {
     enrollment_.Receive(from, *sighting);
   } else if (const auto* reading = std::get_if<protocol::Report>(&message)) {

@@ -236,11 +236,6 @@ struct Enroll {
   bool returns = false;  // It was a member until a restore undid that.
 };
 
-// A planner's answer to a switch's Enroll. The switch stops asking.
-struct NameInUse {
-  std::string address;  // Where another process may run under that name.
-};
-
 // A planner asks its own process, or a stream node's, which switch answers at a member's address.
 inline constexpr Nanos kSeekTimeout = 3 * kSecond;  // On the wall clock.
 struct Seek {
@@ -302,6 +297,6 @@ struct Vitals {
 
 using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
                              Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
-                             PlanProgram, Enroll, NameInUse, Seek, Sighting, SetTime>;
+                             PlanProgram, Enroll, Seek, Sighting, SetTime>;
 
 }  // namespace needlepoint::protocol

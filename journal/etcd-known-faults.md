@@ -37,7 +37,19 @@ An answer with a lower revision was taken for a new store: the node started agai
 **Now** such an answer fails as unavailable, unless an empty write, which goes through the log, shows a lower revision too. Watched puts count as seen. `backup` used a read to prove that its member had every write, and now uses that empty write.
 Changes and results were safe already, as their commits are conditional, and an old read makes the janitor delete less.
 
-**What stays.** A planner cannot tell that a read is old if it has seen nothing newer. A client that has just come from another planner may then get a list that is a moment old, or 400 for its stream's id (`KnownBugAReadIsNeverOlderThanAnotherNodesWrite`). Sending every read through the log would cure that, for a sync on three disks each, and with long scans holding up commits.
+That left a planner that had seen nothing newer. A client that had just come from another planner could get a list that was a moment old, or 400 for its stream's id.
+**So each read that begins an answer to a client goes through the log** (`Txn::for_client`): those of the latest plan, the open alerts, the cursors and a stream's marks.
+etcd logs a transaction that has a write in either branch, so one deletion of nothing is enough. It makes no revision, and a full store takes it. The reads that follow cannot be older, by the check above.
+
+| option | verdict |
+|---|---|
+| Send every read through the log | A sync on three disks for each read of every stream node, and long scans would hold up commits. |
+| An empty write before each request | A second round trip, which counts where the members are far apart. |
+| Distrust reads only after a change of Raft's term | The member that gives the old answer may not know of the new term. |
+| Have clients send the revision that they have seen | Programs of earlier releases, and `curl`, send none. |
+| **Put the client's own read in the log** | Chosen. It waits for a sync in place of a heartbeat. Reads of the plan and lists of alerts are shared among those who ask at once. |
+
+`AClientsReadIsNeverOlderThanAnotherNodesWrite` has a scripted member that is behind in all but logged transactions.
 
 ## Defragmenting while a snapshot arrives (20659): applied; not reproduced
 

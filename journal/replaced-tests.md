@@ -51,7 +51,8 @@ The project's own tests cover the same in `ACaptureThatHidesItsPortsNeedsTheSett
 | `TheSpaceAlarmLiftsOnceThereIsRoom` | the same, with two deletions | Weaker, of necessity: one deletion used to make room, and the newest revision is now [never compacted](etcd-known-faults.md). The test pins that too. A store that only its last deletion would free stays full until its quota is raised. The janitor's deletions of results also put a key, so a full store never took those. |
 | `ResultsLeaveRoomForTheWritesThatDeleteThem`, `ABurstPastTheQuotaStopsNoWriteThatMakesRoom` | the same, with no status from `Compact` | As strict. Each still requires that a commit succeeds, which needs the compaction. |
 
-An old read at a node that has seen nothing newer was left open without a test. It is now `KnownBugAReadIsNeverOlderThanAnotherNodesWrite`.
+An old read at a node that has seen nothing newer was left open without a test. It got `KnownBugAReadIsNeverOlderThanAnotherNodesWrite`.
+The fix replaced that with `AClientsReadIsNeverOlderThanAnotherNodesWrite`. This one no longer accepts an error, but covers only reads for clients, as [the others may be old](etcd-known-faults.md).
 
 ## Changes that come too late (48489d7)
 

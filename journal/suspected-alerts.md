@@ -69,10 +69,9 @@ The false alert was for a real victim, which had 636 sources a window earlier, w
   asked again: one made 439 rounds. The property tests and the simulator's test both passed, as their drivers lowered no limit. Only the
   run above showed it. Overheard answers now have a call of their own, and the simulator's test also runs on short budgets.
 - A plain threshold had more suspects than rows, which should be impossible. That was an older bug in abridging parts.
+- Certain alerts [never ended while a switch was missing](bugs/alerts-never-end-in-an-outage.md), and so hid later attacks on their keys.
 
 ## Left open
 
-- A certain alert still cannot be cleared while any switch is missing and not drained. It [gives way at the limit](bugs/alerts-in-doubt-fill-the-limit.md).
-  Until then, a later attack on its key raises no event if it is only suspected.
 - The second run begins only once the first is done. In a surge that leaves no tuples for it, a query that compares windows suspects nothing
   in the one or two windows after a switch comes back.

@@ -174,6 +174,28 @@ class AlertsTest(unittest.TestCase):
         given_up = ("end", 3, {"reason": "no_longer_suspected"})
         self.assertIn("gives up an alert", self.faults_of(start, update, given_up))
 
+    def test_an_alert_ends_in_an_outage_unless_its_key_may_have_gone_with_the_switch(self):
+        quiet = {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
+        self.results[2] = self.results[3] = self.results[2] | quiet
+        events = ("start", 1), ("end", 3, {"reason": "no_longer_seen"})
+        self.assertEqual(self.faults_of(events[0]), "")
+        self.assertIn("may be where it was seen", self.faults_of(*events))
+        self.results[4] = self.results[5] = self.results[1] | {"rows": []}
+        self.assertEqual(self.faults_of(events[0], ("end", 5)), "")
+        self.results[1] = self.results[1] | quiet | {"suspects": ROWS[:1]}
+        self.assertEqual(self.faults_of(*events), "")
+        self.assertIn("lacks its end in 3", self.faults_of(events[0]))
+        self.results[1]["partial"] = ["a"]
+        self.assertIn("may be where it was seen", self.faults_of(*events))
+
+    def test_a_key_that_is_back_needs_an_event(self):
+        row = self.results[1]
+        self.results[4] = row
+        self.suspect_in(4)
+        self.results[1] = row
+        self.assertEqual(self.faults_of(("start", 1), ("update", 4, SUSPECTED)), "")
+        self.assertIn("is back in 4", self.faults_of(("start", 1)))
+
     def test_only_the_limit_displaces_an_alert_and_never_that_of_a_row(self):
         self.results[2] = self.results[1]
         faults = self.faults_of(("start", 1), ("end", 2, {"reason": "displaced"}))

@@ -28,5 +28,5 @@ Within a window, a query's `end` events now come before its `start` and `update`
 ## Left open
 
 - A window with over 1,000 rows and suspects still has a shared alert for the rest.
-- A later attack on a key whose certain alert is still open gets no `start`. As a row it gets an `update`, and as a suspect nothing:
-  `KnownBugASuspectedAttackOnAKeyLongInDoubtHasAnEvent`.
+
+Such alerts also hid a later attack on their key. They now [end during the outage](alerts-never-end-in-an-outage.md).

@@ -17,10 +17,13 @@
 - Keeping the future's events would need no reopening. But a scan goes by window, so a reader would get a future `start` after its true `end`.
 - Starting the wait for planners anew after every slow read is simpler. But with a store that is always slow, a cold start would never end.
 
-## Left open
+## A key that began another alert
 
-If the key of such an alert began another in the future, only the later one ends: a key has one alert at a time. A receiver that was up to date has had the first one's `end`.
-The test is `PastAlertTest.KnownBugEndsAgainThoughItsKeyHasALaterAlert`.
+A key has one alert at a time. So if it had begun another in the future, the first could not be opened again, and the log lacked its `end`.
+The query's state now keeps that `end`, with its reason, and it is the query's next event. `PastAlertTest.EndsAgainThoughItsKeyHasALaterAlert` failed before.
+
+- Letting the first alert take the later one's place would only move the fault: a receiver that had the later `start` would never get its `end`.
+- Writing the `end` into the log during the repair needs a key of its own. Every window from the present on may still get events, and readers have passed the earlier ones.
 
 ## What held
 

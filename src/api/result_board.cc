@@ -46,12 +46,10 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
   Digest digest{.record = record,
                 .rows = result->rows().size(),
                 .affected = result->json()["affected"].size(),
+                .missing = result->MissingSwitches(),
                 .largest = LargestValues(*result)};
-  for (const Json& entry : result->json()["affected"]) {
+  for (const Json& entry : result->json()["affected"])
     digest.reasons.insert(entry.value("reason", ""));
-    for (const std::string name : entry.value("switches", Json::array()))
-      digest.missing.insert(name);
-  }
   return digest;
 }
 

@@ -38,7 +38,7 @@ void LatestPlan::ReadHead(int attempt) {
     };
     LoadSnapshot(context_.store, context_.environment, *head, on_body);
   };
-  context_.store.Run({.then = {store::GetLast(store::PlanHeads())}}, on_head);
+  context_.store.Run({.then = {store::GetLast(store::PlanHeads())}, .for_client = true}, on_head);
 }
 
 void LatestPlan::Finish(const absl::Status& status) {

@@ -71,7 +71,8 @@ void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlert
     if (bytes <= kMaxPackedBytesOnLoop) return done(DecodeStates(read->entries[0]));
     context.Compute([states = std::move(read->entries[0])] { return DecodeStates(states); }, done);
   };
-  context.store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}}, decode);
+  context.store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}, .for_client = true},
+                    decode);
 }
 
 void Alerter::SetActive(bool active) {

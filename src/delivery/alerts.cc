@@ -68,15 +68,26 @@ struct Load {
 class Step {
  public:
   Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
-      : config_(config), query_(query), window_(window), alerts_(alerts) {}
+      : config_(config), query_(query), window_(window), alerts_(alerts) {
+    for (auto& [key, owed] : std::exchange(alerts_.owed_ends, {}))
+      Emit("end", key, owed.first, owed.second);
+  }
 
   void Take(const ResultView& result) {
     if (result.rows().empty() && result.SuspectsOverThreshold().empty() && alerts_.by_key.empty())
       return;
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
+    alerts_.outages.Note(result, window_);
+    const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      return !present.contains(key) && Miss(key, alert, InDoubt(result, covered, key));
+      if (present.contains(key)) return false;
+      // Doubt does not keep up a suspected alert.
+      if (alert.suspected || !InDoubt(result, covered, key)) return Miss(key, alert);
+      alert.absent_since = kNever;
+      if (!lingering.contains(key)) return Doubt(key, alert, result.SuspectsAreComplete());
+      alert.unseen_since = alert.quiet_since = kNever;
+      return false;
     });
     if (MakeRoomFor(present)) present = Present(result, covered);
     bytes_ = KeptBytes();
@@ -87,7 +98,7 @@ class Step {
   void TakeSilence(Window first) {
     DropIf([&](const std::string& key, Alert& alert) {
       alert.absent_since = std::min(alert.absent_since, first);
-      return Miss(key, alert, /*in_doubt=*/false);
+      return Miss(key, alert);
     });
   }
 
@@ -105,6 +116,16 @@ class Step {
     for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
       entry = over(entry->first, entry->second) ? alerts_.by_key.erase(entry) : std::next(entry);
     }
+  }
+
+  // Even a suspect that could raise no alert keeps one open.
+  std::set<std::string> AlertsAmongSuspects(const ResultView& result) const {
+    std::set<std::string> keys;
+    for (const Json& row : result.Suspects()) {
+      std::string key = result.KeyOf(row).dump();
+      if (alerts_.by_key.contains(key)) keys.insert(std::move(key));
+    }
+    return keys;
   }
 
   size_t KeptBytes() const {
@@ -187,12 +208,17 @@ class Step {
   void See(const std::string& key, const Sighting& sighting, bool exact) {
     const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
     Alert& alert = entry->second;
-    alert.absent_since = alert.unseen_since = kNever;
+    const bool is_back = alert.unseen_since <= window_ - hold_;
+    alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
     // An alert that has been announced as certain stays so, and takes its values only from rows.
-    if (alert.started && !alert.suspected && sighting.suspected) return;
+    if (alert.started && !alert.suspected && sighting.suspected) {
+      if (is_back) SuspectAgain(key, alert, sighting);
+      return;
+    }
     const bool confirmed =
         std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
-    const bool due = alert.started ? confirmed || Doubled(alert.values, sighting.values) ||
+    const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back;
+    const bool due = alert.started ? is_news || Doubled(alert.values, sighting.values) ||
                                          Span(alert.announced) > kAlertReminderInterval
                                    : Span(alert.since) >= config_.alert_start_hold;
     if (!due && !added) return;
@@ -202,20 +228,41 @@ class Step {
       bytes_ = bytes;
       alert.values = std::move(text);
       alert.exact = exact;
-    } else if (alert.started && !confirmed) {
+    } else if (alert.started && !is_news) {
       return;
     }
     if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
   }
 
-  // True if the alert is over. Doubt does not keep up a suspected one, or it would last as long as
-  // any switch is missing.
-  bool Miss(const std::string& key, Alert& alert, bool in_doubt) {
-    alert.unseen_since = std::min(alert.unseen_since, window_);
-    if (in_doubt && !alert.suspected) {
-      alert.absent_since = kNever;
-      return false;
+  // Only this event is suspected, so a receiver that drops those still gets the alert's `end`.
+  void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting) {
+    alert.awaits_row = true;
+    Alert suspect{.since = alert.since, .values = sighting.values.dump(), .suspected = true};
+    const size_t bytes = bytes_ + suspect.values.size() - alert.values.size();
+    if (bytes <= kMaxGrownBytes) {
+      bytes_ = std::max(bytes_, bytes);
+    } else {
+      suspect.values = "{}";
     }
+    Emit("update", key, suspect);
+  }
+
+  // For a certain alert whose key is in doubt, and no suspect. True if it is over: the switches
+  // that report lack the key, and none of the others went missing while it disappeared.
+  bool Doubt(const std::string& key, Alert& alert, bool others_lack_it) {
+    alert.unseen_since = std::min(alert.unseen_since, window_);
+    if (!others_lack_it || !config_.suspected_alerts) return false;
+    alert.quiet_since = std::min(alert.quiet_since, window_);
+    const Window held = alert.quiet_since + hold_ - 1;
+    if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held)) return false;
+    if (alert.started) Emit("end", key, alert, "no_longer_seen");
+    return true;
+  }
+
+  // For a window that counts as absence. True if the alert is over.
+  bool Miss(const std::string& key, Alert& alert) {
+    alert.unseen_since = std::min(alert.unseen_since, window_);
+    alert.quiet_since = std::min(alert.quiet_since, window_);
     if (!alert.started) return true;
     alert.absent_since = std::min(alert.absent_since, window_);
     if (Span(alert.absent_since) < config_.alert_end_hold) return false;
@@ -239,6 +286,8 @@ class Step {
   const std::string& query_;
   const Window window_;
   const std::string start_ = StartTimeOf(config_, window_);
+  // The end hold, in windows.
+  const Window hold_ = std::max<Nanos>(config_.alert_end_hold - 1, 0) / config_.window_length + 1;
   QueryAlerts& alerts_;
   size_t bytes_ = 0;  // Of its keys and values.
 };
@@ -280,7 +329,9 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
     alerts.version = end.value("version", 0);
     alerts.labels = end.value("labels", Json::object()).dump();
   }
-  alerts.by_key.emplace(end.value("key", Json()).dump(), alert);
+  const auto& [key, open] = *alerts.by_key.emplace(end.value("key", Json()).dump(), alert).first;
+  if (!open.started || open.since != alert.since)
+    alerts.owed_ends.try_emplace(key, alert, end.value("reason", ""));
 }
 
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "delivery/result_view.h"
+#include "delivery/outages.h"
 
 namespace needlepoint::delivery {
 
@@ -26,9 +26,11 @@ struct Alert {
   bool started = false;          // Or else it is waiting out the start hold.
   Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
   Window unseen_since = kNever;  // The same for those in which it is neither a row nor suspected.
+  Window quiet_since = kNever;   // The first of those in which the switches that reported lack it.
   std::string values;            // As of its latest event.
   bool exact = false;            // Or else those are lower bounds.
   bool suspected = false;        // Its key has not yet been in the rows.
+  bool awaits_row = false;       // Its key was announced as suspected again.
   bool operator==(const Alert&) const = default;
 };
 
@@ -37,12 +39,17 @@ struct QueryAlerts {
   int64_t version = 0;
   std::string labels = "{}";
   std::map<std::string, Alert> by_key;  // Keys, values and labels are JSON text.
+  Outages outages;
+  // By key, with their reasons: earlier alerts whose `end` was discarded, and is the next event.
+  std::map<std::string, std::pair<Alert, std::string>> owed_ends;
   bool operator==(const QueryAlerts&) const = default;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
-                                                unseen_since, values, exact, suspected)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueryAlerts, version, labels, by_key)
+                                                unseen_since, quiet_since, values, exact, suspected,
+                                                awaits_row)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, by_key, outages,
+                                                owed_ends)
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.
 // `skipped` is the number of empty windows that a replay has left out just before it.
@@ -54,8 +61,8 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
                                    std::string_view reason, QueryAlerts& alerts);
 
-// If the event ends an alert that began before that window, opens it again, unless its key has
-// another. It is then announced with its next sighting.
+// If the event ends an alert that began before that window, opens it again. It is then announced
+// with its next sighting. If its key has another by now, it ends again with the next result.
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
 
 // What all of an alert's events share: its id, query, labels, key and start, and its values.

@@ -1,5 +1,7 @@
 #include "delivery/alerts.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include <ctime>
@@ -27,6 +29,17 @@ query::Result WithSuspects(Window window, const std::map<std::string, int64_t>& 
   return result;
 }
 
+// The switches that report have only those rows.
+query::Result Lacking(const std::vector<std::string>& switches, Window window,
+                      const std::map<std::string, int64_t>& rows = {}) {
+  query::Result result = control::TestResult("q", window, rows, {"0.0.0.0/0"});
+  result.affected[0].reason = query::Reason::kSwitchMissing;
+  result.affected[0].switches = switches;
+  result.suspects = result.rows;
+  result.suspects_complete = true;
+  return result;
+}
+
 using Counts = std::map<std::string, size_t>;
 
 std::vector<query::Row> Hosts(uint32_t first, uint32_t count) {
@@ -46,7 +59,8 @@ query::Result InOutage(Window window, std::vector<query::Row> rows,
 class AlertRulesTest : public testing::Test {
  protected:
   // One window a letter: Present, Doubled, absent (.), covered by `affected` (?), Suspected, or
-  // suspected at twice the value (2).
+  // suspected at twice the value (2). Switch a, b or c is missing, and the others lack the key; in
+  // capitals they have it. Switch a Loses packets, and the key is there (L) or not (l).
   std::vector<std::string> Play(std::string_view script) {
     std::vector<std::string> story;
     for (Window window = 0; window < std::ssize(script); ++window) {
@@ -57,6 +71,12 @@ class AlertRulesTest : public testing::Test {
       if (script[window] == '.') result = control::TestResult("q", window, {}, {"198.51.100.0/24"});
       if (script[window] == 'S') result = WithSuspects(window, kFlood);
       if (script[window] == '2') result = WithSuspects(window, {{"192.0.2.7", 2'000}});
+      if (const char name = absl::ascii_tolower(script[window]); absl::StrContains("abcl", name)) {
+        result = Lacking({std::string(1, name == 'l' ? 'a' : name)}, window, kFlood);
+        if (name == script[window]) result.suspects = result.rows = {};
+        if (name == 'l') result.partial = {"a"};
+      }
+      alerts_ = nlohmann::json(alerts_);
       for (const std::string& line : AdvanceAlerts(config_, "q", window, View(result), alerts_)) {
         const Json event = Json::parse(line);
         story.push_back(fmt::format("{} {}", event["event"].get<std::string>(), window));
@@ -109,8 +129,8 @@ TEST_F(AlertRulesTest, ACoveredKeyNeverEndsItsAlert) {
 }
 
 TEST_F(AlertRulesTest, ASuspectedAlertBecomesCertainAndStaysSo) {
-  EXPECT_THAT(Play("?SS2PP2???S.."),
-              ElementsAre("start 1 suspected", "update 3 suspected", "update 4", "end 12"));
+  EXPECT_THAT(Play("?SS2PP2???S.."), ElementsAre("start 1 suspected", "update 3 suspected",
+                                                 "update 4", "update 10 suspected", "end 12"));
   EXPECT_EQ(ids_.size(), 1);
   EXPECT_EQ(last_event_["reason"], "cleared");
 }
@@ -215,14 +235,64 @@ TEST_F(AlertRulesTest, EveryKeyHasAnAlertWhileNoMoreThanTheLimitArePresent) {
   EXPECT_GT(displaced, kMaxAlertsPerQuery);
 }
 
-TEST_F(AlertRulesTest, KnownBugASuspectedAttackOnAKeyLongInDoubtHasAnEvent) {
+TEST_F(AlertRulesTest, ASuspectedAttackOnAKeyLongInDoubtHasAnEvent) {
   EXPECT_EQ(Play("P" + std::string(200, '?') + "S").size(), 2);
+}
+
+TEST_F(AlertRulesTest, AKeyThatIsBackAfterTheEndHoldHasAnUpdate) {
+  EXPECT_THAT(Play("P?P??PaaSSPPaaaa"),
+              ElementsAre("start 0", "update 5", "update 8 suspected", "update 10"));
+  EXPECT_EQ(ids_.size(), 1);
+}
+
+TEST_F(AlertRulesTest, AttacksStartAndEndWhileASwitchIsMissing) {
+  EXPECT_THAT(Play("aAaAaaaAaaS"),
+              ElementsAre("start 1", "end 5", "start 7", "end 9", "start 10 suspected"));
+  EXPECT_EQ(ids_.size(), 3);
+}
+
+TEST_F(AlertRulesTest, AnAttackThatOutlastedASwitchEndsButIsNotCleared) {
+  EXPECT_THAT(Play("PAaa"), ElementsAre("start 0", "end 3"));
+  EXPECT_EQ(last_event_["reason"], "no_longer_seen");
+  EXPECT_EQ(alerts_, QueryAlerts{});
+}
+
+TEST_F(AlertRulesTest, AKeyThatMayHaveGoneWithASwitchKeepsItsAlert) {
+  for (const char* script :
+       {"Paaaa", "P.aaaa", "P???aaaa", "Abbbb", "Paaa?aaa", "Pllll", "Laaaa", "Paaalaaa"}) {
+    alerts_ = {};
+    EXPECT_THAT(Play(script), ElementsAre("start 0")) << script;
+  }
+}
+
+TEST_F(AlertRulesTest, AnAlertEndsOnceThatSwitchIsBackThoughAnotherIsNot) {
+  EXPECT_THAT(Play("Abbbcc"), ElementsAre("start 0", "end 4"));
+}
+
+TEST_F(AlertRulesTest, AnAlertEndsThoughASwitchAlwaysLosesPackets) {
+  EXPECT_THAT(Play("Lll"), ElementsAre("start 0", "end 2"));
+}
+
+TEST_F(AlertRulesTest, AnAlertLastsWhileTheOtherSwitchesMayHaveItsKey) {
+  ASSERT_THAT(Play("A"), ElementsAre("start 0"));
+  for (Window window = 1; window < 9; ++window) {
+    query::Result result = Lacking({"a"}, window, kFlood);  // A suspect without a threshold.
+    result.rows.clear();
+    result.suspects_complete = window < 5;
+    if (!result.suspects_complete) result.suspects->clear();
+    EXPECT_THAT(Take(result), IsEmpty());
+  }
+}
+
+TEST_F(AlertRulesTest, WithoutSuspectedAlertsOnlyCertainAbsenceEndsOne) {
+  config_.suspected_alerts = false;
+  EXPECT_THAT(Play("Aaaaa.."), ElementsAre("start 0", "end 6"));
 }
 
 TEST_F(AlertRulesTest, AnAlertThatAnEarlierReleaseStoredIsCertain) {
   alerts_ = nlohmann::json::parse(R"({"version": 1, "labels": "{}", "by_key": {
       "{\"ip.dst\":\"192.0.2.7\"}": {"since": 0, "started": true, "values": "{}"}}})");
-  EXPECT_THAT(Play("???S.."), ElementsAre("end 5"));
+  EXPECT_THAT(Play("???S.."), ElementsAre("update 3 suspected", "end 5"));
 }
 
 TEST_F(AlertRulesTest, AnAlertEndsUnderADegradedVersionWithOtherKeys) {

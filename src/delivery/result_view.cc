@@ -13,6 +13,7 @@ namespace needlepoint::delivery {
 namespace {
 
 constexpr const char* kOverThreshold = "suspects_over_threshold";
+const Json kNoRows = Json::array();
 
 std::optional<Prefix> AsPrefix(const Json& value) {
   return value.is_string() ? ParsePrefix(value.get_ref<const std::string&>()) : std::nullopt;
@@ -100,15 +101,30 @@ absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
   };
   if (!all("keys", std::mem_fn(&Json::is_string)) || !all("rows", std::mem_fn(&Json::is_object)) ||
       !all("affected", [](const Json& entry) { return entry.contains("keys"); }) ||
-      (json.contains(kOverThreshold) && !all("suspects", std::mem_fn(&Json::is_object)))) {
+      ((json.contains(kOverThreshold) || json.contains("suspects")) &&
+       !all("suspects", std::mem_fn(&Json::is_object)))) {
     return absl::DataLossError("a stored result is damaged");
   }
   return ResultView(std::move(json));
 }
 
 const Json& ResultView::SuspectsOverThreshold() const {
-  static const Json kNone = Json::array();
-  return json_.value(kOverThreshold, Json()) == true ? json_["suspects"] : kNone;
+  return json_.value(kOverThreshold, Json()) == true ? Suspects() : kNoRows;
+}
+
+const Json& ResultView::Suspects() const {
+  return json_.contains("suspects") ? json_["suspects"] : kNoRows;
+}
+
+std::set<std::string> ResultView::MissingSwitches() const {
+  std::set<std::string> names;
+  for (const Json& entry : json_["affected"]) {
+    if (!entry.contains("switches")) continue;
+    for (const Json& name : entry["switches"]) {
+      if (name.is_string()) names.insert(name.get_ref<const std::string&>());
+    }
+  }
+  return names;
 }
 
 Json ResultView::KeyOf(const Json& row) const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ class ResultView {
   const Json& rows() const { return json_["rows"]; }
   // The suspects, if they have passed a threshold. Some may be rows, or be ruled out.
   const Json& SuspectsOverThreshold() const;
+  // With a switch missing, the answer on the others; and whether none of that is in doubt.
+  const Json& Suspects() const;
+  bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
+  std::set<std::string> MissingSwitches() const;
   bool exact() const { return json_["affected"].empty(); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;

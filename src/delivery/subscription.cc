@@ -76,7 +76,7 @@ void Subscription::Open(Feed& feed, Options options,
     return feed.environment_.After(
         0, [done, resumed = std::make_shared<Subscription>(feed, *at, options)] { done(resumed); });
   }
-  feed.store_.Run({.then = feed.MarkReads()},
+  feed.store_.Run({.then = feed.MarkReads(), .for_client = true},
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
                     if (!read.ok()) return done(read.status());
                     feed.TakeMarks(*read);

@@ -310,13 +310,15 @@ TEST_F(FaultyEtcdTest, AReadThatIsOlderThanAWatchedPutFails) {
 }
 
 // Another planner has made revision 10 and told its client, who now comes to this one.
-TEST_F(FaultyEtcdTest, KnownBugAReadIsNeverOlderThanAnotherNodesWrite) {
-  member_.answers_calls = true;
-  member_.revision = 7;
-  AnswerWritesWith(10);
-  const auto read =
-      loop_.Await<absl::StatusOr<store::TxnResult>>([&](auto done) { store_.Run({}, done); });
-  EXPECT_TRUE(!read.ok() || read->revision >= 10);
+TEST_F(FaultyEtcdTest, AClientsReadIsNeverOlderThanAnotherNodesWrite) {
+  member_.script["/v3/kv/txn"] = [this](const auto& caller) {
+    const std::string txn = member_.asked["/v3/kv/txn"].back().dump();
+    member_.revision = txn.find("request_delete_range") == std::string::npos ? 7 : 10;
+    member_.Answer(caller);
+  };
+  const auto read = loop_.Await<absl::StatusOr<store::TxnResult>>(
+      [&](auto done) { store_.Run({.for_client = true}, done); });
+  EXPECT_EQ(read.value().revision, 10);
 }
 
 TEST_F(FaultyEtcdTest, AMemberThatIsSentACopyWhileItDefragmentsIsNotTrusted) {

@@ -264,14 +264,18 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
   if (fenced) txn.conditions.push_back(EpochIs(*epoch_));
   if (!fenced) txn.then.push_back(store::Get({store::kEpochKey}));
   txn.otherwise.push_back(store::Get({store::kEpochKey}));
+  // A write in either branch sends all of it through the log, where no state is old.
+  if (txn.for_client) txn.otherwise.push_back(store::Delete({std::string(1, '\0')}));
   client_.Call("/v3/kv/txn", TxnJson(txn),
-               [this, fenced, needs_room, seen = latest_,
+               [this, fenced, needs_room, for_client = txn.for_client, seen = latest_,
                 done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
                  NoteOutcome(answer.status());
                  if (!answer.ok()) return done(answer.status());
                  store::TxnResult result = ToResult(*answer);
                  if (result.revision < seen) return ExplainStepBack(seen, done);
                  latest_ = std::max(latest_, result.revision);
+                 if (for_client && !result.succeeded && !result.entries.empty())
+                   result.entries.pop_back();
                  if (!fenced || !result.succeeded) {
                    if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
                  }

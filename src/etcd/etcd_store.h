@@ -13,7 +13,8 @@ namespace needlepoint::etcd {
 // watches are merely reopened more often.
 inline constexpr Nanos kWatchProgressPeriod = kSecond;
 
-// An EtcdStore adds conditions and reads for that key and kCrowdedKey to a transaction.
+// An EtcdStore adds conditions and reads for that key and kCrowdedKey to a transaction, or to a
+// client's read a deletion of nothing.
 inline constexpr size_t kAddedOperations = 2;
 
 // Whether this is what an EtcdStore stopped its loop with, on meeting a new epoch.

@@ -248,6 +248,21 @@ TEST_F(EtcdStoreTest, AcknowledgesNothingWithoutAQuorum) {
   EXPECT_TRUE(absl::IsUnavailable(Run({.conditions = {store::NoKeyIn({"a"})}}).status()));
 }
 
+TEST_F(EtcdStoreTest, AClientsReadChangesNothingAndGivesOnlyItsOwnEntries) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const store::Revision written = Run({.then = {store::Put("k", "v")}}).value().revision;
+  for (const char* absent : {"k", "other"}) {
+    const store::Txn txn{.conditions = {store::NoKeyIn({absent})},
+                         .then = {store::Get({"k"})},
+                         .otherwise = {store::Get({"k"})},
+                         .for_client = true};
+    const store::TxnResult read = Run(txn).value();
+    EXPECT_EQ(read.revision, written);
+    ASSERT_EQ(read.entries.size(), 1);
+    EXPECT_EQ(read.entries[0].at(0).value, "v");
+  }
+}
+
 TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
   auto fill = [&, count = 0]() mutable {
@@ -260,6 +275,8 @@ TEST_F(EtcdStoreTest, TheSpaceAlarmLiftsOnceThereIsRoom) {
     admin_->ClearSpaceAlarm().IgnoreError();
     return absl::IsResourceExhausted(fill());
   }));
+  const store::Txn read{.then = {store::GetKeys({"a/" + store::Padded(0)})}, .for_client = true};
+  EXPECT_EQ(Run(read).value().entries.at(0).size(), 1);
   const store::Revision deleted =
       Run({.then = {store::Delete({"a/" + store::Padded(1), "a0"})}}).value().revision;
   admin_->ClearSpaceAlarm().IgnoreError();

@@ -185,7 +185,19 @@ class Assembly {
     if (result.affected.empty()) return result;
     result.suspects_over_threshold = !seen.rows.empty() && setup_.layouts[0].HasThreshold();
     result.suspects = std::move(seen.rows);
+    result.suspects_complete = seen.affected.empty();
+    for (const uint32_t s : missing_) {
+      if (ReportedSome(s)) result.partial.push_back(setup_.topology->switches[s].name);
+    }
     return result;
+  }
+
+  // A switch that fails may have answered one part and not another.
+  bool ReportedSome(uint32_t s) const {
+    return std::ranges::any_of(parts_, [s](const Findings* part) {
+      return std::ranges::binary_search(part->partial, s) ||
+             (!part->stopped && !std::ranges::binary_search(part->missing, s));
+    });
   }
 
   const RunSetup& setup_;

@@ -179,6 +179,7 @@ class Run : public QueryRun {
     Findings findings{.slices = setup_.slices,
                       .seen = answer_->rows,
                       .missing = readers_.Missing(),
+                      .partial = readers_.Partial(),
                       .key = answer_->key,
                       .stopped = lessons.usage.exact ? std::nullopt : stopped,
                       .focus = std::move(lessons.focus),

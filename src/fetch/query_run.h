@@ -65,6 +65,7 @@ struct Findings {
 
   std::vector<bounds::Row> seen;         // As if the missing switches had no traffic.
   std::vector<uint32_t> missing;         // Switches.
+  std::vector<uint32_t> partial;         // Those of them that reported some packets.
   std::vector<bounds::Row> bounded;      // If any are missing: what holds whatever they saw.
   std::optional<bounds::ColumnSet> key;  // See Relation.
   std::optional<query::Reason> stopped;

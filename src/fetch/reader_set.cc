@@ -214,6 +214,15 @@ std::vector<uint32_t> ReaderSet::Missing() const {
   return {missing.begin(), missing.end()};
 }
 
+std::vector<uint32_t> ReaderSet::Partial() const {
+  std::set<uint32_t> partial = UnevenSwitches();
+  for (const auto& reader : readers_) {
+    for (const uint32_t s : reader->AnsweredAs(program::Section::State::kPartial))
+      partial.insert(s);
+  }
+  return {partial.begin(), partial.end()};
+}
+
 std::set<uint32_t> ReaderSet::UnevenSwitches() const {
   using State = program::Section::State;
   std::map<uint32_t, std::set<Window>> lacked;  // By switch. kNever stands for a whole view.

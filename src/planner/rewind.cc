@@ -73,9 +73,9 @@ absl::Status RewindEvents(const Dated& dated, Window present, Operations& writes
     if (state != states.end()) {
       NP_ASSIGN_OR_RETURN(alerts, control::UnpackRecord<delivery::QueryAlerts>(state->value));
     }
-    const size_t open = alerts.by_key.size();
+    const delivery::QueryAlerts before = alerts;
     for (const std::string& event : record.lines) delivery::ReopenAlert(event, present, alerts);
-    if (alerts.by_key.size() > open) {
+    if (alerts != before) {
       writes.push_back(store::Put(key, control::PackRecord(alerts)));
       break;
     }

@@ -182,9 +182,7 @@ class PastAlertTest : public RewindTest {
 
 TEST_F(PastAlertTest, EndsAgainIfItsEndWasDiscarded) { ExpectItsEndAfterTheRepair(false); }
 
-TEST_F(PastAlertTest, KnownBugEndsAgainThoughItsKeyHasALaterAlert) {
-  ExpectItsEndAfterTheRepair(true);
-}
+TEST_F(PastAlertTest, EndsAgainThoughItsKeyHasALaterAlert) { ExpectItsEndAfterTheRepair(true); }
 
 TEST_F(RewindTest, StatusAsksAgainIfTheRepairEndedOnceItHadSetTheTime) {
   Start();

@@ -137,7 +137,10 @@ Result ReadResult(const Json& json, const Columns& columns) {
           "`status` disagrees with `affected`");
   if (json.contains("suspects")) result.suspects = ReadRows(json["suspects"], columns);
   result.suspects_over_threshold = json.value("suspects_over_threshold", false);
-  Require(result.suspects || !result.suspects_over_threshold, "it lacks its `suspects`");
+  result.suspects_complete = json.value("suspects_complete", false);
+  Require(result.suspects || !(result.suspects_over_threshold || result.suspects_complete),
+          "it lacks its `suspects`");
+  result.partial = ReadNames(json, "partial");
   result.drained = ReadNames(json, "drained");
   return result;
 }

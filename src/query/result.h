@@ -55,6 +55,8 @@ struct Result {
   std::vector<Affected> affected;            // Empty means exact.
   std::optional<std::vector<Row>> suspects;  // With a switch missing: the answer on the others.
   bool suspects_over_threshold = false;  // Each has certainly passed one: see bounds/threshold.h.
+  bool suspects_complete = false;        // Nothing is in doubt on those switches.
+  std::vector<std::string> partial;      // Missing switches that reported some of their packets.
   std::vector<std::string> drained;
 };
 

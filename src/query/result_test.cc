@@ -39,7 +39,8 @@ TEST(Result, HasTheDocumentedShape) {
 TEST(Result, RoundTrips) {
   Result result = Degraded();
   result.suspects = result.rows;
-  result.suspects_over_threshold = true;
+  result.suspects_over_threshold = result.suspects_complete = true;
+  result.partial = {"ams-1"};
   EXPECT_EQ(wire::Encode(ParseResult(FormatResult(result), result.columns).value()),
             wire::Encode(result));
 }

@@ -153,6 +153,24 @@ TEST(SuspectedAlerts, AttacksRaiseThemAcrossFailoverAndSilenceDoesNot) {
   }
 }
 
+TEST(CertainAlerts, EndDuringAnOutageUnlessTheirKeyWentWithTheSwitch) {
+  spdlog::set_level(spdlog::level::off);
+  Workload workload = OutageWorkload(2'000'000);
+  workload.first_queries =
+      query::Compile({{"-", "query q { packets | reduce n = count() by ip.dst | filter n > 300 }"}})
+          .value();
+  World world(workload, Dice(1), nullptr);
+  world.time().RunUntil(StartOf(kFirstWindow + 4) + 2 * kSecond);
+  world.Kill({Role::kSwitch, kRestartedSwitch});  // All of 10.0.0.4's traffic enters there.
+  world.time().RunUntil(StartOf(kFirstWindow + 18));
+  EXPECT_THAT(StoredEvents(world)["q"],
+              testing::ElementsAre("8 start 10.0.0.1 certain", "12 end 10.0.0.1 certain",
+                                   "12 start 10.0.0.2 certain"));
+  EXPECT_THAT(StoredLines(world)["q"],
+              testing::IsSupersetOf(
+                  {testing::HasSubstr("10.0.0.4"), testing::HasSubstr("no_longer_seen")}));
+}
+
 TEST(SuspectedAlerts, KnownBugARestartCostsNoneOnAShortBudget) {
   spdlog::set_level(spdlog::level::off);
   const auto is_suspected = [](const Workload& workload, bool restarts) {

@@ -232,9 +232,10 @@ Operation PutCursor(const std::string& query, const Cursor& cursor) {
 }
 
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done) {
-  store.Run({.then = CursorReads()}, [done = std::move(done)](absl::StatusOr<TxnResult> result) {
-    done(result.ok() ? DecodeCursors(*result) : result.status());
-  });
+  store.Run({.then = CursorReads(), .for_client = true},
+            [done = std::move(done)](absl::StatusOr<TxnResult> result) {
+              done(result.ok() ? DecodeCursors(*result) : result.status());
+            });
 }
 
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,

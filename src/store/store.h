@@ -53,6 +53,9 @@ struct Txn {
   std::vector<Operation> then;
   std::vector<Operation> otherwise;
   bool makes_room = false;  // Its results are taken even by a store that is near its quota.
+  // A read whose answer goes to a client, who may have heard from another node. It takes as long as
+  // a write.
+  bool for_client = false;
 };
 
 struct TxnResult {
@@ -67,7 +70,10 @@ struct Changes {
   Revision through = 0;     // Nothing up to here is left out: pass it to the next Wait.
 };
 
-// Linearizable. Each callback runs once, within a few seconds, like an Environment's.
+// Linearizable, but for one fault of etcd: after its leader was paused, a read may lack other
+// nodes' latest writes, unless it is `for_client`.
+//
+// Each callback runs once, within a few seconds, like an Environment's.
 class Store {
  public:
   virtual ~Store() = default;

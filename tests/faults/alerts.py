@@ -19,7 +19,13 @@ class _Rows:
         self._affected = result["affected"]
         self.by_key = self._by_key(result["rows"])
         self.keys = self.by_key.keys()
-        suspects = self._by_key(result["suspects"] if result.get("suspects_over_threshold") else [])
+        self.suspects = self._by_key(result.get("suspects", []))
+        self.suspects_complete = result.get("suspects_complete", False)
+        missing = {name for entry in self._affected for name in entry.get("switches", [])}
+        silent = missing - set(result.get("partial", []))
+        self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
+        self.knows_gaps = bool(missing or self.keys or not self._affected)
+        suspects = self.suspects if result.get("suspects_over_threshold") else {}
         self.suspected = {
             key: row
             for key, row in suspects.items()
@@ -36,6 +42,12 @@ class _Rows:
     @functools.cached_property
     def _cover(self):
         return Cover(self._affected, self._columns)
+
+    def shows(self, key):
+        return key in self.keys or (key in self.suspects and self.may_hold(dict(key)))
+
+    def reporters_lack(self, key):
+        return not self.shows(key) and (self.suspects_complete or not self.may_hold(dict(key)))
 
     def may_hold(self, key):
         if key.keys() != set(self._columns):
@@ -57,8 +69,11 @@ def find_faults(events, results):
             if count > 1:
                 yield f"one {kind} in {window} comes {count} times"
         for event in by_window[window]:
-            if why := _advance(firing, event) or _lacks_cause(event, rows):
+            if why := _advance(firing, event, rows) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
+        for key in firing.keys() - {None} - set(map(_key_of, by_window[window])):
+            if _is_back(key, window, rows):
+                yield f"{dict(key)} is back in {window}, and has no event"
         if len(firing) < MAX_ALERTS and "displaced" in (e.get("reason") for e in by_window[window]):
             yield f"an alert is displaced in {window}, though there is room"
         if window in rows and rows[window].raises_alerts and None not in firing:
@@ -77,6 +92,8 @@ def _overdue(latest, window, rows):
     held = range(window - END_HOLD_WINDOWS + 1, window + 1)
     if all(w in rows and not _keeps_alive(rows[w], latest) for w in held):
         return "end"
+    if _has_left(_key_of(latest), window, rows):
+        return "end"
     row = rows[window].rows_for(latest).get(_key_of(latest))
     if row is None or latest["window"] == window:
         return None
@@ -85,13 +102,40 @@ def _overdue(latest, window, rows):
     return "update" if doubled or window - latest["window"] > UPDATE_GAP_WINDOWS else None
 
 
+def _is_back(key, window, rows):
+    """Whether it is a row or suspected, after an end hold in which no result showed it."""
+    held = range(window - END_HOLD_WINDOWS, window)
+    is_here = window in rows and (key in rows[window].keys or key in rows[window].suspected)
+    return is_here and all(w in rows and not rows[w].shows(key) for w in held)
+
+
+def _has_left(key, window, rows):
+    """Whether the reporting switches have lacked it for the end hold, and it went with no other."""
+    if not rows[window].reporters_lack(key) or not rows[window].may_hold(dict(key)):
+        return False  # A key that is ruled out is cleared, after a hold of its own.
+    seen = max((w for w in rows if w < window and rows[w].shows(key)), default=None)
+    if seen is None:
+        return False
+    since = [w for w in range(seen + 1, window + 1) if w in rows]
+    held = min(w for w in since if rows[w].reporters_lack(key)) + END_HOLD_WINDOWS - 1
+    if window < held:
+        return False
+    known = [w for w in [seen, *since] if rows[w].knows_gaps]
+    last_of_hold = max(w for w in known if w <= held)
+
+    def gaps_from(first):
+        return set.intersection(*(rows[w].gaps for w in known if w >= first))
+
+    return gaps_from(last_of_hold) == gaps_from(seen)
+
+
 def _keeps_alive(rows, event):
     if _is_suspected(event):
         return _key_of(event) in rows.suspected or _key_of(event) in rows.keys
     return rows.may_hold(event["key"])
 
 
-def _advance(firing, event):
+def _advance(firing, event, rows):
     key = _key_of(event)
     if event["event"] == "start":
         if key in firing:
@@ -99,6 +143,8 @@ def _advance(firing, event):
     elif key not in firing or firing[key]["id"] != event["id"]:
         return "follows no start"
     elif _is_suspected(event) and not _is_suspected(firing[key]):
+        if event["event"] == "update" and (key is None or _is_back(key, event["window"], rows)):
+            return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event
     if event["event"] == "end":
@@ -115,6 +161,8 @@ def _lacks_cause(event, rows):
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
     if event.get("reason") == "cleared" and any(rows[w].may_hold(event["key"]) for w in held):
         return "comes while the key may be in the answer"
+    if event.get("reason") == "no_longer_seen" and not _has_left(key, window, rows):
+        return "comes while the key may be where it was seen"
     if event.get("reason") == "displaced" and key in rows[window].keys:
         return "displaces a row"
     if event.get("reason") == "no_longer_suspected":

@@ -48,6 +48,14 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
   const auto threshold = trial.thresholds.find(query.name);
   const bool is_known = threshold != trial.thresholds.end();
   const bool owes_all = is_known && threshold->second && trial.must_suspect && result.suspects;
+  // Without a threshold, no second run makes the windows alike.
+  if (result.suspects_complete && lags.size() == 1) {
+    const query::Result all =
+        TruthOn(Reported(trial, lags, result.window), trial, query, result.window);
+    if (!std::ranges::includes(KeysIn(*result.suspects, result.columns),
+                               KeysIn(all.rows, result.columns)))
+      return "its suspects are called complete, but lack a row on the switches that reported";
+  }
   if (!result.suspects_over_threshold && !owes_all) return std::nullopt;
   const auto unless_rows = [&, certain = KeysIn(result.rows, result.columns)](const auto& rows) {
     KeySet keys = KeysIn(rows, result.columns);

@@ -1,0 +1,24 @@
+// Since when each switch has been missing from one query's results. It tells whether a key has gone
+// because its traffic stopped, or may have gone with a switch.
+#pragma once
+
+#include "base/time.h"
+#include "delivery/result_view.h"
+
+namespace needlepoint::delivery {
+
+struct Outages {
+  void Note(const ResultView& result, Window window);
+
+  // Whether one that still lasts began in these windows.
+  bool BeganIn(Window first, Window last) const;
+
+  bool operator==(const Outages&) const = default;
+
+  std::map<std::string, Window> missing_since;  // By switch.
+  std::map<std::string, Window> silent_since;   // Those of them that report no packets at all.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outages, missing_since, silent_since)
+
+}  // namespace needlepoint::delivery

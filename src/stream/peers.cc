@@ -8,15 +8,37 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int kLongestPingGapWindows = 2;
+constexpr size_t kAskedPeers = 15;  // The nodes that one may ask about switches.
+
+int64_t PingsPerSecond(const Timing& timing) { return kSecond / timing.ping_interval + 1; }
 
 }  // namespace
 
-int64_t Peers::MessagesPerSecond(const Timing& timing, int64_t nodes) {
-  const int64_t pings = kSecond / timing.ping_interval + 1;
+// A successor that is cut off still pings, and so does the one that has moved up past it.
+int64_t Peers::MostPingers() const {
+  const int64_t successors = 2 * int64_t{kNearRank} * (owned_queries_ + 1);
+  return std::min(successors + int64_t{kAskedPeers}, context_.nodes() - 1);
+}
+
+int64_t Peers::MessagesPerSecond() const {
+  const Timing& timing = context_.timing;
   // A node that wakes from a pause also gets the pings that piled up, whose gaps doubled.
   const auto longest_gap = static_cast<uint64_t>(kLongestPingGapWindows * timing.window);
   const auto doublings = static_cast<int64_t>(std::bit_width(longest_gap / timing.ping_interval));
-  return (nodes - 1) * (2 * pings + doublings + 2);
+  return MostPingers() * (2 * PingsPerSecond(timing) + doublings + 2);
+}
+
+// A node that has moved up past many others pings more nodes than its reserve covers.
+bool Peers::MakeRoomForPong() {
+  const Nanos awake = context_.clock.Awake();
+  if (ungranted_pongs_.At(awake) < MostPingers() * PingsPerSecond(context_.timing)) {
+    ungranted_pongs_.Add(1, awake + kSecond);
+    return true;
+  }
+  if (context_.budget.Available() <= 0) return false;
+  context_.budget.Grant(1);
+  context_.budget.LetLapse(1);
+  return true;
 }
 
 Peers::Health Peers::Check(uint32_t node) {
@@ -31,7 +53,7 @@ Peers::Health Peers::Check(uint32_t node) {
       peer.unanswered_since ? *peer.pinged - std::max(*peer.unanswered_since, peer.disagreed) : 0;
   const Nanos interval =
       std::max(timing.ping_interval, std::min(silence, kLongestPingGapWindows * timing.window));
-  if (!peer.pinged || awake - *peer.pinged >= interval) {
+  if ((!peer.pinged || awake - *peer.pinged >= interval) && MakeRoomForPong()) {
     if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
     context_.tell(node, protocol::Ping{context_.environment.Now(), puller_.Unheard()});
@@ -91,10 +113,12 @@ void Peers::AskAround() {
   }
   const std::vector<uint32_t>& nodes = context_.roster.nodes;
   const size_t others = nodes.size() - 1;
+  const size_t askable = std::min(kAskedPeers, others);
   const size_t count = std::min<size_t>(kNearRank, others);
   const size_t next = std::ranges::upper_bound(nodes, context_.index) - nodes.begin();
   for (size_t i = 0; i < count; ++i) {
-    Check(nodes[(next + (first_asked_ + i * others / count) % others) % nodes.size()]);
+    const size_t asked = (first_asked_ + i * askable / count) % askable;
+    Check(nodes[(next + asked * others / askable) % nodes.size()]);
   }
 }
 

@@ -9,14 +9,17 @@
 
 namespace needlepoint::stream {
 
+// Only a few nodes may ping any one, however large the cluster: the next in line for its queries,
+// those just after it in every line, and those that may ask it about switches.
 class Peers {
  public:
   enum class Health : uint8_t { kUnknown, kAble, kLacksStore, kCutOff, kSilent };
 
-  // The most pings and pongs that a node gets in a second.
-  static int64_t MessagesPerSecond(const Timing& timing, int64_t nodes);
-
   Peers(const Context& context, Puller& puller) : context_(context), puller_(puller) {}
+
+  void SetOwnedQueries(int64_t count) { owned_queries_ = count; }
+  // The most pings, and pongs that it has not granted, that this node gets in a second.
+  int64_t MessagesPerSecond() const;
 
   // Pings the node, if it is time.
   Health Check(uint32_t node);
@@ -48,8 +51,13 @@ class Peers {
     Health health = Health::kUnknown;  // As it said.
   };
 
+  int64_t MostPingers() const;
+  bool MakeRoomForPong();
+
   const Context& context_;
   Puller& puller_;
+  int64_t owned_queries_ = 0;
+  SlidingSum ungranted_pongs_;
   std::map<uint32_t, Peer> peers_;
   size_t first_asked_ = 0;  // About switches. Counted from the next node.
   Nanos asked_since_ = 0;   // In awake time.

@@ -12,14 +12,16 @@ constexpr int64_t kOverMeanFraction = 8;
 constexpr int64_t kRoomySeconds = 2;  // Of the share, in a window of three.
 constexpr int64_t kShunnedWindows = 2;
 
-// Offers may take this fraction of a node's share, within these limits for each peer.
+// Offers may take this fraction of a node's share, up to this limit for each peer.
 constexpr int64_t kOffersFraction = 64;
-constexpr int64_t kFewestOffers = 3;
 constexpr int64_t kMostOffers = 24;
+// Whatever its share, an owner can spread so many results a second as widely as they go.
+constexpr int64_t kFewestSpreads = 3;
 
 int64_t OffersPerPeer(int64_t share, int64_t nodes) {
-  return std::clamp(share / kOffersFraction / std::max<int64_t>(nodes - 1, 1), kFewestOffers,
-                    kMostOffers);
+  const int64_t peers = std::max<int64_t>(nodes - 1, 1);
+  const int64_t fewest = kFewestSpreads * std::min<int64_t>(peers, program::kSlices);
+  return std::clamp(share / kOffersFraction / peers, (fewest + peers - 1) / peers, kMostOffers);
 }
 
 }  // namespace

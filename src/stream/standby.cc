@@ -43,11 +43,11 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   if (stuck_for >= patience && !behind_ && !MayBeHeld(state, state.open.front()))
     return Standing::kDue;
 
+  // The others ping nobody, and move up as those before them fail.
+  if (pending.turn > kNearRank) return Standing::kNotYet;
   // Near successors do not wait for a store that is slow to say so, since they ping first.
-  const bool overdue = pending.turn <= kNearRank
-                           ? std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
-                                 close + timing.overdue
-                           : stuck_for >= FarPatience(timing, pending.turn);
+  const bool overdue =
+      std::max(seen_open, context_.clock.Trace() - timing.store_patience) >= close + timing.overdue;
   return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 

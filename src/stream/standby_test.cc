@@ -106,5 +106,46 @@ TEST_F(StandbyTest, ResultsAreOnTimeThoughMostNodesDieAtOnce) {
   for (const plan::PlannedQuery& query : queries) ExpectExact(query.name, 8, 2 * kWindow);
 }
 
+class LargeCluster : public Rig {
+ protected:
+  static constexpr uint32_t kNodes = 160;
+  static constexpr int64_t kShare = 16'000;
+  static constexpr int64_t kReserve = kShare / 16;
+
+  // Each node owns a query, of which only the first takes tuples.
+  void LaunchWithAppetite(uint64_t appetite) {
+    cluster_.config.budget = kNodes * kShare;
+    std::vector<plan::PlannedQuery> queries;
+    for (uint32_t owner = 0; owner < kNodes; ++owner)
+      queries.push_back(Query(fmt::format("q{}", owner), owner, owner == 0 ? appetite : 0));
+    Publish(kFirst, queries);
+    Launch(kNodes, 2);
+  }
+};
+
+TEST_F(LargeCluster, ANodeKeepsLittleOfItsShareForItsPeers) {
+  LaunchWithAppetite(100'000);
+  time_.RunUntil(Close(kFirst + 2));
+  int64_t peak = 0;
+  for (uint32_t index = 0; index < kNodes; ++index) peak = std::max(peak, PeakIntake(index));
+  EXPECT_GT(peak, kShare * 80 / 100);
+  EXPECT_LE(peak, kShare);
+}
+
+TEST_F(LargeCluster, PingsFitThatThoughNothingIsCommittedAndNodesFail) {
+  LaunchWithAppetite(0);
+  time_.RunUntil(Close(kFirst + 1));
+  for (Host& host : hosts_)
+    host.process->store->refuses = [](const store::Txn& txn) { return txn.conditions.size() > 1; };
+  for (uint32_t index = 20; index < 50; ++index) hosts_[index].process.reset();
+  for (uint32_t index = 50; index < 80; ++index) hosts_[index].store_down = true;
+  hosts_[0].process->environment->Pause();
+  time_.RunFor(20 * kSecond);
+  hosts_[0].process->environment->Resume();
+  time_.RunFor(3 * kWindow);
+  EXPECT_EQ(Results("q100").size(), 1);
+  for (uint32_t index = 0; index < kNodes; ++index) EXPECT_LE(PeakIntake(index), kReserve) << index;
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -153,6 +153,8 @@ void StreamNode::FollowMembers(Window closing) {
     const Roster before =
         std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
                                 plan::WitnessesIn(plan->members, plan->drains, closing)});
+    peers_.SetOwnedQueries(
+        std::ranges::count(plan->queries, context_.index, &plan::PlannedQuery::owner));
     // While a switch was out it may have been off, and no peer was asked whether it hears it.
     for (const uint32_t index : roster_.witnesses) {
       if (!before.IsWitness(index)) puller_.ForgiveSilence(index);
@@ -162,7 +164,7 @@ void StreamNode::FollowMembers(Window closing) {
   // Without planners, each switch watches and fetches plans at one of the nodes.
   const int64_t relayed =
       clock_.Awake() < relays_until_ ? 2 * (context_.switches() / nodes + 1) : 0;
-  budget_.SetHeadroom(relayed + Peers::MessagesPerSecond(timing_, nodes) +
+  budget_.SetHeadroom(relayed + peers_.MessagesPerSecond() +
                       Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount());
 }
 

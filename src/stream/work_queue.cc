@@ -6,9 +6,7 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr size_t kMostStalls = 3;   // In a window.
-constexpr Nanos kWaitFraction = 4;  // Of a long step.
-constexpr Nanos kFadingSteps = 16;
+constexpr size_t kMostStalls = 3;  // In a window.
 
 }  // namespace
 
@@ -18,12 +16,12 @@ std::shared_ptr<WorkQueue::Step> WorkQueue::Add(const Pending& pending, Effort e
   const Nanos now = context_.clock.Awake();
   auto step =
       std::make_shared<Step>(Step{std::move(work), std::move(done), pending.window, now, now});
-  if (effort == Effort::kOrdinary || (effort == Effort::kUnknown && !Stalls())) {
-    Offload(effort, step, [] {});
+  if (effort == Effort::kOrdinary) {
+    Offload(LaneOf(effort, 0), step, [] {});
   } else {
     Lane& lane = effort == Effort::kCostly ? costly_ : unknown_;
     lane.held.emplace(Place{pending.query->first_window, pending.query->name}, step);
-    Advance(lane);
+    context_.wake();
   }
   return step;
 }
@@ -35,29 +33,30 @@ void WorkQueue::Advance() {
 
 void WorkQueue::Advance(Lane& lane) {
   std::erase_if(lane.held, [](const auto& entry) { return entry.second.expired(); });
-  if (!lane.ended || lane.held.empty()) return;
-  // A long step must not slip in between an older query's rounds.
+  if (lane.held.empty()) return;
+  const auto goes_before = [&](const std::optional<Place>& running) {
+    return running && *running <= lane.held.begin()->first;
+  };
+  const size_t thread =
+      std::ranges::find(lane.running, std::optional<Place>()) - lane.running.begin();
+  if (thread == kThreadsPerEffort || std::ranges::any_of(lane.running, goes_before)) return;
   const Nanos now = context_.clock.Awake();
-  const Nanos wait = std::min(lane.long_step / kWaitFraction, context_.timing.round_trip);
-  const bool may_go_on = lane.effort == Effort::kCostly && now - *lane.ended < wait;
-  if (may_go_on && lane.held.begin()->first > lane.last_place) return;
   auto next = lane.held.extract(lane.held.begin());
   if (std::exchange(lane.last_place, next.key()) != next.key()) lane.place_since = now;
   const std::shared_ptr<Step> step = next.mapped().lock();
   // A query that waits for its own earlier window must cut its runs short, or none would end.
   step->joined = std::max(step->added, lane.place_since);
-  lane.ended.reset();
-  Offload(lane.effort, step, [this, &lane, now] {
-    lane.ended = context_.clock.Awake();
-    lane.long_step = std::max(lane.long_step - lane.long_step / kFadingSteps, *lane.ended - now);
-    Advance(lane);
+  lane.running[thread] = next.key();
+  Offload(LaneOf(lane.effort, thread), step, [this, &lane, thread] {
+    lane.running[thread].reset();
+    context_.wake();
   });
 }
 
-void WorkQueue::Offload(Effort effort, const std::shared_ptr<Step>& step,
+void WorkQueue::Offload(size_t lane, const std::shared_ptr<Step>& step,
                         std::function<void()> then) {
   context_.environment.OffloadApart(
-      static_cast<size_t>(effort),
+      lane,
       [weak = std::weak_ptr(step), work = std::move(step->work)] {
         if (!weak.expired()) work();
       },

@@ -1,6 +1,7 @@
 // The steps that wait for the node's threads for heavy work, which may have more than they can do.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -15,10 +16,16 @@ namespace needlepoint::stream {
 
 enum class Effort : uint8_t { kOrdinary, kUnknown, kCostly };
 
-// A step cannot be interrupted, so each effort has a thread of its own. Steps run in the order in
-// which they come, unless they are costly, or unknown while the node stalls. Those are held, and
-// the oldest query's go first, whichever node owns it: taking turns, all would miss their
-// deadlines.
+inline constexpr size_t kThreadsPerEffort = 4;
+// For runtime::Environment::OffloadApart.
+constexpr size_t LaneOf(Effort effort, size_t thread) {
+  return static_cast<size_t>(effort) * kThreadsPerEffort + thread;
+}
+
+// A step cannot be interrupted, so each effort has a thread of its own. Ordinary steps run in the
+// order in which they come. The others are held, and the oldest query's go first, whichever node
+// owns it: taking turns, all would miss their deadlines. A step that finds only newer queries'
+// steps running does not wait for them, and gets a further thread.
 class WorkQueue {
  public:
   // Destroying it drops `done`, and `work` too unless that has begun.
@@ -35,7 +42,7 @@ class WorkQueue {
   [[nodiscard]] std::shared_ptr<Step> Add(const Pending& pending, Effort effort,
                                           std::function<void()> work, std::function<void()> done);
 
-  // Lets the next held steps go, if it is time.
+  // Lets held steps go. Call it after adding all that are ready, so that the oldest is among them.
   void Advance();
 
   // Its result has to be made without it.
@@ -56,14 +63,13 @@ class WorkQueue {
   struct Lane {
     Effort effort;
     std::multimap<Place, std::weak_ptr<Step>> held;
-    Place last_place;                // Of the last step that was let go.
-    Nanos place_since = 0;           // When steps of other places last were, in awake time.
-    std::optional<Nanos> ended = 0;  // When it ended, likewise.
-    Nanos long_step = 0;             // The longest of late.
+    Place last_place;       // Of the last step that was let go.
+    Nanos place_since = 0;  // When steps of other places last were, in awake time.
+    std::array<std::optional<Place>, kThreadsPerEffort> running;
   };
 
   void Advance(Lane& lane);
-  void Offload(Effort effort, const std::shared_ptr<Step>& step, std::function<void()> then);
+  void Offload(size_t lane, const std::shared_ptr<Step>& step, std::function<void()> then);
 
   const Context& context_;
   Lane unknown_{Effort::kUnknown};

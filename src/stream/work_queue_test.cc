@@ -39,9 +39,11 @@ class WorkQueueTest : public Rig {
     Launch(nodes, 3);
     for (Host& host : hosts_) {
       runtime::VirtualEnvironment& environment = *host.process->environment;
-      environment.SetLaneTime(static_cast<size_t>(Effort::kOrdinary), steps.ordinary);
-      environment.SetLaneTime(static_cast<size_t>(Effort::kCostly), steps.costly);
-      environment.SetLaneTime(static_cast<size_t>(Effort::kUnknown), steps.unknown);
+      for (size_t thread = 0; thread < kThreadsPerEffort; ++thread) {
+        environment.SetLaneTime(LaneOf(Effort::kOrdinary, thread), steps.ordinary);
+        environment.SetLaneTime(LaneOf(Effort::kCostly, thread), steps.costly);
+        environment.SetLaneTime(LaneOf(Effort::kUnknown, thread), steps.unknown);
+      }
     }
     time_.RunUntil(Close(kFirst + kWindows + 1));
   }
@@ -159,11 +161,19 @@ TEST_F(WorkQueueTest, AnOlderQueryThatIsTakenOverGoesBeforeTheNodesOwn) {
   ExpectAlwaysExact(1, kWindow);
 }
 
-TEST_F(WorkQueueTest, KnownBugNewerQueriesDoNotDelayALargeResult) {
+TEST_F(WorkQueueTest, NewerQueriesDoNotDelayALargeResult) {
   Add(1, kLight).split.leaves[0].key_count = kManyRows;
   newcomers_from_ = kFirst + 4;
   Add(6, kLight, kCostly);
   Run({30 * kMillisecond, 700 * kMillisecond, 100 * kMillisecond});
+  ExpectAlwaysExact(0, Results(queries_[0].name).at(2).delay + 100 * kMillisecond);
+}
+
+TEST_F(WorkQueueTest, NewerQueriesDoNotDelayACostlyOne) {
+  Add(1, kLight, kCostly);
+  newcomers_from_ = kFirst + 4;
+  Add(12, kLight, kCostly);
+  Run({30 * kMillisecond, 250 * kMillisecond, 100 * kMillisecond});
   ExpectAlwaysExact(0, Results(queries_[0].name).at(2).delay + 100 * kMillisecond);
 }
 
@@ -198,7 +208,7 @@ TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {
   NodeClock clock(loop, timing);
   TupleBudget budget(clock, timing, 0);
   const Roster roster;
-  const Context context{cluster, 0, loop, timing, clock, budget, roster};
+  const Context context{cluster, 0, loop, timing, clock, budget, roster, [] {}};
   const plan::PlannedQuery query;
   const Pending pending{.query = &query,
                         .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
@@ -212,9 +222,16 @@ TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {
   for (int i = 0; i < 3; ++i) add(Effort::kCostly, [&] { costly_may_end.wait(); });
   for (int i = 0; i < 3; ++i) add(Effort::kUnknown, [&] { costly_may_end.wait(); });
   for (int i = 0; i < 3; ++i) add(Effort::kOrdinary, [] {});
-  EXPECT_TRUE(loop.RunUntil([&] { return ended == 3; }, 10 * kSecond).ok());
+  const auto run_until = [&](int count) {
+    const auto advance = [&] {
+      queue.Advance();
+      return ended == count;
+    };
+    return loop.RunUntil(advance, 10 * kSecond).ok();
+  };
+  EXPECT_TRUE(run_until(3));
   costly_may_end.count_down();
-  EXPECT_TRUE(loop.RunUntil([&] { return ended == 9; }, 10 * kSecond).ok());
+  EXPECT_TRUE(run_until(9));
 }
 
 TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {
@@ -225,8 +242,8 @@ TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {
   NodeClock clock(environment, timing);
   TupleBudget budget(clock, timing, 0);
   const Roster roster;
-  const Context context{cluster, 0, environment, timing, clock, budget, roster};
-  const plan::PlannedQuery query{.split = {.steps = {{}}, .leaves = {{.view = 3, .tap = kCostly}}}};
+  const Context context{cluster, 0, environment, timing, clock, budget, roster, [] {}};
+  plan::PlannedQuery query{.split = {.steps = {{}}, .leaves = {{.view = 3, .tap = kCostly}}}};
   const Pending pending{.query = &query,
                         .succession = {query, std::make_shared<std::vector<uint32_t>>(1)}};
   const fetch::RunSetup setup{
@@ -242,6 +259,9 @@ TEST(Worker, NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt) {
     return !worker.busy();
   };
   EXPECT_FALSE(computes_at_once(Effort::kCostly));
+  query.split.steps[0].inputs = {0, 0};
+  EXPECT_FALSE(computes_at_once(Effort::kUnknown));  // A new join is never tried there.
+  query.split.steps[0].inputs.clear();
   for (int i = 0; i < 3; ++i) EXPECT_TRUE(computes_at_once(Effort::kUnknown));
   EXPECT_FALSE(computes_at_once(Effort::kUnknown));
   EXPECT_TRUE(computes_at_once(Effort::kOrdinary));

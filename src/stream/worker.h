@@ -40,7 +40,7 @@ class Worker {
   template <typename Work, typename Done>
   void Compute(bool heavy, Work work, Done done) {
     const Effort effort = proved_costly_ ? Effort::kCostly : expected_;
-    const bool may_try = effort == Effort::kUnknown && !queue_.Stalls();
+    const bool may_try = effort == Effort::kUnknown && !queue_.Stalls() && !IsNewJoin();
     if (!heavy && (effort == Effort::kOrdinary || may_try)) {
       auto value = work(*run_);
       proved_costly_ = run_->IsCostly();
@@ -73,6 +73,13 @@ class Worker {
   }
 
  private:
+  // Trying it on the node's own thread would hold up every older query.
+  bool IsNewJoin() const {
+    const auto joins = [](const query::Step& step) { return step.inputs.size() > 1; };
+    return pending_.window < pending_.query->first_window + kWindowsUntilLate &&
+           std::ranges::any_of(pending_.query->split.steps, joins);
+  }
+
   const Context& context_;
   const Pending& pending_;
   WorkQueue& queue_;

@@ -82,7 +82,7 @@ TEST_F(Simulation, ARunWhosePullWaitedForTheBudgetDoesNotBlameTheDeadline) {
   for (const Violation& violation : Simulate(3'924).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, KnownBugALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
+TEST_F(Simulation, ALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
   for (const Violation& violation : Simulate(2'075).violations) ADD_FAILURE() << violation.what;
 }
 

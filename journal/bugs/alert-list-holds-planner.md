@@ -19,7 +19,16 @@ Every open page asks for the list again and again.
 
 **Cost.** A request may wait for one list besides its own. With many alerts, `/metrics` needs a free thread.
 
-**Open.** The list still takes seconds, as it parses the whole latest result of each query that has an alert. Keeping those parsed would take several times their size in memory.
-`RoutesTest.KnownBugListingAnAlertDoesNotReadAllThatIsInDoubtAgain` compares the list's processor time with that of one parse. It passes if the result has one entry in place of 10,000.
+**The list itself still took seconds.** It parsed the whole latest result of each query that has an alert, and parsed each alert's text only to print it again.
+Keeping the results parsed would take several times their size. But the status board already parses each result once. For one of over 100 kB it now keeps the keys and values as sorted text (`KeyAnswers`),
+and the list is put together as text. The same 60,060 alerts, with windows of 10 s, on a planner that does not lead, side by side on a busy machine:
 
-**Tests.** `RoutesTest.ManyAlertsAreUnpackedOffTheEventLoop` and `ManyReadersOfAlertsShareTheWork`.
+| | before | after |
+|---|---|---|
+| one `/v1/alerts`, five times | 1.85 to 2.16 s | 0.57 to 0.71 s |
+| processor time for a window of 120,000 rows, while nobody lists | 0.68 s | 0.95 s |
+| resident memory | 113 MB | 141 MB |
+
+The two lists, of 19.5 MB, were the same but for the latest window. The added work is off the event loop, and one list in five windows repays it. The two changes were not timed apart.
+
+**Tests.** `RoutesTest.ManyAlertsAreUnpackedOffTheEventLoop`, `ListingAnAlertDoesNotReadAllThatIsInDoubtAgain` and `ManyReadersOfAlertsShareTheWork`.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "api/limits.h"
-#include "delivery/result_view.h"
+#include "delivery/alerts.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::api {
@@ -50,6 +50,8 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
                 .largest = LargestValues(*result)};
   for (const Json& entry : result->json()["affected"])
     digest.reasons.insert(entry.value("reason", ""));
+  if (record->IsLarge() && delivery::RaisesAlerts(*result))
+    digest.answers = std::make_shared<KeyAnswers>(*result);
   return digest;
 }
 

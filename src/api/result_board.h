@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "api/key_answers.h"
 #include "api/protocol.h"
 #include "delivery/feed.h"
 
@@ -30,6 +31,8 @@ struct ResultBoard {
     std::set<std::string> reasons;
     std::set<std::string> missing;  // Switches.
     std::vector<Value> largest;     // Of each column, the largest first.
+    // Only of a result that raises alerts, and is too large to parse for each list of them.
+    std::shared_ptr<const KeyAnswers> answers;
   };
   struct Query {
     std::deque<Summary> recent;  // Never empty.

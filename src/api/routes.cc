@@ -320,14 +320,14 @@ void Routes::Alerts(const Call& /*call*/, const Respond& respond) { alerts_.Get(
 
 void Routes::ListAlerts(const Respond& respond) {
   const auto answer = [this, respond](delivery::OpenAlerts open) {
-    std::map<std::string, delivery::SharedRecord> latest;
+    std::map<std::string, ResultBoard::Digest> latest;
     for (const auto& [query, alerts] : open) {
       const auto seen = results_.queries.find(query);
-      if (seen != results_.queries.end()) latest[query] = seen->second.latest.record;
+      if (seen != results_.queries.end()) latest[query] = seen->second.latest;
     }
     node_.context().Compute(
         [config = node_.context().cluster.config, open = std::move(open),
-         latest = std::move(latest)] { return Reply::Of(FiringJson(config, open, latest)); },
+         latest = std::move(latest)] { return Reply{.body = FormatFiring(config, open, latest)}; },
         respond);
   };
   delivery::ReadOpenAlerts(node_.context(), OrFail<delivery::OpenAlerts>(respond, answer));

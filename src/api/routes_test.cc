@@ -103,7 +103,7 @@ TEST_F(RoutesTest, AlertsAreListedAgainOnceTheStoreIsBack) {
 }
 
 // Work is in processor time, and is compared only with other work.
-TEST_F(RoutesTest, KnownBugListingAnAlertDoesNotReadAllThatIsInDoubtAgain) {
+TEST_F(RoutesTest, ListingAnAlertDoesNotReadAllThatIsInDoubtAgain) {
   query::Result result = control::TestResult("q", kFirst + 1, {{"192.0.2.7", 1'000}});
   for (uint32_t i = 0; i < 10'000; ++i)
     result.affected.push_back({.keys = {{"ip.dst", Value(Prefix::V4(i))}}});

@@ -18,17 +18,6 @@ std::string StartTimeOf(const Config& config, Window window) {
   return FormatInstant(window * config.window_length);
 }
 
-// Keys, values and labels are JSON text already, and a surge has thousands of events.
-std::string MembersOf(const Config& config, const std::string& query, const QueryAlerts& alerts,
-                      const std::string& key, const Alert& alert) {
-  return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}")",
-                     wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
-                     alerts.labels, key, alert.values, alert.exact,
-                     alert.suspected ? "suspected" : "certain", alert.since,
-                     StartTimeOf(config, alert.since));
-}
-
 bool Doubled(const std::string& before, const Json& now) {
   const Json old = Json::parse(before, nullptr, false);
   for (const auto& [column, value] : now.items()) {
@@ -278,7 +267,7 @@ class Step {
     alert.announced = window_;
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
-                    MembersOf(config_, query_, alerts_, key, alert)));
+                    DescribeAlert(config_, query_, alerts_, key, alert)));
     event += reason.empty() ? "}" : fmt::format(R"(,"reason":"{}"}})", reason);
   }
 
@@ -294,19 +283,28 @@ class Step {
 
 }  // namespace
 
-Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
-                   const std::string& key, const Alert& alert) {
-  return Json::parse('{' + MembersOf(config, query, alerts, key, alert) + '}');
+// Keys, values and labels are JSON text already, and a surge has thousands of events.
+std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                          const std::string& key, const Alert& alert) {
+  return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}")",
+                     wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
+                     alerts.labels, key, alert.values, alert.exact,
+                     alert.suspected ? "suspected" : "certain", alert.since,
+                     StartTimeOf(config, alert.since));
+}
+
+bool RaisesAlerts(const ResultView& result) {
+  return result.json().value("labels", Json::object()).value(kSwitchLabel, "") != "off";
 }
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        int64_t skipped) {
   Step step(config, query, window, alerts);
-  const Json labels = result.json().value("labels", Json::object());
   alerts.version = result.json().value("version", 0);
-  alerts.labels = labels.dump();
-  if (labels.value(kSwitchLabel, "") == "off") {
+  alerts.labels = result.json().value("labels", Json::object()).dump();
+  if (!RaisesAlerts(result)) {
     step.EndAll("turned_off");
   } else {
     if (skipped > 0) step.TakeSilence(window - skipped);

@@ -51,6 +51,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, by_key, outages,
                                                 owed_ends)
 
+// False if a label turns them off.
+bool RaisesAlerts(const ResultView& result);
+
 // Takes the query's next result, and returns the events that it causes, as JSON lines.
 // `skipped` is the number of empty windows that a replay has left out just before it.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
@@ -66,7 +69,8 @@ std::vector<std::string> EndAlerts(const Config& config, const std::string& quer
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
 
 // What all of an alert's events share: its id, query, labels, key and start, and its values.
-Json DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
-                   const std::string& key, const Alert& alert);
+// They are the members of a JSON object, without its braces.
+std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                          const std::string& key, const Alert& alert);
 
 }  // namespace needlepoint::delivery

@@ -229,17 +229,24 @@ CoveredKeys::CoveredKeys(const ResultView& result) {
   for (const Json& entry : result.json()["affected"]) {
     const Json& patterns = entry["keys"];
     Shape shape;
+    Json ranges;
     for (const auto& [column, pattern] : patterns.items()) {
-      if (!pattern.is_array()) shape[column] = AsPrefix(pattern).value_or(Prefix()).length;
+      if (pattern.is_array()) {
+        ranges[column] = pattern;
+      } else {
+        shape[column] = AsPrefix(pattern).value_or(Prefix()).length;
+      }
     }
-    entries_[shape].emplace(ValuesIn(shape, patterns), &patterns);
+    entries_[shape].push_back({ValuesIn(shape, patterns), std::move(ranges)});
   }
+  for (auto& [shape, entries] : entries_) std::ranges::sort(entries, {}, &Entry::values);
 }
 
 bool CoveredKeys::Contains(const Json& key) const {
   return std::ranges::any_of(entries_, [&](const auto& alike) {
-    const auto [first, end] = alike.second.equal_range(ValuesIn(alike.first, key));
-    return std::any_of(first, end, [&](const auto& entry) { return MayCover(*entry.second, key); });
+    return std::ranges::any_of(
+        std::ranges::equal_range(alike.second, ValuesIn(alike.first, key), {}, &Entry::values),
+        [&](const Entry& entry) { return MayCover(entry.ranges, key); });
   });
 }
 

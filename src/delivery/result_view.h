@@ -63,7 +63,7 @@ class ResultView {
 // Says of many keys whether an `affected` entry covers them, without a look at every entry.
 class CoveredKeys {
  public:
-  explicit CoveredKeys(const ResultView& result);  // Which must outlive it.
+  explicit CoveredKeys(const ResultView& result);
 
   // `key` is as KeyOf gives it.
   bool Contains(const Json& key) const;
@@ -72,7 +72,12 @@ class CoveredKeys {
   // The columns in which an entry has a value, each with its prefix length if it has one.
   using Shape = std::map<std::string, int>;
 
-  std::map<Shape, std::multimap<std::string, const Json*>> entries_;  // By their values there.
+  struct Entry {
+    std::string values;  // In the columns of its shape.
+    Json ranges;         // By column; null if it has none.
+  };
+
+  std::map<Shape, std::vector<Entry>> entries_;  // Sorted by their values.
 };
 
 }  // namespace needlepoint::delivery

@@ -1,0 +1,27 @@
+#include "api/key_answers.h"
+
+#include <algorithm>
+
+namespace needlepoint::api {
+
+KeyAnswers::KeyAnswers(const delivery::ResultView& result)
+    : window_(result.json().value("window", Window{0})), covered_(result) {
+  rows_.reserve(result.rows().size() + result.SuspectsOverThreshold().size());
+  for (const bool suspected : {false, true}) {
+    for (const delivery::Json& row : suspected ? result.SuspectsOverThreshold() : result.rows())
+      rows_.push_back({result.KeyOf(row).dump(), result.ValuesOf(row).dump(), suspected});
+  }
+  std::ranges::stable_sort(rows_, {}, &Row::key);
+}
+
+std::string KeyAnswers::Of(const std::string& key) const {
+  const bool exact = !covered_.Contains(delivery::Json::parse(key));
+  const auto row = std::ranges::lower_bound(rows_, key, {}, &Row::key);
+  const bool found = row != rows_.end() && row->key == key && !(row->suspected && exact);
+  const bool suspected = found && row->suspected;
+  const char* answer = found && !suspected ? "present" : exact ? "absent" : "unknown";
+  return fmt::format(R"({{"window":{},"answer":"{}","exact":{},"suspected":{},"values":{}}})",
+                     window_, answer, exact, suspected, found ? row->values : "null");
+}
+
+}  // namespace needlepoint::api

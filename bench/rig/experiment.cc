@@ -60,7 +60,9 @@ class Runner {
 
   // Of all that decides the plans, but for the planner's code and what the stream nodes report.
   uint64_t HashPlanInputs() const {
-    return wire::Fingerprint(FormatConfig(inputs_.config), inputs_.scenario->Queries(),
+    const query::SourceFile file = inputs_.scenario->Queries();
+    return wire::Fingerprint(FormatConfig(inputs_.config), file.path,
+                             file.text + inputs_.scenario->CustomersTable(),
                              inputs_.scenario->PacketsPerWindow());
   }
 
@@ -97,8 +99,9 @@ class Runner {
         deploy::LoadTraining(experiment_.inputs, inputs_.config, topology, scenario));
     planner_ = allocate::Planner::Create(inputs_.config, topology, std::move(sample));
     // The secret follows the scenario's seed, and stays when only settings change.
-    const allocate::Decision decision = planner_->StartWith(sim::MembersOf(nodes_), queries, first_,
-                                                            wire::Fingerprint(scenario->Queries()));
+    const query::SourceFile file = scenario->Queries();
+    const allocate::Decision decision = planner_->StartWith(
+        sim::MembersOf(nodes_), queries, first_, wire::Fingerprint(file.path, file.text));
     for (const allocate::Verdict& verdict : decision.verdicts) {
       if (verdict.kind != allocate::Verdict::Kind::kRefused) continue;
       statistics_.NoteRefusals({verdict.name + ": " + verdict.why});

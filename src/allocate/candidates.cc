@@ -10,6 +10,7 @@
 #include "allocate/zooms.h"
 #include "base/wire.h"
 #include "program/key.h"
+#include "query/rates.h"
 #include "split/lineage.h"
 #include "split/split.h"
 
@@ -236,7 +237,8 @@ const bounds::Following& FollowingOf(const AllocatedQuery& query, const Tap& fol
 // Fills in the split, the taps and their sizes.
 AllocatedQuery Propose(AllocatedQuery planned, const query::Query& query, Method method,
                        const Training& training, const Network& network) {
-  split::Split split = split::SplitAt(method.depth, query, network.topology);
+  split::Split split = split::SplitAt(
+      method.depth, query::ForWindow(query, network.config.window_length), network.topology);
   split.query.ceilings = bounds::Ceilings::For(network.config.window_length);
   const std::optional<Leader> leader = ChooseLeader(split, training);
   if (leader) ChooseFollowers(split, leader->leaf, training);
@@ -360,6 +362,8 @@ bool TestsOrigin(const split::Source& source) {
   });
 }
 
-uint64_t MeaningOf(const query::Query& query) { return wire::Fingerprint(query.steps); }
+uint64_t MeaningOf(const query::Query& query) {
+  return wire::Fingerprint(query.steps, query.tables);
+}
 
 }  // namespace needlepoint::allocate

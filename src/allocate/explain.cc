@@ -8,6 +8,7 @@
 #include "program/limits.h"
 #include "program/match.h"
 #include "query/format.h"
+#include "query/table.h"
 #include "split/expressions.h"
 
 namespace needlepoint::allocate {
@@ -165,6 +166,11 @@ std::string Describe(const Allocation& plan, const AllocatedQuery& query, const 
     const query::Step& step = query.split.steps[i];
     const std::string input = step.inputs.empty() ? "" : fmt::format("#{} | ", step.inputs[0]);
     text += fmt::format("  #{} = {}{}\n", i, input, query::FormatStep(step));
+  }
+  for (const query::TableRef& table : query.split.tables) {
+    text +=
+        fmt::format("Table {}: {} rows of {}\n", table.id(), table->size(),
+                    Join(table->columns(), ", ", [](const auto& column) { return column.name; }));
   }
   return text + fmt::format("Tuples a window: {} expected, {} reserved\n", query.expected_tuples,
                             query.reservation);

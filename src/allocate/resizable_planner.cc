@@ -11,6 +11,7 @@
 #include "allocate/trained_planner.h"
 #include "base/wire.h"
 #include "query/compile.h"
+#include "query/rates.h"
 #include "split/split.h"
 
 namespace needlepoint::allocate {
@@ -200,7 +201,9 @@ class ResizablePlanner : public Planner {
     for (AllocatedQuery& running : plan.queries) {
       NP_ASSIGN_OR_RETURN(const auto compiled, query::CompileStored({running.name, running.text}));
       const query::Query& query = compiled.at(0);
-      if (SplitsAlike(query, before, network.topology)) continue;
+      if (SplitsAlike(query::ForWindow(query, network.config.window_length), before,
+                      network.topology))
+        continue;
       std::vector<AllocatedQuery> forms =
           AllCandidates(query, BestCandidate(query, training_, network), training_, network);
       const auto form = std::ranges::find_if(forms, std::bind_front(RunsAlike, running));

@@ -1,6 +1,7 @@
 #include "api/protocol.h"
 
 #include <algorithm>
+#include <set>
 
 #include "api/limits.h"
 #include "base/suggest.h"
@@ -55,6 +56,30 @@ control::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
   return node;
 }
 
+// Each text once, with all the paths by which sources name it.
+Json TablesJson(const std::vector<query::SourceFile>& sources) {
+  std::map<std::string_view, std::set<std::string>> paths;
+  std::set<const query::TableTexts*> seen = {nullptr};
+  for (const query::SourceFile& source : sources) {
+    if (!seen.insert(source.tables.get()).second) continue;
+    for (const auto& [path, text] : *source.tables) paths[*text].insert(path);
+  }
+  Json tables = Json::array();
+  for (const auto& [text, own] : paths) tables.push_back({{"paths", own}, {"text", text}});
+  return tables;
+}
+
+void GiveTables(const nlohmann::json& json, std::vector<query::SourceFile>& sources) {
+  const auto tables = std::make_shared<query::TableTexts>();
+  for (const auto& table : json.get_ref<const nlohmann::json::array_t&>()) {
+    const auto text = std::make_shared<const std::string>(table.at("text").get<std::string>());
+    for (const auto& path : table.at("paths").get<std::vector<std::string>>()) {
+      if (!tables->emplace(path, text).second) throw std::domain_error("a path is given twice");
+    }
+  }
+  for (query::SourceFile& source : sources) source.tables = tables;
+}
+
 absl::Status ReadField(const std::string& name, const nlohmann::json& value, ChangeRequest& to) {
   if (name == "id") {
     value.get_to(to.id);
@@ -78,11 +103,13 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
     to.windows = Whole(value);
   } else if (name == "window") {
     to.window = Whole(value);
+  } else if (name == "tables") {
+    GiveTables(value, to.sources);  // Fields come in name order.
   } else {
     return BadInput(
         "unknown field `{}`. {}", name,
         DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain", "undrain",
-                          "window", "add_nodes", "remove_nodes", "replaces"}));
+                          "window", "add_nodes", "remove_nodes", "replaces", "tables"}));
   }
   return absl::OkStatus();
 }
@@ -98,9 +125,11 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
                {"remove", request.remove},   {"prune", request.prune},
                {"windows", request.windows}, {"drain", request.drain},
                {"undrain", request.undrain}};
-  for (const auto& [path, text] : request.sources) {
-    json["sources"].push_back({{"path", path}, {"text", text}});
+  for (const query::SourceFile& source : request.sources) {
+    json["sources"].push_back({{"path", source.path}, {"text", source.text}});
   }
+  if (Json tables = TablesJson(request.sources); !tables.empty())
+    json["tables"] = std::move(tables);
   for (const control::NodeChange& node : request.nodes) {
     json[node.remove ? "remove_nodes" : "add_nodes"].push_back({{"role", RoleName(node.role)},
                                                                 {"id", node.id},

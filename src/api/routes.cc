@@ -68,8 +68,9 @@ Reply WhyReply(const std::string& line, const std::string& text,
   absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(line);
   if (!result.ok()) return Reply::Error(result.status());
   for (const allocate::AllocatedQuery& query : snapshot.plan->queries) {
-    if (result->IsOf(query.name, query.version))
-      result->SetColumns(query.split.steps.back().columns);
+    if (!result->IsOf(query.name, query.version)) continue;
+    result->SetColumns(query.split.steps.back().columns);
+    result->SetTables(query.split.tables);
   }
   const absl::StatusOr<Json> key = result->ParseKey(text);
   return key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status());

@@ -139,8 +139,6 @@ Truth Needing(const Bound& operand, Truth truth) {
   return std::min(truth, Decide(!operand.MayBeAbsent(), operand.MayBePresent()));
 }
 
-bool IsCondition(Op op) { return op >= Op::kOr && op <= Op::kContains; }
-
 }  // namespace
 
 Bound Wrapped(Wide low, Wide high) {
@@ -152,7 +150,7 @@ int64_t WorkOf(const query::Expr& expr) {
   constexpr int64_t kWorkOfSearchOrText = 8;
   const bool dear = expr.op == Op::kIn || expr.op == Op::kContains || expr.op == Op::kSuffix ||
                     expr.op == Op::kLower;
-  int64_t work = dear ? kWorkOfSearchOrText : 1;
+  int64_t work = dear || !expr.table.empty() ? kWorkOfSearchOrText : 1;
   for (const query::Expr& arg : expr.args) work += WorkOf(arg);
   return work;
 }
@@ -161,6 +159,10 @@ Expression::Expression(const query::Expr& expr, const Relation& input, Work& wor
     : expr_(&expr), work_(&work) {
   if (expr.op == Op::kColumn) column_ = input.IndexOf(expr.column);
   if (expr.op == Op::kLiteral) literal_ = Bound::Of(expr.literals[0]);
+  if (expr.op == Op::kLookup) {
+    looked_up_ = expr.table->IndexOf(std::get<std::string>(expr.literals[1]));
+    literal_ = Bound::Of(expr.literals[2]);
+  }
   if (expr.op == Op::kIn) {
     work.Spend(kWorkPerMember * std::ssize(expr.literals));
     members_.emplace(expr.literals);
@@ -168,8 +170,15 @@ Expression::Expression(const query::Expr& expr, const Relation& input, Work& wor
   for (const query::Expr& arg : expr.args) args_.emplace_back(arg, input, work);
 }
 
+TableMatches Expression::MatchesOf(const Row& row) const {
+  Cells keys;
+  for (const Expression& arg : args_) keys.push_back(arg.Evaluate(row));
+  return {*expr_->table, keys};
+}
+
 Bound Expression::Compute(const Row& row) const {
   if (expr_->op == Op::kLiteral) return literal_;
+  if (expr_->op == Op::kLookup) return MatchesOf(row).ValueOf(looked_up_, literal_, *work_);
   if (IsCondition(expr_->op)) {
     const Truth truth = Test(row);
     return Bound::Between(truth == Truth::kTrue ? 1 : 0, truth == Truth::kFalse ? 0 : 1);
@@ -191,6 +200,7 @@ Truth Expression::Test(const Row& row) const {
     const Bound number = Evaluate(row);
     return Needing(number, Compare(Op::kNotEqual, number, Bound::Between(0, 0)));
   }
+  if (op == Op::kInTable) return MatchesOf(row).Exist();
   if (op == Op::kNot) return Not(args_[0].Test(row));
   if (op == Op::kAnd || op == Op::kOr) {
     const Truth decisive = op == Op::kOr ? Truth::kTrue : Truth::kFalse;

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "bounds/lookup.h"
 #include "bounds/member_set.h"
 #include "bounds/relation.h"
 #include "bounds/work.h"
@@ -30,11 +31,13 @@ class Expression {
 
  private:
   Bound Compute(const Row& row) const;
+  TableMatches MatchesOf(const Row& row) const;
 
   const query::Expr* expr_;
   Work* work_;
   std::optional<uint32_t> column_;
-  Bound literal_;
+  Bound literal_;           // Or what a lookup gives with no match.
+  uint32_t looked_up_ = 0;  // The table's column.
   std::optional<MemberSet> members_;
   std::vector<Expression> args_;
 };

@@ -54,13 +54,34 @@ void RequireOne(std::span<Bound> cells, Row& row) {
   if (possible == 1) std::ranges::find_if(cells, &Bound::MayBePresent)->AssumePresent();
 }
 
+// Gives each row the expressions' values for its cells, and then to `finish`.
+std::vector<Row> Computed(std::span<const Expression> expressions, std::vector<Row> rows,
+                          Work& work, const auto& finish) {
+  std::vector<Bound> cells(expressions.size());
+  for (Row& row : rows) {
+    if (work.ran_out()) return {};
+    for (size_t i = 0; i < cells.size(); ++i) {
+      cells[i] = expressions[i].Evaluate(row);
+      if (cells[i].IsText() && expressions[i].Computes() &&
+          !work.Spend(std::ssize(cells[i].text()) / kBytesPerWork))
+        return {};
+    }
+    row.cells.resize(cells.size());
+    std::ranges::move(cells, row.cells.begin());
+    finish(row);
+  }
+  return rows;
+}
+
 // What the step takes for each row of its first input, apart from what it spends itself.
 int64_t WorkPerRow(const query::Step& step, size_t input_columns) {
   constexpr int64_t kWorkOfHashing = 4;
   constexpr int64_t kWorkOfRanking = 32;
   if (step.kind == StepKind::kFilter) return 1 + WorkOf(step.condition);
   if (step.kind == StepKind::kTop) return kWorkOfRanking + static_cast<int64_t>(input_columns);
-  const size_t columns = step.items.size() + step.aggregates.size();
+  const size_t columns = step.kind == StepKind::kLookup
+                             ? step.columns.size()
+                             : step.items.size() + step.aggregates.size();
   int64_t work = 1 + kWorkOfHashing * std::ssize(step.on);
   if (columns > input_columns) work += WorkOfNewRows(1, columns - input_columns);
   for (const query::Item& item : step.items) work += WorkOf(item.expr);
@@ -131,6 +152,8 @@ class Evaluator {
         return Filter(step, std::move(input), work_);
       case StepKind::kMap:
         return Project(step, std::move(input), work_);
+      case StepKind::kLookup:
+        return LookUp(step, std::move(input), work_);
       case StepKind::kDistinct:
       case StepKind::kReduce:
         return Reduce(step, std::move(input), bundles_, work_);
@@ -189,23 +212,29 @@ Relation Project(const query::Step& step, Relation input, Work& work) {
   for (const query::Item& item : step.items) add(item.name, item.expr);
   for (const query::Aggregate& aggregate : step.aggregates) add(aggregate.name, aggregate.argument);
   output.key = KeyAfter(input, std::span(expressions).first(step.items.size()));
-
-  std::vector<Bound> cells(expressions.size());
-  for (Row& row : input.rows) {
-    if (work.ran_out()) return {};
-    for (size_t i = 0; i < cells.size(); ++i) {
-      cells[i] = expressions[i].Evaluate(row);
-      if (cells[i].IsText() && expressions[i].Computes() &&
-          !work.Spend(std::ssize(cells[i].text()) / kBytesPerWork))
-        return {};
-      if (i < step.items.size() && cells[i].MayBeAbsent()) RequireOne({&cells[i], 1}, row);
+  output.rows = Computed(expressions, std::move(input.rows), work, [&](Row& row) {
+    const std::span<Bound> cells(row.cells);
+    for (Bound& item : cells.first(step.items.size())) {
+      if (item.MayBeAbsent()) RequireOne({&item, 1}, row);
     }
-    if (!step.aggregates.empty()) RequireOne(std::span(cells).subspan(step.items.size()), row);
-    row.cells.resize(cells.size());
-    std::ranges::move(cells, row.cells.begin());
-  }
-  output.rows = std::move(input.rows);
+    if (!step.aggregates.empty()) RequireOne(cells.subspan(step.items.size()), row);
+  });
   return output;
+}
+
+Relation LookUp(const query::Step& step, Relation input, Work& work) {
+  std::vector<query::Expr> values;
+  values.reserve(step.columns.size());
+  std::vector<Expression> expressions;
+  for (const auto& [name, type, is_value] : step.columns) {
+    const auto item = std::ranges::find(step.items, name, &query::Item::name);
+    values.push_back(item != step.items.end() ? item->expr
+                                              : query::Expr{query::Op::kColumn, type, name});
+    expressions.emplace_back(values.back(), input, work);
+  }
+  std::optional<ColumnSet> key = KeyAfter(input, expressions);
+  return {step.columns, Computed(expressions, std::move(input.rows), work, [](const Row&) {}),
+          std::move(key)};
 }
 
 Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work) {

@@ -53,6 +53,7 @@ struct SplitQuery {
   std::vector<query::Step> steps;
   std::vector<Leaf> leaves;
   Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
+  std::vector<query::TableRef> tables;  // All that its text names, though its steps may not.
 };
 
 // Null if it has none, as where `top` leads.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "bounds/operators.h"
+#include "query/table.h"
 
 namespace needlepoint::bounds {
 namespace {
@@ -39,6 +40,12 @@ Trend TrendOf(const query::Expr& expr, const Growth& input) {
     case Op::kSubtract:
     case Op::kNegate:
       return {fixed, false};
+    case Op::kLookup: {
+      const query::Table& table = *expr.table;
+      const std::vector<Value>& values =
+          table.columns()[table.IndexOf(std::get<std::string>(expr.literals[1]))].values;
+      return {fixed, fixed && (values.size() == 1 || values[1] >= Value(int64_t{0}))};
+    }
     case Op::kOr:
     case Op::kAnd:
     case Op::kAdd:
@@ -116,6 +123,10 @@ Growth GrowthOfStep(const query::Step& step, const std::vector<Growth>& earlier)
     input.keeps_rows &= condition.fixed || condition.rising;
   } else if (step.kind == StepKind::kTop) {
     input.keeps_rows = input.constant;
+  } else if (step.kind == StepKind::kLookup) {
+    for (const query::Item& item : step.items) {
+      input.columns[item.name] = TrendOf(item.expr, earlier[step.inputs[0]]);
+    }
   } else {
     return GrowthOfItems(step, input);
   }

@@ -12,6 +12,7 @@ absl::StatusOr<std::vector<std::string>> ListInputFiles(const deploy::InputOptio
   if (!inputs.queries.empty()) {
     NP_ASSIGN_OR_RETURN(const auto sources, query::ReadSources(inputs.queries));
     for (const query::SourceFile& source : sources) files.push_back(source.path);
+    for (const auto& [path, text] : *sources[0].tables) files.push_back(path);
   }
   for (const std::string& folder : {inputs.traces, inputs.train}) {
     if (folder.empty()) continue;

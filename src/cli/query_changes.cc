@@ -172,12 +172,14 @@ absl::Status RunQuery(const ChangeOptions& options) {
       std::string(control::kRunNamePrefix) + net::RandomHex(control::kRunNameBytes);
   NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(options.paths));
   sources.push_back({"-e", WrapExpression(name, options.expression)});
+  NP_RETURN_IF_ERROR(query::ReadTables(sources));
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));
   const auto query = std::ranges::find(queries, name, &query::Query::name);
   if (query == queries.end()) return BadInput("-e holds no query");
 
   api::ChangeRequest request = options.request;
-  request.sources = {{"-e", query->text}};
+  request.sources = query::DeclarationsOfTables(*query, sources);
+  request.sources.push_back({"-e", query->text});
   NP_RETURN_IF_ERROR(CheckEncoding({request.sources, {*query}}));
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));

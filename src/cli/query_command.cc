@@ -148,7 +148,9 @@ void AddOneOffCommand(CLI::App& query) {
       ->type_name("N")
       ->check(CLI::Range(int64_t{1}, api::kMaxExpiringWindows).description(""))
       ->capture_default_str();
-  command.add_option("--with", options->paths, "Files whose constants and templates it may use")
+  command
+      .add_option("--with", options->paths,
+                  "Files whose constants, tables and templates it may use")
       ->type_name("PATH");
   AddRemoteOptions(command, options->remote);
 }

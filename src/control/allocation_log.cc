@@ -70,15 +70,21 @@ store::Publication PrepareAllocation(const allocate::Allocation& allocation,
 }
 
 void LoadSnapshot(store::Store& store, runtime::Environment& environment,
-                  const store::PlanHead& head, std::function<void(absl::StatusOr<Snapshot>)> done) {
-  const auto on_parts = [&environment, head,
+                  const store::PlanHead& head, std::function<void(absl::StatusOr<Snapshot>)> done,
+                  const store::Tables& held) {
+  const auto on_parts = [&store, &environment, head, held,
                          done = std::move(done)](absl::StatusOr<store::ReadPlannerParts> read) {
     if (!read.ok()) return done(read.status());
     if (!IsOfThisRelease(head)) return done(store::OfAnotherRelease(head));
-    auto snapshot = std::make_shared<absl::StatusOr<Snapshot>>();
-    environment.Offload(
-        [snapshot, head, read = *std::move(read)] { *snapshot = DecodeSnapshot(head, read); },
-        [snapshot, done] { done(std::move(*snapshot)); });
+    const auto decode = [&environment, head, done,
+                         read = *std::move(read)](absl::StatusOr<store::Tables> tables) {
+      if (!tables.ok()) return done(tables.status());
+      auto snapshot = std::make_shared<absl::StatusOr<Snapshot>>();
+      environment.Offload(
+          [snapshot, head, read, tables] { *snapshot = DecodeSnapshot(head, read); },
+          [snapshot, done] { done(std::move(*snapshot)); });
+    };
+    store::LoadTables(store, environment, head.tables, held, decode);
   };
   store::LoadPlannerParts(store, head, on_parts);
 }

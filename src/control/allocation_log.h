@@ -36,7 +36,9 @@ store::Publication PrepareAllocation(const allocate::Allocation& allocation,
                                      uint64_t id);
 
 // Decodes off the role's thread. kNotFound: the body is gone, as its head was replaced or deleted.
+// The tables that are `held` are not read again.
 void LoadSnapshot(store::Store& store, runtime::Environment& environment,
-                  const store::PlanHead& head, std::function<void(absl::StatusOr<Snapshot>)> done);
+                  const store::PlanHead& head, std::function<void(absl::StatusOr<Snapshot>)> done,
+                  const store::Tables& held = {});
 
 }  // namespace needlepoint::control

@@ -1,6 +1,11 @@
 #include "control/conflict.h"
 
+#include <algorithm>
+#include <set>
+
 #include "control/revision.h"
+#include "query/limits.h"
+#include "query/table.h"
 
 namespace needlepoint::control {
 namespace {
@@ -13,8 +18,32 @@ int64_t NewestVersion(const Snapshot& base, const std::string& name, Window from
   return query != nullptr && query->last_window >= from ? query->version : 0;
 }
 
+// Whether the request brings more tables than there is room for beside those of running queries.
+bool HasTooManyTables(const Request& request, const Snapshot& base, Window from) {
+  std::set<std::string> ids;
+  size_t bytes = 0;
+  const auto add = [&](const query::TableRef& table) {
+    if (ids.insert(table.id()).second) bytes += table->packed().size();
+  };
+  for (const allocate::AllocatedQuery& query : base.plan->queries) {
+    if (query.last_window >= from) std::ranges::for_each(query.split.tables, add);
+  }
+  const size_t running = ids.size();
+  for (const allocate::Change& change : request.changes) {
+    if (change.query) std::ranges::for_each(change.query->tables, add);
+  }
+  return ids.size() > running &&
+         (ids.size() > query::kMaxTables || bytes > query::kMaxStoredTableBytes);
+}
+
 // Empty if there is none.
 std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
+  if (HasTooManyTables(request, base, from)) {
+    return fmt::format(
+        "a cluster holds at most {} tables, of {} compressed bytes in all, counting those that are "
+        "being replaced",
+        query::kMaxTables, query::kMaxStoredTableBytes);
+  }
   for (const auto& [name, expected] : request.replaces) {
     const int64_t newest = NewestVersion(base, name, from);
     if (newest == expected) continue;

@@ -36,7 +36,8 @@ void LatestPlan::ReadHead(int attempt) {
       Offer(std::make_shared<const Snapshot>(*std::move(stored)));
       Finish(absl::OkStatus());
     };
-    LoadSnapshot(context_.store, context_.environment, *head, on_body);
+    LoadSnapshot(context_.store, context_.environment, *head, on_body,
+                 cached_ ? store::TablesOf(*cached_->plan) : store::Tables{});
   };
   context_.store.Run({.then = {store::GetLast(store::PlanHeads())}, .for_client = true}, on_head);
 }

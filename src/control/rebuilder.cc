@@ -224,7 +224,7 @@ void Rebuilder::ReadCatalogs() {
 }
 
 void Rebuilder::ReadQueries() {
-  if (parts_.size() == heads_.size()) return Compile();
+  if (parts_.size() == heads_.size()) return ReadTables();
   store::LoadQueriesPart(
       context_.store, heads_[parts_.size()], [this](absl::StatusOr<std::string> part) {
         // A part that is lost or damaged only leaves the queries to be planned afresh.
@@ -233,6 +233,17 @@ void Rebuilder::ReadQueries() {
         parts_.push_back(std::move(part).value_or(""));
         ReadQueries();
       });
+}
+
+void Rebuilder::ReadTables() {
+  store::TablePlaces places;
+  for (const store::PlanHead& head : heads_) places.insert(head.tables.begin(), head.tables.end());
+  store::LoadTables(context_.store, context_.environment, places, {},
+                    [this](absl::StatusOr<store::Tables> tables) {
+                      if (!tables.ok()) return Stop(tables.status(), kBeat);
+                      tables_ = *std::move(tables);
+                      Compile();
+                    });
 }
 
 void Rebuilder::Compile() {
@@ -279,6 +290,7 @@ void Rebuilder::Stop(const absl::Status& why, Nanos pause) {
   heads_.clear();
   catalogs_.clear();
   parts_.clear();
+  tables_.clear();
   publications_.clear();
   context_.environment.After(pause, [this] { busy_ = false; });
 }

@@ -23,6 +23,7 @@ class Rebuilder {
  private:
   void ReadCatalogs();
   void ReadQueries();
+  void ReadTables();
   void Compile();
   void Publish(size_t index);
   void Stop(const absl::Status& why, Nanos pause);
@@ -34,6 +35,7 @@ class Rebuilder {
   std::vector<store::PlanHead> heads_;
   std::vector<store::Catalog> catalogs_;
   std::vector<std::string> parts_;  // Each plan's encoded queries.
+  store::Tables tables_;            // Held, so that the queries that name them compile.
   std::vector<store::Publication> publications_;
 };
 

@@ -102,7 +102,16 @@ void Janitor::DeletePlans() {
   // This takes the bodies of lost races too: none of them can be published any more.
   txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
   if (survey_->crowded) txn.then.push_back(store::kSwept.Put(survey_->cursors.settled));
-  Run(std::move(txn), [this] { DeleteReceipts(); });
+  Run(std::move(txn),
+      [this, kept] { DeleteTables(store::DeleteTablesBefore(kept->sequence, kept->tables)); });
+}
+
+void Janitor::DeleteTables(std::vector<store::Operation> left) {
+  if (left.empty()) return DeleteReceipts();
+  const auto first = left.end() - std::min<ptrdiff_t>(std::ssize(left), store::kMaxTxnOperations);
+  store::Txn txn{.then = {first, left.end()}};
+  left.erase(first, left.end());
+  Run(std::move(txn), [this, left] { DeleteTables(left); });
 }
 
 // Sweeps follow trace time, and clients do not.

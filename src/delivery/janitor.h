@@ -48,6 +48,7 @@ class Janitor {
   void CountIdleSweep();
   void DeletePlans();
   size_t InRealTime(int sweeps) const;
+  void DeleteTables(std::vector<store::Operation> left);
   void DeleteReceipts();
   void DeleteResults();
   void DeleteFromFirstKey(Window oldest, Window horizon);

@@ -8,6 +8,7 @@
 #include "delivery/typed_key.h"
 #include "packet/field.h"
 #include "packet/prefix.h"
+#include "query/table.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -193,9 +194,19 @@ Json ResultView::RowsWith(const Json& rows, const Json& key) const {
   return found;
 }
 
+void ResultView::SetTables(const std::vector<query::TableRef>& tables) {
+  for (const query::TableRef& table : tables) {
+    for (const query::TableColumn& column : table->other_columns()) looked_up_.insert(column.name);
+  }
+}
+
 absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
   std::vector<query::Column> columns;
   for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
+  const auto is_looked_up = [&](const query::Column& one) { return looked_up_.contains(one.name); };
+  if (!std::ranges::all_of(columns, is_looked_up) && !ReadingsOfKey(columns, text).ok()) {
+    std::erase_if(columns, is_looked_up);
+  }
   NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(columns, text));
   for (const char* list : {"rows", "suspects"}) {
     for (const Json& key : readings) {

@@ -21,6 +21,8 @@ class ResultView {
 
   // A result does not give its columns' types. Until they are set, they are told from the values.
   void SetColumns(std::vector<query::Column> columns) { columns_ = std::move(columns); }
+  // A typed key may leave out the columns that come from these.
+  void SetTables(const std::vector<query::TableRef>& tables);
 
   const Json& json() const { return json_; }
   const Json& rows() const { return json_["rows"]; }
@@ -58,6 +60,7 @@ class ResultView {
 
   Json json_;
   std::vector<query::Column> columns_;
+  std::set<std::string> looked_up_;
 };
 
 // Says of many keys whether an `affected` entry covers them, without a look at every entry.

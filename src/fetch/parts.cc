@@ -27,6 +27,7 @@ bool TreatsRowsApart(const Step& step, uint32_t input) {
   switch (step.kind) {
     case StepKind::kFilter:
     case StepKind::kMap:
+    case StepKind::kLookup:
       return true;
     case StepKind::kJoin:
       return step.inputs[0] != step.inputs[1];

@@ -32,8 +32,8 @@ std::optional<Lead> RankedLeaf(const bounds::SplitQuery& query, const query::Ste
     if (step->kind == StepKind::kReduce || step->kind == StepKind::kDistinct ||
         step->inputs.empty())
       return std::nullopt;
-    if (step->kind != StepKind::kMap) continue;
     const auto item = std::ranges::find(step->items, column, &query::Item::name);
+    if (step->kind != StepKind::kMap && item == step->items.end()) continue;
     if (item == step->items.end() || item->expr.op != query::Op::kColumn) return std::nullopt;
     column = item->expr.column;
   }

@@ -17,4 +17,10 @@ using Value = std::variant<Absent, int64_t, Prefix, std::string>;
 
 inline bool IsAbsent(const Value& value) { return std::holds_alternative<Absent>(value); }
 
+// A prefix that holds several addresses.
+inline bool IsNetwork(const Value& value) {
+  const auto* prefix = std::get_if<Prefix>(&value);
+  return prefix != nullptr && !prefix->IsAddress();
+}
+
 }  // namespace needlepoint

@@ -1,4 +1,7 @@
+find_package(OpenSSL REQUIRED)
+find_library(CSV_LIBRARY csv REQUIRED)
 needlepoint_module(query USES packet)
+target_link_libraries(np_query PRIVATE OpenSSL::Crypto ${CSV_LIBRARY})
 
 # The stock templates are part of the program, so that any query can use them.
 file(GLOB stock_files CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/queries/*.npq)

@@ -1,5 +1,6 @@
 // Runs the cases in testdata/*.txt. Each is "=== title", a source, "---", then its steps or its
 // error. NEEDLEPOINT_REWRITE=1 records the output instead; review the difference.
+// A source may end with "+++ t.csv" and the text of that file.
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
@@ -14,7 +15,8 @@ namespace needlepoint::query {
 namespace {
 
 std::string Outcome(const std::string& source) {
-  const auto queries = Compile({{"a.npq", source}});
+  const std::pair<std::string, std::string> parts = absl::StrSplit(source, "\n+++ t.csv\n");
+  const auto queries = Compile({WithTable({"a.npq", parts.first}, "t.csv", parts.second)});
   if (!queries.ok()) return std::string(queries.status().message()) + "\n";
   std::string text;
   for (const Query& query : *queries) {
@@ -53,7 +55,7 @@ TEST_P(Cases, GiveTheRecordedOutput) {
 
 INSTANTIATE_TEST_SUITE_P(Files, Cases,
                          testing::Values("accepted.txt", "token_errors.txt", "syntax_errors.txt",
-                                         "name_errors.txt", "type_errors.txt"));
+                                         "name_errors.txt", "type_errors.txt", "tables.txt"));
 
 }  // namespace
 }  // namespace needlepoint::query

@@ -7,23 +7,17 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/byte_order_mark.h"
+#include "query/allow_list.h"
 #include "query/limits.h"
 #include "query/parser.h"
 #include "query/result.h"
 #include "query/step_checker.h"
+#include "query/table_checker.h"
 #include "query/term_checker.h"
 #include "query/typed_numbers.h"
 
 namespace needlepoint::query {
 namespace {
-
-// Without a byte order mark or carriage returns.
-SourceFile Cleaned(const SourceFile& file) {
-  SourceFile clean{file.path, std::string(WithoutByteOrderMark(file.text))};
-  boost::replace_all(clean.text, "\r\n", "\n");
-  std::ranges::replace(clean.text, '\r', '\n');
-  return clean;
-}
 
 const std::map<std::string_view, syntax::Template>& StockTemplates() {
   static const auto templates = [] {
@@ -44,21 +38,23 @@ absl::Status Redefined(const Span& name, const Span& first) {
 }
 
 // A definition may be repeated word for word, so that queries' texts can be put together.
-template <typename Definition>
-absl::Status Define(const Definition& definition, const Definition*& slot) {
-  if (slot == nullptr) slot = &definition;
-  return slot->whole.Text() == definition.whole.Text() ? absl::OkStatus()
-                                                       : Redefined(definition.name, slot->name);
-}
-
 absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files) {
   Definitions definitions;
+  TableReader tables;
   for (const syntax::File& file : files) {
-    for (const syntax::Constant& constant : file.constants) {
-      NP_RETURN_IF_ERROR(Define(constant, definitions.constants[constant.name.Text()].syntax));
+    for (const syntax::Constant& written : file.constants) {
+      Definitions::Constant constant{&written, std::string(written.whole.Text())};
+      if (!written.table_keys.empty()) {
+        NP_ASSIGN_OR_RETURN(constant, tables.Declare(written));
+      }
+      const auto& first =
+          definitions.constants.emplace(written.name.Text(), constant).first->second;
+      if (first.text != constant.text) return Redefined(written.name, first.syntax->name);
     }
     for (const syntax::Template& pattern : file.templates) {
-      NP_RETURN_IF_ERROR(Define(pattern, definitions.templates[pattern.name.Text()]));
+      const auto* first =
+          definitions.templates.emplace(pattern.name.Text(), &pattern).first->second;
+      if (first->whole.Text() != pattern.whole.Text()) return Redefined(pattern.name, first->name);
     }
   }
   for (const auto& [name, stock] : StockTemplates()) definitions.templates.emplace(name, &stock);
@@ -117,6 +113,7 @@ absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax:
       fmt::format("the template is {}({})", pattern.name.Text(), fmt::join(names, ", "));
   std::map<std::string_view, Operand> values;
   for (const syntax::Argument& argument : query.arguments) {
+    if (IsAllowList(argument, pattern)) continue;
     if (argument.name && std::ranges::count(names, argument.name->Text()) == 0) {
       return ErrorAt(*argument.name, fmt::format("unknown parameter `{}`", argument.name->Text()),
                      Suggest(*argument.name, names, usage));
@@ -125,7 +122,7 @@ absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax:
       return ErrorAt(argument.term.span, "too many values for this template", usage);
     }
     const Span name = argument.name.value_or(pattern.parameters[values.size()].name);
-    NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(argument.term, scope));
+    NP_ASSIGN_OR_RETURN(Operand value, CheckArgument(argument.term, scope));
     if (!values.emplace(name.Text(), std::move(value)).second) {
       return ErrorAt(argument.term.span, fmt::format("`{}` is given twice", name.Text()), usage);
     }
@@ -147,9 +144,10 @@ const syntax::Body& BodyFor(const syntax::Template& pattern, const Scope& scope)
   const auto is_other_version = [&](const Value& net) {
     return std::holds_alternative<Prefix>(net) && std::get<Prefix>(net).v6 != v6;
   };
-  const bool mixed =
-      dual != StockTemplates().end() &&
-      std::ranges::any_of(scope.parameters.at("nets").expr.literals, is_other_version);
+  if (dual == StockTemplates().end()) return pattern.body;
+  const Operand& nets = scope.parameters.at("nets");
+  const bool mixed = std::ranges::any_of(
+      nets.IsTable() ? nets.expr.table->columns()[0].values : nets.expr.literals, is_other_version);
   return mixed ? dual->second.body : pattern.body;
 }
 
@@ -164,13 +162,31 @@ absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
                      fmt::format("`{}` needs a value for `{}`", pattern.name.Text(), name),
                      fmt::format("add `{} = ...` in the parentheses", name));
     }
-    NP_ASSIGN_OR_RETURN(Operand value, CheckConstant(*parameter.fallback, scope));
+    NP_ASSIGN_OR_RETURN(Operand value, CheckArgument(*parameter.fallback, scope));
     scope.parameters.emplace(name, std::move(value));
   }
   absl::StatusOr<std::vector<Step>> steps = CheckBody(BodyFor(pattern, scope), scope);
-  if (steps.ok()) return steps;
-  return BadInput("{}\n  in query `{}` at {}", std::string(steps.status().message()),
-                  query.name.Text(), Position(query.name));
+  if (!steps.ok()) {
+    return BadInput("{}\n  in query `{}` at {}", std::string(steps.status().message()),
+                    query.name.Text(), Position(query.name));
+  }
+  for (const syntax::Argument& argument : query.arguments) {
+    if (IsAllowList(argument, pattern))
+      NP_RETURN_IF_ERROR(DropAllowed(argument.term, scope, *steps));
+  }
+  return steps;
+}
+
+// An error about a column of a table may stem from one of its cells.
+absl::Status WithNotesOnTables(const absl::Status& error, const Scope& scope) {
+  const std::string problem(error.message());
+  std::string notes;
+  for (const std::string_view name : scope.used_constants) {
+    for (const auto& [column, note] : scope.definitions.constants[name].notes) {
+      if (problem.find(column) != std::string::npos) notes += "\n  note: " + note;
+    }
+  }
+  return BadInput("{}{}", problem, notes);
 }
 
 absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
@@ -178,7 +194,7 @@ absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
   std::vector<std::string_view> parts;
   parts.reserve(scope.used_constants.size() + 2);
   for (const std::string_view name : scope.used_constants) {
-    parts.push_back(scope.definitions.constants[name].syntax->whole.Text());
+    parts.push_back(scope.definitions.constants[name].text);
   }
   if (pattern != nullptr) {
     const auto stock = StockTemplates().find(pattern->name.Text());
@@ -212,8 +228,14 @@ absl::StatusOr<Query> CheckQuery(const syntax::Query& written, Definitions& defi
     }
     pattern = found->second;
   }
-  NP_ASSIGN_OR_RETURN(query.steps, pattern == nullptr ? CheckBody(written.body, scope)
-                                                      : Instantiate(written, *pattern, scope));
+  absl::StatusOr<std::vector<Step>> steps =
+      pattern == nullptr ? CheckBody(written.body, scope) : Instantiate(written, *pattern, scope);
+  if (!steps.ok()) return WithNotesOnTables(steps.status(), scope);
+  query.steps = *std::move(steps);
+  for (const std::string_view name : scope.used_constants) {
+    const Definitions::Constant& constant = definitions.constants[name];
+    if (!constant.syntax->table_keys.empty()) query.tables.push_back(constant.value->expr.table);
+  }
   NP_ASSIGN_OR_RETURN(query.text, StandaloneText(written, pattern, scope));
   return query;
 }
@@ -258,6 +280,13 @@ absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& f
 }
 
 }  // namespace
+
+SourceFile Cleaned(const SourceFile& file) {
+  SourceFile clean{file.path, std::string(WithoutByteOrderMark(file.text)), file.tables};
+  boost::replace_all(clean.text, "\r\n", "\n");
+  std::ranges::replace(clean.text, '\r', '\n');
+  return clean;
+}
 
 absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files) {
   return CompileFiles(files, /*typed=*/true);

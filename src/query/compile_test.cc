@@ -40,7 +40,10 @@ TEST(Compile, AcceptsTheManualsExamples) {
       ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/language.md", kMaxSourceBytes).value(), "```");
   ASSERT_GT(parts.size(), 1);
   for (size_t i = 1; i < parts.size(); i += 2) {
-    EXPECT_EQ(parts[i].starts_with("text") ? "" : Error(parts[i]), "");
+    if (parts[i].starts_with("text")) continue;
+    const SourceFile file =
+        WithTable({"a.npq", parts[i]}, "customers.csv", "prefix,customer,syn_limit\n::/0,all,1");
+    EXPECT_EQ(Compile({file}).status(), absl::OkStatus());
   }
 }
 

@@ -52,6 +52,16 @@ std::string FormatCall(const Expr& expr) {
   return text + ")";
 }
 
+std::string FormatUseOfTable(const Expr& expr) {
+  const auto& table = std::get<std::string>(expr.literals[0]);
+  const std::string keys =
+      Listed(expr.args, [](const Expr& key) { return FormatOperand(key, Binding::kSum); });
+  if (expr.op == Op::kLookup) {
+    return fmt::format("{}[{}].{}", table, keys, std::get<std::string>(expr.literals[1]));
+  }
+  return fmt::format("{} in {}", expr.args.size() == 1 ? keys : '(' + keys + ')', table);
+}
+
 std::string FormatItem(const Item& item) {
   if (item.expr.op == Op::kColumn && item.expr.column == item.name) return item.name;
   return fmt::format("{} = {}", item.name, FormatExpr(item.expr));
@@ -78,6 +88,11 @@ std::string FormatExpr(const Expr& expr) {
   const auto [op, text, binding] = Spell(expr.op);
   if (op == Op::kLiteral) return FormatLiteral(expr.literals[0], expr.type);
   if (op == Op::kColumn) return expr.column;
+  if (op == Op::kInTable || op == Op::kLookup) return FormatUseOfTable(expr);
+  if (op == Op::kRate) {
+    return FormatOperand(expr.args[0], Binding::kPrimary) + ' ' +
+           std::get<std::string>(expr.literals[0]);
+  }
   if (binding == Binding::kPrimary) return FormatCall(expr);
   if (op == Op::kNot) return "not " + FormatOperand(expr.args[0], binding);
   if (op == Op::kNegate) return "-" + FormatOperand(expr.args[0], binding);
@@ -116,6 +131,8 @@ std::string FormatStep(const Step& step) {
       return fmt::format("top {} by {}", step.limit, step.on[0]);
     case StepKind::kRows:
       return fmt::format("rows({})", Listed(step.items, FormatValues));
+    case StepKind::kLookup:
+      return "lookup " + Listed(step.items, FormatItem);
     case StepKind::kLeaf:
       break;
   }

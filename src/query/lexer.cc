@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "query/limits.h"
+#include "query/rates.h"
 
 namespace needlepoint::query {
 namespace {
@@ -53,7 +54,8 @@ absl::Status BadAddress(const Span& span) {
       return ErrorAt(span, "there are no ranges", "write `x >= 80 and x <= 90`");
     }
     const bool fraction = std::ranges::count(text, '.') == 1 && text.find(':') == std::string::npos;
-    return fraction ? ErrorAt(span, "numbers are whole", "scale both sides: `2 * a > 3 * b`")
+    return fraction ? ErrorAt(span, "numbers are whole",
+                              "scale both sides, as in `2 * a > 3 * b`, or use a smaller unit")
                     : ErrorAt(span, "this is not an IP address",
                               "write it as 192.0.2.1, 192.0.2.0/24 or 2001:db8::/32");
   }
@@ -78,7 +80,12 @@ absl::StatusOr<Token> ReadAddress(Span span) {
 }
 
 absl::StatusOr<Token> ReadWord(const SourceFile& file, size_t begin) {
-  const Span span{&file, begin, SkipWhile(file.text, begin, IsWordPart)};
+  Span span{&file, begin, SkipWhile(file.text, begin, IsWordPart)};
+  // In `400Mbps` the unit is the next token.
+  const size_t unit =
+      SkipWhile(file.text, begin, [](char c) { return IsDigit(c) || c == '_' || c == '.'; });
+  if (IsDigit(file.text[begin]) && FindRateUnit(Span{&file, unit, span.end}.Text()))
+    span.end = unit;
   const std::string_view word = span.Text();
   if (word.size() > kMaxNameBytes) {
     return ErrorAt(span, fmt::format("a name may have at most {} characters", kMaxNameBytes),

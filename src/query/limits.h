@@ -22,6 +22,10 @@ inline constexpr int kMaxExpressionDepth = 100;
 inline constexpr int kMaxConstantDepth = 8;  // Constants defined by other constants.
 inline constexpr int kMaxLookbackWindows = 8;
 inline constexpr int64_t kMaxTopRows = 10'000;
+inline constexpr size_t kMaxTables = 256;  // Of a cluster.
+inline constexpr size_t kMaxTableRows = 1'000'000;
+inline constexpr size_t kMaxTableBytes = 96 << 20;         // All CSV files together.
+inline constexpr size_t kMaxStoredTableBytes = 128 << 20;  // Of a cluster, compressed.
 
 // Templates and constants multiply their text, so what they expand to is limited too. A term is an
 // operator, a value, a column of a step, or kBytesPerTerm of text.
@@ -36,6 +40,12 @@ static_assert(kMaxSetMembers + kMaxQueryBytes / kBytesPerTerm < kMaxTermsPerQuer
 inline absl::Status CheckSourceSize(const std::string& path, size_t bytes) {
   if (bytes <= kMaxSourceBytes) return absl::OkStatus();
   return BadInput("{}: query files may have at most {} bytes in all", path, kMaxSourceBytes);
+}
+
+// The same for tables.
+inline absl::Status CheckTableSize(const std::string& path, size_t bytes) {
+  if (bytes <= kMaxTableBytes) return absl::OkStatus();
+  return BadInput("{}: tables may have at most {} bytes in all", path, kMaxTableBytes);
 }
 
 }  // namespace needlepoint::query

@@ -48,6 +48,8 @@ inline constexpr auto kSpellings = std::to_array<Spelling>({
 
 constexpr Spelling Spell(Op op) {
   if (op == Op::kLeast) return {op, "least", Binding::kPrimary};
+  if (op == Op::kInTable) return {op, "in", Binding::kComparison};
+  if (op == Op::kRate) return {op, "", Binding::kNegate};
   for (const Spelling& spelling : kSpellings) {
     if (spelling.op == op) return spelling;
   }

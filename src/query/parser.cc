@@ -16,12 +16,15 @@ class Parser {
     while (tokens_.Peek().kind != TokenKind::kEnd) {
       if (tokens_.Accept("const")) {
         NP_ASSIGN_OR_RETURN(file.constants.emplace_back(), Constant());
+      } else if (tokens_.Accept("table")) {
+        NP_ASSIGN_OR_RETURN(file.constants.emplace_back(), TableDeclaration());
       } else if (tokens_.Accept("template")) {
         NP_ASSIGN_OR_RETURN(file.templates.emplace_back(), Template());
       } else if (tokens_.Accept("query")) {
         NP_ASSIGN_OR_RETURN(file.queries.emplace_back(), Query());
       } else {
-        return UnexpectedWord("`query`, `template` or `const`", {"query", "template", "const"},
+        return UnexpectedWord("`query`, `template`, `table` or `const`",
+                              {"query", "template", "table", "const"},
                               tokens_.At(";") ? "remove it: no `;` follows a `}`"
                                               : "write a query as `query NAME { packets | ... }`");
       }
@@ -87,6 +90,21 @@ class Parser {
     NP_RETURN_IF_ERROR(Semicolon());
     constant.whole = constant.whole.Through(tokens_.LastTaken());
     return constant;
+  }
+
+  absl::StatusOr<syntax::Constant> TableDeclaration() {
+    constexpr std::string_view kFix = "write `table NAME from \"FILE.csv\" by COLUMN;`";
+    syntax::Constant table{tokens_.LastTaken()};
+    NP_ASSIGN_OR_RETURN(table.name, NewName());
+    NP_RETURN_IF_ERROR(tokens_.Expect("from", kFix));
+    if (tokens_.Peek().type != Type::kText) return tokens_.Unexpected("a path in quotes", kFix);
+    const Token& path = tokens_.Take();
+    table.term = {.span = path.span, .value = path.value, .type = Type::kText};
+    NP_RETURN_IF_ERROR(tokens_.Expect("by", kFix));
+    NP_ASSIGN_OR_RETURN(table.table_keys, List(&Parser::ColumnName));
+    NP_RETURN_IF_ERROR(tokens_.Expect(";", kFix));
+    table.whole = table.whole.Through(tokens_.LastTaken());
+    return table;
   }
 
   absl::StatusOr<syntax::Parameter> Parameter() {
@@ -200,8 +218,8 @@ class Parser {
   }
 
   static const std::vector<std::string>& StepWords() {
-    static const std::vector<std::string> words = {"filter", "map",  "distinct", "reduce",
-                                                   "join",   "left", "anti",     "top"};
+    static const std::vector<std::string> words = {"filter", "map",  "distinct", "reduce", "join",
+                                                   "left",   "anti", "top",      "lookup"};
     return words;
   }
 
@@ -223,13 +241,27 @@ class Parser {
       NP_ASSIGN_OR_RETURN(step.term, ParseTerm(tokens_));
       NP_RETURN_IF_ERROR(tokens_.Expect("by", "write `top 10 by bytes`"));
       NP_ASSIGN_OR_RETURN(step.on.emplace_back(), ColumnName());
+    } else if (tokens_.At("lookup", tokens_.At("left") ? 1 : 0)) {
+      NP_RETURN_IF_ERROR(Lookup(step));
     } else if (tokens_.At("join") || tokens_.At("left") || tokens_.At("anti")) {
       NP_RETURN_IF_ERROR(Join(step));
     } else {
-      return UnexpectedWord("a step", StepWords(),
-                            "the steps are filter, map, distinct, reduce, top and the joins");
+      return UnexpectedWord(
+          "a step", StepWords(),
+          "the steps are filter, map, distinct, reduce, top, lookup and the joins");
     }
     return step;
+  }
+
+  absl::Status Lookup(syntax::Step& step) {
+    constexpr std::string_view kFix = "write `lookup TABLE on COLUMN`";
+    step.kind = StepKind::kLookup;
+    step.keeps_unmatched = tokens_.Accept("left");
+    tokens_.Take();
+    NP_ASSIGN_OR_RETURN(step.right.name, tokens_.ExpectName("the name of a table", kFix));
+    NP_RETURN_IF_ERROR(tokens_.Expect("on", kFix));
+    NP_ASSIGN_OR_RETURN(step.on, List(&Parser::ColumnName));
+    return absl::OkStatus();
   }
 
   absl::Status Join(syntax::Step& step) {

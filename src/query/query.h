@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "packet/value.h"
+#include "query/table_ref.h"
 
 namespace needlepoint::query {
 
@@ -34,10 +35,18 @@ enum class Op : uint8_t {
   kNegate,
   kPrefix,  // args[0] cut to literals[0] bits if IPv4, literals[1] if IPv6.
   kLen,
-  kSuffix,  // The last literals[0] dot-separated labels of args[0]; all of it if it has fewer.
-  kLower,   // With A to Z made small.
-  kLeast,   // The smaller of two numbers. Only after splitting.
+  kSuffix,   // The last literals[0] dot-separated labels of args[0]; all of it if it has fewer.
+  kLower,    // With A to Z made small.
+  kLeast,    // The smaller of two numbers. Only after splitting.
+  kInTable,  // `table`, whose name is literals[0], has a row for the keys in `args`.
+  kLookup,   // That row's value in the column named literals[1]; with no such row, literals[2].
+  kRate,     // args[0] in the unit named literals[0]. Only until ForWindow: see rates.h.
 };
+
+// Whether it gives 1 or 0, and so is never absent.
+constexpr bool IsCondition(Op op) {
+  return (op >= Op::kOr && op <= Op::kContains) || op == Op::kInTable;
+}
 
 struct Expr {
   Op op = Op::kLiteral;
@@ -45,6 +54,7 @@ struct Expr {
   std::string column;
   std::vector<Value> literals;
   std::vector<Expr> args;
+  TableRef table;
   bool operator==(const Expr&) const = default;
 };
 
@@ -85,6 +95,9 @@ enum class StepKind : uint8_t {
   kTop,
   kLeaf,  // Only in what is left of a query after splitting: the rows of leaf number `limit`.
   kRows,  // No input. A row for each way to take one of every item's literals.
+  // Keeps every row. Each column is the item of its name, which may be absent, or else the input's.
+  // A `lookup` that drops rows has a filter before it.
+  kLookup,
 };
 
 struct Step {
@@ -114,7 +127,9 @@ struct Query {
   // queries mean the same if their steps and labels encode to the same bytes.
   std::vector<Step> steps;
   // The query's source with the constants and templates that it uses; compiles alone to this query.
+  // It names its tables by their ids.
   std::string text;
+  std::vector<TableRef> tables;
 };
 
 }  // namespace needlepoint::query

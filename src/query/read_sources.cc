@@ -5,7 +5,9 @@
 
 #include "base/file.h"
 #include "query/compile.h"
+#include "query/csv_rows.h"
 #include "query/limits.h"
+#include "query/parser.h"
 
 namespace needlepoint::query {
 namespace {
@@ -44,7 +46,71 @@ absl::StatusOr<std::vector<fs::path>> FindQueryFiles(const fs::path& folder) {
   return paths;
 }
 
+// None if it does not parse: Compile will say why.
+std::vector<syntax::Constant> TablesDeclaredIn(const SourceFile& clean) {
+  std::vector<syntax::Constant> tables = Parse(clean).value_or(syntax::File{}).constants;
+  std::erase_if(tables, [](const syntax::Constant& one) { return one.table_keys.empty(); });
+  return tables;
+}
+
 }  // namespace
+
+std::string PathOfTable(const SourceFile& file, const std::string& written) {
+  // What comes through a pipe lies in no folder.
+  if (file.path == "/dev/stdin" || file.path.starts_with("/dev/fd/")) return written;
+  return fs::path(file.path).parent_path() / written;
+}
+
+SourceFile WithTable(SourceFile file, const std::string& written, std::string text) {
+  file.tables = std::make_shared<const TableTexts>(TableTexts{
+      {PathOfTable(file, written), std::make_shared<const std::string>(std::move(text))}});
+  return file;
+}
+
+absl::Status ReadTables(std::vector<SourceFile>& files) {
+  std::map<fs::path, std::shared_ptr<const std::string>> texts;
+  const auto by_path = std::make_shared<TableTexts>();
+  size_t bytes = 0;
+  for (SourceFile& file : files) {
+    file.tables = by_path;
+    const SourceFile clean = Cleaned(file);
+    for (const syntax::Constant& constant : TablesDeclaredIn(clean)) {
+      const auto& written = std::get<std::string>(constant.term.value);
+      const std::string path = PathOfTable(file, written);
+      if (written.starts_with(kTableIdPrefix)) continue;
+      std::error_code missing;
+      std::shared_ptr<const std::string>& text = texts[fs::canonical(path, missing)];
+      if (text == nullptr || missing) {
+        const absl::StatusOr<std::string> read = ReadFile(path, kMaxTableBytes);
+        if (!read.ok()) {
+          return ErrorAt(constant.term.span, std::string(read.status().message()),
+                         "name a CSV file, by its path from this file's folder");
+        }
+        NP_ASSIGN_OR_RETURN(std::string utf8, AsUtf8(path, *read));
+        NP_RETURN_IF_ERROR(CheckTableSize(path, bytes += utf8.size()));
+        text = std::make_shared<const std::string>(std::move(utf8));
+      }
+      (*by_path)[path] = text;
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<SourceFile> DeclarationsOfTables(const Query& query,
+                                             const std::vector<SourceFile>& files) {
+  const SourceFile own{.text = query.text};
+  std::set<std::string_view> names;
+  for (const syntax::Constant& table : TablesDeclaredIn(own)) names.insert(table.name.Text());
+  std::vector<SourceFile> declarations;
+  for (const SourceFile& file : files) {
+    const SourceFile clean = Cleaned(file);
+    for (const syntax::Constant& table : TablesDeclaredIn(clean)) {
+      if (names.erase(table.name.Text()) == 0) continue;
+      declarations.push_back({file.path, std::string(table.whole.Text()), file.tables});
+    }
+  }
+  return declarations;
+}
 
 absl::StatusOr<std::vector<SourceFile>> ReadSources(const fs::path& path) {
   std::vector<fs::path> paths = {path};
@@ -61,6 +127,7 @@ absl::StatusOr<std::vector<SourceFile>> ReadSources(const fs::path& path) {
   }
   // A failed copy must not pass for a wish to run no queries.
   if (bytes == 0) return BadInput("{}: it is empty", path.string());
+  NP_RETURN_IF_ERROR(ReadTables(files));
   return files;
 }
 

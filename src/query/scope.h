@@ -14,18 +14,23 @@ struct Operand {
   Expr expr;
   bool is_set = false;
   bool looks_like_range = false;  // A subtraction such as `1-1024`.
+
+  // A table counts as a set.
+  bool IsTable() const { return is_set && expr.op == Op::kInTable; }
 };
 
 // What all the files of one compilation share.
 struct Definitions {
   struct Constant {
     const syntax::Constant* syntax = nullptr;
-    std::optional<Operand> value;  // Worked out on first use.
+    std::string text;                          // For the text of a query that uses it.
+    std::optional<Operand> value;              // Worked out on first use.
+    std::map<std::string, std::string> notes;  // Of a table: see ParsedTable.
     std::set<std::string_view> uses;
     int depth = 1;  // Of the chain of constants that define it.
     bool in_progress = false;
   };
-  std::map<std::string_view, Constant> constants;
+  std::map<std::string_view, Constant> constants;  // And tables.
   std::map<std::string_view, const syntax::Template*> templates;
   size_t terms = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "packet/field.h"
 #include "query/limits.h"
+#include "query/table_checker.h"
 #include "query/term_checker.h"
 
 namespace needlepoint::query {
@@ -25,11 +26,6 @@ bool ReadsValue(const Expr& expr, const Columns& columns) {
   if (expr.op == Op::kColumn)
     return std::ranges::find(columns, expr.column, &Column::name)->is_value;
   return std::ranges::any_of(expr.args, [&](const Expr& arg) { return ReadsValue(arg, columns); });
-}
-
-bool IsNetwork(const Value& value) {
-  const auto* prefix = std::get_if<Prefix>(&value);
-  return prefix != nullptr && !prefix->IsAddress();
 }
 
 absl::StatusOr<Column> FindColumn(const Span& name, const Columns& columns) {
@@ -119,6 +115,10 @@ class StepChecker {
   absl::StatusOr<uint32_t> Pipeline(const syntax::Pipeline& pipeline) {
     NP_ASSIGN_OR_RETURN(uint32_t last, Source(pipeline.source));
     for (const syntax::Step& written : pipeline.steps) {
+      if (written.kind == StepKind::kLookup) {
+        NP_ASSIGN_OR_RETURN(last, Lookup(written, last));
+        continue;
+      }
       Step step{written.kind, {last}};
       // A copy, because a join may add a step.
       const Columns input = query_.steps[last].columns;
@@ -126,6 +126,51 @@ class StepChecker {
       NP_ASSIGN_OR_RETURN(last, Add(written.keyword, std::move(step)));
     }
     return last;
+  }
+
+  absl::StatusOr<Operand> TableNamed(const Span& name) {
+    std::vector<std::string> tables;
+    for (const auto& [known, constant] : scope_.definitions.constants) {
+      if (constant.value->IsTable()) tables.emplace_back(known);
+    }
+    if (scope_.parameters.contains(name.Text()) || std::ranges::count(tables, name.Text()) > 0) {
+      NP_ASSIGN_OR_RETURN(Operand table, CheckArgument({syntax::Term::Kind::kName, name}, scope_));
+      if (table.IsTable()) return table;
+    }
+    return ErrorAt(name, fmt::format("`{}` is not a table", name.Text()),
+                   Suggest(name, tables, "declare it: `table NAME from \"FILE.csv\" by COLUMN;`"));
+  }
+
+  absl::StatusOr<uint32_t> Lookup(const syntax::Step& written, uint32_t input) {
+    const Span& name = written.right.name;
+    NP_ASSIGN_OR_RETURN(const Operand table, TableNamed(name));
+    Columns columns = query_.steps[input].columns;
+    std::vector<Expr> keys;
+    for (const Span& key : written.on) {
+      NP_ASSIGN_OR_RETURN(const Column column, FindColumn(key, columns));
+      keys.push_back({Op::kColumn, column.type, column.name});
+      std::ranges::find(columns, column.name, &Column::name)->is_value = false;
+    }
+    NP_ASSIGN_OR_RETURN(const Expr match,
+                        CheckMatch(name.Through(written.on.back()), table, std::move(keys)));
+    if (!written.keeps_unmatched) {
+      NP_ASSIGN_OR_RETURN(input,
+                          Add(written.keyword, {StepKind::kFilter, {input}, columns, match}));
+    }
+    std::vector<Item> items = LookedUpItems(match, written.keeps_unmatched);
+    NP_RETURN_IF_ERROR(scope_.Charge(name, items.size() * (1 + match.args.size())));
+    for (const Item& item : items) {
+      if (std::ranges::count(columns, item.name, &Column::name) > 0) {
+        return ErrorAt(name,
+                       fmt::format("both the table and the rows have a column `{}`", item.name),
+                       "drop it with `map` before the `lookup`, or rename it in the table's file");
+      }
+      columns.push_back({item.name, item.expr.type});
+    }
+    return Add(written.keyword, {.kind = StepKind::kLookup,
+                                 .inputs = {input},
+                                 .columns = std::move(columns),
+                                 .items = std::move(items)});
   }
 
   absl::Status Fill(const syntax::Step& written, const Columns& input, Step& step) {

@@ -42,8 +42,9 @@ struct Step {
   Term term;  // A filter's condition, or how many rows `top` keeps.
   std::vector<Item> items;
   std::vector<Aggregate> aggregates;
-  Source right;
+  Source right;  // Or the table of a `lookup`.
   std::vector<Span> on;
+  bool keeps_unmatched = false;  // `left lookup`
 };
 
 struct Pipeline {
@@ -61,10 +62,12 @@ struct Body {
   Pipeline output;
 };
 
+// Or a table, whose term is its path.
 struct Constant {
   Span whole;
   Span name;
   Term term;
+  std::vector<Span> table_keys;
 };
 
 struct Parameter {

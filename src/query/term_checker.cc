@@ -7,6 +7,7 @@
 #include "packet/field.h"
 #include "query/limits.h"
 #include "query/operators.h"
+#include "query/table_checker.h"
 
 namespace needlepoint::query {
 namespace {
@@ -18,7 +19,6 @@ constexpr int64_t kIpv6Bits = 128;
 constexpr int64_t kMaxDnsLabels = 127;
 
 bool IsIp(Type type) { return type == Type::kAddress || type == Type::kPrefix; }
-bool AreAlike(Type a, Type b) { return a == b || (IsIp(a) && IsIp(b)); }
 bool IsLiteral(const Expr& expr) { return expr.op == Op::kLiteral; }
 
 size_t TermsIn(const Operand& operand) {
@@ -28,23 +28,6 @@ size_t TermsIn(const Operand& operand) {
     terms += 1 + (text == nullptr ? 0 : text->size() / kBytesPerTerm);
   }
   return terms;
-}
-
-// Works out arithmetic on literals, so that a threshold such as `4 * n` is a plain number.
-Expr Folded(Expr expr) {
-  if (!std::ranges::all_of(expr.args, IsLiteral)) return expr;
-  const int64_t a = std::get<int64_t>(expr.args.front().literals[0]);
-  const int64_t b = std::get<int64_t>(expr.args.back().literals[0]);
-  const auto number = [](uint64_t bits) { return Expr{.literals = {static_cast<int64_t>(bits)}}; };
-  const auto wrapping = static_cast<uint64_t>(a);
-  if (expr.op == Op::kAdd) return number(wrapping + b);
-  if (expr.op == Op::kSubtract) return number(wrapping - b);
-  if (expr.op == Op::kMultiply) return number(wrapping * b);
-  if (expr.op == Op::kBitAnd) return number(wrapping & b);
-  if (expr.op == Op::kNegate) return number(-wrapping);
-  if (expr.op == Op::kDivide && b != 0) return number(b == -1 ? -wrapping : a / b);
-  if (expr.op == Op::kModulo && b != 0) return number(b == -1 ? 0 : a % b);
-  return expr;
 }
 
 // For a value that something is to be equal to.
@@ -78,6 +61,10 @@ class TermChecker {
   absl::StatusOr<Expr> Single(const Term& term, bool is_matched = false) {
     NP_ASSIGN_OR_RETURN(Operand operand, Any(term));
     if (is_matched) NP_RETURN_IF_ERROR(RefuseRange(term, operand));
+    if (operand.IsTable()) {
+      return ErrorAt(term.span, "a table is not a single value",
+                     "use it with `lookup TABLE on x` or `x in TABLE`");
+    }
     if (operand.is_set) {
       return ErrorAt(term.span, "a set is not a single value", "test it with `x in SET`");
     }
@@ -163,6 +150,11 @@ class TermChecker {
         return PrefixOf(term);
       case Op::kSuffix:
         return SuffixOf(term);
+      case Op::kRate: {
+        NP_ASSIGN_OR_RETURN(Expr rate, Uniform(term, Type::kNumber));
+        rate.literals = {term.value};
+        return rate;
+      }
       default:
         NP_ASSIGN_OR_RETURN(Expr expr, Uniform(term, Type::kNumber));
         return Folded(std::move(expr));
@@ -203,6 +195,7 @@ class TermChecker {
     NP_ASSIGN_OR_RETURN(Expr left, Single(term.args[0]));
     NP_ASSIGN_OR_RETURN(Operand operand, Any(term.args[1]));
     NP_RETURN_IF_ERROR(RefuseRange(term.args[1], operand));
+    if (operand.IsTable()) return CheckMatch(term.span, operand, {std::move(left)});
     Expr& right = operand.expr;
     const bool is_empty_set = operand.is_set && right.literals.empty();
     if (!is_empty_set && !AreAlike(left.type, right.type)) {
@@ -267,7 +260,7 @@ absl::Status Evaluate(const Span& use, Definitions::Constant& constant, const Sc
             .constants_in_progress = user.constants_in_progress + 1};
   if (own.constants_in_progress <= kMaxConstantDepth) {
     constant.in_progress = true;
-    NP_ASSIGN_OR_RETURN(constant.value, CheckConstant(constant.syntax->term, own));
+    NP_ASSIGN_OR_RETURN(constant.value, CheckArgument(constant.syntax->term, own));
     constant.uses = std::move(own.used_constants);
     for (const std::string_view name : constant.uses) {
       constant.depth = std::max(constant.depth, own.definitions.constants[name].depth + 1);
@@ -290,8 +283,17 @@ absl::StatusOr<Expr> CheckNumber(const Term& term, const std::vector<Column>& co
 }
 
 absl::StatusOr<Operand> CheckConstant(const Term& term, Scope& scope) {
-  NP_ASSIGN_OR_RETURN(Operand operand, TermChecker({}, scope).Any(term));
+  NP_ASSIGN_OR_RETURN(Operand operand, CheckArgument(term, scope));
   if (IsLiteral(operand.expr)) return operand;
+  return ErrorAt(term.span,
+                 fmt::format("a {} cannot stand here", operand.IsTable() ? "table" : "rate"),
+                 "write a literal");
+}
+
+absl::StatusOr<Operand> CheckArgument(const Term& term, Scope& scope) {
+  NP_ASSIGN_OR_RETURN(Operand operand, TermChecker({}, scope).Any(term));
+  const Expr& expr = operand.expr;
+  if (operand.IsTable() || IsLiteral(expr.op == Op::kRate ? expr.args[0] : expr)) return operand;
   return ErrorAt(term.span, "this is not a constant",
                  "write a literal, a set, or arithmetic that does not divide by zero");
 }
@@ -333,6 +335,25 @@ absl::Status UnknownColumn(const Span& name, const std::vector<Column>& columns,
   return ErrorAt(name, fmt::format("unknown name `{}`", name.Text()),
                  Suggest(name, names, listing));
 }
+
+Expr Folded(Expr expr) {
+  const bool is_arithmetic = expr.op >= Op::kAdd && expr.op <= Op::kNegate;
+  if (!is_arithmetic || !std::ranges::all_of(expr.args, IsLiteral)) return expr;
+  const int64_t a = std::get<int64_t>(expr.args.front().literals[0]);
+  const int64_t b = std::get<int64_t>(expr.args.back().literals[0]);
+  const auto number = [](uint64_t bits) { return Expr{.literals = {static_cast<int64_t>(bits)}}; };
+  const auto wrapping = static_cast<uint64_t>(a);
+  if (expr.op == Op::kAdd) return number(wrapping + b);
+  if (expr.op == Op::kSubtract) return number(wrapping - b);
+  if (expr.op == Op::kMultiply) return number(wrapping * b);
+  if (expr.op == Op::kBitAnd) return number(wrapping & b);
+  if (expr.op == Op::kNegate) return number(-wrapping);
+  if (expr.op == Op::kDivide && b != 0) return number(b == -1 ? -wrapping : a / b);
+  if (expr.op == Op::kModulo && b != 0) return number(b == -1 ? 0 : a % b);
+  return expr;
+}
+
+bool AreAlike(Type a, Type b) { return a == b || (IsIp(a) && IsIp(b)); }
 
 std::string_view Describe(Type type) {
   constexpr std::string_view kNames[] = {"a number", "an address", "a prefix", "text"};

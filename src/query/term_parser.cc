@@ -2,6 +2,7 @@
 
 #include "query/limits.h"
 #include "query/operators.h"
+#include "query/rates.h"
 
 namespace needlepoint::query {
 namespace {
@@ -31,6 +32,12 @@ class TermParser {
   absl::StatusOr<Term> Parse(Binding loosest, int depth) {
     if (depth > kMaxExpressionDepth) return TooDeep(tokens_.Peek().span);
     NP_ASSIGN_OR_RETURN(Term left, Operand(loosest, depth));
+    if (const RateUnit* unit = FindRateUnit(tokens_.Peek().span.Text())) {
+      Term rate{Term::Kind::kOperation, left.span, Op::kRate, std::string(unit->name)};
+      NP_RETURN_IF_ERROR(Adopt(rate, std::move(left)));
+      rate.span = rate.span.Through(tokens_.Take().span);
+      left = std::move(rate);
+    }
     bool compared = false;
     while (const Spelling* infix = PeekInfix(loosest)) {
       const Span symbol = tokens_.Take().span;

@@ -17,4 +17,12 @@ inline Query CompileBody(const std::string& body, const std::string& name = "q")
   return CompileText(fmt::format("query {} {{ {} }}", name, body)).front();
 }
 
+// The body may use the table `t`.
+inline Query CompileWithTable(const std::string& body, const std::string& csv,
+                              const std::string& name = "q") {
+  const std::string text =
+      fmt::format("table t from \"t.csv\" by prefix; query {} {{ {} }}", name, body);
+  return Must(Compile({WithTable({"test.npq", text}, "t.csv", csv)})).front();
+}
+
 }  // namespace needlepoint::query

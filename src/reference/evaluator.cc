@@ -7,6 +7,7 @@
 
 #include "packet/timeline.h"
 #include "query/compile.h"
+#include "query/rates.h"
 #include "reference/graph.h"
 #include "reference/packet_scan.h"
 
@@ -55,6 +56,8 @@ class Wiring {
       made = MakeFilter(step, input.scope());
     } else if (step.kind == query::StepKind::kMap) {
       made = MakeMap(step, input.scope());
+    } else if (step.kind == query::StepKind::kLookup) {
+      made = MakeLookup(step, input.scope());
     } else if (step.kind == query::StepKind::kReduce) {
       made = MakeReduceByPart(step, input.scope(), *node.codec);
     } else {
@@ -325,7 +328,10 @@ size_t DefaultGroupBytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESI
 absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
                       const EvaluationOptions& options,
                       const std::function<absl::Status(query::Result)>& deliver) {
-  return Evaluator(traffic, assignments, options).Run(deliver);
+  std::vector<Assignment> timed = assignments;
+  for (Assignment& one : timed)
+    one.query = query::ForWindow(std::move(one.query), traffic.window_length);
+  return Evaluator(traffic, timed, options).Run(deliver);
 }
 
 absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/status.h"
+#include "query/table.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -292,6 +293,38 @@ ExpressionPtr Membership(const Expr& expr, const ExpressionPtr& arg) {
   return std::make_shared<InPrefixes>(arg, expr.literals);
 }
 
+// Whether a table has a row for the keys, or that row's value in a column.
+class FromTable : public Expression {
+ public:
+  FromTable(Expr expr, const std::vector<ExpressionPtr>& keys)
+      : expr_(std::move(expr)), key_(keys.size()), out_(expr_.type) {
+    for (const ExpressionPtr& key : keys) keys_.Add(key);
+    if (expr_.op == Op::kLookup)
+      column_ = expr_.table->IndexOf(std::get<std::string>(expr_.literals[1]));
+  }
+
+  const Cells& Read(const Selection& rows) override {
+    const std::vector<const Cells*>& keys = keys_.Read(rows);
+    for (const size_t row : rows) {
+      for (size_t i = 0; i < keys.size(); ++i) key_[i] = keys[i]->Get(row);
+      const std::optional<uint32_t> match = expr_.table->Find(key_);
+      if (column_) {
+        out_.Set(row, match ? expr_.table->At(*column_, *match) : expr_.literals[2]);
+      } else {
+        out_.SetNumber(row, match ? 1 : 0);
+      }
+    }
+    return out_;
+  }
+
+ private:
+  const Expr expr_;
+  std::optional<uint32_t> column_;
+  ExpressionList keys_;
+  std::vector<Value> key_;
+  Cells out_;
+};
+
 ExpressionPtr Literal(const Expr& expr) {
   const auto column = std::make_shared<StoredColumn>(expr.type);
   for (size_t row = 0; row < kChunkRows; ++row) column->cells.Set(row, expr.literals[0]);
@@ -361,6 +394,10 @@ ExpressionPtr Bind(const Expr& expr, const Scope& scope) {
     case Op::kSuffix:
     case Op::kLower:
       return Unary(expr, args[0]);
+    case Op::kInTable:
+    case Op::kLookup:
+      return std::make_shared<FromTable>(expr, args);
+    case Op::kRate:   // The evaluator has replaced it.
     case Op::kLeast:  // No query can be written with it.
       break;
   }

@@ -50,6 +50,14 @@ class Map : public Operator {
   std::vector<std::shared_ptr<Output>> outputs_;
 };
 
+class Lookup : public Operator {
+ public:
+  Lookup(const query::Step& step, const Scope& input) {
+    columns_ = input;
+    for (const query::Item& item : step.items) columns_[item.name] = Bind(item.expr, input);
+  }
+};
+
 class Renaming : public Operator {
  public:
   Renaming(const std::vector<query::Column>& from, const std::vector<query::Column>& to,
@@ -169,6 +177,10 @@ std::unique_ptr<Operator> MakeFilter(const query::Step& step, const Scope& input
 
 std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input) {
   return std::make_unique<Map>(step, input);
+}
+
+std::unique_ptr<Operator> MakeLookup(const query::Step& step, const Scope& input) {
+  return std::make_unique<Lookup>(step, input);
 }
 
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,

@@ -52,6 +52,7 @@ class PairLimit {
 // `input`, `right` and `limit` must outlive the operator.
 std::unique_ptr<Operator> MakeFilter(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeMap(const query::Step& step, const Scope& input);
+std::unique_ptr<Operator> MakeLookup(const query::Step& step, const Scope& input);
 std::unique_ptr<Operator> MakeJoin(const query::Step& step, const Scope& input,
                                    const JoinIndex& right, PairLimit& limit);
 

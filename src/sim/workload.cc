@@ -36,6 +36,9 @@ constexpr std::array kQueryBodies = {
     " | reduce asks = count() by ip.dst | filter asks * 8 > {}",
 };
 
+constexpr const char* kLimits =
+    "prefix,owner,most\n10.1.0.0/16,a,{1}\n10.1.1.0/24,b,{0}\n10.2.0.0/23,c,{2}\n";
+
 // A few hosts get most of the traffic.
 Prefix Host(uint32_t network, uint32_t hosts, Dice& dice) {
   const uint32_t rank = dice.Below(1 + dice.Below(1 + dice.Below(hosts)));
@@ -128,7 +131,15 @@ Config MakeConfig(bool tight, Dice& dice) {
 
 query::Query RandomQuery(const std::string& name, Dice& dice) {
   const char* body = dice.Pick(kQueryBodies);
-  return query::CompileBody(fmt::format(fmt::runtime(body), dice.Between(2, 30)), name);
+  const int64_t threshold = dice.Between(2, 30);
+  const std::string text = fmt::format(fmt::runtime(body), threshold);
+  if (threshold % 3 != 0 || text.find(" by ip.dst") == std::string::npos)
+    return query::CompileBody(text, name);
+  // The same with each network's own threshold. Two queries may have one table, and one may return.
+  std::string own = fmt::format(fmt::runtime(body), "most");
+  own.insert(own.rfind("| filter"), "| lookup t on ip.dst ");
+  return query::CompileWithTable(
+      own, fmt::format(kLimits, threshold, 2 * threshold, 20 * threshold), name);
 }
 
 Workload MakeWorkload(Dice dice) {

@@ -21,11 +21,15 @@ std::optional<Chain> Extend(Chain chain, const query::Step& step) {
     CollectConjuncts(condition, chain.conjuncts);
   } else if (step.kind == StepKind::kMap) {
     chain.Map(step.items);
-    for (const auto& [name, expr] : chain.columns) {
-      if (CountNodes(expr) > kMaxInlinedNodes) return std::nullopt;
-    }
+  } else if (step.kind == StepKind::kLookup) {
+    for (const auto& [name, expr] : step.items)
+      chain.columns[name] = Substitute(expr, chain.columns);
+    chain.looked_up = true;
   } else {
     return std::nullopt;
+  }
+  for (const auto& [name, expr] : chain.columns) {
+    if (CountNodes(expr) > kMaxInlinedNodes) return std::nullopt;
   }
   return chain;
 }
@@ -54,7 +58,10 @@ std::vector<query::Aggregate> Chain::Use(std::vector<query::Aggregate> aggregate
   return aggregates;
 }
 
-void Chain::Map(const std::vector<query::Item>& items) { columns = BindingsOf(Use(items)); }
+void Chain::Map(const std::vector<query::Item>& items) {
+  columns = BindingsOf(Use(items));
+  looked_up = false;
+}
 
 std::optional<Chain> NextChain(const query::Step& step,
                                const std::vector<std::optional<Chain>>& earlier) {

@@ -1,4 +1,4 @@
-// Filters and maps straight from `packets`, in terms of fields.
+// Filters, maps and lookups straight from `packets`, in terms of fields.
 #pragma once
 
 #include <optional>
@@ -13,8 +13,9 @@ inline constexpr size_t kMaxInlinedNodes = 128;
 
 struct Chain {
   std::vector<query::Expr> conjuncts;
-  Bindings columns;  // Empty before the first map, while the columns are the fields.
+  Bindings columns;  // Those that are not fields: empty before the first map or lookup.
   int lag = 0;
+  bool looked_up = false;  // Since the last map, so its columns may be absent.
 
   // These add what a step demands of a packet, and return their argument in terms of fields.
   std::vector<query::Item> Use(std::vector<query::Item> items);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "query/table.h"
+
 namespace needlepoint::split {
 namespace {
 
@@ -76,6 +78,31 @@ std::optional<Operand> AsTruncated(const Expr& expr) {
   return operand;
 }
 
+// A table cannot tell apart the addresses within its longest prefixes, so those may share a
+// counter. An operand that is counted anyway will do, if it is as fine.
+Expr WithKeyCut(Expr lookup, const std::set<Operand>& operands) {
+  const uint32_t column = lookup.table->sort_order().back();
+  Expr& key = lookup.args[column];
+  if (lookup.table->columns()[column].type != Type::kPrefix) return lookup;
+  const auto cut = [](const Expr& address, int64_t v4_bits, int64_t v6_bits) {
+    return Expr{Op::kPrefix, Type::kPrefix, "", {v4_bits, v6_bits}, {address}};
+  };
+  const std::optional<Operand> whole = AsOperand(key);
+  if (!whole) return lookup;
+  const Expr field = ColumnExpr(std::string(Info(whole->field).name), Type::kAddress);
+  const auto [v4_bits, v6_bits] = lookup.table->longest_prefixes();
+  key = cut(key, v4_bits, v6_bits);
+  for (const Operand& other : operands) {
+    const Expr counted = cut(field, other.v4_bits, other.v6_bits);
+    if (other.field != whole->field || AsOperand(cut(counted, v4_bits, v6_bits)) != AsOperand(key))
+      continue;
+    key = counted;
+    key.type = TypeOf(other);
+    break;
+  }
+  return lookup;
+}
+
 }  // namespace
 
 Expr ColumnExpr(std::string name, Type type) {
@@ -97,7 +124,7 @@ Expr AnyOf(std::span<const Expr> conditions) {
   return Apply(Op::kOr, AnyOf(conditions.first(half)), AnyOf(conditions.subspan(half)));
 }
 
-bool IsCondition(const Expr& expr) { return expr.op >= Op::kOr && expr.op <= Op::kContains; }
+bool IsCondition(const Expr& expr) { return query::IsCondition(expr.op); }
 
 void CollectColumns(const Expr& expr, Names& names) {
   if (expr.op == Op::kColumn) names.insert(expr.column);
@@ -119,6 +146,7 @@ bool ReadsOnly(const Expr& expr, const std::vector<std::string>& columns) {
 
 bool MayGiveNothing(const Expr& expr) {
   if (IsCondition(expr)) return false;
+  if (expr.op == Op::kLookup) return true;
   const bool divides = expr.op == Op::kDivide || expr.op == Op::kModulo;
   return (divides && NumberIn(expr.args[1]).value_or(0) == 0) ||
          std::ranges::any_of(expr.args, MayGiveNothing);
@@ -135,7 +163,7 @@ Expr Substitute(const Expr& expr, const Bindings& bindings) {
     const auto bound = bindings.find(expr.column);
     return bound == bindings.end() ? expr : bound->second;
   }
-  Expr result{.op = expr.op, .type = expr.type, .literals = expr.literals};
+  Expr result{.op = expr.op, .type = expr.type, .literals = expr.literals, .table = expr.table};
   for (const Expr& arg : expr.args) result.args.push_back(Substitute(arg, bindings));
   return result;
 }
@@ -165,7 +193,8 @@ std::optional<Expr> OverOperands(const Expr& expr, std::set<Operand>& operands) 
     return ColumnExpr(NameOf(*operand), expr.type);
   }
   if (expr.op == Op::kColumn) return std::nullopt;
-  Expr result = WithoutLowBits(expr).value_or(expr);
+  Expr result =
+      expr.table.empty() ? WithoutLowBits(expr).value_or(expr) : WithKeyCut(expr, operands);
   for (Expr& arg : result.args) {
     std::optional<Expr> over = OverOperands(arg, operands);
     if (!over) return std::nullopt;

@@ -20,7 +20,8 @@ bool Reads(const Expr& expr, const Names& columns) {
 
 void NoteComparisons(const Expr& expr, const Names& derived, MeasureUse& use) {
   for (const Expr& arg : expr.args) NoteComparisons(arg, derived, use);
-  const bool equality = expr.op == Op::kEqual || expr.op == Op::kNotEqual || expr.op == Op::kIn;
+  const bool equality = expr.op == Op::kEqual || expr.op == Op::kNotEqual || expr.op == Op::kIn ||
+                        !expr.table.empty();
   if (equality && Reads(expr, derived)) use.exact = true;
   if (expr.op < Op::kLess || expr.op > Op::kGreaterEqual) return;
   for (const size_t side : {0, 1}) {

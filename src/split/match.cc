@@ -4,6 +4,8 @@
 
 #include "base/wire.h"
 #include "program/match.h"
+#include "query/limits.h"
+#include "query/table.h"
 #include "split/expressions.h"
 
 namespace needlepoint::split {
@@ -260,7 +262,21 @@ Cover Compare(const Operand& operand, Op op, const std::vector<Value>& literals,
   return Passing(std::move(test), negated);
 }
 
+// A switch tests a table that could as well be a set.
+Cover MatchOfTable(const Expr& expr, bool negated, const Topology& topology) {
+  const std::optional<Operand> operand = AsOperand(expr.args[0]);
+  if (operand && expr.args.size() == 1 && expr.table->size() <= query::kMaxSetMembers) {
+    return Compare(*operand, Op::kIn, expr.table->columns()[0].values, negated, topology);
+  }
+  Cover cover{.exact = false};
+  for (const Expr& key : expr.args) {
+    if (!negated) cover = Both(cover, Presence(key));
+  }
+  return cover;
+}
+
 Cover Comparison(const Expr& expr, bool negated, const Topology& topology) {
+  if (expr.op == Op::kInTable) return MatchOfTable(expr, negated, topology);
   const Expr& left = expr.args.front();
   const Expr& right = expr.args.back();
   if (expr.op == Op::kEqual && left == right && !negated) return Presence(left);

@@ -51,26 +51,34 @@ std::optional<Expr> FromMeasures(const query::Aggregate& aggregate, std::set<Mea
   return ReadMeasure({aggregate.fold, *operand, bits}, measures);
 }
 
+std::set<Operand> PlainOperands(const std::vector<query::Item>& items) {
+  std::set<Operand> operands;
+  for (const query::Item& item : items) {
+    if (const std::optional<Operand> operand = AsOperand(item.expr)) operands.insert(*operand);
+  }
+  return operands;
+}
+
 }  // namespace
 
 std::optional<Pushdown> PushReduce(const std::vector<query::Item>& keys,
                                    const std::vector<query::Aggregate>& aggregates,
                                    const std::vector<Expr>& tests) {
   Pushdown pushdown;
-  std::set<Operand> operands;
+  // Whatever follows from the plain keys alone, such as a lookup, merges none of their groups.
+  std::set<Operand> operands = PlainOperands(keys);
+  const size_t plain = operands.size();
   for (const query::Item& key : keys) {
     std::optional<Expr> over = OverOperands(key.expr, operands);
     if (!over) return std::nullopt;
-    pushdown.regroups |= over->op != Op::kColumn;
     pushdown.keys.push_back({key.name, *std::move(over)});
   }
   for (const Expr& test : tests) {
-    const size_t before = operands.size();
     std::optional<Expr> over = OverOperands(test, operands);
     if (!over) return std::nullopt;
-    pushdown.regroups |= operands.size() > before;
     pushdown.tests.push_back(*std::move(over));
   }
+  pushdown.regroups = operands.size() > plain;
   std::set<Measure> measures = {kCountMeasure};
   for (const query::Aggregate& aggregate : aggregates) {
     std::optional<Expr> value = FromMeasures(aggregate, measures);
@@ -85,15 +93,15 @@ std::optional<Pushdown> PushReduce(const std::vector<query::Item>& keys,
 
 std::optional<Pushdown> PushDistinctCount(const std::vector<query::Item>& columns,
                                           const std::vector<query::Item>& keys,
-                                          const std::vector<query::Aggregate>& aggregates) {
+                                          const std::vector<query::Aggregate>& aggregates,
+                                          const std::vector<Expr>& tests) {
   const auto counts = [](const query::Aggregate& one) { return one.fold == Fold::kCount; };
-  std::set<Operand> elements;
+  std::set<Operand> elements = PlainOperands(columns);
+  const size_t plain = elements.size();
   for (const query::Item& column : columns) {
-    const std::optional<Operand> operand = AsOperand(column.expr);
-    if (!operand) return std::nullopt;
-    elements.insert(*operand);
+    if (!OverOperands(column.expr, elements) || elements.size() > plain) return std::nullopt;
   }
-  std::optional<Pushdown> pushdown = PushReduce(keys, aggregates, {});
+  std::optional<Pushdown> pushdown = PushReduce(keys, aggregates, tests);
   if (!pushdown || pushdown->regroups || !std::ranges::all_of(aggregates, counts)) {
     return std::nullopt;
   }

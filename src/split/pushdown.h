@@ -31,7 +31,8 @@ std::optional<Pushdown> PushReduce(const std::vector<query::Item>& keys,
 // For `distinct columns | reduce aggregates by keys`.
 std::optional<Pushdown> PushDistinctCount(const std::vector<query::Item>& columns,
                                           const std::vector<query::Item>& keys,
-                                          const std::vector<query::Aggregate>& aggregates);
+                                          const std::vector<query::Aggregate>& aggregates,
+                                          const std::vector<query::Expr>& tests);
 
 std::vector<query::Column> LeafColumns(const program::Table& shape, bool bag);
 

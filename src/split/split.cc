@@ -99,6 +99,9 @@ class Splitter {
       }
     }
     if (!DefinesColumns(step)) {
+      std::erase_if(step.items,
+                    [&](const Item& item) { return !needed_[index].contains(item.name); });
+      for (const Item& looked_up : step.items) available.insert(looked_up.name);
       std::erase_if(step.columns, [&](const Column& one) { return !available.contains(one.name); });
     }
     return Add(std::move(step));
@@ -120,10 +123,9 @@ class Splitter {
     const std::vector<Item> keys = chain->Use(step.items);
     const std::vector<query::Aggregate> aggregates = chain->Use(step.aggregates);
     Filter filter = MakeFilter(chain->conjuncts, topology_);
-    if (counts_distinct && !filter.residual.empty()) return std::nullopt;
-    std::optional<Pushdown> pushdown = counts_distinct
-                                           ? PushDistinctCount(columns, keys, aggregates)
-                                           : PushReduce(keys, aggregates, filter.residual);
+    std::optional<Pushdown> pushdown =
+        counts_distinct ? PushDistinctCount(columns, keys, aggregates, filter.residual)
+                        : PushReduce(keys, aggregates, filter.residual);
     // A condition has a value also for a packet that lacks its fields, which a table would skip.
     const auto is_there = [&](const program::Operand& key) {
       return Guarantees(filter.match, key.field);
@@ -160,7 +162,7 @@ class Splitter {
                        const Names& needed) {
     Filter filter = depth_ == Depth::kNothing ? Filter{{program::Rule{}}, chain.conjuncts}
                                               : MakeFilter(chain.conjuncts, topology_);
-    Step map{.kind = StepKind::kMap};
+    Step map{.kind = chain.looked_up ? StepKind::kLookup : StepKind::kMap};
     Names fields;
     for (const Column& column : columns) {
       if (!needed.contains(column.name)) continue;
@@ -255,9 +257,7 @@ Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
   return either && HasLeader(*either) ? *either : plain;
 }
 
-}  // namespace
-
-Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) {
+Split SplitSteps(Depth depth, const query::Query& query, const Topology& topology) {
   if (depth == Depth::kAggregates) {
     Split split = SplitAtAggregates(query, topology);
     LeaveOriginsToReaders(split);
@@ -271,6 +271,14 @@ Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) 
     carried.insert(source.shape.carried.begin(), source.shape.carried.end());
   }
   return Splitter(depth, query.steps, topology, std::move(carried)).Run();
+}
+
+}  // namespace
+
+Split SplitAt(Depth depth, const query::Query& query, const Topology& topology) {
+  Split split = SplitSteps(depth, query, topology);
+  split.query.tables = query.tables;
+  return split;
 }
 
 std::vector<std::string> ColumnsRead(const Step& step) {

@@ -17,6 +17,7 @@ struct Split {
   std::vector<Source> sources;  // One for each leaf.
 };
 
+// The query has no rates: see query::ForWindow.
 Split SplitAt(Depth depth, const query::Query& query, const Topology& topology);
 
 // The columns that a step's own expressions and join or top columns name.

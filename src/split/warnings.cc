@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "program/match.h"
 #include "query/format.h"
+#include "query/rates.h"
 #include "split/expressions.h"
 #include "split/split.h"
 
@@ -73,7 +74,8 @@ bool NeverGivesARow(const Query& query, const std::vector<Expr>& parts) {
 bool LooksForMissingKeys(const Query& query) {
   std::vector<Step> steps;
   const Step* at = &query.steps.back();
-  for (; at->kind == StepKind::kFilter || at->kind == StepKind::kMap;
+  for (;
+       at->kind == StepKind::kFilter || at->kind == StepKind::kMap || at->kind == StepKind::kLookup;
        at = &query.steps[at->inputs[0]]) {
     steps.insert(steps.begin(), *at);
   }
@@ -159,7 +161,8 @@ bool ComparesNameWithFinalDot(const Expr& test) {
 
 }  // namespace
 
-std::vector<std::string> WarningsFor(const Query& query) {
+std::vector<std::string> WarningsFor(const Query& written) {
+  const Query query = query::ForWindow(written, Config{}.window_length);
   std::vector<std::string> warnings;
   const std::vector<Expr> parts = PartsOf(query);
   if (NeverGivesARow(query, parts)) {
@@ -177,6 +180,7 @@ std::vector<std::string> WarningsFor(const Query& query) {
     warnings.push_back(*std::move(warning));
   }
   for (const Expr& part : parts) {
+    if (!part.table.empty()) continue;  // Its literals are names.
     if (Compares(part, IsNameAsSent, absl::ascii_isalpha)) {
       warnings.push_back(fmt::format(
           "`{}` depends on case, and resolvers vary the case of names. Use `lower(dns.qry.name)`.",

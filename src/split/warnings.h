@@ -9,6 +9,6 @@
 namespace needlepoint::split {
 
 // Each is a sentence or two, with a fix.
-std::vector<std::string> WarningsFor(const query::Query& query);
+std::vector<std::string> WarningsFor(const query::Query& written);
 
 }  // namespace needlepoint::split

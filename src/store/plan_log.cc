@@ -9,6 +9,8 @@
 
 namespace needlepoint::store {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TablePlace, prefix, chunks)
+
 void to_json(nlohmann::json& json, const PlanHead& head) {
   json = {{"from", head.from},
           {"sequence", head.sequence},
@@ -19,6 +21,7 @@ void to_json(nlohmann::json& json, const PlanHead& head) {
           {"runs_bytes", head.runs_bytes},
           {"queries_bytes", head.queries_bytes},
           {"catalog_bytes", head.catalog_bytes}};
+  if (!head.tables.empty()) json["tables"] = head.tables;
 }
 
 void from_json(const nlohmann::json& json, PlanHead& head) {
@@ -30,7 +33,8 @@ void from_json(const nlohmann::json& json, PlanHead& head) {
           .program_bytes = json.at("program_bytes"),
           .runs_bytes = json.value("runs_bytes", size_t{0}),
           .queries_bytes = json.at("queries_bytes"),
-          .catalog_bytes = json.at("catalog_bytes")};
+          .catalog_bytes = json.at("catalog_bytes"),
+          .tables = json.value("tables", TablePlaces{})};
 }
 
 namespace {
@@ -71,9 +75,9 @@ absl::StatusOr<Catalog> DecodeCatalog(const PlanHead& head, const std::vector<En
 
 absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
                                       const std::vector<std::vector<Entry>>& chunks,
-                                      const PlanBytes* base) {
+                                      const PlanBytes* base, Tables tables) {
   if (head.layout != PlanLayout()) return OfAnotherRelease(head);
-  PlanBytes bytes;
+  PlanBytes bytes{.tables = std::move(tables)};
   if (parts >= PlanParts::kWhole) {
     NP_ASSIGN_OR_RETURN(bytes.runs,
                         JoinPart(chunks[1], head.runs_bytes, base ? &base->runs : nullptr));
@@ -83,17 +87,23 @@ absl::StatusOr<StoredPlan> DecodePlan(const PlanHead& head, PlanParts parts,
   return DecodeShared(head.from, std::move(bytes));
 }
 
-// `read` gets the parts in order, as patches if there is a `base`.
-void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
+// Reads patches if there is a `base`.
+void ReadPlan(std::shared_ptr<const PlanBytes> base, const Tables& tables, Store& store,
               runtime::Environment& environment, const PlanHead& head, PlanParts parts,
               std::function<void(absl::StatusOr<StoredPlan>)> done) {
-  store.Run(std::move(read), [&environment, base = std::move(base), head, parts,
+  Txn read{.then = {Get(
+               PrefixRange(base ? PatchPrefix(head, base->program) : head.body + kProgramPart))}};
+  if (parts >= PlanParts::kWhole) {
+    read.then.push_back(
+        Get(PrefixRange(base ? PatchPrefix(head, base->runs) : head.body + kRunsPart)));
+  }
+  store.Run(std::move(read), [&environment, base = std::move(base), tables, head, parts,
                               done = std::move(done)](absl::StatusOr<TxnResult> result) {
     if (!result.ok()) return done(result.status());
     auto stored = std::make_shared<absl::StatusOr<StoredPlan>>();
     environment.Offload(
-        [stored, base, head, parts, chunks = std::move(result->entries)] {
-          *stored = DecodePlan(head, parts, chunks, base.get());
+        [stored, base, tables, head, parts, chunks = std::move(result->entries)] {
+          *stored = DecodePlan(head, parts, chunks, base.get(), tables);
         },
         [stored, done] { done(std::move(*stored)); });
   });
@@ -102,12 +112,13 @@ void ReadPlan(Txn read, std::shared_ptr<const PlanBytes> base, Store& store,
 PlanBytes EncodePlan(plan::Plan plan) {
   std::string program =
       wire::Encode(std::exchange(plan.program, {}), std::exchange(plan.members, {}));
-  return {std::move(program), wire::Encode(plan)};
+  return {std::move(program), wire::Encode(plan), TablesOf(plan)};
 }
 
 Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64_t sequence,
-                          uint64_t id, const plan::Plan* base = nullptr) {
-  const auto [program, runs] = EncodePlan(plan);
+                          uint64_t id, const TablePlaces& tables_before,
+                          const plan::Plan* base = nullptr) {
+  const auto [program, runs, tables] = EncodePlan(plan);
   const std::string catalog_text = FormatCatalog(own.catalog);
 
   Publication publication;
@@ -129,6 +140,7 @@ Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64
     AddPart(PatchPrefix(head, old.program), MakePatch(old.program, program), publication.body);
     AddPart(PatchPrefix(head, old.runs), MakePatch(old.runs, runs), publication.body);
   }
+  head.tables = PlaceTables(tables, own.catalog, tables_before, sequence, publication.body);
   publication.commit.then = {Put(PlanHeadKey(plan.from), FormatRecord(head))};
   return publication;
 }
@@ -169,27 +181,25 @@ absl::StatusOr<PlanHead> ParsePlanHead(const Entry& entry) {
 
 void LoadPlan(Store& store, runtime::Environment& environment, const PlanHead& head,
               PlanParts parts, std::function<void(absl::StatusOr<StoredPlan>)> done) {
-  Txn read{.then = {Get(PrefixRange(head.body + kProgramPart))}};
-  if (parts >= PlanParts::kWhole) read.then.push_back(Get(PrefixRange(head.body + kRunsPart)));
-  ReadPlan(std::move(read), nullptr, store, environment, head, parts, std::move(done));
+  LoadPlanAfter(nullptr, store, environment, head, parts, std::move(done));
 }
 
 void LoadPlanAfter(const std::shared_ptr<const PlanBytes>& earlier, Store& store,
                    runtime::Environment& environment, const PlanHead& head, PlanParts parts,
                    std::function<void(absl::StatusOr<StoredPlan>)> done) {
-  if (earlier == nullptr) return LoadPlan(store, environment, head, parts, std::move(done));
-  Txn read{.then = {Get(PrefixRange(PatchPrefix(head, earlier->program)))}};
-  if (parts == PlanParts::kWhole) {
-    read.then.push_back(Get(PrefixRange(PatchPrefix(head, earlier->runs))));
-  }
-  ReadPlan(std::move(read), earlier, store, environment, head, parts,
-           [&store, &environment, head, parts,
-            done = std::move(done)](absl::StatusOr<StoredPlan> stored) {
-             if (!absl::IsNotFound(stored.status()) && !absl::IsDataLoss(stored.status())) {
-               return done(std::move(stored));
-             }
-             LoadPlan(store, environment, head, parts, done);
-           });
+  const auto read = [=, &store, &environment,
+                     done = std::move(done)](absl::StatusOr<Tables> tables) {
+    if (!tables.ok()) return done(tables.status());
+    ReadPlan(earlier, *tables, store, environment, head, parts,
+             [=, &store, &environment](absl::StatusOr<StoredPlan> stored) {
+               const bool lacks =
+                   absl::IsNotFound(stored.status()) || absl::IsDataLoss(stored.status());
+               if (!earlier || !lacks) return done(std::move(stored));
+               ReadPlan(nullptr, *tables, store, environment, head, parts, done);
+             });
+  };
+  if (parts < PlanParts::kWhole || head.layout != PlanLayout()) return read(Tables{});
+  LoadTables(store, environment, head.tables, earlier ? earlier->tables : Tables{}, read);
 }
 
 void LoadPlannerParts(Store& store, const PlanHead& head,
@@ -243,7 +253,8 @@ Condition StillLatest(const PlanHead* base) {
 Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const PlanHead* base,
                         uint64_t id, const plan::Plan* base_plan) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
-  Publication publication = PrepareWrites(plan, own, base ? base->sequence + 1 : 1, id, base_plan);
+  Publication publication = PrepareWrites(plan, own, base ? base->sequence + 1 : 1, id,
+                                          base ? base->tables : TablePlaces{}, base_plan);
   publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
@@ -254,7 +265,7 @@ Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const P
 Publication PrepareRewrite(const plan::Plan& plan, const PlannerParts& own, const PlanHead& old,
                            uint64_t id) {
   NP_CHECK(plan.from == old.from);
-  Publication publication = PrepareWrites(plan, own, old.sequence, id);
+  Publication publication = PrepareWrites(plan, own, old.sequence, id, old.tables);
   publication.commit.then.push_back(Delete(PrefixRange(old.body)));
   return publication;
 }

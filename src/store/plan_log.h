@@ -22,6 +22,7 @@
 #include "runtime/environment.h"
 #include "store/catalog.h"
 #include "store/store.h"
+#include "store/table_log.h"
 
 namespace needlepoint::store {
 
@@ -44,6 +45,7 @@ struct PlanHead {
   size_t queries_bytes = 0;
   size_t catalog_bytes = 0;
   Revision published = 0;
+  TablePlaces tables;
 };
 
 // Each includes those before it.
@@ -55,7 +57,8 @@ enum class PlanParts : uint8_t {
 // The binary parts, before compression.
 struct PlanBytes {
   std::string program;
-  std::string runs;  // Empty if only the program was loaded.
+  std::string runs;  // Empty if only the program was loaded, like the next.
+  Tables tables;     // That `runs` names.
   bool operator==(const PlanBytes&) const = default;
 };
 

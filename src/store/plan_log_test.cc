@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/wire.h"
+#include "query/parse_table.h"
 #include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
@@ -64,6 +65,43 @@ TEST_F(PlanLogTest, KeepsAPlanLargerThanATransaction) {
   EXPECT_EQ(shared.program.secret, 7);
   EXPECT_TRUE(own.state == text);
   EXPECT_TRUE(FormatCatalog(own.catalog) == FormatCatalog(own_.catalog));
+}
+
+TEST_F(PlanLogTest, ATableIsWrittenOnceAndKeptWhileAnyPlanHasIt) {
+  const auto with_table = [](Window from, const std::string& csv) {
+    plan::Plan plan = PlanOf(from);
+    plan.queries[0].split.tables = {query::ParseTable("t.csv", csv, {"n"}).value().table};
+    return plan;
+  };
+  const auto rows_in = [&](const PlanHead& head) -> int64_t {
+    const absl::StatusOr<StoredPlan> loaded = Load(head, PlanParts::kWhole);
+    return loaded.ok() ? int64_t{loaded->plan->queries[0].split.tables[0]->size()} : -1;
+  };
+  const auto keep_from = [&](const PlanHead& head) {
+    ASSERT_TRUE(database_.Apply({.then = DeleteTablesBefore(head.sequence, head.tables)}).ok());
+  };
+  std::string large = "n,noise\n";
+  for (int i = 0; i < 4'000; ++i) {
+    large += fmt::format("{},", i);
+    for (int word = 0; word < 50; ++word) large += fmt::format("{:x}", environment_.Random());
+    large += '\n';
+  }
+  const PlanHead first = Put(with_table(10, large), {}).value();
+  const PlanHead second = Put(with_table(20, large), first).value();
+  const PlanHead other = Put(with_table(30, "n\n1\n"), second).value();
+  const PlanHead back = Put(with_table(40, large), other).value();
+  EXPECT_GT(first.tables.begin()->second.chunks, 1);
+  EXPECT_EQ(second.tables.begin()->second.prefix, first.tables.begin()->second.prefix);
+
+  keep_from(second);
+  EXPECT_EQ(rows_in(second), 4'000);
+  keep_from(other);
+  EXPECT_EQ(rows_in(second), -1);
+  EXPECT_EQ(rows_in(other), 1);
+  keep_from(back);
+  EXPECT_EQ(rows_in(other), -1);
+  EXPECT_EQ(rows_in(back), 4'000);
+  EXPECT_TRUE(Load(other, PlanParts::kProgram).ok());
 }
 
 TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {

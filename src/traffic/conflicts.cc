@@ -34,6 +34,10 @@ std::string InNetwork(const Settings& settings) {
   if (!settings.listed_limits.empty() && network.customers == 0) {
     return "a [[limit]] needs `customers`";
   }
+  for (const ListedLimit& limit : settings.listed_limits) {
+    if (!LookupQueryOf(limit.kind).empty()) continue;
+    return "a [[limit]] is for new_tcp_connections, udp_amplification or many_source_ddos";
+  }
   return "";
 }
 

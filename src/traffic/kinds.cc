@@ -75,4 +75,29 @@ constexpr std::array<KindInfo, kKinds> kInfo = {{
 
 const KindInfo& Describe(Kind kind) { return kInfo[static_cast<size_t>(kind)]; }
 
+std::string_view LookupQueryOf(Kind kind) {
+  switch (kind) {
+    case Kind::kNewTcpConnections:
+      return R"(
+  packets | filter tcp.flags & 0x12 == 0x02 | reduce syns = count() by net.dst
+    | lookup customers on net.dst | filter syns > {0} | map net.dst, customer, syns
+)";
+    case Kind::kUdpAmplification:
+      return R"(
+  packets | filter udp.srcport in {{17, 19, 69, 111, 123, 137, 161, 389, 1900, 3283, 3702, 5353, 11211}}
+        and net.len >= 200
+    | reduce bytes = sum(net.len), pkts = count() by net.dst, udp.srcport
+    | lookup customers on net.dst | filter bytes > {0}
+    | map net.dst, udp.srcport, customer, bytes, pkts
+)";
+    case Kind::kManySourceDdos:
+      return R"(
+  packets | distinct net.dst, net.src | reduce sources = count() by net.dst
+    | lookup customers on net.dst | filter sources > {0} | map net.dst, customer
+)";
+    default:
+      return "";
+  }
+}
+
 }  // namespace needlepoint::traffic

@@ -53,4 +53,8 @@ struct KindInfo {
 
 const KindInfo& Describe(Kind kind);
 
+// The stock query with each customer's own threshold, whose column replaces `{0}`. Empty if the
+// kind has no such form.
+std::string_view LookupQueryOf(Kind kind);
+
 }  // namespace needlepoint::traffic

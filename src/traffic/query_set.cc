@@ -146,6 +146,19 @@ std::string QuerySet::CustomersTable() const {
   return fmt::format("{}\n{}", header, fmt::join(rows, ""));
 }
 
+std::string QuerySet::LookupQueries() const {
+  const std::vector<ListedLimit>& limits = network_.settings.listed_limits;
+  if (limits.empty()) return "";
+  std::string text = "table customers from \"customers.csv\" by prefix;\n";
+  for (const ListedLimit& limit : limits) {
+    text +=
+        fmt::format("\nquery {} [kind = \"{}\", role = \"alert\"] {{{}}}\n", limit.name,
+                    Describe(limit.kind).name,
+                    fmt::format(fmt::runtime(LookupQueryOf(limit.kind)), limit.name + "_limit"));
+  }
+  return text;
+}
+
 std::vector<DrawnQuery> QuerySet::Initial() const {
   std::vector<DrawnQuery> queries;
   for (uint32_t i = 0; i < network_.settings.listed_queries.size(); ++i) {

@@ -41,6 +41,7 @@ class QuerySet {
   // The query that looks up a limit, as it is for one customer.
   DrawnQuery Limit(uint32_t index, const Scope& scope) const;
   std::string CustomersTable() const;
+  std::string LookupQueries() const;  // One for each limit.
 
   // With the constants that they use.
   std::string Source(const std::vector<DrawnQuery>& queries) const;

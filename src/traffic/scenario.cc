@@ -1,6 +1,7 @@
 #include "traffic/scenario.h"
 
 #include <limits>
+#include <mutex>
 #include <utility>
 
 #include "base/time_format.h"
@@ -46,12 +47,19 @@ class GeneratedScenario final : public Scenario {
 
   query::SourceFile Queries() const override {
     const QuerySettings& more = settings().queries;
-    return {path_ + " (queries)", world_->query_set.Source(world_->query_set.Initial()) +
-                                      more.text + (more.file_text.empty() ? "" : "\n") +
-                                      more.file_text};
+    const QuerySet& set = world_->query_set;
+    const std::string text = set.Source(set.Initial()) + set.LookupQueries() + more.text +
+                             (more.file_text.empty() ? "" : "\n") + more.file_text;
+    query::SourceFile file{path_ + " (queries)", text};
+    return settings().listed_limits.empty()
+               ? file
+               : query::WithTable(file, "customers.csv", CustomersTable());
   }
 
-  std::string CustomersTable() const override { return world_->query_set.CustomersTable(); }
+  std::string CustomersTable() const override {
+    std::call_once(table_drawn_, [this] { table_ = world_->query_set.CustomersTable(); });
+    return table_;
+  }
 
   std::vector<QueryChange> ChangesAt(Window window) const override {
     if (!Holds(window)) return {};
@@ -106,6 +114,8 @@ class GeneratedScenario final : public Scenario {
 
   std::shared_ptr<const World> world_;
   std::string path_;
+  mutable std::once_flag table_drawn_;  // That is slow.
+  mutable std::string table_;
 };
 
 absl::StatusOr<std::shared_ptr<const Scenario>> Generate(absl::StatusOr<Settings> parsed,

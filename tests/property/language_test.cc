@@ -29,14 +29,18 @@ TEST(RandomQueries, UseEveryStepAndOperator) {
     for (const query::Step& step : query.steps) {
       kinds.insert(step.kind);
       CollectOperators(step.condition, operators);
+      for (const query::Item& item : step.items) {
+        if (step.kind == query::StepKind::kLookup) operators.insert(item.expr.op);
+      }
     }
   }
-  EXPECT_EQ(kinds.size(), static_cast<size_t>(query::StepKind::kRows));  // All but kLeaf.
-  EXPECT_EQ(operators.size(), static_cast<size_t>(query::Op::kLower) + 1);
+  EXPECT_EQ(kinds.size(), static_cast<size_t>(query::StepKind::kLookup));  // All but kLeaf.
+  EXPECT_EQ(operators.size(), static_cast<size_t>(query::Op::kRate));      // All but kLeast.
 }
 
 TEST(RandomQueries, FormattedStepsCompileToThemselves) {
   for (const query::Query& query : ManyQueries()) {
+    if (!query.tables.empty()) continue;  // A lookup is shown by what it computes.
     std::string lets;
     for (size_t i = 0; i < query.steps.size(); ++i) {
       const query::Step& step = query.steps[i];

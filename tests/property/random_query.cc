@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "property/random_tables.h"
 #include "property/random_traffic.h"
 #include "query/compile.h"
 
@@ -23,6 +24,7 @@ class Writer {
   Writer(uint64_t shape, uint64_t tuning)
       : dice_(shape),
         unusual_(Mix(shape) % 10 == 0),
+        looks_up_(Mix(shape) % 7 == 5),
         tuning_(tuning),
         ip_(dice_.Pick({"ip", "ip", "ip", "ipv6", "net"})) {}
 
@@ -30,12 +32,13 @@ class Writer {
     if (dice_.Percent(12)) return fmt::format("query {} = {};", name, Stock());
     const std::string scope = dice_.Percent(50) ? fmt::format(" | filter {}", ScopeTest()) : "";
     inbound_ = Let("packets" + scope);
-    std::string output = unusual_            ? Unusual()
+    std::string output = looks_up_           ? LookedUp()
+                         : unusual_          ? Unusual()
                          : dice_.Percent(12) ? Unreduced()
                          : dice_.Percent(12) ? TwoLevels(Keys())
                                              : Reduced(Keys());
     for (int64_t steps = dice_.Magnitude(3); steps > 0; --steps) output += Later(output);
-    return fmt::format("query {} {{\n{}  {}\n}}", name, lets_, output);
+    return fmt::format("{}query {} {{\n{}  {}\n}}", tables_, name, lets_, output);
   }
 
  private:
@@ -58,7 +61,8 @@ class Writer {
   std::string Fresh(std::string_view stem) { return fmt::format("{}{}", stem, names_++); }
 
   std::vector<Column> ColumnsOf(const std::string& pipeline) const {
-    const auto queries = query::Compile({{"partial", "query q {" + lets_ + pipeline + "}"}});
+    const auto queries =
+        query::Compile({{"partial", tables_ + "query q {" + lets_ + pipeline + "}"}});
     if (!queries.ok()) fmt::print(stderr, "{}\n", queries.status().ToString());
     NP_CHECK(queries.ok());
     return queries->front().steps.back().columns;
@@ -204,8 +208,9 @@ class Writer {
   }
 
   // Packets reduced by `keys`.
-  std::string Counted(const Names& keys) {
-    const std::string source = Filtered();
+  std::string Counted(const Names& keys) { return Counted(keys, Filtered()); }
+
+  std::string Counted(const Names& keys, const std::string& source) {
     if (dice_.Percent(30)) {
       const Names pair = With(With(keys, 1), dice_.Pick({0, 1, 2}));
       return fmt::format("{} | distinct {} | reduce {} = count(){}", source, Listed(pair),
@@ -277,6 +282,59 @@ class Writer {
     const Names keys = With({}, dice_.Between(1, 3));
     if (dice_.Percent(30)) return pipeline + " | reduce " + PacketAggregate() + By(keys);
     return fmt::format("{} | {} {}", pipeline, dice_.Pick({"map", "distinct"}), Listed(keys));
+  }
+
+  std::string TableBy(TableKey key) {
+    const RandomTable& table = PickTable(key, tuning_);
+    tables_ += table.declaration;
+    return table.name;
+  }
+
+  std::string Lookup(TableKey key, const Names& on) {
+    const char* kind = dice_.Percent(70) ? "lookup" : "left lookup";
+    return fmt::format(" | {} {} on {}", kind, TableBy(key), Listed(Bare(on)));
+  }
+
+  std::string OverLimit(const std::string& value) {
+    const char* form =
+        dice_.Pick({"{0} > {1}_limit", "{0} > {1}_limit", "{0} > {1}_limit", "{0} > {1}_limit pps",
+                    "2 * {0} >= {1}_limit and {0} > 9 bps", "{0} < {1}_limit"});
+    return " | filter " + fmt::format(fmt::runtime(form), value, value.front());
+  }
+
+  // A table is used after a `reduce`, before one, or as a set.
+  std::string LookedUp() {
+    const TableKey key =
+        dice_.Percent(75) ? TableKey::kPrefix : static_cast<TableKey>(dice_.Between(1, 3));
+    Names on = {dice_.Percent(80) ? Dst() : Src()};
+    if (key == TableKey::kSwitchAndPort) on = {"switch", "in_port"};
+    if (key == TableKey::kPrefixAndProtocol) on.emplace_back("net.proto");
+    if (key == TableKey::kNumber) on = {dice_.Pick({"tcp.dstport", "net.proto"})};
+    const int64_t use = dice_.Below(10);
+    if (use < 2) {
+      const char* negation = dice_.Pick({"", "not "});
+      const std::string address = dice_.Percent(70) ? Dst() : Src();
+      inbound_ = Let(fmt::format("{} | filter {}{} in {}", inbound_, negation, address,
+                                 TableBy(TableKey::kPrefix)));
+      return Reduced(Keys());
+    }
+    if (use < 5) {
+      inbound_ = Let(inbound_ + Lookup(key, on));
+      if (dice_.Percent(20)) return Unreduced();
+      if (dice_.Percent(30))
+        return inbound_ + " | reduce b = sum(n_limit), n = count()" + By(Keys());
+      Names keys = dice_.Percent(50) ? on : Keys();
+      keys.insert(keys.end(), {"owner", "n_limit", "b_limit"});
+      const std::string counted = Counted(keys, inbound_);
+      return dice_.Percent(70) ? counted + OverLimit(ColumnsOf(counted).back().name) : counted;
+    }
+    if (key == TableKey::kPrefix && dice_.Percent(15)) on = {"net = prefix(" + Dst() + ", 24, 48)"};
+    const Names keys = With(on, dice_.Pick({0, 0, 1}));
+    const std::string counted = dice_.Percent(75) ? Counted(keys) : Reduced(keys);
+    const std::string value = ColumnsOf(counted).back().name;
+    const std::string rows =
+        counted + Lookup(key, key == TableKey::kNumber && dice_.Percent(50) ? Names{value} : on);
+    return dice_.Percent(85) ? rows + OverLimit(value) : rows;
   }
 
   // Steps in an order that people seldom write.
@@ -417,9 +475,11 @@ class Writer {
 
   Dice dice_;
   bool unusual_;
+  bool looks_up_;
   Dice tuning_;
   std::string ip_;  // What address fields start with.
   std::string inbound_;
+  std::string tables_;  // Their declarations.
   std::string lets_;
   int names_ = 0;
 };

@@ -1,0 +1,23 @@
+// From the text of a CSV file to a table. Errors name the line.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "query/table.h"
+
+namespace needlepoint::query {
+
+struct ParsedTable {
+  TableRef table;
+  // By column, for those that hold some numbers and yet are text: the line that makes them so.
+  std::map<std::string, std::string> notes;
+};
+
+// `text` is UTF-8, and `keys` are different names of its columns.
+absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view text,
+                                       const std::vector<std::string>& keys);
+
+}  // namespace needlepoint::query

@@ -1,0 +1,25 @@
+// Packets and bits a second, which become counts of packets and bytes once the window is known.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/time.h"
+#include "query/query.h"
+
+namespace needlepoint::query {
+
+// One of it is `amount` packets or bytes in so many seconds.
+struct RateUnit {
+  std::string_view name;
+  int64_t amount = 1;
+  int64_t seconds = 1;
+};
+
+// Null if the word is none.
+const RateUnit* FindRateUnit(std::string_view word);
+
+// Without kRate: each is what its rate comes to in a window of that length, rounded toward zero.
+Query ForWindow(Query query, Nanos length);
+
+}  // namespace needlepoint::query

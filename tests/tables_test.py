@@ -1,0 +1,72 @@
+"""Tables travel with their queries, and last as long as those do."""
+
+import json
+import shutil
+
+from local_cluster import DEMO, ClusterTestCase, fetch, needlepoint
+
+QUERIES = """
+table customers from "customers.csv" by prefix;
+
+query usage { packets | lookup customers on net.dst | reduce bytes = sum(net.len) by customer }
+query busy {
+  packets | reduce pkts = count() by net.dst | lookup customers on net.dst | filter pkts > most pps
+}
+query other { packets | reduce n = count() }
+"""
+
+
+class TablesTest(ClusterTestCase):
+    def write_table(self, name, more=""):
+        rows = f"prefix,customer,most\n0.0.0.0/0,{name},100\n::/0,six,9000\n{more}"
+        self.write("customers.csv", rows)
+        return self.write("customers.npq", QUERIES)
+
+    def add(self, name):
+        answer = json.loads(self.succeed("query", "add", "--json", self.write_table(name)))
+        return {verdict["name"]: verdict for verdict in answer["verdicts"]}
+
+    def result(self, query, window):
+        return json.loads(self.succeed("watch", query, "--json", "--from", window, "--count=1"))
+
+    def customers_in(self, window):
+        result = self.result("usage", window)
+        return result["version"], sorted(row["customer"] for row in result["rows"])
+
+    def test_a_table_is_changed_and_outlives_its_file_and_the_nodes(self):
+        self.succeed("up", "--scenario", DEMO, "--queries", self.write_table("first"))
+        self.succeed("watch", "usage", "--count=1")
+        self.assertEqual({v["kind"] for v in self.add("first").values()}, {"unchanged"})
+        bad = needlepoint("query", "add", self.write_table("x", "::/0,y,1\n"), "--dir", self.dir)
+        self.assertEqual(bad.returncode, 2)
+        self.assertIn("customers.csv:4: line 3 has the same key", bad.stderr)
+
+        verdicts = self.add("second")
+        self.assertEqual([verdicts[q]["version"] for q in ("usage", "busy", "other")], [2, 2, 1])
+        changed = verdicts["usage"]["first_window"]
+        self.assertEqual(self.customers_in(changed - 1), (1, ["first", "six"]))
+        self.assertEqual(self.customers_in(changed), (2, ["second", "six"]))
+        self.assertIn("2 rows of prefix, customer", self.succeed("query", "explain", "busy"))
+        host = self.result("busy", changed)["rows"][0]["net.dst"]
+        why = self.succeed("query", "why", "busy", host, "--window", changed, "--json")
+        self.assertEqual(json.loads(why)["rows"][0]["customer"], "second")
+
+        (self.folder / "customers.csv").unlink()
+        self.succeed("backup", self.folder / "saved")
+        self.succeed("down")
+        shutil.rmtree(self.dir)
+        self.succeed("restore", self.folder / "saved")
+        self.kill("stream", 0)
+        self.assertEqual(self.customers_in(self.status()["window"] + 1), (2, ["second", "six"]))
+
+        # As the web page edits a query: its text names the table that the cluster holds.
+        address = self.processes("planner")[1]["api"]
+        text = json.loads(fetch(address, "/v1/queries/busy"))["text"].replace("pps", "kpps")
+        answer = json.loads(fetch(address, "/v1/changes", {"sources": [{"text": text}]}))
+        self.assertEqual(answer["verdicts"][0]["version"], 3)
+
+        body = "packets | lookup customers on ip.dst | distinct customer"
+        once = self.succeed(
+            "query", "run", "--json", "--windows=1", "-e", body, "--with", self.write_table("new")
+        )
+        self.assertEqual(json.loads(once)["rows"], [{"customer": "new"}])

@@ -29,6 +29,7 @@ class StatusTest(ClusterTestCase):
 
     def test_collect_says_that_its_windows_are_past_the_retention(self):
         brief = SMALL.replace("[store]", '[store]\nretention = "3s"')
+        brief += '[history]\nkeep = "0s"\n'
         queries = self.write("q.npq", "query total { packets | reduce n = count() }")
         self.start({"edge.pcap": pcap([10])}, "--queries", queries, "--speed", 10, config=brief)
         why = ("query", "why", "total", "--window", 11, "--dir", self.dir)

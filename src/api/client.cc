@@ -64,6 +64,11 @@ absl::StatusOr<Json> Client::Get(const std::vector<std::string>& path, const Que
   return Call({.method = "GET", .target = Target(path, query)});
 }
 
+absl::StatusOr<std::string> Client::GetText(const std::vector<std::string>& path,
+                                            const QueryString& query) {
+  return CallForText({.method = "GET", .target = Target(path, query)});
+}
+
 absl::StatusOr<control::Answer> Client::Change(ChangeRequest request) {
   if (request.id.empty()) request.id = net::RandomHex(kRequestIdBytes);
   const auto json = Call({.target = "/v1/changes", .body = FormatChangeRequest(request)});
@@ -82,6 +87,13 @@ absl::StatusOr<control::Answer> Client::DryRun(const ChangeRequest& request) {
 }
 
 absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
+  NP_ASSIGN_OR_RETURN(const std::string body, CallForText(std::move(request)));
+  Json json = Json::parse(body, nullptr, false);
+  if (!json.is_object()) return absl::InternalError("the answer is not a planner's");
+  return json;
+}
+
+absl::StatusOr<std::string> Client::CallForText(net::HttpRequest request) {
   if (request.method == "POST") request.headers.emplace_back("Content-Type", "application/json");
   const Nanos end = net::SteadyNow() + endpoint_.timeout;
   const Nanos for_work =
@@ -91,14 +103,9 @@ absl::StatusOr<Json> Client::Call(net::HttpRequest request) {
   for (size_t timeouts = 0;; current_ = NextPlanner(current_, planners_.size())) {
     const Nanos left = std::max(end - net::SteadyNow(), kMillisecond);
     const size_t rounds = timeouts / planners_.size();
-    const absl::StatusOr<std::string> body =
+    absl::StatusOr<std::string> body =
         Attempt(request, std::min(for_work << rounds, left), kFirstPatience << rounds);
-    if (body.ok()) {
-      Json json = Json::parse(*body, nullptr, false);
-      if (!json.is_object()) return absl::InternalError("the answer is not a planner's");
-      return json;
-    }
-    if (!WorthRetrying(body.status())) return body.status();
+    if (!WorthRetrying(body.status())) return body;
     // The last attempt has little time, and so tells less than what a planner said before.
     if (net::SteadyNow() >= end) return NoPlanner(refusal_.ok() ? body.status() : refusal_);
     if (absl::IsDeadlineExceeded(body.status())) ++timeouts;

@@ -28,6 +28,8 @@ class Client {
 
   // `path` is a list of segments, which may hold any text.
   absl::StatusOr<Json> Get(const std::vector<std::string>& path, const QueryString& query = {});
+  absl::StatusOr<std::string> GetText(const std::vector<std::string>& path,
+                                      const QueryString& query);
 
   // Every retry has the same id, so the change is made once.
   absl::StatusOr<control::Answer> Change(ChangeRequest request);
@@ -43,6 +45,7 @@ class Client {
 
  private:
   absl::StatusOr<Json> Call(net::HttpRequest request);
+  absl::StatusOr<std::string> CallForText(net::HttpRequest request);
   net::HttpRequest WithToken(net::HttpRequest request) const;
   // At the current planner. While that works on it, it must answer probes.
   absl::StatusOr<std::string> Attempt(const net::HttpRequest& request, Nanos patience,

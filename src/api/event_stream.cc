@@ -1,5 +1,6 @@
 #include "api/event_stream.h"
 
+#include "api/attempts.h"
 #include "base/wire.h"
 #include "delivery/subscription.h"
 
@@ -20,6 +21,8 @@ class EventStream : public Stream {
 
   void Next(std::function<void(Piece)> done) override {
     subscription_->Next([this, done](absl::StatusOr<Subscription::Page> page) {
+      // The client then resumes at another planner, whose archive may be whole.
+      if (WorthRetrying(page.status())) return done({.last = true});
       if (!page.ok()) return done(Failure(page.status()));
       std::string text;
       for (const delivery::Delivery& delivery : *page) {
@@ -78,9 +81,7 @@ absl::StatusOr<Subscription::Options> ReadOptions(const Call& call) {
   } else {
     NP_ASSIGN_OR_RETURN(options.from, call.WindowParameter("from"));
   }
-  for (const auto& [name, value] : call.parameters) {
-    if (name == "query") options.queries.insert(value);
-  }
+  options.queries = call.Parameters("query");
   return options;
 }
 
@@ -90,6 +91,7 @@ void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std
                      const Call& call, const Respond& respond) {
   absl::StatusOr<Subscription::Options> options = ReadOptions(call);
   if (!options.ok()) return respond(Reply::Error(options.status()));
+  options->older = &node.archive();
   Subscription::Open(
       feed, *std::move(options),
       [&node, &feed, name, respond,

@@ -14,6 +14,12 @@ std::string Call::Parameter(const std::string& name) const {
   return first == end ? "" : std::prev(end)->second;
 }
 
+std::set<std::string> Call::Parameters(const std::string& name) const {
+  std::set<std::string> values;
+  for (auto [at, end] = parameters.equal_range(name); at != end; ++at) values.insert(at->second);
+  return values;
+}
+
 absl::StatusOr<std::optional<Window>> Call::WindowParameter(const std::string& name) const {
   if (!parameters.contains(name)) return std::nullopt;
   Window window = 0;

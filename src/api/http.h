@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "api/protocol.h"
@@ -29,6 +30,7 @@ struct Call {
   // Empty if it is not there.
   std::string Header(const std::string& name) const;
   std::string Parameter(const std::string& name) const;
+  std::set<std::string> Parameters(const std::string& name) const;  // If it may be repeated.
 
   absl::StatusOr<std::optional<Window>> WindowParameter(const std::string& name) const;
 };

@@ -59,6 +59,18 @@ void AddStanding(Families& out, bool leading, bool store_reachable) {
   out.Add("store_reachable", "1 if this planner reaches a quorum of the store.", store_reachable);
 }
 
+void AddHistory(Families& out, const archive::Archiver::Standing& standing) {
+  out.Add("history_disk_failing", "1 if this planner cannot archive, as on a full disk.",
+          standing.disk_failing);
+  out.Add("history_bytes", "The size of this planner's archive.", standing.bytes);
+  out.Add("history_lacking_windows", "Windows that this planner has yet to copy from the others.",
+          standing.lacking);
+  out.Add("history_unsafe_windows", "Windows that too few planners have archived in time.",
+          standing.unsafe);
+  out.Add("history_lost_windows", "Windows that have left the store, and are in no archive.",
+          standing.lost);
+}
+
 void AddPlanner(Families& out, const planner::PlannerNode& node, const ResultBoard& results) {
   AddStanding(out, node.leadership().Leading(), node.leadership().StoreReachable());
   out.Add("window", "The window being counted.", node.calendar().Current());
@@ -179,6 +191,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   Families out;
   AddHealth(out, health);
   AddPlanner(out, node, results);
+  AddHistory(out, node.archiver().standing());
   if (snapshot != nullptr) {
     AddBudget(out, plan::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());

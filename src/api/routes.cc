@@ -7,12 +7,12 @@
 
 #include "api/event_stream.h"
 #include "api/firing.h"
+#include "api/history_routes.h"
 #include "api/limits.h"
 #include "api/metrics.h"
 #include "api/views.h"
 #include "api/web_files.h"
 #include "base/suggest.h"
-#include "delivery/look_up.h"
 
 namespace needlepoint::api {
 namespace {
@@ -80,6 +80,8 @@ Reply WhyReply(const std::string& line, const std::string& text,
 
 const std::vector<Routes::Route>& Routes::All() {
   using enum Access;
+  static const std::vector<std::string> kHistoryParameters = {"query", "from", "to", "key",
+                                                              "after"};
   static const std::vector<Route> kRoutes = {
       {"GET", "/v1/status", kRead, {}, &Routes::Status},
       {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
@@ -92,6 +94,8 @@ const std::vector<Routes::Route>& Routes::All() {
       {"POST", "/v1/plans", kRead, {}, &Routes::Plans},
       {"GET", "/v1/results", kRead, {"query", "from", "after"}, &Routes::Results},
       {"GET", "/v1/events", kRead, {"query", "from", "after"}, &Routes::Events},
+      {"GET", "/v1/history/results", kRead, kHistoryParameters, &Routes::PastResults},
+      {"GET", "/v1/history/events", kRead, kHistoryParameters, &Routes::PastEvents},
       {"GET", "/v1/alerts", kRead, {}, &Routes::Alerts},
       {"GET", "/metrics", kRead, {}, &Routes::Metrics},
       {"GET", "/{file}", kAnyone, {}, &Routes::File}};
@@ -154,6 +158,7 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
   if (std::string problem = node_.TimeProblem(); !problem.empty()) {
     health.problems.insert(health.problems.begin(), std::move(problem));
   }
+  std::ranges::copy(node_.archiver().standing().problems, std::back_inserter(health.problems));
   return health;
 }
 
@@ -261,8 +266,7 @@ void Routes::WithResult(const Call& call, const Respond& respond,
                         std::function<void(const std::string& line)> then) {
   const absl::StatusOr<std::optional<Window>> window = call.WindowParameter("window");
   if (!window.ok()) return respond(Reply::Error(window.status()));
-  delivery::LookUpResult(node_.context().store, call.Parameter("name"), *window,
-                         OrFail<std::string>(respond, std::move(then)));
+  FindResult(node_, call.Parameter("name"), *window, OrFail<std::string>(respond, std::move(then)));
 }
 
 void Routes::Result(const Call& call, const Respond& respond) {
@@ -315,6 +319,14 @@ void Routes::Results(const Call& call, const Respond& respond) {
 
 void Routes::Events(const Call& call, const Respond& respond) {
   OpenEventStream(node_, node_.events(), "alert", call, respond);
+}
+
+void Routes::PastResults(const Call& call, const Respond& respond) {
+  AnswerHistory(node_, node_.results(), call, respond);
+}
+
+void Routes::PastEvents(const Call& call, const Respond& respond) {
+  AnswerHistory(node_, node_.events(), call, respond);
 }
 
 void Routes::Alerts(const Call& /*call*/, const Respond& respond) { alerts_.Get(respond); }

@@ -42,6 +42,8 @@ class Routes {
   void Plans(const Call& call, const Respond& respond);
   void Results(const Call& call, const Respond& respond);
   void Events(const Call& call, const Respond& respond);
+  void PastResults(const Call& call, const Respond& respond);
+  void PastEvents(const Call& call, const Respond& respond);
   void Alerts(const Call& call, const Respond& respond);
   void Metrics(const Call& call, const Respond& respond);
   void File(const Call& call, const Respond& respond);

@@ -10,7 +10,7 @@ namespace needlepoint {
 
 constexpr double ToSeconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
 
-// Such as "3s" or "1h30m".
+// Such as "3s", "1h30m" or "90d".
 std::string FormatDuration(Nanos duration);
 std::optional<Nanos> ParseDuration(const std::string& text);
 

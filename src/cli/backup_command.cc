@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/time_format.h"
+#include "cli/history_backup.h"
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
 #include "deploy/layout.h"
@@ -22,6 +23,8 @@ struct BackupOptions {
   ClusterChoice cluster;
   std::string file;
   std::optional<size_t> member;
+  std::optional<uint32_t> planner;
+  bool no_history = false;
 };
 
 absl::StatusOr<net::Tls> StoreTls(const deploy::ClusterFile& cluster) {
@@ -34,20 +37,25 @@ absl::Status Backup(const BackupOptions& options) {
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
   const bool local = options.cluster.file.empty() && deploy::IsLocalCluster(cluster);
   const etcd::BackupHeader header{cluster.id, std::move(text), local,
-                                  FormatInstant(net::WallNow() / kSecond * kSecond)};
+                                  FormatInstant(net::WallNow() / kSecond * kSecond),
+                                  !options.no_history};
   runtime::EventLoop loop;
   loop.StopOnSignals();
-  NP_ASSIGN_OR_RETURN(const uint64_t bytes, etcd::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}),
-                                                             tls, header, options.file));
-  fmt::print("Saved the store and the cluster file to {}: {:.1f} MB.\n", options.file,
+  NP_ASSIGN_OR_RETURN(const uint64_t bytes,
+                      etcd::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}), tls, header,
+                                       options.file, std::bind_front(FetchHistory, cluster)));
+  fmt::print("Saved the store{} and the cluster file to {}: {:.1f} MB.\n",
+             etcd::AttachedBytes(options.file) > 0 ? ", the history" : "", options.file,
              static_cast<double>(bytes) / 1e6);
   return absl::OkStatus();
 }
 
 // The earlier data stays. Each member needs room for a copy and its log, and then more to start.
-absl::Status CheckRoom(const BackupOptions& options, const fs::path& folder, size_t members) {
-  const uint64_t needed =
-      members * (fs::file_size(options.file) + etcd::kMinFreeBytes) + etcd::kMinFreeBytes;
+absl::Status CheckRoom(const BackupOptions& options, const fs::path& folder, size_t members,
+                       size_t archives) {
+  const uint64_t history = etcd::AttachedBytes(options.file);
+  const uint64_t needed = members * (fs::file_size(options.file) - history + etcd::kMinFreeBytes) +
+                          archives * history + etcd::kMinFreeBytes;
   const fs::path disk = fs::exists(folder) ? folder : folder.parent_path();
   if (fs::space(disk).available >= needed) return absl::OkStatus();
   return absl::UnavailableError(
@@ -82,22 +90,41 @@ absl::Status CheckPlace(const fs::path& dir, size_t member) {
       member, dir.string(), folder.string());
 }
 
+absl::Status RestorePlanner(const BackupOptions& options, const deploy::ClusterFile& cluster) {
+  if (*options.planner >= cluster.planners.size()) {
+    return BadInput("--planner must be from 0 to {}", cluster.planners.size() - 1);
+  }
+  if (!fs::is_directory(options.cluster.dir)) {
+    return BadInput("there is no folder {}: give the planner's with --dir", options.cluster.dir);
+  }
+  const fs::path folder = deploy::HistoryFolder(options.cluster.dir, *options.planner);
+  NP_RETURN_IF_ERROR(RestoreHistory(options.file, folder));
+  fmt::print("Restored {:.1f} MB of history to {}. The other planners will copy it.\n",
+             static_cast<double>(etcd::AttachedBytes(options.file)) / 1e6, folder.string());
+  return absl::OkStatus();
+}
+
 absl::Status RestoreDeployment(const BackupOptions& options, const etcd::BackupHeader& header) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   if (cluster.id != header.cluster_id) {
     return BadInput("{} is of another cluster; its first line holds that cluster's file",
                     options.file);
   }
+  if (options.planner) return RestorePlanner(options, cluster);
   const size_t member = options.member.value_or(0);
   if (member >= cluster.etcd.size() || (!options.member && !cluster.etcd[0].address.IsLoopback())) {
     return BadInput("give this host's etcd member with --id, from 0 to {}",
                     cluster.etcd.size() - 1);
   }
   NP_RETURN_IF_ERROR(CheckPlace(options.cluster.dir, member));
-  NP_RETURN_IF_ERROR(CheckRoom(options, deploy::EtcdFolder(options.cluster.dir, member), 1));
+  NP_RETURN_IF_ERROR(CheckRoom(options, deploy::EtcdFolder(options.cluster.dir, member), 1, 0));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, member));
   fmt::print("Restored etcd {} to {}. Start it first, with --dir {}, and then the other members.\n",
              member, header.time, options.cluster.dir);
+  if (etcd::AttachedBytes(options.file) > 0) {
+    fmt::print(
+        "To restore its history too, run this on a planner's host with --planner N for --id.\n");
+  }
   return absl::OkStatus();
 }
 
@@ -162,7 +189,7 @@ absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader
   NP_RETURN_IF_ERROR(CheckFolder(options, header));
   const size_t members = options.cluster.Read().value_or(deploy::ClusterFile{}).etcd.size();
   NP_RETURN_IF_ERROR(
-      CheckRoom(options, deploy::EtcdFolder(folder.path, 0), std::max<size_t>(members, 1)));
+      CheckRoom(options, deploy::EtcdFolder(folder.path, 0), std::max<size_t>(members, 1), 1));
   NP_RETURN_IF_ERROR(folder.StopAll().status());
   // The folder's own file may have been edited since.
   if (!fs::exists(options.cluster.Path())) {
@@ -172,6 +199,7 @@ absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader
   if (!fs::exists(cluster.StoreCredentials())) {
     NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
   }
+  NP_RETURN_IF_ERROR(RestoreHistory(options.file, deploy::HistoryFolder(folder.path, 0)));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, 0));
   NP_RETURN_IF_ERROR(RestoreSwitches(options.cluster.Path(), cluster, header));
   // Or two of them could serve the old store until they hear of member 0.
@@ -210,6 +238,13 @@ void AddBackupCommands(CLI::App& program) {
   restore.add_option("--id", options->member, "In a deployment, this host's etcd member")
       ->type_name("N")
       ->needs("--cluster");
+  restore
+      .add_option("--planner", options->planner,
+                  "In a deployment, restore only the history, for this host's planner")
+      ->type_name("N")
+      ->needs("--cluster")
+      ->excludes("--id");
+  backup.add_flag("--no-history", options->no_history, "Leave out what only the archive holds");
 }
 
 }  // namespace needlepoint::cli

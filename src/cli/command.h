@@ -39,6 +39,7 @@ void AddNodeCommand(CLI::App& program);
 void AddRevokeCommand(CLI::App& node);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
+void AddHistoryCommand(CLI::App& program);
 void AddCheckCommand(CLI::App& program);
 void AddGenCommand(CLI::App& program);
 void AddReferenceCommand(CLI::App& program);

@@ -1,10 +1,12 @@
 #include "cli/remote.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/suggest.h"
 #include "cli/result_text.h"
 #include "net/credentials.h"
 
@@ -12,6 +14,7 @@ namespace needlepoint::cli {
 namespace {
 
 constexpr double kMaxTimeoutSeconds = 3'600;
+constexpr double kNameCheckSeconds = 0.5;  // A watch must not start late for it.
 
 // Also as the URL that `up` prints. The credentials decide on TLS.
 absl::StatusOr<net::Address> ParseApiAddress(absl::string_view text) {
@@ -96,15 +99,41 @@ absl::StatusOr<api::Json> Remote::Get(const std::vector<std::string>& path,
   return unknown ? absl::InvalidArgumentError(answer.status().message()) : std::move(answer);
 }
 
+std::string DescribeUnknownQueries(Remote remote, const std::vector<std::string>& names) {
+  if (names.empty()) return "";
+  remote.timeout_seconds = std::min(remote.timeout_seconds, kNameCheckSeconds);
+  absl::StatusOr<api::Json> listed = remote.Get({"queries"});
+  if (!listed.ok()) return "";
+  std::vector<std::string> known;
+  for (const char* list : {"queries", "failed"}) {
+    for (const api::Json& query : (*listed)[list]) known.push_back(query.value("name", ""));
+  }
+  std::vector<std::string> lines;
+  for (const std::string& name : names) {
+    if (std::ranges::count(known, name) > 0) continue;
+    const std::string hint = DidYouMean(name, known);
+    lines.push_back(
+        fmt::format("no query is named `{}`{}{}", name, hint.empty() ? "" : "; ", hint));
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
+std::function<std::string(const std::string&)> LineFormat(const Remote& remote, bool events) {
+  if (remote.json || !IsTerminal(stdout))
+    return [](const std::string& line) { return line + '\n'; };
+  return [describe = events ? EventText : ResultText](const std::string& line) {
+    return describe(api::Json::parse(line));
+  };
+}
+
 absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
                       const std::function<bool(const std::string& line)>& last,
                       const std::function<absl::Status()>& check) {
   NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
-  const bool json = remote.json || !IsTerminal(stdout);
-  const auto describe = log == "events" ? EventText : ResultText;
+  const auto show = LineFormat(remote, log == "events");
   absl::Status printed;
   const auto take = [&](const std::string& line) {
-    printed = Print(json ? line + '\n' : describe(api::Json::parse(line)));
+    printed = Print(show(line));
     return printed.ok() && !last(line);
   };
   const auto notify = [](const std::string& notice) {

@@ -34,8 +34,15 @@ struct Remote {
 // --dir, --cluster, --api, --credentials, --token-file, --timeout and --json.
 void AddRemoteOptions(CLI::App& command, Remote& remote);
 
+// Says which of the names no query has now. Empty if there is none, or no planner answers soon.
+std::string DescribeUnknownQueries(Remote remote, const std::vector<std::string>& names);
+
+// Turns the line of a result or an event into what is printed: itself, unless standard output is a
+// terminal.
+std::function<std::string(const std::string& line)> LineFormat(const Remote& remote, bool events);
+
 // Prints each line of "results" or "events" as it comes, until `last` says that it was the last.
-// They are JSON Lines unless standard output is a terminal. `check` is as for Client::Watch.
+// `check` is as for Client::Watch.
 absl::Status PrintLog(const Remote& remote, const std::string& log, const api::QueryString& query,
                       const std::function<bool(const std::string& line)>& last,
                       const std::function<absl::Status()>& check = nullptr);

@@ -167,6 +167,11 @@ absl::Status Status(const StatusOptions& options) {
     health.problems.insert(health.problems.begin(), answer.vitals.time_problem);
     break;
   }
+  for (const auto& [incarnation, answer] : self->answers()) {
+    for (const std::string& problem : answer.vitals.history_problems) {
+      if (std::ranges::count(health.problems, problem) == 0) health.problems.push_back(problem);
+    }
+  }
   if (!read.ok()) {
     health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
   }

@@ -16,16 +16,6 @@ struct WatchOptions {
   std::string out;
 };
 
-// A name may be meant for a query that is yet to come, so this is no error.
-void WarnOfUnknownNames(const WatchOptions& options) {
-  if (options.names.empty() || !options.from.empty() || !IsTerminal(stderr)) return;
-  for (const std::string& name : options.names) {
-    const absl::Status found = options.remote.Get({"queries", name}).status();
-    if (!found.ok() && !absl::IsInvalidArgument(found)) return;
-    if (!found.ok()) fmt::print(stderr, "needlepoint: {}\n", std::string(found.message()));
-  }
-}
-
 // As a full disk or a crash may leave it.
 bool EndsInsideALine(const std::string& path) {
   if (!std::filesystem::is_regular_file(path)) return false;
@@ -38,7 +28,11 @@ absl::Status Watch(const WatchOptions& options) {
   api::QueryString query;
   for (const std::string& name : options.names) query.emplace_back("query", name);
   if (!options.from.empty()) query.emplace_back("from", options.from);
-  WarnOfUnknownNames(options);
+  // A name may be that of a past query, or of one that is yet to come, so this is no error.
+  if (const auto unknown = DescribeUnknownQueries(options.remote, options.names);
+      !unknown.empty()) {
+    fmt::print(stderr, "needlepoint: watching, though {}\n", unknown);
+  }
   // Appending loses nothing when a watch is started again.
   if (!options.out.empty() && std::freopen(options.out.c_str(), "a", stdout) == nullptr) {
     return absl::InvalidArgumentError(SystemError("cannot write " + options.out).message());

@@ -62,6 +62,7 @@ std::vector<Setting> Settings(Config& c) {
       {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
       {"store", "nodes", Count{&c.store_nodes, 0, 7}},
       {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
+      {"history", "keep", Duration{{&c.history_keep, 0, kHour * 24 * 3'650}}},
       {"levers", "share", &c.levers.share},
       {"levers", "local_bounds", &c.levers.local_bounds},
       {"levers", "standing_bounds", &c.levers.standing_bounds},

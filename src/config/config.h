@@ -63,6 +63,7 @@ struct Config {
   int64_t planner_nodes = 3;
   int64_t store_nodes = 0;  // etcd members; 0 is one for `run` and `demo`, three for `up`.
   Nanos retention = 3'600 * kSecond;
+  Nanos history_keep = 90 * 86'400 * kSecond;  // 0 keeps nothing past the retention.
   Strategy strategy = Strategy::kNeedlepoint;
   Levers levers;
   std::map<std::string, std::vector<std::string>> sites;    // Site to its switches.

@@ -31,9 +31,22 @@ struct Context {
   // meanwhile, so `work` must own all that it uses.
   template <typename Work, typename Done>
   void Compute(Work work, Done done) const {
+    auto [run, finish] = PassValue(std::move(work), std::move(done));
+    environment.Offload(std::move(run), std::move(finish));
+  }
+  // Likewise, in that lane: see Environment::OffloadApart.
+  template <typename Work, typename Done>
+  void ComputeApart(size_t lane, Work work, Done done) const {
+    auto [run, finish] = PassValue(std::move(work), std::move(done));
+    environment.OffloadApart(lane, std::move(run), std::move(finish));
+  }
+
+ private:
+  template <typename Work, typename Done>
+  static auto PassValue(Work work, Done done) {
     auto value = std::make_shared<std::optional<decltype(work())>>();
-    environment.Offload([value, work = std::move(work)] { value->emplace(work()); },
-                        [value, done = std::move(done)] { done(std::move(**value)); });
+    return std::pair([value, work = std::move(work)] { value->emplace(work()); },
+                     [value, done = std::move(done)] { done(std::move(**value)); });
   }
 };
 

@@ -11,8 +11,6 @@
 
 namespace needlepoint::delivery {
 
-using SharedRecord = std::shared_ptr<const Record>;
-
 // Holds the newest records in memory. A reader that falls behind them reads the store instead, so
 // it holds up nobody.
 class Feed {
@@ -24,6 +22,8 @@ class Feed {
       : environment_(environment), store_(store), log_(log) {}
 
   void Start();
+
+  const Log& log() const { return log_; }
 
   // Sees each record as it arrives. Some are missed while the store is away.
   void Observe(std::function<void(const SharedRecord&)> observer) {

@@ -44,9 +44,9 @@ Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horiz
 
 }  // namespace
 
-void Janitor::Sweep() {
+void Janitor::Sweep(Window unarchived) {
   if (survey_) return;
-  survey_ = Survey{};
+  survey_ = Survey{.unarchived = unarchived};
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(),
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
@@ -151,6 +151,7 @@ Window Janitor::Horizon() const {
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);
   horizon = std::min(horizon, survey_->alerted);
+  if (!survey_->crowded) horizon = std::min(horizon, survey_->unarchived);
   size_t bytes = 0;
   for (auto window = scales_.bytes().rbegin();
        window != scales_.bytes().rend() && window->first >= horizon; ++window) {

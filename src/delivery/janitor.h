@@ -30,12 +30,14 @@ class Janitor {
   Scales& scales() { return scales_; }
 
   // Does nothing while a sweep is under way. Stops at the first failure; the next one catches up.
-  void Sweep();
+  // The windows from `unarchived` on are deleted only to make room.
+  void Sweep(Window unarchived);
 
  private:
   struct Survey {
     store::Cursors cursors;
     std::vector<store::PlanHead> heads;
+    Window unarchived = 0;
     Window alerted = 0;      // Alerts have seen every result of an earlier window.
     Window posted = kNever;  // Every webhook has had the events of earlier windows.
     std::vector<store::Entry> receipts;

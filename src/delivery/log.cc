@@ -31,6 +31,8 @@ void ReplaceLabels(std::vector<std::string>& events, const std::string& from,
 
 }  // namespace
 
+bool Log::HoldsEvents() const { return std::string_view(keys.prefix) == kEventLog.keys.prefix; }
+
 absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
   std::optional<store::ResultId> id = keys.Parse(entry.key);
   if (!id) return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
@@ -42,7 +44,7 @@ absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
 
 absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
-  if (entry.key.starts_with(kEventLog.keys.prefix)) {
+  if (HoldsEvents()) {
     NP_ASSIGN_OR_RETURN(EventLines lines, control::UnpackRecord<EventLines>(entry.value));
     ReplaceLabels(lines.events, kNoLabels, lines.labels);
     record.lines = std::move(lines.events);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,17 @@ struct Record {
   store::Repeats repeats;  // For a result.
 };
 
+using SharedRecord = std::shared_ptr<const Record>;
+
+// All the wanted records of some windows, in the order of their keys.
+struct Batch {
+  std::vector<SharedRecord> records;
+  Window end = 0;  // After the last of those windows.
+};
+
 struct Log {
+  bool HoldsEvents() const;
+
   // Sets all but the lines, which cost more.
   absl::StatusOr<Record> DecodeKey(const store::Entry& entry) const;
   absl::StatusOr<Record> Decode(const store::Entry& entry) const;

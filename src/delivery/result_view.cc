@@ -208,6 +208,7 @@ absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
     std::erase_if(columns, is_looked_up);
   }
   NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(columns, text));
+  if (readings.size() == 1) return readings.front();
   for (const char* list : {"rows", "suspects"}) {
     for (const Json& key : readings) {
       if (json_.contains(list) && !RowsWith(json_[list], key).empty()) return key;

@@ -45,7 +45,9 @@ SharedRecord EarlierResult(const Record& record, int64_t index) {
 }
 
 absl::StatusOr<Position> FirstPositionOf(const Subscription::Options& options,
-                                         const store::TxnResult& read) {
+                                         const store::TxnResult& read,
+                                         const absl::StatusOr<Window>& oldest) {
+  NP_RETURN_IF_ERROR(oldest.status());
   NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
   Position at{std::max(floor, DecodeSettled(read.entries[1])), read.revision, read.revision};
   if (options.position) {
@@ -53,11 +55,28 @@ absl::StatusOr<Position> FirstPositionOf(const Subscription::Options& options,
     if (at.through > read.revision) return FromAnotherStore();
   } else if (options.from) {
     // Its first pass begins at once, so that the next sweep takes nothing from it.
-    const Window first = std::max<Window>(*options.from, options.from_oldest ? floor : 0);
+    const Window first = std::max<Window>(*options.from, options.from_oldest ? *oldest : 0);
     at = {.low = std::max(at.low, first), .through = read.revision, .window = first, .from = first};
   }
-  NP_RETURN_IF_ERROR(CheckKept(at.Oldest(), read.entries[0]));
+  if (at.Oldest() < *oldest) return PastRetention(at.Oldest(), *oldest);
   return at;
+}
+
+// A subscription's first pass goes through the store in the order of the keys.
+void FillBatch(const std::shared_ptr<Subscription>& reader, const std::shared_ptr<Batch>& batch,
+               int64_t bytes_left, const control::Callback<Batch>& done) {
+  reader->Next([=](const absl::StatusOr<Subscription::Page>& page) mutable {
+    if (!page.ok()) return done(page.status());
+    for (const Delivery& delivery : *page) {
+      if (delivery.index > 0 || delivery.record->window >= batch->end) continue;
+      batch->records.push_back(delivery.record);
+      bytes_left -= static_cast<int64_t>(delivery.record->Bytes());
+      if (bytes_left <= 0) batch->end = delivery.record->window + 1;
+    }
+    const Position& at = reader->position();
+    if (at.done == at.through || at.window >= batch->end) return done(std::move(*batch));
+    FillBatch(reader, batch, bytes_left, done);
+  });
 }
 
 }  // namespace
@@ -80,9 +99,18 @@ void Subscription::Open(Feed& feed, Options options,
                   [&feed, options, done](absl::StatusOr<store::TxnResult> read) {
                     if (!read.ok()) return done(read.status());
                     feed.TakeMarks(*read);
-                    const absl::StatusOr<Position> at = FirstPositionOf(options, *read);
-                    if (!at.ok()) return done(at.status());
-                    done(std::make_shared<Subscription>(feed, *at, options));
+                    const auto open = [&feed, options, done,
+                                       marks = *read](const absl::StatusOr<Window>& oldest) {
+                      const absl::StatusOr<Position> at = FirstPositionOf(options, marks, oldest);
+                      if (!at.ok()) return done(at.status());
+                      done(std::make_shared<Subscription>(feed, *at, options));
+                    };
+                    const absl::StatusOr<Window> floor =
+                        store::WindowMark::Decode(read->entries[0]);
+                    const Window wanted = options.position ? options.position->Oldest()
+                                                           : options.from.value_or(kNever);
+                    if (options.older == nullptr || wanted >= floor.value_or(0)) return open(floor);
+                    options.older->FindOldest(wanted, open);
                   });
 }
 
@@ -151,6 +179,7 @@ void Subscription::BeginScan(const control::Callback<Page>& done) {
 // Records are written once, so leaving out those committed after the pass began makes its pages
 // one snapshot.
 void Subscription::ContinueScan(const control::Callback<Page>& done) {
+  if (older_ != nullptr && (batch_ || at_.window < floor_)) return ScanOlder(done);
   if (scan_limit_ == 0) scan_limit_ = kFirstScanRecords;
   store::KeyRange range = feed_.log_.keys.From(0);
   range.first = feed_.log_.keys.Key(at_.window, at_.query);
@@ -162,12 +191,42 @@ void Subscription::ContinueScan(const control::Callback<Page>& done) {
     const absl::Status kept = CheckKept(at_.window, read.entries[0]);
     if (kept.ok()) return done(TakeScanned(read, end));
     // A sweep has passed the reader, but the store remembers what it held for a few sweeps more.
+    floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
     store::Txn earlier = txn;
     for (store::Operation& get : earlier.then) get.as_of = at_.through;
     feed_.Read(std::move(earlier), [=, weak = weak_from_this()](const auto& then) {
-      if (const auto self = weak.lock()) done(then.ok() ? self->TakeScanned(*then, end) : kept);
+      const auto self = weak.lock();
+      if (!self) return;
+      absl::StatusOr<Page> page = then.ok() ? self->TakeScanned(*then, end) : kept;
+      if (self->older_ != nullptr && absl::IsOutOfRange(page.status()))
+        return self->ScanOlder(done);
+      done(std::move(page));
     });
   });
+}
+
+void Subscription::ScanOlder(const control::Callback<Page>& done) {
+  const auto deliver = [weak = weak_from_this(), done](absl::StatusOr<Batch> batch) {
+    const auto self = weak.lock();
+    if (!self) return;
+    if (!batch.ok()) return done(batch.status());
+    self->batch_ = *std::move(batch);
+    done(self->TakeOlder());
+  };
+  if (batch_) return feed_.environment_.After(0, std::bind_front(deliver, *std::move(batch_)));
+  older_->Read({feed_.log_, queries_, at_.window}, deliver);
+}
+
+Subscription::Page Subscription::TakeOlder() {
+  Page page;
+  size_t bytes = 0;
+  for (const SharedRecord& record : batch_->records) {
+    const bool owed = InPass(*record) && at_.LinesHad(*record) < record->LineCount();
+    if (owed && !Deliver(record, page, bytes)) return page;
+  }
+  at_.MoveTo(batch_->end);
+  batch_.reset();
+  return page;
 }
 
 absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnResult& read,
@@ -178,7 +237,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
   const int64_t limit = std::exchange(scan_limit_, ScanLimitAfter(read.entries[1], scan_limit_));
   for (const store::Entry& entry : read.entries[1]) {
     NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
-    if (record.revision <= at_.done || record.revision > at_.through || !Wants(record.query)) {
+    if (!InPass(record) || !Wants(record.query)) {
       at_.MoveTo(record.window, record.query);
       continue;
     }
@@ -235,6 +294,16 @@ bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes
 void Subscription::EndPass() {
   at_.done = at_.through;
   at_.MoveTo(0);
+}
+
+void ReadBatch(Feed& feed, std::set<std::string> queries, Window first, Window end,
+               size_t enough_bytes, control::Callback<Batch> done) {
+  Subscription::Open(feed, {.from = first, .queries = std::move(queries), .skips_repeats = true},
+                     [=](const absl::StatusOr<std::shared_ptr<Subscription>>& reader) {
+                       if (!reader.ok()) return done(reader.status());
+                       FillBatch(*reader, std::make_shared<Batch>(Batch{.end = end}),
+                                 static_cast<int64_t>(enough_bytes), done);
+                     });
 }
 
 }  // namespace needlepoint::delivery

@@ -16,6 +16,25 @@ struct Delivery {
   const std::string& line() const { return record->lines[index]; }
 };
 
+// Holds the records that have left the store.
+class OlderRecords {
+ public:
+  struct Wanted {
+    Log log;
+    std::set<std::string> queries;  // None means all.
+    Window first = 0;               // Records that are stored under it, or a later window,
+    Window last = kNever;           // and whose first window is not after this.
+  };
+  virtual ~OlderRecords() = default;
+
+  // The window from which no record is missing. kUnavailable if this planner has yet to copy some
+  // of those from `wanted` on.
+  virtual void FindOldest(Window wanted, control::Callback<Window> done) = 0;
+
+  // The first batch, of at least one window. kOutOfRange if that window has expired or is lost.
+  virtual void Read(Wanted wanted, control::Callback<Batch> done) = 0;
+};
+
 // Yields every line after a position once, each query's in window order. It reads only when asked.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
@@ -25,6 +44,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     bool from_oldest = false;          // Takes a `from` that is past retention for the oldest kept.
     std::set<std::string> queries;     // None means all.
     bool skips_repeats = false;        // A repeated result then comes once, for its last window.
+    OlderRecords* older = nullptr;     // Without it, the reader is limited to the store.
   };
   using Page = std::vector<Delivery>;
 
@@ -47,7 +67,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
       : feed_(feed),
         at_(std::move(at)),
         queries_(options.queries),
-        skips_repeats_(options.skips_repeats) {}
+        skips_repeats_(options.skips_repeats),
+        older_(options.older) {}
 
  private:
   bool InRecent() const;
@@ -55,6 +76,11 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   void BeginScan(const control::Callback<Page>& done);
   void ContinueScan(const control::Callback<Page>& done);
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
+  void ScanOlder(const control::Callback<Page>& done);
+  Page TakeOlder();
+  bool InPass(const Record& record) const {
+    return at_.done < record.revision && record.revision <= at_.through;
+  }
   void Read(store::Txn txn, const control::Callback<Page>& done,
             std::function<void(const store::TxnResult&)> then);
   // Adds to the page and its `bytes`. False if the page is full before the record's end.
@@ -68,8 +94,16 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Position at_;
   const std::set<std::string> queries_;
   const bool skips_repeats_;
-  Window span_ = 1;         // Windows that the next page of a scan covers.
-  int64_t scan_limit_ = 0;  // And the most records in it.
+  OlderRecords* const older_;
+  Window floor_ = 0;            // The store's, as a scan last found it.
+  std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
+  Window span_ = 1;             // Windows that the next page of a scan covers.
+  int64_t scan_limit_ = 0;      // And the most records in it.
 };
+
+// Reads the store's records of the windows in [first, end), or of as many as it takes to have
+// `enough_bytes`. A repeated result comes as it is stored.
+void ReadBatch(Feed& feed, std::set<std::string> queries, Window first, Window end,
+               size_t enough_bytes, control::Callback<Batch> done);
 
 }  // namespace needlepoint::delivery

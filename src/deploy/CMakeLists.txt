@@ -1,2 +1,2 @@
-needlepoint_module(deploy USES traffic etcd)
+needlepoint_module(deploy USES archive traffic etcd)
 target_link_libraries(deploy_test np_node)

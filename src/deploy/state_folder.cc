@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "archive/disk.h"
 #include "base/file.h"
 #include "deploy/layout.h"
 #include "etcd/etcd_folder.h"
@@ -90,6 +91,10 @@ fs::path EtcdFolder(const fs::path& dir, uint32_t index) {
   return dir / etcd::EtcdOptions::MemberName(index);
 }
 
+fs::path HistoryFolder(const fs::path& dir, uint32_t planner) {
+  return dir / fmt::format("history-{}", planner);
+}
+
 fs::path StateFolder::Log(const NodeName& node) const {
   return path / "logs" / (node.FileStem() + ".log");
 }
@@ -149,6 +154,8 @@ absl::Status StateFolder::Clear() const {
   }
   // Each node that ran has left a lock, even one that was added later and is not in the file.
   for (const NodeName& node : NodesIn(path / "locks")) {
+    if (node.role == RoleName(Role::kPlanner))
+      archive::ClearFolder(HistoryFolder(path, node.index));
     fs::remove(Log(node));
     fs::remove(Lock(node));
   }

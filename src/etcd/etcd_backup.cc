@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 #include <unistd.h>
 
+#include <boost/endian/conversion.hpp>
 #include <fstream>
 
 #include "base/file.h"
@@ -16,7 +17,19 @@
 
 namespace needlepoint::etcd {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupHeader, cluster_id, cluster_file, local, time)
+void to_json(nlohmann::json& json, const BackupHeader& header) {
+  json = {{"cluster_id", header.cluster_id},
+          {"cluster_file", header.cluster_file},
+          {"local", header.local},
+          {"time", header.time},
+          {"attached", header.attached}};
+}
+
+// Releases up to 0.6.0 wrote no `attached`.
+void from_json(const nlohmann::json& json, BackupHeader& header) {
+  header = {json.at("cluster_id"), json.at("cluster_file"), json.at("local"), json.at("time"),
+            json.value("attached", false)};
+}
 
 namespace {
 
@@ -24,6 +37,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr size_t kDigestBytes = 32;
+constexpr size_t kSizeBytes = 8;
 constexpr size_t kMaxHeaderBytes = 8 << 20;
 constexpr size_t kBlockBytes = 1 << 20;
 constexpr Nanos kPatience = 30 * kSecond;
@@ -125,6 +139,24 @@ absl::Status CheckReplaceable(const fs::path& file) {
                   file.string());
 }
 
+std::string EncodeSize(uint64_t size) {
+  boost::endian::native_to_little_inplace(size);
+  return {reinterpret_cast<const char*>(&size), kSizeBytes};
+}
+
+uint64_t ReadSize(std::istream& in) {
+  uint64_t size = 0;
+  in.read(reinterpret_cast<char*>(&size), kSizeBytes);
+  return boost::endian::little_to_native(size);
+}
+
+// At so many bytes before the size of all attachments.
+std::ifstream OpenNearEnd(const fs::path& file, uint64_t bytes) {
+  std::ifstream in(file, std::ios::binary);
+  in.seekg(-static_cast<std::streamoff>(bytes + kSizeBytes + kDigestBytes), std::ios::end);
+  return in;
+}
+
 // Passes the database to `take`.
 absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
                                         const std::function<void(std::string_view)>& take) {
@@ -143,10 +175,12 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
     in.read(block.data(), static_cast<std::streamsize>(bytes));
     return std::string_view(block.data(), in.gcount());
   };
+  const uint64_t after_database =
+      kDigestBytes + (header->attached ? AttachedBytes(file) + kSizeBytes : 0);
   for (uint64_t left = fs::file_size(file) - line.size() - 1; in && left > kDigestBytes;) {
     const std::string_view bytes = read(std::min<uint64_t>(left - kDigestBytes, kBlockBytes));
     digest.Add(bytes);
-    take(bytes);
+    if (left > after_database) take(bytes.substr(0, left - after_database));
     left -= bytes.size();
   }
   if (read(kDigestBytes) != digest.Finish()) {
@@ -196,7 +230,7 @@ absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, c
 
 absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions& options,
                                     const net::Tls& tls, const BackupHeader& header,
-                                    const fs::path& file) {
+                                    const fs::path& file, const Attach& attach) {
   NP_RETURN_IF_ERROR(CheckReplaceable(file));
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), getpid());
   const absl::Cleanup tidy = [&] { unlink(partial.c_str()); };
@@ -216,6 +250,16 @@ absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions&
     take(store::FormatRecord(header) + '\n');
     failure = Download(loop, {loop.io(), options.members[member].address, tls}, take);
     if (!failure.ok()) continue;
+    if (header.attached) {
+      uint64_t attached = 0;
+      NP_RETURN_IF_ERROR(attach([&](std::string_view bytes) {
+        take(EncodeSize(bytes.size()));
+        take(bytes);
+        attached += kSizeBytes + bytes.size();
+        return out.status();
+      }));
+      take(EncodeSize(attached));
+    }
     out.Write(digest.Finish());
     NP_RETURN_IF_ERROR(out.Sync());
     MoveDurably(partial, file);
@@ -226,6 +270,27 @@ absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions&
 
 absl::StatusOr<BackupHeader> CheckBackup(const fs::path& file) {
   return ReadBackup(file, [](std::string_view) {});
+}
+
+uint64_t AttachedBytes(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  if (!store::ParseRecord<BackupHeader>(ReadFirstLine(in)).value_or(BackupHeader{}).attached)
+    return 0;
+  in = OpenNearEnd(file, 0);
+  return ReadSize(in);
+}
+
+absl::Status ReadAttachments(const fs::path& file, const TakeAttachment& take) {
+  uint64_t left = AttachedBytes(file);
+  for (std::ifstream in = OpenNearEnd(file, left); left > 0;) {
+    std::string bytes(std::min(ReadSize(in), left), '\0');
+    if (!in.read(bytes.data(), std::ssize(bytes)) || kSizeBytes + bytes.size() > left) {
+      return BadInput("{} is damaged or cut short", file.string());
+    }
+    left -= kSizeBytes + bytes.size();
+    NP_RETURN_IF_ERROR(take(bytes));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status RestoreBackup(runtime::EventLoop& loop, const EtcdOptions& options,

@@ -216,7 +216,10 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(own.inputs, cluster.timeline));
   planner::PlannerNode node(
       cluster, index, self->loop(), self->store(), trained,
-      std::min<size_t>(delivery::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte));
+      std::min<size_t>(delivery::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte),
+      own.scratch || cluster.unpaced
+          ? nullptr
+          : archive::OpenFolder(deploy::HistoryFolder(dir, index), own.store_quota_bytes));
   watch.Follow(node.latest());
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
   NP_RETURN_IF_ERROR(server->Serve(node));
@@ -224,6 +227,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](protocol::Vitals& vitals) {
     vitals.refusals = player.refusals();
+    vitals.history_problems = node.archiver().standing().problems;
     vitals.time_problem = node.TimeProblem();
   };
   if (scenario && cluster.unpaced && index == 0) {

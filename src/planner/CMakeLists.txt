@@ -1,1 +1,1 @@
-needlepoint_module(planner USES delivery)
+needlepoint_module(planner USES archive)

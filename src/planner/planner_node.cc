@@ -4,10 +4,13 @@ namespace needlepoint::planner {
 
 PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                          runtime::Environment& environment, store::Store& store,
-                         std::shared_ptr<allocate::Planner> planner, size_t max_retained_bytes)
+                         std::shared_ptr<allocate::Planner> planner, size_t max_retained_bytes,
+                         std::shared_ptr<archive::Disk> disk)
     : clock_(cluster, environment, store),
       context_{std::move(cluster), index, clock_, store, std::move(planner)},
-      janitor_(context_, latest_, max_retained_bytes) {}
+      janitor_(context_, latest_, max_retained_bytes),
+      archive_(context_, std::move(disk)),
+      archiver_(context_, archive_, {results_, events_, janitor_.scales(), max_retained_bytes}) {}
 
 void PlannerNode::Start() {
   results_.Observe(
@@ -19,6 +22,7 @@ void PlannerNode::Start() {
   results_.Start();
   events_.Start();
   leadership_.Start();
+  archiver_.Start();
   Beat();
 }
 
@@ -45,7 +49,7 @@ void PlannerNode::Beat() {
     scheduler_.WarmUp();
     alerter_.SetActive(leadership_.Leading());
     if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
-      janitor_.Sweep();
+      janitor_.Sweep(archiver_.Unarchived());
     usage_.Trim(reported_);
     context_.environment.After(control::kBeat, [this] { Beat(); });
   });
@@ -64,6 +68,10 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
     if (from.role == protocol::Role::kConductor) clock_.Hear(*order);
   } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     OnProceed(from, proceed->window);
+  } else if (const auto* fetch = std::get_if<protocol::FetchSegment>(&message)) {
+    archive_.Serve(from, *fetch);
+  } else if (auto* part = std::get_if<protocol::SegmentPart>(&message)) {
+    archiver_.Receive(std::move(*part));
   }
 }
 

@@ -1,8 +1,9 @@
 // The planner role. Any of a cluster's planners takes changes and serves readers; the one that
-// leads also re-plans, raises alerts and cleans the store. All that matters is in the store, so a
-// planner that restarts loses only measurements.
+// leads also re-plans, raises alerts and cleans the store. All that matters is in the store or in
+// the other planners' archives, so a planner that restarts loses only measurements.
 #pragma once
 
+#include "archive/archiver.h"
 #include "control/enrollment.h"
 #include "control/rebuilder.h"
 #include "control/replan_trigger.h"
@@ -20,7 +21,8 @@ class PlannerNode : public runtime::Node {
  public:
   PlannerNode(runtime::Cluster cluster, uint32_t index, runtime::Environment& environment,
               store::Store& store, std::shared_ptr<allocate::Planner> planner,
-              size_t max_retained_bytes = delivery::kMaxRetainedBytes);
+              size_t max_retained_bytes = delivery::kMaxRetainedBytes,
+              std::shared_ptr<archive::Disk> disk = nullptr);  // Without one, nothing is archived.
 
   void Start() override;
 
@@ -42,6 +44,8 @@ class PlannerNode : public runtime::Node {
   control::LatestPlan& latest() { return latest_; }
   delivery::Feed& results() { return results_; }
   delivery::Feed& events() { return events_; }
+  archive::Archive& archive() { return archive_; }
+  const archive::Archiver& archiver() const { return archiver_; }
 
  private:
   void Beat();
@@ -64,6 +68,8 @@ class PlannerNode : public runtime::Node {
   delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};
   delivery::Alerter alerter_{context_, calendar_, latest_, results_};
   delivery::Janitor janitor_;
+  archive::Archive archive_;
+  archive::Archiver archiver_;
   UsageBoard usage_;
 
   int64_t beats_ = 0;

@@ -63,7 +63,7 @@ class PlannersTest : public testing::Test {
                       ++test.seeds_),
           store(environment, test.database_),
           node(test.cluster_, index, WithClockError(environment, test.clock_errors_[index]), store,
-               test.make_planner_(test.cluster_), test.max_bytes_) {
+               test.make_planner_(test.cluster_), test.max_bytes_, test.disks_[index]) {
       node.Start();
     }
     SlowEnvironment environment;
@@ -72,7 +72,7 @@ class PlannersTest : public testing::Test {
   };
 
   // Only switches are there to receive, and they only tell the time.
-  void Send(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
+  virtual void Send(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
     if (!std::holds_alternative<protocol::Pull>(message)) return sent_.push_back(message);
     if (silent_switches_.contains(to.index)) return;
     const Nanos error = switch_clock_errors_[to.index];
@@ -146,6 +146,7 @@ class PlannersTest : public testing::Test {
   std::set<uint32_t> silent_switches_;
   std::map<uint32_t, Nanos> switch_clock_errors_;
   std::array<Nanos, 3> clock_errors_ = {};  // With which planners start.
+  std::array<std::shared_ptr<archive::Disk>, 3> disks_;
   std::array<std::unique_ptr<Process>, 3> planners_;
 };
 

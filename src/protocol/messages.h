@@ -277,6 +277,17 @@ struct SetTime {
   Nanos time = 0;
 };
 
+// To a planner: asks for a part of the segment of its archive that holds the window.
+struct FetchSegment {
+  uint64_t id = 0;
+  Window window = 0;
+  uint64_t offset = 0;
+};
+struct SegmentPart {
+  uint64_t id = 0;
+  std::optional<std::string> bytes;  // None if the planner cannot give it.
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -293,10 +304,13 @@ struct Vitals {
   std::string time_problem;           // For a person; empty if there is none.
   std::string name;                   // A switch's, as in its cluster file.
   std::string address;                // Likewise.
+
+  std::vector<std::string> history_problems;  // A planner's, for a person.
 };
 
-using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
-                             Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
-                             PlanProgram, Enroll, Seek, Sighting, SetTime>;
+using Message =
+    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
+                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
+                 Sighting, SetTime, FetchSegment, SegmentPart>;
 
 }  // namespace needlepoint::protocol

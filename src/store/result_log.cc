@@ -122,12 +122,13 @@ Txn DeletionTxn(const Cursors& known, Window window) {
 
 }  // namespace
 
+std::string WindowMembers(Window window, Nanos window_length) {
+  return fmt::format(R"("window":{},"start":"{}")", window, FormatInstant(window * window_length));
+}
+
 std::string Repeats::MoveLine(std::string line, Window from, Window to) const {
-  const auto members = [this](Window window) {
-    return fmt::format(R"("window":{},"start":"{}")", window,
-                       FormatInstant(window * window_length));
-  };
-  if (from != to) boost::replace_first(line, members(from), members(to));
+  if (from == to) return line;
+  boost::replace_first(line, WindowMembers(from, window_length), WindowMembers(to, window_length));
   return line;
 }
 

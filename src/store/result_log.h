@@ -22,6 +22,9 @@ inline constexpr size_t kMaxResultBytes = 1'000'000;       // Packed.
 inline constexpr size_t kMaxResultLineBytes = 64'000'000;  // Unpacked.
 static_assert(kMaxResultBytes < kMaxTxnBytes);
 
+// The members `window` and `start`, as the line of a result or of an alert event has them.
+std::string WindowMembers(Window window, Nanos window_length);
+
 // The windows just before a result's own that have the same line, but for `window` and `start`. So
 // a long stretch about which nothing is known takes one key.
 struct Repeats {

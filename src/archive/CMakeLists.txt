@@ -1,0 +1,2 @@
+needlepoint_module(archive USES delivery)
+target_link_libraries(archive_test np_planner)

@@ -1,0 +1,76 @@
+// The segments on one planner's disk, and the reading of them. Its disk is used on other threads.
+#pragma once
+
+#include "archive/inventory.h"
+#include "archive/segment.h"
+
+namespace needlepoint::archive {
+
+inline constexpr size_t kBatchBytes = 2 << 20;
+inline constexpr size_t kPartBytes = 256 << 10;  // In a SegmentPart, but for a segment's last.
+
+// Threads of their own, so that a slow disk or a long reading delays neither plans nor alerts.
+inline constexpr size_t kWritingLane = 0;
+inline constexpr size_t kReadingLane = 1;
+
+class Archive : public delivery::OlderRecords {
+ public:
+  using Done = std::function<void(absl::Status)>;
+
+  // Without a disk, history starts at the store's floor.
+  Archive(const control::Context& context, std::shared_ptr<Disk> disk)
+      : context_(context), disk_(std::move(disk)) {}
+
+  bool has_disk() const { return disk_ != nullptr; }
+
+  // Reads the inventory again.
+  void Survey(Done done, bool for_client = false);
+  const Inventory& inventory() const { return inventory_; }
+
+  Windows Held() const { return held_ & Span(inventory_.lineage.start, kNever); }
+  uint64_t Bytes() const;
+
+  // The first window to keep, if so many windows with results are to be kept. No clock has a say,
+  // and a stop or a leap of any length counts as one window.
+  Window KeepFrom(int64_t windows) const;
+
+  void FindOldest(Window wanted, control::Callback<Window> done) override;
+  void Read(Wanted wanted, control::Callback<delivery::Batch> done) override;
+  void Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch);
+
+  // Finds what is on the disk now. After an error, nothing is held.
+  void List(Done done);
+  void Add(Segment segment, Done done);
+  void RemoveExpired();
+  // Reads one segment whole, so that damage is found while another planner has a copy.
+  void CheckOne();
+
+ private:
+  // The windows that are read from one segment. Segments may overlap, but pieces do not.
+  struct Piece {
+    Window first = 0;
+    Window end = 0;
+    SegmentId segment;
+  };
+
+  const Piece* Find(Window window) const;
+  void AddPieces(const SegmentId& segment);
+  void MakePieces();
+  absl::Status CatchingUp(Window window) const;
+  Window Oldest() const;
+  // Forgets a segment that is damaged, so that it is copied again.
+  absl::Status Unreadable(const std::string& name, const absl::Status& why);
+
+  const control::Context& context_;
+  const std::shared_ptr<Disk> disk_;
+  Inventory inventory_;
+  struct File {
+    SegmentId segment;
+    uint64_t bytes = 0;
+  };
+  std::map<std::string, File> files_;  // By name. Also those of other lineages.
+  std::map<Window, Piece> pieces_;     // By their ends.
+  Windows held_;                       // Those of the pieces.
+};
+
+}  // namespace needlepoint::archive

@@ -1,0 +1,213 @@
+#include "archive/archiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/time_format.h"
+
+namespace needlepoint::archive {
+namespace {
+
+constexpr size_t kSegmentRecordBytes = 64 << 20;  // In memory, for each log.
+// A segment is made early if the windows that wait take this part of what the store may keep.
+constexpr size_t kSegmentsPerStore = 16;
+constexpr Nanos kListingPeriod = 30 * kSecond;
+
+}  // namespace
+
+void Archiver::Start() {
+  if (archive_.has_disk()) Beat();
+}
+
+Window Archiver::Unarchived() const {
+  if (!Keeps()) return kNever;
+  const Inventory& inventory = archive_.inventory();
+  return lower(Windows(Span(inventory.floor, kNever)) - inventory.safe);
+}
+
+// It reads the inventory even while it works, so that a disk that hangs raises the alarm too.
+void Archiver::Beat() {
+  archive_.Survey([this](const absl::Status& surveyed) {
+    if (surveyed.ok()) {
+      Judge();
+      if (!std::exchange(working_, true)) Work();
+    } else if (absl::IsDataLoss(surveyed)) {
+      standing_.problems = {
+          fmt::format("Nothing is archived: {}.", std::string(surveyed.message()))};
+    }
+    context_.environment.After(control::kBeat, [this] { Beat(); });
+  });
+}
+
+void Archiver::StepUnlessFailed(const absl::Status& status) {
+  working_ = status.ok();
+  if (!working_) return;
+  archive_.Survey([this](const absl::Status& surveyed) {
+    working_ = surveyed.ok();
+    if (working_) Work();
+  });
+}
+
+// Does the most urgent thing, and then looks again.
+void Archiver::Work() {
+  const Inventory& inventory = archive_.inventory();
+  Lineage lineage = inventory.lineage;
+  if (lineage.id == 0) {
+    lineage.id = context_.environment.Random() | 1;
+    return Write(inventory.PutLineage(lineage));
+  }
+  if (context_.environment.Steady() >= next_listing_) {
+    return archive_.List([this](const absl::Status& listed) {
+      next_listing_ = context_.environment.Steady() + kListingPeriod;
+      listed_ = listed;
+      archive_.RemoveExpired();
+      archive_.CheckOne();
+      StepUnlessFailed(absl::OkStatus());
+    });
+  }
+  const Windows held = archive_.Held();
+  if (held != inventory.held.at(context_.index)) {
+    return Write(inventory.PutHeld(context_.index, held));
+  }
+  const Window kept =
+      Keeps() ? archive_.KeepFrom(WindowsIn(context_.cluster.config.history_keep)) : kNever;
+  lineage.start = std::min(kept, inventory.floor);
+  if (lineage.start > inventory.lineage.start) return Write(inventory.PutLineage(lineage));
+  working_ = Keeps() && listed_.ok();
+  if (!working_) return;
+  if (unsaved_) return Save(*std::exchange(unsaved_, std::nullopt));
+  if (const std::optional<Span> due = DueFromStore()) return ArchiveFromStore(*due);
+  CopyFromPeer(Lacking());
+}
+
+Windows Archiver::Lacking() const {
+  return (archive_.inventory().anywhere & archive_.inventory().LeftStore()) - archive_.Held();
+}
+
+// The newest first, as readers want those most. What only a planner that is down has is passed
+// over.
+void Archiver::CopyFromPeer(const Windows& lacking) {
+  working_ = !lacking.empty();
+  if (!working_) return;
+  const Window window = upper(lacking) - 1;
+  fetcher_.Fetch(archive_.inventory(), window, context_.index,
+                 [=, this](absl::StatusOr<Segment> segment) {
+                   if (segment.ok()) return Save(*std::move(segment));
+                   Windows elsewhere;
+                   for (const Windows& held : archive_.inventory().held) {
+                     if (!contains(held, window)) elsewhere += held;
+                   }
+                   CopyFromPeer(lacking & elsewhere);
+                 });
+}
+
+void Archiver::Write(store::Txn txn) {
+  context_.store.Run(std::move(txn), [this](const absl::StatusOr<store::TxnResult>& written) {
+    StepUnlessFailed(written.status());
+  });
+}
+
+void Archiver::Save(Segment segment) {
+  unsaved_ = segment;
+  archive_.Add(std::move(segment), [this](const absl::Status& saved) {
+    saved_ = saved;
+    if (saved.ok()) unsaved_.reset();
+    StepUnlessFailed(saved);
+  });
+}
+
+Window Archiver::WindowsIn(Nanos time) const {
+  return (time + context_.WindowLength() - 1) / context_.WindowLength();
+}
+
+Window Archiver::SegmentWindows() const {
+  return std::min(kSegmentWindows, WindowsIn(context_.cluster.config.retention));
+}
+
+std::optional<Span> Archiver::DueFromStore() const {
+  const Inventory& inventory = archive_.inventory();
+  const Windows waiting = Windows(Span(inventory.floor, inventory.closed)) - archive_.Held();
+  if (waiting.empty()) return std::nullopt;
+  const Span span = *waiting.begin();
+  const std::map<Window, size_t>& weights = source_.scales.bytes();
+  size_t bytes = 0;
+  for (auto at = weights.lower_bound(span.lower()); at != weights.end(); ++at) bytes += at->second;
+  const bool due = inventory.closed - span.lower() >= SegmentWindows() ||
+                   bytes >= source_.max_retained_bytes / kSegmentsPerStore;
+  return due ? std::optional(span) : std::nullopt;
+}
+
+void Archiver::ArchiveFromStore(Span span) {
+  using delivery::Batch;
+  const auto read = [this, first = span.lower()](delivery::Feed& feed, Window end,
+                                                 const std::function<void(Batch)>& then) {
+    delivery::ReadBatch(feed, {}, first, end, kSegmentRecordBytes,
+                        [this, then](absl::StatusOr<Batch> batch) {
+                          batch.ok() ? then(*std::move(batch)) : StepUnlessFailed(batch.status());
+                        });
+  };
+  read(source_.events, span.upper(),
+       [=, this, lineage = archive_.inventory().lineage.id](const Batch& events) {
+         read(source_.results, events.end, [=, this](Batch results) {
+           context_.ComputeApart(
+               kWritingLane,
+               [=, length = context_.WindowLength(), results = std::move(results)] {
+                 const auto later = std::ranges::lower_bound(events.records, results.end, {},
+                                                             &delivery::Record::window);
+                 return MakeSegment(span.lower(), results.end, lineage, length, results.records,
+                                    {events.records.begin(), later});
+               },
+               std::bind_front(&Archiver::Save, this));
+         });
+       });
+}
+
+void Archiver::Judge() {
+  if (!Keeps()) return;
+  const Inventory& inventory = archive_.inventory();
+  if (const Nanos now = context_.environment.Steady(); now >= next_deadline_) {
+    next_deadline_ =
+        now + static_cast<Nanos>(kCopyPatience * std::max(1.0, context_.cluster.speed));
+    overdue_ = std::exchange(due_, inventory.closed - SegmentWindows());
+  }
+  const Window first = std::max(inventory.lineage.start, context_.cluster.timeline.AtOrAfter(0));
+  const Windows lost = inventory.Lost() & Span(first, kNever);
+  const Windows unsafe = Windows(Span(first, overdue_)) - inventory.safe - lost;
+  const absl::Status& disk = listed_.ok() ? saved_ : listed_;
+  const auto instant = [&](Window window) {
+    return FormatInstant(window * context_.WindowLength());
+  };
+  std::vector<std::string> problems;
+  if (!disk.ok()) {
+    problems.push_back(fmt::format(
+        "Planner {} cannot archive: {}. Mend the disk, make room on it, or lower `[history] keep`.",
+        context_.index, std::string(disk.message())));
+  }
+  if (!unsafe.empty()) {
+    problems.push_back(
+        fmt::format("Too few planners have archived the results from {} on. The store keeps what "
+                    "it has of them "
+                    "until it needs the room, so bring back a planner or its disk.",
+                    instant(lower(unsafe))));
+  }
+  // Nothing mends a loss, so it is an alarm only for one retention.
+  if (!lost.empty() &&
+      inventory.floor - upper(lost) < WindowsIn(context_.cluster.config.retention)) {
+    problems.push_back(fmt::format(
+        "History from {} on has a gap: results left the store, and no planner has them.",
+        instant(lost.rbegin()->lower())));
+  }
+  const auto count = [](const Windows& windows) { return static_cast<Window>(length(windows)); };
+  Standing next{.problems = std::move(problems),
+                .disk_failing = !disk.ok(),
+                .bytes = archive_.Bytes(),
+                .lacking = count(Lacking() & Span(first, kNever)),
+                .unsafe = count(unsafe),
+                .lost = count(lost)};
+  if (next.problems.size() != standing_.problems.size()) {
+    for (const std::string& problem : next.problems) spdlog::error("{}", problem);
+    if (next.problems.empty()) spdlog::info("the archive is in order again");
+  }
+  standing_ = std::move(next);
+}
+
+}  // namespace needlepoint::archive

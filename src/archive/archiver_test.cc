@@ -1,0 +1,207 @@
+#include "archive/test_archives.h"
+#include "planner/rewind.h"
+#include "timekeeping/stored_time.h"
+
+namespace needlepoint::archive {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(ArchivesTest, WhatLeavesTheStoreIsReadAtEveryPlanner) {
+  Start();
+  Play(25);
+  time_.RunFor(9'000 * kLength);
+  Leap(9'000);
+  Play(45);
+  ASSERT_GT(Floor(), next_ - 3 * kRetained);
+  ASSERT_GT(Committed("").size(), 20);
+  for (const int planner : {0, 1, 2}) ExpectWholeAt(planner);
+  Leap(50);
+  for (const Window first :
+       {kFirst + 3, kFirst + 24, kFirst + 500, Floor() - 1, next_ - 20, next_}) {
+    EXPECT_EQ(History(0, "a", first, first + 2).value(), Committed("a", first, first + 2));
+    EXPECT_EQ(History(0, "", first, first + 9).value(), Committed("", first, first + 9));
+  }
+  EXPECT_EQ(History(0, "never").value(), Lines{});
+  EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(ArchivesTest, AStoreFromBeforeTheArchiveIsKeptFromItsFloor) {
+  const auto disks = std::exchange(disks_, {});
+  Start();
+  Play(30);
+  const Window floor = Floor();
+  ASSERT_GT(floor, kFirst);
+  disks_ = disks;
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  Play(40);
+  ASSERT_GT(Floor(), floor + kRetained);
+  EXPECT_EQ(History(0, "a").value(), Committed("a", floor));
+  EXPECT_TRUE(lost_.empty());
+}
+
+TEST_F(ArchivesTest, TheStoreKeepsWhatOnlyOnePlannerHasArchived) {
+  DiskOf(1).full = DiskOf(2).full = true;
+  Start();
+  Play(60);
+  EXPECT_EQ(Floor(), 0);
+  EXPECT_THAT(Problems(0),
+              HasSubstr("Too few planners have archived the results from 1970-01-01T00:50:00Z"));
+  EXPECT_THAT(Problems(1), HasSubstr("Planner 1 cannot archive: the disk is full"));
+  DiskOf(1).full = false;
+  Play(10);
+  EXPECT_GT(Floor(), kFirst + 40);
+  EXPECT_EQ(Problems(0) + Problems(1), "");
+  ExpectWholeAt(1);
+}
+
+TEST_F(ArchivesTest, AnOnlyPlannersCopyIsEnough) {
+  cluster_.config.planner_nodes = 1;
+  control::PutFirstPlan(database_, cluster_);
+  Restart(0);
+  Play(60);
+  EXPECT_GT(Floor(), kFirst + 30);
+  EXPECT_EQ(Problems(), "");
+  ExpectWholeAt(0);
+}
+
+TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
+  max_bytes_ = 20'000;
+  Start();
+  Play(30);
+  for (const int planner : {0, 1, 2}) DiskOf(planner).full = true;
+  Play(100);
+  ASSERT_GT(Floor(), kFirst + 50);
+  EXPECT_THAT(Problems(), HasSubstr("has a gap"));
+  for (const int planner : {0, 1, 2}) DiskOf(planner).full = false;
+  Play(30);
+  const Lines lines = History(0, "a").value();
+  ASSERT_EQ(interval_count(lost_), 1);
+  Lines expected = Committed("a", 0, lower(lost_) - 1);
+  EXPECT_GE(expected.size(), 20);
+  std::ranges::copy(Committed("a", upper(lost_)), std::back_inserter(expected));
+  EXPECT_EQ(lines, expected);
+  EXPECT_EQ(Node().archiver().standing().lost, length(lost_));
+  Watcher watcher;
+  EXPECT_TRUE(absl::IsOutOfRange(Watch(0, watcher)));
+  EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(ArchivesTest, LargeResultsAreArchivedBeforeTheyCrowdTheStore) {
+  cluster_.config.retention = 3'600 * kSecond;
+  max_bytes_ = 20'000;
+  Start();
+  Play(80);
+  ASSERT_GT(Floor(), kFirst + 20);
+  ExpectWholeAt(0);
+}
+
+TEST_F(ArchivesTest, APlannerWithAnEmptyDiskAnswersOnlyOnceItHasCaughtUp) {
+  most_rows_ = 30'000;
+  Start();
+  Play(8);
+  most_rows_ = 1;
+  Play(30);
+  ASSERT_TRUE(std::ranges::any_of(
+      DiskOf(1).files, [](const auto& file) { return file.second.size() > kPartBytes; }));
+  planners_ = {};
+  DiskOf(0).files.clear();
+  Restart(0);
+  Play(10);
+  EXPECT_THAT(History(0, "a").status().ToString(), HasSubstr("from planner 1 or 2"));
+  Watcher watcher;
+  EXPECT_TRUE(absl::IsUnavailable(Watch(0, watcher)));
+  Restart(1);
+  Play(10);
+  ExpectWholeAt(0);
+}
+
+TEST_F(ArchivesTest, ADamagedFileIsCopiedAgainThoughNobodyReadsIt) {
+  Start();
+  Play(40);
+  const std::string name = DiskOf(0).files.begin()->first;
+  DiskOf(0).files[name].back() ^= 1;
+  time_.RunFor(900 * kSecond);
+  planners_[1].reset();
+  planners_[2].reset();
+  ExpectWholeAt(0);
+}
+
+TEST_F(ArchivesTest, HistoryAgesByTheWindowsCountedAndNotByAnyClock) {
+  constexpr Window kLeap = 5'000;
+  cluster_.config.history_keep = 100 * kLength;
+  Start();
+  Play(30);
+  for (const int i : {0, 1, 2}) {
+    clock_errors_[i] = switch_clock_errors_[i] = kLeap * kLength;
+    Restart(i);
+  }
+  Leap(kLeap);
+  Play(65);
+  ASSERT_GT(Floor(), kFirst + kLeap);
+  ExpectWholeAt(0);
+  Play(150);
+  const Lines kept = History(1, "a").value();
+  EXPECT_THAT(kept.size(), testing::AllOf(testing::Ge(100), testing::Le(100 + 2 * kRetained)));
+  EXPECT_EQ(kept, Committed("a", next_ - std::ssize(kept)));
+  EXPECT_TRUE(lost_.empty());
+  EXPECT_LE(DiskOf(2).files.size(), 13);
+}
+
+TEST_F(ArchivesTest, KeepingNothingLeavesOnlyTheRetention) {
+  cluster_.config.history_keep = 0;
+  Start();
+  Play(60);
+  EXPECT_GT(Floor(), kFirst + 40);
+  EXPECT_EQ(History(0, "a").value(), Committed("a", Floor()));
+  EXPECT_TRUE(lost_.empty() && DiskOf(0).files.empty() && Problems().empty());
+}
+
+// Planner 2 sleeps through both restores.
+TEST_F(ArchivesTest, AfterARestoreTheWindowsSinceTheBackupHaveOnlyTheirNewResults) {
+  Start();
+  Play(45);
+  for (const char* epoch : {"first", "second"}) {
+    const auto backup = std::tuple(database_, results_, events_, next_);
+    Play(40);
+    planners_ = {};
+    std::tie(database_, results_, events_, next_) = backup;
+    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, epoch)}}).ok());
+    for (const int planner : {0, 1}) Restart(planner);
+    time_.RunFor(kSecond);
+    ExpectWholeAt(0);
+    Play(50);
+  }
+  Restart(2);
+  Play(5);
+  for (const int planner : {0, 1, 2}) ExpectWholeAt(planner);
+}
+
+TEST_F(ArchivesTest, DiscardingTheFutureReachesTheArchive) {
+  constexpr Window kPresent = kFirst + 25;
+  Start();
+  Play(80);
+  ASSERT_GT(Floor(), kPresent + kRetained);
+  const control::SharedSnapshot latest = Latest();
+  planners_ = {};
+  for (bool done = false; !done;) {
+    const auto dated =
+        planner::Dated::Decode(database_.Apply(planner::Dated::Reads(kPresent)).value());
+    const planner::RewindStep step = planner::Rewind(dated.value(), *latest, kPresent, 9).value();
+    for (const store::Txn& txn : step.writes.body) ASSERT_TRUE(database_.Apply(txn).ok());
+    ASSERT_TRUE(database_.Apply(step.writes.commit).value().succeeded);
+    done = step.is_last;
+  }
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "discarded")}}).ok());
+  for (auto* log : {&results_, &events_}) log->erase(log->lower_bound({kPresent, ""}), log->end());
+  next_ = kPresent;
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  time_.RunFor(kSecond);
+  ExpectWholeAt(0);
+  Play(70);
+  ASSERT_GT(Floor(), kPresent + kRetained);
+  ExpectWholeAt(1);
+}
+
+}  // namespace
+}  // namespace needlepoint::archive

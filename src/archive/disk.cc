@@ -1,0 +1,103 @@
+#include "archive/disk.h"
+
+#include <fstream>
+#include <vector>
+
+#include "base/file.h"
+
+namespace needlepoint::archive {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A draft that is older was left by a crash. A younger one may be that of a restore.
+constexpr std::chrono::hours kDraftLife{1};
+
+bool IsOfArchive(const fs::path& file) {
+  return file.filename().string().find(kSegmentSuffix) != std::string::npos;
+}
+
+class FolderDisk : public Disk {
+ public:
+  FolderDisk(fs::path folder, uint64_t reserve_bytes)
+      : folder_(std::move(folder)), reserve_bytes_(reserve_bytes) {}
+
+  absl::StatusOr<Sizes> List() override {
+    Sizes sizes;
+    try {
+      if (!fs::exists(folder_)) return sizes;
+      for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
+        const fs::path& file = entry.path();
+        if (file.extension() == kSegmentSuffix) {
+          sizes[file.filename()] = entry.file_size();
+        } else if (IsOfArchive(file) && file.extension() == ".part" &&
+                   fs::file_time_type::clock::now() - entry.last_write_time() > kDraftLife) {
+          Remove(file.filename());
+        }
+      }
+    } catch (const fs::filesystem_error& error) {
+      return absl::UnavailableError(
+          fmt::format("cannot list {}: {}", folder_.string(), error.code().message()));
+    }
+    return sizes;
+  }
+
+  absl::StatusOr<std::string> Read(const std::string& name, uint64_t offset,
+                                   uint64_t bytes) override {
+    const fs::path path = folder_ / name;
+    std::ifstream file(path, std::ios::binary | std::ios::ate);
+    if (!file) return SystemError("cannot open " + path.string());
+    const auto size = static_cast<uint64_t>(file.tellg());
+    offset = std::min(offset, size);
+    std::string read(std::min(bytes, size - offset), '\0');
+    if (file.seekg(static_cast<std::streamoff>(offset)).read(read.data(), std::ssize(read))) {
+      return read;
+    }
+    return absl::DataLossError(SystemError("cannot read " + path.string()).message());
+  }
+
+  absl::Status Write(const std::string& name, std::string_view bytes) override {
+    std::error_code error;
+    if (fs::create_directories(folder_, error))
+      fs::permissions(folder_, fs::perms::owner_all, error);
+    const fs::space_info space = fs::space(folder_, error);
+    const uint64_t reserve = std::min<uint64_t>(reserve_bytes_, space.capacity / 10);
+    if (!error && space.available < reserve + bytes.size()) {
+      return absl::UnavailableError(
+          fmt::format("the disk of {} is full, but for up to {} MB that are left to the store",
+                      folder_.string(), reserve / 1'000'000));
+    }
+    return ReplaceFile(folder_ / name, bytes, Readers::kOwner);
+  }
+
+  void Remove(const std::string& name) override {
+    std::error_code listed_again;
+    fs::remove(folder_ / name, listed_again);
+  }
+
+  void SetAside(const std::string& name) override {
+    std::error_code listed_again;
+    fs::rename(folder_ / name, folder_ / (name + ".damaged"), listed_again);
+  }
+
+ private:
+  const fs::path folder_;
+  const uint64_t reserve_bytes_;
+};
+
+}  // namespace
+
+std::shared_ptr<Disk> OpenFolder(fs::path folder, uint64_t reserve_bytes) {
+  return std::make_shared<FolderDisk>(std::move(folder), reserve_bytes);
+}
+
+void ClearFolder(const fs::path& folder) {
+  std::error_code absent_or_shared;
+  for (const fs::path& file :
+       std::vector<fs::path>(fs::directory_iterator(folder, absent_or_shared), {})) {
+    if (IsOfArchive(file)) fs::remove(file);
+  }
+  if (fs::is_directory(fs::symlink_status(folder))) fs::remove(folder, absent_or_shared);
+}
+
+}  // namespace needlepoint::archive

@@ -1,0 +1,40 @@
+// Where a planner keeps its archive: files that are written once, whole.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace needlepoint::archive {
+
+inline constexpr std::string_view kSegmentSuffix = ".segment";
+
+// Calls block. Reads may run beside any other call.
+class Disk {
+ public:
+  using Sizes = std::map<std::string, uint64_t>;  // By name.
+  virtual ~Disk() = default;
+
+  virtual absl::StatusOr<Sizes> List() = 0;
+  // Fewer bytes at the file's end. kDataLoss if the disk fails to give them.
+  virtual absl::StatusOr<std::string> Read(const std::string& name, uint64_t offset,
+                                           uint64_t bytes) = 0;
+  // Durable and atomic.
+  virtual absl::Status Write(const std::string& name, std::string_view bytes) = 0;
+  virtual void Remove(const std::string& name) = 0;
+  // Keeps a damaged file for a person to look at, and lists it no more.
+  virtual void SetAside(const std::string& name) = 0;
+};
+
+// The folder is made when it is first written. A store may share its disk, so a write fails rather
+// than leave less free than `reserve_bytes` or a tenth of the disk, whichever is less.
+std::shared_ptr<Disk> OpenFolder(std::filesystem::path folder, uint64_t reserve_bytes);
+
+// Deletes the files that such a disk has made, and the folder if it holds no others.
+void ClearFolder(const std::filesystem::path& folder);
+
+}  // namespace needlepoint::archive

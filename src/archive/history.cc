@@ -1,0 +1,177 @@
+#include "archive/history.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "store/keys.h"
+
+namespace needlepoint::archive {
+namespace {
+
+using delivery::Batch;
+
+constexpr size_t kHistoryPageBytes = 1
+                                     << 20;  // A page ends with the batch that takes it past this.
+constexpr int kBatchesPerPage = 16;
+constexpr size_t kResultsPerRead = 32;
+
+// The next windows from `first` on under which the query may have a result, and the one after them.
+absl::StatusOr<std::vector<Window>> StoredWindows(const store::TxnResult& read,
+                                                  const std::string& query, Window first) {
+  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(read));
+  std::vector<Window> windows;
+  for (const auto& [name, cursor] : cursors.by_query) {
+    for (Window at = std::max(first, cursor.first); at <= cursor.last; ++at) {
+      if (windows.size() < kResultsPerRead) {
+        at = store::FindRepeated(read.entries.back(), query, at).value_or(at);
+      }
+      windows.push_back(at);
+      if (windows.size() > kResultsPerRead) return windows;
+    }
+  }
+  windows.push_back(kNever);
+  return windows;
+}
+
+// The floor is read first.
+absl::StatusOr<Batch> DecodeResults(const store::TxnResult& read, Window first, Window end) {
+  NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
+  if (first < floor) return delivery::PastRetention(first, floor);
+  Batch batch{.end = end};
+  for (const std::vector<store::Entry>& found : std::span(read.entries).subspan(1)) {
+    if (found.empty()) continue;
+    NP_ASSIGN_OR_RETURN(delivery::Record record, delivery::kResultLog.Decode(found[0]));
+    batch.records.push_back(std::make_shared<const delivery::Record>(std::move(record)));
+  }
+  return batch;
+}
+
+// Key by key, as a scan would visit every other query's results too.
+void ReadStoredResults(store::Store& store, const std::string& query, Window first,
+                       const control::Callback<Batch>& done) {
+  store::Txn survey{.then = store::CursorReadsOf({&query, 1})};
+  survey.then.push_back(store::Get(store::kRepeats.From(first)));
+  store.Run(std::move(survey), [=, &store](const absl::StatusOr<store::TxnResult>& surveyed) {
+    auto windows = surveyed.ok() ? StoredWindows(*surveyed, query, first) : surveyed.status();
+    if (!windows.ok()) return done(windows.status());
+    store::Txn txn{.then = {store::kFloor.Read()}};
+    for (const Window window : std::span(*windows).first(windows->size() - 1)) {
+      txn.then.push_back(store::Get({store::kResults.Key(window, query)}));
+    }
+    store.Run(std::move(txn),
+              [=, end = windows->back()](const absl::StatusOr<store::TxnResult>& read) {
+                done(read.ok() ? DecodeResults(*read, first, end) : read.status());
+              });
+  });
+}
+
+class PageReader : public std::enable_shared_from_this<PageReader> {
+ public:
+  PageReader(const control::Context& context, Archive& archive, HistoryRequest request,
+             control::Callback<HistoryPage> done)
+      : context_(context),
+        archive_(archive),
+        request_(std::move(request)),
+        done_(std::move(done)) {}
+
+  void Start() {
+    archive_.Survey(
+        [self = shared_from_this()](const absl::Status& surveyed) {
+          surveyed.ok() ? self->Continue() : self->done_(surveyed);
+        },
+        /*for_client=*/true);
+  }
+
+ private:
+  bool OfEvents() const { return request_.feed.log().HoldsEvents(); }
+
+  void Continue() {
+    const Inventory& inventory = archive_.inventory();
+    if (at_.first < inventory.lineage.start) page_.kept_from = at_.first = inventory.lineage.start;
+    at_.stored = std::max(at_.stored, at_.first);
+    for (const Span& gap : inventory.Lost() - archive_.Held()) {
+      if (at_.stored < gap.lower() || at_.stored >= gap.upper()) continue;
+      const Window first = context_.cluster.timeline.AtOrAfter(at_.stored);
+      page_.lost += Span(first, std::min(gap.upper(), at_.last + 1));
+      at_.first = at_.stored = gap.upper();
+    }
+    if (at_.stored == kNever || (OfEvents() ? at_.stored : at_.first) > at_.last) {
+      return done_(std::move(page_));
+    }
+    if (bytes_ >= kHistoryPageBytes || ++batches_ > kBatchesPerPage) {
+      page_.next = at_;
+      return done_(std::move(page_));
+    }
+    const auto take = std::bind_front(&PageReader::Take, shared_from_this());
+    if (at_.stored < inventory.floor || contains(archive_.Held(), at_.stored)) {
+      archive_.Read({request_.feed.log(), request_.queries, at_.stored, at_.last}, take);
+    } else if (OfEvents()) {
+      delivery::ReadBatch(request_.feed, request_.queries, at_.stored, at_.last + 1, kBatchBytes,
+                          take);
+    } else {
+      ReadStoredResults(context_.store, *request_.queries.begin(), at_.stored, take);
+    }
+  }
+
+  void Take(const absl::StatusOr<Batch>& batch) {
+    // The windows have left the store or expired meanwhile.
+    if (absl::IsOutOfRange(batch.status())) return Start();
+    if (!batch.ok()) return done_(batch.status());
+    for (const delivery::SharedRecord& record : batch->records) {
+      if (OfEvents()) {
+        for (const std::string& line : record->lines) Add(line);
+      } else if (!AddResult(*record)) {
+        return Continue();
+      }
+    }
+    at_.stored = batch->end;
+    Continue();
+  }
+
+  // False if the page is full in the midst of a repeated result.
+  bool AddResult(const delivery::Record& record) {
+    at_.stored = record.window;
+    at_.first = std::max(at_.first, record.FirstWindow());
+    for (; at_.first <= std::min(record.window, at_.last); ++at_.first) {
+      if (at_.first < record.window && bytes_ >= kHistoryPageBytes) return false;
+      Add(record.repeats.MoveLine(record.lines[0], record.window, at_.first));
+    }
+    return true;
+  }
+
+  void Add(std::string line) {
+    bytes_ += line.size();
+    page_.lines.push_back(std::move(line));
+  }
+
+  const control::Context& context_;
+  Archive& archive_;
+  const HistoryRequest request_;
+  const control::Callback<HistoryPage> done_;
+  HistoryCursor at_ = request_.cursor;
+  HistoryPage page_;
+  size_t bytes_ = 0;
+  int batches_ = 0;
+};
+
+}  // namespace
+
+std::string HistoryCursor::ToString() const { return fmt::format("{}-{}-{}", first, stored, last); }
+
+absl::StatusOr<HistoryCursor> HistoryCursor::Parse(const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, '-');
+  HistoryCursor at;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &at.first) ||
+      !absl::SimpleAtoi(parts[1], &at.stored) || !absl::SimpleAtoi(parts[2], &at.last)) {
+    return BadInput("`after` must be the `next` of an earlier page");
+  }
+  return at;
+}
+
+void ReadHistory(const control::Context& context, Archive& archive, HistoryRequest request,
+                 control::Callback<HistoryPage> done) {
+  request.cursor.last = std::min(request.cursor.last, kNever - 1);
+  std::make_shared<PageReader>(context, archive, std::move(request), std::move(done))->Start();
+}
+
+}  // namespace needlepoint::archive

@@ -1,0 +1,95 @@
+#include "archive/inventory.h"
+
+#include "delivery/log.h"
+#include "store/keys.h"
+#include "store/record.h"
+
+namespace needlepoint::archive {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, id, epoch, start, earlier)
+
+namespace {
+
+constexpr const char* kLineageKey = "archive/lineage";
+constexpr const char* kHeldPrefix = "archive/held/";
+
+// The places of the reads.
+enum Place : uint8_t { kFloor, kResultsSettled, kEventsSettled, kEpoch, kLineage, kHeld };
+
+struct Holding {
+  uint64_t lineage = 0;
+  std::vector<std::pair<Window, Window>> spans;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, lineage, spans)
+
+std::string HeldKey(size_t planner) { return kHeldPrefix + std::to_string(planner); }
+
+absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor) {
+  const std::string epoch = read.entries[kEpoch].empty() ? "" : read.entries[kEpoch][0].value;
+  if (read.entries[kLineage].empty()) return Lineage{.epoch = epoch, .start = floor};
+  NP_ASSIGN_OR_RETURN(Lineage lineage,
+                      store::ParseRecord<Lineage>(read.entries[kLineage][0].value));
+  if (lineage.epoch == epoch) return lineage;
+  lineage.earlier[std::exchange(lineage.id, 0)] = floor;
+  for (auto& [id, end] : lineage.earlier) end = std::min(end, floor);
+  lineage.start = std::min(lineage.start, floor);
+  lineage.epoch = epoch;
+  return lineage;
+}
+
+// A damaged record claims nothing, and its planner writes it again.
+Windows DecodeHeld(const std::vector<store::Entry>& entries, size_t planner,
+                   const Lineage& lineage) {
+  Windows held;
+  const auto entry = std::ranges::find(entries, HeldKey(planner), &store::Entry::key);
+  if (entry == entries.end()) return held;
+  const Holding holding = store::ParseRecord<Holding>(entry->value).value_or(Holding{});
+  for (const auto& [first, end] : holding.spans) held += Span(first, end);
+  return held & lineage.ValidFor(holding.lineage);
+}
+
+}  // namespace
+
+Span Lineage::ValidFor(uint64_t lineage) const {
+  if (lineage == id) return {start, kNever};
+  const auto end = earlier.find(lineage);
+  return {start, end == earlier.end() ? start : end->second};
+}
+
+store::Txn Inventory::Reads(bool for_client) {
+  return {.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
+                   delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
+                   store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix))},
+          .for_client = for_client};
+}
+
+absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t planners) {
+  Inventory inventory{.revision = read.revision,
+                      .closed = std::min(delivery::DecodeSettled(read.entries[kResultsSettled]),
+                                         delivery::DecodeSettled(read.entries[kEventsSettled]))};
+  NP_ASSIGN_OR_RETURN(inventory.floor, store::WindowMark::Decode(read.entries[kFloor]));
+  NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor));
+  for (size_t planner = 0; planner < planners; ++planner) {
+    const Windows& held =
+        inventory.held.emplace_back(DecodeHeld(read.entries[kHeld], planner, inventory.lineage));
+    inventory.safe += planners == 1 ? held : held & inventory.anywhere;
+    inventory.anywhere += held;
+  }
+  return inventory;
+}
+
+store::Txn Inventory::PutLineage(Lineage next) const {
+  std::erase_if(next.earlier, [&](const auto& one) { return one.second <= next.start; });
+  return {.conditions = {store::UnchangedSince({kLineageKey}, revision),
+                         store::UnchangedSince({store::kEpochKey}, revision)},
+          .then = {store::Put(kLineageKey, store::FormatRecord(next))}};
+}
+
+store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows) const {
+  Holding holding{lineage.id};
+  for (const Span& span : windows) holding.spans.emplace_back(span.lower(), span.upper());
+  return {.conditions = {store::UnchangedSince({HeldKey(planner)}, revision)},
+          .then = {store::Put(HeldKey(planner), store::FormatRecord(holding))}};
+}
+
+}  // namespace needlepoint::archive

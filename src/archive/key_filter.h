@@ -1,0 +1,19 @@
+// Narrows history to one key, typed as for ResultView::ParseKey.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace needlepoint::archive {
+
+// Each result keeps the key's rows, and the `affected` entry that bounds it. It is exact if there
+// is no such entry. Bad input if the text is no key of one of the results.
+absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> results,
+                                                       const std::string& key);
+
+// The events may be of many queries, so one with other key columns is only left out.
+std::vector<std::string> EventsForKey(std::vector<std::string> events, const std::string& key);
+
+}  // namespace needlepoint::archive

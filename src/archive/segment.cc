@@ -1,0 +1,173 @@
+#include "archive/segment.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <zstd.h>
+
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+
+#include "archive/block.h"
+#include "base/compress.h"
+#include "base/wire.h"
+
+namespace needlepoint::archive {
+namespace {
+
+using delivery::SharedRecord;
+
+constexpr std::array<char, 8> kMagic = {'n', 'p', 's', 'e', 'g', '0', '1', '\n'};
+constexpr int kCompressionLevel = 9;
+constexpr size_t kBlockBytes = 1 << 20;  // A block ends with the record that takes it past this.
+
+struct Preface {
+  std::array<char, kMagic.size()> magic;
+  boost::endian::little_uint64_buf_t index_bytes;
+  boost::endian::little_uint64_buf_t index_hash;
+};
+
+struct BlockEntry {
+  bool events = false;
+  std::string query;
+  uint64_t bytes = 0;
+  uint64_t inflated_bytes = 0;
+  uint64_t hash = 0;
+};
+
+struct Index {
+  SegmentId id;
+  Nanos window_length = 0;
+  std::vector<BlockEntry> blocks;  // In the file's order.
+};
+
+using ReadAt = std::function<absl::StatusOr<std::string>(uint64_t offset, uint64_t bytes)>;
+
+absl::StatusOr<std::string> ReadChecked(const ReadAt& read, uint64_t offset, uint64_t size,
+                                        uint64_t hash) {
+  NP_ASSIGN_OR_RETURN(std::string bytes, read(offset, size));
+  if (bytes.size() == size && HashBytes(bytes) == hash) return bytes;
+  return absl::DataLossError("it is damaged or cut short");
+}
+
+// Sets `offset` to that of the first block.
+absl::StatusOr<Index> ReadIndex(const ReadAt& read, uint64_t& offset) {
+  Preface preface{};
+  NP_ASSIGN_OR_RETURN(const std::string start, read(0, sizeof preface));
+  std::memcpy(&preface, start.data(), start.size());
+  if (preface.magic != kMagic) return absl::DataLossError("it is no segment");
+  NP_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      ReadChecked(read, sizeof preface, preface.index_bytes.value(), preface.index_hash.value()));
+  offset = sizeof preface + bytes.size();
+  absl::StatusOr<Index> index = wire::Decode<Index>(bytes);
+  if (!index.ok()) return absl::DataLossError(index.status().message());
+  return index;
+}
+
+void AddBlocks(bool events, std::span<const SharedRecord> records, Index& index, std::string& out) {
+  std::map<std::string_view, std::vector<SharedRecord>> by_query;
+  for (const SharedRecord& record : records) by_query[record->query].push_back(record);
+  for (const auto& [query, own] : by_query) {
+    for (auto first = own.begin(), end = first; first != own.end(); first = end) {
+      for (size_t bytes = 0; end != own.end() && bytes < kBlockBytes;) bytes += (*end++)->Bytes();
+      const std::string block = EncodeBlock({first, end}, index.window_length);
+      std::string packed(ZSTD_compressBound(block.size()), '\0');
+      const size_t size = ZSTD_compress(packed.data(), packed.size(), block.data(), block.size(),
+                                        kCompressionLevel);
+      NP_CHECK(!ZSTD_isError(size));
+      packed.resize(size);
+      index.blocks.push_back({events, std::string(query), size, block.size(), HashBytes(packed)});
+      out += packed;
+    }
+  }
+}
+
+}  // namespace
+
+std::string SegmentId::FileName() const {
+  return fmt::format("{:012}-{:012}-{}-{}-{}{}", first, end, reach, counted, lineage,
+                     kSegmentSuffix);
+}
+
+std::optional<SegmentId> SegmentId::Parse(const std::string& file_name) {
+  const std::vector<std::string> parts = absl::StrSplit(file_name, absl::ByAnyChar("-."));
+  SegmentId id;
+  const bool parsed =
+      parts.size() == 6 && absl::SimpleAtoi(parts[0], &id.first) &&
+      absl::SimpleAtoi(parts[1], &id.end) && absl::SimpleAtoi(parts[2], &id.reach) &&
+      absl::SimpleAtoi(parts[3], &id.counted) && absl::SimpleAtoi(parts[4], &id.lineage);
+  if (!parsed || id.first >= id.end || id.FileName() != file_name) return std::nullopt;
+  return id;
+}
+
+Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_length,
+                    std::span<const SharedRecord> results, std::span<const SharedRecord> events) {
+  Index index{{.first = first, .end = end, .reach = first, .lineage = lineage}, window_length};
+  std::set<Window> counted;
+  for (const SharedRecord& result : results) {
+    index.id.reach = std::min(index.id.reach, result->FirstWindow());
+    counted.insert(result->window);
+  }
+  index.id.counted = std::ssize(counted);
+  std::string blocks;
+  AddBlocks(/*events=*/false, results, index, blocks);
+  AddBlocks(/*events=*/true, events, index, blocks);
+  const std::string listed = wire::Encode(index);
+  Preface preface{kMagic};
+  preface.index_bytes = listed.size();
+  preface.index_hash = HashBytes(listed);
+  return {index.id,
+          std::string(reinterpret_cast<const char*>(&preface), sizeof preface) + listed + blocks};
+}
+
+absl::StatusOr<Segment> CheckSegment(std::string bytes) {
+  const auto read = [&](uint64_t offset, uint64_t size) {
+    return bytes.substr(std::min(offset, bytes.size()), size);
+  };
+  uint64_t offset = 0;
+  NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, offset));
+  for (const BlockEntry& block : index.blocks) {
+    NP_RETURN_IF_ERROR(ReadChecked(read, offset, block.bytes, block.hash).status());
+    offset += block.bytes;
+  }
+  if (offset != bytes.size()) return absl::DataLossError("it has stray bytes");
+  return Segment{index.id, std::move(bytes)};
+}
+
+absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
+                                            Window end, size_t max_bytes) {
+  const ReadAt read = std::bind_front(&Disk::Read, &disk, id.FileName());
+  uint64_t next = 0;
+  NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, next));
+  if (index.id != id) return absl::DataLossError("it is under another segment's name");
+  std::map<Window, std::vector<SharedRecord>> by_window;
+  size_t bytes = 0;
+  for (const BlockEntry& entry : index.blocks) {
+    const uint64_t offset = std::exchange(next, next + entry.bytes);
+    if (!wanted.queries.empty() && !wanted.queries.contains(entry.query)) continue;
+    if (entry.events != wanted.log.HoldsEvents()) continue;
+    NP_ASSIGN_OR_RETURN(const std::string packed,
+                        ReadChecked(read, offset, entry.bytes, entry.hash));
+    NP_ASSIGN_OR_RETURN(const std::string block, ApplyPatch("", packed, entry.inflated_bytes));
+    NP_ASSIGN_OR_RETURN(std::vector<delivery::Record> records,
+                        DecodeBlock(block, entry.query, index.window_length, wanted.first, end));
+    for (delivery::Record& record : records) {
+      if (record.FirstWindow() > wanted.last) break;
+      bytes += record.Bytes();
+      std::vector<SharedRecord>& of_window = by_window[record.window];
+      of_window.push_back(std::make_shared<const delivery::Record>(std::move(record)));
+    }
+    while (bytes > max_bytes && by_window.size() > 1) {
+      const auto dropped = by_window.extract(std::prev(by_window.end()));
+      end = dropped.key();
+      for (const SharedRecord& record : dropped.mapped()) bytes -= record->Bytes();
+    }
+  }
+  delivery::Batch batch{.end = end};
+  for (auto& [window, records] : by_window) {
+    std::ranges::move(records, std::back_inserter(batch.records));
+  }
+  return batch;
+}
+
+}  // namespace needlepoint::archive

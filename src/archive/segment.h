@@ -1,0 +1,49 @@
+// A file of the archive: every result and alert event that the store held for some windows.
+//
+//   "npseg01\n", the size of the index, its checksum    8 bytes each
+//   the index                                           the segment's id, and a list of its blocks
+//   the blocks                                          each with records of one query, compressed
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "archive/disk.h"
+#include "delivery/subscription.h"
+
+namespace needlepoint::archive {
+
+using Wanted = delivery::OlderRecords::Wanted;
+
+// All of it is in the file's name, so that a planner starts without opening a file.
+struct SegmentId {
+  std::string FileName() const;
+  static std::optional<SegmentId> Parse(const std::string& file_name);
+  bool operator==(const SegmentId&) const = default;
+
+  Window first = 0;
+  Window end = 0;
+  Window reach = 0;  // The earliest window with a line here, which a repeat may put before `first`.
+  int64_t counted = 0;   // The windows under which it has a result.
+  uint64_t lineage = 0;  // See inventory.h.
+};
+
+struct Segment {
+  SegmentId id;
+  std::string bytes;
+};
+
+// The records are those of the windows in [first, end), each query's in order.
+Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_length,
+                    std::span<const delivery::SharedRecord> results,
+                    std::span<const delivery::SharedRecord> events);
+
+// kDataLoss unless the bytes are a whole segment.
+absl::StatusOr<Segment> CheckSegment(std::string bytes);
+
+// The wanted records that are stored under windows before `end`. The batch ends sooner if they take
+// over `max_bytes`, but has at least one window. kDataLoss if what it reads is damaged.
+absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
+                                            Window end, size_t max_bytes);
+
+}  // namespace needlepoint::archive

@@ -1,0 +1,126 @@
+#include "archive/segment.h"
+
+#include <gmock/gmock.h>
+
+#include "archive/key_filter.h"
+#include "archive/test_disk.h"
+#include "base/file.h"
+#include "control/test_support.h"
+
+namespace needlepoint::archive {
+namespace {
+
+using delivery::Record;
+using delivery::SharedRecord;
+using testing::ElementsAre;
+
+auto Essence(const std::vector<SharedRecord>& records) {
+  std::vector<std::tuple<Window, std::string, store::Revision, int64_t, std::vector<std::string>>>
+      all;
+  for (const SharedRecord& one : records) {
+    all.emplace_back(one->window, one->query, one->revision, one->repeats.count, one->lines);
+  }
+  return all;
+}
+
+class SegmentTest : public testing::Test {
+ protected:
+  void AddResult(Window window, const std::string& query, const std::string& rest,
+                 int64_t repeats = 0) {
+    results_.push_back(std::make_shared<Record>(
+        Record{.revision = 7 * window,
+               .window = window,
+               .query = query,
+               .lines = {'{' + store::WindowMembers(window, kSecond) + rest},
+               .repeats = {repeats, kSecond}}));
+  }
+  void Save() {
+    segment_ = MakeSegment(100, 200, 5, kSecond, results_, events_);
+    disk_.files[segment_.id.FileName()] = segment_.bytes;
+  }
+
+  std::vector<SharedRecord> results_;
+  std::vector<SharedRecord> events_;
+  Segment segment_;
+  MemoryDisk disk_;
+};
+
+TEST_F(SegmentTest, GivesBackEachRecordInBatchesOfWholeWindows) {
+  AddResult(100, "a", "}", /*repeats=*/60);
+  for (Window window = 101; window < 150; ++window) {
+    AddResult(window, "a", "}");
+    AddResult(window, "large", std::string(100'000, static_cast<char>(window)));
+  }
+  events_.push_back(std::make_shared<Record>(Record{9, 120, "a", 0, {"no stamp", ""}}));
+  Save();
+  EXPECT_EQ(SegmentId::Parse(segment_.id.FileName()), (SegmentId{100, 200, 40, 50, 5}));
+  std::vector<SharedRecord> read;
+  for (Window first = 100; first < 200;) {
+    const auto batch =
+        ReadSegment(disk_, segment_.id, {delivery::kResultLog, {}, first}, 200, 350'000).value();
+    ASSERT_GT(batch.end, std::exchange(first, batch.end));
+    EXPECT_LE(batch.records.size(), 7);
+    read.insert(read.end(), batch.records.begin(), batch.records.end());
+  }
+  EXPECT_TRUE(Essence(read) == Essence(results_));
+  EXPECT_EQ(Essence(ReadSegment(disk_, segment_.id, {delivery::kEventLog, {"a"}}, 200, 0)->records),
+            Essence(events_));
+}
+
+TEST_F(SegmentTest, AnyChangedByteAndAnyCutIsFound) {
+  AddResult(100, "a", "}");
+  AddResult(100, "b", "}");
+  Save();
+  ASSERT_TRUE(CheckSegment(segment_.bytes).ok());
+  for (size_t at = 0; at < segment_.bytes.size(); ++at) {
+    std::string changed = segment_.bytes;
+    changed[at] ^= 0x40;
+    for (const std::string& bytes : {changed, segment_.bytes.substr(0, at)}) {
+      disk_.files.begin()->second = bytes;
+      EXPECT_TRUE(absl::IsDataLoss(CheckSegment(bytes).status())) << at;
+      EXPECT_TRUE(absl::IsDataLoss(
+          ReadSegment(disk_, segment_.id, {delivery::kResultLog}, 200, 0).status()))
+          << at;
+    }
+  }
+}
+
+TEST(FolderDiskTest, KeepsToItsOwnFiles) {
+  const TemporaryFolder parent;
+  const std::filesystem::path folder = parent.path() / "history";
+  const std::shared_ptr<Disk> disk = OpenFolder(folder, 0);
+  EXPECT_TRUE(disk->List().value().empty());
+  ASSERT_TRUE(disk->Write("a.segment", "abcdef").ok() && disk->Write("b.segment", "").ok());
+  ASSERT_TRUE(ReplaceFile(folder / "notes", "mine").ok());
+  disk->SetAside("b.segment");
+  EXPECT_EQ(disk->List().value(), (Disk::Sizes{{"a.segment", 6}}));
+  EXPECT_EQ(disk->Read("a.segment", 4, UINT64_MAX).value(), "ef");
+  EXPECT_EQ(disk->Read("a.segment", 9, 1).value(), "");
+  ClearFolder(folder);
+  EXPECT_THAT(std::vector<std::filesystem::path>(std::filesystem::directory_iterator(folder), {}),
+              ElementsAre(folder / "notes"));
+}
+
+TEST(KeyFilterTest, AResultKeepsTheKeysRowAndItsBounds) {
+  const auto line = [](const std::map<std::string, int64_t>& rows,
+                       const std::vector<std::string>& doubts) {
+    return query::FormatResult(control::TestResult("q", 1, rows, doubts));
+  };
+  const std::vector<std::string> results = {
+      line({}, {}), line({{"192.0.2.1", 5}, {"192.0.2.2", 6}}, {"10.0.0.0/8"}),
+      line({{"10.0.0.1", 7}}, {"192.0.0.0/8", "192.0.2.0/24"})};
+  EXPECT_THAT(ResultsForKey(results, "192.0.2.1").value(),
+              ElementsAre(line({}, {}), line({{"192.0.2.1", 5}}, {}), line({}, {"192.0.2.0/24"})));
+  EXPECT_TRUE(absl::IsInvalidArgument(ResultsForKey({results[0]}, "nonsense").status()));
+}
+
+TEST(KeyFilterTest, EventsWithOtherKeysAreLeftOut) {
+  const std::string wanted = R"({"key":{"net.dst":"2001:db8::1"}})";
+  EXPECT_THAT(EventsForKey({R"({"key":null})", wanted, R"({"key":{"net.dst":"2001:db8::2"}})",
+                            R"({"key":{"udp.dstport":53}})", R"({"key":{}})"},
+                           "2001:db8:0::1"),
+              ElementsAre(wanted));
+}
+
+}  // namespace
+}  // namespace needlepoint::archive

@@ -81,7 +81,8 @@ class MeteredSnapshot : public emulator::Snapshot {
     if (!section) return section;
     costs_.entries += std::ssize(section->entries);
     costs_.keys += std::ssize(section->keys);
-    costs_.spills += std::ssize(section->spills) + section->mirrored.count;
+    costs_.spills +=
+        std::ssize(section->spills) + std::ssize(section->drawn) + section->mirrored.count;
     const uint64_t seed = Mix(ask.view, std::bit_cast<uint64_t>(snapshot_));
     const auto note = [&](uint64_t hash) { costs_.repeats += sent_.insert(hash).second ? 0 : 1; };
     for (const program::Reading& entry : section->entries) note(HashWords(entry.key, seed));

@@ -39,7 +39,7 @@ void Meter::NoteTakenIn(const protocol::Message& message) {
     note(kHeaders, section.HasHeader() ? 1 : 0);
     note(kListed, std::ssize(section.entries));
     note(kKeys, std::ssize(section.keys) + std::ssize(section.hot));
-    note(kSpills, std::ssize(section.spills) + section.mirrored.count);
+    note(kSpills, std::ssize(section.spills) + std::ssize(section.drawn) + section.mirrored.count);
     note(kSightings, std::ssize(section.sightings));
     tuples_[kOthers] += left;
   }

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "emulator/draw.h"
 #include "emulator/hot_elements.h"
 #include "program/key.h"
 #include "program/limits.h"
@@ -45,6 +46,11 @@ bool MakesSense(const program::Ask& ask, const program::View& view, const TableL
     return fetch.of == program::Fetch::Of::kView ||
            (fetch.of == program::Fetch::Of::kKey && is_key(fetch.key));
   };
+  if (ask.draw &&
+      (layout.table.kind != program::TableKind::kDistinct || !layout.table.zoom_levels.empty() ||
+       ask.draw->below >> 32 == 0 || !std::ranges::all_of(ask.draw->cells, names_cell))) {
+    return false;
+  }
   return ask.measure < layout.measures && program::Adds(layout.table.measures[ask.measure]) &&
          std::ranges::all_of(ask.cell_cutoffs, names_cell, &program::Cutoff::key) &&
          std::ranges::all_of(ask.probes, is_key, &program::Cutoff::key) &&
@@ -85,7 +91,9 @@ class Answerer {
     const auto fetch = std::ranges::find_if_not(ask_.fetches, [&](auto& one) { return Send(one); });
     withheld_.probes = ask_.probes.end() - probe;
     withheld_.fetches = ask_.fetches.end() - fetch;
-    if (withheld_.entries + withheld_.probes + withheld_.fetches > 0) section_.withheld = withheld_;
+    if (ask_.draw) Draw(*ask_.draw);
+    if (withheld_.entries + withheld_.probes + withheld_.fetches + withheld_.drawn > 0)
+      section_.withheld = withheld_;
     if (ask_.summary || NeedsSummary()) Summarize();
     return std::move(section_);
   }
@@ -151,27 +159,11 @@ class Answerer {
     return places;
   }
 
-  program::Key NameOf(uint32_t entry, uint32_t position) const {
-    const RegionLayout& slots = table_.refinement().regions()[view_.regions[position]];
-    const uint32_t slot = table_.SlotOf(entry);
-    if (layout_.table.anonymous && slot < slots.FirstPin()) {
-      return program::MakeCellName(layout_.table, {position, slot - slots.first_slot});
-    }
-    const Words key = table_.KeyOf(entry);
-    return {key.begin(), key.end()};
-  }
-
-  // kUnbounded if it is saturated.
-  uint64_t TotalOf(uint32_t entry, uint32_t measure) const {
-    const uint64_t total = table_.Total(entry, measure);
-    return total == layout_.Ceiling(measure) ? program::kUnbounded : total;
-  }
-
   program::Reading Read(uint32_t entry, const Place& place, Words key) {
     program::Reading reading{program::Key(key.begin(), key.end())};
     const bool is_incumbent = std::ranges::equal(key, table_.KeyOf(entry));
     for (uint32_t m = 0; m < layout_.measures; ++m) {
-      const uint64_t total = TotalOf(entry, m);
+      const uint64_t total = table_.Most(entry, m);
       const bool subtracts =
           total != program::kUnbounded && program::Adds(layout_.table.measures[m]);
       reading.counted.push_back(is_incumbent ? table_.Counted(entry, m) : 0);
@@ -232,7 +224,7 @@ class Answerer {
         others = true;
         return;
       }
-      const program::Key key = NameOf(entry, position);
+      const program::Key key = table_.NameOf(entry, view_, position);
       uint32_t cell = table_.SlotOf(entry);
       if (!cutoffs.empty() && cell >= slots.FirstPin())
         cell = PlaceIn(view_.regions[position], key).cell.slot;
@@ -262,7 +254,7 @@ class Answerer {
     std::ranges::partial_sort(listed, listed.begin() + sorted, std::greater(),
                               [](const Listed& one) { return std::pair(one.value, one.entry); });
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
-      const program::Key key = NameOf(entry, position);
+      const program::Key key = table_.NameOf(entry, view_, position);
       section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
       if (!ask_.probes.empty() || !ask_.fetches.empty()) just_read_.insert(key);
     }
@@ -374,6 +366,21 @@ class Answerer {
     return sent == wanted;
   }
 
+  void Draw(const program::Draw& draw) {
+    std::vector<SealedTable::Entries> runs;
+    for (uint32_t position = 0; draw.cells.empty() && position < view_.regions.size(); ++position)
+      std::ranges::copy(AskedEntries(position), std::back_inserter(runs));
+    for (const program::Key& name : draw.cells) {
+      for (const Place& place : PlacesOf(name)) {
+        const uint32_t slot = draw.of_keys ? place.Slot() : place.cell.slot;
+        const uint32_t cell = slot - table_.refinement().regions()[place.region].first_slot;
+        runs.push_back(table_.EntriesIn(slot, slot + 1));
+        if (!draw.of_keys) table_.AppendPinsOf(place.region, cell, cell + 1, runs);
+      }
+    }
+    section_.drawn = DrawFrom(table_, view_, runs, draw, room_, withheld_);
+  }
+
   void TellOfSkips() {
     const std::optional<program::Skipped> skipped = SkippedIn(table_, view_);
     if (skipped && (!ask_.known_skips || skipped->hash != ask_.known_skips->hash))
@@ -384,7 +391,7 @@ class Answerer {
     room_ -= section_.hot.size();
   }
 
-  bool NeedsSummary() const { return withheld_.entries > 0 || section_.skipped; }
+  bool NeedsSummary() const { return withheld_.entries + withheld_.drawn > 0 || section_.skipped; }
 
   void Summarize() {
     program::Summary summary;
@@ -403,10 +410,10 @@ class Answerer {
     const RegionLayout& slots = table_.refinement().regions()[region];
     for (const SealedTable::Entries run : AskedEntries(position)) {
       for (uint32_t entry = run.first; entry < run.end; ++entry) {
-        summary.packets = SaturatingAdd(summary.packets, TotalOf(entry, 0));
+        summary.packets = SaturatingAdd(summary.packets, table_.Most(entry, 0));
         summary.spills_whole &= table_.IsWhole(entry);
         if (table_.SlotOf(entry) >= slots.FirstPin()) continue;
-        const uint64_t volume = Unsampled(TotalOf(entry, ask_.measure), slots.sample_shift);
+        const uint64_t volume = Unsampled(table_.Most(entry, ask_.measure), slots.sample_shift);
         summary.cell_volume = SaturatingAdd(summary.cell_volume, volume);
       }
       summary.entries_used += run.end - run.first;

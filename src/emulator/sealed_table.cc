@@ -88,6 +88,15 @@ std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
   return found - contents_.slots.begin();
 }
 
+program::Key SealedTable::NameOf(uint32_t entry, const program::View& view,
+                                 uint32_t position) const {
+  const RegionLayout& slots = refinement_->regions()[view.regions[position]];
+  if (layout_.table.anonymous && SlotOf(entry) < slots.FirstPin())
+    return program::MakeCellName(layout_.table, {position, SlotOf(entry) - slots.first_slot});
+  const Words key = KeyOf(entry);
+  return {key.begin(), key.end()};
+}
+
 bool SealedTable::IsWhole(uint32_t entry) const {
   for (uint32_t measure = 0; measure < layout_.measures; ++measure) {
     if (Total(entry, measure) == layout_.Ceiling(measure)) return false;
@@ -111,8 +120,12 @@ Words SealedTable::SpillsOf(uint32_t entry, Words key) {
           std::ranges::upper_bound(sorted->second, key, less, key_of)};
 }
 
+uint64_t SealedTable::HashOfSpill(uint32_t serial) const {
+  return HashWords(Row(serial).subspan(1), contents_.sample_seed);
+}
+
 bool SealedTable::IsInSample(uint32_t serial, int sample_shift) const {
-  return program::IsSampled(HashWords(Row(serial).subspan(1), contents_.sample_seed), sample_shift);
+  return program::IsSampled(HashOfSpill(serial), sample_shift);
 }
 
 program::Spill SealedTable::ReadSpill(uint32_t serial) const {

@@ -59,6 +59,13 @@ class SealedTable {
   uint64_t Total(uint32_t entry, uint32_t measure) const {
     return contents_.totals[size_t{entry} * layout_.measures + measure];
   }
+  // The total, or kUnbounded if it is saturated.
+  uint64_t Most(uint32_t entry, uint32_t measure) const {
+    const uint64_t total = Total(entry, measure);
+    return total == layout_.Ceiling(measure) ? program::kUnbounded : total;
+  }
+  // For readers of the view, in whose regions the entry's is at `position`.
+  program::Key NameOf(uint32_t entry, const program::View& view, uint32_t position) const;
   uint64_t Counted(uint32_t entry, uint32_t measure) const {
     if (layout_.table.anonymous) return KeyOf(entry).empty() ? 0 : Total(entry, measure);
     return contents_.counted[size_t{entry} * layout_.measures + measure];
@@ -74,7 +81,8 @@ class SealedTable {
   Words SpillsOf(uint32_t entry, Words key);
   Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
   Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
-  bool IsInSample(uint32_t serial, int sample_shift) const;  // Of a kDistinct table.
+  uint64_t HashOfSpill(uint32_t serial) const;  // Of a kDistinct table, like the next.
+  bool IsInSample(uint32_t serial, int sample_shift) const;
   program::Spill ReadSpill(uint32_t serial) const;
   program::CarriedValues ReadMirrored(uint32_t serial, const Topology& names) const;
 

@@ -185,6 +185,7 @@ ReaderHints KeyedReader::Lessons() const {
         kTopThresholdShare *
         static_cast<double>(std::min(KthWeight(), quiet_.value_or(bounds::kHighest))));
   hints.enough = enough_;
+  LearnPrices(hints.prices);
   if (quiet_ > 0) hints.skipping = skipper_.Learn(*quiet_, unsettled_.empty());
   // The flood is about to be skipped, so the next windows will be like those before it.
   if (hints.skipping.flooded && setup_.hints != nullptr && setup_.hints->slices == slices()) {
@@ -193,7 +194,7 @@ ReaderHints KeyedReader::Lessons() const {
     hints.cutoff_share = setup_.hints->cutoff_share;
     return hints;
   }
-  if (allowance_ == 0) return hints;
+  if (allowance_ == 0 || draws_.ClearedView()) return hints;
   LearnCutoffs(hints);
   if (setup_.run->levers.standing_bounds) LearnStandingBounds(hints);
   return hints;

@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "fetch/draws.h"
 #include "fetch/ledger.h"
 #include "fetch/reader.h"
 #include "fetch/shares.h"
@@ -25,6 +26,7 @@ struct ReadingStyle {
   int64_t top = 0;  // Above 0: the quiet bound rises to whatever leaves this many keys over it.
   bool scans = false;
   bool local_bounds = false;  // Otherwise a scan lists every entry.
+  bool may_draw = false;      // It is a distinct count that the query only compares.
 };
 
 // What the query asks of a key's count in a follower; 0 where that is not known.
@@ -92,7 +94,16 @@ class KeyedReader : public Reader {
   class RowMaker;
 
   struct KeyPlan {
-    enum class Act : uint8_t { kGlance, kTighten, kRead, kReadCell, kFetch, kFetchCell, kNone };
+    enum class Act : uint8_t {
+      kGlance,
+      kDraw,
+      kTighten,
+      kRead,
+      kReadCell,
+      kFetch,
+      kFetchCell,
+      kNone
+    };
     Act act = Act::kNone;
     FetchStep fetch;
   };
@@ -101,6 +112,18 @@ class KeyedReader : public Reader {
     int64_t listed = 0;
     int64_t excess = 0;  // Over the cutoffs.
     int64_t quiet_switches = 0;
+  };
+
+  struct DrawPlan {
+    void Add(uint32_t s, double records) {
+      expected.emplace_back(s, records);
+      price += records;
+    }
+
+    program::Draw draw;
+    const Draws::Progress* begun = nullptr;
+    std::vector<std::pair<uint32_t, double>> expected;  // Records, by switch.
+    double price = 0;
   };
 
   void Take(uint32_t switch_index, const program::Ask& ask,
@@ -135,6 +158,7 @@ class KeyedReader : public Reader {
   void CountOpenKeys();
   bool IsOpen(const KeyRecord& key) const;
   uint64_t SpareAllowance() const;
+  bool IsScanDue() const;
   bool RemainderIsQuiet() const;
   Proposal ProposeForRemainder(const Doubt& doubt) const;
   bool NeedsScan(uint32_t s) const { return ledger_.sources()[s].cutoff > cutoffs_[s]; }
@@ -145,7 +169,21 @@ class KeyedReader : public Reader {
   void ScanSwitch(uint32_t s, int64_t limit, const std::vector<const CellRecord*>& exempt,
                   RoundBuilder& round);
 
+  // keyed_draws.cc
+  int64_t BoundForDraws() const;  // Below 0 if there may be none.
+  const Summary* LatestSummary(uint32_t s) const;
+  std::optional<DrawPlan> RestOf(const Draws::Progress& begun) const;
+  std::optional<DrawPlan> PlanViewDraw() const;
+  void AskToDraw(const DrawPlan& plan, RoundBuilder& round) const;
+  void ScanOrDraw(RoundBuilder& round);
+  bool CallsForDraw(const CellRecord& cell) const;
+  void DrawCells(RoundBuilder& round);
+  double PriceOfDraw(const KeyRecord& key) const;
+  void DrawKeys(const KeyRecord& first, RoundBuilder& round);
+  void LearnPrices(ReaderHints::Prices& prices) const;
+
   // keyed_remedies.cc
+  int64_t ShownIn(const CellRecord& cell) const;
   bool IsUnread(const CellRecord& cell, uint32_t s) const;
   bool IsUnread(const KeyRecord& key, uint32_t s) const;
   template <typename Record>
@@ -208,11 +246,14 @@ class KeyedReader : public Reader {
   SpillFetcher fetcher_{ledger_, blank_, askable_, setup_.run->levers.sampled_distinct};
   Skipper skipper_{map_, blank_, switches(),
                    setup_.hints != nullptr ? setup_.hints->skipping : Skipper::Lessons{}};
+  Draws draws_{ledger_};
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;
   std::map<int, int64_t> quiet_by_shift_;
-  uint64_t allowance_ = 0;         // The quiet bound in the units of cutoffs.
+  uint64_t allowance_ = 0;                   // The quiet bound in the units of cutoffs.
+  std::optional<uint64_t> cell_draw_limit_;  // See DrawLimitFor; like the next.
+  std::optional<uint64_t> key_draw_limit_;
   std::vector<uint64_t> cutoffs_;  // What a scan asks of each switch.
   std::vector<std::vector<std::pair<const CellRecord*, ReaderHints::Standing>>> standing_;
   std::map<uint32_t, std::vector<uint32_t>> crowds_;  // Their cells, as of the last Rows.
@@ -223,8 +264,9 @@ class KeyedReader : public Reader {
   bool surveys_ = false;
   bool lists_all_ = false;       // In its first scan, as cutoffs would save little.
   int64_t selective_price_ = 0;  // Records that came, less those that came only for that reason.
-  bool anticipates_ = false;     // As the last rehearsal found, like the next two.
+  bool anticipates_ = false;     // As the last rehearsal found, like the next three.
   bool starts_short_ = false;
+  bool affords_draw_ = false;
   int64_t most_unforeseen_ = bounds::kHighest;  // Entries from one switch.
   bool triage_ = false;
   bool flooded_ = false;

@@ -61,7 +61,7 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
 bool KeyedReader::MayClearAlone(const Doubt& key) const {
   const KeyRecord& record = ledger_.keys()[key.index];
   return allowance_ > 0 && record.cell != nullptr && !IsHeavy(record) &&
-         PlanFor(record).act == KeyPlan::Act::kTighten;
+         PlanFor(record).act <= KeyPlan::Act::kTighten;
 }
 
 void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const program::Key& own,
@@ -93,6 +93,15 @@ void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
   if (enough_ > 0 && enough_ <= kMaxKnownElements && key.shift == 0)
     fetcher_.Take(key, elements, round);
   if (!round.rehearsal()) key.likely_at.clear();
+}
+
+// What the switches that were read have in it, under no key's name.
+int64_t KeyedReader::ShownIn(const CellRecord& cell) const {
+  int64_t shown = 0;
+  for (const auto& [s, at] : cell.at) {
+    if (!at.rest.empty()) shown += Size(at.unexplained);
+  }
+  return shown;
 }
 
 bool KeyedReader::IsUnread(const CellRecord& cell, uint32_t s) const {
@@ -170,6 +179,7 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
   if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
+  if (CallsForDraw(cell)) return Remedy::kRead;
   if (!HasUnread(cell)) return SpillsWorthFetching(cell) > 0 ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings == 0 ? Remedy::kTighten : Remedy::kRead;
 }
@@ -256,6 +266,8 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
     return {Act::kGlance};
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && std::cmp_greater(key.weight, key.likely_under)) return {};
+  const double draw = PriceOfDraw(key);
+  if (key.drawn > 0 && draw > 0 && draw < switches()) return {Act::kDraw};
   const bool unread = HasUnread(key);
   const bool tighten = unread && IsWorthTightening(key);
   const std::optional<Act> on_cell = unread ? ActOnCell(key) : std::nullopt;
@@ -265,6 +277,8 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans,
                        AreMany(open_keys_, *setup_.run)};
   if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
+    // A count can seem high only for its repeats, which a draw leaves out.
+    if (draw > 0 && step->Expected() > kFewSpills) return {Act::kDraw};
     const bool only_values =
         !ledger_.IsDistinct() && (!quiet_ || Size(key.estimate.seen) > QuietIn(key));
     const bool futile = only_values && step->Expected() > kFewSpills && fetcher_.HasLoss(key);
@@ -286,6 +300,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
                     .urgency = static_cast<double>(key.weight),
                     .decisive = key.fewest < enough_};
   const auto [act, fetch] = PlanFor(key);
+  ledger_.keys()[key.index].awaits_draw = act == KeyPlan::Act::kDraw;
   proposal.lossy = !ledger_.IsDistinct() && fetcher_.HasLoss(key);
   proposal.dear = fetch.Expected() > kFewSpills;
   if (act == KeyPlan::Act::kNone) return proposal;
@@ -302,8 +317,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
 
 Proposal KeyedReader::Propose(const Doubt& doubt) {
   if (doubt.about == Doubt::About::kCrowd) return ProposeForCrowd(doubt.index);
-  const bool unscanned = map_.table().keys.empty() && style_.scans &&
-                         std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); });
+  const bool unscanned = map_.table().keys.empty() && style_.scans && IsScanDue();
   if (doubt.about == Doubt::About::kRemainder || unscanned) {
     return ProposeForRemainder(About(Doubt::About::kRemainder));
   }
@@ -324,12 +338,8 @@ void KeyedReader::ReadCell(CellRecord& cell, bool tighten, RoundBuilder& round) 
 bool KeyedReader::Rescan(CellRecord& cell, bool tighten, RoundBuilder& round) {
   bool asked = false;
   const std::vector<uint32_t> unread = Unread(cell);
-  int64_t shown = 0;
-  for (const auto& [s, at] : cell.at) {
-    if (!at.rest.empty()) shown += Size(at.unexplained);
-  }
   const std::vector<uint64_t> cutoffs =
-      shares_.Split(tighten ? RoomForCutoffs(QuietIn(cell), shown) : 0, unread, cell.shift);
+      shares_.Split(tighten ? RoomForCutoffs(QuietIn(cell), ShownIn(cell)) : 0, unread, cell.shift);
   for (size_t i = 0; i < unread.size(); ++i) {
     const uint32_t s = unread[i];
     if (cutoffs[i] >= ledger_.CutoffAt(cell, s)) continue;
@@ -392,6 +402,8 @@ void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& roun
   switch (plan.act) {
     case KeyPlan::Act::kGlance:
       return Glance(key, round);
+    case KeyPlan::Act::kDraw:
+      return DrawKeys(key, round);
     case KeyPlan::Act::kTighten:
       return Tighten(key, round);
     case KeyPlan::Act::kRead:
@@ -411,13 +423,17 @@ void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& roun
 }
 
 void KeyedReader::Pursue(const Proposal& proposal, RoundBuilder& round) {
-  if (proposal.doubt.about == Doubt::About::kRemainder) return Scan(round);
+  if (proposal.doubt.about == Doubt::About::kRemainder) return ScanOrDraw(round);
   if (proposal.doubt.about == Doubt::About::kKey)
     return PursueKey(ledger_.keys()[proposal.doubt.index], proposal.only_values, round);
   for (const uint32_t index : crowds_[proposal.doubt.index]) {
     if (round.room() <= 0) return round.Forgo();
     CellRecord& cell = ledger_.cells()[index];
     const Remedy remedy = RemedyFor(cell);
+    if (remedy != Remedy::kNone && CallsForDraw(cell)) {
+      DrawCells(round);
+      continue;
+    }
     if (remedy == Remedy::kFetch) FetchCell(cell, SpillsWorthFetching(cell), round);
     if (remedy < Remedy::kFetch) ReadCell(cell, remedy == Remedy::kTighten, round);
   }

@@ -20,7 +20,7 @@ constexpr size_t kMaxPatternsOfAllOrigins = 16'384;
 }  // namespace
 
 bool KeyedReader::IsCrowded(const CellRecord& cell) const {
-  return style_.scans && cell.unnamed[0] > 0 && Size(cell.unnamed) > QuietIn(cell);
+  return style_.scans && !cell.cleared && cell.unnamed[0] > 0 && Size(cell.unnamed) > QuietIn(cell);
 }
 
 class KeyedReader::RowMaker {
@@ -40,7 +40,7 @@ class KeyedReader::RowMaker {
     for (const CellRecord& cell : ledger_.cells()) {
       // A cell that is no worse than those never mentioned needs no row of its own.
       if (!reader_.IsCrowded(cell) || !reader_.Sees(&cell)) continue;
-      if (cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
+      if (!reader_.draws_.ClearedView() && cell.unnamed == ledger_.Unrecorded(cell.shift)) continue;
       AddToCrowd(cell, cell.unnamed);
     }
     if (!reader_.quiet_) relation_.rows.reserve(ledger_.table().size() + kSpareRows);
@@ -98,7 +98,7 @@ class KeyedReader::RowMaker {
     Counts most = key.estimate.seen;
     tally_.Add(most, key.estimate.unseen);
     const int64_t quiet = reader_.QuietIn(key);
-    if (reader_.Size(most) <= quiet) return true;
+    if (key.cleared || reader_.Size(most) <= quiet) return true;
     if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.sample_shift > 0)
       return false;
     const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
@@ -149,7 +149,7 @@ class KeyedReader::RowMaker {
   void AddRemainder() {
     bounds::Cells values;
     for (const int shift : map_.shifts()) {
-      Counts most = ledger_.Unrecorded(shift);
+      Counts most = reader_.draws_.ClearedView() ? tally_.none() : ledger_.Unrecorded(shift);
       if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
         const int64_t size = std::max(reader_.Size(most), quiet);
         most = tally_.unknown();
@@ -159,6 +159,9 @@ class KeyedReader::RowMaker {
       if (values.empty()) values = these;
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
+    // It also stands for the keys that were cleared, which can have the whole of the quiet bound.
+    if (!values.empty() && reader_.BoundForDraws() > 0)
+      values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1)));
     if (values.empty() || values[0].high() == 0) return;
     AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,
             {reader_.About(Doubt::About::kRemainder).Pack()});

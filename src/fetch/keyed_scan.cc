@@ -81,6 +81,7 @@ void KeyedReader::Take(uint32_t switch_index, const program::Ask& ask,
     return !unasked || entry.Most(style_.measure) > cutoffs_[switch_index] >> shift;
   });
   ledger_.Absorb(switch_index, ask, section);
+  draws_.Absorb(switch_index, ask, section);
   if (skipper_.Absorb(switch_index, ask, section)) SetQuiet(quiet_);
 }
 
@@ -97,6 +98,8 @@ void KeyedReader::SetQuiet(std::optional<int64_t> quiet) {
     coarsest = std::max(coarsest, shift);
   }
   allowance_ = quiet && style_.local_bounds && !map_.Zooms() ? allowance : 0;
+  cell_draw_limit_ = DrawLimitFor(BoundForDraws(), kHitsOfLightKey);
+  key_draw_limit_ = DrawLimitFor(BoundForDraws(), kHitsOfHeavyKey);
 
   const auto samples = static_cast<double>(allowance_ >> coarsest);
   const auto total = static_cast<uint64_t>(
@@ -126,6 +129,7 @@ std::optional<int64_t> KeyedReader::Negligible() const {
 }
 
 void KeyedReader::Refresh() {
+  draws_.Settle(absent_, BoundForDraws());
   ledger_.Settle(absent_, Negligible());
   fetcher_.CountSamples();
   CheckForFlood();
@@ -148,7 +152,7 @@ void KeyedReader::Refresh() {
 }
 
 bool KeyedReader::IsOpen(const KeyRecord& key) const {
-  if (key.cell == nullptr || key.estimate.unseen[0] == 0) return false;
+  if (key.cell == nullptr || key.cleared || key.estimate.unseen[0] == 0) return false;
   if (quiet_) return Size(key.estimate.seen) + Size(key.estimate.unseen) > QuietIn(key);
   if (key.likely_under > 0) return std::cmp_less(key.weight, key.likely_under);
   return enough_ == 0 || key.fewest < enough_;
@@ -157,7 +161,8 @@ bool KeyedReader::IsOpen(const KeyRecord& key) const {
 void KeyedReader::CountOpenKeys() {
   open_keys_ = 0;
   for (CellRecord& cell : ledger_.cells()) cell.open_keys = 0;
-  for (const KeyRecord& key : ledger_.keys()) {
+  for (KeyRecord& key : ledger_.keys()) {
+    key.awaits_draw = false;
     if (!IsOpen(key)) continue;
     ++open_keys_;
     key.cell->open_keys += key.SeemsPinned() ? 0 : 1;
@@ -176,7 +181,7 @@ void KeyedReader::Widen() {
 Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
   if (flooded_) return {Remedy::kNone, doubt};
-  if (std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); })) {
+  if (IsScanDue()) {
     // Switches that see little of a surge have few names to add, so they wait for the known keys.
     return {triage_ && Leads() && HotSwitchesDue().empty() && HasPassingKey() ? Remedy::kRead
                                                                               : Remedy::kScan,
@@ -196,7 +201,13 @@ bool KeyedReader::IsMidScan() {
   });
 }
 
+bool KeyedReader::IsScanDue() const {
+  return !draws_.ClearedView() &&
+         std::ranges::any_of(askable_, [&](uint32_t s) { return NeedsScan(s); });
+}
+
 bool KeyedReader::RemainderIsQuiet() const {
+  if (draws_.ClearedView()) return true;
   return quiet_ && std::ranges::all_of(quiet_by_shift_, [&](const auto& quiet) {
            return Size(ledger_.Unrecorded(quiet.first)) <= quiet.second;
          });

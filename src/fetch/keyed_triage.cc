@@ -28,7 +28,7 @@ int64_t KeyedReader::ScanPrice() const {
   for (const uint32_t s : askable_) {
     if (allowance_ > 0 && NeedsScan(s)) price += ledger_.sources()[s].more_entries;
   }
-  return price;
+  return price > 0 && IsScanDue() && !PlanViewDraw() ? price : 0;
 }
 
 void KeyedReader::SetTriage(bool triage) {

@@ -147,6 +147,7 @@ void KeyedReader::Anticipate(RoundBuilder& round) {
       (style_.scans && (allowance_ == 0 || lists_all_)))
     return;
   if (std::ranges::any_of(ledger_.sources(), &Ledger::Source::scanned)) return;  // By another run.
+  if (affords_draw_) return;  // That clears most of them.
   // These are guesses, and must leave room for what turns out to be needed.
   if (round.rehearsal()) anticipates_ = 2 * PriceOfWatching() < static_cast<double>(round.room());
   if (!anticipates_) return;

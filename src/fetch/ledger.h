@@ -59,6 +59,8 @@ struct CellRecord {
   RunningTotal unnamed_parts;
   int tightenings = 0;
   int open_keys = 0;  // Unpinned ones that still matter, as the reader last counted.
+  bool cleared =
+      false;  // A draw has shown that its keys with no record are within the quiet bound.
 
   // Its own record at the switch if it has been read there, or else a wider cell's that has.
   const AtSwitch* ReadAt(uint32_t s) const;
@@ -107,6 +109,9 @@ struct KeyRecord {
   bool read_in_full = false;
   bool likely_pinned = false;  // A pinned key shows no sign of that where it has no packets.
   bool watched = false;        // In the next window.
+  bool cleared = false;        // It is within the quiet bound, whatever its estimate allows.
+  double drawn = 0;            // Its elements, as a draw suggests; 0 if none has.
+  bool awaits_draw = false;    // As its latest proposal has it.
   bool has_row = false;        // In the answer, for certain.
   int sample_shift = 0;        // Above 0 once elements of a thinner sample have been asked for.
   int64_t in_sample = 0;       // Of `elements`.

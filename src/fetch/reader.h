@@ -78,12 +78,18 @@ struct ReaderHints {
     FetchStep fetch;
     int64_t likely_under = 0;
   };
+  // What a view that may be drawn from took, when it was last read in each way.
+  struct Prices {
+    double scan = 0;
+    double draw = 0;
+  };
   uint64_t view = 0;
   program::Slices slices = program::kAllSlices;
   std::vector<AtSwitch> switches;
   int64_t top_threshold = 0;
   double cutoff_share = 0;
   bool lists_all = false;
+  Prices prices;
   std::vector<program::Key> warm;  // Sorted.
   int64_t enough = 0;              // See Aim.
   std::vector<Watched> watched;

@@ -8,6 +8,7 @@
 #include "fetch/mirror_reader.h"
 #include "fetch/origins.h"
 #include "fetch/parts.h"
+#include "split/lineage.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -63,6 +64,14 @@ std::optional<Lead> FindLead(const bounds::SplitQuery& query, bool local_bounds)
   return ranked;
 }
 
+bool IsOnlyCompared(const bounds::SplitQuery& query, const bounds::Leaf& distinct) {
+  for (uint32_t i = 0; i < query.leaves.size(); ++i) {
+    if (query.leaves[i].view == distinct.view && split::TraceMeasure(query, i, 0).exact)
+      return false;
+  }
+  return true;
+}
+
 template <typename T>
 void Append(std::vector<T>& list, const std::vector<T>& more, size_t limit) {
   std::set<T> present(list.begin(), list.end());
@@ -87,6 +96,10 @@ ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor, std::optional<uin
       lead->style.quiet = std::max(lead->style.quiet.value_or(0), top_floor);
     lead->style.scans = true;
     lead->style.local_bounds = local_bounds;
+    const bounds::Leaf& leaf = query_.leaves[lead->leaf];
+    lead->style.may_draw = setup.levers.sampled_distinct &&
+                           leaf.kind == program::TableKind::kDistinct &&
+                           IsOnlyCompared(query_, leaf);
     Open(lead->leaf, lead->style, false);
   }
   for (uint32_t leaf = 0; leaf < query_.leaves.size(); ++leaf) {

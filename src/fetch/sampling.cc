@@ -10,10 +10,10 @@
 namespace needlepoint::fetch {
 namespace {
 
-bool IsPlausible(int64_t elements, int64_t sampled, int shift) {
+bool IsPlausible(int64_t elements, int64_t sampled, double shift) {
   const auto n = static_cast<double>(elements);
   const auto k = static_cast<double>(sampled);
-  const double mean = std::ldexp(n, -shift);
+  const double mean = n / std::exp2(shift);
   const double kept = k > 0 ? k * std::log(k / mean) : 0;
   const double dropped = n > k ? (n - k) * std::log1p((mean - k) / (n - mean)) : 0;
   return kept + dropped < kSamplingExponent - std::log(std::max(n, 1.0));
@@ -32,9 +32,9 @@ int64_t FirstFailing(int64_t low, int64_t high, const auto& test) {
   return low;
 }
 
-int64_t Scaled(int64_t sampled, int shift) {
-  return sampled > bounds::kMaxPacketsPerWindow >> shift ? bounds::kMaxPacketsPerWindow
-                                                         : sampled << shift;
+int64_t Scaled(int64_t count, double shift) {
+  return static_cast<int64_t>(std::min(static_cast<double>(count) * std::exp2(shift),
+                                       static_cast<double>(bounds::kMaxPacketsPerWindow)));
 }
 
 }  // namespace
@@ -45,14 +45,15 @@ int64_t FewestElements(int64_t sampled, int shift) {
                       [&](int64_t n) { return !IsPlausible(n, sampled, shift); });
 }
 
-int64_t MostElements(int64_t sampled, int shift) {
+int64_t MostElements(int64_t sampled, double shift) {
   if (shift == 0) return sampled;
   return FirstFailing(Scaled(sampled, shift), bounds::kMaxPacketsPerWindow,
                       [&](int64_t n) { return IsPlausible(n, sampled, shift); });
 }
 
-int64_t SampledProvingAtMost(int64_t elements, int shift) {
-  return FirstFailing(0, (elements >> shift) + 1,
+int64_t SampledProvingAtMost(int64_t elements, double shift) {
+  if (shift == 0) return std::max<int64_t>(elements, -1);
+  return FirstFailing(0, Scaled(elements, -shift) + 1,
                       [&](int64_t k) { return MostElements(k, shift) <= elements; }) -
          1;
 }

@@ -15,10 +15,10 @@ inline constexpr double kSamplingExponent = 69;
 
 // The rate is 2^-shift. At shift 0 both bounds equal `sampled`.
 int64_t FewestElements(int64_t sampled, int shift);
-int64_t MostElements(int64_t sampled, int shift);
+int64_t MostElements(int64_t sampled, double shift);
 
 // The largest number sampled that still proves at most `elements`, or -1 if none does.
-int64_t SampledProvingAtMost(int64_t elements, int shift);
+int64_t SampledProvingAtMost(int64_t elements, double shift);
 
 // The smallest number sampled that proves more than `elements`.
 int64_t SampledProvingMoreThan(int64_t elements, int shift);

@@ -59,6 +59,23 @@ struct Fetch {
   bool tell_loss = false;    // kKey: also read the key, if some of its spills may have been lost.
 };
 
+// Asks a kDistinct view for the held pairs whose secret hash lies in a range, each once and in the
+// order of their hashes. Before them come the entries that may have lost such a pair.
+struct Draw {
+  uint64_t from = 0;   // Above 0 only to go on where a limit cut it off.
+  uint64_t below = 0;  // At least 2^32.
+  std::vector<Key>
+      cells;  // If there are any: only these, with the pinned keys that belong to them.
+  std::vector<Key> known;  // Keys whose pairs not to send.
+  bool of_keys = false;    // `cells` are keys, and only their own pairs are wanted.
+};
+
+struct Drawn {
+  Key key;                 // The pair's, or that which names the entry.
+  uint64_t unspilled = 0;  // 0 for a pair. For an entry its total, less a known incumbent's count.
+  bool pinned = false;     // Of an entry.
+};
+
 // Asks the open window's preview for keys of a view that seem to be over a cutoff, and are not
 // pinned or have just leapt.
 struct Look {
@@ -95,7 +112,7 @@ struct HotElements {
 struct Ask {
   uint64_t view = 0;
   Window window = 0;
-  uint32_t limit = 0;  // Records in all: hot elements, then entries, then keys, then spills.
+  uint32_t limit = 0;  // Records in all: hot elements, then entries, keys, spills and the draw.
   uint8_t measure = 0;
   bool summary = false;  // Send one if any packet reached the view. A cut-off list always has one.
   // If set, send the summary only if it is far from this one. For a kMirror table: only if the view
@@ -124,10 +141,12 @@ struct Ask {
 
   std::optional<Skipped> known_skips;  // Lists that the reader allows for in any case.
   std::optional<HotElements> hot;
+  std::optional<Draw> draw;
 
   // A measure of its size.
   int64_t Items() const {
     size_t items = 1 + cell_cutoffs.size() + except.size() + probes.size();
+    if (draw) items += draw->cells.size() + draw->known.size();
     if (hot) items += hot->known.size();
     for (const Fetch& fetch : fetches) items += 1 + fetch.known.size();
     for (const Look& look : looks) items += 1 + look.known.size();
@@ -175,6 +194,8 @@ struct Withheld {
   uint32_t probes = 0;   // The last ones, like the next.
   uint32_t fetches = 0;
   uint32_t resume_at = 0;  // The Fetch::skip with which the first of those fetches would go on.
+  uint32_t drawn = 0;
+  uint64_t draw_from = 0;  // The Draw::from with which those would come.
 };
 
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask
@@ -202,13 +223,14 @@ struct Section {
   std::vector<Spill> spills;
   Mirrored mirrored;                // The spills of a kMirror table.
   std::vector<Sighting> sightings;  // Those furthest over their cutoffs first.
+  std::vector<Drawn> drawn;
 
   bool HasHeader() const { return state != State::kComplete || withheld || summary || skipped; }
 
   // Each record is a tuple, and so is a header.
   int64_t Tuples() const {
     return static_cast<int64_t>(hot.size() + entries.size() + keys.size() + spills.size() +
-                                mirrored.count + sightings.size()) +
+                                mirrored.count + sightings.size() + drawn.size()) +
            (HasHeader() ? 1 : 0);
   }
 };

@@ -41,6 +41,31 @@ class ForgottenSnapshot : public emulator::Snapshot {
   int64_t Bytes() const override { return 0; }
 };
 
+// Counts the rarer kinds of question.
+class WatchedSnapshot : public emulator::Snapshot {
+ public:
+  WatchedSnapshot(std::unique_ptr<Snapshot> real, Tally& tally)
+      : real_(std::move(real)), tally_(tally) {}
+
+  std::optional<program::Section> Answer(const program::Ask& ask) override {
+    std::optional<program::Section> section = real_->Answer(ask);
+    if (!ask.draw) return section;
+    ++tally_[ask.draw->of_keys         ? "keys drawn"
+             : ask.draw->cells.empty() ? "view drawn"
+                                       : "cells drawn"];
+    if (ask.draw->from > 0) ++tally_["draw resumed"];
+    if (section && std::ranges::any_of(section->drawn, &program::Drawn::unspilled))
+      ++tally_["draw with losses"];
+    return section;
+  }
+  void MarkPartial() override { real_->MarkPartial(); }
+  int64_t Bytes() const override { return real_->Bytes(); }
+
+ private:
+  const std::unique_ptr<Snapshot> real_;
+  Tally& tally_;
+};
+
 class Runner {
  public:
   Runner(const Trial& trial, Tally& tally)
@@ -88,9 +113,9 @@ class Runner {
 
   absl::Status Adopt(allocate::Decision decision, Window window) {
     current_ = decision.plan;
-    if (trial_.squeezed) {
+    if (trial_.squeezed || trial_.drawn) {
       Dice dice(Mix(trial_.seed, window));
-      Squeeze(decision.plan.program, dice);
+      (trial_.drawn ? Crowd : Squeeze)(decision.plan.program, dice);
       if (trial_.helpers > 0) Subdivide(decision.plan.program, dice);
       for (program::Table& table : decision.plan.program.tables) {
         if (trial_.skipping && !table.elements.empty()) table.skip_entries = dice.Between(1, 12);
@@ -172,7 +197,8 @@ class Runner {
         plane.Process(*batch);
       } while (batch->size > 0);
     }
-    std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
+    std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] =
+        std::make_unique<WatchedSnapshot>(plane.Seal(), tally_);
     if (failed) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     if (failed && outage->second == Outage::kForgotten)

@@ -59,6 +59,12 @@ TEST(Results, HoldTheTruthWhenSwitchesSkipDifferentElements) {
            {"odd skips", "skips chosen", "skips ended", "parts", "exact, with rows"});
 }
 
+TEST(Results, HoldTheTruthWhenDrawsClearKeys) {
+  RunSeeds(DrawingTrial, 120,
+           {"view drawn", "cells drawn", "keys drawn", "draw resumed", "draw with losses", "parts",
+            "overheard", "exact, with rows"});
+}
+
 TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {
   RunSeeds(SharedTrial, 300, {"overheard", "exact, with rows", "degraded, with rows"});
 }

@@ -37,6 +37,7 @@ struct Trial {
   bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
   bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
   bool shared = false;    // Each query runs twice, and the two runs share their reads.
+  bool drawn = false;     // Each plan's distinct tables are cut down by Crowd.
   bool must_be_exact = false;
 
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
@@ -65,7 +66,11 @@ Trial ListedPastTrial(uint64_t seed);
 // Distinct counts whose switches skip elements: those that runs choose, and others at random.
 Trial SkippingTrial(uint64_t seed);
 
-// One of the three above or an ample one, with runs that share their reads.
+// Distinct counts with thresholds of hundreds, and keys on both sides of them in crowded cells, so
+// that runs draw. Some switches fail, lose spills or skip, and some runs are divided or shared.
+Trial DrawingTrial(uint64_t seed);
+
+// A crowded, divided or skipping one, or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
 
 // Many switches fail, under queries whose rows a missing switch leaves in doubt. Half of the trials
@@ -77,6 +82,9 @@ void Subdivide(program::Program& program, Dice& dice);
 
 // Regions that a planner would hardly choose, but that readers must still bound.
 void Squeeze(program::Program& program, Dice& dice);
+
+// Leaves distinct tables few cells, and often enough spills to tell their keys apart.
+void Crowd(program::Program& program, Dice& dice);
 
 // For a person who is looking into a failure.
 std::string Describe(const Trial& trial);

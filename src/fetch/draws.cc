@@ -164,7 +164,7 @@ void Draws::Clear(const Answers& answers, Judge& judge, CellRecord& cell) {
 }
 
 void Draws::Settle(const std::vector<bool>& absent, int64_t bound) {
-  if (all_.empty()) return;
+  if (!ledger_.IsDistinct()) return;
   cleared_view_ = false;
   std::vector<std::pair<const Answers*, Judge>> finished;
   for (Answers& answers : all_) {

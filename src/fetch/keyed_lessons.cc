@@ -185,6 +185,11 @@ ReaderHints KeyedReader::Lessons() const {
         kTopThresholdShare *
         static_cast<double>(std::min(KthWeight(), quiet_.value_or(bounds::kHighest))));
   hints.enough = enough_;
+  hints.window = window();
+  const bool read_again = setup_.run->window - window() + 1 < std::ssize(setup_.run->layouts);
+  for (const KeyRecord& key : ledger_.keys()) {
+    if (read_again && key.fewest > 0) hints.fewest[key.key] = key.fewest;
+  }
   LearnPrices(hints.prices);
   if (quiet_ > 0) hints.skipping = skipper_.Learn(*quiet_, unsettled_.empty());
   // The flood is about to be skipped, so the next windows will be like those before it.

@@ -13,6 +13,7 @@
 
 #include "fetch/draws.h"
 #include "fetch/ledger.h"
+#include "fetch/packet_counts.h"
 #include "fetch/reader.h"
 #include "fetch/shares.h"
 #include "fetch/skipper.h"
@@ -71,6 +72,9 @@ class KeyedReader : public Reader {
   bool RulesOut(const program::Key& key) const;
   void Watch(const program::Key& key, ReaderHints& hints);
 
+  // Of the query's leader, which must be given the answers about other views too.
+  PacketCounts& packets() { return packets_; }
+
   bool IsDistinct() const { return ledger_.IsDistinct(); }
   bool Follows() const { return !style_.scans; }
   bool Leads() const { return quiet_.has_value(); }
@@ -96,8 +100,10 @@ class KeyedReader : public Reader {
   struct KeyPlan {
     enum class Act : uint8_t {
       kGlance,
+      kRuleOut,
       kDraw,
       kTighten,
+      kCountPackets,
       kRead,
       kReadCell,
       kFetch,
@@ -204,6 +210,7 @@ class KeyedReader : public Reader {
   int64_t BoundToPass(const KeyRecord& key) const;
   bool MayBeAbsent(const KeyRecord& key) const;
   bool IsWorthTightening(const KeyRecord& key) const;
+  bool PacketsMayClear(const KeyRecord& key) const;
   bool HasFewSpills(const CellRecord& cell) const;
   bool NeighboursMayClear(const KeyRecord& key) const;
   std::optional<KeyPlan::Act> ActOnCell(const KeyRecord& key) const;
@@ -218,6 +225,7 @@ class KeyedReader : public Reader {
 
   // keyed_watch.cc
   std::vector<uint32_t> MainSwitches(const KeyRecord& key) const;
+  int64_t ProvedBefore(const program::Key& key) const;  // Elements, in an earlier window.
   Showing ShowingOf(const KeyRecord& key) const;
   double ChanceOfAnswer(const ReaderHints::Watched& watched) const;
   double PriceOfWatching() const;
@@ -247,6 +255,7 @@ class KeyedReader : public Reader {
   Skipper skipper_{map_, blank_, switches(),
                    setup_.hints != nullptr ? setup_.hints->skipping : Skipper::Lessons{}};
   Draws draws_{ledger_};
+  PacketCounts packets_{*setup_.program, map_.table(), *setup_.run->topology, window()};
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;
@@ -268,6 +277,7 @@ class KeyedReader : public Reader {
   bool starts_short_ = false;
   bool affords_draw_ = false;
   int64_t most_unforeseen_ = bounds::kHighest;  // Entries from one switch.
+  bool reads_all_ = false;                      // Of the topology's switches, as of the last Rows.
   bool triage_ = false;
   bool flooded_ = false;
   // Doubts. Crowds come first, as a report lists only a few.

@@ -1,6 +1,7 @@
 // Settling one key or one cell: choosing a remedy, and asking for lower cutoffs or full readings.
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "fetch/keyed_reader.h"
 #include "fetch/sampling.h"
@@ -37,6 +38,9 @@ constexpr int64_t kSpillsPerProbe = 5;
 // each that the quiet bound allows.
 constexpr int64_t kNamingSpills = 4;
 
+// By so many deviations, a sample may overstate a count that the key's packets then clear.
+constexpr double kLuckyDeviations = 3;
+
 // A cell with many pinned keys is read in doubling steps, as each takes a round.
 int64_t EntriesToAskFor(const CellRecord& cell, uint32_t s) {
   const auto is_listed = [s](const KeyRecord* key) {
@@ -72,8 +76,12 @@ void KeyedReader::Follow(const KeyedReader& leader, const Doubt& key, const prog
   record.likely_pinned = led.IsPinned();
   record.likely_under = aim.under > 0 ? SampledProvingAtMost(aim.under, record.shift) : 0;
   // Most keys of a surge are victims, which a glance does not rule out.
-  if (own == led.key && switches() == leader.switches() && (!triage_ || IsDistinct()))
-    record.likely_at = leader.MainSwitches(led);
+  if (own != led.key || switches() != leader.switches() || (triage_ && !IsDistinct())) return;
+  record.likely_at = leader.MainSwitches(led);
+  double there = 0;
+  for (const uint32_t s : record.likely_at)
+    there += static_cast<double>(leader.Size(led.at.Find(s)->counted));
+  if (there > 0) record.likely_share = there / static_cast<double>(led.weight);
 }
 
 // A follower's count at the few switches that see most of a key often rules the key out, as when a
@@ -238,6 +246,18 @@ bool KeyedReader::NeighboursMayClear(const KeyRecord& key) const {
   return left > 0 && left <= kFewSpills && Size(key.estimate.seen) <= QuietIn(key);
 }
 
+bool KeyedReader::PacketsMayClear(const KeyRecord& key) const {
+  if (!IsDistinct() || allowance_ == 0 || triage_ || key.cleared ||
+      switches() != setup_.run->topology->switches.size() ||
+      (key.shift == 0 && !fetcher_.HasLoss(key))) {
+    return false;
+  }
+  const auto samples = static_cast<double>(key.weight);
+  return std::ldexp(samples - kLuckyDeviations * std::sqrt(samples), key.shift) <
+             static_cast<double>(quiet_.value_or(0)) &&
+         packets_.CanCount(key.key, askable_);
+}
+
 // Whether probing each of its open keys would cost about as much as its spills.
 bool KeyedReader::HasFewSpills(const CellRecord& cell) const {
   int64_t left = 0;
@@ -264,6 +284,10 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   using Act = KeyPlan::Act;
   if (std::ranges::any_of(key.likely_at, [&](uint32_t s) { return IsAskable(s); }))
     return {Act::kGlance};
+  if (key.likely_under > 0 && HasUnread(key)) {
+    if (auto step = fetcher_.LikelyProof(key, BoundToPass(key)))
+      return {Act::kRuleOut, *std::move(step)};
+  }
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && std::cmp_greater(key.weight, key.likely_under)) return {};
   const double draw = PriceOfDraw(key);
@@ -272,6 +296,7 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   const bool tighten = unread && IsWorthTightening(key);
   const std::optional<Act> on_cell = unread ? ActOnCell(key) : std::nullopt;
   if (tighten) return {on_cell && IsCrowded(*key.cell) ? *on_cell : Act::kTighten};
+  if (!unread && PacketsMayClear(key)) return {Act::kCountPackets};
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
   const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans,
@@ -406,11 +431,14 @@ void KeyedReader::PursueKey(KeyRecord& key, bool only_values, RoundBuilder& roun
       return DrawKeys(key, round);
     case KeyPlan::Act::kTighten:
       return Tighten(key, round);
+    case KeyPlan::Act::kCountPackets:
+      return packets_.Ask(key.key, askable_, round);
     case KeyPlan::Act::kRead:
       return Read(key, round);
     case KeyPlan::Act::kReadCell:
       key.read_in_full |= !round.rehearsal();
       return ReadCell(*key.cell, false, round);
+    case KeyPlan::Act::kRuleOut:
     case KeyPlan::Act::kFetch:
       if (round.Claim(key.cell, RoundBuilder::Use::kFetchOneKey))
         fetcher_.Take(key, plan.fetch, round);

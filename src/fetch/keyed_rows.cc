@@ -112,11 +112,12 @@ class KeyedReader::RowMaker {
   void AddKey(const KeyRecord& key) {
     if (Fold(key)) return;
     bounds::Cells values = Values(key.estimate, key.shift);
-    if (key.sample_shift > 0) {
-      values[0] = bounds::Bound::Between(std::clamp(key.fewest, values[0].low(), values[0].high()),
+    const int64_t fewest = std::max(key.fewest, reader_.ProvedBefore(key.key));
+    if (fewest > 0) {
+      values[0] = bounds::Bound::Between(std::clamp(fewest, values[0].low(), values[0].high()),
                                          values[0].high());
     }
-    bounds::Row& row = AddKey(key.key, values, key.occurs);
+    bounds::Row& row = AddKey(key.key, values, key.occurs || fewest > 0);
     if (key.cell == nullptr) row.fewest = row.most = 0;
     row.doubts = {reader_.About(Doubt::About::kKey, key.index).Pack()};
   }
@@ -160,7 +161,7 @@ class KeyedReader::RowMaker {
       for (size_t i = 0; i < values.size(); ++i) values[i].Widen(these[i]);
     }
     // It also stands for the keys that were cleared, which can have the whole of the quiet bound.
-    if (!values.empty() && reader_.BoundForDraws() > 0)
+    if (!values.empty() && ledger_.IsDistinct() && reader_.allowance_ > 0)
       values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1)));
     if (values.empty() || values[0].high() == 0) return;
     AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,

@@ -132,6 +132,7 @@ void KeyedReader::Refresh() {
   draws_.Settle(absent_, BoundForDraws());
   ledger_.Settle(absent_, Negligible());
   fetcher_.CountSamples();
+  reads_all_ = std::ranges::count(absent_, false) == std::ssize(setup_.run->topology->switches);
   CheckForFlood();
   const auto surveyed = [&](uint32_t s) { return summaries_[s].has_value(); };
   if (surveys_ && std::ranges::any_of(askable_, surveyed)) {
@@ -163,6 +164,8 @@ void KeyedReader::CountOpenKeys() {
   for (CellRecord& cell : ledger_.cells()) cell.open_keys = 0;
   for (KeyRecord& key : ledger_.keys()) {
     key.awaits_draw = false;
+    if (quiet_ && IsDistinct())
+      key.cleared |= std::cmp_less_equal(packets_.Most(key.key, absent_), *quiet_);
     if (!IsOpen(key)) continue;
     ++open_keys_;
     key.cell->open_keys += key.SeemsPinned() ? 0 : 1;

@@ -38,6 +38,17 @@ std::vector<uint32_t> KeyedReader::MainSwitches(const KeyRecord& key) const {
   return main;
 }
 
+// The last run may have counted a switch that this one leaves out.
+int64_t KeyedReader::ProvedBefore(const program::Key& key) const {
+  if (setup_.run->hints == nullptr || window() == setup_.run->window || !reads_all_) return 0;
+  for (const ReaderHints& hints : setup_.run->hints->readers) {
+    if (hints.view != blank_.view || hints.window != window()) continue;
+    if (const auto found = hints.fewest.find(key); found != hints.fewest.end())
+      return found->second;
+  }
+  return 0;
+}
+
 KeyedReader::Showing KeyedReader::ShowingOf(const KeyRecord& key) const {
   Showing showing;
   for (const auto& [s, at] : key.at) {

@@ -118,6 +118,7 @@ struct KeyRecord {
   size_t elements_counted = 0;
   int64_t fewest = 0;        // The most that its elements have proved it to have.
   int64_t likely_under = 0;  // A bound worth trying to prove, if the reader has none of its own.
+  double likely_share = 1;   // Of the key, at those below.
   std::vector<uint32_t> likely_at;  // Switches to try first, where another view saw most of it.
 
   // At any switch, as far as is known.

@@ -115,7 +115,10 @@ class Run : public QueryRun {
       tuples_ += section.Tuples();
       if (section.ask < asks.size()) section_of[section.ask] = &section;
     }
+    const program::Section silence;
     for (size_t i = 0; i < asks.size(); ++i) {
+      if (KeyedReader* leader = readers_.leader())
+        leader->packets().Absorb(switch_index, asks[i], section_of[i] ? *section_of[i] : silence);
       for (const auto& reader : readers_.all()) {
         if (reader->Reads(asks[i])) reader->Absorb(switch_index, asks[i], section_of[i]);
       }

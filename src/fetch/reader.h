@@ -94,6 +94,9 @@ struct ReaderHints {
   int64_t enough = 0;              // See Aim.
   std::vector<Watched> watched;
   Skipper::Lessons skipping;
+  // The only facts among these: so many elements each key was proved to have in that window.
+  Window window = 0;
+  absl::flat_hash_map<program::Key, int64_t> fewest;
 
   // Blank for a switch that has joined since.
   const AtSwitch& At(uint32_t s) const {

@@ -115,14 +115,15 @@ std::optional<FetchStep> SpillFetcher::Rest(const KeyRecord& key) const {
   return step.from.empty() ? std::nullopt : std::optional(step);
 }
 
-// Of the samples that the switches which were read seem to hold enough of.
-std::optional<int> SpillFetcher::CheapestLikelyShift(const KeyRecord& key, int64_t bound) const {
+// Of the samples that seem large enough, if the switches that were read hold that share of the key.
+std::optional<int> SpillFetcher::CheapestLikelyShift(const KeyRecord& key, int64_t bound,
+                                                     double share) const {
   std::optional<int> best;
   double least = 0;
   const int thinnest = may_sample_ ? program::kMaxSampleShift : key.shift;
   for (int shift = key.shift; shift <= thinnest; ++shift) {
     const double aim = ElementsToAimAt(bound, shift, shift > key.shift);
-    const bool likely = HeldInSample(key, shift) >= aim;
+    const bool likely = HeldInSample(key, shift) >= share * aim;
     // Switches repeat each other's elements, so a sample that saves little is a poor bet.
     const bool saves = shift == key.shift || 2 * aim < ElementsToAimAt(bound, key.shift, false);
     if (likely && saves && (!best || aim < least)) {
@@ -210,7 +211,18 @@ std::optional<FetchStep> SpillFetcher::WideSample(const KeyRecord& key, int64_t 
       --shift;
     expected = grown(have, shift) - have;
   }
-  if (shift < densest) return std::nullopt;
+  return shift < densest ? std::nullopt : FromAll(key, bound, shift, expected);
+}
+
+std::optional<FetchStep> SpillFetcher::LikelyProof(const KeyRecord& key, int64_t bound) const {
+  if (!ledger_.IsDistinct() || key.fetches > 0) return std::nullopt;
+  const std::optional<int> shift = CheapestLikelyShift(key, bound, key.likely_share);
+  if (!shift || *shift == key.shift) return std::nullopt;
+  return FromAll(key, bound, *shift, HeldInSample(key, *shift) / key.likely_share);
+}
+
+std::optional<FetchStep> SpillFetcher::FromAll(const KeyRecord& key, int64_t bound, int shift,
+                                               double expected) const {
   FetchStep step{.shift = shift};
   const double spread = expected / static_cast<double>(askable_.size());
   for (const uint32_t s : askable_) {

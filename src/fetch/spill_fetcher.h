@@ -49,6 +49,9 @@ class SpillFetcher {
   // What would prove the count in a later window, if that were like this one.
   std::optional<FetchStep> Proof(const KeyRecord& key, int64_t bound) const;
 
+  // A first sample from every switch, if the few that were read suggest that it proves the count.
+  std::optional<FetchStep> LikelyProof(const KeyRecord& key, int64_t bound) const;
+
   // All that is left of the key's spills, where they would narrow its bounds.
   std::optional<FetchStep> Rest(const KeyRecord& key) const;
 
@@ -60,10 +63,13 @@ class SpillFetcher {
  private:
   std::vector<uint32_t> Holders(const KeyRecord& key) const;
   double HeldInSample(const KeyRecord& key, int shift) const;
-  std::optional<int> CheapestLikelyShift(const KeyRecord& key, int64_t bound) const;
+  std::optional<int> CheapestLikelyShift(const KeyRecord& key, int64_t bound,
+                                         double share = 1) const;
   std::optional<FetchStep> FromLargest(const KeyRecord& key, int64_t bound, bool afresh) const;
   std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound, bool gradually) const;
   std::optional<FetchStep> WideSample(const KeyRecord& key, int64_t bound) const;
+  std::optional<FetchStep> FromAll(const KeyRecord& key, int64_t bound, int shift,
+                                   double expected) const;
   bool MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const;
 
   Ledger& ledger_;

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "fetch/skipper.h"
+#include "program/match.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -25,17 +26,6 @@ std::vector<uint32_t> AllOperands(const program::Table& table) {
   std::vector<uint32_t> operands(table.keys.size());
   std::iota(operands.begin(), operands.end(), 0);
   return operands;
-}
-
-// True only if every packet that passes `narrow` passes `wide`.
-bool Covers(const program::Match& wide, const program::Match& narrow) {
-  return std::ranges::all_of(narrow, [&](const program::Rule& rule) {
-    const auto is_in_rule = [&](const program::Test& test) {
-      return std::ranges::count(rule, test) > 0;
-    };
-    return std::ranges::any_of(
-        wide, [&](const program::Rule& other) { return std::ranges::all_of(other, is_in_rule); });
-  });
 }
 
 // A key that is pinned for one view of some regions is pinned for all.
@@ -113,7 +103,7 @@ class WatchList {
   void AddIfCovering(const View& view, Watch& watch) const {
     const program::Table& table = TableOf(*watch.view);
     const program::Table& other = TableOf(view);
-    if (&other != &table && other.keys == table.keys && Covers(other.match, table.match))
+    if (&other != &table && other.keys == table.keys && program::Covers(other.match, table.match))
       AddTarget({&view, AllOperands(table)}, watch);
   }
 

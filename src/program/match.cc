@@ -121,6 +121,14 @@ std::vector<Field> NeededFields(const Table& table) {
   return fields;
 }
 
+bool Covers(const Match& wide, const Match& narrow) {
+  return std::ranges::all_of(narrow, [&](const Rule& rule) {
+    const auto is_in_rule = [&](const Test& test) { return std::ranges::count(rule, test) > 0; };
+    return std::ranges::any_of(
+        wide, [&](const Rule& other) { return std::ranges::all_of(other, is_in_rule); });
+  });
+}
+
 bool ReachesTable(const Table& table, const PacketBatch& batch, uint32_t i) {
   if (!MatchesPacket(table.match, batch, i)) return false;
   const auto has = [&](Field field) { return batch.packets[i].Has(field); };

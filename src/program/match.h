@@ -13,6 +13,9 @@ namespace needlepoint::program {
 bool Passes(const Test& test, const Packet& packet, uint32_t switch_index, uint32_t site_index);
 bool MatchesPacket(const Match& match, const PacketBatch& batch, uint32_t i);
 
+// True only if every packet that passes `narrow` passes `wide`.
+bool Covers(const Match& wide, const Match& narrow);
+
 // Also needs the fields that the table reads, and an element that is not common. Leaves out routes.
 bool ReachesTable(const Table& table, const PacketBatch& batch, uint32_t i);
 

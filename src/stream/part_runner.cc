@@ -71,6 +71,8 @@ void PartRunner::Advance(Window closed, bool able) {
   parts_.remove_if(
       [this](const Part& part) { return part.gone && by_id_.erase(part.terms.id) > 0; });
   std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
+  // Hints hold facts about their window, which is counted anew if the time is set back.
+  if (closed < std::exchange(last_closed_, closed)) memories_.clear();
   if (spent_.empty() || spent_.begin()->first + kPartMemoryWindows >= closed) return;
   spent_.erase(spent_.begin());
   std::erase_if(memories_, [&](const auto& entry) {

@@ -106,6 +106,7 @@ class PartRunner {
   absl::flat_hash_map<uint64_t, Part*> by_id_;
   std::map<Window, protocol::Load> loads_;  // Of the parts that have a job and are not gone.
   std::map<MemoryKey, Memory> memories_;
+  Window last_closed_ = 0;
   std::vector<std::shared_ptr<SharedReads>> shared_;
   std::map<Window, Spending> spent_;  // By parts that are gone.
   std::optional<Window> helped_;

@@ -13,7 +13,7 @@ std::string DistinctQuery(size_t number, int64_t threshold, Dice& dice) {
   const std::string_view tail =
       dice.Pick<std::string_view>({"| map ip.dst", "| map ip.dst", "| map ip.dst", "",
                                    "| anti join previous(warm) on ip.dst | map ip.dst",
-                                   "| join previous(warm) on ip.dst | map ip.dst"});
+                                   "| map ip.dst | join previous(warm) on ip.dst | map ip.dst"});
   return fmt::format(
       "query q{} {{ let warm = packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst\n"
       "| filter n > {}; warm | filter n > {} {} }}",
@@ -45,11 +45,19 @@ Trial DrawingTrial(uint64_t seed) {
   trial.config.window_length = kSecond;
   trial.config.levers.solver = false;
   std::vector<std::string> names;
-  for (int i = dice.Pick({2, 8, 24}); i > 0; --i) names.push_back(fmt::format("s{}", names.size()));
+  for (int i = dice.Pick({2, 8, 40, 160}); i > 0; --i)
+    names.push_back(fmt::format("s{}", names.size()));
   trial.topology = MakeTopology(trial.config, names);
-  const int64_t threshold = dice.Pick({180, 300, 300, 900});
+  const int64_t threshold = dice.Pick({180, 300, 700});
   for (int i = dice.Pick({1, 2}); i > 0; --i)
     trial.queries.push_back(DistinctQuery(trial.queries.size(), threshold, dice));
+  // Only the first two count every packet that has a pair.
+  const std::string_view counted = dice.Pick<std::string_view>(
+      {"reduce n = count()", "filter ip.dst in 10.0.0.0/8 | reduce n = sum(ip.len)",
+       "filter tcp.flags & 0x10 != 0 | reduce n = count()", "reduce n = sum(udp.length)",
+       "filter ip.src in 0.0.0.0/16 | reduce n = count()"});
+  trial.queries.push_back(
+      fmt::format("query all {{ packets | {} by ip.dst | filter n > 100_000 }}", counted));
   for (Window window = trial.windows.first; window <= trial.windows.last; ++window) {
     for (int64_t host = dice.Between(0, 3); host > 0; --host) {
       AddSources(window, host,

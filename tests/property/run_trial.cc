@@ -44,11 +44,19 @@ class ForgottenSnapshot : public emulator::Snapshot {
 // Counts the rarer kinds of question.
 class WatchedSnapshot : public emulator::Snapshot {
  public:
-  WatchedSnapshot(std::unique_ptr<Snapshot> real, Tally& tally)
-      : real_(std::move(real)), tally_(tally) {}
+  WatchedSnapshot(const bounds::SplitQuery& query, Window window, Tally& tally)
+      : query_(query), window_(window), tally_(tally) {}
+
+  Snapshot* Before(Snapshot* real) {
+    real_ = real;
+    return real != nullptr ? this : nullptr;
+  }
 
   std::optional<program::Section> Answer(const program::Ask& ask) override {
     std::optional<program::Section> section = real_->Answer(ask);
+    if (ask.window == window_ &&
+        std::ranges::count(query_.leaves, ask.view, &bounds::Leaf::view) == 0)
+      ++tally_["packets counted"];
     if (!ask.draw) return section;
     ++tally_[ask.draw->of_keys         ? "keys drawn"
              : ask.draw->cells.empty() ? "view drawn"
@@ -62,8 +70,10 @@ class WatchedSnapshot : public emulator::Snapshot {
   int64_t Bytes() const override { return real_->Bytes(); }
 
  private:
-  const std::unique_ptr<Snapshot> real_;
+  const bounds::SplitQuery& query_;
+  const Window window_;
   Tally& tally_;
+  Snapshot* real_ = nullptr;
 };
 
 class Runner {
@@ -197,8 +207,7 @@ class Runner {
         plane.Process(*batch);
       } while (batch->size > 0);
     }
-    std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] =
-        std::make_unique<WatchedSnapshot>(plane.Seal(), tally_);
+    std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
     if (failed) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     if (failed && outage->second == Outage::kForgotten)
@@ -230,8 +239,9 @@ class Runner {
   absl::Status Answer(const AllocatedQuery& planned, Window window) {
     const int64_t budget = trial_.budget.value_or(planned.reservation);
     int64_t reads = 0;
+    WatchedSnapshot watched(planned.split, window, tally_);
     const auto snapshot_at = [&](uint32_t index, Window w) {
-      return ++reads > kMaxReads ? nullptr : snapshots_[{index, w}].get();
+      return ++reads > kMaxReads ? nullptr : watched.Before(snapshots_[{index, w}].get());
     };
     const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
     fetch::LocalOutcome local;

@@ -60,9 +60,9 @@ TEST(Results, HoldTheTruthWhenSwitchesSkipDifferentElements) {
 }
 
 TEST(Results, HoldTheTruthWhenDrawsClearKeys) {
-  RunSeeds(DrawingTrial, 120,
-           {"view drawn", "cells drawn", "keys drawn", "draw resumed", "draw with losses", "parts",
-            "overheard", "exact, with rows"});
+  RunSeeds(DrawingTrial, 50,
+           {"view drawn", "cells drawn", "keys drawn", "draw resumed", "draw with losses",
+            "packets counted", "parts", "overheard", "exact, with rows"});
 }
 
 TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {

@@ -1,0 +1,149 @@
+// What runs take to decide distinct counts. The property tests check that they are right.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "emulator/test_programs.h"
+#include "fetch/local_run.h"
+#include "packet/make_packet.h"
+#include "program/limits.h"
+#include "query/test_queries.h"
+#include "split/split.h"
+
+namespace needlepoint::fetch {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Twenty switches count the sources of each host in one table, and its packets in another.
+class DistinctCountsTest : public testing::Test {
+ protected:
+  using Sources = std::map<uint32_t, uint32_t>;  // By host.
+
+  void Install(const std::string& tail, program::Region region) {
+    topology_ = {.sites = {"site"}};
+    for (int s = 0; s < 20; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
+    const std::string text = fmt::format(
+        "query q {{ let hosts = packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst;\n"
+        "{} }}",
+        tail);
+    split::Split split =
+        split::SplitAt(split::Depth::kAggregates, query::CompileText(text)[0], topology_);
+    for (uint32_t i = 0; i < split.query.leaves.size(); ++i) {
+      bounds::Leaf& leaf = split.query.leaves[i];
+      leaf.view = leaf.tap = 1;
+      if (const auto quiet = bounds::QuietBound(split.query, i, 0)) leaf.threshold = {0, *quiet};
+    }
+    query_ = std::make_shared<bounds::SplitQuery>(split.query);
+    split.sources[0].shape.regions = {region};
+    program_ = {.secret = Mix(7),
+                .tables = {split.sources[0].shape},
+                .views = {{.id = 1, .tap = 1, .regions = {0}}}};
+  }
+
+  void CountPacketsToo(program::Match match) {
+    program_.tables.push_back({.match = std::move(match),
+                               .keys = {{Field::kIpDst}},
+                               .measures = {{}},
+                               .regions = {{.cells = 4'096}}});
+    program_.views.push_back({.id = 2, .tap = 2, .table = 1, .regions = {0}});
+  }
+
+  // Each host's sources are spread over the switches, and over the window.
+  void Count(const Sources& sources) {
+    ASSERT_EQ(program::Place(program_, {}), absl::OkStatus());
+    installed_ = std::make_shared<program::Program>(program_);
+    std::vector<std::unique_ptr<emulator::Snapshot>>& snapshots = snapshots_.emplace_back();
+    for (uint32_t s = 0; s < topology_.switches.size(); ++s) {
+      std::multimap<double, Packet> by_time;
+      for (const auto& [host, count] : sources) {
+        for (uint32_t i = (s + host) % 20; i < count; i += 20)
+          by_time.emplace(1.0 * i / count, MakeTcp({Prefix::V4(i), Prefix::V4(host)}, 0x02));
+      }
+      std::vector<Packet> packets;
+      packets.reserve(by_time.size());
+      for (const auto& [time, packet] : by_time) packets.push_back(packet);
+      const auto plane = emulator::DataPlane::Create({}, 3 * kSecond, topology_, s);
+      ASSERT_EQ(plane->Install(installed_), absl::OkStatus());
+      snapshots.push_back(emulator::RunWindow(*plane, std::ssize(snapshots_) - 1, packets));
+    }
+  }
+
+  Outcome Answer(std::shared_ptr<const Hints> hints = nullptr, Levers levers = {}) {
+    RunSetup setup{.topology = &topology_,
+                   .levers = levers,
+                   .window = std::ssize(snapshots_) - 1,
+                   .layouts = {{installed_, query_}, {installed_, query_}},
+                   .hints = std::move(hints)};
+    if (setup.window == 0) setup.layouts[1] = {.before_start = true};
+    const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_[at][s].get(); };
+    return RunLocally(setup, snapshot_at, 1'000'000, 1'000'000).outcome;
+  }
+
+  static Sources WithCrowd(Sources sources) {
+    for (uint32_t host = 100; host < 10'100; ++host) sources[host] = 5;
+    return sources;
+  }
+  static query::Row RowOf(uint32_t host) { return {Prefix::V4(host)}; }
+
+  Topology topology_;
+  program::Program program_;
+  std::shared_ptr<const program::Program> installed_;
+  std::shared_ptr<const bounds::SplitQuery> query_;
+  std::vector<std::vector<std::unique_ptr<emulator::Snapshot>>> snapshots_;  // By window.
+};
+
+TEST_F(DistinctCountsTest, ADrawClearsCrowdedCellsForAFractionOfTheirSpills) {
+  Install("hosts | filter n > 2_000 | map ip.dst", {.cells = 16, .spill_quota = 10'000});
+  Count(WithCrowd({{1, 2'001}, {2, 2'000}}));
+  const Outcome drawn = Answer();
+  EXPECT_THAT(drawn.result.rows, ElementsAre(RowOf(1)));
+  EXPECT_THAT(drawn.result.affected, IsEmpty());
+  EXPECT_LT(4 * drawn.usage.tuples, Answer(nullptr, {.sampled_distinct = false}).usage.tuples);
+}
+
+TEST_F(DistinctCountsTest, AQueryThatOutputsItsCountsRestsOnNoDraw) {
+  Install("hosts | filter n > 2_000", {.cells = 16, .spill_quota = 10'000});
+  Count(WithCrowd({}));
+  EXPECT_EQ(Answer().usage.tuples, Answer(nullptr, {.sampled_distinct = false}).usage.tuples);
+}
+
+TEST_F(DistinctCountsTest, ItsPacketsClearAKeyThatItsSampleCannot) {
+  const program::Match all = {{}};
+  const program::Match some = {{{.field = Field::kTcpFlags, .ranges = {{0x10, 0x10}}}}};
+  for (const program::Match& match : {all, some}) {
+    snapshots_.clear();
+    Install("hosts | filter n > 10_000 | map ip.dst",
+            {.cells = 64, .spill_quota = 1'000, .sample_shift = 2});
+    CountPacketsToo(match);
+    Count({{1, 10'000}});
+    EXPECT_EQ(Answer().result.affected.empty(), match == all);
+    Count({{1, 10'001}});
+    EXPECT_EQ(Answer().result.affected.size(), 1);
+  }
+}
+
+TEST_F(DistinctCountsTest, PreviousReusesTheLastProofUnlessASwitchIsLeftOut) {
+  Install(
+      "let warm = hosts | filter n > 8_000;\n"
+      "warm | filter n > 10_000 | anti join previous(warm) on ip.dst | map ip.dst",
+      {.cells = 64, .spill_quota = 1'000, .sample_shift = 2});
+  Count({{1, 15'000}});
+  const Outcome first = Answer();
+  EXPECT_THAT(first.result.rows, ElementsAre(RowOf(1)));
+  Count({{1, 15'000}});
+  const Outcome second = Answer(first.hints);
+  EXPECT_THAT(second.result.rows, IsEmpty());
+  EXPECT_THAT(second.result.affected, IsEmpty());
+  const int64_t afresh = Answer().usage.tuples;
+  EXPECT_LT(4 * second.usage.tuples, afresh);
+
+  snapshots_[0][3].reset();
+  snapshots_[1][3].reset();
+  EXPECT_GT(2 * Answer(first.hints).usage.tuples, afresh);
+}
+
+}  // namespace
+}  // namespace needlepoint::fetch

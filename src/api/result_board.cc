@@ -52,14 +52,24 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
     digest.reasons.insert(entry.value("reason", ""));
   if (record->IsLarge() && delivery::RaisesAlerts(*result))
     digest.answers = std::make_shared<KeyAnswers>(*result);
+  Window window = record->FirstWindow();
+  for (const std::string& line : record->repeats.lines) {
+    const auto earlier = delivery::ResultView::Parse(line);
+    if (!earlier.ok()) return std::nullopt;
+    digest.bundled.push_back(
+        {window++, earlier->json()["affected"].empty(), earlier->rows().size()});
+  }
   return digest;
 }
 
 void ResultBoard::Note(Digest digest, Nanos window_length) {
-  const int64_t repeats = digest.record->repeats.count;  // They are all late.
+  const int64_t repeats = digest.record->repeats.count;
+  for (const Summary& earlier : digest.bundled) ++(earlier.exact ? exact : degraded);
+  const int64_t alike = digest.bundled.empty() ? repeats + 1 : 1;
   const Summary summary = NoteEarlier(std::move(digest), window_length);
-  (summary.exact ? exact : degraded) += repeats + 1;
-  late += repeats + (summary.delay > kDeadlineWindows * window_length ? 1 : 0);
+  (summary.exact ? exact : degraded) += alike;
+  const Nanos slack = kDeadlineWindows * window_length - summary.delay;
+  late += std::max<int64_t>(0, slack < 0 ? repeats + 1 : repeats - slack / window_length);
 }
 
 ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length) {
@@ -76,9 +86,9 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
   const bool newest = query.recent.empty() || query.recent.back().window < summary.window;
   for (auto back = std::min<int64_t>(record.repeats.count, planner::kUsageHistoryWindows);
        back >= 0; --back) {
-    Summary one = summary;
-    one.window -= back;
-    one.delay += back * window_length;
+    Summary one = back == 0 || digest.bundled.empty() ? summary : digest.bundled.end()[-back];
+    one.window = summary.window - back;
+    one.delay = summary.delay + back * window_length;
     const auto place = std::ranges::lower_bound(query.recent, one.window, {}, &Summary::window);
     if (place == query.recent.end() || place->window != one.window) query.recent.insert(place, one);
     if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();

@@ -30,6 +30,7 @@ struct ResultBoard {
     size_t affected = 0;
     std::set<std::string> reasons;
     std::set<std::string> missing;  // Switches.
+    std::vector<Summary> bundled;   // Its earlier windows, without their delays.
     std::vector<Value> largest;     // Of each column, the largest first.
     // Only of a result that raises alerts, and is too large to parse for each list of them.
     std::shared_ptr<const KeyAnswers> answers;

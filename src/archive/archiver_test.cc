@@ -7,6 +7,19 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST_F(ArchivesTest, EachResultOfABundleIsReadFromTheStoreAndThenFromTheArchive) {
+  Start();
+  Play(5);
+  CatchUp(70);
+  for (const Window windows : {1, 45}) {
+    Play(windows);
+    EXPECT_EQ(History(0, "a", kFirst + 30, kFirst + 32).value(),
+              Committed("a", kFirst + 30, kFirst + 32));
+  }
+  ASSERT_GT(Floor(), kFirst + 75);
+  for (const int planner : {0, 1, 2}) ExpectWholeAt(planner);
+}
+
 TEST_F(ArchivesTest, WhatLeavesTheStoreIsReadAtEveryPlanner) {
   Start();
   Play(25);

@@ -14,7 +14,7 @@ struct BareLine {
 struct BareRecord {
   uint64_t window_step = 0;  // From the record before.
   uint64_t repeats = 0;
-  std::vector<BareLine> lines;
+  std::vector<BareLine> lines;  // A bundle's earlier ones first.
 };
 
 struct BareBlock {
@@ -23,6 +23,12 @@ struct BareBlock {
 };
 
 absl::Status DamagedBlock() { return absl::DataLossError("a block is damaged"); }
+
+BareLine Unstamp(std::string line, const std::string& stamp) {
+  const size_t at = line.find(stamp, 1);
+  if (at != std::string::npos) line.erase(at, stamp.size());
+  return {at == std::string::npos ? 0 : at, std::move(line)};
+}
 
 }  // namespace
 
@@ -35,12 +41,11 @@ std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos w
     BareRecord& bare = block.records.emplace_back();
     bare.window_step = record->window - std::exchange(window, record->window);
     bare.repeats = record->repeats.count;
+    Window earlier = record->FirstWindow();
+    for (const std::string& line : record->repeats.lines)
+      bare.lines.push_back(Unstamp(line, store::WindowMembers(earlier++, window_length)));
     const std::string stamp = store::WindowMembers(window, window_length);
-    for (std::string line : record->lines) {
-      const size_t at = line.find(stamp, 1);
-      if (at != std::string::npos) line.erase(at, stamp.size());
-      bare.lines.push_back({at == std::string::npos ? 0 : at, std::move(line)});
-    }
+    for (const std::string& line : record->lines) bare.lines.push_back(Unstamp(line, stamp));
   }
   return wire::Encode(block);
 }
@@ -60,8 +65,9 @@ absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes
     BareRecord& bare = block->records[i];
     window += bare.window_step;
     revision += block->revision_steps[i];
+    const bool bundled = bare.repeats > 0 && bare.lines.size() > 1;
     if (std::cmp_greater(window, kNever / window_length) || bare.repeats > window ||
-        bare.lines.empty()) {
+        bare.lines.empty() || (bundled && bare.lines.size() != bare.repeats + 1)) {
       return DamagedBlock();
     }
     if (std::cmp_less(window, first) || std::cmp_greater_equal(window, end)) continue;
@@ -69,11 +75,13 @@ absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes
                             .window = static_cast<Window>(window),
                             .query = query,
                             .repeats = {static_cast<int64_t>(bare.repeats), window_length}};
-    const std::string stamp = store::WindowMembers(record.window, window_length);
+    Window own = bundled ? record.FirstWindow() : record.window;
+    std::string stamp = store::WindowMembers(own, window_length);
     for (BareLine& line : bare.lines) {
       if (line.stamp_at > line.text.size()) return DamagedBlock();
       if (line.stamp_at > 0) line.text.insert(line.stamp_at, stamp);
-      record.lines.push_back(std::move(line.text));
+      (own < record.window ? record.repeats.lines : record.lines).push_back(std::move(line.text));
+      if (own < record.window) stamp = store::WindowMembers(++own, window_length);
     }
     records.push_back(std::move(record));
   }

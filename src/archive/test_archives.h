@@ -76,6 +76,18 @@ class ArchivesTest : public planner::PlannersTest {
     next_ += windows;
   }
 
+  // As after an outage of the store.
+  void CatchUp(Window windows) {
+    time_.RunFor(windows * kLength);
+    for (const char* name : {"b", "a"}) {
+      std::vector<query::Result> results;
+      results.reserve(windows);
+      for (Window i = 0; i < windows; ++i) results.push_back(RandomResult(name, next_ + i));
+      control::PutBundle(database_, results);
+    }
+    next_ += windows;
+  }
+
   // With no query, the events of all.
   absl::StatusOr<Lines> History(int planner, const std::string& query, Window first = 0,
                                 Window last = kNever) {

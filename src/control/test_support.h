@@ -1,6 +1,8 @@
 // For tests: a first plan, and results committed as stream nodes would.
 #pragma once
 
+#include <deque>
+
 #include "control/allocation_log.h"
 #include "control/request.h"
 #include "query/result.h"
@@ -72,6 +74,19 @@ inline void PutRepeated(store::MemoryDatabase& database, Window first, query::Re
   const store::PackedLine line = store::PackLine(query::FormatResult(result)).value();
   store::AddCommit(txn, TestCursors(database), result.query,
                    {{{result.window, &line, {result.window - first, window_length}}}}, 0);
+  NP_CHECK(database.Apply(txn).value().succeeded);
+}
+
+// One query's results, of consecutive windows.
+inline void PutBundle(store::MemoryDatabase& database, const std::vector<query::Result>& results) {
+  std::deque<store::PackedLine> lines;
+  std::vector<store::NewResult> turn;
+  for (const query::Result& result : results) {
+    lines.push_back(store::PackLine(query::FormatResult(result)).value());
+    turn.push_back({result.window, &lines.back()});
+  }
+  store::Txn txn;
+  store::AddCommit(txn, TestCursors(database), results.front().query, turn, 0);
   NP_CHECK(database.Apply(txn).value().succeeded);
 }
 

@@ -223,6 +223,12 @@ Window Alerter::OldestAwaited() const {
   return oldest;
 }
 
+// Within a pass, a bundle that is still to come may reach back from a later window.
+Window Alerter::Settled() const {
+  const Window reach = position_.done < position_.through ? store::kMaxBundledResults - 1 : 0;
+  return std::max(stored_settled_, std::min(position_.Oldest() - reach, OldestAwaited()));
+}
+
 // The queries whose awaited window the log has passed. Either it has no result, or that was read
 // before this planner took the lead.
 std::vector<std::string> Alerter::Passed() const {

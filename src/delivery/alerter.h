@@ -60,7 +60,7 @@ class Alerter {
            std::vector<std::string> events);
   Window WindowAfter(Window window) const;
   Window OldestAwaited() const;
-  Window Settled() const { return std::min(position_.Oldest(), OldestAwaited()); }
+  Window Settled() const;
   std::vector<std::string> Passed() const;
   std::vector<std::string> Unplanned() const;
   void AskResults(const std::vector<std::string>& queries);

@@ -71,6 +71,40 @@ TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
   EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 201"));
 }
 
+TEST_F(AlerterTest, EachWindowOfABundleIsJudgedBeforeItsEventsCountAsSettled) {
+  constexpr int kQueries = 5;
+  Start();
+  for (int i = 0; i < kQueries; ++i)
+    Change(control::TestChange(control::TestSource(fmt::format("q{}", i))));
+  for (auto& planner : planners_) planner.reset();
+  time_.RunUntil((kFirst + 61) * kLength);
+  for (int i = 0; i < kQueries; ++i) {
+    std::vector<query::Result> results;
+    for (Window window = kFirst + 10; window <= kFirst + 60; ++window) {
+      const bool attacked = window == kFirst + 20;
+      results.push_back(control::TestResult(fmt::format("q{}", i), window,
+                                            attacked ? kOneVictim : decltype(kOneVictim){}));
+    }
+    control::PutBundle(database_, results);
+  }
+  ASSERT_TRUE(database_.Apply({.then = {store::kSettled.Put(kFirst + 61)}}).ok());
+  Window settled = 0;
+  store::Entry mark;  // It takes effect after its own transaction.
+  const auto check =
+      std::make_shared<store::MemoryDatabase::Listener>([&](const store::Entry& entry) {
+        if (mark.modified > 0 && mark.modified < entry.modified) settled = DecodeSettled({mark});
+        if (entry.key == kEventLog.settled.key) mark = entry;
+        const auto id = kEventLog.keys.Parse(entry.key);
+        EXPECT_TRUE(!id || id->window >= settled) << entry.key;
+      });
+  database_.Listen(check);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  const std::vector<std::string> story = Story();
+  EXPECT_EQ(std::ranges::count(story, "start 20"), kQueries);
+  EXPECT_EQ(std::ranges::count(story, "cleared 22"), kQueries);
+  EXPECT_EQ(DecodeSettled({mark}), kFirst + 61);
+}
+
 TEST_F(AlerterTest, RemovingAQueryEndsItsAlerts) {
   Start();
   Change(control::TestChange(control::TestSource("q")));

@@ -35,7 +35,7 @@ Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horiz
   Window counted = kNever;  // Many queries have the same stretch.
   for (const store::Entry& entry : std::views::reverse(repeats)) {
     const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
-    if (!one || one->last < horizon || one->first >= counted) continue;
+    if (!one || one->bundled || one->last < horizon || one->first >= counted) continue;
     horizon -= std::min(one->last, counted) - one->first;
     counted = one->first;
   }

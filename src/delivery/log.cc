@@ -66,6 +66,7 @@ std::string EncodeEvents(std::vector<std::string> lines) {
 size_t Record::Bytes() const {
   size_t bytes = sizeof(Record) + query.size();
   for (const std::string& line : lines) bytes += sizeof(std::string) + line.size();
+  for (const std::string& line : repeats.lines) bytes += sizeof(std::string) + line.size();
   return bytes;
 }
 

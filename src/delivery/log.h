@@ -18,7 +18,7 @@ struct Record {
   size_t Bytes() const;  // In memory.
   bool IsLarge() const;  // Too large to parse on the role's thread.
 
-  // These count the windows that repeat it.
+  // These count the earlier windows that share its key.
   Window FirstWindow() const { return window - repeats.count; }
   size_t LineCount() const { return lines.size() + repeats.count; }
 

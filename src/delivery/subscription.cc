@@ -276,7 +276,7 @@ bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes
   const size_t had = at_.LinesHad(*record);
   const size_t repeats = record->repeats.count;
   at_.MoveTo(record->window, record->query);
-  at_.lines = skips_repeats_ ? std::max(had, repeats) : had;
+  at_.lines = skips_repeats_ && record->repeats.lines.empty() ? std::max(had, repeats) : had;
   while (at_.lines < repeats) {
     const SharedRecord earlier = EarlierResult(*record, static_cast<int64_t>(at_.lines++));
     page.push_back({earlier, 0, at_});

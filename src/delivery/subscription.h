@@ -43,7 +43,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     std::optional<Window> from;        // the first window; or else whatever is committed next.
     bool from_oldest = false;          // Takes a `from` that is past retention for the oldest kept.
     std::set<std::string> queries;     // None means all.
-    bool skips_repeats = false;        // A repeated result then comes once, for its last window.
+    bool skips_repeats = false;        // A stretch then comes once, for its last window.
     OlderRecords* older = nullptr;     // Without it, the reader is limited to the store.
   };
   using Page = std::vector<Delivery>;

@@ -1,6 +1,8 @@
 #include "store/result_log.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <cstring>
@@ -13,8 +15,11 @@
 namespace needlepoint::store {
 namespace {
 
-constexpr char kFormatVersion = 1;
+constexpr char kPlainFormatVersion = 1;
 constexpr char kRepeatedFormatVersion = 2;
+constexpr char kBundleFormatVersion = 3;
+constexpr size_t kLeastBundledResults = 3;  // A bundle takes two keys.
+constexpr size_t kMaxBundleBytes = 64'000;  // Unpacked.
 constexpr size_t kCompressFromBytes = 400;
 constexpr size_t kWindowDigits = 20;
 
@@ -27,16 +32,17 @@ struct Record {
 
 struct RepeatedRecord {
   Record record;
-  Repeats repeats;
+  int64_t count = 0;
+  Nanos window_length = 0;
 };
 
 template <typename T>
-std::string EncodeValue(const T& value, char version = kFormatVersion) {
+std::string EncodeValue(const T& value, char version = kPlainFormatVersion) {
   return version + wire::Encode(value);
 }
 
 template <typename T>
-absl::StatusOr<T> DecodeValue(const Entry& entry, char version = kFormatVersion) {
+absl::StatusOr<T> DecodeValue(const Entry& entry, char version = kPlainFormatVersion) {
   if (!entry.value.starts_with(version)) {
     return absl::DataLossError(
         fmt::format("{} is in a format that this version cannot read", entry.key));
@@ -49,7 +55,9 @@ absl::StatusOr<RepeatedRecord> DecodeRecord(const Entry& entry) {
   if (entry.value.starts_with(kRepeatedFormatVersion)) {
     return DecodeValue<RepeatedRecord>(entry, kRepeatedFormatVersion);
   }
-  NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry));
+  const bool bundled = entry.value.starts_with(kBundleFormatVersion);
+  NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry, bundled ? kBundleFormatVersion
+                                                                        : kPlainFormatVersion));
   return RepeatedRecord{std::move(record)};
 }
 
@@ -57,8 +65,9 @@ void AddPuts(Txn& txn, const std::string& query, const NewResult& result, Nanos 
   const std::string key = kResults.Key(result.window, query);
   const Record record{now, *result.line};
   if (result.repeats.count == 0) return txn.then.push_back(Put(key, EncodeValue(record)));
-  txn.then.push_back(
-      Put(key, EncodeValue(RepeatedRecord{record, result.repeats}, kRepeatedFormatVersion)));
+  txn.then.push_back(Put(
+      key, EncodeValue(RepeatedRecord{record, result.repeats.count, result.repeats.window_length},
+                       kRepeatedFormatVersion)));
   txn.then.push_back(
       Put(kRepeats.Key(result.window, query), EncodeValue(result.window - result.repeats.count)));
 }
@@ -92,6 +101,30 @@ void ReadRepeated(Store& store, const std::string& query, Window window, ResultC
 absl::StatusOr<std::string> Unpack(PackedLine packed) {
   if (packed.inflated_bytes == 0) return std::move(packed.bytes);
   return Decompress(packed.bytes, std::min(packed.inflated_bytes, kMaxResultLineBytes));
+}
+
+// How many of the first results can share a key.
+size_t CountBundled(std::span<const NewResult> results) {
+  int64_t count = 0;
+  for (size_t bytes = 0; count < std::min(std::ssize(results), kMaxBundledResults); ++count) {
+    const NewResult& result = results[count];
+    bytes += std::max(result.line->inflated_bytes, result.line->bytes.size());
+    if (result.repeats.count > 0 || result.window != results.front().window + count ||
+        bytes > kMaxBundleBytes)
+      break;
+  }
+  return count;
+}
+
+// Its line is theirs, with newlines between them.
+void AddBundle(Txn& txn, const std::string& query, std::span<const NewResult> results, Nanos now) {
+  std::vector<std::string> lines;
+  for (const NewResult& result : results) lines.push_back(Unpack(*result.line).value());
+  const Record record{now, PackLine(absl::StrJoin(lines, "\n")).value()};
+  const Window last = results.back().window;
+  txn.then.push_back(Put(kResults.Key(last, query), EncodeValue(record, kBundleFormatVersion)));
+  txn.then.push_back(
+      Put(kRepeats.Key(last, query), EncodeValue(results.front().window, kBundleFormatVersion)));
 }
 
 std::string CursorKey(const std::string& query) { return kCursorPrefix + query; }
@@ -128,6 +161,7 @@ std::string WindowMembers(Window window, Nanos window_length) {
 
 std::string Repeats::MoveLine(std::string line, Window from, Window to) const {
   if (from == to) return line;
+  if (!lines.empty()) return lines.at(count - (from - to));
   boost::replace_first(line, WindowMembers(from, window_length), WindowMembers(to, window_length));
   return line;
 }
@@ -167,9 +201,11 @@ std::optional<ResultId> WindowKeys::Parse(const std::string& key) const {
 
 std::optional<RepeatedWindows> ParseRepeated(const Entry& entry) {
   const std::optional<ResultId> id = kRepeats.Parse(entry.key);
-  const absl::StatusOr<Window> first = DecodeValue<Window>(entry);
+  const bool bundled = entry.value.starts_with(kBundleFormatVersion);
+  const auto first =
+      DecodeValue<Window>(entry, bundled ? kBundleFormatVersion : kPlainFormatVersion);
   if (!id || !first.ok()) return std::nullopt;
-  return RepeatedWindows{id->query, *first, id->window};
+  return RepeatedWindows{id->query, *first, id->window, bundled};
 }
 
 std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
@@ -191,14 +227,21 @@ absl::StatusOr<Window> WindowMark::Decode(const std::vector<Entry>& found) {
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
   NP_ASSIGN_OR_RETURN(RepeatedRecord stored, DecodeRecord(entry));
-  auto& [record, repeats] = stored;
-  const std::optional<ResultId> id = kResults.Parse(entry.key);
+  auto& [record, count, window_length] = stored;
+  Repeats repeats{count, window_length};
   absl::StatusOr<std::string> line = Unpack(std::move(record.line));
+  if (line.ok() && !line->empty() && entry.value.starts_with(kBundleFormatVersion)) {
+    repeats.lines = absl::StrSplit(*line, '\n');
+    line = std::move(repeats.lines.back());
+    repeats.lines.pop_back();
+    repeats.count = std::ssize(repeats.lines);
+  }
+  const std::optional<ResultId> id = kResults.Parse(entry.key);
   if (!id || !line.ok() || repeats.count < 0 || repeats.count > id->window) {
     return absl::DataLossError(fmt::format("{} is damaged", entry.key));
   }
   return StoredResult{id->query,      id->window,       record.committed,
-                      entry.modified, *std::move(line), repeats};
+                      entry.modified, *std::move(line), std::move(repeats)};
 }
 
 std::vector<Operation> CursorReads(Revision known) {
@@ -252,7 +295,13 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
     // Or else the cursor may have come and gone since it was read.
     txn.conditions.push_back(FloorUnchanged(known));
   }
-  for (const NewResult& result : results) AddPuts(txn, query, result, now);
+  while (!results.empty()) {
+    const size_t count = CountBundled(results);
+    const bool bundles = count >= kLeastBundledResults;
+    bundles ? AddBundle(txn, query, results.first(count), now)
+            : AddPuts(txn, query, results.front(), now);
+    results = results.subspan(bundles ? count : 1);
+  }
   txn.then.push_back(PutCursor(query, moved));
   return moved;
 }

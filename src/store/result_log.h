@@ -1,7 +1,7 @@
 // Results in the store, and the cursors that give each query one result per window.
 //
 //   results/<window, 20 digits>/<query>   a result; written once
-//   repeats/<window, 20 digits>/<query>   the first window, if that result is also earlier ones'
+//   repeats/<window, 20 digits>/<query>   the first window, if that key also holds earlier ones
 //   cursors/<query>                       the first and the last window committed under that name
 //   floor                                 results before this window are deleted, and not owed
 //   settled                               every result before this window is committed
@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 #include "store/store.h"
@@ -25,13 +26,17 @@ static_assert(kMaxResultBytes < kMaxTxnBytes);
 // The members `window` and `start`, as the line of a result or of an alert event has them.
 std::string WindowMembers(Window window, Nanos window_length);
 
-// The windows just before a result's own that have the same line, but for `window` and `start`. So
-// a long stretch about which nothing is known takes one key.
+// So many results with lines of their own can share a key: a bundle.
+inline constexpr int64_t kMaxBundledResults = 100;
+
+// The windows just before a result's own that are stored under its key. In a stretch, they have the
+// same line but for `window` and `start`, and there can be any number.
 struct Repeats {
   int64_t count = 0;
   Nanos window_length = 0;
+  std::vector<std::string> lines;  // In a bundle, one for each window.
 
-  // The line of window `to`, given that of `from`.
+  // The line of window `to`, given that of `from`, which is the result's own.
   std::string MoveLine(std::string line, Window from, Window to) const;
 };
 
@@ -93,6 +98,7 @@ struct RepeatedWindows {
   std::string query;
   Window first = 0;
   Window last = 0;
+  bool bundled = false;
 };
 std::optional<RepeatedWindows> ParseRepeated(const Entry& entry);
 
@@ -140,8 +146,9 @@ struct NewResult {
 };
 
 // Makes `txn` put a query's next results, which ascend, provided that its cursor is still as in
-// `known`. Adds at most two conditions, and one operation more than the results have. Returns the
-// cursor that it leaves. The caller adds each window's plan guard.
+// `known`. Adds at most two conditions, and at most one operation more than the results have, as it
+// bundles those of consecutive windows. Returns the cursor that it leaves. The caller adds each
+// window's plan guard.
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now);
 

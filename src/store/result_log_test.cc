@@ -91,6 +91,25 @@ TEST_F(ResultLog, LargeLinesAreCompressedAndHugeOnesRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(PackLine(noise).status()));
 }
 
+TEST_F(ResultLog, ConsecutiveResultsShareAKeyAndKeepTheirOwnLines) {
+  std::map<Window, std::string> lines;
+  for (const Window window : {1, 2, 3, 4, 6, 7, 8, 9, 10, 11}) {
+    lines[window] =
+        std::string(window == 8 ? 100'000 : 150 * window, static_cast<char>('a' + window));
+  }
+  std::map<Window, PackedLine> packed;
+  std::vector<NewResult> results;
+  results.reserve(lines.size());
+  for (const auto& [window, line] : lines)
+    results.push_back({window, &(packed[window] = *PackLine(line))});
+  Txn txn;
+  EXPECT_EQ(AddCommit(txn, Read(), "q", results, 300), (Cursor{1, 11}));
+  ASSERT_TRUE(database_.Apply(txn)->succeeded);
+  EXPECT_EQ(database_.Apply({.then = {{.range = kResults.From(0)}}})->entries[0].size(), 5);
+  for (const auto& [window, line] : lines) EXPECT_EQ(Lookup("q", window).value().line, line);
+  EXPECT_TRUE(absl::IsNotFound(Lookup("q", 5).status()));
+}
+
 TEST_F(ResultLog, FormatVersionOneIsStable) {
   ASSERT_TRUE(Commit(Read(), "q", 599715200));
   EXPECT_EQ(StoredHex("results/00000000000599715200/q"), "01ac0200027b7d");

@@ -11,12 +11,14 @@ constexpr int kMaxTxnsInFlight = 4;
 // With more, the nodes' backlogs would queue in the store for so long that their calls time out.
 constexpr size_t kMostOperationsInFlight = store::kMaxTxnOperations / 2;
 constexpr size_t kMaxHeldBytes = 256'000'000;
-constexpr size_t kOverheadBytes = 1'000;  // Of a result's keys, conditions and cursor.
-static_assert(store::kMaxResultBytes + 2 * kOverheadBytes < store::kMaxTxnBytes);
-constexpr size_t kSpareOperations = 4;  // For a cursor, its conditions, and the guard.
+constexpr size_t kOverheadBytes = 1'000;  // Of a put's key, and of its condition.
+constexpr size_t kSpareOperations = 4;    // For a cursor, its conditions, and the guard.
 // No query of a backlog runs far ahead of the others, as only windows that are whole can be
 // deleted.
 constexpr size_t kBytesPerTurn = 32'000;
+static_assert(store::kMaxResultBytes + 2 * kBytesPerTurn +
+                  store::kMaxTxnOperations * kOverheadBytes <
+              store::kMaxTxnBytes);
 // A crowded store still takes the results of so many of its oldest windows, for the same reason.
 constexpr Window kWindowsThatMakeRoom = 16;
 constexpr Window kFocusLag = 2;
@@ -92,7 +94,9 @@ void Committer::ReadSwept() {
 
 Committer::Batch Committer::Gather(Window end) {
   Batch batch;
-  for (auto* entry : InTurn()) AddTurn(entry->first, entry->second, end, batch);
+  for (auto* entry : InTurn()) {
+    if (!AddTurn(entry->first, entry->second, end, batch)) break;
+  }
   return batch;
 }
 
@@ -134,35 +138,47 @@ void Committer::DropSpent() {
   std::erase_if(held_, [](const auto& entry) { return entry.second.results.empty(); });
 }
 
-void Committer::AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch) {
-  const auto state = results_.queries().find(query);
-  if (state == results_.queries().end()) return;
+// As many of its next results as one transaction can hold.
+std::vector<store::NewResult> Committer::TurnOf(const QueryState& state, const Queue& queue,
+                                                Window end) const {
   std::vector<store::NewResult> turn;
-  size_t turn_bytes = 0;
-  size_t puts = batch.txn.then.size();
-  for (const Pending& pending : state->second.open) {
+  size_t bytes = 0;
+  size_t operations = kSpareOperations;
+  for (const Pending& pending : state.open) {
     if (!turn.empty() && pending.window <= turn.back().window) continue;
     const auto held = queue.results.find(pending.window);
-    if (held == queue.results.end() || pending.window >= end || turn_bytes >= kBytesPerTurn) break;
+    if (held == queue.results.end() || pending.window >= end || bytes >= kBytesPerTurn) break;
     const Finished& finished = held->second.finished;
-    if (!Stands(finished)) break;
-    const store::PackedLine& line = finished.line;
-    const size_t bytes = batch.bytes + line.bytes.size() + kOverheadBytes;
-    const size_t operations = std::max(batch.txn.conditions.size(), puts);
-    if (bytes + kOverheadBytes > store::kMaxTxnBytes ||
-        operations + kSpareOperations > store::kMaxTxnOperations) {
-      break;
-    }
-    batch.bytes = bytes;
-    turn_bytes += line.bytes.size();
-    puts +=
-        turn.emplace_back(store::NewResult{finished.Last(), &line, finished.repeats}).Operations();
+    if (!Stands(finished) || operations > store::kMaxTxnOperations) break;
+    bytes += finished.line.bytes.size();
+    turn.push_back({finished.Last(), &finished.line, finished.repeats});
+    operations += turn.back().Operations();
   }
-  if (turn.empty()) return;
+  return turn;
+}
+
+// False if the batch has no room for it.
+bool Committer::AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch) {
+  const auto state = results_.queries().find(query);
+  if (state == results_.queries().end()) return true;
+  const std::vector<store::NewResult> turn = TurnOf(state->second, queue, end);
+  if (turn.empty()) return true;
+  store::Txn own;
+  const store::Cursor moved =
+      store::AddCommit(own, results_.CursorOf(query), query, turn, context_.environment.Now());
+  size_t bytes = batch.bytes;
+  for (const store::Operation& put : own.then) bytes += put.value.size() + kOverheadBytes;
+  store::Txn& txn = batch.txn;
+  // A query has no more conditions than puts, and the guard is one more.
+  if (bytes > store::kMaxTxnBytes || txn.then.size() + own.then.size() >= store::kMaxTxnOperations)
+    return false;
+  std::ranges::move(own.conditions, std::back_inserter(txn.conditions));
+  std::ranges::move(own.then, std::back_inserter(txn.then));
+  batch.bytes = bytes;
   queue.in_flight = true;
   batch.latest = std::max(batch.latest, turn.back().window);
-  batch.moves[query] = store::AddCommit(batch.txn, results_.CursorOf(query), query, turn,
-                                        context_.environment.Now());
+  batch.moves[query] = moved;
+  return true;
 }
 
 void Committer::Send(Batch batch) {

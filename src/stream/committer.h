@@ -68,7 +68,9 @@ class Committer {
   Window OldestStored() const;
   void ReadSwept();
   Batch Gather(Window end);  // Of the results before that window.
-  void AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch);
+  std::vector<store::NewResult> TurnOf(const QueryState& state, const Queue& queue,
+                                       Window end) const;
+  bool AddTurn(const std::string& query, Queue& queue, Window end, Batch& batch);
   void Send(Batch batch);
   void Conclude(const std::map<std::string, store::Cursor>& moves,
                 const absl::StatusOr<store::TxnResult>& result);

@@ -101,7 +101,7 @@ TEST_F(PendingResultsTest, CursorsAreReadSeldomForAsLongAsABacklogMayTake) {
 
 // On a small host, etcd was seen to take 3,000 results a second. See
 // journal/bugs/backlog-stalls.md.
-TEST_F(PendingResultsTest, KnownBugTheBacklogOfTwoThousandQueriesIsStoredInFiveWindows) {
+TEST_F(PendingResultsTest, TheBacklogOfTwoThousandQueriesIsStoredInFiveWindows) {
   constexpr size_t kKeysPerQuery = 3'000 * (5 * kWindow / kSecond) / 2'000;
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 4);

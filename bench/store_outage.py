@@ -83,12 +83,23 @@ class Cluster:
     def call(self, *words: object) -> bytes:
         return subprocess.run(self.command(*words), stdout=subprocess.PIPE, check=False).stdout
 
+    def is_healthy(self) -> bool:
+        status = subprocess.run(self.command("status"), capture_output=True, check=False)
+        return status.returncode == 0
+
     def roles(self) -> dict[int, str]:
         processes = json.loads(self.call("status", "--json"))["processes"]
         return {process["pid"]: process["role"] for process in processes}
 
     def members(self) -> list[int]:
         return [pid for pid, role in self.roles().items() if role == "etcd"]
+
+    def restart_members(self) -> None:
+        others = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, set(self.cores) - others)
+        self.call("up")
+        os.sched_setaffinity(0, others)
+        self.pin_members()
 
     def pin_members(self) -> None:
         for index, guard in enumerate(self.members()):
@@ -119,9 +130,13 @@ def report_outage(cluster: Cluster, arrivals: Arrivals, seconds: float) -> None:
             os.kill(pid, signal.SIGKILL)
     time.sleep(seconds)
     ended = time.time()
-    cluster.call("up")
-    cluster.pin_members()
+    cluster.restart_members()
     live = arrivals.await_live(ended)
+    while not cluster.is_healthy():
+        if time.time() - ended > PATIENCE_SECONDS:
+            raise SystemExit(f"`status` still fails after {PATIENCE_SECONDS} s")
+        time.sleep(0.5)
+    print(f"`status` was healthy, so alerts had caught up, after {time.time() - ended:.1f} s")
     print(f"{arrivals.faults} results out of order, and {arrivals.degraded} degraded")
     print(f"after an outage of {seconds:g} s, live in {live:.1f} s")
 

@@ -147,6 +147,8 @@ class ArchivesTest : public planner::PlannersTest {
           << "planner " << planner << ' ' << query;
     }
     EXPECT_EQ(Watch(planner, watcher), absl::OkStatus());
+    for (const char* query : {"a", "b"})
+      EXPECT_EQ(watcher.lines[query].size(), Committed(query).size()) << query;
     EXPECT_TRUE(watcher.lines == (LinesByQuery{{"a", Committed("a")}, {"b", Committed("b")}}));
   }
 

@@ -106,7 +106,10 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
     SkipDeleted(*position, floor);
   }
   Subscription::Open(results_,
-                     {.position = position, .from = 0, .from_oldest = true, .skips_repeats = true},
+                     {.position = position,
+                      .from = 0,
+                      .from_oldest = true,
+                      .expand = Subscription::Expand::kBundles},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
                        if (!subscription.ok()) return Fail(subscription.status());
                        subscription_ = *std::move(subscription);

@@ -276,7 +276,9 @@ bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes
   const size_t had = at_.LinesHad(*record);
   const size_t repeats = record->repeats.count;
   at_.MoveTo(record->window, record->query);
-  at_.lines = skips_repeats_ && record->repeats.lines.empty() ? std::max(had, repeats) : had;
+  const bool expands =
+      record->repeats.lines.empty() ? expand_ == Expand::kAll : expand_ != Expand::kNone;
+  at_.lines = expands ? had : std::max(had, repeats);
   while (at_.lines < repeats) {
     const SharedRecord earlier = EarlierResult(*record, static_cast<int64_t>(at_.lines++));
     page.push_back({earlier, 0, at_});
@@ -298,12 +300,13 @@ void Subscription::EndPass() {
 
 void ReadBatch(Feed& feed, std::set<std::string> queries, Window first, Window end,
                size_t enough_bytes, control::Callback<Batch> done) {
-  Subscription::Open(feed, {.from = first, .queries = std::move(queries), .skips_repeats = true},
-                     [=](const absl::StatusOr<std::shared_ptr<Subscription>>& reader) {
-                       if (!reader.ok()) return done(reader.status());
-                       FillBatch(*reader, std::make_shared<Batch>(Batch{.end = end}),
-                                 static_cast<int64_t>(enough_bytes), done);
-                     });
+  Subscription::Open(
+      feed, {.from = first, .queries = std::move(queries), .expand = Subscription::Expand::kNone},
+      [=](const absl::StatusOr<std::shared_ptr<Subscription>>& reader) {
+        if (!reader.ok()) return done(reader.status());
+        FillBatch(*reader, std::make_shared<Batch>(Batch{.end = end}),
+                  static_cast<int64_t>(enough_bytes), done);
+      });
 }
 
 }  // namespace needlepoint::delivery

@@ -38,13 +38,16 @@ class OlderRecords {
 // Yields every line after a position once, each query's in window order. It reads only when asked.
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
+  // Which results that share a key come one by one. The others come once, for their last window.
+  enum class Expand : uint8_t { kAll, kBundles, kNone };
+
   struct Options {
     std::optional<Position> position;  // Where to resume; or else
     std::optional<Window> from;        // the first window; or else whatever is committed next.
     bool from_oldest = false;          // Takes a `from` that is past retention for the oldest kept.
     std::set<std::string> queries;     // None means all.
-    bool skips_repeats = false;        // A stretch then comes once, for its last window.
-    OlderRecords* older = nullptr;     // Without it, the reader is limited to the store.
+    Expand expand = Expand::kAll;
+    OlderRecords* older = nullptr;  // Without it, the reader is limited to the store.
   };
   using Page = std::vector<Delivery>;
 
@@ -67,7 +70,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
       : feed_(feed),
         at_(std::move(at)),
         queries_(options.queries),
-        skips_repeats_(options.skips_repeats),
+        expand_(options.expand),
         older_(options.older) {}
 
  private:
@@ -93,7 +96,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Feed& feed_;
   Position at_;
   const std::set<std::string> queries_;
-  const bool skips_repeats_;
+  const Expand expand_;
   OlderRecords* const older_;
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.

@@ -1,4 +1,4 @@
-add_executable(tuples_bench EXCLUDE_FROM_ALL tuples_bench.cc)
+add_executable(tuples_bench EXCLUDE_FROM_ALL tuples_bench.cc spill_report.cc)
 target_link_libraries(tuples_bench np_allocate np_traffic)
 add_dependencies(benchmarks tuples_bench)
 

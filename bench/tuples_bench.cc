@@ -14,6 +14,7 @@
 #include "base/wire.h"
 #include "fetch/local_run.h"
 #include "packet/timeline.h"
+#include "spill_report.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint {
@@ -27,7 +28,11 @@ struct Options {
   double run_share = 0.1;
   size_t helpers = 0;
   bool verbose = false;
+  std::vector<uint32_t> only;  // If there are any, only these switches count, and no query runs.
 };
+
+// Lanes take so many turns in a window, so that packets come nearly in the order of their times.
+constexpr int kTurns = 100;
 
 // What one run or many took.
 struct Costs {
@@ -118,11 +123,15 @@ class Bench {
           emulator::DataPlane::Create(config_.limits, config_.window_length, traffic_.topology, s));
       NP_RETURN_IF_ERROR(planes_.back()->Install(program_));
     }
+    std::vector<uint32_t> counted = options_.only;
+    for (uint32_t s = 0; options_.only.empty() && s < planes_.size(); ++s) counted.push_back(s);
     const Timeline::Stretch windows = traffic_.timeline.stretches[0];
     for (Window window = windows.first; window <= windows.last; ++window) {
       snapshots_[window].resize(planes_.size());
-      NP_RETURN_IF_ERROR(ParallelFor(planes_.size(), options_.threads,
-                                     [&](size_t s, size_t) { return Count(s, window); }));
+      NP_RETURN_IF_ERROR(ParallelFor(counted.size(), options_.threads,
+                                     [&](size_t i, size_t) { return Count(counted[i], window); }));
+      if (options_.verbose) PrintSpills(*plan_, config_.limits, snapshots_[window]);
+      if (!options_.only.empty()) continue;
       if (config_.levers.look_ahead) LookAhead(window);
       NP_RETURN_IF_ERROR(Answer(window, window - windows.first >= options_.warm_up));
       snapshots_.erase(window - lookback_);
@@ -166,17 +175,22 @@ class Bench {
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic_.open(s));
     for (const auto& lane : lanes) lane->SkipTo(window * config_.window_length);
     const Nanos close = (window + 1) * config_.window_length;
-    NP_RETURN_IF_ERROR(Process(lanes, close - emulator::PreviewLead(config_.window_length), plane));
+    const Nanos peek = close - emulator::PreviewLead(config_.window_length);
+    NP_RETURN_IF_ERROR(Process(lanes, close - config_.window_length, peek, plane));
     previews_[s] = plane.Peek();
-    NP_RETURN_IF_ERROR(Process(lanes, close, plane));
+    NP_RETURN_IF_ERROR(Process(lanes, peek, close, plane));
     snapshots_.at(window)[s] = plane.Seal();
     return absl::OkStatus();
   }
 
-  static absl::Status Process(const Lanes& lanes, Nanos until, emulator::DataPlane& plane) {
-    for (const auto& lane : lanes) {
-      NP_RETURN_IF_ERROR(
-          ReadUntil(*lane, until, [&](const PacketBatch& batch) { plane.Process(batch); }));
+  absl::Status Process(const Lanes& lanes, Nanos now, Nanos until,
+                       emulator::DataPlane& plane) const {
+    while (now < until) {
+      now = std::min(until, now + config_.window_length / kTurns);
+      for (const auto& lane : lanes) {
+        NP_RETURN_IF_ERROR(
+            ReadUntil(*lane, now, [&](const PacketBatch& batch) { plane.Process(batch); }));
+      }
     }
     return absl::OkStatus();
   }
@@ -311,7 +325,8 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up", options.warm_up, "Windows to leave out of the table");
   app.add_option("--run-share", options.run_share, "Of a window's budget, the most for one run");
   app.add_option("--helpers", options.helpers, "Parts that a run may be divided into");
-  app.add_flag("--verbose", options.verbose, "Describe each result");
+  app.add_option("--only", options.only, "Count at these switches alone, and run no query");
+  app.add_flag("--verbose", options.verbose, "Describe each result, and each table's spills");
   CLI11_PARSE(app, argc, argv);
   const absl::Status status = needlepoint::Measure(options);
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());

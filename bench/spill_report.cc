@@ -19,10 +19,12 @@ struct TableSpills {
     uint64_t wanted_here = 0;
     uint64_t held_here = 0;
     for (uint32_t region = 0; region < table.layout().regions.size(); ++region) {
-      const uint64_t kept = table.SpillsOf(table.EntriesOf(region)).size();
+      const auto entries = table.EntriesOf(region);
       wanted_here += table.SpillsWanted(region);
-      held_here += kept;
-      if (kept < table.SpillsWanted(region)) lossy.insert(region);
+      held_here += table.CountMetered(entries);
+      for (uint32_t entry = entries.first; entry < entries.end; ++entry) {
+        if (!table.contents().rows.Repeats(entry) && !table.IsWhole(entry)) lossy.insert(region);
+      }
     }
     wanted = std::max(wanted, wanted_here);
     held = std::max(held, held_here);

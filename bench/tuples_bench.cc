@@ -247,6 +247,7 @@ class Bench {
       return absl::OkStatus();
     }));
     Costs total;
+    int64_t inexact_with_rows = 0;
     for (size_t i = 0; i < all.size(); ++i) {
       const allocate::AllocatedQuery& query = plan_->queries[i];
       const auto& [outcome, costs] = all[i];
@@ -254,6 +255,7 @@ class Bench {
       std::ranges::copy(outcome.focus, std::back_inserter(focus_[window + 2]));
       const std::string kind = KindOf(query);
       total.Add(costs);
+      inexact_with_rows += costs.inexact * costs.nonempty;
       if (counts) by_kind_[kind].Add(costs);
       if (!options_.verbose) continue;
       fmt::print(
@@ -261,8 +263,9 @@ class Bench {
           query.name, kind, costs.rows, query.expected_tuples, costs.entries, costs.keys,
           costs.spills, costs.repeats, FormatUsage(outcome.usage));
     }
-    fmt::print("window {}: {} tuples, {} inexact, {} rows, {:.2f} rounds\n", window, total.tuples,
-               total.inexact, total.rows, total.MeanRounds());
+    fmt::print("window {}: {} tuples, {} inexact, {} of {} with rows, {} rows, {:.2f} rounds\n",
+               window, total.tuples, total.inexact, inexact_with_rows, total.nonempty, total.rows,
+               total.MeanRounds());
     std::fflush(stdout);
     return absl::OkStatus();
   }

@@ -10,6 +10,7 @@ LEVERS = (
     "local_bounds",
     "standing_bounds",
     "pins",
+    "slots",
     "look_ahead",
     "sampled_distinct",
     "solver",

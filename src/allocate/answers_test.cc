@@ -204,13 +204,16 @@ TEST(Answers, ExactnessRecoversWithinTenWindowsOfMissingOrWrongTraining) {
   const auto queries = query::CompileText(R"(query a = heavy_hitters_bytes(n = 300_000);
                                       query b = many_source_ddos(n = 60);
                                       query c = new_tcp_connections(n = 12);)");
-  for (const bool trained : {false, true}) {
+  for (const auto& [trained, slots] :
+       {std::pair(false, false), {true, false}, {false, true}, {true, true}}) {
+    Config config = scenario->config();
+    config.levers.slots = slots;
     TestCluster cluster(
-        scenario->config(), scenario->traffic(),
+        config, scenario->traffic(),
         trained ? split::SmallScenario(6'000, 1, "", 2)->SampleTraining(100'000) : TrafficSample{},
         queries);
     const Inexact inexact = RunAndJudge(cluster, scenario->traffic(), queries);
-    EXPECT_FALSE(inexact.front().empty());
+    EXPECT_TRUE(slots || !inexact.front().empty());
     EXPECT_EQ(Inexact(inexact.begin() + 10, inexact.end()), Inexact(2)) << "trained: " << trained;
   }
 }

@@ -95,12 +95,15 @@ std::string FormatSpills(const Table& table, const program::View& view, const Ta
   Region sum{.cells = 0};
   for (const uint32_t region : view.regions) {
     sum.spill_quota += table.regions[region].spill_quota;
+    sum.own_slots += table.regions[region].own_slots;
     sum.pool_draw =
         std::min<uint64_t>(pooled, uint64_t{sum.pool_draw} + table.regions[region].pool_draw);
     sum.cache_slots += table.regions[region].cache_slots;
   }
   std::string text = fmt::format("{} a window at each switch", sum.spill_quota);
   if (sum.pool_draw > 0) text += fmt::format(", and up to {} from pools", sum.pool_draw);
+  if (sum.own_slots > 0)
+    text += fmt::format("; {} slots, and {} shared ones", sum.own_slots, table.shared_slots);
   if (sum.cache_slots > 0) text += fmt::format(", behind a cache of {} pairs", sum.cache_slots);
   if (table.pin_bitmaps) text += "; a pinned key has a bitmap and needs none";
   if (tap.sample_shift > 0) text += fmt::format("; samples 1 pair in {}", 1U << tap.sample_shift);

@@ -70,6 +70,12 @@ TEST(Floods, ASpreaderIsFoundAmongSpoofedSourcesOnceTheirVictimsAreSkipped) {
   EXPECT_THAT(course.skip_lists, ElementsAre(testing::Ge(96), testing::Ge(96), 0, 0));
 }
 
+TEST(Floods, VictimsThatShareCellsAreExactInTheirFirstWindow) {
+  const std::string query = "query a = new_tcp_connections(n = 1_000);";
+  EXPECT_EQ(RunThroughSurge(query, 3).results, ".rr");
+  EXPECT_EQ(RunThroughSurge(query, 3, "[levers]\nslots = false").results, ".dd");
+}
+
 TEST(Floods, TheHostsOfFloodedNetworksAreCountedExactlyOncePinned) {
   const Course course = RunThroughSurge(R"(query a {
     let flooded = packets | reduce pkts = count() by net = prefix(ip.dst, 24) | filter pkts > 20_000;

@@ -9,6 +9,7 @@
 #include "allocate/candidates.h"
 #include "allocate/close_hosts.h"
 #include "allocate/sharing.h"
+#include "allocate/slot_room.h"
 #include "allocate/spill_quotas.h"
 #include "allocate/surge_room.h"
 #include "base/wire.h"
@@ -31,11 +32,9 @@ constexpr uint8_t kDeepestCutForDenseSamples = 12;
 constexpr uint8_t kShallowestFirstCut = 4;
 constexpr int64_t kSlackDivisor = 16;  // Late queries leave this part of a stage's tables free.
 constexpr double kRoundingError = 1e-6;
-constexpr double kBusySwitchLoad = 2;  // Times the mean.
 
 constexpr int64_t kLateSpillsDivisor = 50;  // Late queries may need this part of the spills.
 constexpr int64_t kMostSteadySpills = 4'096;
-constexpr int64_t kMostSteadyCollisions = 512;
 
 // A cache with this part of its want lets few repeats through, and the smallest this many times the
 // pairs.
@@ -43,9 +42,12 @@ constexpr double kTightCacheShare = 0.25;
 constexpr double kMostLeak = 3;
 
 // Whole spills make a key exact before it is pinned. That matters most where rows come and go.
-constexpr double kTapWorthWithRows = 8;
+constexpr double kTapWorthWithRows = 2;
+// A flood stands out far sooner behind a filter.
+constexpr double kWorthToHotLeader = 0.25;
+constexpr double kWorthIfOnlyBounded = 0.1;
 constexpr double kWorthIfKept = 1'000;
-constexpr double kWorthToFollower = 0.25;
+constexpr int64_t kKeptPoolDivisor = 4;  // A tap that wants more of the switch's keeps no place.
 
 double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
 
@@ -59,7 +61,9 @@ double Satisfaction(const Tap& tap, int64_t Room::*part, double spare) {
   // Modest wants are cut last, so that a few great ones cannot take everything from the rest.
   const double lack = static_cast<double>(std::max<int64_t>(1, tap.want.*part - tap.need.*part));
   const double kept = static_cast<double>(tap.kept.*part - tap.need.*part) / lack;
-  return std::clamp(kept, std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack))), 1.0);
+  const double share = std::min(1.0, spare * std::sqrt(std::max(1.0, kGreatWant / lack)));
+  // In whole cells, pins or slots, as that is how they are kept.
+  return std::clamp(kept, std::floor(share * lack + kRoundingError) / lack, 1.0);
 }
 
 double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
@@ -141,10 +145,11 @@ double LeakOf(const Tap& tap, double spare) {
 double WorthOfSpills(const Tap& tap) {
   if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
   if (tap.load.struggled || tap.load.rows > 0) return kTapWorthWithRows;
-  return tap.role == Role::kFollower ? kWorthToFollower : 1;
+  if (tap.role == Role::kFollower) return IsOnlyBounded(tap) ? kWorthIfOnlyBounded : 1;
+  return tap.load.hot ? kWorthToHotLeader : 1;
 }
 
-SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots, uint8_t cut,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == program::TableKind::kReduce;
   SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError, .late = shared.late};
@@ -157,28 +162,30 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, uint8_t cut,
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
     };
-    const double away =
-        std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
+    const bool has_margin = !reduces && tap.role == Role::kFollower;
+    const double away = AwayShare(tap, network) / (has_margin ? kFollowerSpillMargin : 1);
     claim.need =
         std::max<int64_t>(claim.need, part(tap.need.spills, reader.share) + tap.need.burst);
-    const int64_t spills = reduces && reader.share < narrowest ? 0 : tap.want.spills;
+    const bool takes_any = tap.load.small || tap.role == Role::kWhole;
+    if (reduces && !takes_any && !CanBeWhole(tap, network)) return;
+    const int64_t wanted = has_slots ? SpillsWithSlots(tap) : tap.want.spills;
+    const int64_t spills = reduces && reader.share < narrowest ? 0 : wanted;
     claim.usual = std::max<int64_t>(claim.usual, part(spills, leak * reader.share * away));
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.inherited &= tap.need.spills <= tap.inherited_spills;
-    claim.measured |= tap.load.struggled;
     claim.guessed |= tap.load.small;
     // A query with rows reads spills in most windows, and a surge can empty its table's pool.
-    if (tap.load.rows > 0 && (tap.role == Role::kFollower) != reduces) {
-      const int64_t most = reduces ? kMostSteadyCollisions : kMostSteadySpills;
-      claim.steady =
-          std::max<int64_t>(claim.steady, part(std::min(tap.want.spills, most), reader.share));
+    if (tap.load.rows > 0 && tap.role == Role::kFollower && !reduces) {
+      claim.steady = std::max<int64_t>(
+          claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
     if (!shared.late)
       claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
-    // A wide query needs each of its many regions less than a narrow one needs its few.
-    claim.worth += std::sqrt(reader.share) * WorthOfSpills(tap);
-    if (tap.load.small || tap.role == Role::kWhole) claim.all_or_nothing = false;
+    // A wide query with rows has some in many of its regions.
+    claim.worth +=
+        (tap.load.rows > 0 ? std::sqrt(reader.share) : reader.share) * WorthOfSpills(tap);
+    if (takes_any) claim.all_or_nothing = false;
   });
   return claim;
 }
@@ -191,7 +198,10 @@ absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut,
   int64_t late_needs = 0;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
-    for (const Atom& atom : table.atoms) of_table.push_back(ClaimFor(table, atom, cut, network));
+    for (const Region& region : program.tables[claims.size() - 1].regions) {
+      const Atom& atom = table.atoms[of_table.size()];
+      of_table.push_back(ClaimFor(table, atom, region.own_slots > 0, cut, network));
+    }
     for (const SpillClaim& claim : of_table) late_needs += claim.late ? claim.need : 0;
   }
   const int64_t memory = config.limits.agent_memory_bytes / program::kSnapshotsHeld -
@@ -271,6 +281,13 @@ bool KeepsAll(const Tap& tap, const Margin& margin) {
   return tap.first && !tap.load.small && margin.GivesSpareRoom();
 }
 
+absl::Status Finish(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network,
+                    Program& program) {
+  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
+  NP_RETURN_IF_ERROR(program::Place(program, network.config.limits));
+  return program::Check(program, network.config.limits, network.config.window_length);
+}
+
 absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t cut,
                                 const Network& network, Margin margin) {
   const Config& config = network.config;
@@ -279,14 +296,13 @@ absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t 
       RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
     return OverLimit("register_bits_per_stage is used up");
   }
-  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
   AddViews(shared, cut, program);
-  NP_RETURN_IF_ERROR(program::Place(program, config.limits));
-  NP_RETURN_IF_ERROR(program::Check(program, config.limits, config.window_length));
+  NP_RETURN_IF_ERROR(Finish(shared, cut, network, program));
   const bool keeps_all = std::ranges::any_of(shared, [&](const SharedTable& table) {
     return std::ranges::any_of(table.taps, [&](const Tap* tap) { return KeepsAll(*tap, margin); });
   });
-  NP_RETURN_IF_ERROR(margin.Check(program, keeps_all ? SpareShare(cut) : 0));
+  NP_RETURN_IF_ERROR(
+      margin.Check(program, keeps_all ? SpareShare(cut) : 0, SlotShare(shared, program, network)));
   return program;
 }
 
@@ -301,7 +317,8 @@ void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
   const auto draws = [&](uint32_t region) { return table.regions[region].pool_draw > 0; };
   if (!std::ranges::all_of(view.regions, draws)) {
     tap.kept.spills = 0;
-  } else if (tap.kept.spills == 0 && tap.want.spills <= kPoolParts * table.spill_pool) {
+  } else if (tap.kept.spills == 0 &&
+             tap.want.spills <= table.spill_pool + table.switch_pool_draw / kKeptPoolDivisor) {
     tap.kept.spills = tap.want.spills;
   }
 }
@@ -332,7 +349,8 @@ absl::Status LayOut(Allocation& plan, const Training& training, const Network& n
     absl::StatusOr<Program> program =
         Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
     if (program.ok()) {
-      Adopt(*std::move(program), cut, margin, plan);
+      const auto finish = [&](Program& with) { return Finish(shared, cut, network, with); };
+      Adopt(LendSlots(shared, network, finish, *std::move(program)), cut, margin, plan);
       return absl::OkStatus();
     }
     if (cut >= kDeepestCut) return program.status();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocate/slot_room.h"
 #include "program/limits.h"
 
 namespace needlepoint::allocate {
@@ -32,15 +33,16 @@ int64_t RegisterBitsOf(const program::Program& program, const SwitchLimits& limi
 Margin::Margin(Use use, const Allocation& plan, const Network& network)
     : use_(use),
       limits_(network.IsBaseline() ? nullptr : &network.config.limits),
-      bits_(RegisterBitsOf(plan.program, network.config.limits)),
+      bits_(RegisterBitsOf(WithoutSlots(plan.program), network.config.limits)),
       grown_share_(plan.grown_share) {}
 
-absl::Status Margin::Check(const program::Program& changed, double kept_spare) const {
+absl::Status Margin::Check(const program::Program& changed, double kept_spare,
+                           double for_slots) const {
   const double added = ShareAddedBy(changed);
   if (added <= 0) return absl::OkStatus();
   const double for_growth = std::max(0.0, kGrowthShare - grown_share_);
   if (GivesSpareRoom())
-    return CheckLeaves(changed, std::max(kFreeShare, kept_spare * kRoomyFreeShare));
+    return CheckLeaves(changed, std::max({kFreeShare, kept_spare * kRoomyFreeShare, for_slots}));
   if (use_ == Use::kGrowth && added <= for_growth) return absl::OkStatus();
   const bool small = use_ == Use::kNewcomers && added <= kSmallNewcomerShare;
   return CheckLeaves(changed, small ? for_growth : kMarginShare);

@@ -29,7 +29,7 @@ class Margin {
 
   // On failure names the limit. A program that has not grown always passes. The more of their wants
   // that queries get for good, `kept_spare`, the more spare room must leave free.
-  absl::Status Check(const program::Program& changed, double kept_spare) const;
+  absl::Status Check(const program::Program& changed, double kept_spare, double for_slots) const;
 
   // What Plan::grown_share is with that program.
   double GrownShare(const program::Program& grown) const;

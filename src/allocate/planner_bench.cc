@@ -21,7 +21,9 @@ auto Timed(std::string_view what, Work work) {
 }
 
 void PrintTables(const Allocation& plan, const SwitchLimits& limits) {
-  fmt::print("views regions arrays   cells    pins   cache  spills    pool    kbit  table\n");
+  fmt::print(
+      "views regions arrays   cells    pins   cache     own  shared  spills    pool    kbit  "
+      "table\n");
   for (uint32_t t = 0; t < plan.program.tables.size(); ++t) {
     const program::Table& table = plan.program.tables[t];
     program::Region sum{.cells = 0};
@@ -29,17 +31,18 @@ void PrintTables(const Allocation& plan, const SwitchLimits& limits) {
       sum.cells += region.cells;
       sum.pins += region.pins;
       sum.cache_slots += region.cache_slots;
+      sum.own_slots += region.own_slots;
       sum.spill_quota += region.spill_quota;
     }
     const auto view = std::ranges::find(plan.program.views, t, &program::View::table);
     const auto reader = std::ranges::find_if(plan.queries, [&](const AllocatedQuery& query) {
       return std::ranges::count(query.taps, view->tap, &Tap::id) > 0;
     });
-    fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7} {:7}  {}\n",
+    fmt::print("{:5} {:7} {:6} {:7} {:7} {:7} {:7} {:7} {:7} {:7} {:7}  {}\n",
                std::ranges::count(plan.program.views, t, &program::View::table),
                table.regions.size(), program::ArraysOf(table, limits).size(), sum.cells, sum.pins,
-               sum.cache_slots, sum.spill_quota, table.spill_pool,
-               program::PricesOf(table, limits).Of(sum) / 1000, reader->name);
+               sum.cache_slots, sum.own_slots, table.shared_slots, sum.spill_quota,
+               table.spill_pool, program::PricesOf(table, limits).Of(sum) / 1000, reader->name);
   }
 }
 
@@ -63,10 +66,15 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
     fmt::print("{:9} tuples reserved for {}\n", tuples, kind);
   const program::ProgramUsage usage = program::UsageOf(plan.program, limits);
   int64_t units = 0;
-  for (const program::StageUsage& stage : usage.stages) units += stage.units;
+  for (const program::StageUsage& stage : usage.stages) {
+    units += stage.units;
+    fmt::print("a stage of {} units, {} kbit, {} tables\n", stage.units, stage.register_bits / 1000,
+               stage.tables);
+  }
   fmt::print("{} whole, {} coarse, {} refused; {} tuples reserved, {} expected\n",
              verdicts[Verdict::Kind::kAdmitted], verdicts[Verdict::Kind::kCoarse],
              verdicts[Verdict::Kind::kRefused], reserved, expected);
+  fmt::print("the switch's pool has {} spills\n", plan.program.spill_pool);
   fmt::print("cut {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
              plan.spare_cut, units, usage.bank_bytes, usage.spills, usage.metadata_bits,
              Compress(wire::Encode(plan)).size());

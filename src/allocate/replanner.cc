@@ -7,6 +7,7 @@
 #include "allocate/coarse_forms.h"
 #include "allocate/layout.h"
 #include "allocate/reservations.h"
+#include "allocate/slot_room.h"
 #include "base/wire.h"
 
 namespace needlepoint::allocate {
@@ -248,7 +249,7 @@ std::optional<Allocation> Replanner::WithRevisions(const Allocation& current,
   if (roomier) plan.spare_cut = 0;
   const Margin margin = roomier ? spare : Margin(Margin::Use::kGrowth, current, network_);
   if (!LayOut(plan, training_, network_, margin).ok()) return std::nullopt;
-  plan.grown_share = margin.GrownShare(plan.program);
+  plan.grown_share = margin.GrownShare(WithoutSlots(plan.program));
   return plan;
 }
 

@@ -101,7 +101,8 @@ Given GivenTo(const Tap& tap, const program::Program& program) {
     const program::Region& region = program.tables[view->table].regions[index];
     given.entries += region.cells;
     given.sample_shift = std::min<int>(given.sample_shift, region.sample_shift);
-    given.counts_packets &= region.cache_slots == 0 || region.thinning > 1;
+    given.counts_packets &=
+        region.own_slots == 0 && (region.cache_slots == 0 || region.thinning > 1);
   }
   return given;
 }

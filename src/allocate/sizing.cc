@@ -67,6 +67,8 @@ constexpr uint32_t kBaselineSampling = 2'000;
 constexpr Room kSmallRoom = {.cells = 1'024, .pins = 128, .cache_slots = 8'192, .burst = 65'536};
 constexpr double kSmallSharesOfMirrors = 8;
 
+constexpr double kBusySwitchLoad = 2;  // Times the mean.
+
 constexpr double kLargestAmount = 1 << 28;
 
 int64_t Whole(double amount) { return std::llround(std::ceil(std::min(amount, kLargestAmount))); }
@@ -207,9 +209,7 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   tap.need.spills = Whole(all_read ? pairs : std::min(pairs / 16, fair));
   if (tap.role == Role::kFollower) tap.load.rows = leader->load.rows;
   tap.need.burst = kFewestSpills;
-  // One lost spill leaves a follower's key undecided, and a cache that was cut lets repeats
-  // through.
-  tap.want.spills = Whole((tap.role == Role::kFollower ? 3 : 1.25) * pairs);
+  tap.want.spills = Whole((tap.role == Role::kFollower ? kFollowerSpillMargin : 1.25) * pairs);
   if (load.spills) tap.want.spills = std::min(tap.want.spills, Whole(2 * *load.spills));
   // An attack of another kind can crowd a leader's cells, and only their spills can clear them.
   tap.want.burst =
@@ -383,6 +383,10 @@ AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network
   query.expected_tuples += Whole(tuples);
   query.reservation += Whole(tuples);
   return query;
+}
+
+double AwayShare(const Tap& tap, const Network& network) {
+  return std::min(1.0, kBusySwitchLoad / network.Switches() / tap.load.busiest_share);
 }
 
 uint32_t PartsFor(const Tap& tap, const Network& network) {

@@ -8,6 +8,9 @@ namespace needlepoint::allocate {
 
 inline constexpr int64_t kMostNeedDivisor = 16;
 inline constexpr double kPinReach = 8;  // Keys within this factor of the threshold are pinned.
+// One lost spill leaves a distinct follower's key undecided, and a cache that was cut lets repeats
+// through.
+inline constexpr double kFollowerSpillMargin = 3;
 
 // What all of planning is done for.
 struct Network {
@@ -33,6 +36,9 @@ void Size(AllocatedQuery& query, const Network& network);
 // The sized query with needs of a `divisor`th, for switches that are short of registers. Its cells
 // may then be crowded, so it is priced for listing more of them and fetching spills.
 AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network& network);
+
+// Of what the tap's busiest switch sees, the part at a busy switch that is not its home.
+double AwayShare(const Tap& tap, const Network& network);
 
 // The regions that a sized tap's scope should be cut into.
 uint32_t PartsFor(const Tap& tap, const Network& network);

@@ -8,15 +8,17 @@
 namespace needlepoint::allocate {
 namespace {
 
-// Kept for the all-or-nothing claims, if they can use it.
-constexpr int64_t kWholeClaimsPercent = 40;
+// The most of the room that is kept for all-or-nothing claims, if the others could use the rest.
+constexpr double kWholeClaimsShare = 0.6;
+constexpr double kWholeClaimsMargin = 1.25;
 
-constexpr int64_t kReserveDivisor = 5;  // Reserves take at most this part of what is not needed.
+// Claims that the pool may not hold have floors from this part of it up, so that they fail one by
+// one.
+constexpr double kDoubtfulFloor = 0.75;
+constexpr int64_t kMostBookings = 2;  // Claims beyond so many times the pool would only waste it.
 
-// Claims that rest on measurements have margins, so a pool takes on this many times what it holds.
-constexpr int64_t kMostBookings = 3;
-
-constexpr int64_t kShelterDivisor = 10;  // Of the spare budget, for each kind of claim.
+constexpr int64_t kReserveDivisor = 5;   // Reserves take at most this part of what is not needed.
+constexpr int64_t kShelterDivisor = 32;  // Of the spare budget.
 
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
@@ -27,129 +29,153 @@ constexpr int64_t kPeaksAtOnce = 2;
 // pool. Beyond that, an attack on it would take what the others count on.
 constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
-
-// Claims on the switch's pool are for homes, peaks and attacks, which seldom meet at one switch.
-constexpr int64_t kSwitchBookings = 2;
+constexpr int64_t kSwitchPoolDivisor = 64;  // The same, for an all-or-nothing claim.
 
 constexpr int64_t kCountsMargin = 4;  // Mirrors leave counts this many times their claims.
+
+using Claims = std::vector<std::vector<SpillClaim>>;
+
+int64_t Times(double factor, int64_t spills) {
+  return static_cast<int64_t>(factor * static_cast<double>(spills));
+}
 
 int64_t Usual(const SpillClaim& claim) { return std::max<int64_t>(0, claim.usual - claim.need); }
 int64_t Headroom(const SpillClaim& claim) {
   return kPeaksAtOnce * std::max<int64_t>(0, claim.peak - std::max(claim.usual, claim.need));
 }
 
+// Some claims together.
 struct Pool {
   int64_t usual = 0;
   int64_t headroom = 0;
   int64_t granted = 0;
-  double enlargement = 1;
-  std::vector<uint32_t> regions;
+  double enlargement = kMostEnlargement;
+  bool shares = true;  // In the switch's pool.
+  bool late = false;
 
-  int64_t Enlarged(int64_t spills) const {
-    return static_cast<int64_t>(enlargement * static_cast<double>(spills));
+  // Of what it is granted, the part that stays out of the switch's pool.
+  int64_t Own() const {
+    return granted - (shares ? std::max<int64_t>(0, granted - usual) * 2 / 3 : 0);
   }
 
-  int64_t PriceOf(const SpillClaim& claim) const {
-    return Usual(claim) + std::max<int64_t>(0, Headroom(claim) - headroom);
-  }
-  void Add(uint32_t region, const SpillClaim& claim) {
+  void Add(const SpillClaim& claim) {
     usual += Usual(claim);
     headroom = std::max(headroom, Headroom(claim));
-    regions.push_back(region);
   }
 };
 
+// Grants each an equal part of `room`, and what a modest one leaves to the others. Returns the
+// rest.
+int64_t ShareFairly(int64_t room, std::vector<Pool>& pools, int64_t (*wanted)(const Pool&)) {
+  std::vector<std::pair<int64_t, Pool*>> wants;
+  for (Pool& pool : pools)
+    wants.emplace_back(std::max<int64_t>(0, wanted(pool) - pool.granted), &pool);
+  std::ranges::sort(wants);
+  int64_t waiting = std::ssize(wants);
+  for (const auto& [want, pool] : wants) {
+    const int64_t given = std::min(want, room / waiting--);
+    pool->granted += given;
+    room -= given;
+  }
+  return room;
+}
+
+// Ranks all claims on what the needs and the reserves leave.
 class Divider {
  public:
-  Divider(const std::vector<std::vector<SpillClaim>>& claims, int64_t room)
-      : claims_(claims), left_(room), pools_(claims.size()) {
-    for (uint32_t table = 0; table < claims.size(); ++table) {
-      for (uint32_t region = 0; region < claims[table].size(); ++region) {
-        const SpillClaim& claim = claims[table][region];
+  Divider(const Claims& claims, program::Program& program)
+      : claims_(claims), program_(program), pools_(claims.size()) {
+    for (uint32_t t = 0; t < claims.size(); ++t) {
+      Pool& pool = pools_[t];
+      pool.late = std::ranges::any_of(claims[t], &SpillClaim::late);
+      // A mirror's spills take far more of the agent's memory.
+      pool.shares = program.tables[t].kind != program::TableKind::kMirror && !pool.late &&
+                    std::ranges::none_of(claims[t], &SpillClaim::guessed);
+      for (uint32_t r = 0; r < claims[t].size(); ++r) {
+        const SpillClaim& claim = claims[t][r];
+        pool.enlargement = std::min(pool.enlargement, claim.most_enlargement);
         if (claim.peak <= claim.need) continue;
-        if (claim.late) {
-          late_.emplace_back(table, region);
-        } else if (claim.all_or_nothing) {
-          waiting_.emplace_back(table, region);
-        } else {
-          pools_[table].Add(region, claim);
-        }
+        (IsRanked(t, claim) ? whole_ : pool).Add(claim);
+        if (IsRanked(t, claim)) ranked_.emplace_back(&claim, &program.tables[t].regions[r]);
       }
     }
-    std::ranges::stable_sort(waiting_, {}, [&](const auto& place) {
-      const SpillClaim& claim = claims[place.first][place.second];
-      const int64_t wanted = Usual(claim) + Headroom(claim) / 16;
-      return static_cast<double>(wanted) / claim.worth;
+    std::ranges::stable_sort(ranked_, {}, [](const auto& one) {
+      return static_cast<double>(one.first->usual + 1) / one.first->worth;
     });
   }
 
-  std::vector<Pool> Run() && {
-    if (left_ <= 0) return std::move(pools_);
-    std::vector<std::pair<int64_t, size_t>> wants;
-    int64_t wanted = 0;
-    for (size_t table = 0; table < pools_.size(); ++table) {
-      wants.emplace_back(pools_[table].usual + pools_[table].headroom, table);
-      wanted += wants.back().first;
+  void Run(int64_t room) {
+    Grant(room);
+    int64_t shared = whole_.granted;
+    for (const Pool& pool : pools_) shared += pool.granted - pool.Own();
+    program_.spill_pool = shared;
+    for (uint32_t t = 0; t < pools_.size(); ++t) SetDraws(t);
+    int64_t better = 0;
+    for (const auto& [claim, region] : ranked_) {
+      const double place =
+          static_cast<double>(better) / static_cast<double>(kMostBookings * shared + 1);
+      region->pool_floor =
+          std::min(Times(kWholeClaimsMargin * whole_.enlargement, better),
+                   Times(std::lerp(kDoubtfulFloor, 1.0, std::min(place, 1.0)), shared));
+      if (better > kMostBookings * shared) region->pool_draw = 0;
+      better += Usual(*claim);
     }
-    std::ranges::sort(wants);
-    MeetWholeClaims(std::min(wanted, left_ - left_ / 100 * kWholeClaimsPercent));
-    for (size_t i = 0; i < wants.size(); ++i) {
-      Grant(wants[i].second,
-            std::min(wants[i].first, left_ / static_cast<int64_t>(wants.size() - i)));
-    }
-    for (const Place& place : waiting_) {
-      const Pool& pool = pools_[place.first];
-      const int64_t booked = pool.usual + pool.headroom + PriceOf(place);
-      const bool fits = ClaimAt(place).measured && booked <= kMostBookings * pool.granted;
-      if (left_ > 0 || fits) Meet(place, left_);
-    }
-    for (const Place& place : late_) {
-      if (left_ > 0) Meet(place, left_);
-    }
-    return std::move(pools_);
   }
 
  private:
-  using Place = std::pair<uint32_t, uint32_t>;  // Table and region.
-
-  const SpillClaim& ClaimAt(Place place) const { return claims_[place.first][place.second]; }
-
-  void Grant(size_t table, int64_t amount) {
-    pools_[table].granted += amount;
-    left_ -= amount;
+  bool IsRanked(uint32_t table, const SpillClaim& claim) const {
+    return claim.all_or_nothing && pools_[table].shares;
   }
 
-  int64_t PriceOf(Place place) const { return pools_[place.first].PriceOf(ClaimAt(place)); }
-
-  void Meet(Place place, int64_t most) {
-    Grant(place.first, std::min(PriceOf(place), most));
-    pools_[place.first].Add(place.second, ClaimAt(place));
+  void Grant(int64_t room) {
+    const int64_t wanted = Times(kWholeClaimsMargin, whole_.usual) + whole_.headroom;
+    whole_.granted = std::min(wanted, Times(kWholeClaimsShare, room));
+    int64_t left = ShareFairly(room - whole_.granted, pools_, [](const Pool& pool) {
+      return pool.late ? 0 : pool.usual + (pool.shares ? 0 : pool.headroom);
+    });
+    const int64_t more = std::min(left, wanted - whole_.granted);
+    whole_.granted += more;
+    left = ShareFairly(left - more, pools_,
+                       [](const Pool& pool) { return pool.late ? 0 : pool.usual + pool.headroom; });
+    left = ShareFairly(left, pools_, [](const Pool& pool) { return pool.usual + pool.headroom; });
+    const double factor = static_cast<double>(room) / static_cast<double>(room - left + 1);
+    const auto enlarge = [&](Pool& pool) {
+      pool.enlargement = std::clamp(factor, 1.0, pool.enlargement);
+      pool.granted = Times(pool.enlargement, pool.granted);
+    };
+    enlarge(whole_);
+    std::ranges::for_each(pools_, enlarge);
   }
 
-  void MeetWholeClaims(int64_t keep) {
-    std::vector<Place> unmet;
-    for (const Place& place : waiting_) {
-      if (PriceOf(place) <= left_ - keep) {
-        Meet(place, left_);
-      } else {
-        unmet.push_back(place);
-      }
+  void SetDraws(uint32_t t) const {
+    const Pool& pool = pools_[t];
+    program::Table& table = program_.tables[t];
+    const int64_t shared = program_.spill_pool;
+    table.spill_pool = pool.Own();
+    // Tables seldom peak together, so each may count on the same room for that.
+    table.switch_pool_draw = pool.shares ? std::min(pool.granted + pool.headroom, shared) : 0;
+    const int64_t most = table.spill_pool + table.switch_pool_draw;
+    for (size_t r = 0; r < claims_[t].size(); ++r) {
+      const SpillClaim& claim = claims_[t][r];
+      program::Region& region = table.regions[r];
+      region.spill_quota = claim.need;
+      region.pool_draw = region.pool_floor = 0;
+      if (claim.peak <= claim.need) continue;
+      const bool ranked = IsRanked(t, claim);
+      const int64_t peaks = Times((ranked ? whole_ : pool).enlargement, kPeaksDrawn * claim.peak);
+      region.pool_draw =
+          std::clamp(peaks, ranked ? shared / kSwitchPoolDivisor : most / kPoolDivisor,
+                     ranked ? shared : most);
+      if (pool.shares) region.pool_floor = std::min(shared, 2 * whole_.granted);
+      if (ranked) table.switch_pool_draw = shared;
     }
-    // What is left of their part may well be enough for the next in line.
-    const auto next =
-        std::ranges::find_if(unmet, [&](Place place) { return ClaimAt(place).measured; });
-    if (next != unmet.end() && left_ > keep) {
-      Meet(*next, left_ - keep);
-      unmet.erase(next);
-    }
-    waiting_ = std::move(unmet);
   }
 
-  const std::vector<std::vector<SpillClaim>>& claims_;
-  int64_t left_;
-  std::vector<Pool> pools_;
-  std::vector<Place> waiting_;
-  std::vector<Place> late_;
+  const Claims& claims_;
+  program::Program& program_;
+  std::vector<Pool> pools_;  // By table: its claims that are not ranked.
+  Pool whole_;               // Those that are.
+  std::vector<std::pair<const SpillClaim*, program::Region*>> ranked_;  // The best first.
 };
 
 // Returns their sum.
@@ -174,42 +200,24 @@ int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t 
 
 // A pool is first come, first served, so its great claims can leave nothing for a small one. Those
 // that want a quota of their own get it, the smallest first.
-void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
-             int64_t (*wanted)(const SpillClaim&)) {
+void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
   std::vector<SpillClaim*> exposed;
   int64_t left = budget;
   for (auto& of_table : claims) {
     for (SpillClaim& claim : of_table) {
       left -= claim.need;
-      if (!claim.late && wanted(claim) > claim.need) exposed.push_back(&claim);
+      if (!claim.late && claim.steady > claim.need) exposed.push_back(&claim);
     }
   }
   left /= kShelterDivisor;
-  std::ranges::stable_sort(exposed, {}, [&](const SpillClaim* claim) { return wanted(*claim); });
+  std::ranges::stable_sort(exposed, {}, &SpillClaim::steady);
   for (SpillClaim* claim : exposed) {
-    const int64_t more = wanted(*claim) - claim->need;
+    const int64_t more = claim->steady - claim->need;
     if (more > left) return;
     left -= more;
     claim->need += more;
     claim->peak += more;
   }
-}
-
-// The pools that the claims would get out of `room`, which is what their needs leave of a budget.
-std::vector<Pool> PoolsWithin(const std::vector<std::vector<SpillClaim>>& claims, int64_t room) {
-  std::vector<Pool> pools = Divider(claims, room).Run();
-  int64_t granted = 1;
-  for (const Pool& pool : pools) granted += pool.granted;
-  const double factor =
-      std::clamp(static_cast<double>(room) / static_cast<double>(granted), 1.0, kMostEnlargement);
-  for (size_t t = 0; t < pools.size(); ++t) {
-    Pool& pool = pools[t];
-    pool.enlargement = factor;
-    for (const SpillClaim& claim : claims[t])
-      pool.enlargement = std::min(pool.enlargement, claim.most_enlargement);
-    pool.granted = pool.Enlarged(pool.granted);
-  }
-  return pools;
 }
 
 }  // namespace
@@ -229,7 +237,7 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
     for (const SpillClaim& claim : claims[t]) {
       (mirrors(t) ? needed : counted) += claim.need * bytes;
       if (mirrors(t) && claim.need > 0) inherited &= claim.inherited;
-      if (mirrors(t) || !claim.late) pool.Add(0, claim);
+      if (mirrors(t) || !claim.late) pool.Add(claim);
     }
     (mirrors(t) ? wished : counted) += (pool.usual + pool.headroom) * bytes;
   }
@@ -257,41 +265,12 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
   std::vector<program::Table>& tables = program.tables;
   budget = std::min(budget, kLargestBudget);
   budget -= SetReserves(claims, budget, tables);
-  Shelter(claims, budget, [](const SpillClaim& claim) { return claim.measured ? claim.peak : 0; });
-  Shelter(claims, budget, [](const SpillClaim& claim) { return claim.steady; });
+  Shelter(claims, budget);
   int64_t room = budget;
   for (const std::vector<SpillClaim>& of_table : claims) {
     for (const SpillClaim& claim : of_table) room -= claim.need;
   }
-  const std::vector<Pool> pools = PoolsWithin(claims, room);
-  // A mirror's spills take far more of the agent's memory, so it stays out of the switch's pool.
-  const auto counts = [](const program::Table& table) {
-    return table.kind != program::TableKind::kMirror;
-  };
-  const auto shares = [&](size_t t) {
-    const auto stays_out = [](const SpillClaim& claim) { return claim.guessed || claim.late; };
-    return counts(tables[t]) && std::ranges::none_of(claims[t], stays_out) &&
-           std::ranges::count_if(tables, counts) > kPoolParts;
-  };
-  program.spill_pool = 0;
-  for (size_t t = 0; t < tables.size(); ++t) {
-    tables[t].spill_pool = pools[t].granted / (shares(t) ? kPoolParts : 1);
-    program.spill_pool += pools[t].granted - tables[t].spill_pool;
-  }
-  const std::vector<Pool> booked = PoolsWithin(claims, kSwitchBookings * room);
-  for (size_t t = 0; t < tables.size(); ++t) {
-    for (size_t r = 0; r < claims[t].size(); ++r) {
-      tables[t].regions[r].spill_quota = claims[t][r].need;
-      tables[t].regions[r].pool_draw = 0;
-    }
-    const Pool& pool = shares(t) ? booked[t] : pools[t];
-    const int64_t most = std::max(pools[t].granted, std::min(pool.granted, room));
-    tables[t].switch_pool_draw = most - tables[t].spill_pool;
-    for (const uint32_t r : pool.regions) {
-      tables[t].regions[r].pool_draw =
-          std::clamp(pool.Enlarged(kPeaksDrawn * claims[t][r].peak), most / kPoolDivisor, most);
-    }
-  }
+  Divider(claims, program).Run(std::max<int64_t>(room, 0));
 }
 
 }  // namespace needlepoint::allocate

@@ -2,10 +2,9 @@
 //
 // Every switch runs the same program, but each is home to only a few regions, and sees ten or more
 // times their usual share. Quotas that covered every region's home would mostly lie idle. So a
-// region is guaranteed only what it needs, and draws the rest from a pool that its table's regions
-// share. Tables in turn seldom peak together, so they keep only a part of their pools, and put the
-// rest in one for the whole switch. A flood can drain that, so a table whose usual spills are
-// unknown keeps all of its own.
+// region is guaranteed only what it needs, and draws the rest from one pool for the whole
+// switch, in which each claim has a rank. A table whose usual spills are unknown cannot be ranked,
+// and has a pool of its own.
 #pragma once
 
 #include <cstdint>
@@ -15,8 +14,6 @@
 #include "program/program.h"
 
 namespace needlepoint::allocate {
-
-inline constexpr int64_t kPoolParts = 3;  // A table keeps one of them to itself.
 
 // Estimates can be far too low, so what nobody claims enlarges the pools, by up to this factor.
 inline constexpr double kMostEnlargement = 16;
@@ -28,7 +25,6 @@ struct SpillClaim {
   bool all_or_nothing = false;  // Part of what it wants is of no use to it.
   double worth = 1;             // Of having all of it, against other such claims.
   int64_t reserve = 0;          // See Region::spill_reserve.
-  bool measured = false;        // It rests on live usage, with a margin.
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
   bool guessed = false;         // Nothing tells what it usually takes.
   bool late = false;            // Of a late query's table. Only its need comes before the others'.
@@ -42,9 +38,10 @@ struct SpillClaim {
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
                           const program::Program& program);
 
-// `claims` are by table, then region. Each gets its need; then those that can use any amount get
-// fair shares of the rest, and the others are met in full, cheapest for their worth first. All
-// quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.
+// `claims` are by table, then region. Each gets its need. All-or-nothing claims rank next,
+// cheapest for their worth first, up to a share of the rest; then the other tables' fair shares;
+// and then the remaining all-or-nothing claims. All quotas, pools and reserves add up to at most
+// `budget`, unless the needs alone exceed it.
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   program::Program& program);
 

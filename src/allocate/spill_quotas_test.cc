@@ -19,11 +19,14 @@ program::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t
   return program;
 }
 
-std::vector<Table> Divide(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
+auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
+auto Floor(uint32_t size) { return Field(&Region::pool_floor, size); }
+
+// Of tables that keep their whole pools.
+std::vector<Table> Divide(std::vector<std::vector<SpillClaim>> claims, int64_t budget) {
+  for (auto& of_table : claims) of_table[0].guessed = true;
   return Lay(claims, budget).tables;
 }
-
-auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
 
 TEST(DivideSpills, MeetsNeedsAndSharesTheRestFairly) {
   const auto tables = Divide({{{100, 5'000, 5'000}}, {{0, 50, 50}}, {{0, 5'000, 5'000}}}, 1'050);
@@ -43,45 +46,38 @@ TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
   EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(1'600)));
 }
 
-TEST(DivideSpills, FillsTheCheapestWholeClaimsAndGivesTheOthersNothing) {
-  const auto tables =
-      Divide({{{0, 900, 900, true}, {0, 150, 150, true}}, {{0, 5'000, 5'000}}}, 1'000);
-  EXPECT_THAT(tables, ElementsAre(Pool(150), Pool(850)));
+TEST(DivideSpills, RanksWholeClaimsCheapestFirstAndLeavesTheOthersTheirOwnPools) {
+  const program::Program program = Lay(
+      {{{0, 900, 900, true}, {0, 160, 160, true}, {0, 40, 40, true}}, {{0, 5'000, 5'000}}}, 1'000);
+  EXPECT_THAT(program.tables, ElementsAre(Pool(0), Pool(400)));
+  EXPECT_EQ(program.spill_pool, 600);
+  EXPECT_THAT(program.tables[0].regions, ElementsAre(Floor(250), Floor(50), Floor(0)));
+  EXPECT_THAT(program.tables[1].regions, ElementsAre(Floor(600)));
+}
+
+TEST(DivideSpills, ClaimsThatThePoolMayNotHoldStillHaveRanksOfTheirOwn) {
+  const auto tables = Lay({{4, {0, 900, 900, true}}}, 1'000).tables;
   EXPECT_THAT(tables[0].regions,
-              ElementsAre(Field(&Region::pool_draw, 0), Field(&Region::pool_draw, 150)));
+              ElementsAre(Floor(0), Floor(862), Floor(974), Field(&Region::pool_draw, 0)));
 }
 
-TEST(DivideSpills, MeasuredClaimsShareAPoolThatIsSmallerThanTheirMargins) {
-  const SpillClaim measured{.usual = 500, .peak = 500, .all_or_nothing = true, .measured = true};
-  const auto tables = Divide({{measured, measured, measured}, {{0, 5'000, 5'000}}}, 1'000);
-  EXPECT_THAT(tables, ElementsAre(Pool(400), Pool(600)));
-  const auto draws = [](uint32_t spills) { return Field(&Region::pool_draw, spills); };
-  EXPECT_THAT(tables[0].regions, ElementsAre(draws(400), draws(400), draws(0)));
-}
-
-TEST(DivideSpills, ASmallMeasuredClaimGetsAQuotaThatOthersCannotDrain) {
-  const auto tables = Divide({{{.peak = 50, .measured = true}, {0, 5'000, 5'000}}}, 1'000);
-  EXPECT_EQ(tables[0].regions[0].spill_quota, 50);
-  EXPECT_THAT(tables, ElementsAre(Pool(950)));
-}
-
-TEST(DivideSpills, SoDoesASteadyOneAsFarAsThereIsRoom) {
-  const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 1'000);
+TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
+  const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 3'200);
   EXPECT_THAT(tables[0].regions,
               ElementsAre(Field(&Region::spill_quota, 0), Field(&Region::spill_quota, 60)));
 }
 
 TEST(DivideSpills, WorthOutweighsSize) {
-  EXPECT_THAT(Divide({{{0, 600, 600, true, 1}}, {{0, 900, 900, true, 8}}}, 1'000),
-              ElementsAre(Pool(100), Pool(900)));
+  const auto tables = Lay({{{0, 100, 100, true, 1}, {0, 400, 400, true, 8}}}, 625).tables;
+  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(500), Floor(0)));
 }
 
-TEST(DivideSpills, ManyTablesShareMostOfTheirPoolsAndMayEachDrawMore) {
-  const program::Program program = Lay({10, {{0, 900, 900}}}, 3'000);
-  EXPECT_THAT(program.tables, testing::Each(Pool(100)));
-  EXPECT_EQ(program.tables[0].switch_pool_draw, 500);
-  EXPECT_EQ(program.spill_pool, 2'000);
-  EXPECT_EQ(program.tables[0].regions[0].pool_draw, 600);
+TEST(DivideSpills, TablesKeepWhatTheyUsuallyTakeAndShareMostOfTheRoomForTheirPeaks) {
+  const program::Program program = Lay({10, {{0, 150, 900}}}, 3'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(200)));
+  EXPECT_EQ(program.spill_pool, 1'000);
+  EXPECT_EQ(program.tables[0].switch_pool_draw, 1'000);
+  EXPECT_EQ(program.tables[0].regions[0].pool_draw, 1'200);
 }
 
 TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {

@@ -18,7 +18,10 @@ constexpr double kMostVictims = 16'384;
 constexpr double kCellsPerVictim = 5;
 constexpr double kLightCellsPerVictim = 2;  // For a follower with little traffic.
 constexpr double kCacheSlotsPerVictim = 8;  // Two victims in one set shut all other pairs out.
-constexpr double kPinsPerVictim = 2;        // Victims come and go.
+constexpr double kSlotsPerVictim = 4;
+constexpr double kShelteredSlotsPerVictim = 0.4;
+constexpr double kSlotsPerRow = 2;
+constexpr double kPinsPerVictim = 2;  // Victims come and go.
 // A table behind a narrow filter starts with room for this part, and grows if it is hit.
 constexpr double kShelteredShare = 0.2;
 
@@ -37,6 +40,12 @@ double Victims(const Network& network) {
 
 bool IsKeyedByDestination(const std::vector<program::Operand>& operands) {
   return operands.size() == 1 && Info(operands[0].field).word == kDstWord;
+}
+
+bool CountsAllOpens(const program::Table& shape) {
+  return split::OnlyOpens(shape) && std::ranges::any_of(shape.match, [](const program::Rule& rule) {
+           return std::ranges::count(rule, Field::kTcpDstPort, &program::Test::field) == 0;
+         });
 }
 
 bool CountsHosts(const Tap& tap) {
@@ -69,6 +78,17 @@ double SurgeCells(const Tap& tap, const Network& network) {
 
 double SurgeCacheSlots(const Tap& tap, const Network& network) {
   return CountsHosts(tap) ? kCacheSlotsPerVictim * Victims(network) : 0;
+}
+
+double SurgeSlots(const Tap& tap, const Network& network) {
+  const program::Table& shape = tap.source.shape;
+  const std::optional<uint32_t> key = split::ScopedKey(tap.source);
+  if (!key || !IsKeyedByDestination({shape.keys[*key]})) return 0;
+  if (HasPinBitmaps(tap)) return Victims(network);
+  if (tap.role != Role::kLeader) return 0;
+  const bool exposed = shape.keys.size() == 1 && CountsAllOpens(shape);
+  return std::max(Victims(network) * (exposed ? kSlotsPerVictim : kShelteredSlotsPerVictim),
+                  kSlotsPerRow * tap.load.rows);
 }
 
 double SurgePins(const Tap& tap, const Network& network) {

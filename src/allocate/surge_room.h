@@ -15,6 +15,9 @@ double SurgeCells(const Tap& tap, const Network& network);
 // Cache slots, for a count of hosts that must hold every victim of a flood at once.
 double SurgeCacheSlots(const Tap& tap, const Network& network);
 
+// Shared slots, for the victims that do not win their cells' seats.
+double SurgeSlots(const Tap& tap, const Network& network);
+
 // Pins, in the table's pool.
 double SurgePins(const Tap& tap, const Network& network);
 

@@ -67,6 +67,7 @@ std::vector<Setting> Settings(Config& c) {
       {"levers", "local_bounds", &c.levers.local_bounds},
       {"levers", "standing_bounds", &c.levers.standing_bounds},
       {"levers", "pins", &c.levers.pins},
+      {"levers", "slots", &c.levers.slots},
       {"levers", "look_ahead", &c.levers.look_ahead},
       {"levers", "sampled_distinct", &c.levers.sampled_distinct},
       {"levers", "solver", &c.levers.solver},

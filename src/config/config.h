@@ -49,6 +49,7 @@ struct Levers {
   bool local_bounds = true;
   bool standing_bounds = true;
   bool pins = true;
+  bool slots = true;
   bool look_ahead = true;
   bool sampled_distinct = true;
   bool solver = true;  // Off: always plan greedily.

@@ -159,15 +159,17 @@ class Answerer {
     return places;
   }
 
+  // The entry is the first of its cell or pin.
   program::Reading Read(uint32_t entry, const Place& place, Words key) {
     program::Reading reading{program::Key(key.begin(), key.end())};
-    const bool is_incumbent = std::ranges::equal(key, table_.KeyOf(entry));
+    const uint32_t own = table_.EntryFor(entry, key);
+    const bool is_named = std::ranges::equal(key, table_.KeyOf(own));
     for (uint32_t m = 0; m < layout_.measures; ++m) {
-      const uint64_t total = table_.Most(entry, m);
+      const uint64_t total = table_.Most(own, m);
       const bool subtracts =
           total != program::kUnbounded && program::Adds(layout_.table.measures[m]);
-      reading.counted.push_back(is_incumbent ? table_.Counted(entry, m) : 0);
-      reading.rest.push_back(subtracts ? total - table_.Counted(entry, m) : total);
+      reading.counted.push_back(is_named ? table_.Counted(own, m) : 0);
+      reading.rest.push_back(subtracts ? total - table_.Counted(own, m) : total);
     }
     reading.pinned = place.pin != kNoSlot;
     if (reading.pinned && std::ranges::count(reading.rest, program::kUnbounded) == 0)
@@ -177,6 +179,7 @@ class Answerer {
     reading.entry_spills = table_.SpillsOf({entry, entry + 1}).size();
     if (key.size() != layout_.key_words) return reading;
     // A cell is read once for its incumbent, which does not repay sorting its spills by key.
+    const bool is_incumbent = is_named && own == entry;
     const bool mixed = is_incumbent && !reading.pinned;
     CountSpills(is_incumbent ? table_.SpillsOf({entry, entry + 1}) : table_.SpillsOf(entry, key),
                 mixed, place, reading);
@@ -255,7 +258,9 @@ class Answerer {
                               [](const Listed& one) { return std::pair(one.value, one.entry); });
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
       const program::Key key = table_.NameOf(entry, view_, position);
-      section_.entries.push_back(Read(entry, PlaceIn(view_.regions[position], key), key));
+      uint32_t first = entry;
+      while (table_.contents().rows.Repeats(first)) --first;
+      section_.entries.push_back(Read(first, PlaceIn(view_.regions[position], key), key));
       if (!ask_.probes.empty() || !ask_.fetches.empty()) just_read_.insert(key);
     }
     room_ -= sent;
@@ -410,14 +415,16 @@ class Answerer {
     const RegionLayout& slots = table_.refinement().regions()[region];
     for (const SealedTable::Entries run : AskedEntries(position)) {
       for (uint32_t entry = run.first; entry < run.end; ++entry) {
-        summary.packets = SaturatingAdd(summary.packets, table_.Most(entry, 0));
-        summary.spills_whole &= table_.IsWhole(entry);
+        const bool repeats = table_.contents().rows.Repeats(entry);
+        summary.packets = SaturatingAdd(summary.packets, table_.ShareOfCell(entry, 0));
+        summary.spills_whole &= repeats || table_.IsWhole(entry);
         if (table_.SlotOf(entry) >= slots.FirstPin()) continue;
-        const uint64_t volume = Unsampled(table_.Most(entry, ask_.measure), slots.sample_shift);
+        const uint64_t volume =
+            Unsampled(table_.ShareOfCell(entry, ask_.measure), slots.sample_shift);
         summary.cell_volume = SaturatingAdd(summary.cell_volume, volume);
       }
       summary.entries_used += run.end - run.first;
-      summary.spills_held += table_.SpillsOf(run).size();
+      summary.spills_held += table_.CountMetered(run);
     }
     // A meter is the whole region's, so its slices get equal shares.
     const program::RegionSlices slices =

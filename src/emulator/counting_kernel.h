@@ -124,6 +124,7 @@ class CountingKernel final : public Kernel {
             Sift(*state_.refinement, scratch_.draws, updates, scratch_.sets, scratch_.indexes);
         if (cached > 0) DropRepeats(Words(scratch_.indexes).first(cached), updates, kept);
       }
+      if (kDistinct && layout_.has_key_slots) DropRepeatsInSlots(updates, kept);
       if constexpr (kDistinct) KeepUpdates(kept, UpdateWords(layout_), updates);
     }
     Copy* const copy = state_.CopyFor(worker_, updates.count);
@@ -206,7 +207,7 @@ class CountingKernel final : public Kernel {
 
   // Pairs that keep evicting each other would drain the region's reserve. Needs the lock.
   void MeterEviction(uint32_t& region) const {
-    if (!state_.SpillsOnlyNewcomers(region)) return;
+    if (!state_.SpillsOnlyNewcomers(region, scratch_.steps_left)) return;
     --state_.shared.spill_credit[region];  // It still counts as wanted.
     region |= kMuted;
   }
@@ -235,6 +236,26 @@ class CountingKernel final : public Kernel {
     }
   }
 
+  // Takes them out of `kept`. A flood's pairs hold their leases, where they would evict each other
+  // from the cache.
+  void DropRepeatsInSlots(Updates& all, PacketMask& kept) {
+    const std::unique_lock lock = state_.Lock();
+    std::array<uint32_t, kMostRecordWords> record;
+    for (uint32_t i = 0; i < all.count; ++i) {
+      uint32_t& region = all.words[kUpdateRegion][i];
+      if ((kept.words[i / 64] >> i % 64 & 1) == 0 ||
+          layout_.regions[region & ~kMuted].own_slots == 0)
+        continue;
+      record[kRecordRegion] = region &= ~kMuted;
+      record[kRecordCell] = 0;
+      for (size_t w = 0; w < PairWords(); ++w)
+        record[kRecordKey + w] = all.words[kUpdateKey + w][i];
+      SetCount(&record[kRecordKey + PairWords()], 0, 1);
+      if (state_.key_slots.Add(record.data(), PairWords(), 1) == KeySlots::Outcome::kAdded)
+        kept.words[i / 64] &= ~(uint64_t{1} << i % 64);
+    }
+  }
+
   void HoldPair(Cursor update, SpillOrigin origin, Registers& registers) const {
     registers.origins.push_back(origin);
     registers.spills.push_back(update[kUpdateSlot]);
@@ -242,27 +263,39 @@ class CountingKernel final : public Kernel {
   }
 
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
-  [[gnu::noinline, gnu::cold]] void Spill(Cursor update, bool ousts, Registers& registers) const {
-    const uint32_t region = update[kUpdateRegion];
-    std::vector<uint32_t>& out = registers.spills;
+  [[gnu::noinline]] void Spill(Cursor update, bool ousts, Registers& registers) const {
     if constexpr (kDistinct) {
+      const uint32_t region = update[kUpdateRegion];
       program::Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      if (state_.PassMeter(region) || state_.PassReserve(region, update[kUpdateSlot], pair))
+      if (state_.PassMeter(region, scratch_.steps_left) ||
+          state_.PassReserve(region, update[kUpdateSlot], pair))
         HoldPair(update, {region, scratch_.second}, registers);
-      return;
+    } else {
+      SpillCounts(update, ousts, registers);
     }
-    if (!state_.PassMeter(region)) return;
-    registers.origins.push_back({region, scratch_.second});
-    out.push_back(update[kUpdateSlot]);
+  }
+
+  // Where the region has slots, only what the record ousts from those goes on to a meter.
+  void SpillCounts(Cursor update, bool ousts, Registers& registers) const {
+    std::array<uint32_t, kMostRecordWords> record;
+    const uint32_t& region = record[kRecordRegion] = update[kUpdateRegion];
+    record[kRecordCell] = update[kUpdateSlot];
     const SlotView slot = SlotAt(registers.slots, update[kUpdateSlot]);
-    for (size_t w = 0; w < KeyWords(); ++w) {
-      out.push_back(ousts ? slot.key[w] : update[kUpdateKey + w]);
+    for (size_t w = 0; w < KeyWords(); ++w)
+      record[kRecordKey + w] = ousts ? slot.key[w] : update[kUpdateKey + w];
+    uint32_t* const counts = &record[kRecordKey + KeyWords()];
+    for (size_t m = 0; m < Measures(); ++m)
+      SetCount(counts, m, ousts ? ReadCounter(layout_, m, slot.counted[m]) : ValueOf(update, m));
+    if (layout_.regions[region].own_slots > 0) {
+      ++registers.spill_credit[region];
+      if (state_.key_slots.Add(record.data(), KeyWords(), Measures()) != KeySlots::Outcome::kOusted)
+        return;
+      --registers.spill_credit[region];
     }
-    for (size_t m = 0; m < Measures(); ++m) {
-      const uint64_t value = ousts ? ReadCounter(layout_, m, slot.counted[m]) : ValueOf(update, m);
-      out.insert(out.end(), {static_cast<uint32_t>(value), static_cast<uint32_t>(value >> 32)});
-    }
+    if (!state_.PassMeter(region, scratch_.steps_left)) return;
+    registers.origins.push_back({region, scratch_.second});
+    registers.spills.insert(registers.spills.end(), &record[kRecordCell], counts + 2 * Measures());
   }
 
   void CountAnonymously(Cursor update, uint32_t count, Registers& registers) const {

@@ -82,6 +82,8 @@ class Emulator final : public SharingPlane {
     if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
     if (batch.size == 0) return;
     const auto [earliest, latest] = std::ranges::minmax(std::span(batch.times).first(batch.size));
+    worker.scratch.steps_left =
+        FloorStepsLeft((window_ + 1) * window_length_ - latest, window_length_);
     const uint32_t first = mirror_rate_.SecondOf(earliest, window_);
     if (first == mirror_rate_.SecondOf(latest, window_))
       return RunKernels(batch, first, PacketMask::First(batch.size), worker);

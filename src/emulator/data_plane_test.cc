@@ -133,24 +133,6 @@ TEST_F(DataPlaneTest, RegionsDrawOnThePoolAfterTheirQuotas) {
   EXPECT_EQ(Answer({.view = 2, .summary = true}).summary->spills_held, 1);
 }
 
-TEST_F(DataPlaneTest, AFloodedTableLeavesHalfOfTheSwitchsPoolToTheNext) {
-  const auto of_host = [](uint32_t host) {
-    program::Table table = DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.pool_draw = 99});
-    table.route_field = Field::kIpDst;
-    table.routes = {{Prefix::V4(host), 0}};
-    table.spill_pool = 1;
-    table.switch_pool_draw = 99;
-    return table;
-  };
-  program::Program program = ProgramOf({of_host(0), of_host(1)});
-  program.views = {{0, 0, 0, {0}}, {1, 1, 1, {0}}};
-  program.spill_pool = 16;
-  Install(program);
-  Send({{0, 50}, {1, 50}});
-  EXPECT_EQ(Answer({.view = 0, .summary = true}).summary->spills_held, 1 + 8);
-  EXPECT_EQ(Answer({.view = 1, .summary = true}).summary->spills_held, 1 + 4);
-}
-
 TEST_F(DataPlaneTest, AnAnonymousCellIsReadByItsName) {
   program::Table table =
       DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.cells = 99, .pins = 1, .spill_quota = 99});

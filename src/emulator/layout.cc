@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "program/key.h"
-#include "program/readout.h"
 #include "program/resources.h"
 
 namespace needlepoint::emulator {
@@ -66,16 +65,18 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
   }
   for (const program::Region& region : table.regions) {
     regions.push_back({0, region.cells, sets, region.cache_slots / 2, 0, region.spill_quota,
-                       region.pool_draw, region.thinning, region.sample_shift,
-                       region.spill_reserve});
+                       region.pool_draw, region.thinning, region.sample_shift, region.spill_reserve,
+                       region.own_slots});
     pins += region.pins;
     slots += region.cells + region.pins;
     sets += regions.back().sets;
-    spills |= regions.back().MostSpills() > 0;
+    spills |= regions.back().Credit() > 0;
     thins |= region.thinning > 1;
     thinnest_shift = std::max<uint32_t>(thinnest_shift, region.sample_shift);
   }
-  slot_read_time = static_cast<double>(program::ReadTime(table, limits)) / slots;
+  using Holds = program::Array::Holds;
+  slot_read_time = static_cast<double>(program::ReadTime(table, Holds::kTotals, limits)) / slots;
+  key_slots_read_time = program::ReadTime(table, Holds::kSlots, limits);
   const auto route_to = [&](uint32_t region) {
     return region == program::kNoRegion
                ? region
@@ -104,11 +105,6 @@ uint32_t TableLayout::RegionFor(const program::View& view, Words key) const {
   const uint32_t region = RegionOfClass(classes->Find(v6, address));
   return std::ranges::find(view.regions, region) == view.regions.end() ? program::kNoRegion
                                                                        : region;
-}
-
-uint64_t TableLayout::Ceiling(uint32_t measure) const {
-  return program::Adds(table.measures[measure]) ? (uint64_t{1} << table.measures[measure].bits) - 1
-                                                : program::kUnbounded;
 }
 
 ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,

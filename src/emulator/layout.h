@@ -41,11 +41,12 @@ struct RegionLayout {
   uint32_t thinning = 1;
   uint32_t sample_shift = 0;
   uint32_t spill_reserve = 0;
+  uint32_t own_slots = 0;  // See KeySlots.
 
   int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
   // How many of a window's spills are worth a look at the meters.
   int64_t Credit() const {
-    return spill_reserve > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
+    return spill_reserve > 0 || own_slots > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
   }
   uint32_t FirstPin() const { return first_slot + cells; }
   uint32_t EndSlot() const { return FirstPin() + pins; }
@@ -68,7 +69,17 @@ struct TableLayout {
   uint32_t RegionFor(const program::View& view, Words key) const;
 
   // Where a counter stops. Minima and maxima never do.
-  uint64_t Ceiling(uint32_t measure) const;
+  uint64_t Ceiling(uint32_t measure) const {
+    const program::Measure& counter = table.measures[measure];
+    return program::Adds(counter) ? (uint64_t{1} << counter.bits) - 1 : ~uint64_t{0};
+  }
+
+  // What a counter reads once it has taken in two readings.
+  uint64_t Fold(uint32_t measure, uint64_t a, uint64_t b) const {
+    const query::Fold fold = table.measures[measure].fold;
+    if (fold <= query::Fold::kSum) return std::min(a + b, Ceiling(measure));
+    return fold == query::Fold::kMin ? std::min(a, b) : std::max(a, b);
+  }
 
   const program::Table& table;
   const uint64_t secret;
@@ -80,10 +91,12 @@ struct TableLayout {
   uint32_t pins = 0;
   uint32_t slots = 0;
   double slot_read_time = 0;  // In nanoseconds.
+  Nanos key_slots_read_time = 0;
   uint32_t sets = 0;
   uint32_t thinnest_shift = 0;
   bool thins = false;
   bool spills = false;
+  const bool has_key_slots = program::SlotsOf(table) > 0;
   const uint32_t voting_measure;
   const uint32_t incumbent_votes;  // For each of its packets. Above 1 only if the count votes.
   const uint32_t most_votes;

@@ -9,6 +9,7 @@
 
 #include "emulator/test_programs.h"
 #include "program/key.h"
+#include "program/resources.h"
 
 namespace needlepoint::emulator {
 namespace {
@@ -108,6 +109,12 @@ class Dice {
     table.pin_bitmaps = program::BitmapMask(table) != 0;
     table.spill_pool = Of({0, 0, 30});
     AddRegions(table, v6);
+    if (program::BitsOf(table.keys) > 0 &&
+        (table.kind == program::TableKind::kReduce || OneIn(2))) {
+      for (program::Region& region : table.regions) region.own_slots = Of({0, 1, 5});
+      if (program::SlotsOf(table) > 0)
+        table.shared_slots = program::kSharedWays * Of({0, 1, 4, 100});
+    }
     return table;
   }
 
@@ -190,6 +197,7 @@ struct Seen {
   int whole_with_spills = 0;
   int not_whole = 0;
   int in_bitmaps = 0;
+  int in_slots = 0;
 };
 
 void ExpectBounds(const program::Table& table, const program::Reading& reading,
@@ -253,7 +261,8 @@ void ExpectSummary(const program::Table& table, const program::View& view,
                                    .value_or(program::Section{});
   const program::Summary summary = all.summary.value_or(program::Summary{});
   EXPECT_EQ(all.entries.size(), summary.entries_used);
-  EXPECT_EQ(all.spills.size() + all.mirrored.count, summary.spills_held);
+  EXPECT_GE(all.spills.size() + all.mirrored.count, summary.spills_held);
+  EXPECT_LE(all.spills.size() + all.mirrored.count, summary.spills_held + program::SlotsOf(table));
   bool saturated = false;
   for (const program::Reading& entry : all.entries) {
     EXPECT_TRUE(table.anonymous && !entry.pinned
@@ -276,6 +285,31 @@ void ExpectSummary(const program::Table& table, const program::View& view,
   }
 }
 
+// A key that a list leaves out has at most the cutoff, or else the rest of a listed cell.
+void ExpectNoneHidden(const program::Program& program, const program::View& view,
+                      const std::map<program::Key, KeyTruth>& truth, Snapshot& snapshot,
+                      Seen& seen) {
+  const program::Table& table = program.tables[view.table];
+  if (table.kind != program::TableKind::kReduce || view.regions.size() > 1) return;
+  const auto cell_of = [&](const program::Key& key) {
+    return program::CellOf(program::HashKey(key, program.secret), table.regions[view.regions[0]]);
+  };
+  for (const auto& [key, one] : truth) {
+    const program::Ask ask{.view = view.id, .limit = kAllBits, .cutoff = one.counts[0] - 1};
+    const program::Section section = snapshot.Answer(ask).value_or(program::Section{});
+    uint64_t most = 0;
+    int in_cell = 0;
+    for (const program::Reading& entry : section.entries) {
+      if (entry.key == key) most = std::max(most, entry.Most(0));
+      if (entry.pinned || cell_of(entry.key) != cell_of(key)) continue;
+      most = std::max(most, entry.rest[0]);
+      ++in_cell;
+    }
+    EXPECT_GE(most, one.counts[0]);
+    seen.in_slots += in_cell > 1;
+  }
+}
+
 // Returns the keys that the view saw.
 std::vector<program::Key> ExpectSound(const program::Program& program, const program::View& view,
                                       Window window, const Batches& batches, Snapshot& snapshot,
@@ -283,6 +317,7 @@ std::vector<program::Key> ExpectSound(const program::Program& program, const pro
   const program::Table& table = program.tables[view.table];
   const std::map<program::Key, KeyTruth> truth = TruthOf(program, view, window, batches);
   ExpectSummary(table, view, truth, snapshot);
+  ExpectNoneHidden(program, view, truth, snapshot, seen);
   std::vector<program::Key> keys;
   for (const auto& [key, one] : truth) {
     keys.push_back(key);
@@ -362,6 +397,7 @@ TEST(ModelTest, EveryReadingBoundsTheTruth) {
   for (uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) RunSeed(seed, 1, seen);
   EXPECT_GT(std::min({seen.pinned, seen.saturated, seen.whole_with_spills, seen.not_whole}), 100);
   EXPECT_GT(seen.in_bitmaps, 0);
+  EXPECT_GT(seen.in_slots, 100);
 }
 
 TEST(ModelTest, HoldsWhenWorkersShareTheRegisters) {

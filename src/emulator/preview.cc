@@ -46,7 +46,7 @@ class Search {
     for (const uint32_t region : view.regions) {
       const auto [first, end] = CellsOf(refinement_.regions()[region]);
       for (size_t cell = first; cell < end; ++cell)
-        packets += table_.totals[cell * layout_.measures];
+        packets += (rows_.Repeats(cell) ? rows_.counted : rows_.totals)[cell * layout_.measures];
     }
     const bool flooded = last_packets && packets > kLeapFactor * *last_packets;
     cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded ? kFloodedCutoffDivisor : 1);
@@ -76,7 +76,7 @@ class Search {
   };
 
   size_t FirstFrom(uint32_t slot) const {
-    return std::ranges::lower_bound(table_.slots, slot) - table_.slots.begin();
+    return std::ranges::lower_bound(rows_.slots, slot) - rows_.slots.begin();
   }
 
   std::pair<size_t, size_t> CellsOf(const RegionLayout& region) const {
@@ -97,15 +97,15 @@ class Search {
     for (size_t pin = FirstFrom(region.FirstPin()), end = FirstFrom(region.EndSlot()); pin < end;
          ++pin) {
       const size_t at = pin * layout_.measures;
-      const double excess = unit * static_cast<double>(table_.totals[at + look_.measure]);
+      const double excess = unit * static_cast<double>(rows_.totals[at + look_.measure]);
       if (excess < 1) continue;
-      const Words key = refinement_.KeyOfPin(table_.slots[pin]);
+      const Words key = refinement_.KeyOfPin(rows_.slots[pin]);
       const uint32_t slot =
           last.refinement->PinOf(index, key, TagOf(program::HashKey(key, layout_.secret)));
       if (slot == kNoSlot) continue;
       const auto before = std::ranges::lower_bound(last.by_slot, std::pair(slot, uint64_t{0}));
       const bool was_used = before != last.by_slot.end() && before->first == slot;
-      if (table_.totals[at] > kLeapFactor * (was_used ? before->second : 0)) Add(key, excess);
+      if (rows_.totals[at] > kLeapFactor * (was_used ? before->second : 0)) Add(key, excess);
     }
   }
 
@@ -113,12 +113,12 @@ class Search {
     const double unit = UnitOf(region);
     for (auto [cell, end] = CellsOf(region); cell < end; ++cell) {
       const size_t at = cell * layout_.measures + look_.measure;
-      const double total = unit * static_cast<double>(table_.totals[at]);
+      const double total = unit * static_cast<double>(rows_.totals[at]);
       if (total < 1) continue;
-      const double counted = unit * static_cast<double>(table_.counted[at]);
-      const Words key = Words(table_.keys).subspan(cell * layout_.key_words, layout_.key_words);
-      if (table_.counted[cell * layout_.measures] >= kFewestPreviewedPackets) Offer(key, counted);
-      if (total - counted >= 1) contested_[table_.slots[cell]] = {key, total - counted};
+      const double counted = unit * static_cast<double>(rows_.counted[at]);
+      const Words key = Words(rows_.keys).subspan(cell * layout_.key_words, layout_.key_words);
+      if (rows_.counted[cell * layout_.measures] >= kFewestPreviewedPackets) Offer(key, counted);
+      if (total - counted >= 1) contested_[rows_.slots[cell]] = {key, total - counted};
     }
   }
 
@@ -166,6 +166,7 @@ class Search {
   const TableLayout& layout_;
   const Refinement& refinement_;
   const TablePreview::Contents& table_;
+  const EntryRows& rows_ = table_.rows;
   const PinnedPackets* const last_pins_;
   const absl::flat_hash_set<program::Key> known_;
   std::vector<Candidate>& found_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "emulator/refinement.h"
+#include "emulator/slot_entries.h"
 #include "program/readout.h"
 
 namespace needlepoint::emulator {
@@ -27,12 +28,9 @@ struct PinnedPackets {
 // The cells and pins of one table that have enough packets, in the order of their slots.
 struct TablePreview {
   struct Contents {
-    std::vector<uint32_t> slots;
-    std::vector<uint64_t> totals;   // By cell, then measure.
-    std::vector<uint64_t> counted;  // The incumbent's, likewise.
-    std::vector<uint32_t> keys;     // The incumbent's.
-    std::vector<uint32_t> spills;   // The latest; see SpillWords.
-    std::vector<uint64_t> pairs;    // By region, if it has skip entries; see TableState::Pairs.
+    EntryRows rows;
+    std::vector<uint32_t> spills;  // The latest; see SpillWords.
+    std::vector<uint64_t> pairs;   // By region, if it has skip entries; see TableState::Pairs.
   };
   std::shared_ptr<const Refinement> refinement;
   Contents contents;

@@ -6,13 +6,6 @@
 #include "program/key.h"
 
 namespace needlepoint::emulator {
-namespace {
-
-uint64_t CountAt(Words tail, size_t measure) {
-  return tail[2 * measure] | uint64_t{tail[2 * measure + 1]} << 32;
-}
-
-}  // namespace
 
 uint32_t SpillWords(const TableLayout& layout) {
   if (layout.table.kind == program::TableKind::kMirror) return 1 + kPacketWords + 2;
@@ -26,13 +19,13 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
       refinement_(std::move(refinement)),
       contents_(std::move(contents)),
       spill_words_(SpillWords(layout)),
-      first_spill_(contents_.slots.size() + 1),
+      first_spill_(contents_.rows.slots.size() + 1),
       by_entry_(contents_.spills.size() / spill_words_),
-      all_held_(contents_.slots.size()) {
-  const uint32_t entries = contents_.slots.size();
+      all_held_(contents_.rows.slots.size()) {
+  const uint32_t entries = contents_.rows.slots.size();
   std::vector<uint32_t>& entry_of_slot = scratch;
   if (entries > 0 && entry_of_slot.size() < layout.slots) entry_of_slot.resize(layout.slots);
-  for (uint32_t entry = 0; entry < entries; ++entry) entry_of_slot[SlotOf(entry)] = entry;
+  for (uint32_t entry = entries; entry-- > 0;) entry_of_slot[SlotOf(entry)] = entry;
 
   // The meter comes after the registers, so no cell can record that one of its spills was dropped.
   // The agent finds that out by checking off the packets that the spills stand for.
@@ -41,7 +34,7 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
   for (uint32_t serial = 0; serial < by_entry_.size(); ++serial) {
     const uint32_t entry = entry_of_slot[Row(serial)[0]];
     ++first_spill_[entry];
-    packets_held[entry] += reduces ? CountAt(TailOfSpill(serial), 0) : 1;
+    packets_held[entry] += reduces ? CountAt(TailOfSpill(serial).data(), 0) : 1;
   }
   for (uint32_t entry = 0; entry < entries; ++entry) {
     all_held_[entry] = packets_held[entry] == Total(entry, 0) - (reduces ? Counted(entry, 0) : 0);
@@ -59,7 +52,7 @@ SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
 
 SealedTable::Entries SealedTable::EntriesIn(uint32_t first_slot, uint32_t end_slot) const {
   const auto from = [&](uint32_t slot) -> uint32_t {
-    return std::ranges::lower_bound(contents_.slots, slot) - contents_.slots.begin();
+    return std::ranges::lower_bound(contents_.rows.slots, slot) - contents_.rows.slots.begin();
   };
   return {from(first_slot), from(end_slot)};
 }
@@ -83,9 +76,17 @@ void SealedTable::AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t en
 }
 
 std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
-  const auto found = std::ranges::lower_bound(contents_.slots, slot);
-  if (found == contents_.slots.end() || *found != slot) return std::nullopt;
-  return found - contents_.slots.begin();
+  const auto found = std::ranges::lower_bound(contents_.rows.slots, slot);
+  if (found == contents_.rows.slots.end() || *found != slot) return std::nullopt;
+  return found - contents_.rows.slots.begin();
+}
+
+uint32_t SealedTable::EntryFor(uint32_t first, Words key) const {
+  const EntryRows& rows = contents_.rows;
+  for (uint32_t entry = first + 1; entry < rows.slots.size() && rows.Repeats(entry); ++entry) {
+    if (std::ranges::equal(key, KeyOf(entry))) return entry;
+  }
+  return first;
 }
 
 program::Key SealedTable::NameOf(uint32_t entry, const program::View& view,
@@ -107,6 +108,13 @@ bool SealedTable::IsWhole(uint32_t entry) const {
 Words SealedTable::SpillsOf(Entries entries) const {
   const uint32_t first = first_spill_[entries.first];
   return Words(by_entry_).subspan(first, first_spill_[entries.end] - first);
+}
+
+uint32_t SealedTable::CountMetered(Entries entries) const {
+  const Words serials = SpillsOf(entries);
+  if (contents_.slot_spills == 0) return serials.size();
+  const size_t metered = by_entry_.size() - contents_.slot_spills;
+  return std::ranges::count_if(serials, [&](uint32_t serial) { return serial < metered; });
 }
 
 Words SealedTable::SpillsOf(uint32_t entry, Words key) {
@@ -137,7 +145,7 @@ program::Spill SealedTable::ReadSpill(uint32_t serial) const {
   if (layout_.table.kind == program::TableKind::kDistinct) {
     spill.element.assign(tail.begin(), tail.end());
   } else {
-    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail, m));
+    for (size_t m = 0; m < layout_.measures; ++m) spill.counts.push_back(CountAt(tail.data(), m));
   }
   return spill;
 }
@@ -164,8 +172,8 @@ int64_t SealedTable::Bytes() const {
   const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
   // `by_key_` can grow to the size of `by_entry_`.
   return refinement_->Bytes() +
-         static_cast<int64_t>(sizeof(*this) + bytes(contents_.slots, contents_.totals,
-                                                    contents_.counted, contents_.keys,
+         static_cast<int64_t>(sizeof(*this) + bytes(contents_.rows.slots, contents_.rows.totals,
+                                                    contents_.rows.counted, contents_.rows.keys,
                                                     contents_.spills, contents_.payloads,
                                                     contents_.spills_wanted, contents_.skip_hits,
                                                     first_spill_, by_entry_, by_entry_));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "emulator/refinement.h"
+#include "emulator/slot_entries.h"
 #include "program/readout.h"
 
 namespace needlepoint::emulator {
@@ -15,15 +16,14 @@ namespace needlepoint::emulator {
 // each), its element, or its packet with the offset and length of its payload.
 uint32_t SpillWords(const TableLayout& layout);
 
-// Holds only the slots that a packet reached, called entries, in the order of their slots.
+// Holds only the slots that a packet reached, as entries; see EntryRows. A cell's spills
+// are all under its first entry.
 class SealedTable {
  public:
   struct Contents {
-    std::vector<uint32_t> slots;
-    std::vector<uint64_t> totals;   // By entry, then measure. A counter stops at its ceiling.
-    std::vector<uint64_t> counted;  // The incumbent's, likewise, unless the table is anonymous.
-    std::vector<uint32_t> keys;     // The incumbent's.
-    std::vector<uint32_t> spills;   // Oldest first; a spill's serial is its row.
+    EntryRows rows;
+    std::vector<uint32_t> spills;  // Oldest first; a spill's serial is its row.
+    uint32_t slot_spills = 0;      // The last so many were read from KeySlots, and passed no meter.
     std::string payloads;
     uint64_t sample_seed = 0;
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
@@ -48,16 +48,18 @@ class SealedTable {
   // The region's pinned entries whose keys hash to these cells, counted from the region's first.
   void AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
                     std::vector<Entries>& runs);
-  std::optional<uint32_t> EntryAt(uint32_t slot) const;
+  std::optional<uint32_t> EntryAt(uint32_t slot) const;  // Its first.
+  // Of the entries of a cell, the key's, or else the first again.
+  uint32_t EntryFor(uint32_t first, Words key) const;
 
-  uint32_t SlotOf(uint32_t entry) const { return contents_.slots[entry]; }
+  uint32_t SlotOf(uint32_t entry) const { return contents_.rows.slots[entry]; }
   // Empty for an anonymous cell.
   Words KeyOf(uint32_t entry) const {
     if (layout_.table.anonymous) return refinement_->KeyOfPin(SlotOf(entry));
-    return Words(contents_.keys).subspan(size_t{entry} * layout_.key_words, layout_.key_words);
+    return Words(contents_.rows.keys).subspan(size_t{entry} * layout_.key_words, layout_.key_words);
   }
   uint64_t Total(uint32_t entry, uint32_t measure) const {
-    return contents_.totals[size_t{entry} * layout_.measures + measure];
+    return contents_.rows.totals[size_t{entry} * layout_.measures + measure];
   }
   // The total, or kUnbounded if it is saturated.
   uint64_t Most(uint32_t entry, uint32_t measure) const {
@@ -68,7 +70,11 @@ class SealedTable {
   program::Key NameOf(uint32_t entry, const program::View& view, uint32_t position) const;
   uint64_t Counted(uint32_t entry, uint32_t measure) const {
     if (layout_.table.anonymous) return KeyOf(entry).empty() ? 0 : Total(entry, measure);
-    return contents_.counted[size_t{entry} * layout_.measures + measure];
+    return contents_.rows.counted[size_t{entry} * layout_.measures + measure];
+  }
+  // Those of a cell's entries add up to its total.
+  uint64_t ShareOfCell(uint32_t entry, uint32_t measure) const {
+    return contents_.rows.Repeats(entry) ? Counted(entry, measure) : Most(entry, measure);
   }
   bool IsWhole(uint32_t entry) const;
   uint64_t SpillsWanted(uint32_t region) const {
@@ -79,6 +85,7 @@ class SealedTable {
   // Serials, entry after entry, and in each the oldest first.
   Words SpillsOf(Entries entries) const;
   Words SpillsOf(uint32_t entry, Words key);
+  uint32_t CountMetered(Entries entries) const;  // Their spills, but for those read from slots.
   Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
   Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
   uint64_t HashOfSpill(uint32_t serial) const;  // Of a kDistinct table, like the next.

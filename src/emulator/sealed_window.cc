@@ -27,7 +27,8 @@ uint64_t PairsIn(const SealedTable& table, uint32_t index) {
     return table.SpillsWanted(index) << region.sample_shift;
   uint64_t packets = 0;
   const auto [first, end] = table.EntriesIn(region.first_slot, region.FirstPin());
-  for (uint32_t entry = first; entry < end; ++entry) packets += table.Total(entry, 0);
+  for (uint32_t entry = first; entry < end; ++entry)
+    packets += std::min(table.ShareOfCell(entry, 0), table.layout().Ceiling(0));
   return packets;
 }
 
@@ -66,6 +67,8 @@ std::vector<RegisterRun> SealedWindow::TotalsOf(uint64_t id) const {
     const double time = table->layout().slot_read_time * (region.cells + region.pins);
     runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
   }
+  if (const Nanos time = table->layout().key_slots_read_time; time > 0)
+    runs.push_back({uint64_t{view.table} << 32 | program::kNoRegion, time});
   return runs;
 }
 

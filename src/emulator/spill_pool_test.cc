@@ -6,31 +6,57 @@
 namespace needlepoint::emulator {
 namespace {
 
-// Of a table that gets seven packets, after another has had `flood`.
-uint64_t SpillsHeldAfter(size_t flood) {
-  const auto of_host = [](uint32_t host) {
-    program::Table table = DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.pool_draw = 99});
+constexpr uint32_t kPool = 3'200;
+constexpr int kTicks = 100;  // In a window.
+
+struct Claim {
+  uint32_t floor = 0;
+  int packets_a_tick = 0;
+};
+
+// Each claim is a table that spills all the packets of one host.
+std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims) {
+  std::vector<program::Table> tables;
+  for (const Claim& claim : claims) {
+    program::Table table = DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}},
+                                      {.pool_draw = 99'999, .pool_floor = claim.floor});
     table.route_field = Field::kIpDst;
-    table.routes = {{Prefix::V4(host), 0}};
-    table.switch_pool_draw = 99;
-    return table;
-  };
-  program::Program program = ProgramOf({of_host(0), of_host(1)});
-  program.views = {{0, 0, 0, {0}}, {1, 1, 1, {0}}};
-  program.spill_pool = 16;
+    table.routes = {{Prefix::V4(tables.size()), 0}};
+    table.switch_pool_draw = kPool;
+    tables.push_back(table);
+  }
+  program::Program program = ProgramOf(tables);
+  program.spill_pool = kPool;
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
   EXPECT_TRUE(plane->Install(Placed(std::move(program))).ok());
-  std::vector<Packet> packets(flood, TcpTo(0));
-  packets.insert(packets.end(), 7, TcpTo(1));
-  const program::Section section = RunWindow(*plane, 0, packets)
-                                       ->Answer({.view = 1, .summary = true})
-                                       .value_or(program::Section());
-  return section.summary.value_or(program::Summary()).spills_held;
+  plane->Begin(0);
+  for (int tick = 0; tick < kTicks; ++tick) {
+    const auto batch = std::make_unique<PacketBatch>();
+    for (uint32_t host = 0; host < claims.size(); ++host) {
+      for (int i = 0; i < claims[host].packets_a_tick; ++i)
+        batch->Add(tick * kTestWindow / kTicks, TcpTo(host), "");
+    }
+    plane->Process(*batch);
+  }
+  const auto snapshot = plane->Seal();
+  std::vector<uint32_t> held;
+  for (uint32_t view = 0; view < claims.size(); ++view) {
+    const auto section = snapshot->Answer({.view = view, .summary = true});
+    held.push_back(
+        section.value_or(program::Section()).summary.value_or(program::Summary()).spills_held);
+  }
+  return held;
 }
 
-// So a surge can degrade a query that it misses, if that needs more spills than its own quota.
+TEST(SpillPool, AFloodTakesWhatABetterClaimLeavesAndNoMore) {
+  const std::vector<uint32_t> held = SpillsHeld({{kPool, 400}, {0, 20}});
+  EXPECT_EQ(held[1], 20 * kTicks);
+  EXPECT_GT(held[0], 1'000);
+}
+
+// So a surge can degrade a distinct count that it misses, if that spills more than was expected.
 TEST(SpillPool, KnownBugAFloodInOneTableCostsAnotherNoSpills) {
-  EXPECT_EQ(SpillsHeldAfter(50), SpillsHeldAfter(0));
+  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 7}})[1], SpillsHeld({{0, 0}, {0, 7}})[1]);
 }
 
 }  // namespace

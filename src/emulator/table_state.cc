@@ -50,6 +50,7 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
   refinement = std::move(refined);
   skip_hits.assign(refinement->skips().entries().size(), 0);
   sample_seed = program::SampleSeed(layout.secret, window);
+  key_slots.Begin(sample_seed);
   pool_room = layout.table.spill_pool;
   switch_pool_ = &switch_pool;
   borrowed_ = 0;
@@ -86,7 +87,7 @@ Copy* TableState::CopyFor(int worker, uint32_t updates) {
   copy.sharing_regions = 0;
   for (const RegionLayout& region : refinement->regions()) {
     const int64_t credit = FirstCreditOfCopy(copy.spill_credit.size());
-    const bool shares = credit < region.MostSpills();
+    const bool shares = credit < region.Credit();
     copy.spill_credit.push_back(credit);
     copy.shared_below.push_back(shares ? region.FirstPin() : 0);
     copy.sharing_regions += shares;
@@ -113,10 +114,11 @@ int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
   return left;
 }
 
-bool TableState::MayBorrow() const {
-  return borrowed_.load(std::memory_order_relaxed) <
-         std::min<int64_t>(layout.table.switch_pool_draw,
-                           switch_pool_->load(std::memory_order_relaxed));
+bool TableState::MayBorrow(uint32_t region, int64_t steps_left) const {
+  const int64_t borrowed = borrowed_.load(std::memory_order_relaxed);
+  const int64_t floor = layout.table.regions[region].pool_floor;
+  return borrowed < layout.table.switch_pool_draw &&
+         switch_pool_->load(std::memory_order_relaxed) > floor * steps_left / kFloorSteps;
 }
 
 bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
@@ -133,20 +135,24 @@ bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
   return eligible && TakeOne(room) > 0;
 }
 
-bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
+bool TableState::SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const {
   const RegionLayout& limits = layout.regions[region];
   if (limits.spill_reserve == 0 || limits.sample_shift > 0) return false;
   const int64_t room = spill_room[region].load(std::memory_order_relaxed);
   return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0 &&
-                       !MayBorrow());
+                       !MayBorrow(region, steps_left));
 }
 
-bool TableState::PassMeter(uint32_t region) {
+bool TableState::PassMeter(uint32_t region, int64_t steps_left) {
   const int64_t room = TakeOne(spill_room[region]);
   if (room > layout.regions[region].pool_draw) return true;
   if (room <= 0) return false;
   if (TakeOne(pool_room) > 0) return true;
-  if (!MayBorrow() || TakeOne(*switch_pool_) <= 0) return false;
+  if (!MayBorrow(region, steps_left) || TakeOne(*switch_pool_) <= 0) {
+    if (layout.table.kind == program::TableKind::kReduce)
+      spill_room[region].store(0, std::memory_order_relaxed);
+    return false;
+  }
   borrowed_.fetch_add(1, std::memory_order_relaxed);
   return true;
 }
@@ -193,21 +199,26 @@ void TableState::Merge(Copy& copy) {
   }
 }
 
-void TableState::MoveSlot(uint32_t index, SealedTable::Contents& contents) const {
+void TableState::ReadSlot(uint32_t index, EntryRows& rows) const {
+  const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
+  rows.slots.push_back(index);
+  for (uint32_t m = 0; m < layout.measures; ++m) {
+    rows.totals.push_back(ReadCounter(layout, m, slot.totals[m]));
+    rows.counted.push_back(ReadCounter(layout, m, slot.counted[m]));
+  }
+  rows.keys.insert(rows.keys.end(), slot.key, slot.key + layout.key_words);
+}
+
+void TableState::MoveSlot(uint32_t index, EntryRows& rows) const {
   if (layout.table.anonymous) {
     if (shared.Counters()[index] == 0) return;
-    contents.slots.push_back(index);
-    contents.totals.push_back(ReadCounter(layout, 0, std::exchange(shared.Counters()[index], 0)));
+    rows.slots.push_back(index);
+    rows.totals.push_back(ReadCounter(layout, 0, std::exchange(shared.Counters()[index], 0)));
     return;
   }
   const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
   if (slot.totals[0] == 0) return;
-  contents.slots.push_back(index);
-  for (uint32_t m = 0; m < layout.measures; ++m) {
-    contents.totals.push_back(ReadCounter(layout, m, slot.totals[m]));
-    contents.counted.push_back(ReadCounter(layout, m, slot.counted[m]));
-  }
-  contents.keys.insert(contents.keys.end(), slot.key, slot.key + layout.key_words);
+  ReadSlot(index, rows);
   std::memset(slot.start, 0, SlotView::Bytes(layout.key_words, layout.measures));
 }
 
@@ -241,17 +252,15 @@ TablePreview::Contents TableState::Peek() {
   if (!names_keys) return preview;
   const auto read = [&](uint32_t index) {
     const SlotView slot(shared.slots, index, layout.key_words, layout.measures);
-    if (slot.totals[0] < kFewestPreviewedPackets) return;
-    preview.slots.push_back(index);
-    preview.totals.insert(preview.totals.end(), slot.totals, slot.totals + layout.measures);
-    preview.counted.insert(preview.counted.end(), slot.counted, slot.counted + layout.measures);
-    preview.keys.insert(preview.keys.end(), slot.key, slot.key + layout.key_words);
+    if (slot.totals[0] >= kFewestPreviewedPackets) ReadSlot(index, preview.rows);
   };
   if (const std::vector<uint32_t>* touched = shared.touched.indexes()) {
     std::ranges::for_each(std::set<uint32_t>(touched->begin(), touched->end()), read);
   } else {
     for (uint32_t index = 0; index < layout.slots; ++index) read(index);
   }
+  std::vector<uint32_t> light_keys;
+  AddSlotEntries(layout, key_slots, preview.rows, light_keys);
   return preview;
 }
 
@@ -270,19 +279,21 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   SealedTable::Contents contents;
   if (listed) {
     std::ranges::sort(touched);
-    for (const uint32_t slot : touched) MoveSlot(slot, contents);
+    for (const uint32_t slot : touched) MoveSlot(slot, contents.rows);
   } else {
-    for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents);
+    for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents.rows);
   }
-  contents.slots.shrink_to_fit();
-  contents.totals.shrink_to_fit();
-  contents.counted.shrink_to_fit();
-  contents.keys.shrink_to_fit();
+  AddSlotEntries(layout, key_slots, contents.rows, shared.spills);
+  contents.slot_spills = shared.spills.size() / SpillWords(layout) - shared.origins.size();
+  contents.rows.slots.shrink_to_fit();
+  contents.rows.totals.shrink_to_fit();
+  contents.rows.counted.shrink_to_fit();
+  contents.rows.keys.shrink_to_fit();
   contents.sample_seed = sample_seed;
   contents.skip_hits = skip_hits;
   contents.payloads = payloads;
   payloads.clear();
-  if (!contents.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
+  if (!contents.rows.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
   contents.spills = shared.spills;
   shared.spills.clear();
   shared.origins.clear();

@@ -3,7 +3,8 @@
 // Workers share them under a lock. That is too slow for a busy table, so there each worker counts
 // in a copy of the slots, which is merged into them at the seal. A copy must not save a spill that
 // one set of registers would have made. It therefore takes only updates whose spill, or lack of
-// one, does not depend on what the slot holds. The cache and the meters are never copied.
+// one, does not depend on what the slot holds. The cache, the KeySlots and the meters are never
+// copied.
 #pragma once
 
 #include <algorithm>
@@ -126,6 +127,14 @@ struct Copy : Registers {
   uint32_t sharing_regions = 0;  // Those for which that is not 0.
 };
 
+// The floors of the switch's pool fall in steps; see Program::spill_pool. They start two steps
+// down, so that the worst claim can begin, and end two up, so that it cannot take the others' last
+// spills.
+inline constexpr int64_t kFloorSteps = 32;
+inline int64_t FloorStepsLeft(Nanos left, Nanos window_length) {
+  return 2 + std::clamp<Nanos>(left, 0, window_length - 1) * (kFloorSteps - 4) / window_length;
+}
+
 struct TableState {
   static size_t BytesOf(const TableLayout& layout, size_t workers);
 
@@ -156,11 +165,11 @@ struct TableState {
   uint64_t Pairs(uint32_t region) const;
 
   // Takes one spill from the region's quota, or else from a pool.
-  bool PassMeter(uint32_t region);
+  bool PassMeter(uint32_t region, int64_t steps_left);
   // Takes one from its reserve, if the key-element pair is in the thinner sample.
   bool PassReserve(uint32_t region, uint32_t slot, Words pair);
   // Whether only pairs that evict none from the cache can still be spilled.
-  bool SpillsOnlyNewcomers(uint32_t region) const;
+  bool SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const;
 
   const TableLayout& layout;
   std::shared_ptr<const Refinement> refinement;
@@ -175,18 +184,20 @@ struct TableState {
   TouchLog touched_sets;
   std::string payloads;
   PinBitmaps bitmaps{layout};
+  KeySlots key_slots{layout};
   std::vector<uint64_t> skip_hits;
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }
-  bool MayBorrow() const;
+  bool MayBorrow(uint32_t region, int64_t steps_left) const;
   int64_t TakeOne(std::atomic<int64_t>& room) const;
   bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
   int64_t FirstCreditOfCopy(size_t region) const;
   void MergeSlot(SlotView from, SlotView into) const;
   void Merge(Copy& copy);
   void MergeCopies();
-  void MoveSlot(uint32_t index, SealedTable::Contents& contents) const;
+  void ReadSlot(uint32_t index, EntryRows& rows) const;
+  void MoveSlot(uint32_t index, EntryRows& rows) const;
   void ClearCache();
 
   alignas(kLineBytes) std::mutex mutex_;

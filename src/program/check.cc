@@ -10,6 +10,7 @@ namespace needlepoint::program {
 namespace {
 
 constexpr int64_t kFlagBitsPerTable = 6;  // Matched, pinned, new, seat it, same key, spill.
+constexpr int64_t kSlotFlagBits = 2;      // Has a way, same key.
 constexpr int64_t kHitCounterBytes = 8;
 
 int64_t IndexBits(int64_t size) { return std::bit_width(static_cast<uint64_t>(size)); }
@@ -23,11 +24,13 @@ int64_t MetadataBits(const Table& table, const std::vector<Array>& arrays) {
     cache_slots += region.cache_slots;
   }
   bits += IndexBits(slots) + IndexBits(cache_slots);
+  if (const int64_t key_slots = SlotsOf(table); key_slots > 0)
+    bits += IndexBits(key_slots) + kFingerprintBits + kSlotFlagBits;
   const auto keyed = [](const Array& array) { return array.holds == Array::Holds::kKey; };
   if (std::ranges::none_of(arrays, keyed)) return bits;
   bits += kFingerprintBits;
   if (table.kind != TableKind::kReduce) return bits;
-  // An ousted incumbent rides with the packet to the mirror.
+  // An ousted incumbent rides with the packet to the mirror. What it ousts takes its place.
   for (const Measure& measure : table.measures) bits += measure.bits;
   return bits + BitsOf(table.keys);
 }

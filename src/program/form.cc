@@ -112,6 +112,18 @@ absl::Status CheckRegions(const Table& table) {
   return absl::OkStatus();
 }
 
+absl::Status CheckSlots(const Table& table) {
+  const int64_t slots = SlotsOf(table);
+  if (slots == 0) return absl::OkStatus();
+  if (BitsOf(table.keys) == 0 || !table.zoom_levels.empty())
+    return BadInput("only a table of hashed keys has slots");
+  if (table.shared_slots % kSharedWays != 0)
+    return BadInput("its shared slots do not make {} equal ways", kSharedWays);
+  if (slots == table.shared_slots) return BadInput("no region uses its shared slots");
+  if (slots > kMaxSlotsPerTable) return OverLimit("it has more than {} slots", kMaxSlotsPerTable);
+  return absl::OkStatus();
+}
+
 absl::Status CheckRoutes(const Table& table) {
   if (!table.route_field) {
     if (table.routes.empty() && table.regions.size() == 1) return absl::OkStatus();
@@ -157,7 +169,8 @@ absl::Status CheckZoom(const Table& table) {
 absl::Status CheckTable(const Table& table) {
   if (table.kind > TableKind::kMirror) return BadInput("it is of an unknown kind");
   NP_RETURN_IF_ERROR(CheckMatch(table.match));
-  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckRoutes, CheckZoom}) {
+  for (const auto check :
+       {CheckMeasures, CheckOperands, CheckRegions, CheckSlots, CheckRoutes, CheckZoom}) {
     NP_RETURN_IF_ERROR(check(table));
   }
   return absl::OkStatus();

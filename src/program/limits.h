@@ -20,12 +20,23 @@ inline constexpr uint32_t kRegionBits = 27;  // A table has fewer regions than t
 static_assert(kMaxSampleShift < 1U << (32 - kRegionBits));
 inline constexpr uint32_t kMaxZoomStepBits = 24;
 inline constexpr uint32_t kFingerprintBits = 16;
+inline constexpr uint32_t kLeaseBits = 7;
 inline constexpr int64_t kSnapshotsHeld = 4;  // The agent must have memory for this many.
 
 // One register array. It takes a stateful unit, alone or with arrays of tables that no packet
 // matches together with its own. A unit is as wide as its widest array.
 struct Array {
-  enum class Holds : uint8_t { kCache, kTotals, kElector, kKey, kCounts, kMeter, kBitmaps };
+  enum class Holds : uint8_t {
+    kCache,
+    kTotals,
+    kElector,
+    kKey,
+    kCounts,
+    kMeter,
+    kBitmaps,
+    kLeases,
+    kSlots
+  };
   Holds holds = Holds::kTotals;  // The first thing in its cells; what follows is packed in with it.
   int64_t cell_bits = 0;
   int64_t cells = 0;
@@ -52,6 +63,9 @@ struct Prices {
 };
 Prices PricesOf(const Table& table, const SwitchLimits& limits);
 
+// Leased ones and the regions' own.
+int64_t SlotsOf(const Table& table);
+
 // The agent's memory for one spill of the table.
 int64_t SpillBytes(const Table& table);
 
@@ -64,8 +78,8 @@ int64_t MostSpillBytes(const Program& program);
 // The most that all tables' spills may add up to.
 int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length);
 
-// The agent can answer once it has read the totals. It reads the rest as asks need it, and in any
-// case within the window, which Check ensures.
+// The agent can answer once it has read the totals and the slots. It reads the rest as asks need
+// it, and in any case within the window, which Check ensures.
 Nanos ReadTime(const Program& program, const SwitchLimits& limits);
 
 // Fills in every table's seats. kResourceExhausted names the limit that stopped it, and leaves the

@@ -75,6 +75,25 @@ TEST(ArraysTest, AnAnonymousCellIsABareCounter) {
   EXPECT_THAT(Widths(table), ElementsAre(32));
 }
 
+TEST(ArraysTest, SlotsTakeAStageForEachLeasedWayAndThenHoldWholeKeys) {
+  const auto with_slots = [](Field key) {
+    Table table = emulator::CountBy({{key}}, {.spill_quota = 1, .own_slots = 10});
+    table.shared_slots = 30;
+    return table;
+  };
+  const SwitchLimits narrow = {.cell_bits = 64, .cell_has_halves = true};
+  EXPECT_THAT(Widths(with_slots(Field::kIpDst)), ElementsAre(72, 64, 23, 23, 23, 64));
+  EXPECT_THAT(Widths(with_slots(Field::kIpDst), narrow), ElementsAre(32, 48, 64, 32, 32, 32, 64));
+  EXPECT_THAT(Widths(with_slots(Field::kIpv6Dst)), ElementsAre(72, 128, 32, 23, 23, 23, 128, 32));
+  EXPECT_EQ(ArraysOf(with_slots(Field::kIpDst), {}).back().cells, 40);
+
+  Program program = emulator::ProgramOf({with_slots(Field::kIpDst)});
+  EXPECT_THAT(Place(program, {.stages = 6}), IsOver("stages"));
+  EXPECT_EQ(Place(program, {.stages = 7}), absl::OkStatus());
+  ++program.tables[0].shared_slots;
+  EXPECT_THAT(Place(program, {}), IsMalformed("equal ways"));
+}
+
 TEST(ArraysTest, PricesAddUpToTheArrays) {
   const Table table = emulator::DistinctBy({{Field::kIpv6Dst}}, {{Field::kIpv6Src}},
                                            {.cells = 100'000, .pins = 70, .cache_slots = 900});

@@ -5,6 +5,12 @@
 // cell always has room. Besides its totals it holds one whole key, the incumbent, with what that
 // key has added since it was elected; a majority vote keeps the heaviest key in that seat. What a
 // cell cannot put under its incumbent's name is spilled to the agent, while the meter allows.
+//
+// A region can have slots, each of which holds a whole key. A key tries the region's own way and
+// then the table's shared ones, and keeps its slot by a lease that its own rate renews. In a
+// kReduce table they add up what the cells would spill, and only what they oust goes on to the
+// meter. So heavy keys that share a cell are all counted by name from their first packet. In a
+// kDistinct table they hold pairs, and drop the repeats that the cache lets through.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -64,6 +70,8 @@ constexpr bool Adds(const Measure& measure) { return measure.fold <= query::Fold
 inline constexpr int kReserveShift = 4;
 inline constexpr int kThinnestReserveDivisor = 3;
 
+inline constexpr uint32_t kSharedWays = 3;
+
 struct Region {
   uint32_t cells = 1;
   uint32_t pins = 0;         // Counters for pinned keys. A table's regions pool them.
@@ -86,6 +94,10 @@ struct Region {
   // need. If it does not sample, they are pinned keys' pairs that evicted none from the cache, so
   // none is a repeat.
   uint32_t spill_reserve = 0;
+  uint32_t pool_floor = 0;  // At a window's start; see Program::spill_pool.
+  // That no other region can take. Without any it uses no shared ones either, and with any a
+  // kDistinct region does not thin.
+  uint32_t own_slots = 0;
   auto operator<=>(const Region&) const = default;
 };
 
@@ -145,6 +157,7 @@ struct Table {
   // kDistinct: room for the elements that readers ask it to skip (see Focus::skips), in all regions
   // together. Each has a counter of the sampled packets that hit it.
   uint32_t skip_entries = 0;
+  uint32_t shared_slots = 0;  // In kSharedWays equal ways. The last has no leases.
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };
@@ -182,8 +195,11 @@ struct Program {
   uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
   std::vector<Table> tables;
   std::vector<View> views;
-  // Records a window, for tables whose own pools are spent. A table gets one only while it has had
-  // fewer than are left, so that a few flooded tables cannot take them all.
+  // Records a window, for tables whose own pools are spent. A region gets one only while more are
+  // left than its floor. Floors fall step by step as the window passes, to a sixteenth. So each
+  // keeps what better claims have yet to take, and the worst claims lose first, however wrong the
+  // estimates. A kReduce region that is refused one gets no more, as a part of its spills is of
+  // little use.
   uint32_t spill_pool = 0;
 };
 

@@ -1,8 +1,10 @@
 // What a reader can ask of a sealed window, and what it gets back.
 //
-// An entry is a pinned key's counter or a cell. Every entry belongs to a cell: a pinned key to the
-// one that it would hash to. Cells are named by any key that falls in them, and in an
-// anonymous table also by a CellName; such a cell has no incumbent, so all of it is `rest`.
+// An entry is a pinned key's counter, a cell, or a key that stands out in its cell's slots. Every
+// entry belongs to a cell: a key to the one that it hashes to. The total of an entry that is not
+// pinned includes its cell's rest, so no key can have more. Cells are named by any key that falls
+// in them, and in an anonymous table also by a CellName; such a cell has no incumbent, so all of it
+// is `rest`.
 //
 // Cutoffs apply to one measure, a count or a sum, and are in unsampled units: a value is over a
 // cutoff if (value << sample_shift) > cutoff. A saturated counter is over any, and at a cutoff of 0
@@ -35,7 +37,7 @@ struct Summary {
   uint64_t cell_volume = 0;    // The asked measure in cells (not pins), in unsampled units.
   uint32_t entries_used = 0;   // That a packet reached.
   uint64_t spills_wanted = 0;  // After thinning, before the meter.
-  uint32_t spills_held = 0;
+  uint32_t spills_held = 0;    // Not those that are read from slots.
   bool spills_whole = true;
 };
 
@@ -155,11 +157,11 @@ struct Ask {
 };
 
 struct Reading {
-  Key key;         // The pinned key, the incumbent or the probed key.
+  Key key;         // The entry's, or the probed key.
   Counts counted;  // Under that key's name. A count of 0 makes the others meaningless.
-  // The cell's totals less its incumbent's, spilled or not: an upper bound on what else any key in
-  // the cell has. Empty for a pinned key. kUnbounded where a counter is saturated, also for a
-  // pinned key. For min and max, that of the whole cell.
+  // The cell's totals less what its entries counted, spilled or not: an upper bound on what else
+  // any key in the cell has. Empty for a pinned key. kUnbounded where a counter is saturated, also
+  // for a pinned key. For min and max, that of the whole cell.
   Counts rest;
   bool pinned = false;
   uint32_t spills = 0;        // Held for the key.

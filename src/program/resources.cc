@@ -98,7 +98,9 @@ class ArrayList {
     return Pack(Array::Holds::kCache, Pieces(bits), sets, kept);
   }
 
-  void AddIncumbent(int64_t key_bits, FieldWidths counters, int64_t cells, const Group& elector) {
+  // Whole keys with their counts, in the cells that `chooser` picks. Returns the last arrays.
+  Group AddKeys(Array::Holds keys, Array::Holds counts, int64_t key_bits, FieldWidths counters,
+                int64_t cells, const Group& chooser) {
     FieldWidths pieces = Pieces(key_bits);
     const FieldWidths last_and_counters = Joined({pieces.back()}, counters);
     const bool together = FitInACell(last_and_counters, limits_);
@@ -106,9 +108,24 @@ class ArrayList {
       counters = last_and_counters;
       pieces.pop_back();
     }
-    const Group compared = Pack(Array::Holds::kKey, pieces, cells, elector);
-    Pack(together ? Array::Holds::kKey : Array::Holds::kCounts, counters, cells,
-         compared.empty() ? elector : compared);
+    const Group compared = Pack(keys, pieces, cells, chooser);
+    return Pack(together ? keys : counts, counters, cells, compared.empty() ? chooser : compared);
+  }
+
+  // A way is tried only if those before it turned the key away. A slot also holds its key's region,
+  // whose meter it must pass when it is ousted.
+  Group AddSlots(const Table& table, int64_t slots, const FieldWidths& counters, Group before) {
+    const FieldWidths lease = {kFingerprintBits, kLeaseBits};
+    if (table.shared_slots > 0) {
+      before = Pack(Array::Holds::kLeases, lease, slots - table.shared_slots, before);
+      for (uint32_t way = 1; way < kSharedWays; ++way)
+        before = Pack(Array::Holds::kLeases, lease, table.shared_slots / kSharedWays, before);
+    }
+    const int64_t key_bits = BitsOf(table.keys) + BitsOf(table.elements) +
+                             static_cast<int64_t>(std::bit_width(table.regions.size() - 1));
+    const auto holds =
+        table.kind == TableKind::kReduce ? Array::Holds::kSlots : Array::Holds::kCache;
+    return AddKeys(holds, holds, key_bits, counters, slots, before);
   }
 
   std::vector<Array> Take() { return std::move(arrays_); }
@@ -119,7 +136,7 @@ class ArrayList {
 };
 
 std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, int64_t cache_slots,
-                              const SwitchLimits& limits) {
+                              int64_t slots, const SwitchLimits& limits) {
   ArrayList list(limits);
   const int64_t key_bits = BitsOf(table.keys);
   ArrayList::Group is_new;
@@ -130,6 +147,9 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
     for (const uint32_t array : list.Pack(Array::Holds::kBitmaps, {1}, pins * bits, {}))
       is_new.push_back(array);
   }
+  // One bit says that a slot is in use.
+  if (slots > 0 && table.kind == TableKind::kDistinct)
+    is_new = list.AddSlots(table, slots, {1}, is_new);
 
   const FieldWidths counters = CounterWidths(table);
   if (key_bits == 0 || table.anonymous) {
@@ -144,7 +164,10 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     elector = list.Pack(Array::Holds::kElector, electing, cells, is_new);
   }
-  list.AddIncumbent(key_bits, counters, cells, elector);
+  const ArrayList::Group incumbent =
+      list.AddKeys(Array::Holds::kKey, Array::Holds::kCounts, key_bits, counters, cells, elector);
+  if (slots > 0 && table.kind == TableKind::kReduce)
+    list.AddSlots(table, slots, counters, incumbent);
   return list.Take();
 }
 
@@ -243,8 +266,9 @@ void Add(const Lookup& lookup, StageUsage& stage) {
 }
 
 std::string_view NameOf(Array::Holds holds) {
-  constexpr std::array<std::string_view, 7> kNames = {
-      "cache", "totals", "elector", "incumbent", "incumbent counts", "meter", "bitmaps"};
+  constexpr std::array<std::string_view, 9> kNames = {"cache",     "totals",           "elector",
+                                                      "incumbent", "incumbent counts", "meter",
+                                                      "bitmaps",   "leases",           "slots"};
   return kNames[static_cast<size_t>(holds)];
 }
 
@@ -287,10 +311,10 @@ int64_t PerWindow(int64_t per_second, Nanos window_length) {
   return static_cast<int64_t>(std::min<absl::int128>(amount, int64_t{1} << 62));
 }
 
-Nanos ReadTime(const Table& table, const SwitchLimits& limits) {
+Nanos ReadTime(const Table& table, Array::Holds holds, const SwitchLimits& limits) {
   int64_t bits = 0;
   for (const Array& array : ArraysOf(table, limits)) {
-    if (array.holds == Array::Holds::kTotals) bits += array.cell_bits * array.cells;
+    if (array.holds == holds) bits += array.cell_bits * array.cells;
   }
   const double rate =
       static_cast<double>(std::max<int64_t>(1, limits.register_read_bytes_per_second));
@@ -299,7 +323,10 @@ Nanos ReadTime(const Table& table, const SwitchLimits& limits) {
 
 Nanos ReadTime(const Program& program, const SwitchLimits& limits) {
   Nanos time = 0;
-  for (const Table& table : program.tables) time += ReadTime(table, limits);
+  for (const Table& table : program.tables) {
+    for (const Array::Holds holds : {Array::Holds::kTotals, Array::Holds::kSlots})
+      time += ReadTime(table, holds, limits);
+  }
   return time;
 }
 
@@ -310,6 +337,10 @@ int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length) {
 int64_t MostSpills(const Table& table) {
   return SumOver(table, &Region::spill_quota) + table.spill_pool +
          SumOver(table, &Region::spill_reserve);
+}
+
+int64_t SlotsOf(const Table& table) {
+  return table.shared_slots + SumOver(table, &Region::own_slots);
 }
 
 bool KeepsPayloads(const Table& table) {
@@ -339,7 +370,7 @@ int64_t MostSpillBytes(const Program& program) {
 std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
   std::vector<Array> arrays =
       ArraysWith(table, SumOver(table, &Region::cells), SumOver(table, &Region::pins),
-                 SumOver(table, &Region::cache_slots), limits);
+                 SumOver(table, &Region::cache_slots), SlotsOf(table), limits);
   if (limits.meter_takes_unit && MostSpills(table) > 0) {
     std::vector<uint32_t> all(arrays.size());
     std::iota(all.begin(), all.end(), 0);
@@ -353,7 +384,7 @@ std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
 Prices PricesOf(const Table& table, const SwitchLimits& limits) {
   const auto bits = [&](int64_t cells, int64_t pins, int64_t cache_slots) {
     int64_t sum = 0;
-    for (const Array& array : ArraysWith(table, cells, pins, cache_slots, limits)) {
+    for (const Array& array : ArraysWith(table, cells, pins, cache_slots, 0, limits)) {
       sum += array.Bits();
     }
     return sum;

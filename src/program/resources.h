@@ -49,8 +49,8 @@ int64_t VoteBits(const Table& table, const SwitchLimits& limits);
 // The measure that weighs votes: the last sum, or else the count.
 uint32_t VotingMeasure(const Table& table);
 
-// For all its totals.
-Nanos ReadTime(const Table& table, const SwitchLimits& limits);
+// For all its arrays of one kind.
+Nanos ReadTime(const Table& table, Array::Holds holds, const SwitchLimits& limits);
 
 // How much of something that is limited by the second fits in one window.
 int64_t PerWindow(int64_t per_second, Nanos window_length);

@@ -90,6 +90,8 @@ Pump::~Pump() { shared_->stopped = true; }
 
 bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 
+bool Pump::HasSeveralLanes() const { return shared_->lanes.size() > 1; }
+
 int64_t Pump::packets() const { return shared_->packets; }
 
 void Pump::Prepare(Change change, std::optional<Opening> opening,

@@ -38,6 +38,7 @@ class Pump {
   ~Pump();
 
   bool CanReopen() const;
+  bool HasSeveralLanes() const;
   int64_t packets() const;
 
   // Makes the change for the next window, and then opens that if there is an `opening`. `done` is

@@ -189,8 +189,13 @@ void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
 }
 
 void SwitchNode::StepUnderConductor() {
-  if (open_ && open_->previewed) return Run(StartOf(window_ + 1));
-  if (open_) return open_->read_until < PreviewTime() ? Run(PreviewTime()) : Peek();
+  if (open_) {
+    if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
+    // Lanes take turns, as what the meters pass depends on the order of the packets.
+    const Nanos slice = cluster_.config.window_length / kSlicesPerWindow;
+    const Nanos stop = open_->previewed ? StartOf(window_ + 1) : PreviewTime();
+    return Run(pump_.HasSeveralLanes() ? std::min(open_->read_until + slice, stop) : stop);
+  }
   if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever ||
       !plans_.HasSeen(plans_due_)) {
     idle_ = true;

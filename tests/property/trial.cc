@@ -299,12 +299,15 @@ void Subdivide(program::Program& program, Dice& dice) {
 
 void Squeeze(program::Program& program, Dice& dice) {
   for (program::Table& table : program.tables) {
+    table.shared_slots =
+        std::min<int64_t>(table.shared_slots, program::kSharedWays * dice.Magnitude(8));
     for (program::Region& region : table.regions) {
       const auto cut = [&](uint32_t& size, int64_t least, int64_t most) {
         if (dice.Percent(70)) size = std::min<int64_t>(size, least + dice.Magnitude(most));
       };
       cut(region.spill_quota, 0, 300);
       if (table.zoom_levels.empty()) cut(region.cells, 1, 60);
+      cut(region.own_slots, 1, 8);
       if (table.kind != program::TableKind::kDistinct) continue;
       cut(region.cache_slots, 1, 60);
       if (dice.Percent(25)) region.sample_shift = dice.Between(1, 2);

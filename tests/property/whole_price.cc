@@ -14,10 +14,13 @@ int64_t FairPrice(const fetch::RunSetup& setup, const fetch::SnapshotAt& snapsho
       emulator::Snapshot* snapshot = snapshot_at(s, setup.window - leaves[i].lag);
       if (snapshot == nullptr) continue;
       headers += kHeaders;
-      const auto section =
-          snapshot->Answer({.view = layout.query->leaves[i].view, .summary = true});
-      if (section && section->summary)
-        records += section->summary->entries_used + section->summary->spills_held;
+      const program::Ask all{.view = layout.query->leaves[i].view,
+                             .limit = ~0U,
+                             .cutoff = 0,
+                             .fetches = {{.limit = ~0U}}};
+      if (const auto section = snapshot->Answer(all))
+        records +=
+            std::ssize(section->entries) + std::ssize(section->spills) + section->mirrored.count;
     }
   }
   return records + records / 5 + headers;

@@ -1,0 +1,171 @@
+#include "allocate/slot_room.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "allocate/margin.h"
+#include "allocate/surge_room.h"
+#include "program/resources.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+using program::Program;
+
+// A slot takes a flow's packets in one spill. A filter that few packets pass takes few of each
+// flow.
+constexpr double kHotPacketsPerSpill = 48;
+constexpr double kPacketsPerSpill = 3;
+constexpr double kMostUnderestimate = 4;
+
+constexpr double kWholeSpillShare = 1.0 / 3;  // Of a switch's, the most for one tap.
+
+constexpr double kOwnSlotsPerSpill = 0.02;
+constexpr double kSharedSlotsPerSpill = 0.09;
+constexpr double kFewestOwnSlots = 16;
+constexpr double kFewestSharedSlots = 384;
+constexpr double kMostSlotShare = 0.3;  // Of the registers.
+
+// Where slots do not all fit, each try has this part of the last one's.
+constexpr double kSlotCut = 0.8;
+constexpr double kLeastSlotScale = 0.1;
+
+struct SlotWish {
+  uint32_t table = 0;
+  double worth = 0;
+  double shared = 0;
+  std::vector<double> own;  // By region.
+};
+
+// A flood on a few hosts repeats the pairs of a table that counts hosts.
+bool SuitsSlots(const Tap* tap) {
+  const program::Table& shape = tap->source.shape;
+  return (shape.kind == program::TableKind::kReduce || HasPinBitmaps(*tap)) &&
+         program::BitsOf(shape.keys) > 0 && shape.zoom_levels.empty();
+}
+
+// Where a count cannot be whole, slots still name the victims that share a cell. But a hot table's
+// other keys would run down every lease.
+bool NamesVictims(const Tap& tap) { return tap.role == Role::kLeader && !tap.load.hot; }
+
+SlotWish WishOf(const SharedTable& shared, uint32_t index, const Network& network) {
+  SlotWish wish{index};
+  double spills = 0;
+  double nets = 0;
+  for (const Atom& atom : shared.atoms) {
+    bool wanted = false;
+    double own_spills = 0;
+    for (const Atom::Reader& reader : atom.readers) {
+      const Tap& tap = *shared.taps[reader.tap];
+      wanted |= NamesVictims(tap);
+      if (!CanBeWhole(tap, network) || IsOnlyBounded(tap)) continue;
+      wanted = true;
+      own_spills = std::max(own_spills, reader.share * AwayShare(tap, network) *
+                                            static_cast<double>(SpillsWithSlots(tap)));
+    }
+    wish.own.push_back(wanted ? kFewestOwnSlots + kOwnSlotsPerSpill * own_spills : 0);
+    spills += own_spills;
+    nets += wanted ? atom.net_share : 0;
+    if (wanted) wish.worth = static_cast<double>(shared.taps.size());
+  }
+  for (const Tap* tap : shared.taps) {
+    wish.shared = std::max(wish.shared, std::sqrt(nets) * SurgeSlots(*tap, network));
+  }
+  wish.shared =
+      std::max(std::hypot(wish.shared, kSharedSlotsPerSpill * spills), kFewestSharedSlots);
+  return wish;
+}
+
+// The worthiest first.
+std::vector<SlotWish> WishesOf(const std::vector<SharedTable>& shared, const Network& network) {
+  std::vector<SlotWish> wishes;
+  if (network.IsBaseline() || !network.config.levers.slots) return wishes;
+  for (uint32_t t = 0; t < shared.size(); ++t) {
+    if (!shared[t].late && std::ranges::all_of(shared[t].taps, SuitsSlots))
+      wishes.push_back(WishOf(shared[t], t, network));
+  }
+  std::erase_if(wishes, [](const SlotWish& wish) { return wish.worth == 0; });
+  std::ranges::stable_sort(wishes, std::greater(), &SlotWish::worth);
+  return wishes;
+}
+
+Program WithSlots(std::span<const SlotWish> wishes, double scale, Program program) {
+  const auto scaled = [&](double slots) { return static_cast<uint32_t>(std::ceil(scale * slots)); };
+  for (const SlotWish& wish : wishes) {
+    program::Table& table = program.tables[wish.table];
+    table.shared_slots = program::kSharedWays * scaled(wish.shared / program::kSharedWays);
+    for (size_t r = 0; r < wish.own.size(); ++r) table.regions[r].own_slots = scaled(wish.own[r]);
+  }
+  return program;
+}
+
+double ShareOf(std::span<const SlotWish> wishes, const Program& program, const Network& network) {
+  const SwitchLimits& limits = network.config.limits;
+  return static_cast<double>(RegisterBitsOf(WithSlots(wishes, 1, program), limits) -
+                             RegisterBitsOf(program, limits)) /
+         static_cast<double>(UsableRegisterBits(limits));
+}
+
+}  // namespace
+
+bool IsOnlyBounded(const Tap& tap) {
+  return tap.role == Role::kFollower && tap.load.hot && tap.source.shape.measures.size() > 1 &&
+         !tap.load.struggled;
+}
+
+int64_t SpillsWithSlots(const Tap& tap) {
+  const Load& load = tap.load;
+  if (tap.source.shape.kind == program::TableKind::kDistinct)
+    return std::llround(kFollowerSpillMargin * load.volume * load.busiest_share);
+  const double flows =
+      load.packets * load.busiest_share /
+      (load.hot && !split::IsNetworkWide(tap.source) ? kHotPacketsPerSpill : kPacketsPerSpill);
+  // What was measured may have been without slots.
+  const double most = load.IsLive() || load.small ? kMostUnderestimate * flows : flows;
+  return std::min<int64_t>(tap.want.spills, std::llround(most));
+}
+
+bool CanBeWhole(const Tap& tap, const Network& network) {
+  const double busiest =
+      std::min(static_cast<double>(SpillsWithSlots(tap)), tap.load.spills.value_or(INFINITY));
+  return AwayShare(tap, network) * busiest <=
+         (tap.load.struggled ? 1 : kWholeSpillShare) * network.SpillsPerWindow();
+}
+
+double SlotShare(const std::vector<SharedTable>& shared, const Program& program,
+                 const Network& network) {
+  return std::min(ShareOf(WishesOf(shared, network), program, network), kMostSlotShare);
+}
+
+Program LendSlots(const std::vector<SharedTable>& shared, const Network& network,
+                  const Finisher& finish, Program program) {
+  const std::vector<SlotWish> wishes = WishesOf(shared, network);
+  // Units and stages decide which tables have any, and bits how many.
+  std::vector<SlotWish> granted = wishes;
+  const auto fit = [&](double scale) {
+    Program with = WithSlots(granted, scale, program);
+    return finish(with).ok() ? std::optional(std::move(with)) : std::nullopt;
+  };
+  if (!fit(kLeastSlotScale)) {
+    granted.clear();
+    for (const SlotWish& wish : wishes) {
+      granted.push_back(wish);
+      if (!fit(kLeastSlotScale)) granted.pop_back();
+    }
+  }
+  for (double scale = 1; !granted.empty(); scale *= kSlotCut) {
+    if (std::optional<Program> with = fit(std::max(scale, kLeastSlotScale)))
+      return *std::move(with);
+  }
+  return program;
+}
+
+Program WithoutSlots(Program program) {
+  for (program::Table& table : program.tables) {
+    table.shared_slots = 0;
+    for (program::Region& region : table.regions) region.own_slots = 0;
+  }
+  return program;
+}
+
+}  // namespace needlepoint::allocate

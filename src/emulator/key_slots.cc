@@ -1,0 +1,69 @@
+#include "emulator/key_slots.h"
+
+#include <algorithm>
+
+namespace needlepoint::emulator {
+namespace {
+
+// A lease runs down by the records that it turns away, and not by the clock. So a key keeps its
+// slot while it has more than a fifth of the slot's records, at any rate and through any gap.
+// journal/leased-slots.md has the figures for other values.
+constexpr int kFirstLease = 1;
+constexpr int kLeaseExtension = 4;
+constexpr int kLongestLease = (1 << program::kLeaseBits) - 1;
+
+}  // namespace
+
+KeySlots::KeySlots(const TableLayout& layout)
+    : layout_(layout),
+      record_words_(kRecordKey + layout.key_words + program::WordsOf(layout.table.elements) +
+                    2 * size_t{layout.measures}),
+      way_size_(layout.table.shared_slots / program::kSharedWays),
+      first_own_{layout.table.shared_slots} {
+  for (const program::Region& region : layout.table.regions)
+    first_own_.push_back(first_own_.back() + region.own_slots);
+  leases_.resize(first_own_.back());
+  records_.resize(first_own_.back() * record_words_);
+}
+
+void KeySlots::Begin(uint64_t seed) {
+  seed_ = seed;
+  for (const uint32_t index : used_) {
+    std::fill_n(&records_[index * record_words_], record_words_, 0);
+    leases_[index] = {};
+  }
+  used_.clear();
+}
+
+uint32_t KeySlots::Choose(uint32_t region, uint64_t hash) {
+  const auto fingerprint = static_cast<uint16_t>(hash >> (64 - program::kFingerprintBits));
+  uint32_t index = first_own_[region] +
+                   Spread(static_cast<uint32_t>(hash), first_own_[region + 1] - first_own_[region]);
+  for (uint32_t next_way = 0; next_way < first_own_[0]; next_way += way_size_) {
+    Lease& lease = leases_[index];
+    if (lease.fingerprint == fingerprint) {
+      lease.left = std::min(lease.left + kLeaseExtension, kLongestLease);
+      break;
+    }
+    if (lease.left == 0) {
+      lease = {fingerprint, kFirstLease};
+      break;
+    }
+    --lease.left;
+    hash = Mix(hash);
+    index = next_way + Spread(static_cast<uint32_t>(hash), way_size_);
+  }
+  return index;
+}
+
+std::vector<Words> KeySlots::Held() const {
+  std::vector<Words> held;
+  held.reserve(used_.size());
+  for (const uint32_t index : used_)
+    held.push_back(Words(records_).subspan(index * record_words_, record_words_));
+  std::ranges::sort(held, std::ranges::lexicographical_compare,
+                    [](Words record) { return record.subspan(kRecordCell); });
+  return held;
+}
+
+}  // namespace needlepoint::emulator

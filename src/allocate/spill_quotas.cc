@@ -120,6 +120,10 @@ class Divider {
       if (better > kMostBookings * shared) region->pool_draw = 0;
       better += Usual(*claim);
     }
+    for (program::Table& table : program_.tables) {  // Without a draw it needs no meter.
+      if (std::ranges::none_of(table.regions, &program::Region::pool_draw))
+        table.switch_pool_draw = 0;
+    }
   }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "program/key.h"
+
 namespace needlepoint::emulator {
 namespace {
 

@@ -61,6 +61,12 @@ TEST(ArraysTest, AMeterCanTakeAUnitAfterAllTheOthers) {
   EXPECT_EQ(Place(one_more, {.stages = 3, .stateful_per_stage = 1}), absl::OkStatus());
 }
 
+TEST(ArraysTest, ATableThatDrawsOnlyOnTheSwitchsPoolHasAMeterToo) {
+  Table table = emulator::CountBy({{Field::kIpDst}}, {.pool_draw = 1});
+  table.switch_pool_draw = 1;
+  EXPECT_THAT(Widths(table, {.meter_takes_unit = true}), ElementsAre(72, 64, 32));
+}
+
 TEST(ArraysTest, ACacheHasTwoWaysOfWholePairs) {
   const Region cached{.cache_slots = 10};
   EXPECT_THAT(Widths(emulator::DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, cached)),

@@ -199,6 +199,8 @@ struct FieldLookup {
 // Rules read header validity and one-bit fields directly.
 bool NeedsLookup(const Test& test) { return Info(test.field).width > 1 && !TestsPresence(test); }
 
+bool HasMeter(const Table& table) { return MostSpills(table) + table.switch_pool_draw > 0; }
+
 bool NeedsRouting(const Table& table) {
   return std::ranges::any_of(table.routes, [](const Route& r) { return r.prefix.length > 0; });
 }
@@ -371,7 +373,7 @@ std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
   std::vector<Array> arrays =
       ArraysWith(table, SumOver(table, &Region::cells), SumOver(table, &Region::pins),
                  SumOver(table, &Region::cache_slots), SlotsOf(table), limits);
-  if (limits.meter_takes_unit && MostSpills(table) > 0) {
+  if (limits.meter_takes_unit && HasMeter(table)) {
     std::vector<uint32_t> all(arrays.size());
     std::iota(all.begin(), all.end(), 0);
     // A cell for each region, and one for the pool.
@@ -431,8 +433,7 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
     if (const int64_t pins = SumOver(table, &Region::pins); pins > 0) {
       own.lookups.push_back({.exact_entries = pins});
     }
-    if (MostSpills(table) > 0 && !limits.meter_takes_unit)
-      own.lookups.push_back({.is_meter = true});
+    if (HasMeter(table) && !limits.meter_takes_unit) own.lookups.push_back({.is_meter = true});
   }
   return needs;
 }

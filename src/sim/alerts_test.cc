@@ -93,10 +93,13 @@ LinesByQuery LinesOfResults(const Config& config, World& world) {
   LinesByQuery lines;
   std::map<std::string, delivery::QueryAlerts> open;
   for (const delivery::Record& record : RecordsOf(delivery::kResultLog, world)) {
-    const auto result = delivery::ResultView::Parse(record.lines[0]).value();
-    for (std::string& line :
-         delivery::AdvanceAlerts(config, record.query, record.window, result, open[record.query]))
-      lines[record.query].push_back(std::move(line));
+    for (Window window = record.FirstWindow(); window <= record.window; ++window) {
+      const std::string own = record.repeats.MoveLine(record.lines[0], record.window, window);
+      const auto result = delivery::ResultView::Parse(own).value();
+      for (std::string& line :
+           delivery::AdvanceAlerts(config, record.query, window, result, open[record.query]))
+        lines[record.query].push_back(std::move(line));
+    }
   }
   return lines;
 }

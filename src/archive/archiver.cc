@@ -65,11 +65,11 @@ void Archiver::Work() {
     });
   }
   const Windows held = archive_.Held();
-  if (held != inventory.held.at(context_.index)) {
-    return Write(inventory.PutHeld(context_.index, held));
+  const Nanos keep = context_.cluster.config.history_keep;
+  if (held != inventory.held.at(context_.index) || keep != inventory.keeps.at(context_.index)) {
+    return Write(inventory.PutHeld(context_.index, held, keep));
   }
-  const Window kept =
-      Keeps() ? archive_.KeepFrom(WindowsIn(context_.cluster.config.history_keep)) : kNever;
+  const Window kept = Keeps() ? archive_.KeepFrom(WindowsIn(inventory.AgreedKeep())) : kNever;
   lineage.start = std::min(kept, inventory.floor);
   if (lineage.start > inventory.lineage.start) return Write(inventory.PutLineage(lineage));
   working_ = Keeps() && listed_.ok();

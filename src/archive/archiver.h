@@ -50,7 +50,7 @@ class Archiver {
   void StepUnlessFailed(const absl::Status& status);
   void Write(store::Txn txn);
   void Save(Segment segment);
-  bool Keeps() const { return archive_.has_disk() && context_.cluster.config.history_keep > 0; }
+  bool Keeps() const { return archive_.has_disk() && archive_.inventory().AgreedKeep() > 0; }
   Window WindowsIn(Nanos time) const;
   Window SegmentWindows() const;
   std::optional<Span> DueFromStore() const;

@@ -161,6 +161,18 @@ TEST_F(ArchivesTest, HistoryAgesByTheWindowsCountedAndNotByAnyClock) {
   EXPECT_LE(DiskOf(2).files.size(), 13);
 }
 
+TEST_F(ArchivesTest, OnePlannersSettingDeletesNoHistory) {
+  Start();
+  Play(60);
+  cluster_.config.history_keep = kLength;
+  Restart(0);
+  Play(30);
+  ExpectWholeAt(0);
+  Restart(1);
+  Play(5);
+  EXPECT_LT(History(2, "a").value().size(), 3 * kRetained);
+}
+
 TEST_F(ArchivesTest, KeepingNothingLeavesOnlyTheRetention) {
   cluster_.config.history_keep = 0;
   Start();

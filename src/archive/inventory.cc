@@ -19,8 +19,9 @@ enum Place : uint8_t { kFloor, kResultsSettled, kEventsSettled, kEpoch, kLineage
 struct Holding {
   uint64_t lineage = 0;
   std::vector<std::pair<Window, Window>> spans;
+  Nanos keep = kNever;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, lineage, spans)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, lineage, spans, keep)
 
 std::string HeldKey(size_t planner) { return kHeldPrefix + std::to_string(planner); }
 
@@ -38,12 +39,14 @@ absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor
 }
 
 // A damaged record claims nothing, and its planner writes it again.
-Windows DecodeHeld(const std::vector<store::Entry>& entries, size_t planner,
-                   const Lineage& lineage) {
-  Windows held;
+Holding HoldingOf(const std::vector<store::Entry>& entries, size_t planner) {
   const auto entry = std::ranges::find(entries, HeldKey(planner), &store::Entry::key);
-  if (entry == entries.end()) return held;
-  const Holding holding = store::ParseRecord<Holding>(entry->value).value_or(Holding{});
+  if (entry == entries.end()) return {};
+  return store::ParseRecord<Holding>(entry->value).value_or(Holding{});
+}
+
+Windows ValidWindows(const Holding& holding, const Lineage& lineage) {
+  Windows held;
   for (const auto& [first, end] : holding.spans) held += Span(first, end);
   return held & lineage.ValidFor(holding.lineage);
 }
@@ -70,12 +73,19 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
   NP_ASSIGN_OR_RETURN(inventory.floor, store::WindowMark::Decode(read.entries[kFloor]));
   NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor));
   for (size_t planner = 0; planner < planners; ++planner) {
-    const Windows& held =
-        inventory.held.emplace_back(DecodeHeld(read.entries[kHeld], planner, inventory.lineage));
+    const Holding holding = HoldingOf(read.entries[kHeld], planner);
+    inventory.keeps.push_back(holding.keep);
+    const Windows& held = inventory.held.emplace_back(ValidWindows(holding, inventory.lineage));
     inventory.safe += planners == 1 ? held : held & inventory.anywhere;
     inventory.anywhere += held;
   }
   return inventory;
+}
+
+Nanos Inventory::AgreedKeep() const {
+  std::vector<Nanos> sorted = keeps;
+  std::ranges::sort(sorted);
+  return sorted.empty() ? kNever : sorted[sorted.size() == 1 ? 0 : 1];
 }
 
 store::Txn Inventory::PutLineage(Lineage next) const {
@@ -85,8 +95,8 @@ store::Txn Inventory::PutLineage(Lineage next) const {
           .then = {store::Put(kLineageKey, store::FormatRecord(next))}};
 }
 
-store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows) const {
-  Holding holding{lineage.id};
+store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, Nanos keep) const {
+  Holding holding{.lineage = lineage.id, .keep = keep};
   for (const Span& span : windows) holding.spans.emplace_back(span.lower(), span.upper());
   return {.conditions = {store::UnchangedSince({HeldKey(planner)}, revision)},
           .then = {store::Put(HeldKey(planner), store::FormatRecord(holding))}};

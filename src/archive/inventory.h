@@ -1,7 +1,7 @@
 // What the store says about the planners' archives.
 //
 //   archive/lineage          which segments belong to this store, and where history starts
-//   archive/held/<planner>   the windows that are on that planner's disk
+//   archive/held/<planner>   the windows that are on that planner's disk, and its `[history] keep`
 //
 // A restore or `set-time --discard` begins a new epoch, in which windows can get other records, but
 // only those from the floor on. So each epoch has its own lineage, and the segments of an earlier
@@ -37,7 +37,10 @@ struct Inventory {
 
   // Each fails if what it replaces has changed since this was read.
   store::Txn PutLineage(Lineage next) const;
-  store::Txn PutHeld(uint32_t planner, const Windows& windows) const;
+  store::Txn PutHeld(uint32_t planner, const Windows& windows, Nanos keep) const;
+
+  // The shortest that two planners accept, so that one host's cluster file deletes nothing.
+  Nanos AgreedKeep() const;
 
   Span LeftStore() const { return {lineage.start, floor}; }
   Windows Lost() const { return Windows(LeftStore()) - anywhere; }
@@ -47,6 +50,7 @@ struct Inventory {
   Window closed = 0;  // Earlier windows have all their results and events.
   Lineage lineage;
   std::vector<Windows> held;  // By planner.
+  std::vector<Nanos> keeps;   // Likewise.
   Windows anywhere;
   Windows safe;  // On two disks, or on the only planner's.
 };

@@ -39,6 +39,21 @@ TEST_F(ArchivesTest, WhatLeavesTheStoreIsReadAtEveryPlanner) {
   EXPECT_EQ(Problems(), "");
 }
 
+TEST_F(ArchivesTest, ARepeatedResultIsFoundInALaterSegmentThanItsWindow) {
+  Start();
+  Play(5);
+  control::PutRepeated(database_, next_, RandomResult("a", next_ + 39), kLength);
+  for (; next_ < kFirst + 45; ++next_) {
+    time_.RunFor(kLength);
+    control::PutResults(database_, {RandomResult("b", next_)}, next_ + 1);
+    ASSERT_EQ(History(0, "a", kFirst + 7, kFirst + 7).value(),
+              Committed("a", kFirst + 7, kFirst + 7));
+  }
+  Play(30);
+  EXPECT_EQ(History(0, "a", kFirst, kFirst + 7).value(), Committed("a", kFirst, kFirst + 7));
+  ExpectWholeAt(0);
+}
+
 TEST_F(ArchivesTest, AStoreFromBeforeTheArchiveIsKeptFromItsFloor) {
   const auto disks = std::exchange(disks_, {});
   Start();

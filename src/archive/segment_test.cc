@@ -114,6 +114,14 @@ TEST(KeyFilterTest, AResultKeepsTheKeysRowAndItsBounds) {
   EXPECT_TRUE(absl::IsInvalidArgument(ResultsForKey({results[0]}, "nonsense").status()));
 }
 
+TEST(KeyFilterTest, AnAddressDoesNotEndAtAZeroByte) {
+  const std::string event = R"({"key":{"ip.dst":"192.0.2.1","site":"a"}})";
+  EXPECT_THAT(EventsForKey({event}, "192.0.2.1, a"), ElementsAre(event));
+  for (const char* rest : {"x, a", "\xcb, b"}) {
+    EXPECT_THAT(EventsForKey({event}, std::string("192.0.2.1") + '\0' + rest), ElementsAre());
+  }
+}
+
 TEST(KeyFilterTest, EventsWithOtherKeysAreLeftOut) {
   const std::string wanted = R"({"key":{"net.dst":"2001:db8::1"}})";
   EXPECT_THAT(EventsForKey({R"({"key":null})", wanted, R"({"key":{"net.dst":"2001:db8::2"}})",

@@ -10,6 +10,7 @@
 namespace needlepoint {
 
 std::optional<Prefix> ParsePrefix(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) return std::nullopt;  // inet_pton stops there.
   const size_t slash = text.find('/');
   const std::string address(text.substr(0, slash));
   const bool v6 = address.find(':') != std::string::npos;

@@ -127,7 +127,8 @@ def main() -> None:
             )
             began = time.monotonic()
             cluster.run("up")
-            while min(len(cluster.segments(i)) for i in (1, 2)) < len(cluster.segments(0)):
+            last = cluster.segments(0)[0].name  # The oldest is copied last.
+            while not all((cluster.folder / f"history-{i}" / last).exists() for i in (1, 2)):
                 time.sleep(0.2)
             print(f"`up`, and two empty disks catching up: {time.monotonic() - began:.1f} s")
             first = made["end"] - options.days * DAY_WINDOWS

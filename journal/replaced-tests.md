@@ -84,3 +84,4 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `AttacksRaiseThemAcrossFailoverAndSilenceDoesNot` (b14d7f1) | the same, with two events of one window swapped | As strict. It still requires the whole list, in the order that the manual now gives. |
 | The page's test of a suspected alert | the same, with any number of suspected updates before the certain one | It failed once with an extra update. A switch that returns in mid-window can double a suspected value, and that is an update by the rules. The first and last events are required as before. |
 | `put_clocks_right` in clocks_test.py: a planner names the wrong time as soon as `status` does | the same, within 10 s, and twice | It failed once in CI. The test was wrong: `status` speaks for the first node that notices, and a planner can lag by 4 s. Another model confirmed that from the code. It found a first version too lax, with 90 s and one sighting. |
+| `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | Not yet checked by another. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed. |

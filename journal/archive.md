@@ -1,0 +1,77 @@
+# An archive behind the commit
+
+## The problem
+
+Results lived only in etcd, for an hour, and its cap of 2 GiB allowed some hours at most. Reading 22 minutes of one query took 6.9 s, because keys sort by window and a scan visits every query's.
+Akvorado and Kentik keep months. The targets were 90 days of Kestrel in 40 GB, which is 31 bytes a result, and a day of one query in a second.
+
+The commit cannot leave etcd: a plan is published only if no later result exists, in the same transaction. But closed windows never change, so copies of them need no consensus.
+The design review proposed one SQLite file a day, with batches compressed by window. It had measured 28 bytes a result, or 36 GB.
+
+## The layout
+
+The sample is a real run of `small-storm`, seed 611, with 200 windows, 500 queries (32 network-wide), 200 customers (20 nested), default registers, 4 stream nodes and a budget of 200,000.
+It has 99,934 results of 284 bytes. These figures are for the results alone, with zstd.
+
+| a compressed block holds | bytes a result | CPU for 100 windows |
+|---|---|---|
+| one window of all queries, level 9 | 17.5 | 0.22 s |
+| 100 windows of one query | 10.2 | 0.16 s |
+| **the same, without `window` and `start`** | **6.5** | **0.10 s** |
+| at level 3; at level 19 | 7.7; 5.9 | 0.03 s; 4.4 s |
+| with 20 windows; with 200 | 13.5; 5.5 | |
+| the chosen blocks as rows of SQLite | 8.0 | |
+
+By window, a day of one query means inflating every query's: 2.6 s for that alone. So blocks are by query.
+The product takes 10.1 bytes a result, as it adds the alert events, an index with checksums, and each record's revision. Revisions let a stream's id resume inside the archive.
+
+SQLite would have met the size. Plain files won because nothing is ever updated: a peer's copy and a backup are the file itself, expiry is `unlink`, and a full disk fails one atomic write.
+The tests' disk is a map of strings. SQLite was tried for size only. [The manual](../docs/history.md#measured) has the product's sizes and read times.
+
+## The rules
+
+**Each planner cuts its own segments.** A shared cut would need a leader, and each planner would then wait for it. Segments may overlap, and a planner publishes only which windows it holds.
+The first sketch gave each planner one mark, "archived up to". A planner that lacked old windows could then archive no new ones while their only holder was down. So it holds a set.
+
+**Live results beat history.** The review said that results should be late, never lost, when the archive stalls. But late results raise no alerts.
+The store keeps unarchived windows up to its cap, with an alarm, and then deletes. The gap is what lies under the floor and in no planner's set, so nothing else records it.
+
+**No clock ages history.** The store's rule is to expire nothing for one retention after a leap. At 90 days, a restart each month would stop expiry for good.
+Limiting the pace of expiry would still lose history under a wrong clock, only slowly. So age is the count of later windows under which a result is stored, and a stretch is one.
+
+**One host's file deletes nothing.** At first any planner expired by its own `keep`. A replaced host with a default file would have cut a year to 90 days on every disk. Two must now agree.
+
+**Restores and `set-time --discard` share one rule, and neither knows of the archive.** Both begin an epoch, and neither rewrites a window under the floor.
+So segments of earlier epochs count up to the floor, and the rest is archived again. The list of epochs is in the store, so a planner may sleep through any number.
+Keeping the true results from after a backup was tempting. But the store makes other results and events for those windows, and a reader would get two answers.
+
+## Costs
+
+Each planner reads a segment's windows back from etcd, in place of buffering its feed, so it keeps no state between segments.
+With 500 queries on 4 switches and the whole cluster on two cores, a segment cost each planner 1.1 s of CPU, and etcd 1.3 s for each planner. That is under 3% of a core in all.
+That window's last result came 0.50 s after its close, against a median of 0.27 s and at worst 0.42 s in 185 others.
+
+## What the tests catch
+
+Nine bugs were planted, one at a time.
+
+| planted bug | of the fault test's 40 seeds | other tests |
+|---|---|---|
+| one copy is enough | 12 | 1 |
+| the store does not wait for the archive | 40 | 3 |
+| a planner answers before it has caught up | 40 | 1 |
+| a stream resumes at the start of its window | 40 | 3 |
+| epochs are ignored; no checksums | 0 | 2 each |
+| age goes by window numbers; large results are not archived early | 0 | 1 each |
+| a repeated result is looked for only in its own window's segment | 0 | none, so one was added |
+
+Three seeds of the fault test at first never read an archive. Its stretches did not let the time pass, so the store rightly deleted nothing. The test now demands answers from archives.
+The fuzzer found an [older crash](bugs/zero-byte-in-an-address.md).
+
+## Left open
+
+- `--key` takes 2 s for a day of a query that has rows in every window. A profile shows the JSON library's parsing and freeing. Skipping a second search of the rows gained nothing that could be measured.
+  Remembering the verdict for each key cut a day of events from 6.1 s to 2.2 s.
+- Catching up costs four calls to the store for each segment. With a whole cluster on one core it copied 53 small segments a second, so 90 days take at least eight minutes.
+- The 40 GB hold up to 31 bytes a result. Five windows of `kestrel-1000-wide`, 35% degraded, took 124, in blocks too short to compress well. `keep` has no limit in bytes.
+- Webhooks and `collect` read only the store.

@@ -72,6 +72,7 @@ The fuzzer found an [older crash](bugs/zero-byte-in-an-address.md).
 
 - `--key` takes 2 s for a day of a query that has rows in every window. A profile shows the JSON library's parsing and freeing. Skipping a second search of the rows gained nothing that could be measured.
   Remembering the verdict for each key cut a day of events from 6.1 s to 2.2 s.
-- Catching up costs four calls to the store for each segment. With a whole cluster on one core it copied 53 small segments a second, so 90 days take at least eight minutes.
+- Catching up costs four calls to the store for each segment. With a whole cluster on one core, the 25,920 segments of 90 days of one query took 711 s.
+  The oldest day then read in 0.22 s. Its first 200 windows had expired meanwhile, as they should, which stopped the benchmark: give it fewer than 90 days.
 - The 40 GB hold up to 31 bytes a result. Five windows of `kestrel-1000-wide`, 35% degraded, took 124, in blocks too short to compress well. `keep` has no limit in bytes.
 - Webhooks and `collect` read only the store.

@@ -95,6 +95,14 @@ void AddPlanner(Families& out, const planner::PlannerNode& node, const ResultBoa
   }
 }
 
+void AddDrops(Families& out, const planner::PlannerNode& node, const Topology& topology) {
+  for (const auto& [id, frames] : node.dropped_by_switch()) {
+    if (id >= topology.switches.size()) continue;
+    out.Add("switch_dropped_frames_total", "Frames that found a live switch's rings full.", frames,
+            {{"switch", query::EscapeText(topology.switches[id].name)}});
+  }
+}
+
 void AddBudget(Families& out, const Config& config) {
   out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
   out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
@@ -195,6 +203,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   if (snapshot != nullptr) {
     AddBudget(out, plan::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());
+    AddDrops(out, node, snapshot->plan->members.topology);
     AddQueries(out, node, results, *snapshot->plan);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",
             snapshot->catalog.failed.size());

@@ -43,12 +43,20 @@ void AddLostWindows(const WindowSet& lost, std::set<Window>& replayed) {
 
 }  // namespace
 
-absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name) {
+absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,
+                                 const std::vector<LiveInterface>& interfaces) {
   if (config.captures.contains(switch_name)) {
     return BadInput("[captures] names `{}`, which reads no capture: remove it", switch_name);
   }
-  return CheckPortsAreBelow(1, "core_ports", CaptureRules::Of(config, switch_name).core_ports,
-                            switch_name);
+  const std::vector<uint32_t> core_ports = CaptureRules::Of(config, switch_name).core_ports;
+  if (interfaces.empty()) return CheckPortsAreBelow(1, "core_ports", core_ports, switch_name);
+  for (const int64_t port : core_ports) {
+    if (std::ranges::count(interfaces, port, &LiveInterface::in_port) > 0) continue;
+    return BadInput(
+        "[core_ports] names port {} of `{}`, but none of its interfaces has that `in_port`", port,
+        switch_name);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config, CaptureUse use,

@@ -7,6 +7,7 @@
 
 #include "capture/capture_files.h"
 #include "config/config.h"
+#include "packet/live_interface.h"
 #include "packet/source.h"
 
 namespace needlepoint {
@@ -25,8 +26,9 @@ absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, const Co
 absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Config& config,
                                   const std::string& switch_name, CaptureExtent& known);
 
-// For a switch that reads no capture, but an interface or a scenario. All its packets come in at
-// port 0.
-absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name);
+// For a switch that reads no capture, but interfaces or a scenario. A scenario's packets all come
+// in at port 0.
+absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,
+                                 const std::vector<LiveInterface>& interfaces = {});
 
 }  // namespace needlepoint

@@ -164,8 +164,9 @@ absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
   std::vector<SwitchEntry> switches = saved->switches;
   for (const SwitchEntry& entry : cluster.switches) {
     const auto took_the_place_of = [&](const SwitchEntry& other) {
-      const bool same_source = !(entry.capture + entry.interface).empty() &&
-                               other.capture == entry.capture && other.interface == entry.interface;
+      const bool same_source = entry.HasSource() && other.capture == entry.capture &&
+                               std::ranges::equal(other.interfaces, entry.interfaces, {},
+                                                  &LiveInterface::name, &LiveInterface::name);
       return other.name != entry.name && (same_source || other.address == entry.address);
     };
     const auto earlier = std::ranges::find(switches, entry.name, &SwitchEntry::name);

@@ -2,7 +2,6 @@
 #include <set>
 
 #include "base/time_format.h"
-#include "capture/captures.h"
 #include "cli/local_cluster.h"
 #include "deploy/layout.h"
 #include "deploy/node_name.h"
@@ -29,27 +28,16 @@ struct InitOptions {
 
 // Fills in the switches' hosts too.
 absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(InitOptions& options) {
-  NP_RETURN_IF_ERROR(deploy::LoadQueries(options.cluster.inputs, nullptr).status());
-  deploy::Inputs inputs;
-  NP_ASSIGN_OR_RETURN(inputs.config, deploy::LoadConfig(options.cluster.inputs, nullptr));
-  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
-                      deploy::DescribeCluster(options.cluster.inputs, inputs, /*standing=*/true));
+  std::vector<deploy::SwitchEntry> switches;
   for (const std::string& text : options.live) {
     const size_t equals = text.find('=');
     const size_t slash = text.find('/', equals);
     if (slash == std::string::npos) return BadInput("'{}' is not NAME=HOST/INTERFACE", text);
-    cluster.switches.push_back({.name = text.substr(0, equals),
-                                .threads = options.cluster.threads,
-                                .interface = text.substr(slash + 1)});
+    NP_ASSIGN_OR_RETURN(auto interfaces, ParseInterfaces(text.substr(slash + 1)));
+    switches.push_back({.name = text.substr(0, equals), .interfaces = std::move(interfaces)});
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
   }
-  std::vector<std::string> names;
-  std::ranges::transform(cluster.switches, std::back_inserter(names), &deploy::SwitchEntry::name);
-  NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));
-  for (const std::string& name : names) {
-    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, name));
-  }
-  return cluster;
+  return PrepareLiveCluster(options.cluster, std::move(switches));
 }
 
 absl::Status PackSwitches(InitOptions& options, deploy::ClusterFile& cluster) {
@@ -143,9 +131,10 @@ void AddInitCommand(CLI::App& program) {
   hosts("stream", options->hosts.streams)->required();
   hosts("planner", options->hosts.planners)->required();
   hosts("etcd", options->hosts.etcd)->required();
-  command.add_option("--switch", options->live, "A switch that reads a live interface")
-      ->type_name("NAME=HOST/INTERFACE")
-      ->excludes("--traces", "--scenario", "--speed");
+  auto* live = command.add_option("--switch", options->live, "A switch that reads live interfaces")
+                   ->type_name("NAME=HOST/INTERFACE[:IN_PORT],...")
+                   ->excludes("--traces", "--scenario", "--speed");
+  AddXdpFlag(command, options->cluster)->needs(live);
   command
       .add_option("--pack", options->packets_per_thread,
                   "Place a scenario's switches by load, with a thread for every N packets a second")

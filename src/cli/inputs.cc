@@ -64,6 +64,32 @@ void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
   AddCaptureOptions(command, options.captures, traces);
 }
 
+absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& list) {
+  std::vector<LiveInterface> interfaces;
+  for (const auto& item : absl::StrSplit(list, ',')) {
+    const std::vector<std::string> parts = absl::StrSplit(item, absl::MaxSplits(':', 1));
+    LiveInterface interface = {.name = parts[0], .in_port = std::ssize(interfaces)};
+    if (parts[0].empty() || (parts.size() > 1 && !absl::SimpleAtoi(parts[1], &interface.in_port))) {
+      return BadInput("'{}' is not a list of interfaces, such as eth0 or eth0:1,eth1:2", list);
+    }
+    interfaces.push_back(std::move(interface));
+  }
+  return interfaces;
+}
+
+CLI::Option* AddInterfaceOption(CLI::App& command, std::vector<LiveInterface>& interfaces) {
+  const auto parse = [&interfaces](const std::string& list) {
+    const auto parsed = ParseInterfaces(list);
+    if (!parsed.ok())
+      throw CLI::ValidationError("--interface", std::string(parsed.status().message()));
+    interfaces = *parsed;
+  };
+  return command
+      .add_option_function<std::string>("--interface", parse,
+                                        "Live interfaces for a switch to read")
+      ->type_name("NAME[:IN_PORT],...");
+}
+
 std::filesystem::path ClusterChoice::Path() const {
   return file.empty() ? std::filesystem::path(dir) / deploy::kClusterFileName
                       : std::filesystem::path(file);

@@ -15,6 +15,10 @@ namespace needlepoint::cli {
 // --strategy, --ports, --mtu and --repeats. `options` must outlive the parsing.
 void AddInputOptions(CLI::App& command, deploy::InputOptions& options);
 
+// From a list such as "eth0,eth1:7". Without a number, an interface's in_port is its place, from 0.
+absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& list);
+CLI::Option* AddInterfaceOption(CLI::App& command, std::vector<LiveInterface>& interfaces);
+
 inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";
 inline constexpr char kClusterVariable[] = "NEEDLEPOINT_CLUSTER";
 

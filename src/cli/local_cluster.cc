@@ -61,6 +61,11 @@ void AddSpeedOption(CLI::App& command, ClusterOptions& options) {
       ->capture_default_str();
 }
 
+CLI::Option* AddXdpFlag(CLI::App& command, ClusterOptions& options) {
+  return command.add_flag("--xdp", options.xdp,
+                          "Read with AF_XDP, which takes every frame away from the host");
+}
+
 void AddClusterInputs(CLI::App& command, ClusterOptions& options) {
   AddInputOptions(command, options.inputs);
   AddSpeedOption(command, options);
@@ -101,6 +106,25 @@ absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options
     node.threads = options.threads != 0 ? options.threads
                                         : std::clamp<int64_t>(fair_share, 1, kMaxDefaultThreads);
   }
+  return cluster;
+}
+
+absl::StatusOr<deploy::ClusterFile> PrepareLiveCluster(const ClusterOptions& options,
+                                                       std::vector<deploy::SwitchEntry> switches) {
+  NP_RETURN_IF_ERROR(deploy::LoadQueries(options.inputs, nullptr).status());
+  deploy::Inputs inputs;
+  NP_ASSIGN_OR_RETURN(inputs.config, deploy::LoadConfig(options.inputs, nullptr));
+  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
+                      deploy::DescribeCluster(options.inputs, inputs, /*standing=*/true));
+  std::vector<std::string> names;
+  for (deploy::SwitchEntry& node : switches) {
+    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, node.name, node.interfaces));
+    node.threads = options.threads != 0 ? options.threads : 1;
+    for (LiveInterface& interface : node.interfaces) interface.xdp = options.xdp;
+    names.push_back(node.name);
+  }
+  NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));
+  cluster.switches = std::move(switches);
   return cluster;
 }
 

@@ -13,15 +13,22 @@ struct ClusterOptions {
   deploy::InputOptions inputs;
   double speed = 0;
   int64_t threads = 0;  // For each switch; 0 shares out this machine's cores.
+  bool xdp = false;     // For every live interface.
 };
 
 void AddSpeedOption(CLI::App& command, ClusterOptions& options);
+
+CLI::Option* AddXdpFlag(CLI::App& command, ClusterOptions& options);
 
 // The input options, --speed and --threads.
 void AddClusterInputs(CLI::App& command, ClusterOptions& options);
 
 // Checks the inputs, so that no process is started for bad ones. The nodes have no addresses yet.
 absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing);
+
+// The same for a standing cluster whose switches read interfaces.
+absl::StatusOr<deploy::ClusterFile> PrepareLiveCluster(const ClusterOptions& options,
+                                                       std::vector<deploy::SwitchEntry> switches);
 
 // Starts a cluster in `dir`, or in a temporary folder if that is empty, records its windows, and
 // stops it.

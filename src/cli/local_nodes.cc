@@ -30,11 +30,16 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
     listed = file.switches.insert(listed, {.name = entry.name, .address = address});
   }
   if (!entry.site.empty()) listed->site = entry.site;
-  if (!entry.capture.empty() || !entry.interface.empty()) {
+  if (entry.HasSource()) {
     if (listed->capture != entry.capture) listed->captured.reset();
-    if (listed->interface != entry.interface) listed->lower_links.reset();
     listed->capture = entry.capture;
-    listed->interface = entry.interface;
+    const auto before = std::exchange(listed->interfaces, entry.interfaces);
+    for (LiveInterface& interface : listed->interfaces) {
+      const auto same = std::ranges::find(before, interface.name, &LiveInterface::name);
+      if (same == before.end()) continue;
+      interface.lower_links = same->lower_links;
+      interface.xdp = same->xdp;
+    }
   }
   NP_RETURN_IF_ERROR(file.Validate());
   return *listed;

@@ -63,7 +63,7 @@ absl::Status Add(const NodeOptions& options) {
   if (is_switch && (words.empty() || words.size() > 2)) {
     return BadInput("give the switch's name, then its address unless it is to start here");
   }
-  if (!(is_switch && here) && !(options.entry.capture + options.entry.interface).empty()) {
+  if (!(is_switch && here) && options.entry.HasSource()) {
     return BadInput("--capture and --interface are for a switch that starts here, with no address");
   }
   if (!is_switch && !options.entry.site.empty()) return BadInput("--site is for a switch");
@@ -122,9 +122,7 @@ void AddNodeCommand(CLI::App& program) {
       ->type_name("SITE");
   auto* capture = add.add_option("--capture", options->entry.capture, "The switch's packets")
                       ->type_name("FILE");
-  add.add_option("--interface", options->entry.interface, "Or the interface that it reads")
-      ->type_name("NAME")
-      ->excludes(capture);
+  AddInterfaceOption(add, options->entry.interfaces)->excludes(capture);
   add.add_option("--count", options->count, "How many stream nodes to start")
       ->type_name("N")
       ->check(CLI::Range(int64_t{1}, kMaxCount).description(""));

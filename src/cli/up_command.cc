@@ -1,23 +1,41 @@
 #include "cli/local_cluster.h"
 #include "cli/standing_cluster.h"
 #include "deploy/layout.h"
+#include "live/live_source.h"
 
 namespace needlepoint::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr char kLiveSwitchName[] = "local";
+// So that a live cluster shows something at once.
+constexpr char kFirstLiveQuery[] =
+    "query traffic { packets | reduce frames = count(), bytes = sum(frame.len) by in_port }\n";
+
 struct UpOptions {
   ClusterOptions wanted{.speed = 1};
   ClusterChoice cluster;
+  std::vector<LiveInterface> interfaces;
   bool speed_given = false;
 };
+
+absl::StatusOr<deploy::ClusterFile> DescribeWanted(const UpOptions& options) {
+  if (options.interfaces.empty()) return PrepareCluster(options.wanted, /*standing=*/true);
+  return PrepareLiveCluster(options.wanted,
+                            {{.name = kLiveSwitchName, .interfaces = options.interfaces}});
+}
 
 // What cannot change during a cluster's life.
 std::vector<std::string> FixedInputs(const deploy::ClusterFile& cluster) {
   std::vector<std::string> inputs = {FormatConfig(cluster.config), cluster.inputs.scenario,
                                      std::to_string(cluster.inputs.seed.value_or(0))};
-  for (const deploy::SwitchEntry& node : cluster.switches) inputs.push_back(node.capture);
+  for (const deploy::SwitchEntry& node : cluster.switches) {
+    std::string& source = inputs.emplace_back(node.capture);
+    for (const LiveInterface& interface : node.interfaces) {
+      source += fmt::format("{}:{}:{},", interface.name, interface.in_port, interface.xdp);
+    }
+  }
   return inputs;
 }
 
@@ -29,12 +47,13 @@ absl::Status CheckSameInputs(const UpOptions& options, const deploy::ClusterFile
   if (options.speed_given && options.wanted.speed != existing.speed) {
     fmt::print(stderr, "The cluster keeps its speed of {}.\n", existing.speed);
   }
-  if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty()) {
+  if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty() &&
+      options.interfaces.empty()) {
     if (inputs.strategy.empty() || inputs.strategy == StrategyName(existing.config.strategy)) {
       return absl::OkStatus();
     }
   } else {
-    NP_ASSIGN_OR_RETURN(const auto wanted, PrepareCluster(options.wanted, /*standing=*/true));
+    NP_ASSIGN_OR_RETURN(const auto wanted, DescribeWanted(options));
     std::vector<std::string> had = FixedInputs(existing);
     had.resize(FixedInputs(wanted).size());  // `node add` may have listed more switches since.
     if (FixedInputs(wanted) == had) return absl::OkStatus();
@@ -63,8 +82,8 @@ absl::Status Up(const UpOptions& options) {
   const deploy::StateFolder folder{options.cluster.dir};
   std::optional<deploy::ClusterFile> fresh;
   const auto prepare = [&]() -> absl::Status {
-    NP_ASSIGN_OR_RETURN(fresh, PrepareCluster(options.wanted, /*standing=*/true));
-    return absl::OkStatus();
+    NP_ASSIGN_OR_RETURN(fresh, DescribeWanted(options));
+    return OpenInterfaces(options.interfaces).status();  // So that no node starts in vain.
   };
   if (!fs::exists(options.cluster.Path())) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
@@ -79,6 +98,10 @@ absl::Status Up(const UpOptions& options) {
   }
   if (!fresh) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
+  if (!options.interfaces.empty() && fresh->inputs.queries.empty()) {
+    fresh->inputs.queries = fs::absolute(folder.FirstQueries());
+    NP_RETURN_IF_ERROR(ReplaceFile(folder.FirstQueries(), kFirstLiveQuery));
+  }
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(deploy::CreateLocalCluster(*fresh, folder.path, ports));
   absl::Status started = Start(folder, /*is_new=*/true);
@@ -110,9 +133,14 @@ void AddUpCommand(CLI::App& program) {
   const auto options = std::make_shared<UpOptions>();
   CLI::App& command =
       AddCommand(program, "up", "Start a standing local cluster, or restart whatever is down",
-                 "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --dir lab",
+                 "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --interface "
+                 "eth0\nneedlepoint up --dir lab",
                  [options] { return Up(*options); });
   AddClusterInputs(command, options->wanted);
+  auto* live = AddInterfaceOption(command, options->interfaces)
+                   ->group("Inputs")
+                   ->excludes("--traces", "--scenario", "--speed", "--windows");
+  AddXdpFlag(command, options->wanted)->needs(live);
   command.get_option("--speed")->each(
       [options](const std::string&) { options->speed_given = true; });
   AddDirOption(command, options->cluster);

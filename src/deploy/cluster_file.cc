@@ -41,13 +41,22 @@ void Fields(auto& field, CaptureExtent& extent) {
   field("packets", extent.packets);
   field("unread_files", extent.unread_files);
 }
+void Fields(auto& field, LiveInterface& interface) {
+  field("name", interface.name);
+  field("in_port", interface.in_port);
+  field("lower_links", interface.lower_links);
+  field("xdp", interface.xdp);
+}
 void Fields(auto& field, SwitchEntry& node) {
   field("name", node.name);
   field("address", node.address);
   field("threads", node.threads);
   field("capture", Path{node.capture});
-  field("interface", node.interface);
-  field("lower_links", node.lower_links);
+  field("interfaces", node.interfaces);
+  LiveInterface only;  // A short form, which is never written.
+  field("interface", only.name);
+  field("lower_links", only.lower_links);
+  if (only != LiveInterface{}) node.interfaces.push_back(only);
   field("site", node.site);
   field("captured", node.captured);
 }
@@ -115,6 +124,9 @@ struct Writer {
   void operator()(std::string_view key, auto&& value) { table.insert(key, ToToml(value)); }
   void operator()(std::string_view key, std::string& text) {
     if (!text.empty()) table.insert(key, text);
+  }
+  void operator()(std::string_view key, std::vector<LiveInterface>& list) {
+    if (!list.empty()) table.insert(key, ToToml(list));
   }
   void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
   void operator()(std::string_view key, Instant instant) {
@@ -206,6 +218,23 @@ class Reader {
   absl::Status status_;
 };
 
+absl::Status ValidateInterfaces(const SwitchEntry& node) {
+  std::set<std::string> names;
+  for (const LiveInterface& interface : node.interfaces) {
+    if (interface.name.empty())
+      return BadInput("switch {} has settings for an interface, but no interface is named",
+                      node.name);
+    if (!names.insert(interface.name).second) {
+      return BadInput("switch {} would read {} twice", node.name, interface.name);
+    }
+    if (interface.in_port < 0 || interface.in_port > kHighestPort) {
+      return BadInput("the in_port of {} at switch {} must be from 0 to {}", interface.name,
+                      node.name, kHighestPort);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateSwitches(const ClusterFile& cluster) {
   std::set<std::string> names;
   for (const SwitchEntry& node : cluster.switches) {
@@ -215,15 +244,13 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
     if (node.threads < 1 || node.threads > kMaxThreadsPerSwitch) {
       return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
     }
-    const int sources = !node.capture.empty() + !node.interface.empty();
+    NP_RETURN_IF_ERROR(ValidateInterfaces(node));
+    const int sources = !node.capture.empty() + !node.interfaces.empty();
     if (sources > 1 || (sources == 0 && cluster.inputs.scenario.empty())) {
       return BadInput("switch {} needs one source: a capture, an interface or the scenario",
                       node.name);
     }
-    if (node.lower_links && node.interface.empty()) {
-      return BadInput("switch {} has lower_links, but no interface", node.name);
-    }
-    if (!node.interface.empty() && (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
+    if (!node.interfaces.empty() && (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
       return BadInput("switch {} reads an interface, so it needs speed 1 and no timeline",
                       node.name);
     }

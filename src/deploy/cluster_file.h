@@ -11,6 +11,7 @@
 #include "deploy/inputs.h"
 #include "etcd/etcd_server.h"
 #include "net/address.h"
+#include "packet/live_interface.h"
 #include "plan/members.h"
 #include "protocol/messages.h"
 
@@ -25,13 +26,12 @@ struct SwitchEntry {
   int64_t threads = 1;
   // Where its packets come from. With neither, the scenario makes them.
   std::string capture;
-  std::string interface;
-  // The links below the interface, in place of those that the kernel does not name.
-  std::optional<std::vector<std::string>> lower_links;
+  std::vector<LiveInterface> interfaces;
   std::string site;  // In place of the config's [sites].
   // What its capture held when the cluster was made. A switch that restarts sees what has gone.
   std::optional<CaptureExtent> captured;
 
+  bool HasSource() const { return !capture.empty() || !interfaces.empty(); }
   bool operator==(const SwitchEntry&) const = default;
 };
 

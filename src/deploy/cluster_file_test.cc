@@ -122,11 +122,20 @@ TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
   cluster_.timeline = {};
   SwitchEntry& node = cluster_.switches[0];
   node.capture.clear();
-  node.interface = "mirror0";
+  node.interfaces = {{.name = "mirror0"}, {.name = "mirror1", .in_port = 5, .xdp = true}};
   for (const auto& links : std::vector<std::optional<Names>>{{}, Names(), Names{"eth1", "eth2"}}) {
-    node.lower_links = links;
-    EXPECT_EQ(ReadEdited("", "").value().switches[0].lower_links, links);
+    node.interfaces[0].lower_links = links;
+    EXPECT_EQ(ReadEdited("", "").value().switches[0].interfaces, node.interfaces);
   }
+  EXPECT_THAT(ErrorOf("mirror1", "mirror0"), HasSubstr("would read mirror0 twice"));
+  EXPECT_THAT(ErrorOf("in_port = 5", "in_port = -5"), HasSubstr("in_port of mirror1"));
+}
+
+TEST_F(ClusterFileTest, ReadsTheShortFormOfOneInterface) {
+  cluster_.timeline = {};
+  const auto read = ReadEdited("capture = ", "interface = 'eth1'\nlower_links = ['eth2']\n#");
+  EXPECT_EQ(read.value().switches[0].interfaces,
+            (std::vector<LiveInterface>{{"eth1", std::vector<std::string>{"eth2"}}}));
 }
 
 TEST_F(ClusterFileTest, DealsNodesToHostsInRuns) {

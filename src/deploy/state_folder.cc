@@ -101,6 +101,8 @@ fs::path StateFolder::Log(const NodeName& node) const {
 
 fs::path StateFolder::Lock(const NodeName& node) const { return path / "locks" / node.FileStem(); }
 
+fs::path StateFolder::FirstQueries() const { return path / "needlepoint-first.npq"; }
+
 std::optional<pid_t> StateFolder::Worker(const NodeName& node) const {
   return LockHolder(node.role == kEtcdRole ? etcd::EtcdLock(EtcdFolder(path, node.index))
                                            : Lock(node));
@@ -159,6 +161,7 @@ absl::Status StateFolder::Clear() const {
     fs::remove(Log(node));
     fs::remove(Lock(node));
   }
+  fs::remove(FirstQueries());
   fs::remove(path / kClusterFileName);
   return absl::OkStatus();
 }

@@ -16,6 +16,7 @@ struct StateFolder {
 
   std::filesystem::path Log(const NodeName& node) const;
   std::filesystem::path Lock(const NodeName& node) const;
+  std::filesystem::path FirstQueries() const;  // Of a live cluster that was given none.
 
   // The process that does the node's work: for etcd, the server rather than its guard.
   std::optional<pid_t> Worker(const NodeName& node) const;

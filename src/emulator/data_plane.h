@@ -30,6 +30,8 @@ class Snapshot {
 
   // Makes every later answer kPartial.
   virtual void MarkPartial() = 0;
+  // The same, with a bound on the packets that it lacks for this reason. Call it once at most.
+  virtual void MarkDropped(uint64_t /*packets*/) { MarkPartial(); }
 
   virtual int64_t LargestTableBytes() const { return 0; }
   virtual void DropLargestTable() {}  // Asks about it then get kUnknown.

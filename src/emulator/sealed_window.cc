@@ -51,6 +51,10 @@ std::optional<program::Section> SealedWindow::Answer(const program::Ask& ask) {
   if (!table) return program::Section{.state = State::kUnknown};
   program::Section section = AnswerAsk(ask, view, *table, names_);
   if (partial_[view.table] && section.state == State::kComplete) section.state = State::kPartial;
+  if (dropped_ && section.state == State::kComplete) {
+    section.state = State::kPartial;
+    section.dropped = dropped_;
+  }
   if (section.Tuples() == 0) return std::nullopt;
   return section;
 }

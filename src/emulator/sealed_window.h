@@ -19,6 +19,7 @@ class SealedWindow final : public Snapshot {
   std::optional<program::Section> Answer(const program::Ask& ask) override;
   std::vector<RegisterRun> TotalsOf(uint64_t id) const override;
   void MarkPartial() override { partial_.assign(tables_.size(), true); }
+  void MarkDropped(uint64_t packets) override { dropped_ = packets; }
   int64_t LargestTableBytes() const override;
   void DropLargestTable() override;
   int64_t Bytes() const override;
@@ -34,6 +35,7 @@ class SealedWindow final : public Snapshot {
   Topology names_;  // Of this switch alone.
   std::vector<std::optional<SealedTable>> tables_;
   std::vector<bool> partial_;
+  std::optional<uint64_t> dropped_;
 };
 
 }  // namespace needlepoint::emulator

@@ -25,13 +25,14 @@ bool KeyedReader::IsCrowded(const CellRecord& cell) const {
 
 class KeyedReader::RowMaker {
  public:
-  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, bool blind)
+  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, uint64_t missed)
       : reader_(reader),
         ledger_(reader.ledger_),
         tally_(ledger_.tally()),
         map_(reader.map_),
         bag_(leaf.bag),
-        blind_(blind),
+        blind_(missed == program::kUnbounded),
+        missed_(tally_.AnyOf(missed)),
         keyless_(map_.table().keys.empty()) {
     if (!bag_) relation_.key = bounds::FirstColumns(map_.table().keys.size());
   }
@@ -80,12 +81,16 @@ class KeyedReader::RowMaker {
     crowd.cells.insert(cell.index);
   }
 
+  int64_t MissedElements() const { return blind_ ? 0 : static_cast<int64_t>(missed_[0]); }
+
   bounds::Cells Values(Estimate estimate, int shift) const {
-    if (blind_) estimate.unseen = tally_.unknown();
+    // A distinct count is in samples, and missed packets are not.
+    if (blind_ || (missed_[0] > 0 && !ledger_.IsDistinct())) tally_.Add(estimate.unseen, missed_);
     bounds::Cells values;
     for (size_t i = 0; i < estimate.seen.size(); ++i) values.push_back(tally_.BoundOf(estimate, i));
     if (ledger_.IsDistinct()) {
-      const int64_t most = MostElements(values[0].high(), shift) + reader_.skipper_.Uncounted();
+      const int64_t most =
+          MostElements(values[0].high(), shift) + reader_.skipper_.Uncounted() + MissedElements();
       const int64_t fewest = FewestElements(static_cast<int64_t>(estimate.seen[0]), shift);
       values[0] = bounds::Bound::Between(std::min(std::max<int64_t>(fewest, 1), most), most);
     }
@@ -162,7 +167,7 @@ class KeyedReader::RowMaker {
     }
     // It also stands for the keys that were cleared, which can have the whole of the quiet bound.
     if (!values.empty() && ledger_.IsDistinct() && reader_.allowance_ > 0)
-      values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1)));
+      values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1) + MissedElements()));
     if (values.empty() || values[0].high() == 0) return;
     AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,
             {reader_.About(Doubt::About::kRemainder).Pack()});
@@ -183,7 +188,8 @@ class KeyedReader::RowMaker {
   const Tally& tally_;
   const ViewMap& map_;
   const bool bag_;
-  const bool blind_;  // A switch is missing, so there are no upper bounds.
+  const bool blind_;     // A switch is missing, so there are no upper bounds.
+  const Counts missed_;  // The most that any key can have in packets that no switch counted.
   const bool keyless_;
   std::map<uint32_t, Crowd> crowds_;
   bounds::Relation relation_;
@@ -193,7 +199,7 @@ bounds::Relation KeyedReader::Rows(const bounds::Leaf& leaf, Assume assume) {
   Refresh();
   crowds_.clear();
   crowd_remedies_.clear();
-  return RowMaker(*this, leaf, assume == Assume::kNothing && !Missing().empty()).Run(crowds_);
+  return RowMaker(*this, leaf, MostMissed(assume)).Run(crowds_);
 }
 
 }  // namespace needlepoint::fetch

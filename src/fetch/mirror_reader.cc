@@ -65,8 +65,7 @@ bounds::Relation MirrorReader::Extrapolate() const {
 
 bounds::Relation MirrorReader::Rows(const bounds::Leaf& /*leaf*/, Assume assume) {
   bounds::Relation relation = Fetched(1);
-  uint64_t unseen =
-      assume == Assume::kNothing && !Missing().empty() ? bounds::kMaxPacketsPerWindow : 0;
+  uint64_t unseen = std::min<uint64_t>(MostMissed(assume), bounds::kMaxPacketsPerWindow);
   for (uint32_t s = 0; s < switches(); ++s) {
     if (absent_[s]) continue;
     const std::optional<Summary>& summary = summaries_[s];

@@ -13,6 +13,7 @@ Reader::Reader(const ReaderSetup& setup)
       absent_(setup.switches.size()),
       summaries_(absent_.size()),
       states_(absent_.size()),
+      dropped_(absent_.size()),
       lost_(absent_.size()) {}
 
 bool Reader::Reads(const program::Ask& ask) const {
@@ -33,6 +34,10 @@ void Reader::Absorb(uint32_t switch_index, const program::Ask& ask,
   if (answer.state == State::kUnknown || answer.state != first) {
     lost_[switch_index] = true;
     return;
+  }
+  if (answer.state == State::kPartial) {
+    uint64_t& dropped = dropped_[switch_index];
+    dropped = std::max(dropped, answer.dropped.value_or(program::kUnbounded));
   }
   if (ask.summary || answer.summary)
     summaries_[switch_index] = answer.summary.value_or(ask.usual.value_or(Summary{}));
@@ -63,6 +68,17 @@ std::vector<uint32_t> Reader::Missing() const {
       missing.push_back(switch_ids()[s]);
   }
   return missing;
+}
+
+uint64_t Reader::MostMissed(Assume assume) const {
+  uint64_t most = 0;
+  for (uint32_t s = 0; s < switches() && assume == Assume::kNothing; ++s) {
+    if (IsLeftOut(s)) continue;
+    if (absent_[s] || dropped_[s] >= bounds::kMaxPacketsPerWindow - most)
+      return program::kUnbounded;
+    most += dropped_[s];
+  }
+  return most;
 }
 
 std::vector<uint32_t> Reader::AnsweredAs(State state) const {

@@ -142,7 +142,7 @@ class Reader {
   // `silent` switches have never answered the run; `unreachable` ones are asked no more.
   void SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable);
 
-  // Switches whose packets cannot be bounded. One that counted only some of them is still read.
+  // Switches that lack packets. One that counted only some of them is still read.
   std::vector<uint32_t> Missing() const;
 
   // Switches whose first answer had this state.
@@ -175,6 +175,9 @@ class Reader {
   bool IsAskable(uint32_t s) const { return std::ranges::binary_search(askable_, s); }
   Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
 
+  // Packets of the missing switches that no counter has. It may be kUnbounded.
+  uint64_t MostMissed(Assume assume) const;
+
   using Summary = program::Summary;
 
   const ReaderSetup setup_;
@@ -189,6 +192,7 @@ class Reader {
   bool IsLeftOut(uint32_t s) const;
 
   std::vector<std::optional<program::Section::State>> states_;
+  std::vector<uint64_t> dropped_;
   std::vector<bool> lost_;  // The switch no longer has the snapshot that it first answered from.
 };
 

@@ -19,6 +19,8 @@ Tally::Tally(const std::vector<program::Measure>& measures, uint8_t cutoff_measu
       ceilings_.push_back(measure.fold == Fold::kSum ? ceilings.sum
                                                      : AnyValueOf(measure.operand).high());
     }
+    most_in_a_packet_.push_back(measure.fold == Fold::kCount ? 1
+                                                             : AnyValueOf(measure.operand).high());
     none_.push_back(measure.fold == Fold::kMin ? ceilings_.back() : 0);
     unknown_.push_back(measure.fold == Fold::kMin ? 0 : ceilings_.back());
   }
@@ -28,6 +30,16 @@ Counts Tally::Under(uint64_t cutoff, int shift) const {
   Counts bound = none_;
   for (size_t i = 0; i < bound.size(); ++i) bound[i] = Under(cutoff, shift, i);
   return bound;
+}
+
+Counts Tally::AnyOf(uint64_t packets) const {
+  if (packets == 0) return none_;
+  Counts most = unknown_;
+  for (size_t i = 0; i < most.size(); ++i) {
+    if (Adds(i) && most_in_a_packet_[i] < most[i] / packets)
+      most[i] = most_in_a_packet_[i] * packets;
+  }
+  return most;
 }
 
 Counts Tally::Read(const Counts& counts) const {

@@ -42,6 +42,9 @@ class Tally {
     return std::min(cutoff >> shift, unknown_[measure]);
   }
 
+  // What that many packets can hold, whatever they are.
+  Counts AnyOf(uint64_t packets) const;
+
   // A switch's reading, made safe to compute with.
   Counts Read(const Counts& counts) const;
 
@@ -71,6 +74,7 @@ class Tally {
   Counts none_;
   Counts unknown_;
   Counts ceilings_;
+  Counts most_in_a_packet_;
 };
 
 }  // namespace needlepoint::fetch

@@ -96,7 +96,10 @@ absl::Status LinkLosses::CheckLink(const LinkState& now, Watched& link) {
       now.carrier_changes != before.carrier_changes) {
     doubts_.push_back(now.name + " has been down, or without a carrier");
   }
-  if (before.has_xdp_program || now.has_xdp_program) {
+  const auto has_foreign_program = [&](const LinkState& state) {
+    return state.has_xdp_program && state.xdp_program_id != own_xdp_program_;
+  };
+  if (has_foreign_program(before) || has_foreign_program(now)) {
     doubts_.push_back(now.name + " has an XDP program, which can drop frames unseen");
   }
   if (now.losses != before.losses) {

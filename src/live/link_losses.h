@@ -9,12 +9,9 @@
 #include "live/delivery_check.h"
 #include "live/link_state.h"
 #include "live/protocol_claims.h"
+#include "packet/live_interface.h"
 
 namespace needlepoint {
-
-// The names of links that an interface gets its frames from, as the operator gave them. If set,
-// even to none, they stand for those that the kernel does not name.
-using LowerLinks = std::optional<std::vector<std::string>>;
 
 // The rule: an interface has had all its frames if every link on their way is known, has stayed
 // up, has no XDP program, has counted no loss, and has got what came for it on the links below. No
@@ -26,6 +23,9 @@ class LinkLosses {
   // Each reason why frames may have been lost since the last look, as a sentence for the log.
   // `interface` is its state now.
   absl::StatusOr<std::vector<std::string>> Look(const LinkState& interface);
+
+  // That program is the capture's own, and drops nothing unseen.
+  void TrustXdpProgram(uint32_t id) { own_xdp_program_ = id; }
 
  private:
   struct Watched {
@@ -45,6 +45,7 @@ class LinkLosses {
   absl::Status CheckIpStack(const std::vector<LinkState>& way);
 
   LowerLinks lower_links_;
+  std::optional<uint32_t> own_xdp_program_;
   LinkTable table_;
   ProtocolClaims claims_;
   std::map<int, Watched> links_;             // By index.

@@ -64,10 +64,10 @@ void OnAStack(const Commands& commands, LiveInterface interface,
     for (const std::string& command : commands) RunIp("link " + command);
     SetReceiveOffload(interface.name, false);
     interface.in_port = kTestPort;
-    const auto source = OpenInterface(interface);
+    const auto source = OpenInterfaces({interface});
     ASSERT_TRUE(source.ok()) << source.status();
-    ASSERT_TRUE(StopsLosing(**source));
-    test(**source);
+    ASSERT_TRUE(StopsLosing(*source->front()));
+    test(*source->front());
   });
 }
 

@@ -122,6 +122,7 @@ LinkState ParseLink(std::string_view message) {
       .carrier_changes = Take<uint32_t>(get(IFLA_CARRIER_CHANGES)),
       .has_xdp_program =
           Take<uint8_t>(Attribute(get(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
+      .xdp_program_id = Take<uint32_t>(Attribute(get(IFLA_XDP), IFLA_XDP_PROG_ID)),
       .losses = Losses(Take<rtnl_link_stats64>(get(IFLA_STATS64))),
       .master = IsBackupOfABond(get(IFLA_LINKINFO)) ? 0 : Take<int>(get(IFLA_MASTER)),
       .address = std::string(get(IFLA_ADDRESS))};
@@ -191,13 +192,26 @@ absl::StatusOr<std::vector<LinkState>> LinkTable::All() const {
   return Ask(Request(NLM_F_DUMP, 0, IFLA_EXT_MASK, uint32_t{0}));
 }
 
+bool LinkTable::AskDriver(const std::string& interface, void* message) const {
+  ifreq request = {};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = static_cast<char*>(message);
+  return ioctl(socket_.number(), SIOCETHTOOL, &request) == 0;
+}
+
+uint32_t LinkTable::ReceiveQueues(const std::string& interface) const {
+  ethtool_channels channels = {ETHTOOL_GCHANNELS};
+  return AskDriver(interface, &channels) ? std::max(1U, channels.rx_count + channels.combined_count)
+                                         : 1;
+}
+
 std::vector<std::string> LinkTable::MergingFeatures(const std::string& interface) const {
-  const auto ask = [&](void* message) {
-    ifreq request = {};
-    interface.copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = static_cast<char*>(message);
-    return ioctl(socket_.number(), SIOCETHTOOL, &request) == 0;
-  };
+  std::vector<std::string> features = Features(interface);
+  std::erase_if(features, [](const std::string& name) { return !IsAmong(name, kMergingFeatures); });
+  return features;
+}
+
+std::vector<std::string> LinkTable::Features(const std::string& interface) const {
   // Each message ends in an array, which the kernel fills.
   struct {
     uint32_t command = ETHTOOL_GFEATURES;
@@ -211,11 +225,12 @@ std::vector<std::string> LinkTable::MergingFeatures(const std::string& interface
     std::array<std::array<char, ETH_GSTRING_LEN>, kMaxFeatures> text = {};
   } names;
   std::vector<std::string> active;
-  if (!ask(&states) || states.size > states.blocks.size() || !ask(&names)) return active;
+  if (!AskDriver(interface, &states) || states.size > states.blocks.size() ||
+      !AskDriver(interface, &names))
+    return active;
   for (uint32_t i = 0; i < names.count; ++i) {
     if ((states.blocks[i / 32].active >> i % 32 & 1) == 0) continue;
-    std::string name(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
-    if (IsAmong(name, kMergingFeatures)) active.push_back(std::move(name));
+    active.emplace_back(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
   }
   return active;
 }

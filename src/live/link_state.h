@@ -32,6 +32,7 @@ struct LinkState {
   bool has_carrier = false;  // And is up.
   uint32_t carrier_changes = 0;
   bool has_xdp_program = false;
+  uint32_t xdp_program_id = 0;  // If it has just one.
   // The sum of its counters of dropped and damaged incoming frames. A frame may be in several.
   uint64_t losses = 0;
 
@@ -61,10 +62,14 @@ class LinkTable {
   absl::StatusOr<std::vector<LinkState>> PortsOf(int index) const;
   absl::StatusOr<std::vector<LinkState>> All() const;
 
-  // The kinds of receive offload that are on, as ethtool names them.
+  // Those that are on, as ethtool names them.
+  std::vector<std::string> Features(const std::string& interface) const;
+  // Of those, the kinds of receive offload.
   std::vector<std::string> MergingFeatures(const std::string& interface) const;
+  uint32_t ReceiveQueues(const std::string& interface) const;
 
  private:
+  bool AskDriver(const std::string& interface, void* message) const;
   absl::StatusOr<std::vector<LinkState>> Ask(std::string_view request) const;
   absl::StatusOr<LinkState> AskForOne(std::string_view request) const;
 

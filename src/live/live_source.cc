@@ -1,29 +1,17 @@
 #include "live/live_source.h"
 
+#include <fmt/format.h>
 #include <net/if_arp.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <chrono>
-#include <set>
 
+#include "live/live_lane.h"
 #include "live/receive_ring.h"
-#include "packet/frame_parser.h"
-#include "packet/frame_survey.h"
+#include "live/xdp_queue.h"
 
 namespace needlepoint {
 namespace {
-
-constexpr Nanos kFirstWarningsAfter = 10 * kSecond;
-constexpr Nanos kWarningPeriod = 600 * kSecond;
-
-absl::Status Failure(const std::string& interface, std::string_view reason) {
-  return absl::UnavailableError(fmt::format("cannot capture on {}: {}", interface, reason));
-}
-
-absl::Status Failure(const std::string& interface, const absl::Status& cause) {
-  return Failure(interface, std::string(cause.message()));
-}
 
 Link LinkOfHardware(uint16_t hardware_type) {
   switch (hardware_type) {
@@ -49,125 +37,56 @@ absl::Status CheckNoMerging(const std::string& interface, const LinkTable& table
   for (const std::string& feature : table.MergingFeatures(interface))
     remedy += ' ' + feature + " off";
   if (remedy.empty()) return absl::OkStatus();
-  return Failure(
-      interface,
-      fmt::format("it merges packets, which would be undercounted: run `ethtool -K {}{}`",
-                  interface, remedy));
+  return absl::UnavailableError(fmt::format(
+      "it merges packets, which would be undercounted: run `ethtool -K {}{}`", interface, remedy));
 }
 
-class LiveSource : public PacketSource {
- public:
-  LiveSource(LiveInterface interface, LinkTable table, LinkState link, LinkLosses losses,
-             std::unique_ptr<ReceiveRing> ring)
-      : interface_(std::move(interface)),
-        table_(std::move(table)),
-        link_(std::move(link)),
-        losses_(std::move(losses)),
-        ring_(std::move(ring)) {}
-
-  void SkipTo(Nanos time) override {
-    if (time < opened_) ++lost_;
-    if (time > read_until_) skip_until_ = read_until_ = time;
+absl::StatusOr<FrameQueues> OpenXdpAndARing(const LinkState& link, const LinkTable& table,
+                                            Nanos window_length, LinkLosses& losses) {
+  // A program would take the frames before they could be compared with those on the links below.
+  if (link.hardware_type != ARPHRD_ETHER || link.feed != Feed::kOutside) {
+    return absl::UnavailableError("`xdp` is only for an Ethernet card or a veth");
   }
-
-  absl::Status Read(Nanos until, PacketBatch& batch) override {
-    batch.Clear();
-    batch.switch_index = interface_.switch_index;
-    batch.site_index = interface_.site_index;
-    for (; !batch.Full() && read_until_ < until; ring_->Advance()) {
-      const ReceiveRing::Received* received = ring_->Peek();
-      if (received != nullptr && received->time >= until && IsFromTheFuture(*received)) {
-        ++lost_;
-        continue;
-      }
-      if (received == nullptr || received->time >= until) {
-        read_until_ = until;
-        LogWarnings(until);
-        return CheckLink();
-      }
-      if (received->time >= skip_until_) Add(*received, batch);
-    }
-    return absl::OkStatus();
+  if (std::ranges::count(table.Features(link.name), "rx-vlan-hw-parse") > 0) {
+    return absl::UnavailableError(
+        fmt::format("XDP would not see its VLAN tags: run `ethtool -K {} rxvlan off`", link.name));
   }
+  NP_ASSIGN_OR_RETURN(FrameQueues ring, OpenRings(link.index, Link::kEthernet, 1));
+  NP_ASSIGN_OR_RETURN(XdpCapture capture,
+                      OpenXdp(link, table.ReceiveQueues(link.name), window_length));
+  losses.TrustXdpProgram(capture.program_id);
+  capture.queues.push_back(std::move(ring[0]));
+  return std::move(capture.queues);
+}
 
-  uint64_t Lost() override { return lost_ += ring_->TakeDrops(); }
+// Cores that put frames into one ring slow each other down, even if one thread can read them all.
+size_t RingCount(size_t threads, size_t receive_queues) {
+  constexpr size_t kMostRingsForQueues = 8;
+  return (std::min(receive_queues, kMostRingsForQueues) + threads - 1) / threads * threads;
+}
 
- private:
-  // The clock was set back since. To wait for that time would keep all later frames in the ring.
-  bool IsFromTheFuture(const ReceiveRing::Received& received) const {
-    constexpr Nanos kToleratedClockError = kSecond / 4;
-    return received.time > interface_.clock() + kToleratedClockError;
+// Deals the interface's queues out to the lanes.
+absl::StatusOr<InterfaceWatch> OpenInterface(const LiveInterface& interface, Nanos window_length,
+                                             std::vector<std::vector<LiveLane::Input>>& by_lane) {
+  const LinkTable table;
+  NP_ASSIGN_OR_RETURN(const LinkState state, table.Named(interface.name));
+  const Link link = LinkOfHardware(state.hardware_type);
+  if (link == Link::kUnknown) return absl::UnavailableError("its link type is not supported");
+  // The loopback interface always claims receive offload, and never uses it.
+  const bool is_loopback = state.hardware_type == ARPHRD_LOOPBACK;
+  if (!is_loopback) NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, table));
+  const size_t rings = RingCount(by_lane.size(), table.ReceiveQueues(interface.name));
+  NP_ASSIGN_OR_RETURN(LinkLosses losses, LinkLosses::Open(state, interface.lower_links));
+  NP_ASSIGN_OR_RETURN(FrameQueues queues, interface.xdp
+                                              ? OpenXdpAndARing(state, table, window_length, losses)
+                                              : OpenRings(state.index, link, rings));
+  for (auto& queue : queues) {
+    std::ranges::min_element(by_lane, {}, std::ranges::size)
+        ->push_back({interface.name, static_cast<uint32_t>(interface.in_port), is_loopback,
+                     std::move(queue)});
   }
-
-  // A merged frame is left out, as its lengths and flags are those of no real packet. The loopback
-  // interface never splits its frames.
-  void Add(const ReceiveRing::Received& received, PacketBatch& batch) {
-    if (received.merged && link_.hardware_type != ARPHRD_LOOPBACK) {
-      ++lost_;
-      ++merged_;
-      return;
-    }
-    Frame frame = received.frame;
-    frame.in_port = interface_.in_port;
-    survey_.Add(frame);
-    AddFrame(std::max(received.time, read_until_), frame, batch);
-  }
-
-  absl::Status CheckLink() {
-    const absl::StatusOr<LinkState> now = table_.Named(interface_.name);
-    if (!now.ok()) return Failure(interface_.name, now.status());
-    if (now->index != link_.index || !ring_->IsBound())
-      return Failure(interface_.name, "it was replaced");
-    const absl::StatusOr<std::vector<std::string>> doubts = losses_.Look(*now);
-    if (!doubts.ok()) return Failure(interface_.name, doubts.status());
-    if (!doubts->empty()) ++lost_;
-    LogDoubts(*doubts);
-    return absl::OkStatus();
-  }
-
-  void LogDoubts(const std::vector<std::string>& doubts) {
-    if (read_until_ >= forget_doubts_at_) {
-      logged_doubts_.clear();
-      forget_doubts_at_ = read_until_ + kWarningPeriod;
-    }
-    for (const std::string& doubt : doubts) {
-      if (!logged_doubts_.insert(doubt).second) continue;
-      spdlog::warn("{}: results are degraded: {}", interface_.name, doubt);
-    }
-  }
-
-  void LogWarnings(Nanos now) {
-    if (warn_at_ == kNever) warn_at_ = now + kFirstWarningsAfter;
-    if (now < warn_at_) return;
-    std::vector<std::string> warnings = std::exchange(survey_, {}).Warnings();
-    if (merged_ > 0) {
-      warnings.push_back(fmt::format(
-          "{} frames were each merged from several packets, so results are degraded; turn off gro "
-          "and lro here, and on a virtual link tso, gso and tx-udp-segmentation at the sender",
-          std::exchange(merged_, 0)));
-    }
-    for (const std::string& warning : warnings) spdlog::warn("{}: {}", interface_.name, warning);
-    warn_at_ = now + (warnings.empty() ? kFirstWarningsAfter : kWarningPeriod);
-  }
-
-  const LiveInterface interface_;
-  const LinkTable table_;
-  const LinkState link_;  // When it was opened.
-  LinkLosses losses_;
-  const std::unique_ptr<ReceiveRing> ring_;
-  const Nanos opened_ = interface_.clock();
-  Nanos skip_until_ = 0;
-  Nanos read_until_ = 0;
-  uint64_t lost_ = 0;
-
-  // Since the last look for warnings.
-  FrameSurvey survey_;
-  uint64_t merged_ = 0;
-  Nanos warn_at_ = kNever;
-
-  std::set<std::string> logged_doubts_;
-  Nanos forget_doubts_at_ = 0;
-};
+  return InterfaceWatch(interface.name, state.index, std::move(losses));
+}
 
 }  // namespace
 
@@ -175,25 +94,24 @@ Nanos SystemNow() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-absl::StatusOr<std::unique_ptr<PacketSource>> OpenInterface(const LiveInterface& interface) {
-  if (interface.name == "any") {
-    return Failure(interface.name, "it is never promiscuous, so it would miss packets: name one");
+absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
+                                     Nanos window_length, const std::function<Nanos()>& clock) {
+  std::vector<std::vector<LiveLane::Input>> by_lane(threads);
+  std::vector<InterfaceWatch> watches;
+  for (const LiveInterface& interface : interfaces) {
+    if (interface.name == "any") {
+      return CannotCapture("any", "it is never promiscuous, so it would miss packets: name one");
+    }
+    absl::StatusOr<InterfaceWatch> watch = OpenInterface(interface, window_length, by_lane);
+    if (!watch.ok()) return CannotCapture(interface.name, watch.status());
+    watches.push_back(*std::move(watch));
   }
-  LinkTable table;
-  const absl::StatusOr<LinkState> state = table.Named(interface.name);
-  if (!state.ok()) return Failure(interface.name, state.status());
-  const Link link = LinkOfHardware(state->hardware_type);
-  if (link == Link::kUnknown) return Failure(interface.name, "its link type is not supported");
-  // The loopback interface always claims receive offload, and never uses it.
-  if (state->hardware_type != ARPHRD_LOOPBACK) {
-    NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, table));
+  Lanes lanes;
+  for (auto& inputs : by_lane) {
+    lanes.push_back(
+        std::make_unique<LiveLane>(std::move(inputs), std::exchange(watches, {}), clock));
   }
-  absl::StatusOr<LinkLosses> losses = LinkLosses::Open(*state, interface.lower_links);
-  if (!losses.ok()) return Failure(interface.name, losses.status());
-  absl::StatusOr<std::unique_ptr<ReceiveRing>> ring = ReceiveRing::Open(state->index, link);
-  if (!ring.ok()) return Failure(interface.name, ring.status());
-  return std::make_unique<LiveSource>(interface, std::move(table), *state, *std::move(losses),
-                                      *std::move(ring));
+  return lanes;
 }
 
 }  // namespace needlepoint

@@ -2,8 +2,6 @@
 
 #include <netinet/udp.h>
 
-#include <span>
-
 #include "live/test_links.h"
 
 namespace needlepoint {
@@ -33,21 +31,25 @@ TEST(LiveSource, YieldsIncomingPacketsOnEachSideOfABoundary) {
 TEST(LiveSource, AFrameFromBeforeTheClockWasSetBackHoldsUpNoOther) {
   OnAPairOfItsOwn([](PacketSource&) {
     const Nanos before = absl::GetCurrentTimeNanos();
-    const auto source = OpenInterface({.name = "near", .clock = [=] { return before - kSecond; }});
+    const auto source =
+        std::move(OpenInterfaces({{"near"}}, 1, kNever, [=] { return before - kSecond; })->front());
     Send("far", "from the future");
-    const auto batch = std::make_unique<PacketBatch>();
-    ASSERT_TRUE((*source)->Read(before - kSecond, *batch).ok());
-    EXPECT_GT((*source)->Lost(), 0);
-    EXPECT_THAT(UdpPayloads(**source, absl::GetCurrentTimeNanos()), ElementsAre());
+    // The kernel hands the frame over within some milliseconds.
+    for (Nanos until = 1; until < 10'000 && source->Lost() == 0; ++until) {
+      ASSERT_TRUE(ReadUntil(*source, until).status.ok());
+      absl::SleepFor(absl::Milliseconds(1));
+    }
+    EXPECT_GT(source->Lost(), 0);
+    EXPECT_THAT(UdpPayloads(*source, absl::GetCurrentTimeNanos()), ElementsAre());
   });
 }
 
 TEST(LiveSource, RefusesWhatItWouldMiscount) {
   OnAPairOfItsOwn([](PacketSource&) {
-    EXPECT_THAT(OpenInterface({"absent"}).status().ToString(), testing::HasSubstr("on absent"));
+    EXPECT_THAT(OpenInterfaces({{"absent"}}).status().ToString(), testing::HasSubstr("on absent"));
     SetReceiveOffload("near", true);
-    EXPECT_THAT(OpenInterface({"near"}).status().ToString(), testing::HasSubstr("gro off"));
-    EXPECT_THAT(OpenInterface({"any"}).status().ToString(), testing::HasSubstr("romiscuous"));
+    EXPECT_THAT(OpenInterfaces({{"near"}}).status().ToString(), testing::HasSubstr("gro off"));
+    EXPECT_THAT(OpenInterfaces({{"any"}}).status().ToString(), testing::HasSubstr("romiscuous"));
   });
 }
 
@@ -59,9 +61,7 @@ TEST(LiveSource, KeepsTheVlanTagThatTheKernelTakesOff) {
     sent.SetBits(Field::kFrameLen, sent.Bits(Field::kFrameLen) + 4);
     sent.SetBits(Field::kInPort, kTestPort);
     Inject("far", WriteFrame(sent, "tagged"));
-    const auto batch = std::make_unique<PacketBatch>();
-    ASSERT_TRUE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
-    EXPECT_THAT(std::span(batch->packets).first(batch->size), testing::Contains(sent));
+    EXPECT_THAT(ReadUntil(source, SystemNow()).packets, testing::Contains(sent));
   });
 }
 
@@ -80,8 +80,7 @@ TEST(LiveSource, LosesPacketsWhileTheLinkIsDownHoweverBriefly) {
       EXPECT_FALSE(LosesPackets(source));
     }
     RunIp("link delete near");
-    const auto batch = std::make_unique<PacketBatch>();
-    EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+    EXPECT_FALSE(ReadUntil(source, SystemNow()).status.ok());
   });
 }
 
@@ -90,8 +89,7 @@ TEST(LiveSource, FailsOnceItsInterfaceHasLeftEvenIfThatIsBack) {
     const pid_t home = gettid();
     MoveAway("near", [&] { RunIp(fmt::format("link set near netns {}", home)); });
     RunIp("link set near up");
-    const auto batch = std::make_unique<PacketBatch>();
-    EXPECT_FALSE(source.Read(absl::GetCurrentTimeNanos(), *batch).ok());
+    EXPECT_FALSE(ReadUntil(source, SystemNow()).status.ok());
   });
 }
 

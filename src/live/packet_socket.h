@@ -13,6 +13,8 @@
 
 namespace needlepoint {
 
+inline constexpr sock_filter kTakeNothing = {BPF_RET | BPF_K, 0, 0, 0};
+
 // It gets no frame until it is bound.
 inline absl::StatusOr<Descriptor> OpenPacketSocket(int type = SOCK_RAW) {
   Descriptor opened(socket(AF_PACKET, type | SOCK_CLOEXEC, 0));
@@ -42,6 +44,19 @@ inline std::optional<tpacket_stats> TakeCounts(const Descriptor& socket) {
 inline bool Bind(const Descriptor& socket, uint16_t ether_type, int link_index) {
   const sockaddr_ll address = {AF_PACKET, htons(ether_type), link_index};
   return bind(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+// False for good once the link has left the network namespace, even if it is back.
+inline bool IsBoundToALink(const Descriptor& socket) {
+  sockaddr_ll address = {};
+  socklen_t size = sizeof(address);
+  return getsockname(socket.number(), reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+         address.sll_ifindex > 0;
+}
+
+// For as long as the socket is open.
+inline bool MakePromiscuous(const Descriptor& socket, int link_index) {
+  return SetOption(socket, PACKET_ADD_MEMBERSHIP, packet_mreq{link_index, PACKET_MR_PROMISC});
 }
 
 }  // namespace needlepoint

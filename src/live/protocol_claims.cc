@@ -21,7 +21,6 @@ constexpr std::array<uint16_t, 8> kCommonProtocols = {ETH_P_MPLS_UC, ETH_P_PPP_S
 constexpr int kListenerBufferBytes = 16 << 10;
 constexpr int kMaxFramesHeardAtOnce = 64;
 
-constexpr sock_filter kTakeNothing = {BPF_RET | BPF_K, 0, 0, 0};
 constexpr sock_filter kTakeOneByte = {BPF_RET | BPF_K, 0, 0, 1};
 
 }  // namespace

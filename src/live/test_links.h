@@ -50,24 +50,42 @@ inline void RunIp(const std::string& arguments) {
   ASSERT_TRUE(Succeeds("ip " + arguments)) << arguments;
 }
 
-inline void SetReceiveOffload(std::string_view interface, bool on) {
-  ethtool_value value = {ETHTOOL_SGRO, on};
+inline void TellDriver(std::string_view interface, ethtool_value value) {
   ifreq request = {};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
   request.ifr_data = reinterpret_cast<char*>(&value);
   ASSERT_EQ(ioctl(Descriptor(socket(AF_INET, SOCK_DGRAM, 0)).number(), SIOCETHTOOL, &request), 0);
 }
 
-inline std::vector<std::string> UdpPayloads(PacketSource& source, Nanos until) {
+inline void SetReceiveOffload(std::string_view interface, bool on) {
+  TellDriver(interface, {ETHTOOL_SGRO, on});
+}
+
+struct ReadPackets {
+  std::vector<Packet> packets;
+  std::vector<std::string> udp_payloads;
+  absl::Status status;
+};
+
+inline ReadPackets ReadUntil(PacketSource& source, Nanos until) {
   const auto batch = std::make_unique<PacketBatch>();
-  EXPECT_TRUE(source.Read(until, *batch).ok());
-  std::vector<std::string> payloads;
-  for (uint32_t i = 0; i < batch->size; ++i) {
-    EXPECT_LT(batch->times[i], until);
-    EXPECT_EQ(batch->packets[i].Bits(Field::kInPort), kTestPort);
-    if (batch->packets[i].Has(Field::kUdpLength)) payloads.emplace_back(batch->Payload(i));
+  ReadPackets read;
+  while ((read.status = source.Read(until, *batch)).ok() && batch->size > 0) {
+    for (uint32_t i = 0; i < batch->size; ++i) {
+      EXPECT_LT(batch->times[i], until);
+      read.packets.push_back(batch->packets[i]);
+      if (batch->packets[i].Has(Field::kUdpLength))
+        read.udp_payloads.emplace_back(batch->Payload(i));
+    }
   }
-  return payloads;
+  return read;
+}
+
+inline std::vector<std::string> UdpPayloads(PacketSource& source, Nanos until) {
+  const ReadPackets read = ReadUntil(source, until);
+  EXPECT_TRUE(read.status.ok());
+  for (const Packet& packet : read.packets) EXPECT_EQ(packet.Bits(Field::kInPort), kTestPort);
+  return read.udp_payloads;
 }
 
 // Reads up to now.
@@ -90,9 +108,9 @@ inline void WithAPair(const std::function<void()>& test) {
 // Gives `test` a source on "near".
 inline void OnAPairOfItsOwn(const std::function<void(PacketSource&)>& test) {
   WithAPair([&] {
-    const auto source = OpenInterface({.name = "near", .in_port = kTestPort});
+    const auto source = OpenInterfaces({{.name = "near", .in_port = kTestPort}});
     ASSERT_TRUE(source.ok()) << source.status();
-    test(**source);
+    test(*source->front());
   });
 }
 

@@ -53,11 +53,9 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadOutages(
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
   if (!node.capture.empty()) return OpenCapture(node.capture, file.config, node.name, known);
-  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name));
-  if (!node.interface.empty()) {
-    Lanes lanes(1);
-    NP_ASSIGN_OR_RETURN(lanes[0], OpenInterface({node.interface, node.lower_links}));
-    return lanes;
+  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.interfaces));
+  if (!node.interfaces.empty()) {
+    return OpenInterfaces(node.interfaces, node.threads, file.config.window_length);
   }
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));
   const Traffic traffic = scenario->traffic();
@@ -156,7 +154,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans);
-  if (entry.capture.empty() && entry.interface.empty()) {
+  if (!entry.HasSource()) {
     NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, timeline));
     if (outages) {
       if (plane) return BadInput("a scenario's outages need switches that count their own packets");
@@ -167,7 +165,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   }
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), open, std::move(plane));
-  if (!entry.interface.empty()) node.WatchClock(switches::RawNow);
+  if (!entry.interfaces.empty()) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {
     self->loop().Every(kHealthPeriod, [&] {

@@ -24,8 +24,14 @@ class PacketSource {
   // some may be held for a later call. Sets the batch's switch and site.
   virtual absl::Status Read(Nanos until, PacketBatch& batch) = 0;
 
-  // Rises whenever packets may have gone that can never be read, as when an interface drops them.
+  // Rises whenever an unknown number of packets may have gone, as when a link was down.
   virtual uint64_t Lost() { return 0; }
+
+  // The packets that have gone and were counted, as of the last Read that gave none.
+  virtual uint64_t Dropped() const { return 0; }
+
+  // Whether Read may be given a time that is a little ahead, and then yields packets as they come.
+  virtual bool AwaitsPackets() const { return false; }
 
   // Whether it is known to lack some of a window's packets, as a capture that recorded drops does.
   virtual bool Lacks(Window /*window*/) const { return false; }

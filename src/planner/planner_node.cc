@@ -58,6 +58,8 @@ void PlannerNode::Beat() {
 void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size_t /*bytes*/) {
   if (const auto* report = std::get_if<protocol::UsageReport>(&message)) {
     OnUsage(from.index, *report);
+  } else if (const auto* watch = std::get_if<protocol::WatchPlans>(&message)) {
+    if (from.role == protocol::Role::kSwitch) dropped_by_switch_[from.index] = watch->dropped;
   } else if (const auto* enroll = std::get_if<protocol::Enroll>(&message)) {
     enrollment_.Receive(*enroll);
   } else if (const auto* sighting = std::get_if<protocol::Sighting>(&message)) {

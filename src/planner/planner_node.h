@@ -40,6 +40,8 @@ class PlannerNode : public runtime::Node {
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
   std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
+  // Frames, of the switches that get their plans from this planner.
+  const std::map<uint32_t, uint64_t>& dropped_by_switch() const { return dropped_by_switch_; }
   int64_t replans() const { return replan_trigger_.published(); }
   control::LatestPlan& latest() { return latest_; }
   delivery::Feed& results() { return results_; }
@@ -75,6 +77,7 @@ class PlannerNode : public runtime::Node {
   int64_t beats_ = 0;
   Window reported_ = -1;  // The latest window that usage came for.
   bool proceeding_ = false;
+  std::map<uint32_t, uint64_t> dropped_by_switch_;
 };
 
 }  // namespace needlepoint::planner

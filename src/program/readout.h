@@ -213,6 +213,7 @@ struct Section {
 
   // The header.
   State state = State::kComplete;
+  std::optional<uint64_t> dropped;  // kPartial: the most packets that it missed, if that is known.
   std::optional<Withheld> withheld;
   std::optional<Summary> summary;
   std::optional<Skipped> skipped;  // Unless the list was empty or known. It comes with a summary.

@@ -197,6 +197,7 @@ struct Done {
 inline constexpr Nanos kWatchPeriod = kSecond;
 struct WatchPlans {
   int64_t revision = 0;  // Of the list that the switch has.
+  uint64_t dropped = 0;  // The frames that it had no room for since it started, for a metric.
 };
 struct Origin {
   Window first_window = 0;

@@ -47,6 +47,9 @@ class PlanSubscriber {
 
   const std::optional<protocol::Origin>& origin() const { return origin_; }
 
+  // Planners hear the total whenever they are asked for plans.
+  void AddDropped(uint64_t frames) { dropped_ += frames; }
+
  private:
   struct Source {
     protocol::Role role = protocol::Role::kStream;
@@ -88,6 +91,7 @@ class PlanSubscriber {
   std::string fetching_;
   uint64_t fetches_ = 0;
   bool unpacking_ = false;
+  uint64_t dropped_ = 0;
 };
 
 }  // namespace needlepoint::switches

@@ -20,7 +20,7 @@ struct Pump::Shared {
     absl::StatusOr<Lanes> opened = reopen();
     status = opened.status();
     if (opened.ok()) lanes = *std::move(opened);
-    lost = 0;
+    lost = dropped = 0;
   }
 
   void Work(int worker) {
@@ -45,10 +45,18 @@ struct Pump::Shared {
   Slice EndSlice() {
     if (sharer) status = sharer->status();
     sharer.reset();
-    uint64_t total = 0;
-    for (const auto& lane : lanes) total += lane->Lost();
-    return {status, std::exchange(lost, total) != total,
-            std::ranges::all_of(lanes, &PacketSource::CanWait)};
+    const uint64_t lost_before = std::exchange(lost, 0);
+    const uint64_t dropped_before = std::exchange(dropped, 0);
+    for (const auto& lane : lanes) {
+      lost += lane->Lost();
+      dropped += lane->Dropped();
+    }
+    return {
+        .status = status,
+        .lost_packets = lost != lost_before,
+        .dropped = dropped - dropped_before,
+        .can_wait = std::ranges::all_of(lanes, &PacketSource::CanWait),
+        .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets)};
   }
 
   std::unique_ptr<emulator::Snapshot> Seal() {
@@ -65,6 +73,7 @@ struct Pump::Shared {
   std::unique_ptr<emulator::DataPlane> plane;
   Window window = 0;  // The open one.
   uint64_t lost = 0;
+  uint64_t dropped = 0;
   size_t working = 0;
   std::optional<LaneSharer> sharer;  // During a slice, unless the lanes have failed.
   std::atomic<int64_t> packets = 0;

@@ -27,9 +27,11 @@ class Pump {
     bool reopen = false;
   };
   struct Slice {
-    absl::Status status;  // After an error, each slice has it until the lanes are reopened.
-    bool lost_packets = false;
-    bool can_wait = false;  // All the lanes can.
+    absl::Status status;        // After an error, each slice has it until the lanes are reopened.
+    bool lost_packets = false;  // An unknown number.
+    uint64_t dropped = 0;
+    bool can_wait = false;        // All the lanes can.
+    bool awaits_packets = false;  // The next slice may be run before its time.
   };
 
   // Without a `plane`, it makes an emulator.

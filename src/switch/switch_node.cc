@@ -93,6 +93,20 @@ void SwitchNode::MarkGap(Window through) {
   counting_since_ = cluster_.unpaced ? StartOf(through + 1) : environment_.Now();
 }
 
+// They may be of any window from the one that is being read up to now.
+void SwitchNode::NoteDrops(uint64_t packets) {
+  if (packets == 0) return;
+  plans_.AddDropped(packets);
+  dropped_through_[WindowAt(clock_)] += packets;
+}
+
+uint64_t SwitchNode::MostDropped() {
+  dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(window_));
+  uint64_t most = 0;
+  for (const auto& [last_window, packets] : dropped_through_) most += packets;
+  return most;
+}
+
 void SwitchNode::Step() { cluster_.unpaced ? StepUnderConductor() : StepOnClock(); }
 
 void SwitchNode::StepAfter(Nanos delay) {
@@ -133,6 +147,7 @@ void SwitchNode::StepOnClock() {
     archive_.DropFrom(WindowAt(now));
     gap_through_ = WindowAt(now);
     spoiled_through_ = std::min(spoiled_through_, gap_through_);
+    dropped_through_.clear();
     must_reopen_ = true;
     skip_to_ = now;
     MoveTo(WindowAt(now));
@@ -161,6 +176,7 @@ void SwitchNode::StepOnClock() {
     const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
     const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
     const Nanos due = std::min(next_packet + stride, stop);
+    if (now < due && now >= next_packet && awaits_packets_) return Run(due);
     if (now < due) return StepAfter(std::min(due - now, stride));
     return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
   }
@@ -183,6 +199,7 @@ void SwitchNode::StepOnClock() {
 void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
   pump_.Discard(now, [this, slice](const Pump::Slice& discarded) {
     NoteClock(environment_.Now());
+    NoteDrops(discarded.dropped);
     if (discarded.lost_packets && WindowAt(clock_) >= window_) MarkGap(WindowAt(clock_));
     StepAfter(std::clamp<Nanos>(std::max(skip_to_, StartOf(window_)) - clock_, 0, slice));
   });
@@ -249,6 +266,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
 void SwitchNode::Run(Nanos until) {
   pump_.Run(until, [this, until, before = packets()](const Pump::Slice& slice) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
+    NoteDrops(slice.dropped);
     // What was lost may be of any time up to now.
     if (slice.lost_packets || !slice.status.ok()) {
       MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
@@ -261,6 +279,7 @@ void SwitchNode::Run(Nanos until) {
     }
     const Nanos span = until - std::exchange(open_->read_until, until);
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
+    awaits_packets_ = slice.awaits_packets;
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });
 }
@@ -282,6 +301,7 @@ void SwitchNode::Seal(Window next) {
       [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
         const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
         if (!whole) sealed->MarkPartial();
+        if (const uint64_t dropped = MostDropped()) sealed->MarkDropped(dropped);
         const Nanos now = environment_.Now();
         if (!cluster_.unpaced) {
           spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,

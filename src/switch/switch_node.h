@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -71,6 +72,8 @@ class SwitchNode : public runtime::Node {
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);
   void MarkGap(Window through);
+  void NoteDrops(uint64_t packets);
+  uint64_t MostDropped();  // In the open window.
   std::vector<program::Focus> TakeFocus(Window window);
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
@@ -87,10 +90,12 @@ class SwitchNode : public runtime::Node {
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
   Window gap_through_ = kBeforeAll;                    // Windows up to this one lack packets.
-  Window spoiled_through_ = kBeforeAll;  // And up to this one they may hold others' packets.
+  Window spoiled_through_ = kBeforeAll;         // And up to this one they may hold others' packets.
+  std::map<Window, uint64_t> dropped_through_;  // Packets, by the last window that they may be of.
   std::optional<ClockWatch> clock_watch_;
   Nanos counting_since_ = 0;
   Nanos clock_ = 0;  // As last seen.
+  bool awaits_packets_ = false;
   bool must_reopen_ = false;
   bool idle_ = false;  // No call of Step is due.
   absl::Status status_;

@@ -24,6 +24,7 @@ constexpr uint32_t kHost = 7;
 
 struct Faults {
   uint64_t lost = 0;
+  uint64_t dropped = 0;
   absl::Status error;
   bool can_wait = false;
   int reads = 0;
@@ -39,6 +40,7 @@ class FaultySource : public PacketSource {
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
   uint64_t Lost() override { return faults_.lost; }
+  uint64_t Dropped() const override { return faults_.dropped; }
   bool CanWait() const override { return faults_.can_wait; }
 
  private:
@@ -310,6 +312,21 @@ TEST_F(RunningSwitchTest, ALossSeenAtTheBoundaryMayBeOfEitherWindow) {
   faults_.lost = 1;
   RunTo(4.1);
   EXPECT_EQ(States(0, 3), "CPPC");
+}
+
+TEST_F(RunningSwitchTest, CountedDropsBoundEachWindowThatTheyMayBeOf) {
+  RunTo(0.5);
+  faults_.dropped = 5;
+  RunTo(0.9999);
+  faults_.dropped += 7;
+  RunTo(3.5);
+  faults_.dropped += 1;
+  faults_.lost = 1;
+  RunTo(4.1);
+  EXPECT_EQ(States(0, 3), "PPCP");
+  EXPECT_EQ(Read(0).dropped, 12);
+  EXPECT_EQ(Read(1).dropped, 7);
+  EXPECT_EQ(Read(3).dropped, std::nullopt);
 }
 
 TEST_F(RunningSwitchTest, RecoversFromAReadError) {

@@ -200,15 +200,22 @@ class Runner {
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic.open(index));
     plane.Begin(window);
     const auto batch = std::make_unique<PacketBatch>();
+    uint64_t dropped = 0;
     for (const std::unique_ptr<PacketSource>& lane : lanes) {
-      lane->SkipTo(window * length + (failed ? length / 2 : 0));
+      lane->SkipTo(window * length);
+      do {
+        NP_RETURN_IF_ERROR(lane->Read(window * length + (failed ? length / 2 : 0), *batch));
+        dropped += batch->size;
+      } while (batch->size > 0);
       do {
         NP_RETURN_IF_ERROR(lane->Read((window + 1) * length, *batch));
         plane.Process(*batch);
       } while (batch->size > 0);
     }
     std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
-    if (failed) snapshot->MarkPartial();
+    if (failed)
+      trial_.seed % 2 == 0 ? snapshot->MarkPartial()
+                           : snapshot->MarkDropped(std::max<uint64_t>(dropped, 1));
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     if (failed && outage->second == Outage::kForgotten)
       snapshot = std::make_unique<ForgottenSnapshot>();

@@ -1,0 +1,65 @@
+// One thread's share of the frames of a switch's interfaces.
+#pragma once
+
+#include <poll.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "live/frame_queue.h"
+#include "live/interface_watch.h"
+#include "packet/frame_survey.h"
+#include "packet/source.h"
+
+namespace needlepoint {
+
+class LiveLane : public PacketSource {
+ public:
+  struct Input {
+    std::string interface;
+    uint32_t in_port = 0;
+    bool is_loopback = false;  // It never splits its frames, so each is one packet.
+    std::unique_ptr<FrameQueue> queue;
+
+    // Since they were last logged.
+    FrameSurvey survey;
+    uint64_t merged = 0;
+    uint64_t dropped = 0;
+  };
+
+  // The queues must be taking frames already. One lane of a switch gets all the watches.
+  LiveLane(std::vector<Input> inputs, std::vector<InterfaceWatch> watches,
+           std::function<Nanos()> clock);
+
+  void SkipTo(Nanos time) override;
+  absl::Status Read(Nanos until, PacketBatch& batch) override;
+  uint64_t Lost() override { return lost_; }
+  uint64_t Dropped() const override { return dropped_; }
+  // To wake for each block costs up to as much as the counting, so it is done only to avoid drops.
+  bool AwaitsPackets() const override { return read_until_ < busy_until_; }
+
+ private:
+  bool Take(Input& input, Nanos until, PacketBatch& batch);
+  void Await(Nanos longest);
+  absl::Status EndSlice();
+  void LogDrops();
+  void LogWarnings();
+
+  std::vector<Input> inputs_;
+  std::vector<InterfaceWatch> watches_;
+  const std::function<Nanos()> clock_;
+  const Nanos opened_;
+  std::vector<pollfd> awaited_;
+  size_t first_input_ = 0;  // They take turns, so that a busy one does not starve the others.
+  Nanos skip_until_ = 0;
+  Nanos read_until_ = 0;
+  Nanos busy_until_ = 0;
+  uint64_t lost_ = 0;
+  uint64_t dropped_ = 0;
+  bool has_seen_merging_ = false;
+  Nanos log_drops_at_ = 0;
+  Nanos warn_at_ = kNever;
+};
+
+}  // namespace needlepoint

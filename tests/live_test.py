@@ -1,0 +1,94 @@
+"""Runs `up --interface` on virtual links, in a network namespace of its own."""
+
+import ctypes
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+import unittest
+from pathlib import Path
+
+from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
+
+CLONE_NEWNET = 0x40000000
+WINDOW_SECONDS = 3
+HEADERS = "020000000001 020000000002 0800 4500 {:04x} 00000000 40fd 0000 c0000201 c0000202"
+
+
+def send(link, count, length):
+    frame = bytes.fromhex(HEADERS.format(length - 14)).ljust(length, b"\0")
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+        sender.bind((link, 0))
+        for _ in range(count):
+            sender.send(frame)
+
+
+def sleep_into_next_window():
+    window = int(time.time() // WINDOW_SECONDS) + 1
+    time.sleep(window * WINDOW_SECONDS + 0.1 - time.time())
+    return window
+
+
+class LiveTest(ClusterTestCase):
+    def setUp(self):
+        if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+            self.skipTest("needs a network namespace")
+        super().setUp()
+        if (ipv6 := Path("/proc/sys/net/ipv6/conf/default/disable_ipv6")).exists():
+            ipv6.write_text("1")
+        commands = [f"link add near{i} type veth peer name far{i}" for i in (0, 1)]
+        commands += [f"link set {end}{i} mtu 9000 up" for end in ("near", "far") for i in (0, 1)]
+        batch = "\n".join([*commands, "link set lo up"])
+        subprocess.run(["ip", "-batch", "-"], input=batch, text=True, check=True)
+
+    def results_since(self, first):
+        count = int(time.time() // WINDOW_SECONDS) - first + 1
+        lines = self.succeed("watch", "--json", "--from", first, "--count", count)
+        return [json.loads(line) for line in lines.splitlines()]
+
+    def test_counts_two_interfaces_and_bounds_what_it_drops(self):
+        self.succeed("up", "--interface", "near0,near1:7")
+        first = sleep_into_next_window()
+        send("far0", 20_000, 60)
+        send("far1", 3, 9_014)
+        results = self.results_since(first)
+        self.assertEqual({result["status"] for result in results}, {"exact"})
+        by_port = {0: 0, 7: 0}
+        for row in (row for result in results for row in result["rows"]):
+            by_port[row["in_port"]] += row["bytes"]
+        self.assertEqual(by_port, {0: 20_000 * 60, 7: 3 * 9_014})
+
+        processes = {process["role"]: process for process in self.status()["processes"]}
+        first = sleep_into_next_window()
+        os.kill(processes["switch"]["pid"], signal.SIGSTOP)
+        send("far0", 9_000, 9_014)
+        os.kill(processes["switch"]["pid"], signal.SIGCONT)
+        result = self.results_since(first)[0]
+        counted = result["rows"][0]["frames"]
+        bounds = [a["bounds"]["frames"] for a in result["affected"] if a["keys"] == {"in_port": 0}]
+        self.assertEqual(bounds, [[counted, 9_000]])
+        dropped = 9_000 - counted
+        metric = rf'switch_dropped_frames_total{{switch="local"}} {dropped}\b'
+        eventually(lambda: re.search(metric, fetch(processes["planner"]["api"], "/metrics")))
+        log = (self.dir / "logs" / "switch-0.log").read_text()
+        self.assertIn(f"near0: {dropped} frames were dropped", log)
+
+    def test_starts_nothing_for_bad_interfaces(self):
+        config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")
+        for options, problem in (
+            (["absent"], "cannot capture on absent"),
+            (["near0:x"], "not a list of interfaces"),
+            (["near0,near0"], "would read near0 twice"),
+            (["near0,near1:7", "--config", config], "none of its interfaces has that"),
+        ):
+            done = needlepoint("up", "--dir", self.dir, "--interface", *options)
+            self.assertNotEqual(done.returncode, 0)
+            self.assertIn(problem, done.stderr)
+            self.assertFalse((self.dir / "cluster.toml").exists())
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -58,6 +58,7 @@ package: all
 
 bench: all
 	@packaging/install-packages bench
+	cmake --build $(BUILD) --target live_link
 	NEEDLEPOINT=$(abspath $(BUILD))/needlepoint /usr/bin/python3 bench/run.py $(ARGS)
 
 jobs:

@@ -6,4 +6,8 @@ add_executable(rival_bench EXCLUDE_FROM_ALL rival_bench.cc rival_input.cc)
 target_link_libraries(rival_bench np_allocate np_traffic)
 add_dependencies(benchmarks rival_bench)
 
+add_executable(live_link EXCLUDE_FROM_ALL live_link.cc)
+target_link_libraries(live_link np_live np_traffic)
+add_dependencies(benchmarks live_link)
+
 add_subdirectory(rig)

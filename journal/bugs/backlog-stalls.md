@@ -24,8 +24,7 @@ Each row is one run, on a busy machine.
 
 **Cost.** While a backlog lasts, a successor learns later that a query is stuck at an owner that still answers.
 
-**Still open.** Each held result is a key, and etcd took at most 3,000 a second here. So 2,000 queries need at least a minute for a 5-minute outage, not five windows.
-Fewer keys would need a new format. The run with 1,000 switches was not repeated.
+**What was left.** Each held result was a key, and etcd took at most 3,000 a second here. So 2,000 queries needed a minute for a 5-minute outage. [Bundles](../bundles.md) mended that.
 
 **Tests.** `PendingResultsTest.SuccessorsDoNotAllRunWhatWaitsBehindAnOwnersBacklog` (2) and `CursorsAreReadSeldomForAsLongAsABacklogMayTake` (4). 1 and 3 change only CPU time, and have none.
-`KnownBugTheBacklogOfTwoThousandQueriesIsStoredInFiveWindows` is expected to fail.
+`TheBacklogOfTwoThousandQueriesIsStoredInFiveWindows` counts the keys.

@@ -13,7 +13,6 @@ LEVERS = (
     "slots",
     "look_ahead",
     "sampled_distinct",
-    "solver",
     "replan",
 )
 

@@ -1,6 +1,7 @@
 #include "allocate/admission.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -8,7 +9,7 @@
 #include "allocate/candidates.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/for_each.h"
-#include "allocate/layout.h"
+#include "allocate/lending.h"
 #include "allocate/reservations.h"
 #include "query/compile.h"
 
@@ -49,196 +50,43 @@ Window LastOf(int64_t windows, Window first, const Timeline& timeline) {
   return first + std::min(windows - 1, kNever - first);
 }
 
-// One query on its way in. `draft.first` is the candidate to try next.
-struct Addition {
-  const Change* change = nullptr;
-  Draft draft;
-  Verdict verdict;  // Holds its version and first window from the start.
-  uint32_t owner = kNoOwner;
-  bool replaces = false;
-  std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
-  int64_t running_tuples = 0;                // The running version's reservation,
-  int64_t overpriced = 0;                    // and what training overstated that by.
-  absl::Status booked;                       // Fails if it is late.
-  int64_t reservation = 0;
+using Versions = absl::flat_hash_map<std::string_view, const AllocatedQuery*>;
 
-  bool Refused() const { return draft.first == draft.candidates->size(); }
-  const AllocatedQuery& Candidate() const { return (*draft.candidates)[draft.first]; }
-  // Each may use more of the budget than those before it.
-  int BudgetClass() const { return change->windows > 0 ? 2 : Candidate().coarse ? 1 : 0; }
-
-  // In a full cluster, a new version is priced from what the running one really takes.
-  void Book(Bookings& bookings) {
-    const AllocatedQuery& form = Candidate();
-    reservation = form.reservation;
-    booked = bookings.Book(change->name, reservation, form.coarse);
-    if (booked.ok() || form.coarse || overpriced <= 0) return;
-    const int64_t corrected = std::max(reservation - overpriced, running_tuples);
-    if (!bookings.Book(change->name, corrected, false).ok()) return;
-    reservation = corrected;
-    booked = absl::OkStatus();
+Versions LatestVersions(const std::vector<AllocatedQuery>& queries) {
+  Versions versions;
+  for (const AllocatedQuery& query : queries) {
+    const AllocatedQuery*& latest = versions[query.name];
+    if (latest == nullptr || latest->version < query.version) latest = &query;
   }
-
-  AllocatedQuery Planned() const {
-    AllocatedQuery query = Candidate();
-    query.name = change->name;
-    query.version = verdict.version;
-    query.owner = owner;
-    query.first_window = verdict.first_window;
-    query.expires = change->windows > 0;
-    query.SetLate(!booked.ok());
-    if (query.expires)
-      query.last_window = LastOf(change->windows, query.first_window, change->timeline);
-    return query;
-  }
-
-  void PassOver(const absl::Status& why) {
-    if (draft.first++ == 0) draft.why = std::string(why.message());
-    if (Refused() && draft.why != why.message())
-      draft.why += "; even at its coarsest, " + std::string(why.message());
-  }
-};
-
-// Tries many additions with one layout, and searches for the first that does not fit.
-class Fitter {
- public:
-  Fitter(const Training& training, const Network& network, Allocation& plan)
-      : training_(training),
-        network_(network),
-        plan_(plan),
-        margin_(Margin::Use::kNewcomers, plan, network) {}
-
-  void Run(std::vector<Addition*> waiting) {
-    for (bool hopeful = true;;) {
-      SkipImmodest(waiting);
-      std::erase_if(waiting, std::mem_fn(&Addition::Refused));
-      if (waiting.empty()) return;
-      std::ranges::sort(waiting, {}, [](const Addition* one) {
-        const AllocatedQuery& form = one->Candidate();
-        return std::tuple(one->BudgetClass(), one->draft.first,
-                          static_cast<double>(form.expected_tuples) / WorthOf(form), one);
-      });
-      const size_t added = AddLongestPrefix(waiting, hopeful);
-      waiting.erase(waiting.begin(), waiting.begin() + static_cast<ptrdiff_t>(added));
-      hopeful = added > 0;
-    }
-  }
-
- private:
-  // The addition after the prefix moves on to its next candidate. The search starts with all of
-  // them if `hopeful`, and else with one.
-  size_t AddLongestPrefix(std::span<Addition*> waiting, bool hopeful) {
-    size_t added = 0;
-    bool failed = false;
-    for (size_t step = hopeful ? waiting.size() : 1; added < waiting.size();) {
-      step = std::min(step, waiting.size() - added);
-      const absl::Status fits = Try(waiting.subspan(added, step));
-      if (fits.ok()) {
-        added += step;
-        step = failed ? (step + 1) / 2 : 2 * step;
-      } else if (step > 1) {
-        failed = true;
-        step = (step + 1) / 2;
-      } else {
-        waiting[added]->PassOver(fits);
-        break;
-      }
-    }
-    return added;
-  }
-
-  // Adds all of them, or none.
-  absl::Status Try(std::span<Addition*> additions) {
-    std::vector<AllocatedQuery>& queries = plan_.queries;
-    const size_t count = queries.size();
-    Ends ends;
-    Bookings bookings(queries, network_);
-    bool late = false;
-    for (Addition* one : additions) {
-      one->Book(bookings);
-      late |= !one->booked.ok();
-      if (one->replaces) ends[one->change->name] = one->verdict.first_window;
-    }
-    const uint8_t cut = late ? PresentCut() : FairCut(plan_);
-    std::vector<AllocatedQuery> before;
-    if (!ends.empty()) {
-      before = queries;
-      EndBefore(ends, plan_.from, queries);
-    }
-    absl::Status fits = AppendWithinBudget(additions);
-    if (fits.ok())
-      fits = (late ? CheckLeftoverRoom : CheckRoom)(queries, cut, training_, network_, margin_);
-    if (fits.ok()) {
-      cut_is_known_ &= late;
-      return fits;
-    }
-    if (ends.empty()) {
-      queries.resize(count);
-    } else {
-      queries = std::move(before);
-    }
-    return fits;
-  }
-
-  // The additions so far may have deepened it.
-  uint8_t PresentCut() {
-    uint8_t& cut = plan_.spare_cut;
-    if (std::exchange(cut_is_known_, true)) return cut;
-    while (cut < FairCut(plan_) &&
-           !CheckRoom(plan_.queries, cut, training_, network_, margin_).ok())
-      ++cut;
-    return cut;
-  }
-
-  absl::Status AppendWithinBudget(std::span<Addition*> additions) {
-    size_t first_new = plan_.queries.size();
-    for (size_t i = 0; i < additions.size(); ++i) {
-      plan_.queries.push_back(additions[i]->Planned());
-      plan_.queries.back().reservation = additions[i]->reservation;
-      const int budget_class = additions[i]->BudgetClass();
-      if (i + 1 < additions.size() && additions[i + 1]->BudgetClass() == budget_class) continue;
-      NP_RETURN_IF_ERROR(CheckBudget(plan_.queries, first_new, network_.config));
-      first_new = plan_.queries.size();
-    }
-    return absl::OkStatus();
-  }
-
-  // Coarse candidates share what is left of the budget. A draft's was judged when it was made.
-  void SkipImmodest(const std::vector<Addition*>& waiting) const {
-    const auto coarse = [](const Addition* one) {
-      return !one->Refused() && one->Candidate().coarse;
-    };
-    const int64_t among =
-        std::max<int64_t>(kCoarseNewcomers, std::ranges::count_if(waiting, coarse));
-    std::array<std::optional<int64_t>, 2> lefts;
-    for (Addition* one : waiting) {
-      if (!coarse(one) || (one->change->draft && one->change->draft->first == one->draft.first))
-        continue;
-      std::optional<int64_t>& left = lefts[one->change->windows > 0 ? 1 : 0];
-      if (!left) left = TuplesLeft(plan_.queries, one->Planned(), network_.config);
-      while (!one->Refused() && !IsModest(one->Candidate(), *left, among, network_.config))
-        ++one->draft.first;
-    }
-  }
-
-  const Training& training_;
-  const Network& network_;
-  Allocation& plan_;
-  const Margin margin_;
-  bool cut_is_known_ = true;
-};
+  return versions;
+}
 
 bool HasSteps(const AllocatedQuery* latest, const Change& change) {
   return latest != nullptr && latest->meaning == MeaningOf(*change.query) &&
          latest->last_window == kNever && change.windows == 0;
 }
 
-Addition Begin(const Change& change, const Allocation& plan, const Training& training,
-               const Network& network) {
+// One query on its way in.
+struct Addition {
+  const Change* change = nullptr;
+  Verdict verdict;             // Holds its version and first window from the start.
+  std::optional<Draft> draft;  // None if it needs no admission.
+  uint32_t owner = kNoOwner;
+  std::optional<int64_t> admission;          // Of the running version, if that is whole.
+  std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
+
+  bool Waits() const { return draft && !draft->form; }
+  // Whether an earlier admission of the same change chose a form, or found none.
+  bool WasTried() const {
+    return change->draft && (change->draft->form || !change->draft->why.empty());
+  }
+};
+
+Addition Begin(const Change& change, const AllocatedQuery* latest, Window from,
+               const Training& training, const Network& network) {
   const query::Query& query = *change.query;
-  const AllocatedQuery* latest = LatestVersion(change.name, plan.queries);
-  Addition addition{.change = &change, .verdict = {change.name}, .replaces = latest != nullptr};
-  const Window first_window = std::max(plan.from + query::Lookback(query), change.not_before);
+  Addition addition{.change = &change, .verdict = {change.name}};
+  const Window first_window = std::max(from + query::Lookback(query), change.not_before);
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
@@ -248,35 +96,193 @@ Addition Begin(const Change& change, const Allocation& plan, const Training& tra
   addition.verdict.version = std::max(change.last_version, latest ? latest->version : 0) + 1;
   addition.verdict.first_window = first_window;
   if (latest != nullptr) addition.owner = latest->owner;
-  if (latest != nullptr && !latest->IsCoarse()) {
-    addition.running_tuples = latest->reservation;
-    addition.overpriced = latest->trained_tuples - latest->reservation;
-    if (same_steps) {
-      addition.relabelled = *latest;
-      addition.verdict.kind = Verdict::Kind::kAdmitted;
-      return addition;
-    }
+  const bool was_whole = latest != nullptr && !latest->IsCoarse();
+  if (was_whole && same_steps) {
+    addition.relabelled = *latest;
+    return addition;
   }
-  if (change.draft) {
-    addition.draft = *change.draft;
-  } else {
-    AllocatedQuery best = BestCandidate(query, training, network);
-    best.expires = change.windows > 0;
-    addition.draft.candidates =
-        std::make_shared<const Candidates>(AllCandidates(query, best, training, network));
+  AllocatedQuery best = change.draft ? change.draft->best : BestCandidate(query, training, network);
+  best.name = change.name;
+  // A new version is priced from what the running one really takes.
+  if (was_whole) {
+    addition.admission = latest->admission;
+    const int64_t more = std::max<int64_t>(0, best.trained_tuples - latest->trained_tuples);
+    best.reservation = std::min(best.trained_tuples, latest->reservation + more);
   }
+  addition.draft = Draft{std::move(best)};
   return addition;
 }
 
-// The new version has all that the running one had, so it needs no admission.
-void Relabel(Addition& addition, Allocation& plan) {
-  AllocatedQuery& query = *addition.relabelled;
-  query.version = addition.verdict.version;
-  query.first_window = addition.verdict.first_window;
-  query.text = addition.change->query->text;
-  query.labels = addition.change->query->labels;
-  EndBefore({{query.name, query.first_window}}, plan.from, plan.queries);
-  plan.queries.push_back(std::move(query));
+// Gives the queries of one request their places in a plan.
+class Admission {
+ public:
+  Admission(std::vector<Addition>& additions, Allocation& plan, const Training& training,
+            const Network& network)
+      : additions_(additions),
+        plan_(plan),
+        training_(training),
+        network_(network),
+        cut_(OpeningCut(plan)) {
+    for (const AllocatedQuery& query : plan.queries)
+      number_ = std::max(number_, query.admission + 1);
+    for (Addition& addition : additions) by_name_[addition.change->name] = &addition;
+  }
+
+  void Run() {
+    const Config& config = network_.config;
+    const auto any = [](const Change&) { return true; };
+    if (plan_.queries.empty()) {
+      Admit(Claim::kFirstQueries, Ledger::OfDemands({}, false, config), any);
+      for (const auto& [name, why] : ReserveFirst(plan_.queries, network_)) {
+        Draft& draft = *by_name_.at(name)->draft;
+        if (!draft.form->coarse) draft.why = why;
+      }
+      return;
+    }
+    Relabel();
+    Admit(Claim::kNewcomers, Ledger::OfReservations(plan_.queries, config), any);
+    if (network_.IsBaseline()) return;
+    for (const bool expiring : {true, false}) {
+      Admit(Claim::kLateNewcomers, Ledger::OfDemands(plan_.queries, expiring, config),
+            [&](const Change& change) { return (change.windows > 0) == expiring; });
+    }
+  }
+
+  bool laid_out() const { return laid_out_; }
+
+ private:
+  // Such a version has all that the running one had, so it needs no admission.
+  void Relabel() {
+    std::vector<AllocatedQuery> versions;
+    for (const Addition& addition : additions_) {
+      if (!addition.relabelled) continue;
+      AllocatedQuery& query = versions.emplace_back(*addition.relabelled);
+      query.version = addition.verdict.version;
+      query.first_window = addition.verdict.first_window;
+      query.text = addition.change->query->text;
+      query.labels = addition.change->query->labels;
+    }
+    if (!versions.empty()) plan_.queries = RunningWith(std::move(versions));
+  }
+
+  // Adds those that fit of the additions that still wait and are `included`.
+  void Admit(Claim claim, const Ledger& tuples,
+             const std::function<bool(const Change&)>& included) {
+    const bool late = claim == Claim::kLateNewcomers;
+    std::vector<Addition*> waiting;
+    for (Addition& addition : additions_) {
+      if (addition.Waits() && included(*addition.change)) waiting.push_back(&addition);
+    }
+    if (waiting.empty()) return;
+    const Lender lender(claim, plan_, training_, network_);
+    std::vector<AllocatedQuery> chosen;
+    const RoomCheck room = [&](std::vector<AllocatedQuery> forms) {
+      forms.insert(forms.begin(), chosen.begin(), chosen.end());
+      return lender.CheckRoom(RunningWith(Planned(std::move(forms), late)));
+    };
+    Vacancy vacancy{claim, tuples, room, {}, waiting.front()->change->abandoned};
+    chosen = RepeatDrafts(vacancy, waiting);
+    for (const AllocatedQuery& query : plan_.queries) {
+      for (const Tap& tap : query.taps) vacancy.tables.insert(SharingKey(tap, network_));
+    }
+    std::vector<Applicant> applicants;
+    applicants.reserve(waiting.size());
+    for (Addition* one : waiting) applicants.push_back({&*one->change->query, &*one->draft});
+    ChooseForms(applicants, vacancy, training_, network_);
+    for (const Applicant& one : applicants) {
+      if (!one.draft->form) continue;
+      one.draft->form->SetLate(late);
+      chosen.push_back(*one.draft->form);
+    }
+    if (chosen.empty()) return;
+    if (late) ForEach(chosen.size(), [&](size_t i) { FallBack(chosen[i], network_); });
+    plan_.queries = RunningWith(Planned(std::move(chosen), late));
+    laid_out_ = lender.LayOut(plan_).ok();
+  }
+
+  // If the forms that the additions were given before all fit again, returns them, and leaves
+  // waiting only those that were never tried.
+  static std::vector<AllocatedQuery> RepeatDrafts(Vacancy& vacancy,
+                                                  std::vector<Addition*>& waiting) {
+    Ledger& tuples = vacancy.tuples;
+    const auto belongs = [&](const Draft& draft) {
+      return draft.form &&
+             (vacancy.claim != Claim::kNewcomers || !(draft.form->IsLate() || draft.form->coarse));
+    };
+    std::vector<AllocatedQuery> forms;
+    Ledger left = tuples;
+    for (const Addition* one : waiting) {
+      if (!one->WasTried() || !belongs(*one->change->draft)) continue;
+      const AllocatedQuery& form = forms.emplace_back(*one->change->draft->form);
+      if (!tuples.Check(form.name, form.reservation, form.coarse).ok()) return {};
+      left.Hold(form.name, form.reservation);
+    }
+    if (left.left() < std::min<int64_t>(0, tuples.left())) return {};
+    if (!forms.empty() && !vacancy.room(forms).ok()) return {};
+    tuples = std::move(left);
+    for (Addition* one : waiting) {
+      if (!one->WasTried()) continue;
+      one->draft->why = one->change->draft->why;
+      if (belongs(*one->change->draft)) one->draft->form = one->change->draft->form;
+    }
+    std::erase_if(waiting, std::mem_fn(&Addition::WasTried));
+    return forms;
+  }
+
+  std::vector<AllocatedQuery> Planned(std::vector<AllocatedQuery> forms, bool late) const {
+    for (AllocatedQuery& query : forms) {
+      const Addition& addition = *by_name_.at(query.name);
+      const Change& change = *addition.change;
+      query.version = addition.verdict.version;
+      query.owner = addition.owner;
+      query.admission = late ? number_ : addition.admission.value_or(number_);
+      query.first_window = addition.verdict.first_window;
+      query.expires = change.windows > 0;
+      if (query.expires)
+        query.last_window = LastOf(change.windows, query.first_window, change.timeline);
+      query.SetLate(late);
+      for (Tap& tap : query.taps) tap.cut = cut_;
+    }
+    return forms;
+  }
+
+  // The plan's queries, with these in place of their earlier versions.
+  std::vector<AllocatedQuery> RunningWith(std::vector<AllocatedQuery> versions) const {
+    Ends ends;
+    for (const AllocatedQuery& query : versions) ends[query.name] = query.first_window;
+    std::vector<AllocatedQuery> queries = plan_.queries;
+    EndBefore(ends, plan_.from, queries);
+    std::ranges::move(versions, std::back_inserter(queries));
+    return queries;
+  }
+
+  std::vector<Addition>& additions_;
+  Allocation& plan_;
+  const Training& training_;
+  const Network& network_;
+  const uint8_t cut_;
+  int64_t number_ = 0;
+  bool laid_out_ = false;
+  absl::flat_hash_map<std::string_view, Addition*> by_name_;
+};
+
+Verdict VerdictOn(const Addition& addition, const Versions& planned) {
+  Verdict verdict = addition.verdict;
+  if (!addition.draft) return verdict;
+  const std::string& why = addition.draft->why;
+  if (addition.Waits()) {
+    return {.name = verdict.name,
+            .kind = Verdict::Kind::kRefused,
+            .why = why + "; a narrower filter, a higher threshold or fewer queries may fit"};
+  }
+  const AllocatedQuery& query = *planned.at(verdict.name);
+  if (!query.IsCoarse()) return verdict;
+  verdict.kind = Verdict::Kind::kCoarse;
+  const char* whole = "it is whole in the windows that have tuples to spare, and otherwise ";
+  verdict.why = fmt::format("{}; {}{}{}", why, !query.coarse || KeepsThreshold(query) ? whole : "",
+                            WhatItCatches(query),
+                            query.IsLate() ? ", unless earlier queries need all the tuples" : "");
+  return verdict;
 }
 
 }  // namespace
@@ -287,37 +293,9 @@ bool AddsQuery(const Change& change, const Allocation& plan) {
   return !HasSteps(latest, change) || latest->labels != change.query->labels;
 }
 
-Verdict VerdictOn(const Candidates& candidates, const Choice& choice) {
-  const AllocatedQuery& best = candidates.front();
-  if (!choice.candidate) {
-    return {.name = best.name,
-            .kind = Verdict::Kind::kRefused,
-            .why = choice.why + "; a narrower filter, a higher threshold or fewer queries may fit"};
-  }
-  const AllocatedQuery& chosen = candidates[*choice.candidate];
-  Verdict verdict{best.name, Verdict::Kind::kAdmitted, chosen.version, chosen.first_window};
-  if (chosen.coarse) {
-    verdict.kind = Verdict::Kind::kCoarse;
-    verdict.why = fmt::format("{}; {}", choice.why, WhatItCatches(chosen));
-  }
-  return verdict;
-}
-
-void NoteFallback(const AllocatedQuery& query, std::string_view why, Verdict& verdict) {
-  verdict.kind = Verdict::Kind::kCoarse;
-  verdict.why = fmt::format(
-      "{}; {}{}{}", why,
-      query.coarse ? "" : "it is whole in the windows that have tuples to spare, and otherwise ",
-      WhatItCatches(query), query.IsLate() ? ", unless earlier queries need all the tuples" : "");
-}
-
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {
   Allocation& plan = decision.plan;
-  absl::flat_hash_map<std::string_view, const AllocatedQuery*> versions;
-  for (const AllocatedQuery& query : plan.queries) {
-    const AllocatedQuery*& latest = versions[query.name];
-    if (latest == nullptr || latest->version < query.version) latest = &query;
-  }
+  Versions versions = LatestVersions(plan.queries);
   Ends ends;
   for (const Change& change : changes) {
     Verdict verdict{change.name, Verdict::Kind::kNotFound};
@@ -337,36 +315,26 @@ void RemoveQueries(std::span<const Change> changes, Decision& decision) {
 void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,
                 Decision& decision) {
   std::vector<Addition> additions(changes.size());
-  ForEach(changes.size(),
-          [&](size_t i) { additions[i] = Begin(changes[i], decision.plan, training, network); });
-  std::vector<Addition*> waiting;
-  for (Addition& addition : additions) {
-    if (addition.relabelled) Relabel(addition, decision.plan);
-    if (addition.draft.candidates) waiting.push_back(&addition);
+  const Versions running = LatestVersions(decision.plan.queries);
+  ForEach(changes.size(), [&](size_t i) {
+    if (changes.front().abandoned.stop_requested()) return;
+    const auto latest = running.find(changes[i].name);
+    additions[i] = Begin(changes[i], latest == running.end() ? nullptr : latest->second,
+                         decision.plan.from, training, network);
+  });
+  if (changes.front().abandoned.stop_requested()) {
+    for (const Change& change : changes)
+      decision.verdicts.push_back({change.name, Verdict::Kind::kRefused});
+    return decision.drafts.resize(decision.verdicts.size());
   }
-  Fitter(training, network, decision.plan).Run(std::move(waiting));
-  GiveFallbacks(decision.plan.queries, network);
+  Admission admission(additions, decision.plan, training, network);
+  admission.Run();
+  if (!admission.laid_out()) LayOutAgain(decision.plan, training, network);
+  const Versions planned = LatestVersions(decision.plan.queries);
   for (Addition& addition : additions) {
-    Draft& draft = addition.draft;
-    Verdict verdict = addition.verdict;
-    if (draft.candidates) {
-      Choice choice{.why = draft.why};
-      if (!addition.Refused()) choice.candidate = draft.first;
-      verdict = VerdictOn(*draft.candidates, choice);
-      verdict.name = addition.verdict.name;
-      if (choice.candidate) {
-        verdict.version = addition.verdict.version;
-        verdict.first_window = addition.verdict.first_window;
-        if (!addition.booked.ok()) {
-          const AllocatedQuery& query = *LatestVersion(verdict.name, decision.plan.queries);
-          NoteFallback(query, query.coarse ? draft.why : std::string(addition.booked.message()),
-                       verdict);
-        }
-      }
-    }
-    decision.verdicts.push_back(std::move(verdict));
-    decision.drafts.push_back(draft.candidates ? std::make_shared<const Draft>(std::move(draft))
-                                               : nullptr);
+    decision.verdicts.push_back(VerdictOn(addition, planned));
+    decision.drafts.push_back(
+        addition.draft ? std::make_shared<const Draft>(*std::move(addition.draft)) : nullptr);
   }
 }
 

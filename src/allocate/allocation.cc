@@ -21,9 +21,15 @@ plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
                              .fallback = query.fallback,
                              .measured = query.live_tuples.has_value(),
                              .late = query.IsLate(),
-                             .worth = WorthOf(query)};
+                             .worth = WorthOf(query),
+                             .admission = query.admission};
   if (const Tap* leader = LeaderOf(query)) {
     planned.leader = {MainLeafOf(*leader, query), {leader->measure, leader->threshold}};
+  }
+  if (KeepsThreshold(query)) {
+    planned.split = WithOwnThreshold(query);
+    planned.coarse = false;
+    if (!planned.measured) planned.expected_tuples = query.trained_tuples;
   }
   return planned;
 }

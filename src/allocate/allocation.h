@@ -1,6 +1,7 @@
 // A plan as planners hold it: with the loads and the room that they decided it from.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -11,6 +12,16 @@
 namespace needlepoint::allocate {
 
 inline constexpr Window kNeverRevised = std::numeric_limits<Window>::min();
+
+// A newcomer leaves room for this many like it, or else a margin. So large ones never shut out
+// small ones.
+inline constexpr int64_t kNewcomersToCome = 16;
+template <typename Amount>
+Amount LeftByNewcomer(Amount taken, Amount margin) {
+  return std::min<Amount>(kNewcomersToCome * taken, margin);
+}
+
+using Seniority = std::pair<bool, int64_t>;  // The lower has the better right to room.
 
 // Fields without a comment are as in plan::PlannedQuery.
 struct AllocatedQuery {
@@ -27,10 +38,12 @@ struct AllocatedQuery {
   int64_t expected_tuples = 0;
   bool coarse = false;
   std::optional<plan::LeafThresholds> fallback;
+  int64_t admission = 0;
 
+  int64_t withheld = 0;        // Of its reservation, while there are too few stream nodes.
   uint64_t meaning = 0;        // A hash of its steps.
   int64_t trained_tuples = 0;  // What training said that it takes, whole.
-  bool expires = false;        // It may draw on the reserve.
+  bool expires = false;        // Standing queries do not count against it.
   uint8_t coarseness = 0;      // Above 0 if `coarse`; see coarse_forms.h.
   std::vector<Tap> taps;
   std::optional<int64_t> live_tuples;  // A window, when it was last revised.
@@ -38,13 +51,13 @@ struct AllocatedQuery {
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }
-  // It came to a full cluster, so it has tables of its own, and only the room and the tuples that
-  // the others leave. It has a fallback.
+  // It came to a full cluster, so it has no guarantee, and only the room and the tuples that the
+  // others leave. It has a fallback.
   bool IsLate() const { return !taps.empty() && taps.front().late; }
   void SetLate(bool late) {
     for (Tap& tap : taps) tap.late = late;
   }
-  bool IsFirst() const { return !taps.empty() && taps.front().first; }
+  Seniority Rank() const { return {IsLate(), admission}; }
   // What it counts for in admission.
   int64_t Demand() const { return fallback ? expected_tuples : reservation; }
 };
@@ -54,8 +67,6 @@ struct Allocation {
   program::Program program;
   std::vector<AllocatedQuery> queries;
   std::vector<plan::Drain> drains;
-  uint8_t spare_cut = 0;   // Each step cuts what taps get beyond their needs; see layout.h.
-  double grown_share = 0;  // Of the registers: what running queries have taken of the margin.
   plan::Members members;
 
   std::vector<uint32_t> DrainedIn(Window window) const {

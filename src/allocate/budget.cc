@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <span>
 
 #include "allocate/sizing.h"
 #include "base/wire.h"
@@ -16,12 +15,10 @@ constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
 // Of the budget. Round trips and the one-second spans leave a fifth out of reach, and the replies'
 // own headers take some more.
 constexpr double kServedShare = 0.7;
-constexpr double kReservedShare = 0.25;
-constexpr double kSmallShare = 0.3;
+constexpr double kReservedShare = 0.3;
+constexpr double kMarginShare = 0.05;
 // Prices are only estimates, so stream nodes get more queries to choose from than they can serve.
 constexpr double kAdmittedShare = 2;
-constexpr double kExpiringShare = 0.01;  // Of what is admitted, like the next.
-constexpr double kCoarseShare = 0.02;
 constexpr double kRelievedNodeShare = 0.5;  // Of its capacity; a node with less is never relieved.
 constexpr double kImbalance = 1.25;
 
@@ -51,16 +48,12 @@ Capacity CapacityOf(const Config& config) {
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
   const double all = node * std::max(1.0, nodes - 1);
-  const bool falls_back = config.strategy == Strategy::kNeedlepoint;
-  const double cluster = (falls_back ? kAdmittedShare : kServedShare) * all;
-  const double kept = falls_back ? kCoarseShare : 0;
-  return {static_cast<int64_t>(kNodeBusyShare * node),
-          static_cast<int64_t>(kServedShare * all),
-          static_cast<int64_t>((falls_back ? kReservedShare : kServedShare) * all),
-          static_cast<int64_t>((falls_back ? kSmallShare : kServedShare) * all),
-          static_cast<int64_t>(cluster),
-          static_cast<int64_t>(cluster * (1 - kExpiringShare)),
-          static_cast<int64_t>(cluster * (1 - kExpiringShare - kept))};
+  const auto share = [&](double own, double baseline) {
+    return static_cast<int64_t>((config.strategy == Strategy::kNeedlepoint ? own : baseline) * all);
+  };
+  return {static_cast<int64_t>(kNodeBusyShare * node), share(kServedShare, kServedShare),
+          share(kReservedShare, kServedShare), share(kAdmittedShare, kServedShare),
+          share(kMarginShare, 0)};
 }
 
 int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config) {
@@ -77,40 +70,56 @@ int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config) {
   return nodes * std::llround(static_cast<double>(node) / kNodeBusyShare);
 }
 
-int64_t TuplesLeft(const std::vector<AllocatedQuery>& queries, const AllocatedQuery& newcomer,
-                   const Config& config) {
-  std::map<std::string_view, const AllocatedQuery*> largest;  // Two versions never run at once.
-  for (const AllocatedQuery& query : queries) {
-    const AllocatedQuery*& entry = largest[query.name];
-    if (entry == nullptr || entry->Demand() < query.Demand()) entry = &query;
-  }
-  Capacity left = CapacityOf(config);
-  for (const auto& [name, query] : largest) {
-    left.cluster -= query->Demand();
-    if (query->expires) continue;
-    left.standing -= query->Demand();
-    if (!query->coarse) left.whole -= query->Demand();
-  }
-  if (newcomer.expires) return left.cluster;
-  return std::min({left.cluster, left.standing, newcomer.coarse ? left.standing : left.whole});
+absl::Status CheckDivisible(const AllocatedQuery& query, const Config& config) {
+  if (query.reservation <= CapacityOf(config).node) return absl::OkStatus();
+  const int64_t most = MostTuplesOf(query, config);
+  if (query.reservation <= most) return absl::OkStatus();
+  return OverLimit(
+      "it needs {} tuples a window, and the stream nodes that can divide it have {} of budget",
+      query.reservation, most);
 }
 
-absl::Status CheckBudget(const std::vector<AllocatedQuery>& queries, size_t first_new,
-                         const Config& config) {
-  if (first_new == queries.size()) return absl::OkStatus();
-  for (const AllocatedQuery& query : std::span(queries).subspan(first_new)) {
-    if (query.reservation <= CapacityOf(config).node) continue;
-    if (const int64_t most = MostTuplesOf(query, config); query.reservation > most) {
-      return OverLimit(
-          "it needs {} tuples a window, and the stream nodes that can divide it have {} of budget",
-          query.reservation, most);
-    }
+Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config) {
+  const Capacity capacity = CapacityOf(config);
+  Ledger ledger(0, capacity.margin);
+  // The first queries may hold more than that limit, and small newcomers still have the margin.
+  for (const AllocatedQuery& query : queries) {
+    if (query.Rank() == Seniority{}) ledger.Hold(query.name, query.reservation);
   }
-  const AllocatedQuery& last = queries.back();
-  const int64_t left = TuplesLeft(queries, last, config);
-  if (left >= 0) return absl::OkStatus();
-  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget",
-                   last.reservation, std::max<int64_t>(0, last.reservation + left));
+  ledger.left_ += std::clamp(capacity.margin - ledger.left_, capacity.reserved, capacity.served);
+  for (const AllocatedQuery& query : queries) {
+    if (!query.IsLate()) ledger.Hold(query.name, query.reservation);
+  }
+  return ledger;
+}
+
+Ledger Ledger::OfDemands(const std::vector<AllocatedQuery>& queries, bool expiring,
+                         const Config& config) {
+  Ledger ledger(CapacityOf(config).admitted, CapacityOf(config).margin);
+  for (const AllocatedQuery& query : queries) {
+    if (query.expires == expiring) ledger.Hold(query.name, query.Demand());
+  }
+  return ledger;
+}
+
+absl::Status Ledger::Check(const std::string& name, int64_t tuples, bool coarse) const {
+  const auto held = held_.find(name);
+  const int64_t more = tuples - (held == held_.end() ? 0 : held->second);
+  const int64_t left = left_ - (coarse ? 0 : LeftByNewcomer(more, margin_));
+  if (more <= 0 || more <= left) return absl::OkStatus();
+  return OverLimit("it needs {} tuples a window, and {} are left of the stream budget", tuples,
+                   std::max<int64_t>(left, 0));
+}
+
+void Ledger::Hold(const std::string& name, int64_t tuples) {
+  int64_t& held = held_[name];
+  if (tuples > held) left_ -= tuples - std::exchange(held, tuples);
+}
+
+absl::Status Ledger::Take(const std::string& name, int64_t tuples) {
+  NP_RETURN_IF_ERROR(Check(name, tuples));
+  Hold(name, tuples);
+  return absl::OkStatus();
 }
 
 void AssignOwners(std::vector<AllocatedQuery>& queries, const Config& config) {

@@ -1,6 +1,9 @@
 // The stream cluster's side of admission: reservations of tuples, and which node runs what.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
 #include <vector>
 
 #include "allocate/allocation.h"
@@ -13,24 +16,37 @@ struct Capacity {
   int64_t node = 0;      // For what one node must read alone.
   int64_t served = 0;    // That the nodes can surely take in, with one lost.
   int64_t reserved = 0;  // That, less room for surges.
-  int64_t small = 0;     // That, and a little for small newcomers.
-  int64_t cluster = 0;   // For all the admitted queries' demands.
-  int64_t standing = 0;  // The cluster's, less a reserve for queries that expire.
-  int64_t whole = 0;     // That, less what is kept for coarse queries.
+  int64_t admitted = 0;  // For the demands of all standing queries, and again of all that expire.
+  int64_t margin = 0;    // What a large newcomer leaves of either.
 };
 Capacity CapacityOf(const Config& config);
 
 // The most that the query may reserve: what the nodes take that it can be divided among.
 int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config);
+absl::Status CheckDivisible(const AllocatedQuery& query, const Config& config);
 
-// What queries like `newcomer` may still demand beside `queries`; below 0 if those have too much.
-int64_t TuplesLeft(const std::vector<AllocatedQuery>& queries, const AllocatedQuery& newcomer,
-                   const Config& config);
+// What is left of some tuples. Two versions never run at once, so a name holds the larger's.
+class Ledger {
+ public:
+  Ledger(int64_t capacity, int64_t margin) : left_(capacity), margin_(margin) {}
+  // Late queries do not count.
+  static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config);
+  // Of the queries that expire, or of the standing ones.
+  static Ledger OfDemands(const std::vector<AllocatedQuery>& queries, bool expiring,
+                          const Config& config);
 
-// Whether the queries from `first_new` on can be admitted. kResourceExhausted names the
-// limit, and what would fit.
-absl::Status CheckBudget(const std::vector<AllocatedQuery>& queries, size_t first_new,
-                         const Config& config);
+  // kResourceExhausted says what would fit. A coarse form may use the margin.
+  absl::Status Check(const std::string& name, int64_t tuples, bool coarse = false) const;
+  void Hold(const std::string& name, int64_t tuples);
+  absl::Status Take(const std::string& name, int64_t tuples);  // Holds them if they pass Check.
+
+  int64_t left() const { return left_; }
+
+ private:
+  absl::flat_hash_map<std::string, int64_t> held_;
+  int64_t left_;
+  int64_t margin_;
+};
 
 inline constexpr uint32_t kNoOwner = ~0U;
 

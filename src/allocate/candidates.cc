@@ -292,9 +292,6 @@ AllocatedQuery BestCandidate(const query::Query& query, const Training& training
 std::vector<AllocatedQuery> AllCandidates(const query::Query& query, const AllocatedQuery& best,
                                           const Training& training, const Network& network) {
   std::vector<AllocatedQuery> candidates = {best};
-  for (const int64_t divisor : {kMostNeedDivisor / 4, kMostNeedDivisor}) {
-    if (!network.IsBaseline()) candidates.push_back(WithLessRoom(best, divisor, network));
-  }
   const std::vector<Method> methods = MethodsOf(network.config.strategy);
   for (size_t i = 1; i < methods.size(); ++i) {
     candidates.push_back(Propose(best, query, methods[i], training, network));
@@ -316,7 +313,7 @@ void CountAs(AllocatedQuery form, bool alone, AllocatedQuery& running) {
     if (tap.role != fresh.role || SharingClass(tap) != SharingClass(fresh) ||
         !SameButForMatch(tap.source, fresh.source)) {
       fresh.late = tap.late;
-      fresh.first = tap.first;
+      fresh.cut = tap.cut;
       tap = fresh;
     } else {
       const bool same = tap.source.shape.match == fresh.source.shape.match;

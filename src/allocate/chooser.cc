@@ -1,35 +1,320 @@
 #include "allocate/chooser.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
-#include <map>
 
-#include "allocate/budget.h"
+#include "allocate/baseline_problem.h"
+#include "allocate/candidates.h"
 #include "allocate/coarse_forms.h"
+#include "allocate/for_each.h"
 #include "allocate/layout.h"
-#include "allocate/sharing.h"
+#include "allocate/search.h"
 #include "program/limits.h"
 
 namespace needlepoint::allocate {
 namespace {
 
-constexpr double kSolverSeconds = 2;
-constexpr int kSolverRounds = 5;
-constexpr double kFirstUnitsPerUnit = 2;  // Arrays that no packet touches together share a unit.
 constexpr double kMirrorWorth = 0.7;
 constexpr double kCoarseWorth = 0.3;
 constexpr double kMostCoarseRegisters = 0.02;
-constexpr size_t kLeanestCandidate = 2;  // Whole, with least room; see AllCandidates.
-constexpr double kShrink = 0.75;
-// Past this, queries are left so near their bare needs that many results are inexact.
-constexpr uint8_t kFairCut = 12;
-// Each try is a layout of all the queries. Past this many, a batch that does not fit is given up.
+// Each try is a layout of all the queries. Past this many, those that still wait are passed over.
 constexpr int kMaxTriesPerPass = 150;
 
-double TotalWorth(const std::vector<AllocatedQuery>& queries) {
-  double worth = 0;
-  for (const AllocatedQuery& query : queries) worth += WorthOf(query);
-  return worth;
+class Chooser {
+ public:
+  Chooser(std::span<const Applicant> applicants, const Vacancy& vacancy, const Network& network)
+      : applicants_(applicants), vacancy_(vacancy), tuples_(vacancy.tuples), network_(network) {}
+
+  void Run(const Training& training) {
+    const Claim claim = vacancy_.claim;
+    if (network_.config.strategy != Strategy::kSonata) {
+      const Wishes all = Affordable([&](size_t i) { return DraftOf(i).best; });
+      if (all.size() == applicants_.size() && Add(all).ok()) return;
+    }
+    candidates_.resize(applicants_.size());
+    ForEach(applicants_.size(), [&](size_t i) {
+      candidates_[i] = AllCandidates(*applicants_[i].query, DraftOf(i).best, training, network_);
+    });
+    if (network_.IsBaseline()) return RunBaseline();
+    if (claim != Claim::kNewcomers) KeepRoomForAll();
+    AddWhole();
+    AddOtherMethods(1);
+    if (claim != Claim::kNewcomers) AddCoarse(claim == Claim::kFirstQueries ? 0 : kNewcomersToCome);
+  }
+
+ private:
+  struct Wish {
+    size_t applicant = 0;
+    AllocatedQuery form;
+    double cost = 0;
+    bool adds_table = false;
+  };
+  using Wishes = std::vector<Wish>;
+  using FormOf = std::function<std::optional<AllocatedQuery>(size_t applicant)>;
+
+  Draft& DraftOf(size_t applicant) const { return *applicants_[applicant].draft; }
+
+  void RunBaseline() {
+    const auto accept = [&](const Picks& picks) {
+      return Add(Affordable([&](size_t i) { return Candidate(i, picks[i].value_or(SIZE_MAX)); }))
+          .ok();
+    };
+    if (network_.config.levers.solver && applicants_.size() > 1)
+      SolveBaseline(candidates_, network_, accept);
+    // The solver's prices are only estimates, so what it left out may still fit.
+    AddOtherMethods(0);
+  }
+
+  // So that none is refused for another's finer form, if all fit at their coarsest.
+  void KeepRoomForAll() {
+    Ledger tuples = tuples_;
+    for (const Candidates& forms : candidates_)
+      tuples.Hold(forms.back().name, forms.back().reservation);
+    if (tuples.left() >= 0) tuples_ = std::move(tuples);
+    room_for_all_ = true;
+    room_for_all_ = applicants_.size() > 1 && vacancy_.room(FormsWith({})).ok();
+  }
+
+  // Where registers are short, the needs are cut evenly. If no cut is enough, as many as fit are
+  // added with the deepest, and those then get the least cut that they fit with.
+  void AddWhole() {
+    const auto cut_by = [&](int64_t divisor) {
+      return [&, divisor](size_t i) { return WithLessRoom(DraftOf(i).best, divisor, network_); };
+    };
+    const auto add_from = [&](int64_t divisor) {
+      for (; divisor <= kMostNeedDivisor; divisor *= 4) AddWhatFits(cut_by(divisor));
+    };
+    const auto stage = static_cast<double>(network_.config.limits.register_bits_per_stage);
+    Wishes uncut;
+    size_t served_uncut = 0;
+    for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
+      // One that is too large by itself must not cut the others.
+      const auto unless_huge = [&](size_t i) -> std::optional<AllocatedQuery> {
+        if (CandidateRegisterBits(cut_by(kMostNeedDivisor)(i), network_.config) > stage) return {};
+        return cut_by(divisor)(i);
+      };
+      const Wishes wishes = Affordable(unless_huge);
+      if (divisor == 1) {
+        uncut = CheapestFirst(wishes);
+        served_uncut = CountServed(wishes);
+      }
+      // Cuts cost tuples, so more may fit with none.
+      const size_t served = CountServed(wishes);
+      if (served < served_uncut && Add(std::span(uncut).first(served + 1)).ok()) return add_from(1);
+      if (Add(wishes).ok()) return add_from(divisor);
+    }
+    short_of_units_ = true;
+    const Ledger before = tuples_;
+    AddWhatFits(cut_by(kMostNeedDivisor));
+    for (int64_t divisor = 1; divisor < kMostNeedDivisor; divisor *= 2) {
+      Wishes roomier;
+      for (size_t i = 0; i < applicants_.size(); ++i) {
+        if (DraftOf(i).form) roomier.push_back({i, cut_by(divisor)(i)});
+      }
+      Ledger lean = std::exchange(tuples_, before);
+      if (Add(roomier).ok()) return;
+      tuples_ = std::move(lean);
+    }
+  }
+
+  void AddOtherMethods(size_t first) {
+    size_t methods = 0;
+    for (const Candidates& forms : candidates_)
+      methods =
+          std::max<size_t>(methods, std::ranges::count(forms, false, &AllocatedQuery::coarse));
+    for (size_t method = first; method < methods; ++method)
+      AddWhatFits([&](size_t i) { return Candidate(i, method); });
+  }
+
+  // Tries each query's finest form within a fair share, and then goes halfway to its coarsest.
+  void AddCoarse(int64_t to_come) {
+    for (int halvings = 0; kCoarsest >> halvings > 0; ++halvings) {
+      const int64_t waiting =
+          std::ranges::count_if(applicants_, [](const Applicant& one) { return !one.draft->form; });
+      std::vector<std::optional<AllocatedQuery>> next(applicants_.size());
+      for (size_t i = 0; i < next.size(); ++i) {
+        if (!DraftOf(i).form) next[i] = TakeCoarseForm(i, waiting + to_come, halvings > 0);
+      }
+      AddWhatFits([&](size_t i) { return next[i]; });
+    }
+  }
+
+  std::optional<AllocatedQuery> TakeCoarseForm(size_t applicant, int64_t among, bool halfway) {
+    Candidates& forms = candidates_[applicant];
+    auto next = std::ranges::find_if(forms, [&](const AllocatedQuery& form) {
+      return form.coarse && IsModest(form, tuples_.left(), among, network_.config);
+    });
+    if (next == forms.end()) return std::nullopt;
+    if (halfway) next += (forms.end() - next) / 2;
+    AllocatedQuery form = std::move(*next);
+    forms.erase(forms.begin(), next + 1);
+    // If it lacks only registers, it is still run with its own threshold too.
+    if (CheckTuples(DraftOf(applicant).best, tuples_).ok())
+      form.fallback = plan::ThresholdsOf(form.split);
+    return form;
+  }
+
+  std::optional<AllocatedQuery> Candidate(size_t applicant, size_t index) const {
+    const Candidates& forms = candidates_[applicant];
+    return index < forms.size() ? std::optional(forms[index]) : std::nullopt;
+  }
+
+  absl::Status CheckTuples(const AllocatedQuery& form, const Ledger& tuples) const {
+    NP_RETURN_IF_ERROR(CheckDivisible(form, network_.config));
+    return tuples.Check(form.name, form.reservation, form.coarse);
+  }
+
+  // Those of the waiting queries' forms that there are tuples for, cheapest for their worth first.
+  Wishes Affordable(const FormOf& form_of) {
+    Wishes wishes;
+    if (vacancy_.abandoned.stop_requested()) return wishes;
+    for (size_t i = 0; i < applicants_.size(); ++i) {
+      if (DraftOf(i).form) continue;
+      if (std::optional<AllocatedQuery> form = form_of(i)) {
+        const double cost = static_cast<double>(form->reservation) / WorthOf(*form);
+        wishes.push_back({i, *std::move(form), cost});
+      }
+    }
+    std::ranges::stable_sort(wishes, {}, &Wish::cost);
+    Ledger tuples = tuples_;
+    Wishes affordable;
+    for (Wish& wish : wishes) {
+      if (const absl::Status fits = CheckTuples(wish.form, tuples); !fits.ok()) {
+        NoteObstacle(wish, fits);
+        continue;
+      }
+      tuples.Hold(wish.form.name, wish.form.reservation);
+      affordable.push_back(std::move(wish));
+    }
+    return affordable;
+  }
+
+  // How many of the first the stream nodes can serve in full.
+  size_t CountServed(const Wishes& wishes) const {
+    int64_t left = CapacityOf(network_.config).served;
+    return std::ranges::count_if(
+        wishes, [&](const Wish& wish) { return (left -= wish.form.reservation) >= 0; });
+  }
+
+  // Where units are short, a table's count too, divided among those that would read it.
+  Wishes CheapestFirst(Wishes wishes) const {
+    absl::flat_hash_map<std::string, double> readers;
+    for (const Wish& wish : wishes) {
+      for (const Tap& tap : wish.form.taps) ++readers[SharingKey(tap, network_)];
+    }
+    const SwitchLimits& limits = network_.config.limits;
+    const auto units = static_cast<double>(limits.stages * limits.stateful_per_stage);
+    for (Wish& wish : wishes) {
+      wish.cost = CostOf(wish.form, network_);
+      for (const Tap& tap : wish.form.taps) {
+        const std::string table = SharingKey(tap, network_);
+        wish.adds_table |= !vacancy_.tables.contains(table);
+        if (!short_of_units_) continue;
+        const auto arrays =
+            static_cast<double>(program::ArraysOf(AloneInTable(tap), limits).size());
+        wish.cost += arrays / units / readers[table];
+      }
+    }
+    std::ranges::stable_sort(
+        wishes, {}, [&](const Wish& wish) { return std::pair(wish.adds_table, wish.cost); });
+    return wishes;
+  }
+
+  // Those that find no room leave their tuples to the next.
+  void AddWhatFits(const FormOf& form_of) {
+    std::vector<bool> tried(applicants_.size());
+    const auto untried = [&](size_t i) { return tried[i] ? std::nullopt : form_of(i); };
+    for (Wishes wishes; !(wishes = Affordable(untried)).empty();) {
+      for (const Wish& wish : wishes) tried[wish.applicant] = true;
+      AddInOrder(CheapestFirst(std::move(wishes)));
+    }
+  }
+
+  // Adds ever more at once while they fit, and bisects for the first that does not. That one stops
+  // the dearer ones that need the same tables.
+  void AddInOrder(Wishes wishes) {
+    absl::Status obstacle;
+    size_t step = wishes.size();
+    bool bisecting = false;
+    for (int tries = 0; tries < kMaxTriesPerPass && !wishes.empty(); ++tries) {
+      if (vacancy_.abandoned.stop_requested()) return;
+      step = std::min(step, wishes.size());
+      const absl::Status fits = Add(std::span(wishes).first(step));
+      if (fits.ok()) {
+        wishes.erase(wishes.begin(), wishes.begin() + static_cast<ptrdiff_t>(step));
+        bisecting &= step > 1;
+        step = bisecting ? (step + 1) / 2 : 2 * step;
+        continue;
+      }
+      obstacle = fits;
+      bisecting = step > 1;
+      step = (step + 1) / 2;
+      if (bisecting) continue;
+      std::erase_if(wishes, [&, tables = TablesOf(wishes.front().form)](const Wish& wish) {
+        const bool alike = TablesOf(wish.form) == tables;
+        if (alike) NoteObstacle(wish, obstacle);
+        return alike;
+      });
+    }
+    for (const Wish& wish : wishes) NoteObstacle(wish, obstacle);
+  }
+
+  std::string TablesOf(const AllocatedQuery& form) const {
+    std::string keys;
+    for (const Tap& tap : form.taps) keys += SharingKey(tap, network_);
+    return keys;
+  }
+
+  // Adds all of them, or none.
+  absl::Status Add(std::span<const Wish> wishes) {
+    if (wishes.empty()) return absl::OkStatus();
+    NP_RETURN_IF_ERROR(vacancy_.room(FormsWith(wishes)));
+    for (const Wish& wish : wishes) {
+      DraftOf(wish.applicant).form = wish.form;
+      tuples_.Hold(wish.form.name, wish.form.reservation);
+    }
+    return absl::OkStatus();
+  }
+
+  std::vector<AllocatedQuery> FormsWith(std::span<const Wish> wishes) const {
+    std::vector<const AllocatedQuery*> wished(applicants_.size());
+    for (const Wish& wish : wishes) wished[wish.applicant] = &wish.form;
+    std::vector<AllocatedQuery> forms;
+    for (size_t i = 0; i < applicants_.size(); ++i) {
+      if (wished[i] != nullptr) {
+        forms.push_back(*wished[i]);
+      } else if (const std::optional<AllocatedQuery>& form = DraftOf(i).form) {
+        forms.push_back(*form);
+      } else if (room_for_all_ && !candidates_[i].empty()) {
+        forms.push_back(candidates_[i].back());
+      }
+    }
+    return forms;
+  }
+
+  void NoteObstacle(const Wish& wish, const absl::Status& obstacle) const {
+    std::string& why = DraftOf(wish.applicant).why;
+    if (why.empty()) why = std::string(obstacle.message());
+    if (wish.form.coarseness == kCoarsest && !why.ends_with(std::string(obstacle.message())))
+      why += "; even at its coarsest, " + std::string(obstacle.message());
+  }
+
+  const std::span<const Applicant> applicants_;
+  const Vacancy& vacancy_;
+  Ledger tuples_;
+  const Network& network_;
+  std::vector<Candidates> candidates_;  // For each applicant, those that are still to be tried.
+  bool short_of_units_ = false;         // Or of something else that no cut saves.
+  bool room_for_all_ = false;  // At their coarsest. If so, those that still wait keep that room.
+};
+
+}  // namespace
+
+void ChooseForms(std::span<const Applicant> applicants, const Vacancy& vacancy,
+                 const Training& training, const Network& network) {
+  Chooser(applicants, vacancy, network).Run(training);
 }
 
 program::Table AloneInTable(const Tap& tap) {
@@ -49,25 +334,6 @@ double CandidateRegisterBits(const AllocatedQuery& candidate, const Config& conf
   }
   return bits;
 }
-
-// Chooses as many of the `wanted` forms as the budget has tuples for, cheapest for their worth
-// first.
-std::vector<Choice> Afford(const Candidates& forms, std::vector<size_t> wanted,
-                           const std::vector<AllocatedQuery>& running, const Config& config) {
-  std::ranges::stable_sort(wanted, {}, [&](size_t i) {
-    return static_cast<double>(forms[i].reservation) / WorthOf(forms[i]);
-  });
-  std::vector<Choice> choices(forms.size());
-  int64_t left = TuplesLeft(running, {}, config);
-  for (const size_t i : wanted) {
-    if (forms[i].reservation > std::min(left, MostTuplesOf(forms[i], config))) continue;
-    left -= forms[i].reservation;
-    choices[i].candidate = 0;
-  }
-  return choices;
-}
-
-}  // namespace
 
 // A coarse alert still catches large attacks, but a query that usually has rows would lose those.
 // A mirror can be cheap in training, but an attack overflows it.
@@ -93,218 +359,14 @@ bool IsModest(const AllocatedQuery& candidate, int64_t left, int64_t among, cons
              kMostCoarseRegisters * static_cast<double>(UsableRegisterBits(config.limits));
 }
 
-uint8_t FairCut(const Allocation& plan) { return std::max(plan.spare_cut, kFairCut); }
-
 double CostOf(const AllocatedQuery& candidate, const Network& network) {
   const Config& config = network.config;
   const double tuples = static_cast<double>(candidate.reservation) /
-                        static_cast<double>(std::max<int64_t>(CapacityOf(config).cluster, 1));
+                        static_cast<double>(std::max<int64_t>(CapacityOf(config).admitted, 1));
   if (network.IsBaseline()) return tuples;
   const double registers = CandidateRegisterBits(candidate, config) /
                            static_cast<double>(UsableRegisterBits(config.limits));
   return (tuples + registers) / WorthOf(candidate);
-}
-
-absl::Status Chooser::Fits(const std::vector<AllocatedQuery>& queries, size_t first_new,
-                           uint8_t cut) const {
-  NP_RETURN_IF_ERROR(CheckBudget(queries, first_new, network_.config));
-  return CheckRoom(queries, cut, training_, network_);
-}
-
-// Where registers are short, adds the queries with equal cuts to their needs, but for those that
-// are too large by themselves and the dearest that the budget has no tuples for. If no cut is
-// enough, returns the first candidate worth trying.
-size_t Chooser::AddEvenly(Progress& progress) const {
-  const Config& config = network_.config;
-  std::vector<size_t> modest;
-  for (size_t i = 0; i < progress.queries.size(); ++i) {
-    const AllocatedQuery lean =
-        WithLessRoom(progress.queries[i].front(), kMostNeedDivisor, network_);
-    if (CheckBudget({lean}, 0, config).ok() &&
-        CandidateRegisterBits(lean, config) <=
-            static_cast<double>(config.limits.register_bits_per_stage)) {
-      modest.push_back(i);
-    }
-  }
-  for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
-    Candidates forms(progress.queries.size());
-    for (const size_t i : modest)
-      forms[i] = WithLessRoom(progress.queries[i].front(), divisor, network_);
-    const std::vector<Choice> choices = Afford(forms, modest, progress.running, config);
-    std::vector<AllocatedQuery> all = progress.running;
-    for (size_t i = 0; i < forms.size(); ++i) {
-      if (choices[i].candidate) all.push_back(std::move(forms[i]));
-    }
-    const size_t whole = all.size();
-    progress.short_of_tuples |= whole < progress.running.size() + modest.size();
-    for (size_t i = 0; i < forms.size(); ++i) {
-      if (!choices[i].candidate) all.push_back(progress.queries[i].back());
-    }
-    if (!CheckRoom(all, kDeepestCut, training_, network_).ok()) continue;
-    // Only tuples are short, and the solver spends those better.
-    if (divisor == 1 && progress.short_of_tuples) return 0;
-    all.resize(whole);
-    progress.running = std::move(all);
-    progress.choices = choices;
-    return 0;
-  }
-  return kLeanestCandidate;
-}
-
-std::vector<Choice> Chooser::AddMany(const std::vector<Candidates>& queries,
-                                     std::vector<AllocatedQuery>& running) const {
-  Progress progress{queries, running, std::vector<Choice>(queries.size())};
-  std::vector<AllocatedQuery> others = running;
-  if (!network_.IsBaseline()) {
-    std::vector<AllocatedQuery> least = running;
-    for (const Candidates& candidates : queries) least.push_back(candidates.back());
-    progress.room_for_all = Fits(least, running.size(), kDeepestCut).ok();
-  }
-  const size_t first = network_.IsBaseline() ? 0 : AddEvenly(progress);
-  const bool from_scratch = first == 0 && running.size() == others.size();
-  AddRest(first, from_scratch, progress);
-  if (from_scratch || !progress.short_of_tuples) return std::move(progress.choices);
-
-  // Cuts cost tuples, so where both are short it may be better to cut only some of the queries.
-  Progress uneven{queries, others, std::vector<Choice>(queries.size()), 0, progress.room_for_all};
-  AddRest(0, /*solve=*/true, uneven);
-  if (TotalWorth(others) <= TotalWorth(running)) return std::move(progress.choices);
-  running = std::move(others);
-  return std::move(uneven.choices);
-}
-
-// Adds the queries that still wait, trying their candidates from `first` on.
-void Chooser::AddRest(size_t first, bool solve, Progress& progress) const {
-  const std::vector<Candidates>& queries = progress.queries;
-  if (solve && network_.config.levers.solver) AddSolved(progress);
-
-  // The solver's prices are only estimates, so what it left out may still fit.
-  for (size_t candidate = first;; ++candidate) {
-    std::vector<Wish> wishes;
-    for (size_t i = 0; i < queries.size(); ++i) {
-      if (!progress.choices[i].candidate && candidate < queries[i].size()) {
-        wishes.push_back({i, candidate});
-      }
-    }
-    if (wishes.empty()) return;
-    const int64_t left = TuplesLeft(progress.running, {.coarse = true}, network_.config);
-    std::erase_if(wishes, [&, waiting = std::ssize(wishes)](const Wish& wish) {
-      const AllocatedQuery& form = queries[wish.query][candidate];
-      // One that is too dear by itself must not fail a batch.
-      const absl::Status alone = CheckBudget({form}, 0, network_.config);
-      progress.choices[wish.query].NoteObstacle(alone);
-      return !alone.ok() || !IsModest(form, left, waiting, network_.config);
-    });
-    std::vector<double> costs(queries.size());
-    for (const Wish& wish : wishes)
-      costs[wish.query] = CostOf(queries[wish.query][candidate], network_);
-    std::ranges::stable_sort(wishes, {}, [&](const Wish& wish) { return costs[wish.query]; });
-    progress.tries_left = kMaxTriesPerPass;
-    AddWhatFits(wishes, progress);
-  }
-}
-
-Problem Chooser::Price(const std::vector<Candidates>& queries,
-                       const std::vector<AllocatedQuery>& running) const {
-  const Config& config = network_.config;
-  const Capacity capacity = CapacityOf(config);
-  Problem problem;
-  std::map<std::string, size_t> tables;
-  const auto price = [&](const AllocatedQuery& candidate) {
-    const auto tuples = static_cast<double>(candidate.reservation);
-    const double share = tuples / static_cast<double>(std::max<int64_t>(capacity.cluster, 1));
-    // Fewer tuples break ties.
-    Option option{.worth = WorthOf(candidate) * (1 - 0.5 * std::min(share, 1.0))};
-    option.uses[kTuples] = tuples;
-    option.uses[kRegisterBits] = CandidateRegisterBits(candidate, config);
-    if (candidate.reservation > MostTuplesOf(candidate, config)) option.worth = -1;
-    for (const Tap& tap : candidate.taps) {
-      const auto arrays = program::ArraysOf(AloneInTable(tap), config.limits);
-      const auto [table, added] = tables.try_emplace(SharingKey(tap, network_), tables.size());
-      if (added) problem.table_units.push_back(static_cast<double>(arrays.size()));
-      option.tables.push_back(table->second);
-      option.uses[kSpills] += static_cast<double>(tap.need.spills + tap.parts * tap.need.burst);
-    }
-    return option;
-  };
-
-  problem.capacity[kRegisterBits] = static_cast<double>(UsableRegisterBits(config.limits));
-  problem.capacity[kUnits] =
-      kFirstUnitsPerUnit *
-      static_cast<double>(config.limits.stages * config.limits.stateful_per_stage);
-  problem.capacity[kSpills] = network_.SpillsPerWindow();
-  problem.capacity[kTuples] = static_cast<double>(capacity.whole);
-  for (const AllocatedQuery& query : running) {
-    const Amounts uses = price(query).uses;
-    std::ranges::transform(problem.capacity, uses, problem.capacity.begin(), std::minus());
-  }
-  for (double& units : problem.table_units) problem.capacity[kUnits] -= std::exchange(units, 0);
-  for (double& left : problem.capacity) left = std::max(left, 1.0);
-
-  for (const Candidates& candidates : queries) {
-    std::vector<Option>& options = problem.queries.emplace_back();
-    // A baseline has a choice of methods. Otherwise the later candidates are only fallbacks.
-    const size_t count = network_.IsBaseline() ? candidates.size() : 1;
-    std::ranges::transform(std::span(candidates).first(count), std::back_inserter(options), price);
-  }
-  return problem;
-}
-
-// Adds the whole candidates that the solver picks. Coarse ones wait until no whole one fits.
-void Chooser::AddSolved(Progress& progress) const {
-  Problem problem = Price(progress.queries, progress.running);
-  for (int round = 0; round < kSolverRounds; ++round) {
-    const std::optional<Picks> picks = Solve(problem, kSolverSeconds);
-    if (!picks) return;
-    std::vector<Wish> wishes;
-    for (size_t i = 0; i < picks->size(); ++i) {
-      const std::optional<size_t> pick = (*picks)[i];
-      if (pick) wishes.push_back({i, *pick});
-    }
-    if (AddAll(wishes, progress).ok()) return;
-    problem.capacity[kUnits] *= kShrink;
-    problem.capacity[kRegisterBits] *= std::sqrt(kShrink);
-  }
-}
-
-absl::Status Chooser::AddAll(std::span<const Wish> wishes, Progress& progress) const {
-  if (wishes.empty()) return absl::OkStatus();
-  const size_t before = progress.running.size();
-  for (const Wish& wish : wishes) {
-    progress.running.push_back(progress.queries[wish.query][wish.candidate]);
-  }
-  const size_t after = progress.running.size();
-  absl::Status status = CheckBudget(progress.running, before, network_.config);
-  if (status.ok()) {
-    --progress.tries_left;
-    std::vector<bool> wished(progress.queries.size());
-    for (const Wish& wish : wishes) wished[wish.query] = true;
-    for (size_t i = 0; progress.room_for_all && i < wished.size(); ++i) {
-      if (!wished[i] && !progress.choices[i].candidate)
-        progress.running.push_back(progress.queries[i].back());
-    }
-    status = Fits(progress.running, after, kDeepestCut);
-    progress.running.resize(after);
-  }
-  if (!status.ok()) {
-    progress.running.resize(before);
-    return status;
-  }
-  for (const Wish& wish : wishes) progress.choices[wish.query].candidate = wish.candidate;
-  return status;
-}
-
-void Chooser::AddWhatFits(std::span<const Wish> wishes, Progress& progress) const {
-  const absl::Status status = AddAll(wishes, progress);
-  if (status.ok()) return;
-  if (wishes.size() > 1 && progress.tries_left > 0) {
-    AddWhatFits(wishes.first(wishes.size() / 2), progress);
-    AddWhatFits(wishes.subspan(wishes.size() / 2), progress);
-    return;
-  }
-  for (const Wish& wish : wishes) {
-    progress.choices[wish.query].NoteObstacle(status);
-  }
 }
 
 }  // namespace needlepoint::allocate

@@ -1,32 +1,52 @@
-// Decides which candidate of each query runs, within the switches' limits and the stream budget.
+// Decides in which form each of a request's queries runs, within the switches' limits and the
+// stream budget.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "allocate/budget.h"
+#include "allocate/lending.h"
 #include "allocate/sizing.h"
-#include "allocate/solver.h"
 #include "allocate/training.h"
 
 namespace needlepoint::allocate {
 
 using Candidates = std::vector<AllocatedQuery>;  // Of one query, best first.
 
-// A coarse query that could be coarser still leaves budget for this many like it.
-inline constexpr int64_t kCoarseNewcomers = 8;
-
-struct Choice {
-  std::optional<size_t> candidate;  // None fits.
-  std::string why;                  // What stopped the first candidate, if something did.
-
-  void NoteObstacle(const absl::Status& status) {
-    if (why.empty()) why = std::string(status.message());
-  }
+// What admitting a query found out. With it, admitting the query to a later plan is quick.
+struct Draft {
+  AllocatedQuery best;
+  std::optional<AllocatedQuery> form;  // None fits.
+  std::string why;                     // What stopped the best one, if something did.
 };
 
-// The deepest cut that a newcomer may be admitted whole at.
-uint8_t FairCut(const Allocation& plan);
+struct Applicant {
+  const query::Query* query = nullptr;
+  Draft* draft = nullptr;
+};
+
+// Whether the switches hold these forms beside the running queries.
+using RoomCheck = std::function<absl::Status(std::vector<AllocatedQuery> forms)>;
+
+// What the running queries leave.
+struct Vacancy {
+  Claim claim = Claim::kFirstQueries;
+  Ledger tuples;
+  RoomCheck room;
+  absl::flat_hash_set<std::string> tables;  // Theirs, by SharingKey.
+  std::stop_token abandoned;                // Ends the search.
+};
+
+// Gives a form to as many of the drafts as it can: whole ones before coarse ones, and cheap ones
+// before dear ones. A coarse newcomer is late, so Claim::kNewcomers gets whole ones only.
+void ChooseForms(std::span<const Applicant> applicants, const Vacancy& vacancy,
+                 const Training& training, const Network& network);
 
 // Whether it takes no more than a fair share of what is left for so many coarse queries.
 bool IsModest(const AllocatedQuery& candidate, int64_t left, int64_t among, const Config& config);
@@ -36,44 +56,8 @@ double WorthOf(const AllocatedQuery& candidate);
 // Its parts of the budget and of the registers, as either may run out first, for what it is worth.
 double CostOf(const AllocatedQuery& candidate, const Network& network);
 
-class Chooser {
- public:
-  Chooser(const Training& training, const Network& network)
-      : training_(training), network_(network) {}
-
-  // Whether the budget has the reservations of the queries from `first_new` on, and the switches
-  // the room of all at `cut`.
-  absl::Status Fits(const std::vector<AllocatedQuery>& queries, size_t first_new,
-                    uint8_t cut) const;
-
-  // Adds a candidate of as many of the queries as it can to `running`, whole ones first.
-  std::vector<Choice> AddMany(const std::vector<Candidates>& queries,
-                              std::vector<AllocatedQuery>& running) const;
-
- private:
-  struct Wish {
-    size_t query;
-    size_t candidate;
-  };
-  struct Progress {
-    const std::vector<Candidates>& queries;
-    std::vector<AllocatedQuery>& running;
-    std::vector<Choice> choices;
-    int tries_left;
-    bool room_for_all;  // At their coarsest. If so, those that still wait keep that room.
-    bool short_of_tuples = false;  // For the equal cuts that were tried.
-  };
-
-  Problem Price(const std::vector<Candidates>& queries,
-                const std::vector<AllocatedQuery>& running) const;
-  size_t AddEvenly(Progress& progress) const;
-  void AddRest(size_t first, bool solve, Progress& progress) const;
-  void AddSolved(Progress& progress) const;
-  absl::Status AddAll(std::span<const Wish> wishes, Progress& progress) const;
-  void AddWhatFits(std::span<const Wish> wishes, Progress& progress) const;
-
-  const Training& training_;
-  const Network& network_;
-};
+// The table that the tap would need if it shared none, and the registers of all such tables.
+program::Table AloneInTable(const Tap& tap);
+double CandidateRegisterBits(const AllocatedQuery& candidate, const Config& config);
 
 }  // namespace needlepoint::allocate

@@ -102,6 +102,20 @@ std::vector<AllocatedQuery> CoarserForms(AllocatedQuery query, const Network& ne
   return forms;
 }
 
+bool KeepsThreshold(const AllocatedQuery& query) {
+  return query.coarse && query.fallback && LeaderOf(query) != nullptr;
+}
+
+bounds::SplitQuery WithOwnThreshold(const AllocatedQuery& query) {
+  const Tap& leader = *LeaderOf(query);
+  const uint32_t index = MainLeafOf(leader, query);
+  bounds::SplitQuery split = query.split;
+  split.leaves[index].threshold.reset();
+  if (const std::optional<int64_t> bound = bounds::QuietBound(split, index, leader.measure))
+    split.leaves[index].threshold = {leader.measure, *bound};
+  return split;
+}
+
 std::string WhatItCatches(const AllocatedQuery& query) {
   for (size_t i = 0; i < query.split.leaves.size(); ++i) {
     const bounds::Leaf& leaf = query.split.leaves[i];

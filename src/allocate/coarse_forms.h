@@ -20,6 +20,10 @@ std::vector<Tap> SetQuietBound(AllocatedQuery& query, const Network& network);
 // The sized query as it is, then its coarser forms, ever cheaper. Their steps are the same.
 std::vector<AllocatedQuery> CoarserForms(AllocatedQuery query, const Network& network);
 
+// Whether it has small tables, but is run with its own threshold as well as with its fallback's.
+bool KeepsThreshold(const AllocatedQuery& query);
+bounds::SplitQuery WithOwnThreshold(const AllocatedQuery& query);  // It has a leader.
+
 // What a coarse query still catches, for a person.
 std::string WhatItCatches(const AllocatedQuery& query);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "allocate/coarse_forms.h"
 #include "program/limits.h"
 #include "program/match.h"
 #include "query/format.h"
@@ -161,8 +162,10 @@ std::string Describe(const Allocation& plan, const AllocatedQuery& query, const 
   std::string text =
       fmt::format("{} version {}, from window {}{}\nIn the switches:\n", query.name, query.version,
                   query.first_window, query.IsCoarse() ? ", at coarser refinement" : "");
+  AllocatedQuery run = query;
+  if (KeepsThreshold(query)) run.split = WithOwnThreshold(query);
   for (size_t i = 0; i < query.split.leaves.size(); ++i) {
-    text += DescribeLeaf(plan, query, i, network);
+    text += DescribeLeaf(plan, run, i, network);
   }
   text += fmt::format("On stream node {}:\n", query.owner);
   for (size_t i = 0; i < query.split.steps.size(); ++i) {

@@ -1,6 +1,7 @@
 #include "allocate/layout.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -8,7 +9,6 @@
 
 #include "allocate/candidates.h"
 #include "allocate/close_hosts.h"
-#include "allocate/sharing.h"
 #include "allocate/slot_room.h"
 #include "allocate/spill_quotas.h"
 #include "allocate/surge_room.h"
@@ -29,9 +29,6 @@ constexpr double kPinPriority = 16;  // A pin does far more for exactness than a
 constexpr double kSurgePriority = 8;
 constexpr double kCloseCachePriority = 8;
 constexpr uint8_t kDeepestCutForDenseSamples = 12;
-constexpr uint8_t kShallowestFirstCut = 4;
-constexpr int64_t kSlackDivisor = 16;  // Late queries leave this part of a stage's tables free.
-constexpr double kRoundingError = 1e-6;
 
 constexpr int64_t kLateSpillsDivisor = 50;  // Late queries may need this part of the spills.
 constexpr int64_t kMostSteadySpills = 4'096;
@@ -49,8 +46,6 @@ constexpr double kWorthIfOnlyBounded = 0.1;
 constexpr double kWorthIfKept = 1'000;
 constexpr int64_t kKeptPoolDivisor = 4;  // A tap that wants more of the switch's keeps no place.
 
-double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
-
 // How far a tap gets from its need towards its want, from 0 to 1.
 double Satisfaction(const Tap& tap, int64_t Room::*part, double spare) {
   // Each repeat that a cache lets through lifts an upper bound. A hot table has the most repeats,
@@ -66,11 +61,18 @@ double Satisfaction(const Tap& tap, int64_t Room::*part, double spare) {
   return std::clamp(kept, std::floor(share * lack + kRoundingError) / lack, 1.0);
 }
 
-double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part, double spare) {
+double GrantedAt(double spare, const Tap& tap, const Atom::Reader& reader, int64_t Room::*part) {
   const double need = reader.share * static_cast<double>(tap.need.*part);
   const double want = reader.spare_share * static_cast<double>(tap.want.*part);
   return std::lerp(need, std::max(need, want), Satisfaction(tap, part, spare));
 }
+
+double Granted(const Tap& tap, const Atom::Reader& reader, int64_t Room::*part) {
+  const double of_needs = tap.cut > kDeepestCut ? SpareShare(tap.cut - kDeepestCut) : 1;
+  return of_needs * GrantedAt(SpareShare(tap.cut), tap, reader, part);
+}
+
+double SpareOf(const Tap& tap) { return std::max(SpareShare(tap.cut), tap.kept_spare); }
 
 // Rounds up coarsely, so that a small change of plan leaves most regions as they are.
 uint32_t Quantize(double amount) {
@@ -79,20 +81,18 @@ uint32_t Quantize(double amount) {
   return (whole + step - 1) / step * step;
 }
 
-uint32_t PinQuota(const Tap& tap, double spare) {
-  return static_cast<uint32_t>(Granted(tap, {}, &Room::pins, spare));
-}
+uint32_t PinQuota(const Tap& tap) { return static_cast<uint32_t>(Granted(tap, {}, &Room::pins)); }
 
 // Of the room that the tap wants for a surge.
-double SurgeShare(const Tap& tap, double priority, double spare) {
-  return std::min(1.0, priority * std::max(spare, tap.kept_spare));
+double SurgeShare(const Tap& tap, double priority) {
+  return std::min(1.0, priority * SpareOf(tap));
 }
 
 // The pins that a table has beyond its readers' own: for its share of a surge's victims.
-uint32_t PooledPins(const SharedTable& shared, double spare, const Network& network) {
+uint32_t PooledPins(const SharedTable& shared, const Network& network) {
   double pins = 0;
   for (const Tap* tap : shared.taps) {
-    pins = std::max(pins, SurgeShare(*tap, kPinPriority, spare) * SurgePins(*tap, network));
+    pins = std::max(pins, SurgeShare(*tap, kPinPriority) * SurgePins(*tap, network));
   }
   double nets = 0;
   for (const Atom& atom : shared.atoms) nets += atom.net_share;
@@ -100,33 +100,42 @@ uint32_t PooledPins(const SharedTable& shared, double spare, const Network& netw
   return Quantize(std::sqrt(nets) * pins);
 }
 
+bool IsLate(const SharedTable& shared, const Atom& atom) {
+  return std::ranges::all_of(
+      atom.readers, [&](const Atom::Reader& reader) { return shared.taps[reader.tap]->late; });
+}
+
 // Calls `visit` with each tap that has demands on the atom, and the atom's shares of them.
-void ForEachReader(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network,
+void ForEachReader(const SharedTable& shared, const Atom& atom, const Network& network,
                    const auto& visit) {
   for (const Atom::Reader& reader : atom.readers) visit(*shared.taps[reader.tap], reader);
   if (!atom.close_for) return;
-  const bool dense = cut <= kDeepestCutForDenseSamples;
-  visit(ForCloseHost(*shared.taps[*atom.close_for], dense, network), Atom::Reader{});
+  const Tap& tap = *shared.taps[*atom.close_for];
+  const bool dense = SpareOf(tap) >= SpareShare(kDeepestCutForDenseSamples);
+  visit(ForCloseHost(tap, dense, network), Atom::Reader{});
 }
 
-// The most demanding reader decides everything but pins, of which each has its own.
-Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const Network& network) {
-  const double spare = SpareShare(cut);
+// The most demanding reader decides everything but pins, of which each has its own. A late
+// reader makes do with the sample and the spills of earlier ones.
+Region RegionFor(const SharedTable& shared, const Atom& atom, const Network& network) {
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = program::kMaxSampleShift, .thinning = ~0U};
+  const bool late = IsLate(shared, atom);
   const auto for_surge = [&](const Tap& tap, double amount) {
-    return Quantize(SurgeShare(tap, kSurgePriority, spare) * atom.net_share * amount);
+    return Quantize(SurgeShare(tap, kSurgePriority) * atom.net_share * amount);
   };
-  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
-    region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells, spare)));
+  ForEachReader(shared, atom, network, [&](const Tap& tap, const Atom::Reader& reader) {
+    region.cells = std::max(region.cells, Quantize(Granted(tap, reader, &Room::cells)));
     region.cells = std::max(region.cells, for_surge(tap, SurgeCells(tap, network)));
     region.cache_slots =
-        std::max({region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots, spare)),
+        std::max({region.cache_slots, Quantize(Granted(tap, reader, &Room::cache_slots)),
                   for_surge(tap, SurgeCacheSlots(tap, network))});
-    region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
-    region.thinning = std::min(region.thinning, tap.thinning);
+    if (tap.late == late) {
+      region.sample_shift = std::min(region.sample_shift, tap.sample_shift);
+      region.thinning = std::min(region.thinning, tap.thinning);
+    }
     if (shape.zoom_levels.empty()) {
-      region.pins += static_cast<uint32_t>(std::ceil(reader.share * PinQuota(tap, spare)));
+      region.pins += static_cast<uint32_t>(std::ceil(reader.share * PinQuota(tap)));
     }
   });
   region.cells = shape.keys.empty() ? 1 : std::max<uint32_t>(region.cells, kFewestRegionCells);
@@ -134,11 +143,11 @@ Region RegionFor(const SharedTable& shared, const Atom& atom, uint8_t cut, const
 }
 
 // How many times a pair is spilled, given how far the cache was cut. Measured spills include that.
-double LeakOf(const Tap& tap, double spare) {
+double LeakOf(const Tap& tap) {
   if (tap.want.cache_slots == 0 || split::OnlyOpens(tap.source.shape) || tap.load.IsLive())
     return 1;
   const double kept =
-      Granted(tap, {}, &Room::cache_slots, spare) / static_cast<double>(tap.want.cache_slots);
+      Granted(tap, {}, &Room::cache_slots) / static_cast<double>(tap.want.cache_slots);
   return std::lerp(kMostLeak, 1.0, std::min(1.0, kept / kTightCacheShare));
 }
 
@@ -149,16 +158,20 @@ double WorthOfSpills(const Tap& tap) {
   return tap.load.hot ? kWorthToHotLeader : 1;
 }
 
-SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots, uint8_t cut,
+SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == program::TableKind::kReduce;
-  SpillClaim claim{.all_or_nothing = reduces, .worth = kRoundingError, .late = shared.late};
+  SpillClaim claim{
+      .all_or_nothing = reduces, .worth = kRoundingError, .late = IsLate(shared, atom)};
   claim.inherited = true;
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
-  for (const Atom::Reader& reader : atom.readers) narrowest = std::max(narrowest, reader.share);
-  ForEachReader(shared, atom, cut, network, [&](const Tap& tap, const Atom::Reader& reader) {
-    const double leak = LeakOf(tap, SpareShare(cut));
+  for (const Atom::Reader& reader : atom.readers) {
+    if (shared.taps[reader.tap]->late == claim.late) narrowest = std::max(narrowest, reader.share);
+  }
+  ForEachReader(shared, atom, network, [&](const Tap& tap, const Atom::Reader& reader) {
+    if (tap.late != claim.late) return;
+    const double leak = LeakOf(tap);
     const auto part = [](int64_t spills, double share) {
       return std::llround(share * static_cast<double>(spills));
     };
@@ -180,7 +193,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
       claim.steady = std::max<int64_t>(
           claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
-    if (!shared.late)
+    if (!claim.late)
       claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
     // A wide query with rows has some in many of its regions.
     claim.worth +=
@@ -191,54 +204,25 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
 }
 
 // Keeps within the rate of mirrors, and within the agent's memory for them.
-absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, uint8_t cut,
-                            const Network& network, Program& program) {
+absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, const Network& network,
+                            Program& program) {
   const Config& config = network.config;
   std::vector<std::vector<SpillClaim>> claims;
-  int64_t late_needs = 0;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
     for (const Region& region : program.tables[claims.size() - 1].regions) {
       const Atom& atom = table.atoms[of_table.size()];
-      of_table.push_back(ClaimFor(table, atom, region.own_slots > 0, cut, network));
+      of_table.push_back(ClaimFor(table, atom, region.own_slots > 0, network));
     }
-    for (const SpillClaim& claim : of_table) late_needs += claim.late ? claim.need : 0;
   }
   const int64_t memory = config.limits.agent_memory_bytes / program::kSnapshotsHeld -
                          UsableRegisterBits(config.limits) / program::kBanks / 8;
   int64_t budget = program::SpillsPerWindow(config.limits, config.window_length);
-  if (late_needs > budget / kLateSpillsDivisor && cut < kDeepestCut)
-    return OverLimit("mirrors_per_second is used up");
   if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, program));
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program);
     if (program::MostSpillBytes(program) <= memory || budget == 0) return absl::OkStatus();
   }
-}
-
-Program Build(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network) {
-  Program program;
-  for (const SharedTable& from : shared) {
-    Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
-    table.route_field = from.taps.front()->source.scope_field;
-    table.pin_bitmaps =
-        std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
-    for (const Tap* tap : from.taps) {
-      const double skips =
-          SurgeShare(*tap, kPinPriority, SpareShare(cut)) * SurgeSkips(*tap, network);
-      table.skip_entries = std::max(table.skip_entries, Quantize(skips));
-    }
-    for (const Atom& atom : from.atoms) {
-      for (const Prefix& route : atom.routes) {
-        table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
-      }
-      Region& region = table.regions.emplace_back(RegionFor(from, atom, cut, network));
-      // Where it thins, only pinned keys would use the cache.
-      if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
-    }
-    if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, SpareShare(cut), network);
-  }
-  return program;
 }
 
 // A tap keeps its id when a switch joins that its match must take in.
@@ -247,7 +231,7 @@ uint64_t IdOfCounts(const Tap& tap) {
 }
 
 // Two versions of a query can have the same tap, and then read one view.
-void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& program) {
+void AddViews(const std::vector<SharedTable>& shared, Program& program) {
   absl::flat_hash_map<uint64_t, size_t> by_tap;
   for (uint32_t t = 0; t < shared.size(); ++t) {
     for (uint32_t r = 0; r < shared[t].atoms.size(); ++r) {
@@ -259,16 +243,23 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
         const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());
         if (added) program.views.push_back({.id = IdOfCounts(tap), .tap = tap.id, .table = t});
         program::View& view = program.views[entry->second];
-        view.pin_quota = std::max(view.pin_quota, PinQuota(tap, SpareShare(cut)));
+        view.pin_quota = std::max(view.pin_quota, PinQuota(tap));
         if (!view.regions.empty() && view.regions.back() == r) continue;
         view.regions.push_back(r);
         view.id = Mix(view.id, content);
       }
     }
   }
+  absl::flat_hash_set<uint64_t> pooling;
+  for (const SharedTable& table : shared) {
+    const bool late = table.IsLate();
+    for (const Tap* tap : table.taps) {
+      if (tap->late == late) pooling.insert(tap->id);
+    }
+  }
   for (program::View& view : program.views) {
     const Table& table = program.tables[view.table];
-    if (view.pin_quota == 0 || !table.zoom_levels.empty()) continue;
+    if (view.pin_quota == 0 || !table.zoom_levels.empty() || !pooling.contains(view.tap)) continue;
     uint32_t pins = 0;
     for (const Region& region : table.regions) pins += region.pins;
     view.pooled_pins = pins - std::min(pins, view.pin_quota);
@@ -276,41 +267,11 @@ void AddViews(const std::vector<SharedTable>& shared, uint8_t cut, Program& prog
   }
 }
 
-// What a tap wants without measurements is only a guess.
-bool KeepsAll(const Tap& tap, const Margin& margin) {
-  return tap.first && !tap.load.small && margin.GivesSpareRoom();
-}
-
-absl::Status Finish(const std::vector<SharedTable>& shared, uint8_t cut, const Network& network,
+absl::Status Finish(const std::vector<SharedTable>& shared, const Network& network,
                     Program& program) {
-  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, cut, network, program));
+  NP_RETURN_IF_ERROR(SetSpillQuotas(shared, network, program));
   NP_RETURN_IF_ERROR(program::Place(program, network.config.limits));
   return program::Check(program, network.config.limits, network.config.window_length);
-}
-
-absl::StatusOr<Program> Attempt(const std::vector<SharedTable>& shared, uint8_t cut,
-                                const Network& network, Margin margin) {
-  const Config& config = network.config;
-  Program program = Build(shared, cut, network);
-  if (cut < kDeepestCut &&
-      RegisterBitsOf(program, config.limits) > UsableRegisterBits(config.limits)) {
-    return OverLimit("register_bits_per_stage is used up");
-  }
-  AddViews(shared, cut, program);
-  NP_RETURN_IF_ERROR(Finish(shared, cut, network, program));
-  const bool keeps_all = std::ranges::any_of(shared, [&](const SharedTable& table) {
-    return std::ranges::any_of(table.taps, [&](const Tap* tap) { return KeepsAll(*tap, margin); });
-  });
-  NP_RETURN_IF_ERROR(
-      margin.Check(program, keeps_all ? SpareShare(cut) : 0, SlotShare(shared, program, network)));
-  return program;
-}
-
-// Notes what the tap has with that share of spare room, so that later plans leave it that.
-void KeepRegisters(double spare, Tap& tap) {
-  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
-    tap.kept.*part = static_cast<int64_t>(Granted(tap, {}, part, spare) + kRoundingError);
-  tap.kept_spare = std::max(tap.kept_spare, spare);
 }
 
 void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
@@ -323,68 +284,91 @@ void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
   }
 }
 
-void Adopt(Program program, uint8_t cut, const Margin& margin, Allocation& plan) {
+}  // namespace
+
+int64_t UsableRegisterBits(const SwitchLimits& limits) {
+  // The first stage looks fields up, and the last one meters.
+  return std::max<int64_t>(1, limits.stages - 2) * limits.register_bits_per_stage;
+}
+
+int64_t RegisterBitsOf(const Program& program, const SwitchLimits& limits) {
+  int64_t bits = 0;
+  for (const Table& table : program.tables) {
+    for (const program::Array& array : program::ArraysOf(table, limits)) bits += array.Bits();
+  }
+  return bits;
+}
+
+double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 * cut); }
+
+Program BuildTables(const std::vector<SharedTable>& shared, const Network& network) {
+  Program program;
+  for (const SharedTable& from : shared) {
+    Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
+    table.route_field = from.taps.front()->source.scope_field;
+    table.pin_bitmaps =
+        std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
+    for (const Tap* tap : from.taps) {
+      const double skips = SurgeShare(*tap, kPinPriority) * SurgeSkips(*tap, network);
+      table.skip_entries = std::max(table.skip_entries, Quantize(skips));
+    }
+    for (const Atom& atom : from.atoms) {
+      for (const Prefix& route : atom.routes) {
+        table.routes.push_back({route, static_cast<uint32_t>(table.regions.size())});
+      }
+      Region& region = table.regions.emplace_back(RegionFor(from, atom, network));
+      // Where it thins, only pinned keys would use the cache.
+      if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
+    }
+    if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, network);
+  }
+  return program;
+}
+
+absl::StatusOr<Program> BuildProgram(const std::vector<SharedTable>& shared,
+                                     const Network& network) {
+  const SwitchLimits& limits = network.config.limits;
+  Program program = BuildTables(shared, network);
+  if (RegisterBitsOf(program, limits) > limits.stages * limits.register_bits_per_stage)
+    return OverLimit("register_bits_per_stage is used up");
+  AddViews(shared, program);
+  NP_RETURN_IF_ERROR(Finish(shared, network, program));
+  return program;
+}
+
+absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Network& network) {
+  double needs = 0;
+  for (const SharedTable& table : shared) {
+    for (const Atom& atom : table.atoms) {
+      if (IsLate(table, atom))
+        needs += static_cast<double>(ClaimFor(table, atom, /*has_slots=*/false, network).need);
+    }
+  }
+  if (needs <= network.SpillsPerWindow() / kLateSpillsDivisor) return absl::OkStatus();
+  return OverLimit("mirrors_per_second is used up");
+}
+
+void KeepRegisters(double spare, Tap& tap) {
+  for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
+    tap.kept.*part = static_cast<int64_t>(GrantedAt(spare, tap, {}, part) + kRoundingError);
+  tap.kept_spare = std::max(tap.kept_spare, spare);
+}
+
+void Adopt(const std::vector<SharedTable>& shared, Program program, const Network& network,
+           Allocation& plan) {
+  const auto finish = [&](Program& with) { return Finish(shared, network, with); };
+  program = LendSlots(shared, network, finish, std::move(program));
   absl::flat_hash_map<uint64_t, const program::View*> views;
   for (const program::View& view : program.views) views[view.tap] = &view;
   for (AllocatedQuery& query : plan.queries) {
     for (bounds::Leaf& leaf : query.split.leaves) leaf.view = views.at(leaf.tap)->id;
     for (Tap& tap : query.taps) {
       const program::View& view = *views.at(tap.id);
-      const uint8_t lent_under = tap.first ? kShallowestFirstCut : kShallowestKeptCut;
-      KeepRegisters(SpareShare(KeepsAll(tap, margin) ? cut : std::max(lent_under, cut)), tap);
       KeepSpills(view, program.tables[view.table], tap);
     }
   }
   program.secret = plan.program.secret;
   plan.program = std::move(program);
-  plan.spare_cut = cut;
-}
-
-}  // namespace
-
-absl::Status LayOut(Allocation& plan, const Training& training, const Network& network,
-                    Margin margin) {
-  const std::vector<SharedTable> shared = Share(plan.queries, training, network);
-  for (uint8_t cut = plan.spare_cut;; ++cut) {
-    absl::StatusOr<Program> program =
-        Attempt(shared, cut, network, cut < kDeepestCut ? margin : Margin{});
-    if (program.ok()) {
-      const auto finish = [&](Program& with) { return Finish(shared, cut, network, with); };
-      Adopt(LendSlots(shared, network, finish, *std::move(program)), cut, margin, plan);
-      return absl::OkStatus();
-    }
-    if (cut >= kDeepestCut) return program.status();
-  }
-}
-
-absl::Status CheckRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
-                       const Training& training, const Network& network, Margin margin) {
-  return Attempt(Share(queries, training, network), cut, network, margin).status();
-}
-
-absl::Status CheckLeftoverRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
-                               const Training& training, const Network& network, Margin margin) {
-  const std::vector<SharedTable> shared = Share(queries, training, network);
-  NP_RETURN_IF_ERROR(Attempt(shared, cut, network, margin).status());
-  Network smaller = network;
-  int64_t& tables = smaller.config.limits.tables_per_stage;
-  tables -= tables / kSlackDivisor;
-  return Attempt(shared, kDeepestCut, smaller, {}).status();
-}
-
-void KeepShare(AllocatedQuery& revised) {
-  for (Tap& tap : revised.taps) KeepRegisters(tap.kept_spare, tap);
-}
-
-bool KeepLess(AllocatedQuery& query) {
-  bool less = false;
-  for (Tap& tap : query.taps) {
-    if (tap.kept_spare <= SpareShare(kShallowestKeptCut) + kRoundingError) continue;
-    tap.kept = {.spills = tap.kept.spills};
-    KeepRegisters(std::exchange(tap.kept_spare, 0) * SpareShare(1), tap);
-    less = true;
-  }
-  return less;
 }
 
 }  // namespace needlepoint::allocate

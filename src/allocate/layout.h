@@ -1,37 +1,36 @@
-// Builds the switch program for a plan's queries.
+// Builds the switch program for a plan's queries, each tap at its own cut.
 #pragma once
 
-#include "allocate/margin.h"
-#include "allocate/training.h"
+#include "allocate/sharing.h"
 
 namespace needlepoint::allocate {
 
-// At a cut of 0 taps get what they want, and at this one only the registers that they need.
-inline constexpr uint8_t kDeepestCut = 16;
-// A running query keeps the room that it has. The first plan's queries were sized together, and
-// keep all of it. What a later one has beyond this cut is only lent, or the first few would take
-// all.
-inline constexpr uint8_t kShallowestKeptCut = 8;
+inline constexpr double kRoundingError = 1e-6;
 
-// Sets the plan's program and its leaves' views, at the least cut that fits, from the plan's own
-// on. Only the deepest need not leave the margin. Views have no first pins yet. On failure names
-// the limit, and leaves the plan as it was.
-absl::Status LayOut(Allocation& plan, const Training& training, const Network& network,
-                    Margin margin = {});
+// Register bits that programs can really use, as arrays never fill every stage.
+int64_t UsableRegisterBits(const SwitchLimits& limits);
 
-// Whether the switches can hold the queries at that cut.
-absl::Status CheckRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
-                       const Training& training, const Network& network, Margin margin = {});
+int64_t RegisterBitsOf(const program::Program& program, const SwitchLimits& limits);
 
-// The same, and that enough of the pipeline stays free for running queries to be laid out anew.
-absl::Status CheckLeftoverRoom(const std::vector<AllocatedQuery>& queries, uint8_t cut,
-                               const Training& training, const Network& network, Margin margin);
+// Of what a tap wants beyond its needs.
+double SpareShare(uint8_t cut);
 
-// Lets a revised query keep the same share of its new wants as it had of its old ones, however
-// deep a cut later queries have brought.
-void KeepShare(AllocatedQuery& revised);
-// Lets the next layout cut the query one step more, if it keeps more than a later one would.
-// Returns whether it did.
-bool KeepLess(AllocatedQuery& query);
+// Only the tables and their regions, which tell the registers that it takes.
+program::Program BuildTables(const std::vector<SharedTable>& shared, const Network& network);
+
+// A placed program whose views have no first pins yet. On failure names the limit.
+absl::StatusOr<program::Program> BuildProgram(const std::vector<SharedTable>& shared,
+                                              const Network& network);
+
+// Whether the fixed quotas of late queries leave the others nearly all spills.
+absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Network& network);
+
+// Notes what the tap has with that share of spare room, so that later plans leave it that.
+void KeepRegisters(double spare, Tap& tap);
+
+// Gives the plan a program that was built for it, with slots in its free registers, and notes the
+// spills that its taps keep.
+void Adopt(const std::vector<SharedTable>& shared, program::Program program, const Network& network,
+           Allocation& plan);
 
 }  // namespace needlepoint::allocate

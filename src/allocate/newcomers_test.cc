@@ -174,7 +174,7 @@ TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
   EXPECT_EQ(TapsThatLoseCellsToGreedyQueries(cluster), 0);
 }
 
-TEST(Newcomers, KnownBugTheyTakeNoCellsFromQueriesThatWereAddedBeforeThem) {
+TEST(Newcomers, TheyTakeNoCellsFromQueriesThatWereAddedBeforeThem) {
   const auto storm = Storm();
   TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(1'000'000), {});
   cluster.Add(Must(query::Compile({storm->Queries()})));

@@ -9,9 +9,7 @@
 #include "allocate/admission.h"
 #include "allocate/budget.h"
 #include "allocate/candidates.h"
-#include "allocate/chooser.h"
-#include "allocate/for_each.h"
-#include "allocate/layout.h"
+#include "allocate/lending.h"
 #include "allocate/replanner.h"
 #include "allocate/reservations.h"
 #include "allocate/resume.h"
@@ -36,42 +34,18 @@ class NetworkPlanner : public TrainedPlanner {
   NetworkPlanner(Network network, const Training& training, UsageLog& log)
       : network_(std::move(network)),
         training_(training),
-        chooser_(training_, network_),
         replanner_(training_, network_),
         log_(log) {}
 
   Decision Start(const std::vector<query::Query>& queries, Window from, uint64_t secret) override {
-    Decision decision{.plan = {.from = from, .program = {.secret = secret}}};
-    std::vector<AllocatedQuery>& running = decision.plan.queries;
-    std::vector<Candidates> candidates(queries.size());
-    ForEach(queries.size(), [&](size_t i) {
-      AllocatedQuery& best =
-          candidates[i].emplace_back(BestCandidate(queries[i], training_, network_));
-      best.first_window = from;
-      best.owner = kNoOwner;
-    });
-
-    for (const Candidates& one : candidates) running.push_back(one.front());
-    std::vector<Choice> choices(queries.size(), {.candidate = 0});
-    if (network_.config.strategy == Strategy::kSonata ||
-        !chooser_.Fits(running, 0, kDeepestCut).ok()) {
-      ForEach(queries.size(), [&](size_t i) {
-        candidates[i] = AllCandidates(queries[i], candidates[i].front(), training_, network_);
-      });
-      running.clear();
-      choices = chooser_.AddMany(candidates, running);
+    std::vector<Change> changes;
+    changes.reserve(queries.size());
+    for (const query::Query& query : queries) changes.push_back({query.name, query});
+    Decision decision = Admit({.program = {.secret = secret}}, changes, from);
+    for (AllocatedQuery& query : decision.plan.queries) query.first_window = from;
+    for (Verdict& verdict : decision.verdicts) {
+      if (verdict.kind != Verdict::Kind::kRefused) verdict.first_window = from;
     }
-    std::ranges::transform(candidates, choices, std::back_inserter(decision.verdicts), VerdictOn);
-    const std::vector<std::string> whys = ReserveFirst(running, network_);
-    for (size_t i = 0; i < running.size(); ++i) {
-      if (!running[i].fallback) continue;
-      NoteFallback(running[i], whys[i],
-                   *std::ranges::find(decision.verdicts, running[i].name, &Verdict::name));
-    }
-    for (AllocatedQuery& query : running) {
-      for (Tap& tap : query.taps) tap.first = true;
-    }
-    Finish(decision.plan, Margin::Use::kSpareRoom);
     return decision;
   }
 
@@ -88,6 +62,7 @@ class NetworkPlanner : public TrainedPlanner {
     Allocation& plan = decision.plan;
     plan.from = from;
     std::erase_if(plan.queries, [&](const AllocatedQuery& old) { return old.last_window < from; });
+    RestoreWithheld(plan.queries);
     for (std::span<const Change> rest = changes; !rest.empty();) {
       const size_t additions = LeadingAdditions(rest);
       const auto adds = [](const Change& change) { return change.query.has_value(); };
@@ -98,10 +73,10 @@ class NetworkPlanner : public TrainedPlanner {
         RemoveQueries(rest.first(removals), decision);
       }
       rest = rest.subspan(additions + removals);
-      if (additions > 0 && !rest.empty() && !rest.front().query)
-        Finish(plan, Margin::Use::kNewcomers);
     }
-    Finish(plan, Margin::Use::kNewcomers);
+    if (changes.empty() || !changes.back().query) LayOutAgain(plan, training_, network_);
+    AssignOwners(plan.queries, network_.config);
+    SeedViews(current.program.views, plan);
     Log("admitted", plan);
     return decision;
   }
@@ -115,18 +90,9 @@ class NetworkPlanner : public TrainedPlanner {
 
  private:
   void Log(std::string_view what, const Allocation& plan) const {
-    spdlog::debug("{}: {} queries, {} late; cut {}; {} tuples left to reserve", what,
-                  plan.queries.size(), std::ranges::count_if(plan.queries, &AllocatedQuery::IsLate),
-                  plan.spare_cut, TuplesToReserve(plan.queries, network_.config));
-  }
-
-  // Placement is a heuristic, so it can fail after a removal. The program that is in place then
-  // stays, as it serves all that is left. It cannot fail right after an addition that fitted.
-  void Finish(Allocation& plan, Margin::Use use) const {
-    AssignOwners(plan.queries, network_.config);
-    const std::vector<program::View> before = plan.program.views;
-    const Margin margin(use, plan, network_);
-    if (LayOut(plan, training_, network_, margin).ok()) SeedViews(before, plan);
+    spdlog::debug("{}: {} queries, {} late; {} tuples reserved", what, plan.queries.size(),
+                  std::ranges::count_if(plan.queries, &AllocatedQuery::IsLate),
+                  Reserved(plan.queries));
   }
 
   void SeedViews(const std::vector<program::View>& before, Allocation& plan) const {
@@ -141,7 +107,8 @@ class NetworkPlanner : public TrainedPlanner {
         view.first_pins = old->second->first_pins;
         view.first_zooms = old->second->first_zooms;
       }
-      if (!view.first_pins.empty() || !view.first_zooms.empty()) continue;
+      if (!view.first_pins.empty() || !view.first_zooms.empty() || !taps.contains(view.tap))
+        continue;
       const auto [query, tap] = taps.at(view.tap);
       const size_t mean_share = kFirstPinsPerPlan / taps.size();
       Seed(view, *query, *tap,
@@ -152,7 +119,6 @@ class NetworkPlanner : public TrainedPlanner {
 
   const Network network_;
   const Training& training_;
-  const Chooser chooser_;
   Replanner replanner_;
   UsageLog& log_;
 };

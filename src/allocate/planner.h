@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -17,11 +18,12 @@ struct Draft;
 struct Change {
   std::string name;
   std::optional<query::Query> query;  // None removes it.
-  int64_t windows = 0;       // Above 0: expires after so many results, and may draw on the reserve.
-  int64_t last_version = 0;  // The highest that the name ever had.
-  Window not_before = 0;     // Results change no earlier, though the plan may start earlier.
+  int64_t windows = 0;                // Above 0: expires after so many results.
+  int64_t last_version = 0;           // The highest that the name ever had.
+  Window not_before = 0;  // Results change no earlier, though the plan may start earlier.
   std::shared_ptr<const Draft> draft;  // From a Decision on the same change, if there was one.
-  Timeline timeline;  // The windows that a replay skips do not count towards `windows`.
+  Timeline timeline;          // The windows that a replay skips do not count towards `windows`.
+  std::stop_token abandoned;  // Once it is set, Admit soon returns a decision that is of no use.
 };
 
 struct Verdict {
@@ -66,7 +68,7 @@ class Planner {
   virtual absl::StatusOr<Allocation> Resume(Allocation former) = 0;
 
   // Applies changes in order, quickly if they have drafts, to take effect at `from`, which is not
-  // before current.from. Takes nothing from a running query, and drops those that have ended.
+  // before current.from. Leaves running queries their guarantees, and drops those that have ended.
   virtual Decision Admit(const Allocation& current, const std::vector<Change>& changes,
                          Window from) = 0;
 

@@ -11,6 +11,9 @@
 namespace needlepoint::allocate {
 namespace {
 
+constexpr Window kChangedWindows = 100;
+constexpr size_t kRequests = 50;
+
 template <typename Work>
 auto Timed(std::string_view what, Work work) {
   const auto start = std::chrono::steady_clock::now();
@@ -76,13 +79,53 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
              verdicts[Verdict::Kind::kRefused], reserved, expected);
   fmt::print("the switch's pool has {} spills\n", plan.program.spill_pool);
   fmt::print("cut {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
-             plan.spare_cut, units, usage.bank_bytes, usage.spills, usage.metadata_bits,
-             Compress(wire::Encode(plan)).size());
+             plan.queries.empty() ? 0 : plan.queries[0].taps.at(0).cut, units, usage.bank_bytes,
+             usage.spills, usage.metadata_bits, Compress(wire::Encode(plan)).size());
+}
+
+using Requests = std::vector<std::vector<Change>>;
+
+Requests ScenarioChanges(const traffic::Scenario& scenario) {
+  const Window first = scenario.traffic().timeline.stretches[0].first;
+  Requests requests(kChangedWindows);
+  for (Window window = 0; window < kChangedWindows; ++window) {
+    for (const traffic::QueryChange& change : scenario.ChangesAt(first + window)) {
+      requests[window].push_back({change.name});
+      if (change.text.empty()) continue;
+      requests[window].back().query = query::CompileStored({change.name, change.text})->at(0);
+    }
+  }
+  return requests;
+}
+
+Requests InRequests(const std::vector<query::Query>& queries) {
+  Requests requests(kRequests);
+  for (size_t i = 0; i < queries.size(); ++i)
+    requests[i * kRequests / queries.size()].push_back({queries[i].name, queries[i]});
+  return requests;
+}
+
+// Makes one request a window, and prints the verdicts.
+Allocation Play(Planner& planner, Allocation plan, const Requests& requests) {
+  std::map<Verdict::Kind, int> verdicts;
+  for (const std::vector<Change>& changes : requests) {
+    if (changes.empty()) continue;
+    Decision decision = planner.Admit(plan, changes, plan.from + 1);
+    for (const Verdict& verdict : decision.verdicts) {
+      if (++verdicts[verdict.kind] == 1 && !verdict.why.empty())
+        fmt::print("{}: {}\n", verdict.name, verdict.why);
+    }
+    plan = std::move(decision.plan);
+  }
+  fmt::print("{} whole, {} coarse, {} refused; ", verdicts[Verdict::Kind::kAdmitted],
+             verdicts[Verdict::Kind::kCoarse], verdicts[Verdict::Kind::kRefused]);
+  return plan;
 }
 
 absl::Status Run(const std::vector<std::string>& args) {
   if (args.empty()) return BadInput("usage: planner_bench SCENARIO [CONFIG_TEXT [QUERY]]");
-  NP_ASSIGN_OR_RETURN(const auto scenario, traffic::Scenario::Load(args[0]));
+  NP_ASSIGN_OR_RETURN(const auto scenario,
+                      traffic::Scenario::Load(args[0], {.windows = kChangedWindows}));
   NP_ASSIGN_OR_RETURN(const Config config,
                       ParseConfig(args.size() > 1 ? args[1] : "", "config", scenario->config()));
   NP_ASSIGN_OR_RETURN(const auto queries, query::Compile({scenario->Queries()}));
@@ -96,6 +139,11 @@ absl::Status Run(const std::vector<std::string>& args) {
   Timed("admit", [&] { return planner->Admit(decision.plan, {{another.name, another}}, 2); });
   PrintTables(decision.plan, config.limits);
   PrintTotals(decision, config.limits);
+  const Requests changes = ScenarioChanges(*scenario);
+  Timed("the scenario's changes", [&] { return Play(*planner, decision.plan, changes); });
+
+  Timed("its queries, added in many requests",
+        [&] { return Play(*planner, planner->Start({}, 0, 1).plan, InRequests(queries)); });
   for (const AllocatedQuery& query : decision.plan.queries) {
     if (args.size() > 2 && query.name.starts_with(args[2])) {
       fmt::print("{}", planner->Explain(decision.plan, query));

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/budget.h"
-#include "allocate/layout.h"
+#include "allocate/lending.h"
 #include "allocate/reservations.h"
 #include "base/wire.h"
 #include "program/limits.h"
@@ -57,6 +57,13 @@ class PlannerTest : public testing::Test {
         std::ranges::find(plan_.program.views, Find(name).taps[0].id, &program::View::tap);
     return CellsOf(plan_.program.tables[view->table], *view);
   }
+  // Of the room that it has, lent or kept.
+  uint8_t CutOf(const std::string& name) const {
+    const Tap& tap = Find(name).taps[0];
+    uint8_t cut = tap.cut;
+    while (cut > 0 && SpareShare(cut) + kRoundingError < tap.kept_spare) --cut;
+    return cut;
+  }
   void Flood(const std::string& name, Window window) {
     planner_->Observe(name, 1, window,
                       {.throttled = true,
@@ -69,7 +76,7 @@ class PlannerTest : public testing::Test {
                                    .crowded_cells = 100}}});
   }
   // Room for about `count` of EveryHost on one node.
-  void LimitBudgetTo(double count, int64_t Capacity::*limit = &Capacity::standing) {
+  void LimitBudgetTo(double count, int64_t Capacity::*limit = &Capacity::admitted) {
     Start({EveryHost("probe")});
     config_.stream_nodes = 1;
     const double per_budget = static_cast<double>(CapacityOf(config_).*limit) / config_.budget;
@@ -85,7 +92,7 @@ class PlannerTest : public testing::Test {
     plan_ = Must(wire::Decode<Allocation>(wire::Encode(decision.plan)));
     EXPECT_EQ(program::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
-    EXPECT_GE(TuplesLeft(plan_.queries, {.coarse = true}, config_), 0);
+    EXPECT_GE(Ledger::OfDemands(plan_.queries, false, config_).left(), 0);
     EXPECT_LE(Reserved(plan_.queries), CapacityOf(config_).served);
     for (const AllocatedQuery& query : plan_.queries) {
       EXPECT_LE(query.reservation, MostTuplesOf(query, config_));
@@ -115,7 +122,7 @@ TEST_F(PlannerTest, ABatchFaresNoWorseThanOneByOneAndTheSameFromItsDrafts) {
   };
   const Decision batch = planner_->Admit(plan_, changes, 11);
   EXPECT_TRUE(program::Check(batch.plan.program, config_.limits, config_.window_length).ok());
-  EXPECT_GE(TuplesLeft(batch.plan.queries, {.coarse = true}, config_), 0);
+  EXPECT_GE(Ledger::OfDemands(batch.plan.queries, false, config_).left(), 0);
   for (size_t i = 0; i < changes.size(); ++i) changes[i].draft = batch.drafts[i];
   EXPECT_EQ(wire::Encode(planner_->Admit(plan_, changes, 11).plan), wire::Encode(batch.plan));
 
@@ -177,13 +184,13 @@ TEST_F(PlannerTest, ASurgeOnManyQueriesTakesOthersRoomOnlyOnceItHasLasted) {
   for (int i = 0; i < 20; ++i)
     queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/8", 10 + i), 20));
   Start(queries);
-  const uint8_t allowed = std::max<uint8_t>(plan_.spare_cut, 3);
+  const uint8_t allowed = std::max<uint8_t>(CutOf("q19"), 3);
   for (Window window = 10; window < 50; ++window) {
     for (int i = 0; i < 9; ++i) Flood(queries[i].name, window);
     plan_ = planner_->Replan(plan_).value_or(plan_);
-    ASSERT_TRUE(window > 25 || plan_.spare_cut <= allowed) << window;
+    ASSERT_TRUE(window > 25 || CutOf("q19") <= allowed) << window;
   }
-  EXPECT_GT(plan_.spare_cut, allowed);
+  EXPECT_GT(CutOf("q19"), allowed);
 }
 
 TEST_F(PlannerTest, AViewThatIsCutAnewKeepsItsTapButNotItsId) {
@@ -263,7 +270,7 @@ TEST_F(PlannerTest, NewcomersThatFillTheSwitchesLeaveARunningQueryItsSpillsAndSp
                12);
   }
   EXPECT_EQ(last.kind, Kind::kRefused);
-  EXPECT_LT(plan_.spare_cut, kDeepestCut);
+  EXPECT_LT(CutOf("q"), kDeepestCut);
   const auto view =
       std::ranges::find(plan_.program.views, Find("q").taps[0].id, &program::View::tap);
   EXPECT_GT(plan_.program.tables[view->table].spill_pool, 0);
@@ -288,13 +295,13 @@ TEST_F(PlannerTest, ARunningQueryGrowsAsMuchBesideNewcomersThatFillTheSwitches) 
   const auto alone = cells_after_a_flood(0);
   EXPECT_GT(alone.second, alone.first);
   EXPECT_EQ(cells_after_a_flood(200), alone);
-  EXPECT_GE(plan_.spare_cut, kShallowestKeptCut);
+  EXPECT_GE(CutOf(plan_.queries.back().name), kKeptCut);
 }
 
-TEST_F(PlannerTest, KnownBugARunningQueryGrowsFarBeyondTheMarginBesideLateQueries) {
+TEST_F(PlannerTest, ARunningQueryGrowsFarBeyondTheMarginBesideLateQueries) {
   config_.limits.mirrors_per_second = 100'000;
   config_.limits.register_bits_per_stage = 1'000'000;
-  LimitBudgetTo(0.9, &Capacity::small);
+  LimitBudgetTo(0.9, &Capacity::reserved);
   const auto cells_after_a_flood = [&](int newcomers) {
     Start({Syns("q", "0.0.0.0/0", 100)});
     for (int i = 0; i < newcomers; ++i) {
@@ -311,6 +318,56 @@ TEST_F(PlannerTest, KnownBugARunningQueryGrowsFarBeyondTheMarginBesideLateQuerie
   };
   const uint32_t alone = cells_after_a_flood(0);
   EXPECT_EQ(cells_after_a_flood(40), alone);
+}
+
+TEST_F(PlannerTest, LoansAreTakenBackFromTheYoungestFirst) {
+  config_.limits.mirrors_per_second = 10'000;
+  config_.limits.register_bits_per_stage = 400'000;
+  const auto add = [&](int i) {
+    const auto body = "packets | filter frame.len > {} | reduce n = count() by ip.src";
+    return Add(query::CompileBody(fmt::format(fmt::runtime(body), i), fmt::format("q{}", i)), 12)
+        .kind;
+  };
+  Start({});
+  for (int i = 0; i < 4; ++i) add(i);
+  const uint32_t older = Cells("q1");
+  const uint32_t younger = Cells("q3");
+  int next = 4;
+  while (Cells("q3") == younger) ASSERT_EQ(add(next++), Kind::kAdmitted);
+  EXPECT_EQ(Cells("q1"), older);
+  while (Cells("q1") == older) ASSERT_EQ(add(next++), Kind::kAdmitted);
+  EXPECT_EQ(CutOf("q3"), kKeptCut);
+}
+
+TEST_F(PlannerTest, AQueryThatLacksOnlyRegistersKeepsItsThreshold) {
+  config_.limits.mirrors_per_second = 1'000;
+  config_.limits.register_bits_per_stage = 20'000;
+  const Verdict verdict =
+      Start({query::CompileBody("packets | reduce n = count() by ip.src | filter n > 20")}).at(0);
+  ASSERT_TRUE(plan_.queries.at(0).coarse);
+  EXPECT_THAT(verdict.why, HasSubstr("it is whole in the windows that have tuples to spare"));
+  const plan::PlannedQuery run = PlanOf(plan_).queries.at(0);
+  EXPECT_FALSE(run.coarse);
+  EXPECT_EQ(run.split.leaves[0].threshold.value().value, 20);
+  EXPECT_GT(run.fallback.value().at(0).value().value, 20);
+}
+
+TEST_F(PlannerTest, ALateQueryNeedsNoTableOfItsOwnAndTakesNoPooledPins) {
+  LimitBudgetTo(1.01, &Capacity::served);
+  Start({EveryHost("a")});
+  Add(EveryHost("b"), 12);
+  ASSERT_TRUE(Find("b").IsLate());
+  EXPECT_EQ(plan_.program.tables.size(), 1);
+  for (const program::View& view : plan_.program.views)
+    EXPECT_EQ(view.pooled_pins == 0, view.tap == Find("b").taps[0].id);
+}
+
+TEST_F(PlannerTest, AnAbandonedRequestIsNotPriced) {
+  Start({});
+  std::stop_source client;
+  client.request_stop();
+  const Change change{.name = "q", .query = EveryHost("q"), .abandoned = client.get_token()};
+  EXPECT_THAT(planner_->Admit(plan_, {change}, 12).drafts, testing::ElementsAre(nullptr));
 }
 
 TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse) {
@@ -331,7 +388,7 @@ TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse)
   ASSERT_EQ(whole(), 32);
   int64_t reserved = 0;
   for (const AllocatedQuery& query : plan_.queries) reserved += query.reservation;
-  config_.budget = config_.budget * reserved / CapacityOf(config_).whole * 80 / 100;
+  config_.budget = config_.budget * reserved / CapacityOf(config_).admitted * 80 / 100;
   EXPECT_THAT(whole(), testing::AllOf(testing::Ge(24), testing::Lt(32)));
 }
 
@@ -355,7 +412,7 @@ TEST_F(PlannerTest, FreedRoomMakesACoarseQueryWhole) {
 }
 
 TEST_F(PlannerTest, LargeNewcomersLeaveRoomForASurgeUntilReservationsAreFreed) {
-  LimitBudgetTo(2.5, &Capacity::reserved);
+  LimitBudgetTo(3, &Capacity::reserved);
   Start({EveryHost("a")});
   EXPECT_EQ(Add(EveryHost("b"), 12).kind, Kind::kAdmitted);
   const Verdict third = Add(EveryHost("c"), 12);

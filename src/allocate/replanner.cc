@@ -5,9 +5,8 @@
 #include "allocate/budget.h"
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
-#include "allocate/layout.h"
 #include "allocate/reservations.h"
-#include "allocate/slot_room.h"
+#include "allocate/search.h"
 #include "base/wire.h"
 
 namespace needlepoint::allocate {
@@ -17,8 +16,6 @@ namespace {
 // takes all that is spare.
 constexpr int64_t kRegisterGrowthPercent = 65;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
-constexpr int kWorthwhileCutSteps = 2;
-constexpr uint8_t kHarmlessCut = 3;
 constexpr int64_t kTemperedGrowth = 2;
 constexpr int64_t kModestAmount = 128;
 
@@ -98,14 +95,15 @@ bool IsCalm(const Allocation& plan, const std::vector<History>& histories) {
   });
 }
 
-// The largest count up to `most` that fits, if all below it do.
-size_t MostThatFit(size_t most, const auto& fits) {
-  size_t fitting = 0;
-  size_t too_many = most + 1;
-  for (size_t count = most; fitting + 1 < too_many; count = (fitting + too_many) / 2) {
-    (fits(count) ? fitting : too_many) = count;
-  }
-  return fitting;
+// The coarse query's whole form, and then its coarser ones.
+Candidates FormsFromWhole(AllocatedQuery query, Window from, const Network& network) {
+  query.fallback.reset();
+  query.coarseness = 0;
+  query.live_tuples.reset();
+  query.revised_for = std::max(query.revised_for, from);
+  Size(query, network);
+  for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network));
+  return CoarserForms(query, network);
 }
 
 uint64_t RosterOf(const Allocation& plan) {
@@ -124,34 +122,42 @@ Replanner::Replanner(const Training& training, const Network& network)
 
 std::optional<Allocation> Replanner::Improve(const Allocation& current,
                                              const std::vector<History>& histories) {
-  std::vector<Revised> revisions = FindRevisions(current, histories);
-  const bool new_roster = last_roster_.exchange(RosterOf(current)) != RosterOf(current);
-  const bool surges = NoteSurge(current, revisions, LastWindowOf(histories));
-  LimitLate(current, revisions);
+  Allocation plan = current;
+  RestoreWithheld(plan.queries);
+  std::vector<Revised> revisions = FindRevisions(plan, histories);
+  const bool new_roster = last_roster_.exchange(RosterOf(plan)) != RosterOf(plan);
+  const bool surges = NoteSurge(plan, revisions, LastWindowOf(histories));
   if (revisions.empty() && !new_roster) return std::nullopt;
 
-  const bool calm = IsCalm(current, histories);
-  const uint8_t harmless = std::max(current.spare_cut, kHarmlessCut);
-  if (const std::vector<Revised> all = WithShares(revisions); Fit(current, all)) {
-    std::optional<Allocation> plan = WithRevisions(current, all, calm);
-    if (!plan || plan->spare_cut <= harmless) return plan;
-  }
-  // The room would come from queries that are doing well, as when a surge hits a hundred others.
-  for (auto& [index, revision] : revisions) Temper(current.queries[index], revision.query);
+  if (!revisions.empty()) revisions = Ration(std::move(revisions), surges, plan);
+  bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
+  if (changed) ApplyReservations(revisions, plan);
+  changed |= Refine(plan);
+  changed |= DropFallbacks(plan, IsCalm(current, histories), network_);
+  changed |= Rebalance(plan.queries, network_.config);
+  changed |= LendFreeRoom(plan, training_, network_);
+  if (!changed || !Lender(Claim::kGrowth, current, training_, network_).LayOut(plan).ok())
+    return std::nullopt;
+  return plan;
+}
+
+// The revisions as far as there is room for them beside the others' guarantees.
+std::vector<Replanner::Revised> Replanner::Ration(std::vector<Revised> revisions, bool surges,
+                                                  Allocation& plan) const {
+  if (std::vector<Revised> all = WithShares(revisions); Fit(plan, all)) return all;
+  for (auto& [index, revision] : revisions) Temper(plan.queries[index], revision.query);
   // No room would make a surge's queries exact, and what they took would come out of the cells that
   // name its victims.
   if (surges) {
     revisions = WithShares(std::move(revisions));
-    KeepHarmless(current, harmless, revisions);
-    return WithRevisions(current, revisions, calm);
+    KeepWhatFits(plan, revisions);
+    return revisions;
   }
-  Allocation plan = current;
-  MakeRoomForFirst(plan, revisions);
-  if (!Fit(plan, revisions)) KeepHarmless(plan, kDeepestCut, revisions);
+  ShareAmongEquals(plan, revisions);
+  if (!Fit(plan, revisions)) KeepWhatFits(plan, revisions);
   SortByGrowth(&Tap::want, plan, revisions);
-  const size_t shares = MostThatFit(
-      revisions.size(), [&](size_t count) { return Fit(plan, WithShares(revisions, count)); });
-  return WithRevisions(plan, WithShares(revisions, shares), calm);
+  const auto fit = [&](size_t count) { return Fit(plan, WithShares(revisions, count)); };
+  return WithShares(revisions, MostThatFit(revisions.size(), fit));
 }
 
 // The first `count` keep their shares of what they now want.
@@ -162,25 +168,30 @@ std::vector<Replanner::Revised> Replanner::WithShares(std::vector<Revised> revis
   return revisions;
 }
 
-bool Replanner::HasRoom(const Allocation& plan, const std::vector<AllocatedQuery>& queries,
-                        uint8_t cut, Margin::Use use) const {
-  return CheckRoom(queries, cut, training_, network_, Margin(use, plan, network_)).ok();
+bool Replanner::HasRoom(const Allocation& plan, std::vector<AllocatedQuery> queries,
+                        Claim claim) const {
+  return Lender(claim, plan, training_, network_).CheckRoom(std::move(queries)).ok();
 }
 
 // Whether they do without taking what another query keeps.
 bool Replanner::Fit(const Allocation& plan, const std::vector<Revised>& revisions) const {
-  return HasRoom(plan, Grown(plan, revisions, 0), kDeepestCut);
+  return HasRoom(plan, Grown(plan, revisions, 0));
 }
 
-// The first plan's queries give up what they keep only for each other.
-void Replanner::MakeRoomForFirst(Allocation& plan, std::vector<Revised>& revisions) const {
+// Queries that were sized together give up some of what they keep for each other, but only as far
+// as they would if no younger query had come.
+void Replanner::ShareAmongEquals(Allocation& plan, std::vector<Revised>& revisions) const {
+  const auto rank_of = [](const Revised& one) { return one.revision.query.Rank(); };
+  const Seniority rank = rank_of(*std::ranges::min_element(revisions, {}, rank_of));
+  const auto keep_less = [&](AllocatedQuery& query) {
+    return query.Rank() == rank && KeepLess(query);
+  };
   for (bool less = true; less;) {
     std::vector<AllocatedQuery> alone = Grown(plan, WithShares(revisions), 0);
-    std::erase_if(alone, std::not_fn(&AllocatedQuery::IsFirst));
-    if (HasRoom(plan, alone, kDeepestCut)) return;
-    less = false;
-    for (AllocatedQuery& query : plan.queries) less |= KeepLess(query);
-    for (Revised& one : revisions) KeepLess(one.revision.query);
+    std::erase_if(alone, [&](const AllocatedQuery& query) { return query.Rank() > rank; });
+    if (HasRoom(plan, std::move(alone))) return;
+    less = std::ranges::count_if(plan.queries, keep_less) > 0;
+    for (Revised& one : revisions) keep_less(one.revision.query);
   }
 }
 
@@ -206,51 +217,16 @@ void Replanner::SortByGrowth(Room Tap::*room, const Allocation& plan,
   });
 }
 
-// Keeps the smallest revisions, as far as they fit at that cut.
-void Replanner::KeepHarmless(const Allocation& plan, uint8_t cut, std::vector<Revised>& revisions,
-                             Margin::Use use) const {
+// Keeps the smallest revisions, as far as they fit.
+void Replanner::KeepWhatFits(const Allocation& plan, std::vector<Revised>& revisions) const {
   SortByGrowth(&Tap::want, plan, revisions);
-  const size_t harmless = MostThatFit(revisions.size(), [&](size_t count) {
+  const size_t fitting = MostThatFit(revisions.size(), [&](size_t count) {
     std::vector<AllocatedQuery> queries = plan.queries;
     for (const auto& [index, revision] : std::span(revisions).first(count))
       queries[index] = revision.query;
-    return HasRoom(plan, queries, cut, use);
+    return HasRoom(plan, std::move(queries));
   });
-  revisions.resize(harmless);
-}
-
-// Late queries grow only into room that a newcomer could have.
-void Replanner::LimitLate(const Allocation& plan, std::vector<Revised>& revisions) const {
-  const auto rest = std::ranges::stable_partition(
-      revisions, [&](const Revised& one) { return !plan.queries[one.index].IsLate(); });
-  std::vector<Revised> late(rest.begin(), rest.end());
-  revisions.erase(rest.begin(), rest.end());
-  KeepHarmless(plan, plan.spare_cut, late, Margin::Use::kNewcomers);
-  std::ranges::move(late, std::back_inserter(revisions));
-}
-
-std::optional<Allocation> Replanner::WithRevisions(const Allocation& current,
-                                                   const std::vector<Revised>& revisions,
-                                                   bool calm) const {
-  Allocation plan = current;
-  bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
-  if (changed) ApplyReservations(revisions, plan);
-  changed |= Refine(plan);
-  changed |= DropFallbacks(plan.queries, calm, network_);
-  changed |= Rebalance(plan.queries, network_.config);
-
-  // A new cut moves every view, which costs a window's standing bounds.
-  const Margin spare(Margin::Use::kSpareRoom, current, network_);
-  const bool roomier =
-      current.spare_cut >= kWorthwhileCutSteps &&
-      CheckRoom(plan.queries, current.spare_cut - kWorthwhileCutSteps, training_, network_, spare)
-          .ok();
-  if (!roomier && !changed) return std::nullopt;
-  if (roomier) plan.spare_cut = 0;
-  const Margin margin = roomier ? spare : Margin(Margin::Use::kGrowth, current, network_);
-  if (!LayOut(plan, training_, network_, margin).ok()) return std::nullopt;
-  plan.grown_share = margin.GrownShare(WithoutSlots(plan.program));
-  return plan;
+  revisions.resize(fitting);
 }
 
 std::vector<Replanner::Revised> Replanner::FindRevisions(
@@ -274,7 +250,8 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
   return revisions;
 }
 
-// The plan's queries with all the revisions, of which only the first `count` may need more.
+// The plan's queries with all the revisions, of which only the first `count` may need more, and
+// none that is late.
 std::vector<AllocatedQuery> Replanner::Grown(const Allocation& plan,
                                              const std::vector<Revised>& revisions, size_t count) {
   std::vector<AllocatedQuery> queries = plan.queries;
@@ -282,7 +259,7 @@ std::vector<AllocatedQuery> Replanner::Grown(const Allocation& plan,
     const AllocatedQuery& before = plan.queries[revisions[i].index];
     const AllocatedQuery& revised = revisions[i].revision.query;
     AllocatedQuery& query = queries[revisions[i].index];
-    query = i < count ? revised : WithinNeeds(revised, before);
+    query = i < count && !before.IsLate() ? revised : WithinNeeds(revised, before);
     query.reservation = std::min(revised.reservation, before.reservation);
   }
   return queries;
@@ -293,11 +270,12 @@ std::vector<AllocatedQuery> Replanner::Grown(const Allocation& plan,
 bool Replanner::ApplyRooms(std::vector<Revised> revisions, Allocation& plan) const {
   SortByGrowth(&Tap::need, plan, revisions);
   const auto growing = [&](size_t count) { return Grown(plan, revisions, count); };
+  const Lender with_headroom(Claim::kFirstQueries, plan, training_, with_headroom_);
   std::vector<AllocatedQuery> queries = growing(MostThatFit(revisions.size(), [&](size_t count) {
-    return CheckRoom(WithBareNeeds(growing(count)), kDeepestCut, training_, with_headroom_).ok() &&
-           HasRoom(plan, growing(count), FairCut(plan));
+    return with_headroom.CheckRoom(WithBareNeeds(growing(count))).ok() &&
+           HasRoom(plan, growing(count));
   }));
-  if (!CheckRoom(queries, kDeepestCut, training_, network_).ok()) return false;
+  if (!HasRoom(plan, queries)) return false;
   plan.queries = std::move(queries);
   return true;
 }
@@ -310,7 +288,8 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& pl
            query.reservation;
   };
   std::ranges::stable_sort(revisions, {}, lack);
-  int64_t left = TuplesToReserve(plan.queries, network_.config);
+  int64_t left = Ledger::OfReservations(plan.queries, network_.config).left() -
+                 CapacityOf(network_.config).margin;
   auto waiting = std::ssize(revisions) + 1;  // One share stays free for newcomers.
   for (const Revised& one : revisions) {
     const int64_t more = std::max<int64_t>(0, std::min(lack(one), left / waiting--));
@@ -319,65 +298,49 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& pl
   }
 }
 
-// Makes coarse queries whole, the cheapest first, as far as there is room. Those that are left get
-// the finest form that their equal shares of the rest allow.
+// Makes coarse queries whole, the oldest and cheapest first, as far as there is room. Those that
+// are left get the finest form that their equal shares of the rest allow.
 bool Replanner::Refine(Allocation& plan) const {
   const Config& config = network_.config;
+  Ledger tuples = Ledger::OfDemands(plan.queries, /*expiring=*/false, config);
   std::vector<std::pair<size_t, Candidates>> coarse;
-  int64_t lacking = 0;  // Reservations grow only so far, so what is free on paper may be in use.
   for (size_t i = 0; i < plan.queries.size(); ++i) {
-    AllocatedQuery query = plan.queries[i];
-    lacking += std::max<int64_t>(0, query.expected_tuples - query.Demand());
-    if (!query.coarse) continue;
-    query.fallback.reset();
-    query.coarseness = 0;
-    query.live_tuples.reset();
-    query.revised_for = std::max(query.revised_for, plan.from);
-    Size(query, network_);
-    for (Tap& tap : query.taps) tap.parts = std::max(tap.parts, PartsFor(tap, network_));
-    Candidates& forms = coarse.emplace_back(i, CoarserForms(query, network_)).second;
-    if (plan.spare_cut == kDeepestCut) forms[0] = WithLessRoom(query, kMostNeedDivisor, network_);
+    // Reservations grow only so far, so what is free on paper may be in use.
+    tuples.Hold(plan.queries[i].name, plan.queries[i].expected_tuples);
+    if (plan.queries[i].coarse)
+      coarse.emplace_back(i, FormsFromWhole(plan.queries[i], plan.from, network_));
   }
-  std::ranges::stable_sort(coarse, {},
-                           [&](const auto& one) { return CostOf(one.second[0], network_); });
+  std::ranges::stable_sort(coarse, {}, [&](const auto& one) {
+    return std::pair(one.second[0].Rank(), CostOf(one.second[0], network_));
+  });
 
-  std::vector<std::pair<size_t, const AllocatedQuery*>> finer;
-  int64_t for_whole = TuplesLeft(plan.queries, {}, config) - lacking;
-  int64_t for_coarse = TuplesLeft(plan.queries, {.coarse = true}, config) - lacking;
+  std::vector<std::pair<size_t, AllocatedQuery>> finer;
   auto waiting = std::ssize(coarse);
-  for (const auto& [index, forms] : coarse) {
+  for (auto& [index, forms] : coarse) {
     const AllocatedQuery& now = plan.queries[index];
-    const int64_t among = kCoarseNewcomers * waiting--;
+    const int64_t among = kNewcomersToCome * waiting--;
     const auto form = std::ranges::find_if(forms, [&](const AllocatedQuery& one) {
-      return one.reservation <= MostTuplesOf(one, config) &&
-             (one.coarse ? IsModest(one, for_coarse + now.Demand(), among, config)
-                         : one.reservation <= for_whole);
+      return CheckDivisible(one, config).ok() &&
+             tuples.Check(one.name, one.reservation, one.coarse).ok() &&
+             IsModest(one, tuples.left() + now.Demand(), among, config);
     });
     if (form == forms.end() || form->coarseness >= now.coarseness) continue;
-    finer.emplace_back(index, &*form);
-    for_coarse -= form->reservation - now.Demand();
-    for_whole = std::min(for_coarse, for_whole - (form->coarse ? 0 : form->reservation));
+    tuples.Hold(form->name, form->reservation);
+    // What was reserved for it stays, for a fallback to the form that it had.
+    form->fallback = now.fallback.value_or(plan::ThresholdsOf(now.split));
+    form->reservation = now.reservation;
+    finer.emplace_back(index, std::move(*form));
   }
   const auto with = [&](size_t count) {
     std::vector<AllocatedQuery> queries = plan.queries;
-    for (const auto& [index, form] : std::span(finer).first(count)) queries[index] = *form;
+    for (const auto& [index, form] : std::span(finer).first(count)) queries[index] = form;
     return queries;
   };
   const size_t count = MostThatFit(finer.size(), [&](size_t tried) {
-    const bool late = std::ranges::any_of(std::span(finer).first(tried),
-                                          [](const auto& one) { return one.second->IsLate(); });
-    if (!late) return HasRoom(plan, with(tried), FairCut(plan));
-    const Margin margin(Margin::Use::kNewcomers, plan, network_);
-    return CheckLeftoverRoom(with(tried), plan.spare_cut, training_, network_, margin).ok();
+    const bool late = finer[tried - 1].second.IsLate();
+    return HasRoom(plan, with(tried), late ? Claim::kLateNewcomers : Claim::kNewcomers);
   });
-  // What was reserved for each stays, for a fallback to the form that it had.
-  std::vector<AllocatedQuery> queries = with(count);
-  for (const auto& [index, form] : std::span(finer).first(count)) {
-    const AllocatedQuery& before = plan.queries[index];
-    queries[index].fallback = before.fallback.value_or(plan::ThresholdsOf(before.split));
-    queries[index].reservation = before.reservation;
-  }
-  plan.queries = std::move(queries);
+  if (count > 0) plan.queries = with(count);
   return count > 0;
 }
 

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <optional>
 
-#include "allocate/margin.h"
+#include "allocate/lending.h"
 #include "allocate/resizing.h"
 #include "allocate/training.h"
 
@@ -25,21 +25,18 @@ class Replanner {
     Revision revision;
   };
 
+  std::vector<Revised> Ration(std::vector<Revised> revisions, bool surges, Allocation& plan) const;
   std::vector<Revised> FindRevisions(const Allocation& plan,
                                      const std::vector<History>& histories) const;
   bool NoteSurge(const Allocation& plan, const std::vector<Revised>& revisions, Window now);
   static void SortByGrowth(Room Tap::*room, const Allocation& plan,
                            std::vector<Revised>& revisions);
   static std::vector<Revised> WithShares(std::vector<Revised> revisions, size_t count = SIZE_MAX);
-  bool HasRoom(const Allocation& plan, const std::vector<AllocatedQuery>& queries, uint8_t cut,
-               Margin::Use use = Margin::Use::kGrowth) const;
+  bool HasRoom(const Allocation& plan, std::vector<AllocatedQuery> queries,
+               Claim claim = Claim::kGrowth) const;
   bool Fit(const Allocation& plan, const std::vector<Revised>& revisions) const;
-  void MakeRoomForFirst(Allocation& plan, std::vector<Revised>& revisions) const;
-  void KeepHarmless(const Allocation& plan, uint8_t cut, std::vector<Revised>& revisions,
-                    Margin::Use use = Margin::Use::kGrowth) const;
-  void LimitLate(const Allocation& plan, std::vector<Revised>& revisions) const;
-  std::optional<Allocation> WithRevisions(const Allocation& current,
-                                          const std::vector<Revised>& revisions, bool calm) const;
+  void ShareAmongEquals(Allocation& plan, std::vector<Revised>& revisions) const;
+  void KeepWhatFits(const Allocation& plan, std::vector<Revised>& revisions) const;
   static std::vector<AllocatedQuery> Grown(const Allocation& plan,
                                            const std::vector<Revised>& revisions, size_t count);
   bool ApplyRooms(std::vector<Revised> revisions, Allocation& plan) const;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -12,33 +11,21 @@ namespace needlepoint::allocate {
 
 int64_t Reserved(const std::vector<AllocatedQuery>& queries);
 
-// The tuples by which reservations may still grow; below 0 if they have taken some of the room that
-// is kept for surges.
-int64_t TuplesToReserve(const std::vector<AllocatedQuery>& queries, const Config& config);
+// Gives the query a fallback, and lowers its reservation to what that takes.
+void FallBack(AllocatedQuery& query, const Network& network);
 
-// Gives a first plan's queries their reservations, the cheapest for their worth first. Returns for
-// each why it has a fallback, or nothing.
-std::vector<std::string> ReserveFirst(std::vector<AllocatedQuery>& queries, const Network& network);
+// Gives the first queries their reservations, the cheapest for their worth first, and the rest a
+// fallback. Returns why each of those has one, by name.
+std::map<std::string, std::string> ReserveFirst(std::vector<AllocatedQuery>& queries,
+                                                const Network& network);
 
-// Books newcomers' reservations beside those of the running queries.
-class Bookings {
- public:
-  Bookings(const std::vector<AllocatedQuery>& running, const Network& network);
+// Reserves all the tuples of queries that have a fallback, the oldest first, as far as room was
+// freed. A late query also waits until the others are `calm`. Returns whether any were.
+bool DropFallbacks(Allocation& plan, bool calm, const Network& network);
 
-  // Fails if the cluster is too full for it, which makes it late.
-  absl::Status Book(const std::string& name, int64_t tuples, bool coarse);
-
- private:
-  const Network& network_;
-  std::map<std::string, int64_t> held_;
-  int64_t taken_ = 0;
-};
-
-// Gives the late queries that have none a fallback.
-void GiveFallbacks(std::vector<AllocatedQuery>& queries, const Network& network);
-
-// Reserves all the tuples of queries that have a fallback, as far as room was freed. A late query
-// also waits until it has whole tables and the others are `calm`. Returns whether any were.
-bool DropFallbacks(std::vector<AllocatedQuery>& queries, bool calm, const Network& network);
+// Withholds what the stream nodes cannot serve of the reservations: from late queries first, and
+// then from the youngest. Planning works on whole reservations, so it begins by restoring them.
+void WithholdExcess(std::vector<AllocatedQuery>& queries, const Config& config);
+void RestoreWithheld(std::vector<AllocatedQuery>& queries);
 
 }  // namespace needlepoint::allocate

@@ -1,13 +1,13 @@
 // Plans for the members that a plan names, which may differ from those of the cluster file.
 #include <algorithm>
-#include <cmath>
 #include <map>
 #include <mutex>
 
 #include "allocate/budget.h"
 #include "allocate/candidates.h"
 #include "allocate/explain.h"
-#include "allocate/layout.h"
+#include "allocate/lending.h"
+#include "allocate/reservations.h"
 #include "allocate/trained_planner.h"
 #include "base/wire.h"
 #include "query/compile.h"
@@ -43,27 +43,6 @@ void ReleaseSurplus(std::vector<AllocatedQuery>& queries, size_t nodes) {
   for (AllocatedQuery& query : queries) query.owner = owners[query.name];
 }
 
-// A smaller cluster cannot keep every promise, so all reservations shrink alike.
-void FitReservations(std::vector<AllocatedQuery>& queries, const Config& config) {
-  double reserved = 0;
-  for (const AllocatedQuery& query : queries) reserved += static_cast<double>(query.reservation);
-  const auto room = static_cast<double>(CapacityOf(config).served);
-  if (reserved <= room) return;
-  for (AllocatedQuery& query : queries) {
-    query.reservation =
-        static_cast<int64_t>(static_cast<double>(query.reservation) * room / reserved);
-  }
-}
-
-// With more nodes, a reservation that lacks some expected tuples may grow as the budget has.
-void RestoreReservations(std::vector<AllocatedQuery>& queries, double growth) {
-  for (AllocatedQuery& query : queries) {
-    if (query.fallback) continue;
-    const int64_t most = std::llround(static_cast<double>(query.reservation) * growth);
-    query.reservation = std::max(query.reservation, std::min(most, query.expected_tuples));
-  }
-}
-
 bool SplitsAlike(const query::Query& query, const Topology& one, const Topology& other) {
   return std::ranges::all_of(std::array{split::Depth::kFilters, split::Depth::kAggregates},
                              [&](split::Depth depth) {
@@ -95,7 +74,7 @@ class ResizablePlanner : public Planner {
                      Window from, uint64_t secret) override {
     Decision decision = For(members, kNever)->Start(queries, from, secret);
     decision.plan.members = members;
-    OwnersToIds(decision.plan);
+    Finish(decision.plan);
     return decision;
   }
 
@@ -104,7 +83,7 @@ class ResizablePlanner : public Planner {
     const std::optional<Allocation> ranked = Ranked(current);
     Decision decision =
         For(current.members, from)->Admit(ranked ? *ranked : current, changes, from);
-    OwnersToIds(decision.plan);
+    Finish(decision.plan);
     return decision;
   }
 
@@ -120,9 +99,6 @@ class ResizablePlanner : public Planner {
     }
     const size_t nodes = network.config.stream_nodes;
     if (nodes > before.StreamsIn(kNever).size()) ReleaseSurplus(plan.queries, nodes);
-    if (nodes < before.StreamsIn(kNever).size()) FitReservations(plan.queries, network.config);
-    if (const double growth = Served(plan.members, from) / Served(before, from); growth > 1)
-      RestoreReservations(plan.queries, growth);
     return Admit(plan, {}, from).plan;
   }
 
@@ -144,7 +120,7 @@ class ResizablePlanner : public Planner {
     const std::optional<Allocation> ranked = Ranked(current);
     std::optional<Allocation> plan =
         For(current.members, current.from)->Replan(ranked ? *ranked : current);
-    if (plan) OwnersToIds(*plan);
+    if (plan) Finish(*plan);
     return plan;
   }
 
@@ -171,13 +147,13 @@ class ResizablePlanner : public Planner {
             members.switches.size() - members.SwitchesIn(kNever).size()};
   }
 
-  // Of the nodes that serve both in that window and for good.
-  double Served(plan::Members members, Window window) const {
-    std::erase_if(members.streams,
-                  [window](const plan::Member& one) { return !one.Serves(window); });
-    if (members.StreamsIn(kNever).empty()) return 1;
-    return static_cast<double>(
-        std::max<int64_t>(1, CapacityOf(plan::ConfigFor(config_, members)).served));
+  // Reservations count only on the nodes that serve both when the plan begins and for good.
+  void Finish(Allocation& plan) const {
+    OwnersToIds(plan);
+    plan::Members members = plan.members;
+    std::erase_if(members.streams, [&](const plan::Member& one) { return !one.Serves(plan.from); });
+    if (!members.StreamsIn(kNever).empty())
+      WithholdExcess(plan.queries, plan::ConfigFor(config_, members));
   }
 
   // Stream nodes that join after `from` own queries already, but add nothing to the budget yet.
@@ -217,7 +193,8 @@ class ResizablePlanner : public Planner {
       CountAs(std::move(*form), alone, running);
       changed = true;
     }
-    return changed ? LayOut(plan, training_, network) : absl::OkStatus();
+    return changed ? Lender(Claim::kGrowth, plan, training_, network).LayOut(plan)
+                   : absl::OkStatus();
   }
 
   const Config config_;

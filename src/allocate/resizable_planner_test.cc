@@ -108,14 +108,14 @@ TEST_F(JoinTest, ReservationsThatShrankWithTheStreamNodesGrowBackWithThem) {
   EXPECT_EQ(Reserved(WithTwoStreamNodesBack(smaller, kReturn).queries), reserved);
 }
 
-TEST_F(JoinTest, KnownBugReservationsGrowBackAfterAScheduledJoin) {
+TEST_F(JoinTest, ReservationsGrowBackAfterAScheduledJoin) {
   Start(4, kFourStreamNodes);
   const Allocation scheduled = WithTwoStreamNodesBack(WithTwoStreamNodesGone(), 10);
   const Allocation joined = planner_->Admit(scheduled, {}, kReturn).plan;
   EXPECT_EQ(Reserved(planner_->Replan(joined).value_or(joined).queries), Reserved(plan_.queries));
 }
 
-TEST_F(JoinTest, KnownBugReservationsOfFallbacksGrowBackWithTheStreamNodes) {
+TEST_F(JoinTest, ReservationsOfFallbacksGrowBackWithTheStreamNodes) {
   Start(20, kFourStreamNodes);
   const auto for_fallbacks = [](Allocation plan) {
     std::erase_if(plan.queries, [](const AllocatedQuery& query) { return !query.fallback; });

@@ -5,7 +5,7 @@
 #include "allocate/candidates.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/for_each.h"
-#include "allocate/layout.h"
+#include "allocate/lending.h"
 #include "query/compile.h"
 
 namespace needlepoint::allocate {
@@ -40,7 +40,6 @@ absl::Status Resume(AllocatedQuery& running, const Training& training, const Net
   for (size_t i = 0; i < running.taps.size(); ++i) {
     Tap& tap = running.taps[i];
     tap.id = form.taps[i].id;
-    tap.first = true;
     tap.inherited_spills = tap.need.spills;
   }
   CountAs(std::move(form), /*alone=*/false, running);
@@ -50,13 +49,12 @@ absl::Status Resume(AllocatedQuery& running, const Training& training, const Net
 
 // From the cut that it had on. Placement is a heuristic, so a shallower one may do if none does.
 absl::Status LayOutAsBefore(Allocation& plan, const Training& training, const Network& network) {
-  const Margin margin(Margin::Use::kSpareRoom, plan, network);
-  if (LayOut(plan, training, network, margin).ok()) return absl::OkStatus();
-  Allocation uncut = plan;
-  uncut.spare_cut = 0;
-  NP_RETURN_IF_ERROR(LayOut(uncut, training, network));
-  plan = std::move(uncut);
-  return absl::OkStatus();
+  const Lender lender(Claim::kFirstQueries, plan, training, network);
+  if (lender.LayOut(plan).ok()) return absl::OkStatus();
+  for (AllocatedQuery& query : plan.queries) {
+    for (Tap& tap : query.taps) tap.cut = 0;
+  }
+  return lender.LayOut(plan);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "allocate/sharing.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -266,26 +264,17 @@ std::string SharingKey(const Tap& tap, const Network& network) {
 
 std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const Training& training,
                                const Network& network) {
-  absl::flat_hash_set<uint64_t> early;  // Two versions of a query may have one tap and view.
+  std::map<std::string, Taps> groups;
   for (const AllocatedQuery& query : queries) {
-    for (const Tap& tap : query.taps) {
-      if (!tap.late) early.insert(tap.id);
-    }
-  }
-  std::map<std::pair<bool, std::string>, Taps> groups;
-  for (const AllocatedQuery& query : queries) {
-    for (const Tap& tap : query.taps)
-      groups[{!early.contains(tap.id), SharingKey(tap, network)}].push_back(&tap);
+    for (const Tap& tap : query.taps) groups[SharingKey(tap, network)].push_back(&tap);
   }
   std::vector<SharedTable> tables;
   for (const auto& [key, taps] : groups) {
-    const size_t first = tables.size();
     if (SpansRegions(taps.front()->source)) {
       tables.push_back({taps, Cutter(taps, training, network).Run()});
     } else {
       AddLayers(taps, tables);
     }
-    for (SharedTable& table : std::span(tables).subspan(first)) table.late = key.first;
   }
   return tables;
 }

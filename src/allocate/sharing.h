@@ -1,6 +1,7 @@
 // Gathers the taps of all queries into as few tables as can be, and cuts those into regions.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -25,7 +26,8 @@ struct Atom {
 struct SharedTable {
   std::vector<const Tap*> taps;  // They all have the table's shape and scope field.
   std::vector<Atom> atoms;
-  bool late = false;  // Late queries share tables only with each other.
+
+  bool IsLate() const { return std::ranges::all_of(taps, &Tap::late); }
 };
 
 // The tables point into `queries`. Their order does not depend on that of the queries.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "allocate/margin.h"
+#include "allocate/layout.h"
 #include "allocate/surge_room.h"
 #include "program/resources.h"
 
@@ -81,7 +81,7 @@ std::vector<SlotWish> WishesOf(const std::vector<SharedTable>& shared, const Net
   std::vector<SlotWish> wishes;
   if (network.IsBaseline() || !network.config.levers.slots) return wishes;
   for (uint32_t t = 0; t < shared.size(); ++t) {
-    if (!shared[t].late && std::ranges::all_of(shared[t].taps, SuitsSlots))
+    if (!shared[t].IsLate() && std::ranges::all_of(shared[t].taps, SuitsSlots))
       wishes.push_back(WishOf(shared[t], t, network));
   }
   std::erase_if(wishes, [](const SlotWish& wish) { return wish.worth == 0; });

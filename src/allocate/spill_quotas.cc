@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "program/limits.h"
 
@@ -87,7 +88,7 @@ class Divider {
       : claims_(claims), program_(program), pools_(claims.size()) {
     for (uint32_t t = 0; t < claims.size(); ++t) {
       Pool& pool = pools_[t];
-      pool.late = std::ranges::any_of(claims[t], &SpillClaim::late);
+      pool.late = std::ranges::all_of(claims[t], &SpillClaim::late);
       // A mirror's spills take far more of the agent's memory.
       pool.shares = program.tables[t].kind != program::TableKind::kMirror && !pool.late &&
                     std::ranges::none_of(claims[t], &SpillClaim::guessed);
@@ -224,6 +225,21 @@ void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
   }
 }
 
+// In a table with earlier claims, a late one gets a quota of its own, out of what nobody claims.
+void KeepLateOutOfPools(Claims& claims, int64_t left) {
+  for (const SpillClaim& claim : claims | std::views::join)
+    left -= claim.late ? claim.need : std::max(claim.need, kPeaksAtOnce * claim.peak);
+  for (std::vector<SpillClaim>& of_table : claims) {
+    if (std::ranges::all_of(of_table, &SpillClaim::late)) continue;
+    for (SpillClaim& claim : of_table) {
+      if (!claim.late) continue;
+      const int64_t more = std::max<int64_t>(0, std::min(claim.peak - claim.need, left));
+      left -= more;
+      claim.usual = claim.peak = claim.need += more;
+    }
+  }
+}
+
 }  // namespace
 
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
@@ -270,6 +286,7 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
   budget = std::min(budget, kLargestBudget);
   budget -= SetReserves(claims, budget, tables);
   Shelter(claims, budget);
+  KeepLateOutOfPools(claims, budget);
   int64_t room = budget;
   for (const std::vector<SpillClaim>& of_table : claims) {
     for (const SpillClaim& claim : of_table) room -= claim.need;

@@ -27,7 +27,7 @@ struct SpillClaim {
   int64_t reserve = 0;          // See Region::spill_reserve.
   int64_t steady = 0;           // Wanted in every window, though admission does not count it.
   bool guessed = false;         // Nothing tells what it usually takes.
-  bool late = false;            // Of a late query's table. Only its need comes before the others'.
+  bool late = false;            // Only late queries read it. Only its need comes first.
   bool inherited = false;       // All its readers' needs are; see Tap::inherited_spills.
   double most_enlargement = kMostEnlargement;
 };

@@ -47,6 +47,10 @@ struct Room {
 inline constexpr std::array kRoomParts = {&Room::cells, &Room::pins, &Room::cache_slots,
                                           &Room::spills, &Room::burst};
 
+// At a cut of 0 a tap gets what it wants, and at this one only what it needs or keeps.
+inline constexpr uint8_t kDeepestCut = 16;
+inline constexpr uint8_t kDeepestLateCut = 24;  // A late tap's needs are lent too, but a sixteenth.
+
 // A table of at most so many keys can give each a pin.
 inline constexpr double kFewKeys = 1'024;
 
@@ -65,8 +69,8 @@ struct Tap {
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
   Load load;
-  bool late = false;   // See AllocatedQuery::IsLate.
-  bool first = false;  // Its query is of the first plan.
+  bool late = false;  // See AllocatedQuery::IsLate.
+  uint8_t cut = 0;    // Two steps halve what it is lent.
 
   Room need;              // Reserved: no later query takes from it.
   Room kept;              // What it has had while running. Later queries leave it that too.

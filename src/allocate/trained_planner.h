@@ -8,7 +8,8 @@
 
 namespace needlepoint::allocate {
 
-// Its functions are those of Planner, but owners are numbered from 0 to the network's node count.
+// Its functions are those of Planner, but owners are numbered from 0 to the network's node count,
+// and no tuples are withheld.
 class TrainedPlanner {
  public:
   // `training` and `log` outlive it.

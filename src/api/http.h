@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <stop_token>
 #include <string>
 
 #include "api/protocol.h"
@@ -21,6 +22,7 @@ struct Call {
   std::multimap<std::string, std::string> parameters;  // Of the query string, then of the path.
   std::map<std::string, std::string> headers;          // By lower-case name.
   std::string body;
+  std::stop_token client_left;  // Before it had the reply.
 
   // Set by the screen, from the route.
   bool opens_stream = false;

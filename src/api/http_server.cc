@@ -21,6 +21,7 @@ namespace http = boost::beast::http;
 using net::ErrorCode;
 
 constexpr Nanos kLingerTime = 2 * kSecond;
+constexpr std::chrono::milliseconds kClientCheckInterval{250};
 constexpr size_t kLingerReadBytes = 64 << 10;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -174,11 +175,26 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void ReadBody() { http::async_read(*socket_, buffer_, *parser_, AfterRead(&Connection::Answer)); }
 
   void Answer() {
-    deadline_.cancel();
     Call call = call_;
     call.body = std::move(parser_->get().body());
+    const std::stop_source left;
+    call.client_left = left.get_token();
+    // One that asked to close may shut its side of the connection early, and still wait.
+    if (parser_->keep_alive()) WatchClient(left);
     server_->handlers.answer(std::move(call), [self = shared_from_this()](Reply reply) {
       self->Send(std::move(reply));
+    });
+  }
+
+  // Until the reply sets the deadline again. Nothing reads the socket meanwhile.
+  void WatchClient(std::stop_source left) {
+    deadline_.expires_after(kClientCheckInterval);
+    deadline_.async_wait([weak = weak_from_this(), left = std::move(left),
+                          due = deadline_.expiry()](ErrorCode) mutable {
+      const auto self = weak.lock();
+      if (!self || self->deadline_.expiry() != due) return;
+      if (!self->closed_ && !self->socket_->IsClosedByPeer()) return self->WatchClient(left);
+      left.request_stop();
     });
   }
 

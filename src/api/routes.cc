@@ -286,10 +286,11 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
     return CompileChangeRequest(change);
   };
-  const auto submit = [this, dry_run, respond,
+  const auto submit = [this, dry_run, respond, left = call.client_left,
                        arrived = node_.latest().revision()](control::Request request) {
     request.arrived = arrived;
     request.dry_run = dry_run;
+    request.client_left = left;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
     node_.Submit(std::move(request),
                  OrFail<control::Answer>(respond, [respond](const control::Answer& answer) {

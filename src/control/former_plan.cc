@@ -9,8 +9,7 @@ namespace {
 template <bool Is060>
 absl::StatusOr<allocate::Allocation> DecodeReleased(std::string_view queries_part) {
   NP_ASSIGN_OR_RETURN(const auto stored, wire::Decode<former::Plan<Is060>>(queries_part));
-  allocate::Allocation plan{.spare_cut = stored.spare_cut};
-  if constexpr (Is060) plan.grown_share = stored.grown_share;
+  allocate::Allocation plan;
   for (const former::Query<Is060>& query : stored.queries) {
     CarryQuery(query, plan.queries.emplace_back());
     for (size_t i = 0; i < query.taps.size(); ++i) {
@@ -18,7 +17,11 @@ absl::StatusOr<allocate::Allocation> DecodeReleased(std::string_view queries_par
       allocate::Tap& tap = plan.queries.back().taps[i];
       tap.source = {.scope_field = from.scope_field, .scope = from.scope};
       CarryShape(from.shape, tap.source.shape);
-      if constexpr (Is060) tap.late = from.late;
+      tap.cut = stored.spare_cut;
+      if constexpr (Is060) {
+        tap.late = from.late;
+        plan.queries.back().admission = from.first ? 0 : 1;
+      }
     }
   }
   return plan;

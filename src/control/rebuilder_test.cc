@@ -14,7 +14,9 @@ using testing::HasSubstr;
 using testing::Key;
 
 std::string EncodeAsFormer(const allocate::Allocation& plan) {
-  former::Plan<false> stored{.from = plan.from, .spare_cut = plan.spare_cut};
+  former::Plan<false> stored{
+      .from = plan.from,
+      .spare_cut = plan.queries.empty() ? uint8_t{0} : plan.queries[0].taps.at(0).cut};
   for (const allocate::AllocatedQuery& query : plan.queries) {
     CarryQuery(query, stored.queries.emplace_back());
     for (size_t i = 0; i < query.taps.size(); ++i) {
@@ -261,7 +263,7 @@ TEST_F(EndingQueryTest, ThoseThatTookItsPlaceStillFitAfterAnUpgrade) {
   EXPECT_TRUE(Catalogs() == before_);
 }
 
-TEST_F(EndingQueryTest, KnownBugThoseThatTookItsPlaceStillFitAfterAnUpgradeFromAnOlderRelease) {
+TEST_F(EndingQueryTest, ThoseThatTookItsPlaceStillFitAfterAnUpgradeFromAnOlderRelease) {
   Swap();
   Upgrade();
   EXPECT_EQ(Latest()->catalog.failed.size(), 0);

@@ -7,29 +7,43 @@ namespace {
 
 constexpr size_t kMediumChanges = 128;
 
+absl::StatusOr<Revision> Try(allocate::Planner& planner, const Snapshot& base, Request request,
+                             Window from) {
+  const std::stop_token left = request.client_left;
+  for (allocate::Change& change : request.changes) change.abandoned = left;
+  Revision revision;
+  if (!left.stop_requested())
+    revision = Revise(planner, base, {std::move(request)}, from, /*opening=*/false);
+  if (left.stop_requested()) return absl::UnavailableError("the client closed its connection");
+  return revision;
+}
+
 }  // namespace
 
 Rehearsals::Lane Rehearsals::LaneOf(const Request& request) {
   return Additions(request) <= kMediumChanges ? kMedium : kLarge;
 }
 
-void Rehearsals::Rehearse(Request request, std::function<void(Request)> done) {
+void Rehearsals::Rehearse(Request request, Callback<Request> done) {
   const auto shared = std::make_shared<Request>(std::move(request));
-  auto finish = [shared, done = std::move(done)] { done(std::move(*shared)); };
-  const auto work = [planner = context_.planner, shared, finish](const Snapshot& base,
-                                                                 Window from) {
-    KeepDrafts(Revise(*planner, base, {*shared}, from, /*opening=*/false), 0, *shared);
-    return std::function(finish);
+  const auto finish = [shared, done] { done(std::move(*shared)); };
+  const auto work = [planner = context_.planner, shared, finish, done = std::move(done)](
+                        const Snapshot& base, Window from) -> std::function<void()> {
+    const absl::StatusOr<Revision> revision = Try(*planner, base, *shared, from);
+    if (!revision.ok()) return [done, why = revision.status()] { done(why); };
+    KeepDrafts(*revision, 0, *shared);
+    return finish;
   };
   Enqueue(LaneOf(*shared), {work, [finish](const absl::Status&) { finish(); }});
 }
 
 void Rehearsals::DryRun(Request request, Callback<Answer> done) {
   const Lane lane = LaneOf(request);
-  auto work = [planner = context_.planner, requests = std::vector{std::move(request)}, done](
-                  const Snapshot& base, Window from) {
-    Revision revision = Revise(*planner, base, requests, from, /*opening=*/false);
-    return [done, answer = std::move(revision.answers[0])] { done(answer); };
+  auto work = [planner = context_.planner, request = std::move(request), done](const Snapshot& base,
+                                                                               Window from) {
+    absl::StatusOr<Revision> revision = Try(*planner, base, request, from);
+    if (!revision.ok()) return std::function([done, why = revision.status()] { done(why); });
+    return std::function([done, answer = std::move(revision->answers[0])] { done(answer); });
   };
   Enqueue(lane, {std::move(work), done});
 }

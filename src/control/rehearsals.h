@@ -21,8 +21,8 @@ class Rehearsals {
   Rehearsals(const Context& context, LatestPlan& latest, const Calendar& calendar)
       : context_(context), latest_(latest), calendar_(calendar) {}
 
-  // Gives the request back with its drafts.
-  void Rehearse(Request request, std::function<void(Request)> done);
+  // Gives the request back with its drafts, unless its client has left.
+  void Rehearse(Request request, Callback<Request> done);
 
   void DryRun(Request request, Callback<Answer> done);
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,7 @@ struct Request {
   std::map<std::string, int64_t> replaces;
   bool may_start_late =
       false;  // Past `window`, in place of being refused. For a scenario's changes.
+  std::stop_token client_left;  // Ends a dry run or a rehearsal, but not a change that is queued.
 };
 
 struct Answer {

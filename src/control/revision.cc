@@ -104,8 +104,7 @@ void RefuseAllIfCrowded(allocate::Planner& planner, const Snapshot& base,
   if (start == from || !has(Verdict::Kind::kRefused) || !has(Verdict::Kind::kRemoved)) return;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (!decision.drafts[i]) continue;
-    changes[i].draft =
-        std::make_shared<allocate::Draft>(allocate::Draft{decision.drafts[i]->candidates});
+    changes[i].draft = std::make_shared<allocate::Draft>(allocate::Draft{decision.drafts[i]->best});
   }
   const std::vector<Verdict> later = Decide(planner, base, changes, start).verdicts;
   size_t crowded = 0;
@@ -158,6 +157,7 @@ void CopyWindows(const Versions& versions, Window from, Allocation& plan) {
     if (found == versions.end()) continue;
     query.first_window = found->second->first_window;
     query.expires = found->second->expires;
+    query.admission = found->second->admission;
   }
 }
 
@@ -165,7 +165,7 @@ void CopyWindows(const Versions& versions, Window from, Allocation& plan) {
 const AllocatedQuery* BeforeRelabel(const AllocatedQuery& query, const Allocation& layout) {
   const auto found = std::ranges::find_if(layout.queries, [&](const AllocatedQuery& old) {
     return old.name == query.name && old.meaning == query.meaning && !old.IsCoarse() &&
-           !query.IsCoarse() && old.IsFirst() == query.IsFirst() &&
+           !query.IsCoarse() && old.admission == query.admission &&
            std::ranges::equal(old.taps, query.taps, {}, &allocate::Tap::id, &allocate::Tap::id);
   });
   return found == layout.queries.end() ? nullptr : &*found;

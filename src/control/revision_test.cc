@@ -75,7 +75,7 @@ TEST_F(RevisionTest, ALayoutThatARelabelOvertookLeavesTheQueryItsRoom) {
   EXPECT_EQ(query.text, relabel.query->text);
   EXPECT_EQ(query.labels, relabel.query->labels);
   EXPECT_EQ(query.first_window, kFirst + 1);
-  EXPECT_TRUE(query.IsFirst());
+  EXPECT_EQ(query.admission, 0);
   EXPECT_EQ(query.taps.at(0).need.cells, 777);
 }
 
@@ -217,9 +217,9 @@ TEST_F(RevisionTest, AQueryThatFitsIsAdmittedBehindManyThatDoNot) {
   allocate::Change twin = Filler("old", 0);  // It needs no table of its own.
   twin.name = "twin";
   request.changes.push_back(twin);
-  const Kind in_batch = Submit(request).value().verdicts.back().kind;
+  const allocate::Verdict in_batch = Submit(request).value().verdicts.back();
   ASSERT_NE(Change(twin).kind, Kind::kRefused);
-  EXPECT_NE(in_batch, Kind::kRefused);
+  EXPECT_NE(in_batch.kind, Kind::kRefused) << in_batch.why;
 }
 
 }  // namespace

@@ -64,8 +64,9 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
     return pricer_.Price(request,
                          [this, request, done] { Enqueue({.request = request, .done = done}); });
   }
-  rehearsals_.Rehearse(std::move(request), [this, done](Request drafted) {
-    Enqueue({.request = std::move(drafted), .done = done});
+  rehearsals_.Rehearse(std::move(request), [this, done](absl::StatusOr<Request> drafted) {
+    if (!drafted.ok()) return done(drafted.status());
+    Enqueue({.request = *std::move(drafted), .done = done});
   });
 }
 

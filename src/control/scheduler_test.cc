@@ -69,6 +69,23 @@ class SchedulerTest : public planner::PlannersTest {
   std::vector<std::string> Standing() { return Standing(Latest()->catalog); }
 };
 
+TEST_F(SchedulerTest, ALargeRequestIsNotPlannedOnceItsClientHasLeft) {
+  const auto priced = std::make_shared<size_t>();
+  make_planner_ = [&](const auto& cluster) {
+    return std::make_shared<EagerPlanner>(cluster, priced);
+  };
+  Start();
+  std::stop_source client;
+  Request request{.client_left = client.get_token()};
+  for (int i = 0; i < 20; ++i) request.changes.push_back(Filler("q", i));
+  client.request_stop();
+  for (const bool dry_run : {true, false}) {
+    request.dry_run = dry_run;
+    EXPECT_TRUE(absl::IsUnavailable(Submit(request).status()));
+  }
+  EXPECT_EQ(*priced, 0);
+}
+
 TEST_F(SchedulerTest, AChangeStartsAtTheNextBoundaryThatLeavesTimeToStage) {
   Start();
   EXPECT_EQ(Change(TestChange(TestSource("early"))).first_window, kFirst + 1);

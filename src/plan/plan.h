@@ -53,6 +53,7 @@ struct PlannedQuery {
   bool late = false;
   double worth = kWorthWithRows;  // Of a result, as expected.
   std::optional<Leader> leader;
+  int64_t admission = 0;  // Lower is older. The queries of one request have the same.
 };
 
 struct Plan {

@@ -56,6 +56,13 @@ TcpFlagSet TcpFlagsPassing(const Test& test) {
   // The pattern repeats above the mask. The planner asks thousands of times for each layout.
   const uint32_t period = 1U << std::bit_width(mask << shift);
   TcpFlagSet passing;
+  if (mask == passing.size() - 1) {
+    for (const Test::Range& range : test.ranges) {
+      const uint32_t high = std::min(range.high, mask);
+      if (range.low <= high) passing |= ~TcpFlagSet() >> (mask - (high - range.low)) << range.low;
+    }
+    return test.negated ? ~passing : passing;
+  }
   for (uint32_t flags = 0; flags < period; ++flags) {
     passing[flags] = InRanges(test.ranges, (flags >> shift) & mask) != test.negated;
   }

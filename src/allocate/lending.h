@@ -1,0 +1,70 @@
+// Divides the registers. A query is guaranteed its needs and what it keeps (Tap::kept). All else is
+// lent, and is taken back from late queries first, and then from the youngest.
+#pragma once
+
+#include "allocate/layout.h"
+
+namespace needlepoint::allocate {
+
+// What a query gets beyond this cut is only lent, or the first few would take all. Only a request
+// that finds the switches nearly empty keeps more.
+inline constexpr uint8_t kKeptCut = 8;
+
+// Whom a changed plan needs room for. That decides what is taken back, and what must stay free.
+enum class Claim : uint8_t {
+  kFirstQueries,  // Or all of them anew.
+  kNewcomers,
+  kLateNewcomers,  // They take only what is lent to other late queries.
+  kGrowth,
+};
+
+class Lender {
+ public:
+  // For changes to that plan. `training` and `network` outlive it.
+  Lender(Claim claim, const Allocation& plan, const Training& training, const Network& network);
+
+  // Whether the switches hold the queries, once all is taken back that may be. Names the limit.
+  absl::Status CheckRoom(std::vector<AllocatedQuery> queries) const;
+
+  // Sets the plan's program and its leaves' views, taking back as little as it can. Views have no
+  // first pins yet. On failure names the limit, and leaves the plan as it was.
+  absl::Status LayOut(Allocation& plan) const;
+
+ private:
+  struct Step;
+  std::vector<Step> StepsBack(std::vector<AllocatedQuery>& queries) const;
+  absl::StatusOr<program::Program> Attempt(const std::vector<SharedTable>& shared,
+                                           bool lends) const;
+  double ShareToLeave(const std::vector<SharedTable>& shared, const program::Program& program,
+                      bool lends) const;
+  double ShareToKeep(const Tap& tap) const;
+
+  const Claim claim_;
+  const Training& training_;
+  const Network& network_;
+  double used_;  // Of the registers, before the change. For newcomers, without the loans.
+  const bool nearly_empty_;
+  const size_t tables_;
+  double left_by_new_tables_ = 0;       // Of the registers.
+  uint8_t newcomer_cut_ = kDeepestCut;  // The deepest.
+};
+
+// For a plan that has gained no query. Placement is a heuristic, so it can fail after a removal.
+// The program that is in place then stays, as it serves all that is left.
+void LayOutAgain(Allocation& plan, const Training& training, const Network& network);
+
+// The cut that a newcomer starts from: that of the running query that has most.
+uint8_t OpeningCut(const Allocation& plan);
+// The deepest at which a query can be given a guarantee.
+uint8_t FairCut(const Allocation& plan);
+
+// Lends free registers, first to the queries that have least. Returns whether it changed any cut.
+bool LendFreeRoom(Allocation& plan, const Training& training, const Network& network);
+
+// Lets a revised query keep the same share of its new wants as it had of its old ones.
+void KeepShare(AllocatedQuery& revised);
+
+// Lowers what the query keeps by one step, down to kKeptCut. Returns whether it did.
+bool KeepLess(AllocatedQuery& query);
+
+}  // namespace needlepoint::allocate

@@ -12,7 +12,7 @@ THOUSANDS = ("1000", "1000-wide")
 TOFINO_PROFILES = ("tofino2", "tofino1")
 SCENARIOS = SHAPES + THOUSANDS + TOFINO_PROFILES
 STEADY = ("calm", "storm", "ops")
-EXACT = {"surge": 0.97, "hostile": 0.9, "1000": 0.9, "1000-wide": 0.98} | dict.fromkeys(
+EXACT = {"surge": 0.97, "hostile": 0.9, "1000": 0.9, "1000-wide": 0.98, "customers": 0.98} | dict.fromkeys(
     STEADY, 0.995
 )
 MEAN_LOAD = 0.12  # Of the budget, in calm and storm.

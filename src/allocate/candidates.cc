@@ -5,12 +5,15 @@
 #include <ranges>
 #include <set>
 
+#include "allocate/bands.h"
+#include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/tuple_prices.h"
 #include "allocate/zooms.h"
 #include "base/wire.h"
 #include "program/key.h"
 #include "query/rates.h"
+#include "split/bands.h"
 #include "split/lineage.h"
 #include "split/split.h"
 
@@ -33,15 +36,23 @@ constexpr int64_t kThresholdPerCommonElement = 3;
 // A leader that spills costs more than one that does not, so it must be this much more selective.
 constexpr double kDistinctHandicap = 2;
 
+// Each route takes an entry in every network-wide table. So bands get the next number of them only
+// while the query would take this share of the cluster, and only if they save a good part of that.
+// With the last, a default switch can still write three such queries' entries in a window.
+constexpr std::array<size_t, 3> kRoutesForBands = {256, 4'096, 35'000};
+constexpr double kCostWorthRoutes = 1.0 / 4;
+constexpr double kSavingWorthRoutes = 1.0 / 3;
+
 struct Method {
   split::Depth depth = split::Depth::kAggregates;
   int zoom_step_bits = 0;  // 0 counts whole keys.
+  bool bands = false;      // If it looks its threshold up.
 };
 
 std::vector<Method> MethodsOf(Strategy strategy) {
   switch (strategy) {
     case Strategy::kNeedlepoint:
-      return {{}, {split::Depth::kFilters}};
+      return {{.bands = true}, {split::Depth::kFilters}};
     case Strategy::kAllStream:
       return {{split::Depth::kNothing}};
     case Strategy::kFilterOnly:
@@ -235,11 +246,8 @@ const bounds::Following& FollowingOf(const AllocatedQuery& query, const Tap& fol
 }
 
 // Fills in the split, the taps and their sizes.
-AllocatedQuery Propose(AllocatedQuery planned, const query::Query& query, Method method,
-                       const Training& training, const Network& network) {
-  split::Split split = split::SplitAt(
-      method.depth, query::ForWindow(query, network.config.window_length), network.topology);
-  split.query.ceilings = bounds::Ceilings::For(network.config.window_length);
+AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method method,
+                            const Training& training, const Network& network) {
   const std::optional<Leader> leader = ChooseLeader(split, training);
   if (leader) ChooseFollowers(split, leader->leaf, training);
   planned.taps.clear();
@@ -256,7 +264,7 @@ AllocatedQuery Propose(AllocatedQuery planned, const query::Query& query, Method
     if (method.zoom_step_bits > 0 && tap.role != Role::kWhole && has_leaders_keys()) {
       AddZoomLevels(tap.source, method.zoom_step_bits);
     }
-    tap.id = wire::Fingerprint(query.name, tap.source, SharingClass(tap));
+    tap.id = wire::Fingerprint(planned.name, tap.source, SharingClass(tap));
     // A running tap keeps its id as switches join, when the same source may mean other packets.
     if (TestsOrigin(tap.source)) tap.id = Mix(tap.id, network.topology.switches.size());
   }
@@ -271,6 +279,44 @@ AllocatedQuery Propose(AllocatedQuery planned, const query::Query& query, Method
   Size(planned, network);
   for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
   return planned;
+}
+
+AllocatedQuery ProposeBands(AllocatedQuery planned, split::Split split, const Training& training,
+                            const Network& network) {
+  planned.split = std::move(split.query);
+  planned.taps.clear();
+  for (split::Source& source : split.sources) planned.taps.push_back({.source = std::move(source)});
+  ChangeEachBand(planned, [&](AllocatedQuery& band) {
+    band = ProposeSplit({.name = planned.name}, {band.split, {band.taps[0].source}}, {}, training,
+                        network);
+  });
+  PriceTuples(planned, network);
+  return planned;
+}
+
+AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query, Method method,
+                       const Training& training, const Network& network) {
+  const Config& config = network.config;
+  split::Split split =
+      split::SplitAt(method.depth, query::ForWindow(query, config.window_length), network.topology);
+  split.query.ceilings = bounds::Ceilings::For(config.window_length);
+  AllocatedQuery best = ProposeSplit(planned, split, method, training, network);
+  const auto rows =
+      method.bands && config.levers.local_bounds ? split::FindRowBounds(split) : std::nullopt;
+  if (!rows) return best;
+  const program::Table& shape = split.sources[0].shape;
+  const SampleIndex::Selection sample = training.index().Select(shape, shape.keys[rows->key].field);
+  const auto sampled_in = [&](const Prefix& prefix) { return sample.CountAllIn(prefix); };
+  for (const size_t routes : kRoutesForBands) {
+    const bool few = routes == kRoutesForBands[0];
+    const double cost = CostOf(best, network);
+    if (!few && cost < kCostWorthRoutes) break;
+    std::optional<split::Split> banded = split::InBands(split, *rows, routes, sampled_in);
+    if (!banded) continue;
+    AllocatedQuery form = ProposeBands(planned, *std::move(banded), training, network);
+    if (few || CostOf(form, network) < (1 - kSavingWorthRoutes) * cost) best = std::move(form);
+  }
+  return best;
 }
 
 bool SameButForMatch(split::Source one, const split::Source& other) {
@@ -302,6 +348,12 @@ std::vector<AllocatedQuery> AllCandidates(const query::Query& query, const Alloc
     std::vector<AllocatedQuery> coarser = CoarserForms(best, network);
     std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
   }
+  if (HasBands(best)) {  // The switches may have no room for its routes.
+    std::vector<AllocatedQuery> plain =
+        CoarserForms(Propose(best, query, {}, training, network), network);
+    candidates.insert(std::ranges::find(candidates, true, &AllocatedQuery::coarse), plain[0]);
+    std::move(plain.begin() + 1, plain.end(), std::back_inserter(candidates));
+  }
   return candidates;
 }
 
@@ -332,7 +384,7 @@ void Seed(program::View& view, const AllocatedQuery& query, const Tap& tap, size
   if (view.pin_quota == 0) return;
   // Every key of a whole leaf matters, and two busy ones in a cell would overrun its spills.
   const bool whole = tap.role == Role::kWhole;
-  const Tap& leader = whole ? tap : *LeaderOf(query);
+  const Tap& leader = tap.role == Role::kFollower ? *LeaderOf(query) : tap;
   if (!tap.source.shape.zoom_levels.empty()) {
     view.first_zooms = FindZooms(leader, training, network).prefixes;
     view.first_zooms.resize(std::min<size_t>(view.first_zooms.size(), view.pin_quota));

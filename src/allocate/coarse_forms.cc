@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "allocate/bands.h"
 #include "allocate/tuple_prices.h"
 #include "split/expressions.h"
 
@@ -67,6 +68,12 @@ bool Saves(int64_t before, int64_t after) {
 }  // namespace
 
 std::vector<Tap> SetQuietBound(AllocatedQuery& query, const Network& network) {
+  if (HasBands(query)) {
+    std::vector<Tap> taps;
+    ChangeEachBand(query,
+                   [&](AllocatedQuery& band) { taps.push_back(SetQuietBound(band, network)[0]); });
+    return taps;
+  }
   std::vector<Tap> taps = query.taps;
   Tap* leader = ChooseLeadingTap(taps, query);
   const uint32_t index = leader != nullptr ? MainLeafOf(*leader, query) : 0;
@@ -124,9 +131,10 @@ std::string WhatItCatches(const AllocatedQuery& query) {
     const program::Table& shape = std::ranges::find(query.taps, leaf.tap, &Tap::id)->source.shape;
     const bool distinct = shape.kind == program::TableKind::kDistinct;
     return fmt::format(
-        "it still catches the keys whose {} is over {}",
+        "it still catches the keys whose {} is over {}{}",
         distinct ? "distinct count" : split::NameOf(shape.measures[threshold->measure]),
-        threshold->value);
+        threshold->value,
+        HasBands(query) ? " in its lowest band of thresholds, and over more in the others" : "");
   }
   return fmt::format("it still reads {} tuples a window, and bounds the rest", query.reservation);
 }

@@ -143,6 +143,8 @@ std::string DescribeLeaf(const Allocation& plan, const AllocatedQuery& query, si
     line("scope", fmt::format("{} in {{{}}}", Info(*tap.source.scope_field).name,
                               Join(tap.source.scope, ", ", FormatPrefix)));
   }
+  if (!query.split.bands.empty())
+    line("band", "gives #0 its rows with " + query::FormatExpr(query.split.bands[index]));
   if (!leaf.origins.empty())
     line("read", fmt::format("apart for each {}", Info(leaf.origins[0]).name));
   if (leaf.lag > 0) line("lag", fmt::format("{} windows", leaf.lag));

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "allocate/bands.h"
 #include "allocate/budget.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/tuple_prices.h"
@@ -346,6 +347,11 @@ bool Network::IsSmall(double busiest_packets) const {
 }
 
 void Size(AllocatedQuery& query, const Network& network) {
+  if (HasBands(query)) {
+    ChangeEachBand(query, [&](AllocatedQuery& band) { Size(band, network); });
+    query.coarse = query.coarseness > 0;
+    return PriceTuples(query, network);
+  }
   const bool was_coarse = std::exchange(query.coarse, query.coarseness > 0);
   if (!query.coarse) {
     if (was_coarse) SetQuietBound(query, network);

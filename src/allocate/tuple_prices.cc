@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "allocate/bands.h"
+#include "allocate/coarse_forms.h"
+
 namespace needlepoint::allocate {
 namespace {
 
@@ -100,6 +103,16 @@ double ExpectedTuples(const AllocatedQuery& query, const Network& network) {
   return rows + NoiseTuples(*leader, network);
 }
 
+double ExpectedOfBands(const AllocatedQuery& query, const Network& network) {
+  double tuples = 0;
+  for (uint32_t i = 0; i < query.split.bands.size(); ++i) {
+    AllocatedQuery band = BandOf(query, i);
+    if (band.coarse) band.taps = SetQuietBound(band, network);
+    tuples += static_cast<double>(FixedTuples(network)) + ExpectedTuples(band, network);
+  }
+  return tuples;
+}
+
 }  // namespace
 
 double PacketsAtThreshold(const Tap& tap) {
@@ -123,8 +136,9 @@ int64_t FixedTuples(const Network& network) {
 
 void PriceTuples(AllocatedQuery& query, const Network& network) {
   const auto least = static_cast<double>(FixedTuples(network));
-  const double tuples =
-      query.live_tuples ? static_cast<double>(*query.live_tuples) : ExpectedTuples(query, network);
+  const double tuples = query.live_tuples ? static_cast<double>(*query.live_tuples)
+                        : HasBands(query) ? ExpectedOfBands(query, network)
+                                          : ExpectedTuples(query, network);
   query.expected_tuples = std::llround(least + tuples);
   if (query.fallback) return;
   query.reservation = std::llround(least + (query.live_tuples ? kReservedMargin : 1) * tuples);

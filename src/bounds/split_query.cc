@@ -29,6 +29,16 @@ Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns
 
 }  // namespace
 
+SplitQuery BandOf(const SplitQuery& query, uint32_t leaf) {
+  SplitQuery band = query;
+  band.bands.clear();
+  band.leaves = {query.leaves[leaf]};
+  band.steps.insert(band.steps.begin() + 1,
+                    {query::StepKind::kFilter, {}, query.steps[0].columns, query.bands[leaf]});
+  for (uint32_t i = 1; i < band.steps.size(); ++i) band.steps[i].inputs = {i - 1};
+  return band;
+}
+
 const Leaf* LeafWithThreshold(const SplitQuery& query) {
   const auto leaf =
       std::ranges::find_if(query.leaves, [](const Leaf& one) { return one.threshold.has_value(); });
@@ -46,6 +56,7 @@ std::vector<Relation> UnknownLeaves(const SplitQuery& query) {
 
 std::optional<int64_t> QuietBound(const SplitQuery& query, uint32_t leaf, uint8_t measure,
                                   std::optional<uint8_t> lowest) {
+  if (!query.bands.empty()) return QuietBound(BandOf(query, leaf), 0, measure, lowest);
   return Prober(query).QuietBound(leaf, measure, lowest);
 }
 

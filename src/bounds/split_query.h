@@ -54,7 +54,15 @@ struct SplitQuery {
   std::vector<Leaf> leaves;
   Ceilings ceilings = {kMaxPacketsPerWindow, kHighest};  // Tighter ones decide more.
   std::vector<query::TableRef> tables;  // All that its text names, though its steps may not.
+
+  // If not empty, the steps have one kLeaf and treat each row by itself, and each leaf is a band of
+  // its keys with a threshold of its own. By leaf, this picks those of its rows that the steps
+  // take.
+  std::vector<query::Expr> bands;
 };
+
+// The query for the rows of one band, with only that leaf.
+SplitQuery BandOf(const SplitQuery& query, uint32_t leaf);
 
 // Null if it has none, as where `top` leads.
 const Leaf* LeafWithThreshold(const SplitQuery& query);

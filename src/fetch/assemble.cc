@@ -61,14 +61,14 @@ std::vector<program::Focus> MergeFocus(std::span<const Findings* const> parts,
   return all;
 }
 
-Usage MergeUsage(std::span<const Findings* const> parts) {
+Usage MergeUsage(std::span<const Findings* const> parts, bool by_band) {
   Usage all = parts[0]->usage;
   for (const Findings* part : parts.subspan(1)) {
     all.tuples += part->usage.tuples;
     all.rounds = std::max(all.rounds, part->usage.rounds);
     for (size_t i = 0; i < std::min(all.leaves.size(), part->usage.leaves.size()); ++i) {
       all.leaves[i].AddDoubts(part->usage.leaves[i]);
-      if (i == part->divided_leaf) all.leaves[i].AddLoad(part->usage.leaves[i]);
+      if (by_band || i == part->divided_leaf) all.leaves[i].AddLoad(part->usage.leaves[i]);
     }
   }
   return all;
@@ -128,7 +128,8 @@ class Assembly {
 
   Outcome Conclude(size_t max_rows) const {
     const bounds::Relation seen = Answer(false);
-    Outcome outcome{.result = Describe(seen, max_rows), .usage = MergeUsage(parts_)};
+    Outcome outcome{.result = Describe(seen, max_rows),
+                    .usage = MergeUsage(parts_, !query_.bands.empty())};
     if (const auto& program = setup_.layouts[0].program) {
       outcome.focus = MergeFocus(parts_, *program);
     }
@@ -194,10 +195,7 @@ class Assembly {
 
   // A switch that fails may have answered one part and not another.
   bool ReportedSome(uint32_t s) const {
-    return std::ranges::any_of(parts_, [s](const Findings* part) {
-      return std::ranges::binary_search(part->partial, s) ||
-             (!part->stopped && !std::ranges::binary_search(part->missing, s));
-    });
+    return std::ranges::any_of(parts_, [s](const Findings* part) { return part->HasSomeOf(s); });
   }
 
   const RunSetup& setup_;
@@ -245,6 +243,11 @@ std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Fi
   // As if the rows over a value went by its inverse.
   const int64_t floor = HighestFloor(parts);
   return LastPlace{floor / top->limit * possible, floor > 0};
+}
+
+bool Findings::HasSomeOf(uint32_t switch_index) const {
+  return std::ranges::binary_search(partial, switch_index) ||
+         (!stopped && !std::ranges::binary_search(missing, switch_index));
 }
 
 int64_t Findings::Tuples() const {

@@ -16,6 +16,7 @@ constexpr size_t kSpareRows = 16;  // For the keys with no name, as a rule.
 
 // A leaf has a row for the unnamed keys of each prefix at each origin, which no tuple pays for.
 constexpr size_t kMaxPatternsOfAllOrigins = 16'384;
+constexpr size_t kMaxScatteredPatterns = 16;
 
 }  // namespace
 
@@ -70,6 +71,7 @@ class KeyedReader::RowMaker {
   };
 
   size_t MostPatterns() const {
+    if (reader_.setup_.run->scattered) return kMaxScatteredPatterns;
     const size_t switches = std::max<size_t>(reader_.setup_.run->topology->switches.size(), 1);
     return std::max<size_t>(kMaxPatternsOfAllOrigins * reader_.switch_ids().size() / switches, 1);
   }

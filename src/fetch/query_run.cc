@@ -5,6 +5,7 @@
 
 #include "bounds/operators.h"
 #include "bounds/threshold.h"
+#include "fetch/band_run.h"
 #include "fetch/parts.h"
 #include "fetch/reader_set.h"
 #include "fetch/remedies.h"
@@ -375,6 +376,7 @@ class Run : public QueryRun {
 bool Layout::HasThreshold() const { return program && bounds::HasThreshold(*query, *program); }
 
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
+  if (!setup.layouts[0].query->bands.empty()) return RunByBand(setup);
   if (setup.layouts[0].query->leaves.size() < 2) return std::make_unique<Run>(std::move(setup));
   return WithSecondPass(std::move(setup),
                         [](const RunSetup& pass) { return std::make_unique<Run>(pass); });

@@ -43,6 +43,9 @@ struct RunSetup {
   std::shared_ptr<const Hints> hints;
   program::Slices slices = program::kAllSlices;  // Fewer make the run a part: see parts.h.
   int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
+  bool scattered = false;  // Of a band: its prefixes may be too many to name.
+
+  bool HasLocalBounds() const { return strategy == Strategy::kNeedlepoint && levers.local_bounds; }
 };
 
 struct Round {
@@ -72,7 +75,8 @@ struct Findings {
   std::vector<program::Focus> focus;
   Usage usage;
 
-  int64_t Tuples() const;  // When it is sent to another node.
+  int64_t Tuples() const;                       // When it is sent to another node.
+  bool HasSomeOf(uint32_t switch_index) const;  // Whether any of its packets went into the rows.
 };
 
 struct Conclusion {

@@ -110,6 +110,7 @@ class Hints {
   std::vector<ReaderHints> readers;
   bool exact = false;
   bool throttled = false;
+  std::vector<std::shared_ptr<const Hints>> bands;  // In place of all else. Some may be null.
 };
 
 // Which rows to give.

@@ -88,7 +88,7 @@ ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor, std::optional<uin
       readers_of_(query_.leaves.size()),
       unplanned_(query_.leaves.size()),
       divided_leaf_(divided_leaf) {
-  const bool local_bounds = setup.strategy == Strategy::kNeedlepoint && setup.levers.local_bounds;
+  const bool local_bounds = setup.HasLocalBounds();
   std::optional<Lead> lead = FindLead(query_, local_bounds);
   if (lead) {
     // Nor does a part need the rows that are under its floor.

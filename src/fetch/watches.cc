@@ -48,6 +48,8 @@ class WatchList {
   }
 
   void Add(const bounds::SplitQuery& query) {
+    for (uint32_t band = 0; band < query.bands.size(); ++band) Add(bounds::BandOf(query, band));
+    if (!query.bands.empty()) return;
     const bounds::Leaf* leader = bounds::LeafWithThreshold(query);
     const View* view = leader != nullptr ? ViewOf(*leader) : nullptr;
     if (view == nullptr || leader->threshold->value <= 0) return;

@@ -67,13 +67,7 @@ void Tidy(Test& test) {
     }
   }
   test.ranges = std::move(ranges);
-
-  std::ranges::sort(test.prefixes);
-  std::vector<Prefix> prefixes;
-  for (const Prefix& prefix : test.prefixes) {
-    if (prefixes.empty() || !prefixes.back().Contains(prefix)) prefixes.push_back(prefix);
-  }
-  test.prefixes = std::move(prefixes);
+  test.prefixes = Outermost(std::move(test.prefixes));
 }
 
 bool HasNoValues(const Test& test) { return test.ranges.empty() && test.prefixes.empty(); }
@@ -353,6 +347,15 @@ Match Assuming(Match match, const std::vector<Field>& present) {
 }
 
 bool OnlyTestsPresence(const Test& test) { return !test.negated && program::TestsPresence(test); }
+
+std::vector<Prefix> Outermost(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  std::vector<Prefix> outer;
+  for (const Prefix& prefix : prefixes) {
+    if (outer.empty() || !outer.back().Contains(prefix)) outer.push_back(prefix);
+  }
+  return outer;
+}
 
 std::vector<Prefix> WholeSpace(Field field) {
   std::vector<Prefix> space;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/limits.h"
+#include "query/table.h"
 #include "split/match.h"
 #include "split/step_list.h"
 
@@ -16,6 +17,15 @@ using query::StepKind;
 // A test copies the steps that it passes, and may take both ways at each join.
 constexpr size_t kMaxPasses = 4 * query::kMaxSteps;
 
+// Each prefix in a switch takes an entry in every network-wide table. On the stream side it is
+// free.
+constexpr size_t kMostRowsPushed = 256;
+
+bool UsesLargeTable(const Expr& expr) {
+  return (!expr.table.empty() && expr.table->size() > kMostRowsPushed) ||
+         std::ranges::any_of(expr.args, UsesLargeTable);
+}
+
 class Pusher {
  public:
   explicit Pusher(const Topology& topology) : topology_(topology) {}
@@ -26,6 +36,7 @@ class Pusher {
     std::vector<Expr> conjuncts;
     CollectConjuncts(step.condition, conjuncts);
     std::erase_if(conjuncts, [&](const Expr& test) {
+      if (UsesLargeTable(test)) return false;
       const std::optional<uint32_t> tested = Push(test, rows, list);
       if (tested) rows = *tested;
       return tested.has_value();

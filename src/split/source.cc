@@ -93,6 +93,21 @@ std::optional<uint32_t> ScopedKey(const Source& source) {
   return program::RoutedKey(routed);
 }
 
+std::optional<Source> ScopedByKey(Source source, uint32_t key) {
+  if (ScopedKey(source) == key) return source;
+  // Packets that lack a key are skipped, so a scope of all its addresses says nothing.
+  if (!ScopedKey(source) || source.scope != WholeSpace(*source.scope_field)) return std::nullopt;
+  source.scope_field = source.shape.keys[key].field;
+  source.scope = WholeSpace(*source.scope_field);
+  return ScopedKey(source) == key ? std::optional(source) : std::nullopt;
+}
+
+Source WithScope(Source source, std::vector<Prefix> scope) {
+  Test test{.field = *source.scope_field, .prefixes = std::move(scope)};
+  NarrowToVersion(source.shape, test);
+  return {std::move(source.shape), test.field, std::move(test.prefixes)};
+}
+
 bool IsNetworkWide(const Source& source) {
   return std::ranges::all_of(source.scope, [](const Prefix& prefix) { return prefix.length == 0; });
 }

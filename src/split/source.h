@@ -24,6 +24,12 @@ Source MakeSource(program::Table shape);
 // The key that holds enough of the scope's field to tell whether it is in the scope.
 std::optional<uint32_t> ScopedKey(const Source& source);
 
+// The same packets, with a scope that this key can be tested against. None if it has another.
+std::optional<Source> ScopedByKey(Source source, uint32_t key);
+
+// For a part of its scope that is not empty.
+Source WithScope(Source source, std::vector<Prefix> scope);
+
 bool IsNetworkWide(const Source& source);
 
 // Whether the match takes only what opens or probes a connection, where pairs hardly repeat.

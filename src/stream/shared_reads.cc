@@ -7,7 +7,8 @@ namespace needlepoint::stream {
 std::optional<LeadingView> LeadingView::Of(const fetch::RunSetup& setup) {
   const fetch::Layout& layout = setup.layouts[0];
   const bounds::Leaf* leaf = bounds::LeafWithThreshold(*layout.query);
-  if (leaf == nullptr || leaf->lag > 0 || !layout.program) return std::nullopt;
+  if (leaf == nullptr || leaf->lag > 0 || !layout.program || !layout.query->bands.empty())
+    return std::nullopt;
   const auto view = std::ranges::find(layout.program->views, leaf->view, &program::View::id);
   if (view == layout.program->views.end()) return std::nullopt;
   return LeadingView{layout.program, &*view, setup.window, leaf->threshold->measure, setup.slices};

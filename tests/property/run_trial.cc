@@ -307,6 +307,8 @@ class Runner {
     }
     for (const query::Step& step : planned.split.steps) {
       if (step.kind == query::StepKind::kRows) ++tally_["listed rows"];
+      if (step.kind == query::StepKind::kLookup)
+        ++tally_[planned.split.bands.empty() ? "lookup" : "bands"];
       if (step.kind == query::StepKind::kMap && !step.aggregates.empty()) ++tally_["absent values"];
     }
   }

@@ -50,6 +50,12 @@ TEST(Results, HoldTheTruthWhenOwnersMergeThePartsRows) {
   RunSeeds(MergedTrial, 200, {"parts", "exact, with rows", "degraded, with rows"});
 }
 
+TEST(Results, HoldTheTruthWhenThresholdsAreLookedUp) {
+  RunSeeds(
+      BandedTrial, 200,
+      {"bands", "lookup", "parts", "exact, with rows", "degraded, with rows", "switch_missing"});
+}
+
 TEST(Results, HaveNoListedRowsBeforeTheFirstWindow) {
   RunSeeds(ListedPastTrial, 20, {"listed rows", "exact, with rows"});
 }

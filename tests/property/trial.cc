@@ -4,6 +4,7 @@
 
 #include "program/key.h"
 #include "property/random_query.h"
+#include "property/random_tables.h"
 #include "query/result.h"
 
 namespace needlepoint::property {
@@ -91,6 +92,23 @@ std::string MergedQuery(size_t number, Dice& dice) {
       "let totals = hosts | reduce total = sum(n) by all;\n"
       "let best = hosts | top {} by {};\n{} }}",
       number, hosts, filter, rows, dice.Pick({"n", "n", "m"}), tail);
+}
+
+std::string BandedQuery(size_t number, Dice& dice) {
+  const RandomTable& table = PickTable(TableKey::kPrefix, dice);
+  const char* scope = dice.Pick({"", "", "| filter net.dst in {10.0.0.0/23, 10.1.0.0/16, ::/0}"});
+  const char* hosts =
+      dice.Pick({"reduce n = count() by a = net.dst", "reduce n = count() by a = ip.dst",
+                 "reduce n = count() by a = prefix(net.dst, 24, 48)",
+                 "reduce n = count() by a = net.src, net.dst",
+                 "reduce n = sum(tcp.len), c = count() by a = net.dst, net.proto",
+                 "distinct a = net.dst, net.src | reduce n = count() by a"});
+  const char* kind = dice.Pick({"lookup", "lookup", "left lookup"});
+  const char* test =
+      dice.Pick({"n > n_limit", "n > n_limit", "n > n_limit and n > 2 | map a, owner",
+                 "4 * n >= n_limit or 50 * n > b_limit", "n > n_limit | map b_limit, n"});
+  return fmt::format("{}query q{} {{ packets {} | {} | {} {} on a | filter {} }}",
+                     table.declaration, number, scope, hosts, kind, table.name, test);
 }
 
 // All are keyed by host.
@@ -223,6 +241,14 @@ Trial ListedPastTrial(uint64_t seed) {
         "quiet | {} previous({}) on in_port }}",
         i, dice.Pick({"join", "anti join"}), past);
   }
+  return trial;
+}
+
+Trial BandedTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial, HarshTrial, CrowdedTrial, DividedTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 9));
+  for (size_t i = 0; i < trial.queries.size(); ++i) trial.queries[i] = BandedQuery(i, dice);
   return trial;
 }
 

@@ -73,6 +73,9 @@ Trial DrawingTrial(uint64_t seed);
 // A crowded, divided or skipping one, or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
 
+// An ample, harsh, crowded or divided one, whose queries look their thresholds up by address.
+Trial BandedTrial(uint64_t seed);
+
 // Many switches fail, under queries whose rows a missing switch leaves in doubt. Half of the trials
 // have ample limits.
 Trial OutageTrial(uint64_t seed);

@@ -1,0 +1,179 @@
+#include "split/bands.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "program/readout.h"
+#include "query/table.h"
+#include "split/expressions.h"
+#include "split/match.h"
+
+namespace needlepoint::split {
+namespace {
+
+using query::Op;
+
+constexpr size_t kMostBandsOfIpVersion = 16;
+static_assert(2 * kMostBandsOfIpVersion <= program::kSlices, "each band takes a slice");
+constexpr double kLeastBandRatio = 2;  // Of one band's bound to that of the one below.
+// A band costs about as much as this share of the rows. A row costs in proportion to its own bound
+// over its band's, as thresholds are set by the usual traffic.
+constexpr double kRowsWorthABand = 1.0 / 16;
+
+// A key's bound is at least that of the longest of these prefixes that holds it.
+using BoundRoutes = std::vector<std::pair<int64_t, Prefix>>;
+
+// Of each prefix of the scope, and each row inside one, unless it never passes. Lowest first.
+BoundRoutes RoutesWithin(const std::vector<Prefix>& scope, const program::Operand& key,
+                         const RowBounds& rows, const std::map<uint32_t, Prefix>& pairs) {
+  const query::Table& table = *rows.table;
+  BoundRoutes routes;
+  const auto bound_around = [&](const Prefix& prefix) {
+    const std::optional<uint32_t> row = table.Find(std::vector<Value>{prefix});
+    return row ? rows.bounds[*row] : rows.unmatched;
+  };
+  const auto can_route = [&](const Prefix& prefix) {
+    const auto after = std::ranges::lower_bound(scope, prefix);
+    return after != scope.begin() && std::prev(after)->Contains(prefix) &&
+           prefix.length <= (prefix.v6 ? key.v6_bits : key.v4_bits);
+  };
+  routes.reserve(scope.size() + table.size());
+  for (const Prefix& prefix : scope) routes.emplace_back(bound_around(prefix), prefix);
+  for (uint32_t row = 0; row < table.size(); ++row) {
+    if (const auto pair = pairs.find(row); pair != pairs.end() && can_route(pair->second)) {
+      routes.emplace_back(
+          std::min({rows.bounds[row], rows.bounds[row + 1], bound_around(pair->second)}),
+          pair->second);
+      ++row;
+    } else if (const auto& prefix = std::get<Prefix>(table.At(0, row)); can_route(prefix)) {
+      routes.emplace_back(rows.bounds[row], prefix);
+    }
+  }
+  std::erase_if(routes, [](const auto& route) { return route.first == kNeverPasses; });
+  std::ranges::sort(routes);
+  return routes;
+}
+
+// The scope's own prefixes take the place of the routes in the middle, with the lowest of their
+// bounds.
+void LimitRoutes(const std::vector<Prefix>& scope, size_t most, BoundRoutes& routes) {
+  if (routes.size() <= most) return;
+  const auto bound = &BoundRoutes::value_type::first;
+  const int64_t least = routes[most].first;
+  const auto first = std::ranges::lower_bound(routes, least, {}, bound);
+  const int64_t last = first[std::ssize(routes) - static_cast<ptrdiff_t>(most) - 1].first;
+  const auto end = std::ranges::upper_bound(routes, last, {}, bound);
+  std::vector<Prefix> dropped;
+  std::ranges::transform(first, end, std::back_inserter(dropped), &BoundRoutes::value_type::second);
+  std::ranges::sort(dropped);
+  routes.erase(first, end);
+  const auto holds_dropped = [&](const Prefix& prefix) {
+    const auto next = std::ranges::lower_bound(dropped, prefix);
+    return next != dropped.end() && prefix.Contains(*next);
+  };
+  std::map<Prefix, int64_t> kept;
+  for (const auto& [own, prefix] : routes) {
+    // A higher one would give a dropped route's keys too high a bound.
+    if (own < least || !holds_dropped(prefix)) kept.emplace(prefix, own);
+  }
+  for (const Prefix& prefix : scope) {
+    if (holds_dropped(prefix)) kept.emplace(prefix, least);
+  }
+  routes.clear();
+  for (const auto& [prefix, own] : kept) routes.emplace_back(own, prefix);
+  std::ranges::sort(routes);
+}
+
+struct Band {
+  int64_t bound = 0;
+  std::vector<Prefix> routes;
+};
+
+void AddBands(BoundRoutes routes, bool v6, std::vector<Band>& bands) {
+  std::erase_if(routes, [&](const auto& route) { return route.second.v6 != v6; });
+  if (routes.empty()) return;
+  const auto ratio = [](int64_t high, int64_t low) {
+    return static_cast<double>(high) / static_cast<double>(std::max<int64_t>(low, 1));
+  };
+  const double least_ratio = std::max(
+      kLeastBandRatio,
+      std::pow(ratio(routes.back().first, routes[0].first), 1.0 / (kMostBandsOfIpVersion - 1)));
+  bands.push_back({routes[0].first});
+  double waste = 0;
+  for (const auto& [bound, prefix] : routes) {
+    const double over = ratio(bound, bands.back().bound);
+    waste += std::max(over - 1, 0.0);
+    if (over >= least_ratio && waste >= kRowsWorthABand * static_cast<double>(routes.size())) {
+      bands.push_back({bound});
+      waste = 0;
+    }
+    bands.back().routes.push_back(prefix);
+  }
+}
+
+// A leaf also counts the other bands' prefixes inside its own. If there are any, this tells each
+// key's band.
+query::TableRef TableOfBands(const std::vector<Band>& bands) {
+  std::map<Prefix, uint32_t> band_of;
+  std::vector<query::TableColumn> columns = {{"prefix", Type::kPrefix, {Value()}},
+                                             {"band", Type::kNumber, {Value()}}};
+  for (uint32_t i = 0; i < bands.size(); ++i) {
+    for (const Prefix& route : bands[i].routes) band_of[route] = i;
+    columns[1].values.emplace_back(int64_t{i});
+  }
+  const auto nests = [](const auto& one, const auto& next) {
+    return one.first.Contains(next.first);
+  };
+  if (std::ranges::adjacent_find(band_of, nests) == band_of.end()) return {};
+  for (const auto& [prefix, band] : band_of) {
+    columns[0].codes.push_back(columns[0].values.size());
+    columns[0].values.emplace_back(prefix);
+    columns[1].codes.push_back(band + 1);
+  }
+  return query::Table::Make(std::move(columns), 1);
+}
+
+}  // namespace
+
+std::optional<Split> InBands(const Split& split, const RowBounds& rows, size_t most_routes,
+                             const SampledIn& sampled_in) {
+  const std::optional<Source> source = ScopedByKey(split.sources[0], rows.key);
+  if (!source) return std::nullopt;
+  BoundRoutes routes = RoutesWithin(source->scope, source->shape.keys[rows.key], rows,
+                                    PairNeighbours(*rows.table, most_routes, sampled_in));
+  LimitRoutes(source->scope, most_routes, routes);
+  std::vector<Band> bands;
+  for (const bool v6 : {false, true}) AddBands(routes, v6, bands);
+  const auto is_of_scope = [&](const auto& route) {
+    return std::ranges::binary_search(source->scope, route.second);
+  };
+  if (bands.size() <= 2 && std::ranges::all_of(routes, is_of_scope)) return std::nullopt;
+  const auto reads_all = [&](const auto& route) { return route.first < 0 && is_of_scope(route); };
+  if (std::ranges::any_of(routes, reads_all)) return std::nullopt;
+
+  const std::vector<query::Column>& columns = split.query.steps[0].columns;
+  const query::Expr measure =
+      ColumnExpr(columns[split.query.leaves[0].key_count + rows.measure].name, Type::kNumber);
+  const query::Expr band_of_key{
+      .op = Op::kLookup,
+      .literals = {"bands", "band", Value()},
+      .args = {ColumnExpr(columns[rows.key].name, columns[rows.key].type)},
+      .table = TableOfBands(bands)};
+  Split banded{split.query};
+  banded.query.leaves.assign(bands.size(), split.query.leaves[0]);
+  if (!band_of_key.table.empty()) banded.query.tables.push_back(band_of_key.table);
+  for (Band& band : bands) {
+    query::Expr test =
+        band.bound < 0 ? NumberExpr(1) : Apply(Op::kGreater, measure, NumberExpr(band.bound));
+    if (!band_of_key.table.empty()) {
+      test = Apply(Op::kAnd, std::move(test),
+                   Apply(Op::kEqual, band_of_key, NumberExpr(std::ssize(banded.sources))));
+    }
+    banded.query.bands.push_back(std::move(test));
+    banded.sources.push_back(WithScope(*source, Outermost(std::move(band.routes))));
+  }
+  return banded;
+}
+
+}  // namespace needlepoint::split

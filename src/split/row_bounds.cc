@@ -1,0 +1,159 @@
+#include "split/row_bounds.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "bounds/expression.h"
+#include "split/chain.h"
+
+namespace needlepoint::split {
+namespace {
+
+using query::Expr;
+using query::Op;
+using query::StepKind;
+
+// What a row must pass, in terms of the leaf's columns. Empty if a step looks at several rows.
+std::vector<Expr> TestsOfLeaf(const std::vector<query::Step>& steps) {
+  Bindings columns;
+  std::vector<Expr> tests;
+  for (const query::Step& step : std::span(steps).subspan(1)) {
+    if (step.kind == StepKind::kFilter) {
+      tests.push_back(Substitute(step.condition, columns));
+      if (CountNodes(tests.back()) > kMaxInlinedNodes) return {};
+      continue;
+    }
+    if (step.kind != StepKind::kMap && step.kind != StepKind::kLookup) return {};
+    const Bindings before = columns;
+    for (const auto& [name, expr] : query::ColumnsComputed(step)) {
+      columns[name] = Substitute(expr, before);
+      if (CountNodes(columns[name]) > kMaxInlinedNodes) return {};
+    }
+  }
+  return tests;
+}
+
+// Those of an address that is a column of the leaf.
+void CollectLookups(const Expr& expr, std::vector<const Expr*>& lookups) {
+  if (expr.op == Op::kLookup && expr.args.size() == 1 && expr.args[0].op == Op::kColumn &&
+      std::holds_alternative<Prefix>(expr.table->columns()[0].values.back())) {
+    lookups.push_back(&expr);
+  }
+  for (const Expr& arg : expr.args) CollectLookups(arg, lookups);
+}
+
+// Tests any key of the leaf, with the values of one row of the table in place of the lookups.
+class RowProber {
+ public:
+  RowProber(const bounds::SplitQuery& query, std::vector<Expr> tests, const Expr& lookup)
+      : table_(*lookup.table),
+        leaf_(std::move(bounds::UnknownLeaves(query)[0])),
+        tests_(std::move(tests)) {
+    for (Expr& test : tests_) TakeOutUses(lookup, test);
+    leaf_.rows[0].cells.resize(leaf_.columns.size());
+    for (const Expr& test : tests_) expressions_.emplace_back(test, leaf_, work_);
+  }
+
+  // With no row, for the keys that match none.
+  int64_t BoundOf(std::optional<uint32_t> row, uint32_t measure_column) {
+    codes_.assign(1, row ? 1 : 0);
+    for (const Use& use : uses_)
+      codes_.push_back(row && use.column ? table_.columns()[*use.column].codes[*row] : 0);
+    const auto [known, is_new] = by_codes_.try_emplace(codes_);
+    if (!is_new) return known->second;
+    bounds::Cells& cells = leaf_.rows[0].cells;
+    std::ranges::transform(uses_, cells.end() - std::ssize(uses_), [&](const Use& use) {
+      if (!row) return bounds::Bound::Of(use.unmatched);
+      return use.column ? bounds::Bound::Of(table_.At(*use.column, *row))
+                        : bounds::Bound::Between(1, 1);
+    });
+    const bounds::Bound any = cells[measure_column];
+    known->second = LargestThatFails(cells[measure_column]);
+    cells[measure_column] = any;
+    return known->second;
+  }
+
+ private:
+  struct Use {
+    std::optional<uint32_t> column;  // None for the test for a match.
+    Value unmatched;
+  };
+
+  // Makes each a further column of the leaf.
+  void TakeOutUses(const Expr& lookup, Expr& expr) {
+    if (expr.table != lookup.table || expr.args != lookup.args) {
+      for (Expr& arg : expr.args) TakeOutUses(lookup, arg);
+      return;
+    }
+    uses_.push_back(
+        expr.op == Op::kLookup
+            ? Use{table_.IndexOf(std::get<std::string>(expr.literals[1])), expr.literals[2]}
+            : Use{.unmatched = int64_t{0}});
+    leaf_.columns.push_back({std::to_string(uses_.size()), expr.type});
+    expr = ColumnExpr(leaf_.columns.back().name, expr.type);
+  }
+
+  int64_t LargestThatFails(bounds::Bound& measure) {
+    const int64_t least = measure.low();
+    const auto fails = [&](int64_t most) {
+      measure = bounds::Bound::Between(least, most);
+      work_ = {};
+      return std::ranges::any_of(expressions_, [&](const bounds::Expression& test) {
+        return test.Test(leaf_.rows[0]) == bounds::Truth::kFalse;
+      });
+    };
+    int64_t high = measure.high();
+    if (fails(high)) return kNeverPasses;
+    int64_t low = 1;
+    if (!fails(low)) return -1;
+    while (high - low > 1) {
+      const int64_t middle = low + std::min(low, (high - low) / 2);
+      (fails(middle) ? low : high) = middle;
+    }
+    return low;
+  }
+
+  const query::Table& table_;
+  bounds::Relation leaf_;
+  std::vector<Expr> tests_;
+  std::vector<Use> uses_;
+  bounds::Work work_;
+  std::vector<bounds::Expression> expressions_;
+  std::vector<uint32_t> codes_;
+  absl::flat_hash_map<std::vector<uint32_t>, int64_t> by_codes_;
+};
+
+}  // namespace
+
+std::optional<RowBounds> FindRowBounds(const Split& split) {
+  const bounds::SplitQuery& query = split.query;
+  const bounds::Leaf& leaf = query.leaves[0];
+  const program::Table& shape = split.sources[0].shape;
+  if (query.leaves.size() > 1 || leaf.bag || leaf.lag > 0 || !leaf.origins.empty())
+    return std::nullopt;
+  const std::vector<Expr> tests = TestsOfLeaf(query.steps);
+  std::vector<const Expr*> lookups;
+  for (const Expr& test : tests) CollectLookups(test, lookups);
+  const std::vector<query::Column>& columns = query.steps[0].columns;
+  for (const Expr* lookup : lookups) {
+    const uint32_t key =
+        std::ranges::find(columns, lookup->args[0].column, &query::Column::name) - columns.begin();
+    for (size_t measure = 0;
+         key < leaf.key_count && measure < std::min<size_t>(shape.measures.size(), UINT8_MAX);
+         ++measure) {
+      if (!program::Adds(shape.measures[measure])) continue;
+      RowProber prober(query, tests, *lookup);
+      RowBounds found{lookup->table, key, static_cast<uint8_t>(measure)};
+      found.unmatched = prober.BoundOf(std::nullopt, leaf.key_count + measure);
+      for (uint32_t row = 0; row < lookup->table->size(); ++row) {
+        found.bounds.push_back(prober.BoundOf(row, leaf.key_count + measure));
+      }
+      const auto is_threshold = [](int64_t bound) { return bound > 0 && bound != kNeverPasses; };
+      if (std::ranges::any_of(found.bounds, is_threshold)) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace needlepoint::split

@@ -12,9 +12,13 @@ THOUSANDS = ("1000", "1000-wide")
 TOFINO_PROFILES = ("tofino2", "tofino1")
 SCENARIOS = SHAPES + THOUSANDS + TOFINO_PROFILES
 STEADY = ("calm", "storm", "ops")
-EXACT = {"surge": 0.97, "hostile": 0.9, "1000": 0.9, "1000-wide": 0.98, "customers": 0.98} | dict.fromkeys(
-    STEADY, 0.995
-)
+EXACT = {
+    "surge": 0.97,
+    "hostile": 0.9,
+    "1000": 0.9,
+    "1000-wide": 0.98,
+    "customers": 0.98,
+} | dict.fromkeys(STEADY, 0.995)
 MEAN_LOAD = 0.12  # Of the budget, in calm and storm.
 DELIVERY_SECONDS = {"storm": (0.12, 0.35), "1000": (0.4, 2.5)}  # At p50 and p99.
 WITHOUT_TARGET = ("top_flows", "top_by_sources")  # Of the operator's queries.

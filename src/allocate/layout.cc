@@ -193,8 +193,11 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
       claim.steady = std::max<int64_t>(
           claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
-    if (!claim.late)
+    if (!claim.late) {
       claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
+      claim.sample_pool = std::max(claim.sample_pool, SurgeSamples(tap, network));
+      claim.dense |= SurgeSamples(tap, network) > 0 && !split::IsNetworkWide(tap.source);
+    }
     // A wide query with rows has some in many of its regions.
     claim.worth +=
         (tap.load.rows > 0 ? std::sqrt(reader.share) : reader.share) * WorthOfSpills(tap);

@@ -18,8 +18,9 @@ constexpr double kWholeClaimsMargin = 1.25;
 constexpr double kDoubtfulFloor = 0.75;
 constexpr int64_t kMostBookings = 2;  // Claims beyond so many times the pool would only waste it.
 
-constexpr int64_t kReserveDivisor = 5;   // Reserves take at most this part of what is not needed.
-constexpr int64_t kShelterDivisor = 32;  // Of the spare budget.
+constexpr int64_t kReserveDivisor = 5;    // Reserves take at most this part of what is not needed.
+constexpr int64_t kDenseDrawDivisor = 8;  // Of the pool of samples, for one region.
+constexpr int64_t kShelterDivisor = 32;   // Of the spare budget.
 
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
@@ -183,21 +184,28 @@ class Divider {
   std::vector<std::pair<const SpillClaim*, program::Region*>> ranked_;  // The best first.
 };
 
-// Returns their sum.
+// Also sets the pool of samples. Returns the sum of them all.
 int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
-                    std::vector<program::Table>& tables) {
+                    program::Program& program) {
   int64_t wanted = 0;
+  int64_t samples = 0;
   for (const std::vector<SpillClaim>& of_table : claims) {
     for (const SpillClaim& claim : of_table) {
       wanted += claim.reserve;
+      samples = std::max(samples, claim.sample_pool);
       budget -= claim.need;
     }
   }
-  const int64_t given = std::clamp<int64_t>(budget / kReserveDivisor, 0, wanted);
-  for (size_t t = 0; t < tables.size(); ++t) {
+  const int64_t given = std::clamp<int64_t>(budget / kReserveDivisor, 0, wanted + samples);
+  const auto part = [&](int64_t want) {
+    return want * given / std::max<int64_t>(wanted + samples, 1);
+  };
+  program.sample_pool = part(samples);
+  for (size_t t = 0; t < claims.size(); ++t) {
     for (size_t r = 0; r < claims[t].size(); ++r) {
-      tables[t].regions[r].spill_reserve =
-          claims[t][r].reserve * given / std::max<int64_t>(wanted, 1);
+      program::Region& region = program.tables[t].regions[r];
+      region.spill_reserve = part(claims[t][r].reserve);
+      region.dense_draw = claims[t][r].dense ? program.sample_pool / kDenseDrawDivisor : 0;
     }
   }
   return given;
@@ -282,9 +290,8 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
 
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   program::Program& program) {
-  std::vector<program::Table>& tables = program.tables;
   budget = std::min(budget, kLargestBudget);
-  budget -= SetReserves(claims, budget, tables);
+  budget -= SetReserves(claims, budget, program);
   Shelter(claims, budget);
   KeepLateOutOfPools(claims, budget);
   int64_t room = budget;

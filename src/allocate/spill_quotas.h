@@ -29,6 +29,8 @@ struct SpillClaim {
   bool guessed = false;         // Nothing tells what it usually takes.
   bool late = false;            // Only late queries read it. Only its need comes first.
   bool inherited = false;       // All its readers' needs are; see Tap::inherited_spills.
+  int64_t sample_pool = 0;      // That it wants the switch to have.
+  bool dense = false;           // Its victims are so few that dense samples can be fetched.
   double most_enlargement = kMostEnlargement;
 };
 

@@ -189,12 +189,15 @@ class Answerer {
   // `mixed` says that some may be of other keys.
   void CountSpills(Words serials, bool mixed, const Place& place, program::Reading& reading) const {
     const RegionLayout& region = layout_.regions[place.region];
-    const bool reserves = region.spill_reserve > 0 && region.sample_shift > 0;
+    if (region.ReservesSamples() && !reading.whole) reading.thinner.emplace();
     for (const uint32_t serial : serials) {
       if (mixed && !std::ranges::equal(table_.KeyOfSpill(serial), reading.key)) continue;
       ++reading.spills;
-      if (reserves && table_.IsInSample(serial, region.sample_shift + program::kReserveShift))
-        ++reading.spills_in_reserve;
+      for (size_t i = 0; reading.thinner && i < reading.thinner->size() &&
+                         table_.IsInSample(serial, static_cast<int>(region.sample_shift + i + 1));
+           ++i) {
+        ++(*reading.thinner)[i];
+      }
     }
   }
 

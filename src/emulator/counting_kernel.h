@@ -268,8 +268,8 @@ class CountingKernel final : public Kernel {
       const uint32_t region = update[kUpdateRegion];
       program::Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      if (state_.PassMeter(region, scratch_.steps_left) ||
-          state_.PassReserve(region, update[kUpdateSlot], pair))
+      const bool metered = state_.PassMeter(region, scratch_.steps_left);
+      if (state_.PassReserve(region, update[kUpdateSlot], pair, registers, metered))
         HoldPair(update, {region, scratch_.second}, registers);
     } else {
       SpillCounts(update, ousts, registers);

@@ -148,6 +148,8 @@ class Emulator final : public SharingPlane {
   void Open(Window window, const auto& refinement_of) {
     window_ = window;
     spill_pool_ = layout_->program->spill_pool;
+    sample_pool_.Fill(layout_->program->sample_pool);
+    for (TableState& state : states_) state.samples.Begin(sample_pool_);
     for (uint32_t t = 0; t < states_.size(); ++t)
       states_[t].Begin(refinement_of(t), window, spill_pool_);
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
@@ -212,6 +214,7 @@ class Emulator final : public SharingPlane {
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;
   std::atomic<int64_t> spill_pool_ = 0;
+  SamplePool sample_pool_;
   std::vector<uint32_t> seal_scratch_;
   LastWindow last_;
 };

@@ -329,7 +329,7 @@ TEST_F(DataPlaneTest, TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent) {
   const size_t whole = thin_sample({.spill_quota = 9'999, .sample_shift = 1});
   EXPECT_EQ(thin_sample({.spill_quota = 10, .sample_shift = 1, .spill_reserve = 999}), whole);
   EXPECT_FALSE(Probe(1).whole);
-  EXPECT_EQ(Probe(1).spills_in_reserve, whole);
+  EXPECT_EQ(Probe(1).thinner.value_or(program::ThinnerSpills{}).back(), whole);
   EXPECT_EQ(thin_sample({.sample_shift = 1, .spill_reserve = 50}), 50);
 }
 

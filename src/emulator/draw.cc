@@ -15,7 +15,16 @@ struct DrawnRecord {
   uint32_t serial = kNoSpill;  // None if the record is of an entry that is not whole.
 };
 
-std::vector<DrawnRecord> ChooseRecords(const SealedTable& table,
+// Of the entry's region, in the view's.
+uint32_t PositionOf(const SealedTable& table, const program::View& view, uint32_t entry) {
+  const auto holds_it = [&, slot = table.SlotOf(entry)](uint32_t region) {
+    const RegionLayout& slots = table.refinement().regions()[region];
+    return slot >= slots.first_slot && slot < slots.EndSlot();
+  };
+  return std::ranges::find_if(view.regions, holds_it) - view.regions.begin();
+}
+
+std::vector<DrawnRecord> ChooseRecords(SealedTable& table, const program::View& view,
                                        std::span<const SealedTable::Entries> runs,
                                        const program::Draw& draw,
                                        const absl::flat_hash_set<program::Key>& known) {
@@ -29,7 +38,9 @@ std::vector<DrawnRecord> ChooseRecords(const SealedTable& table,
   std::vector<DrawnRecord> records;
   for (const auto [first, end] : runs) {
     for (uint32_t entry = first; entry < end; ++entry) {
-      if (!table.IsWhole(entry) && is_asked(entry)) records.push_back({entry, entry});
+      if (!table.IsWhole(entry) && is_asked(entry) &&
+          draw.below > table.WholeBelow(view.regions[PositionOf(table, view, entry)]))
+        records.push_back({entry, entry});
       for (const uint32_t serial : table.SpillsOf({entry, entry + 1})) {
         const uint64_t hash = table.HashOfSpill(serial);
         if (is_asked(hash) && is_wanted(table.KeyOfSpill(serial)))
@@ -49,14 +60,10 @@ std::vector<DrawnRecord> ChooseRecords(const SealedTable& table,
   return records;
 }
 
-program::Drawn Unspilled(const SealedTable& table, const program::View& view, uint32_t entry,
+program::Drawn Unspilled(SealedTable& table, const program::View& view, uint32_t entry,
                          const absl::flat_hash_set<program::Key>& known) {
   const uint32_t slot = table.SlotOf(entry);
-  const auto region = std::ranges::find_if(view.regions, [&](uint32_t index) {
-    const RegionLayout& slots = table.refinement().regions()[index];
-    return slot >= slots.first_slot && slot < slots.EndSlot();
-  });
-  program::Drawn drawn{table.NameOf(entry, view, region - view.regions.begin()),
+  program::Drawn drawn{table.NameOf(entry, view, PositionOf(table, view, entry)),
                        table.Most(entry, 0), !table.refinement().KeyOfPin(slot).empty()};
   if (drawn.unspilled != program::kUnbounded && known.contains(drawn.key))
     drawn.unspilled = std::max<uint64_t>(drawn.unspilled - table.Counted(entry, 0), 1);
@@ -65,12 +72,12 @@ program::Drawn Unspilled(const SealedTable& table, const program::View& view, ui
 
 }  // namespace
 
-std::vector<program::Drawn> DrawFrom(const SealedTable& table, const program::View& view,
+std::vector<program::Drawn> DrawFrom(SealedTable& table, const program::View& view,
                                      std::span<const SealedTable::Entries> runs,
                                      const program::Draw& draw, uint32_t limit,
                                      program::Withheld& withheld) {
   const absl::flat_hash_set<program::Key> known(draw.known.begin(), draw.known.end());
-  const std::vector<DrawnRecord> records = ChooseRecords(table, runs, draw, known);
+  const std::vector<DrawnRecord> records = ChooseRecords(table, view, runs, draw, known);
   const size_t sent = std::min<size_t>(records.size(), limit);
   std::vector<program::Drawn> drawn;
   drawn.reserve(sent);

@@ -9,7 +9,7 @@
 namespace needlepoint::emulator {
 
 // Up to `limit` records, from these runs of the view's entries. Notes the others in `withheld`.
-std::vector<program::Drawn> DrawFrom(const SealedTable& table, const program::View& view,
+std::vector<program::Drawn> DrawFrom(SealedTable& table, const program::View& view,
                                      std::span<const SealedTable::Entries> runs,
                                      const program::Draw& draw, uint32_t limit,
                                      program::Withheld& withheld);

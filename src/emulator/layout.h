@@ -48,6 +48,7 @@ struct RegionLayout {
   int64_t Credit() const {
     return spill_reserve > 0 || own_slots > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
   }
+  bool ReservesSamples() const { return spill_reserve > 0 && sample_shift > 0; }
   uint32_t FirstPin() const { return first_slot + cells; }
   uint32_t EndSlot() const { return FirstPin() + pins; }
   bool ThinsOut(uint64_t& draws) const {

@@ -105,6 +105,19 @@ bool SealedTable::IsWhole(uint32_t entry) const {
   return all_held_[entry];
 }
 
+uint64_t SealedTable::WholeBelow(uint32_t region) {
+  const RegionLayout& limits = layout_.regions[region];
+  if (!limits.ReservesSamples() || contents_.thin_pairs.empty()) return 0;
+  const auto [below, is_new] = whole_below_.try_emplace(region);
+  if (is_new) {
+    const uint64_t thin = uint64_t{1} << (64 - limits.sample_shift - program::kReserveShift);
+    const auto held = std::ranges::count_if(
+        SpillsOf(EntriesOf(region)), [&](uint32_t serial) { return HashOfSpill(serial) < thin; });
+    if (std::cmp_equal(held, contents_.thin_pairs[region])) below->second = thin;
+  }
+  return below->second;
+}
+
 Words SealedTable::SpillsOf(Entries entries) const {
   const uint32_t first = first_spill_[entries.first];
   return Words(by_entry_).subspan(first, first_spill_[entries.end] - first);

@@ -28,6 +28,7 @@ class SealedTable {
     uint64_t sample_seed = 0;
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
     std::vector<uint64_t> skip_hits;      // By entry of the skip list.
+    std::vector<uint64_t> thin_pairs;     // See SampleReserve.
   };
   struct Entries {
     uint32_t first = 0;
@@ -77,6 +78,8 @@ class SealedTable {
     return contents_.rows.Repeats(entry) ? Counted(entry, measure) : Most(entry, measure);
   }
   bool IsWhole(uint32_t entry) const;
+  // The region has lost no pair whose hash is under this.
+  uint64_t WholeBelow(uint32_t region);
   uint64_t SpillsWanted(uint32_t region) const {
     return contents_.spills_wanted.empty() ? 0 : contents_.spills_wanted[region];
   }
@@ -114,6 +117,7 @@ class SealedTable {
   std::vector<bool> all_held_;  // By entry: the spills account for all that was meant to spill.
   absl::flat_hash_map<uint32_t, std::vector<uint32_t>> by_key_;    // An entry's, sorted on demand.
   absl::flat_hash_map<uint32_t, std::vector<PinInCell>> by_cell_;  // A region's, likewise.
+  absl::flat_hash_map<uint32_t, uint64_t> whole_below_;            // By region, likewise.
 };
 
 }  // namespace needlepoint::emulator

@@ -121,18 +121,17 @@ bool TableState::MayBorrow(uint32_t region, int64_t steps_left) const {
          switch_pool_->load(std::memory_order_relaxed) > floor * steps_left / kFloorSteps;
 }
 
-bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair) {
-  std::atomic<int64_t>& room = reserve_room[region];
-  const int64_t left = room.load(std::memory_order_relaxed);
-  if (left <= 0) return false;
+bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair, const Registers& registers,
+                             bool metered) {
   const RegionLayout& slots = refinement->regions()[region];
-  const uint32_t shift = program::kThinnestReserveDivisor * left > slots.spill_reserve
-                             ? slots.sample_shift
-                             : layout.thinnest_shift;
-  const bool eligible = slots.sample_shift > 0 ? program::IsSampled(HashWords(pair, sample_seed),
-                                                                    shift + program::kReserveShift)
-                                               : slot >= slots.FirstPin();
-  return eligible && TakeOne(room) > 0;
+  if (!slots.ReservesSamples())
+    return metered || (slot >= slots.FirstPin() && TakeOne(reserve_room[region]) > 0);
+  const uint64_t earlier = layout.table.anonymous
+                               ? registers.Counters()[slot]
+                               : SlotView(registers.slots, slot, layout.key_words, 1).totals[0];
+  // A worker's copy has about an equal part of the entry.
+  const uint64_t parts = &registers == &shared ? 1 : copies_.size();
+  return samples.Pass(region, HashWords(pair, sample_seed), earlier * parts + 1, metered);
 }
 
 bool TableState::SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const {
@@ -290,6 +289,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.rows.counted.shrink_to_fit();
   contents.rows.keys.shrink_to_fit();
   contents.sample_seed = sample_seed;
+  contents.thin_pairs = samples.ThinPairs();
   contents.skip_hits = skip_hits;
   contents.payloads = payloads;
   payloads.clear();

@@ -20,6 +20,7 @@
 #include "emulator/pin_bitmaps.h"
 #include "emulator/preview.h"
 #include "emulator/register_memory.h"
+#include "emulator/sample_reserve.h"
 #include "emulator/sealed_table.h"
 
 namespace needlepoint::emulator {
@@ -166,8 +167,9 @@ struct TableState {
 
   // Takes one spill from the region's quota, or else from a pool.
   bool PassMeter(uint32_t region, int64_t steps_left);
-  // Takes one from its reserve, if the key-element pair is in the thinner sample.
-  bool PassReserve(uint32_t region, uint32_t slot, Words pair);
+  // Whether a new key-element pair is spilled, by the meter or else by a reserve.
+  bool PassReserve(uint32_t region, uint32_t slot, Words pair, const Registers& registers,
+                   bool metered);
   // Whether only pairs that evict none from the cache can still be spilled.
   bool SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const;
 
@@ -177,6 +179,7 @@ struct TableState {
   std::vector<std::atomic<int64_t>> spill_room;  // By region, as is the next.
   std::vector<std::atomic<int64_t>> reserve_room;
   std::atomic<int64_t> pool_room = 0;
+  SampleReserve samples{layout};
 
   // While workers run, these need the lock.
   Registers shared;

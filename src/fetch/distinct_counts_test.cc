@@ -125,6 +125,31 @@ TEST_F(DistinctCountsTest, ItsPacketsClearAKeyThatItsSampleCannot) {
   }
 }
 
+TEST_F(DistinctCountsTest, AHeavyVictimLeavesALightOneTheDenseSampleThatNamesIt) {
+  for (const uint32_t dense_draw : {0, 2'000}) {
+    snapshots_.clear();
+    Install("hosts | filter n > 4_000 | map ip.dst", {.cells = 1'024,
+                                                      .spill_quota = 32,
+                                                      .sample_shift = 1,
+                                                      .spill_reserve = 32,
+                                                      .dense_draw = dense_draw});
+    program_.sample_pool = 2'000;
+    Count({{1, 400'000}, {2, 6'000}});
+    EXPECT_EQ(Answer().result.rows.size(), dense_draw > 0 ? 2 : 1);
+  }
+}
+
+TEST_F(DistinctCountsTest, ACellThatVictimsShareIsClearedByTheThinSampleIfThatIsWhole) {
+  for (const uint32_t pool : {40, 2'000}) {
+    snapshots_.clear();
+    Install("hosts | filter n > 5_000 | map ip.dst",
+            {.spill_quota = 32, .sample_shift = 1, .spill_reserve = 3});
+    program_.sample_pool = pool;
+    Count({{1, 100'000}, {2, 60'000}, {3, 50}});
+    EXPECT_EQ(Answer().result.affected.empty(), pool == 2'000);
+  }
+}
+
 TEST_F(DistinctCountsTest, PreviousReusesTheLastProofUnlessASwitchIsLeftOut) {
   Install(
       "let warm = hosts | filter n > 8_000;\n"

@@ -268,7 +268,7 @@ void Ledger::AbsorbReading(uint32_t s, const program::Reading& reading, uint32_t
   cell->read = true;
 
   at.probed = true;
-  at.spills = {reading.spills, at.spills.fetched, reading.whole, reading.spills_in_reserve};
+  at.spills = {reading.spills, at.spills.fetched, reading.whole, reading.thinner};
   if (!reading.pinned)
     in_cell.spills = {reading.entry_spills, in_cell.spills.fetched, reading.whole};
 

@@ -32,7 +32,7 @@ struct Held {
   uint32_t count = 0;
   uint32_t fetched = 0;  // From the oldest on.
   bool whole = false;
-  uint32_t in_reserve = 0;  // A key's, in the thinner sample that a region's reserve takes.
+  std::optional<program::ThinnerSpills> thinner;  // A key's; see Reading.
   uint32_t Left() const { return count - std::min(count, fetched); }
 };
 

@@ -22,6 +22,11 @@ bool CountsAllPacketsOf(const program::Table& counts, const program::Table& dist
          std::ranges::all_of(program::NeededFields(counts), is_implied);
 }
 
+uint64_t MostPackets(const program::Reading& reading) {
+  const bool has_no_rest = reading.whole && reading.spills == 0 && !reading.counted.empty();
+  return has_no_rest ? reading.counted[0] : reading.Most(0);
+}
+
 }  // namespace
 
 const ViewMap* PacketCounts::ViewFor(const program::Key& key) const {
@@ -67,7 +72,7 @@ void PacketCounts::Absorb(uint32_t s, const program::Ask& ask, const program::Se
   if (asked_.empty() || ask.window != window_) return;
   absl::flat_hash_map<program::Key, uint64_t> read;
   for (const auto* readings : {&section.entries, &section.keys}) {
-    for (const program::Reading& reading : *readings) read[reading.key] = reading.Most(0);
+    for (const program::Reading& reading : *readings) read[reading.key] = MostPackets(reading);
   }
   const size_t cut_off = section.withheld ? section.withheld->probes : 0;
   for (size_t i = 0; i + cut_off < ask.probes.size(); ++i) {

@@ -35,11 +35,9 @@ constexpr int kWideningBits = 2;
 
 // Of a key's spills at a switch, how many are likely to be in a sample 2^extra times thinner.
 double InSample(const Held& spills, int extra) {
-  if (spills.in_reserve == 0) return std::ldexp(spills.count, -extra);
-  const double times = std::ldexp(1, program::kReserveShift - extra);  // The reserve's sample.
-  if (times <= 1) return spills.in_reserve * times;
-  const double others = spills.count - std::min(spills.count, spills.in_reserve);
-  return spills.in_reserve + others * (times - 1) / ((1 << program::kReserveShift) - 1);
+  if (!spills.thinner || extra <= 0) return std::ldexp(spills.count, -extra);
+  const int known = std::min(extra, program::kReserveShift);
+  return std::ldexp((*spills.thinner)[known - 1], known - extra);
 }
 
 // Elements to aim at, if a sample at `shift` is to prove more than `bound`.
@@ -235,6 +233,24 @@ std::optional<FetchStep> SpillFetcher::FromAll(const KeyRecord& key, int64_t bou
   return step.from.empty() ? std::nullopt : std::optional(step);
 }
 
+// All that is left of the thinnest sample that would prove the count, if no pair is held twice.
+std::optional<FetchStep> SpillFetcher::WholeSample(const KeyRecord& key, int64_t bound) const {
+  for (int shift = key.shift + program::kReserveShift; may_sample_ && shift > key.shift; --shift) {
+    if (std::cmp_greater(shift, program::kMaxSampleShift) ||
+        HeldInSample(key, shift) < static_cast<double>(SampledProvingMoreThan(bound, shift))) {
+      continue;
+    }
+    FetchStep step{.shift = shift};
+    for (const uint32_t s : Holders(key)) {
+      const KeyRecord::AtSwitch& at = *key.at.Find(s);
+      const double held = InSample(at.spills, shift - key.shift);
+      if (held > 0 && !HasSample(&at, shift)) step.from.push_back({s, held, at.spills.count + 1L});
+    }
+    if (!step.from.empty()) return step;
+  }
+  return std::nullopt;
+}
+
 // Fetching raises the lower bound by what is held, and lowers the upper one only by the repeats.
 bool SpillFetcher::MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const {
   const int64_t held = std::ssize(key.elements) + static_cast<int64_t>(rest.Expected());
@@ -255,11 +271,14 @@ std::optional<FetchStep> SpillFetcher::Next(const KeyRecord& key, const FetchGoa
   if (goal.follows && !passed && key.shift == 0 && bound < kMaxKnownElements) {
     return NewElements(key, bound, goal.among_many);
   }
-  if (passed || key.fetches < kMostPartialFetches) {
+  // Where denser samples were capped, those are no better than the one that was begun.
+  const bool capped = !passed && !goal.unread && HasLoss(key);
+  if (passed || key.fetches < (capped ? 1 : kMostPartialFetches)) {
     std::optional<FetchStep> step = FromLargest(key, bound, false);
     if (step && (!goal.unread || step->Expected() <= kCheapProof)) return step;
   }
   if (goal.unread) return goal.hurried && may_sample_ ? WideSample(key, bound) : std::nullopt;
+  if (std::optional<FetchStep> step = capped ? WholeSample(key, bound) : std::nullopt) return step;
   std::optional<FetchStep> rest = Rest(key);
   if (!rest) return rest;
   const bool helps =

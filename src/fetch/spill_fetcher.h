@@ -70,6 +70,7 @@ class SpillFetcher {
   std::optional<FetchStep> WideSample(const KeyRecord& key, int64_t bound) const;
   std::optional<FetchStep> FromAll(const KeyRecord& key, int64_t bound, int shift,
                                    double expected) const;
+  std::optional<FetchStep> WholeSample(const KeyRecord& key, int64_t bound) const;
   bool MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const;
 
   Ledger& ledger_;

@@ -122,7 +122,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     usage.spills += spills;
     if (KeepsPayloads(table)) usage.payload_bytes += spills * kTypicalPayloadBytes;
   }
-  usage.spills += program.spill_pool;
+  usage.spills += int64_t{program.spill_pool} + program.sample_pool;
   usage.snapshot_bytes += MostSpillBytes(program);
   CountPerPacket(program, needs, usage);
   return usage;

@@ -98,6 +98,9 @@ struct Region {
   // That no other region can take. Without any it uses no shared ones either, and with any a
   // kDistinct region does not thin.
   uint32_t own_slots = 0;
+  // A region that samples and has a reserve first takes that thinner sample from
+  // Program::sample_pool, and up to this many spills of denser ones, capped for each cell or pin.
+  uint32_t dense_draw = 0;
   auto operator<=>(const Region&) const = default;
 };
 
@@ -201,6 +204,7 @@ struct Program {
   // estimates. A kReduce region that is refused one gets no more, as a part of its spills is of
   // little use.
   uint32_t spill_pool = 0;
+  uint32_t sample_pool = 0;  // Records a window; see Region::dense_draw.
 };
 
 }  // namespace needlepoint::program

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -156,6 +157,8 @@ struct Ask {
   }
 };
 
+using ThinnerSpills = std::array<uint32_t, kReserveShift>;
+
 struct Reading {
   Key key;         // The entry's, or the probed key.
   Counts counted;  // Under that key's name. A count of 0 makes the others meaningless.
@@ -170,8 +173,9 @@ struct Reading {
   // its spills, and a kDistinct key's spills hold all its sampled elements.
   bool whole = false;
   uint8_t zoom_length = 0;  // The cell's, in a table with zoom levels.
-  // Of the key's spills, in a sampled region with a reserve: those in its sample.
-  uint32_t spills_in_reserve = 0;
+  // Of the key's spills, if it is not whole and its region keeps a reserve of samples: those in
+  // each thinner sample, down to the reserve's.
+  std::optional<ThinnerSpills> thinner;
 
   // The most that the key can have. Of a listed entry, its total.
   uint64_t Most(size_t measure) const {

@@ -362,11 +362,14 @@ int64_t SpillBytes(const Table& table) {
 int64_t MostSpillBytes(const Program& program) {
   int64_t bytes = 0;
   int64_t largest = 0;
+  int64_t largest_sample = 0;
   for (const Table& table : program.tables) {
     bytes += MostSpills(table) * SpillBytes(table);
     if (table.switch_pool_draw > 0) largest = std::max(largest, SpillBytes(table));
+    if (SumOver(table, &Region::spill_reserve) > 0)
+      largest_sample = std::max(largest_sample, SpillBytes(table));
   }
-  return bytes + program.spill_pool * largest;
+  return bytes + program.spill_pool * largest + program.sample_pool * largest_sample;
 }
 
 std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {

@@ -82,11 +82,12 @@ Trial DrawingTrial(uint64_t seed) {
 }
 
 void Crowd(program::Program& program, Dice& dice) {
+  program.sample_pool = dice.Pick({0, 100, 2'000});
   for (program::Table& table : program.tables) {
     if (table.kind != program::TableKind::kDistinct) continue;
     table.anonymous = dice.Percent(40);
     const bool loses = dice.Percent(40);
-    if (loses) table.spill_pool = 0;
+    table.spill_pool = loses ? 0 : table.spill_pool / 2;
     for (program::Region& region : table.regions) {
       region.cells = dice.Pick({1, 2, 4, 16, 200});
       region.cache_slots = dice.Pick({0, 16, 512});
@@ -96,6 +97,7 @@ void Crowd(program::Program& program, Dice& dice) {
                                               dice.Pick({30, 100, 300, 1'000}));
       region.pool_draw = 0;
       region.spill_reserve = dice.Pick({0, 20, 500});
+      region.dense_draw = dice.Pick({0, 500});
     }
   }
 }

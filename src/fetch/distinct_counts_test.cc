@@ -17,14 +17,14 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Twenty switches count the sources of each host in one table, and its packets in another.
+// Switches count the sources of each host in one table, and its packets in another.
 class DistinctCountsTest : public testing::Test {
  protected:
   using Sources = std::map<uint32_t, uint32_t>;  // By host.
 
   void Install(const std::string& tail, program::Region region) {
     topology_ = {.sites = {"site"}};
-    for (int s = 0; s < 20; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
+    for (uint32_t s = 0; s < switches_; ++s) topology_.switches.push_back({fmt::format("s{}", s)});
     const std::string text = fmt::format(
         "query q {{ let hosts = packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst;\n"
         "{} }}",
@@ -59,7 +59,7 @@ class DistinctCountsTest : public testing::Test {
     for (uint32_t s = 0; s < topology_.switches.size(); ++s) {
       std::multimap<double, Packet> by_time;
       for (const auto& [host, count] : sources) {
-        for (uint32_t i = (s + host) % 20; i < count; i += 20)
+        for (uint32_t i = (s + host) % switches_; i < count; i += switches_)
           by_time.emplace(1.0 * i / count, MakeTcp({Prefix::V4(i), Prefix::V4(host)}, 0x02));
       }
       std::vector<Packet> packets;
@@ -79,7 +79,7 @@ class DistinctCountsTest : public testing::Test {
                    .hints = std::move(hints)};
     if (setup.window == 0) setup.layouts[1] = {.before_start = true};
     const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_[at][s].get(); };
-    return RunLocally(setup, snapshot_at, 1'000'000, 1'000'000).outcome;
+    return RunLocally(setup, snapshot_at, budget_, budget_).outcome;
   }
 
   static Sources WithCrowd(Sources sources) {
@@ -88,6 +88,8 @@ class DistinctCountsTest : public testing::Test {
   }
   static query::Row RowOf(uint32_t host) { return {Prefix::V4(host)}; }
 
+  int64_t budget_ = 1'000'000;
+  uint32_t switches_ = 20;
   Topology topology_;
   program::Program program_;
   std::shared_ptr<const program::Program> installed_;
@@ -148,6 +150,16 @@ TEST_F(DistinctCountsTest, ACellThatVictimsShareIsClearedByTheThinSampleIfThatIs
     Count({{1, 100'000}, {2, 60'000}, {3, 50}});
     EXPECT_EQ(Answer().result.affected.empty(), pool == 2'000);
   }
+}
+
+TEST_F(DistinctCountsTest, ARunThatCannotListItsViewSpendsItsTuplesOnProofs) {
+  switches_ = 200;
+  budget_ = 10'000;
+  Install("hosts | filter n > 2_000 | map ip.dst", {.cells = 1'024, .spill_quota = 10'000});
+  Sources victims;
+  for (uint32_t host = 1; host <= 150; ++host) victims[host] = host % 3 == 0 ? 10'000 : 2'500;
+  Count(victims);
+  EXPECT_GE(Answer().result.rows.size(), 40);
 }
 
 TEST_F(DistinctCountsTest, PreviousReusesTheLastProofUnlessASwitchIsLeftOut) {

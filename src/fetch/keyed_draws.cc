@@ -128,6 +128,7 @@ void KeyedReader::AskToDraw(const DrawPlan& plan, RoundBuilder& round) const {
 }
 
 void KeyedReader::ScanOrDraw(RoundBuilder& round) {
+  if (naming_ == Naming::kListing) return ListForNames(round);
   const std::optional<DrawPlan> plan = PlanViewDraw();
   if (!plan) return Scan(round);
   if (round.rehearsal()) affords_draw_ = plan->price < static_cast<double>(round.room());

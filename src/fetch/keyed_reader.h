@@ -85,8 +85,9 @@ class KeyedReader : public Reader {
   program::Slices slices() const { return blank_.slices; }
   // The least that the key's row can have, if it is to matter.
   int64_t LeastOf(const Doubt& key) const;
-  // Whether lower cutoffs are likely to clear the key, so that no follower need be asked about it.
-  bool MayClearAlone(const Doubt& key) const;
+  // Whether no follower need be asked about the key yet: lower cutoffs are likely to clear it, or
+  // it is not among those that triage can name.
+  bool NeedsNoFollower(const Doubt& key) const;
   // Starts to track another reader's key.
   void Follow(const KeyedReader& leader, const Doubt& key, const program::Key& own, const Aim& aim);
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
@@ -243,6 +244,12 @@ class KeyedReader : public Reader {
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
                                            const std::function<uint64_t(uint32_t)>& most_at);
 
+  // keyed_naming.cc
+  void PlanNaming();
+  std::optional<FetchStep> SampleToName(const KeyRecord& key) const;
+  std::vector<uint32_t> SwitchesToList() const;
+  void ListForNames(RoundBuilder& round);
+
   // keyed_lessons.cc
   std::vector<std::pair<double, program::Key>> PinCandidates() const;
   std::vector<Prefix> CloseHosts() const;
@@ -280,6 +287,11 @@ class KeyedReader : public Reader {
   bool reads_all_ = false;                      // Of the topology's switches, as of the last Rows.
   bool triage_ = false;
   bool flooded_ = false;
+  enum class Naming : uint8_t { kListing, kSampling, kOver };
+  Naming naming_ = Naming::kOver;  // As of the last Rows, like the next.
+  Entrances entrances_;
+  int listings_ = 0;
+  int64_t listing_limit_ = 0;  // Entries from one switch, as the last rehearsal found.
   // Doubts. Crowds come first, as a report lists only a few.
   std::set<uint64_t, std::greater<>> unsettled_;
 };

@@ -62,8 +62,9 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
   return std::max(static_cast<int64_t>(record.weight) << record.shift, quiet_.value_or(0) + 1);
 }
 
-bool KeyedReader::MayClearAlone(const Doubt& key) const {
+bool KeyedReader::NeedsNoFollower(const Doubt& key) const {
   const KeyRecord& record = ledger_.keys()[key.index];
+  if (naming_ != Naming::kOver) return record.fewest <= quiet_ && !SampleToName(record);
   return allowance_ > 0 && record.cell != nullptr && !IsHeavy(record) &&
          PlanFor(record).act <= KeyPlan::Act::kTighten;
 }
@@ -186,7 +187,7 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
 }
 
 Remedy KeyedReader::RemedyFor(const CellRecord& cell) const {
-  if (flooded_ || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
+  if (flooded_ || naming_ != Naming::kOver || (triage_ && HasHeavyKey(cell))) return Remedy::kNone;
   if (CallsForDraw(cell)) return Remedy::kRead;
   if (!HasUnread(cell)) return SpillsWorthFetching(cell) > 0 ? Remedy::kFetch : Remedy::kNone;
   return allowance_ > 0 && cell.tightenings == 0 ? Remedy::kTighten : Remedy::kRead;
@@ -282,6 +283,10 @@ std::optional<KeyedReader::KeyPlan::Act> KeyedReader::ActOnCell(const KeyRecord&
 
 KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   using Act = KeyPlan::Act;
+  if (naming_ != Naming::kOver) {
+    std::optional<FetchStep> step = naming_ == Naming::kSampling ? SampleToName(key) : std::nullopt;
+    return step ? KeyPlan{Act::kFetch, *std::move(step)} : KeyPlan{};
+  }
   if (std::ranges::any_of(key.likely_at, [&](uint32_t s) { return IsAskable(s); }))
     return {Act::kGlance};
   if (key.likely_under > 0 && HasUnread(key)) {
@@ -299,8 +304,7 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   if (!unread && PacketsMayClear(key)) return {Act::kCountPackets};
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
-  const FetchGoal goal{BoundToPass(key), unread, triage_, !style_.scans,
-                       AreMany(open_keys_, *setup_.run)};
+  const FetchGoal goal{BoundToPass(key), unread, !style_.scans, AreMany(open_keys_, *setup_.run)};
   if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
     // A count can seem high only for its repeats, which a draw leaves out.
     if (draw > 0 && step->Expected() > kFewSpills) return {Act::kDraw};
@@ -324,6 +328,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
   Proposal proposal{.doubt = About(Doubt::About::kKey, key.index),
                     .urgency = static_cast<double>(key.weight),
                     .decisive = key.fewest < enough_};
+  if (naming_ != Naming::kOver) proposal.urgency = std::ldexp(entrances_.Guess(key), key.shift);
   const auto [act, fetch] = PlanFor(key);
   ledger_.keys()[key.index].awaits_draw = act == KeyPlan::Act::kDraw;
   proposal.lossy = !ledger_.IsDistinct() && fetcher_.HasLoss(key);

@@ -108,6 +108,7 @@ class KeyedReader::RowMaker {
     if (key.cleared || reader_.Size(most) <= quiet) return true;
     if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.sample_shift > 0)
       return false;
+    if (reader_.naming_ == Naming::kSampling && reader_.SampleToName(key)) return false;
     const CellRecord* crowded = reader_.IsCrowded(*key.cell) ? key.cell : nullptr;
     for (const CellRecord* parent : key.cell->parents) {
       if (crowded == nullptr && reader_.IsCrowded(*parent)) crowded = parent;

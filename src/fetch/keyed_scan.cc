@@ -150,6 +150,7 @@ void KeyedReader::Refresh() {
     seeks_top_ = kth > 1;
   }
   CountOpenKeys();
+  PlanNaming();
 }
 
 bool KeyedReader::IsOpen(const KeyRecord& key) const {
@@ -183,7 +184,8 @@ void KeyedReader::Widen() {
 
 Proposal KeyedReader::ProposeForRemainder(const Doubt& doubt) const {
   if (!style_.scans) return {Remedy::kWiden, doubt};
-  if (flooded_) return {Remedy::kNone, doubt};
+  if (flooded_ || naming_ == Naming::kSampling) return {Remedy::kNone, doubt};
+  if (naming_ == Naming::kListing) return {Remedy::kScan, doubt};
   if (IsScanDue()) {
     // Switches that see little of a surge have few names to add, so they wait for the known keys.
     return {triage_ && Leads() && HotSwitchesDue().empty() && HasPassingKey() ? Remedy::kRead

@@ -294,7 +294,7 @@ bool ReaderSet::ShareKeys(const bounds::Row& row) {
       if (known.about != Doubt::About::kKey || known.reader == unknown.reader) continue;
       const KeyedReader& from = *Keyed(known.reader);
       const std::optional<program::Key> key = KeyFor(*to, from, from.KeyOf(known));
-      if (!key || to->Tracks(*key) || from.MayClearAlone(known)) continue;
+      if (!key || to->Tracks(*key) || from.NeedsNoFollower(known)) continue;
       to->Follow(from, known, *key, AimFor(*to, from, known));
       shared = true;
     }

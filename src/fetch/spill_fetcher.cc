@@ -20,11 +20,6 @@ constexpr double kSampleDeviations = 2;
 // A proof of up to this many elements is taken without first reading the other switches.
 constexpr double kCheapProof = 256;
 
-// A sample from every switch starts with the bound at about the first of these sizes. It ends at
-// the second, which proves a count of about twice the bound.
-constexpr double kFirstSamples = 16;
-constexpr double kLastSamples = 128;
-
 // What a switch that was not read is asked for, and expected to have, of a key's new elements.
 constexpr int64_t kFewNewElements = 4;
 constexpr double kExpectedNewElements = 3;
@@ -61,6 +56,26 @@ double FetchStep::Expected() const {
   double expected = 0;
   for (const From& one : from) expected += one.expected;
   return expected;
+}
+
+Entrances::Entrances(std::vector<uint32_t> askable, size_t switches,
+                     const std::function<uint64_t(uint32_t)>& pairs_at)
+    : largest_first(std::move(askable)), shares(switches) {
+  double total = 0;
+  for (const uint32_t s : largest_first) total += shares[s] = 1 + static_cast<double>(pairs_at(s));
+  for (const uint32_t s : largest_first) shares[s] /= total;
+  std::ranges::stable_sort(largest_first, std::greater(), [&](uint32_t s) { return shares[s]; });
+}
+
+double Entrances::Guess(const KeyRecord& key) const {
+  double counted = 0;
+  double share = 0;
+  for (const auto& [s, at] : key.at) {
+    if (at.counted.empty()) continue;
+    counted += static_cast<double>(at.counted[0]);
+    share += shares[s];
+  }
+  return share > 0 ? counted / share : 0;
 }
 
 void SpillFetcher::CountSamples() {
@@ -188,39 +203,54 @@ std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t
   return step.from.empty() ? std::nullopt : std::optional(step);
 }
 
-// Samples every switch without reading any. A first, very thin sample shows how dense the next must
-// be, or that none would do.
-std::optional<FetchStep> SpillFetcher::WideSample(const KeyRecord& key, int64_t bound) const {
-  const int densest = std::max(key.shift + 1, ShiftLeaving(kLastSamples, bound));
-  int shift = ShiftLeaving(kFirstSamples, bound);
-  double expected = std::ldexp(2 * static_cast<double>(key.weight), key.shift - shift);
-  if (key.sample_shift > 0) {
-    const auto grown = [&](double samples, int to) {
-      const double held = HeldInSample(key, key.sample_shift);
-      return held > 0 ? samples * HeldInSample(key, to) / held
-                      : std::ldexp(samples, key.sample_shift - to);
-    };
-    const auto have = static_cast<double>(key.in_sample);
-    const double hoped = grown(have + kSampleDeviations * std::sqrt(have), densest);
-    if (hoped < static_cast<double>(SampledProvingMoreThan(bound, densest))) return std::nullopt;
-    shift = key.sample_shift - 1;
-    while (shift > densest &&
-           grown(have, shift) * kRepeatMargin < ElementsToAimAt(bound, shift, false))
-      --shift;
-    expected = grown(have, shift) - have;
+std::optional<FetchStep> SpillFetcher::LikelySample(const KeyRecord& key, int64_t bound,
+                                                    const Entrances& entrances) const {
+  double samples = entrances.Guess(key);
+  if (key.fetches >= kMostPartialFetches ||
+      std::ldexp(samples, key.shift) <= static_cast<double>(bound))
+    return std::nullopt;
+  const double have = key.sample_shift > 0 ? static_cast<double>(key.in_sample) : 0;
+  double covered = 0;
+  for (const auto& [s, at] : key.at)
+    covered += HasSample(&at, key.sample_shift) ? entrances.shares[s] : 0;
+  if (key.sample_shift > 0 && covered > 0) {
+    const double most = have + kSampleDeviations * std::sqrt(have + 1);
+    samples = std::min(samples, std::ldexp(most / covered, key.sample_shift - key.shift));
   }
-  return shift < densest ? std::nullopt : FromAll(key, bound, shift, expected);
+  // Denser samples than the reserve's may have been capped.
+  const auto in_sample = [&](int shift) {
+    if (shift >= key.shift + program::kReserveShift) return std::ldexp(samples, key.shift - shift);
+    const double held = HeldInSample(key, shift) / static_cast<double>(key.weight);
+    return samples * std::min(held, std::ldexp(1, key.shift - shift));
+  };
+  const int thinnest = key.sample_shift > 0 ? key.sample_shift : ShiftLeaving(1, bound);
+  for (int shift = thinnest; shift > key.shift; --shift) {
+    const auto proof = static_cast<double>(SampledProvingMoreThan(bound, shift));
+    const double all = in_sample(shift);
+    if (all < proof) continue;
+    const double margin = std::sqrt(std::max(proof - have, 1.0));
+    double lacking = proof - have + kSampleDeviations * margin;
+    FetchStep step{.shift = shift};
+    for (size_t i = 0; i < entrances.largest_first.size() && lacking > 0; ++i) {
+      const uint32_t s = entrances.largest_first[i];
+      const KeyRecord::AtSwitch* at = key.at.Find(s);
+      if (HasSample(at, shift)) continue;
+      const double taken = at != nullptr && at->sample_taken > 0 ? in_sample(at->sample_taken) : 0;
+      step.from.push_back(
+          {s, entrances.shares[s] * std::max(all - taken, 1.0), std::llround(proof)});
+      lacking -= step.from.back().expected;
+    }
+    if (!step.from.empty() && lacking < (kSampleDeviations - 0.5) * margin) return step;
+  }
+  return std::nullopt;
 }
 
 std::optional<FetchStep> SpillFetcher::LikelyProof(const KeyRecord& key, int64_t bound) const {
   if (!ledger_.IsDistinct() || key.fetches > 0) return std::nullopt;
-  const std::optional<int> shift = CheapestLikelyShift(key, bound, key.likely_share);
-  if (!shift || *shift == key.shift) return std::nullopt;
-  return FromAll(key, bound, *shift, HeldInSample(key, *shift) / key.likely_share);
-}
-
-std::optional<FetchStep> SpillFetcher::FromAll(const KeyRecord& key, int64_t bound, int shift,
-                                               double expected) const {
+  const std::optional<int> likely = CheapestLikelyShift(key, bound, key.likely_share);
+  if (!likely || *likely == key.shift) return std::nullopt;
+  const int shift = *likely;
+  const double expected = HeldInSample(key, shift) / key.likely_share;
   FetchStep step{.shift = shift};
   const double spread = expected / static_cast<double>(askable_.size());
   for (const uint32_t s : askable_) {
@@ -277,7 +307,7 @@ std::optional<FetchStep> SpillFetcher::Next(const KeyRecord& key, const FetchGoa
     std::optional<FetchStep> step = FromLargest(key, bound, false);
     if (step && (!goal.unread || step->Expected() <= kCheapProof)) return step;
   }
-  if (goal.unread) return goal.hurried && may_sample_ ? WideSample(key, bound) : std::nullopt;
+  if (goal.unread) return std::nullopt;
   if (std::optional<FetchStep> step = capped ? WholeSample(key, bound) : std::nullopt) return step;
   std::optional<FetchStep> rest = Rest(key);
   if (!rest) return rest;

@@ -5,6 +5,7 @@
 // followed by a denser or a wider one, and the last takes all that is left.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -14,9 +15,8 @@
 namespace needlepoint::fetch {
 
 struct FetchGoal {
-  int64_t bound = -1;    // That a distinct count is to be proved over. Below 0: there is none.
-  bool unread = false;   // Some switches have not said how many spills they hold.
-  bool hurried = false;  // Reading those would cost too much.
+  int64_t bound = -1;   // That a distinct count is to be proved over. Below 0: there is none.
+  bool unread = false;  // Some switches have not said how many spills they hold.
   bool follows = false;
   bool among_many = false;  // So many keys are in doubt that tuples matter more than round trips.
 };
@@ -31,6 +31,19 @@ struct FetchStep {
   std::vector<From> from;
 
   double Expected() const;
+};
+
+// How a view's pairs are spread over the switches that can be asked.
+struct Entrances {
+  Entrances() = default;
+  Entrances(std::vector<uint32_t> askable, size_t switches,
+            const std::function<uint64_t(uint32_t)>& pairs_at);
+
+  // Its samples, if it is spread like that, by what the switches that were read have counted.
+  double Guess(const KeyRecord& key) const;
+
+  std::vector<uint32_t> largest_first;
+  std::vector<double> shares;  // By switch.
 };
 
 class SpillFetcher {
@@ -52,6 +65,10 @@ class SpillFetcher {
   // A first sample from every switch, if the few that were read suggest that it proves the count.
   std::optional<FetchStep> LikelyProof(const KeyRecord& key, int64_t bound) const;
 
+  // The thinnest sample that is likely to prove the count, from as few switches as have enough.
+  std::optional<FetchStep> LikelySample(const KeyRecord& key, int64_t bound,
+                                        const Entrances& entrances) const;
+
   // All that is left of the key's spills, where they would narrow its bounds.
   std::optional<FetchStep> Rest(const KeyRecord& key) const;
 
@@ -67,9 +84,7 @@ class SpillFetcher {
                                          double share = 1) const;
   std::optional<FetchStep> FromLargest(const KeyRecord& key, int64_t bound, bool afresh) const;
   std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound, bool gradually) const;
-  std::optional<FetchStep> WideSample(const KeyRecord& key, int64_t bound) const;
-  std::optional<FetchStep> FromAll(const KeyRecord& key, int64_t bound, int shift,
-                                   double expected) const;
+
   std::optional<FetchStep> WholeSample(const KeyRecord& key, int64_t bound) const;
   bool MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const;
 

@@ -108,6 +108,7 @@ bool SealedTable::IsWhole(uint32_t entry) const {
 uint64_t SealedTable::WholeBelow(uint32_t region) {
   const RegionLayout& limits = layout_.regions[region];
   if (!limits.ReservesSamples() || contents_.thin_pairs.empty()) return 0;
+  if (limits.thinning > 1 || layout_.table.pin_bitmaps) return 0;  // Some pairs bypass the meter.
   const auto [below, is_new] = whole_below_.try_emplace(region);
   if (is_new) {
     const uint64_t thin = uint64_t{1} << (64 - limits.sample_shift - program::kReserveShift);

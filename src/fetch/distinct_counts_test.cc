@@ -152,6 +152,14 @@ TEST_F(DistinctCountsTest, ACellThatVictimsShareIsClearedByTheThinSampleIfThatIs
   }
 }
 
+TEST_F(DistinctCountsTest, ADrawDoesNotClearAKeyWhoseSpillsWereThinnedOut) {
+  Install("hosts | filter n > 5_000 | map ip.dst",
+          {.spill_quota = 999, .sample_shift = 1, .thinning = 1'024, .spill_reserve = 3});
+  Count({{1, 100'000}, {2, 6'000}});
+  const query::Result result = Answer().result;
+  EXPECT_GT(result.rows.size() + result.affected.size(), 1);
+}
+
 TEST_F(DistinctCountsTest, ARunThatCannotListItsViewSpendsItsTuplesOnProofs) {
   switches_ = 200;
   budget_ = 10'000;

@@ -29,7 +29,7 @@ were, and 15 of the last 57 against 42. Each then cost about 36,000 tuples a win
 
 A node reads about 37,000 samples for one verdict, so above that threshold a band remains. A host that is
 truly over by less than the band gives a non-empty answer that is not exact. A query whose only rows are such
-hosts can therefore still score badly over its non-empty answers.
+hosts can therefore still score badly over its non-empty answers. A host that is under the threshold can now be [cleared by its packets](packet-bound.md).
 
 ## Starting earlier did not help
 

@@ -26,7 +26,16 @@ These rules keep `exact` as honest as it is for sampled counts:
 
 The product's runs, with ample tuples, on recorded windows of `kestrel-1000-wide`, seed 601, at the full rate. Thousands of tuples in the second window. Answers were not checked here.
 
-WIDE_TABLE
+| queries | without draws | with |
+|---|---|---|
+| customers' `superspreader`, 120, of which 21 are coarse | 10,211 | 4,431 to 4,706, with 8 to 20 hits and before draws of keys |
+| network-wide `superspreader`, 5 | 810 | 467 to 486 |
+| network-wide `many_source_ddos`, 5 | 1,179 | 282 to 296 |
+| network-wide `suddenly_popular`, 5 | 178 | 48 to 61 |
+| network-wide `slow_connections`, 5 | 386 | 291 to 360 |
+| customers' `many_source_ddos`, 120 | 327 | 264 |
+
+The other ranges are for 8 to 16 hits. With their true thresholds, 18 of the 21 coarse queries are exact, and all 120 take 7,550.
 
 It takes no registers, spills or work in the pipeline.
 

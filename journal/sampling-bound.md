@@ -11,3 +11,5 @@ is proved so from a thinner sample within the one held. A window has no more pai
 sides of every key, and all 32 rates, a bound fails with probability under 2⁴⁶ e⁻⁶⁹ < 10⁻¹⁶ for each
 sampled count and each 2⁴⁰ packets, whatever the traffic, if the hash behaves as a
 random function. A sampled count is never output as a value.
+
+[Draws](draws.md) use the same bound at rates between those 32, so they are one more such count for the table that leads.

@@ -21,6 +21,9 @@ constexpr double kCoarseWorth = 0.3;
 constexpr double kMostCoarseRegisters = 0.02;
 // Each try is a layout of all the queries. Past this many, those that still wait are passed over.
 constexpr int kMaxTriesPerPass = 150;
+// Placement is a heuristic, and overlapping scopes take tables of their own, so one miss proves
+// little.
+constexpr int kMissesPerTable = 16;
 
 class Chooser {
  public:
@@ -73,8 +76,9 @@ class Chooser {
     for (const Candidates& forms : candidates_)
       tuples.Hold(forms.back().name, forms.back().reservation);
     if (tuples.left() >= 0) tuples_ = std::move(tuples);
-    room_for_all_ = true;
-    room_for_all_ = applicants_.size() > 1 && vacancy_.room(FormsWith({})).ok();
+    if (applicants_.size() == 1) return;
+    for (const Candidates& forms : candidates_) coarsest_.push_back(forms.back());
+    if (!vacancy_.room(FormsWith({})).ok()) coarsest_.clear();
   }
 
   // Where registers are short, the needs are cut evenly. If no cut is enough, as many as fit are
@@ -232,12 +236,13 @@ class Chooser {
     }
   }
 
-  // Adds ever more at once while they fit, and bisects for the first that does not. That one stops
-  // the dearer ones that need the same tables.
+  // Adds ever more at once while they fit, and bisects for the first that does not. Such misses
+  // stop the dearer ones that need the same tables.
   void AddInOrder(Wishes wishes) {
     absl::Status obstacle;
     size_t step = wishes.size();
     bool bisecting = false;
+    absl::flat_hash_map<std::string, int> misses;
     for (int tries = 0; tries < kMaxTriesPerPass && !wishes.empty(); ++tries) {
       if (vacancy_.abandoned.stop_requested()) return;
       step = std::min(step, wishes.size());
@@ -252,6 +257,11 @@ class Chooser {
       bisecting = step > 1;
       step = (step + 1) / 2;
       if (bisecting) continue;
+      if (!short_of_units_ && ++misses[TablesOf(wishes.front().form)] < kMissesPerTable) {
+        NoteObstacle(wishes.front(), obstacle);
+        wishes.erase(wishes.begin());
+        continue;
+      }
       std::erase_if(wishes, [&, tables = TablesOf(wishes.front().form)](const Wish& wish) {
         const bool alike = TablesOf(wish.form) == tables;
         if (alike) NoteObstacle(wish, obstacle);
@@ -287,8 +297,8 @@ class Chooser {
         forms.push_back(*wished[i]);
       } else if (const std::optional<AllocatedQuery>& form = DraftOf(i).form) {
         forms.push_back(*form);
-      } else if (room_for_all_ && !candidates_[i].empty()) {
-        forms.push_back(candidates_[i].back());
+      } else if (!coarsest_.empty()) {
+        forms.push_back(coarsest_[i]);
       }
     }
     return forms;
@@ -307,7 +317,7 @@ class Chooser {
   const Network& network_;
   std::vector<Candidates> candidates_;  // For each applicant, those that are still to be tried.
   bool short_of_units_ = false;         // Or of something else that no cut saves.
-  bool room_for_all_ = false;  // At their coarsest. If so, those that still wait keep that room.
+  Candidates coarsest_;  // If all fit like that. Those that still wait then keep that room.
 };
 
 }  // namespace

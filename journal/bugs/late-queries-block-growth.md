@@ -30,3 +30,7 @@ These are all runs of that script, on two shared cores, the second and third bes
 - Making room only for growth that does not fit at a harmless cut is too little: that cut itself takes lent room from the earlier query.
 - Where late queries' needs fill the switches, the commit does not help: in a variant of the test the query got 1,080 cells, for 17,280 alone. Cutting needs too mended that,
   but a whole newcomer's growth could then undo what a late query was promised on admission. Such a query should be made coarser instead.
+
+## Since then
+
+Late queries now give back all but a sixteenth of their needs, by [the admission rule](../admission-rule.md). The test passes, as `PlannerTest.ARunningQueryGrowsFarBeyondTheMarginBesideLateQueries`. The tester's script was not run again.

@@ -198,3 +198,7 @@ which priced a locked-out result at half as much.
 - `carpet_bombing_24` needs 6,500 tuples instead of 800 in about one window of 30, and is then degraded in that one and often the next.
 - A result that is keyed by source covers all keys in a flood's first window: `Starvation.KnownBugAResultKeyedBySource...`.
 - Queries that were added later still lose lent room to newer ones. We made no attempt on that.
+
+## Since then
+
+By [the admission rule](../admission-rule.md), what a query keeps no longer depends on being in the first plan, and loans are taken back from the youngest first. `Newcomers.TheyTakeNoCellsFromQueriesThatWereAddedBeforeThem` passes.

@@ -16,3 +16,7 @@
 `JoinTest.KnownBugReservationsGrowBackAfterAScheduledJoin` (2,100 of 3,668 tuples) and `JoinTest.KnownBugReservationsOfFallbacksGrowBackWithTheStreamNodes` (493 of 629) are expected to fail. We made no attempt on either.
 
 **Test.** `JoinTest.ReservationsThatShrankWithTheStreamNodesGrowBackWithThem`.
+
+## Since then
+
+By [the admission rule](../admission-rule.md), tuples are only withheld while nodes are away, and each plan works that out anew. Both tests that were expected to fail now pass, without `KnownBug` in their names.

@@ -45,3 +45,7 @@ No step or table of the old release is run. Mirrors may keep the needs that they
 **Still open.** The plans of 0.4.0 and earlier are not decoded: `EndingQueryTest.KnownBugThoseThatTookItsPlaceStillFitAfterAnUpgradeFromAnOlderRelease`, which is the old test unchanged.
 
 **Tests.** `EndingQueryTest.ThoseThatTookItsPlaceStillFitAfterAnUpgrade`, `EndingQueryTest.KeepsItsFormUntilItsEditBegins`, `ResumeTest`, and `FormerPlan.IsReadFromWhatThatReleaseStored` on a recorded store.
+
+## Since then
+
+First plans and later requests now use [one search](../admission-rule.md), and the test of older releases passes, without `KnownBug` in its name. Those releases' plans are still made afresh, so nothing guarantees that every full cluster fits again.

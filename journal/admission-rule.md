@@ -1,0 +1,77 @@
+# One admission rule
+
+## The problem
+
+A query's room depended on how it had come. A query of the first plan kept all its spare room, and a later one a sixteenth. Late queries never gave anything back.
+Reservations that had shrunk did not grow again. Five tests were expected to fail for these, and three rounds of adding shares had not mended them.
+First plans and later requests also had a search each, with seven capacities of tuples between them.
+
+`planner_bench` now plays 100 windows of a scenario's changes. That showed a fault that nobody knew of: release 0.6.0 refused 19 of 66 additions in `kestrel-1000`, and 48 of 66 in `kestrel-1000-wide`.
+Their first plans left no register free, and a late query needed tables of its own.
+
+A study of 0.6.0 found 26 queries of `kestrel-1000-wide` coarse only for lack of registers. With their own thresholds on the same small tables, 22 or 23 were exact, for 8 million tuples a window.
+
+## The rule
+
+[The manual](../docs/planner.md#admission) states it. In the code:
+
+- Each tap has its own cut, in place of one for the plan. `Lender` lists the steps that take loans back, late queries' first and then the youngest's, and bisects for the fewest that make room.
+- A first plan is a request to an empty plan. The solver now serves only the baselines: otherwise it ran only where tuples alone were short, which is a knapsack that sorting solves about as well.
+- A reservation is never scaled down. What the nodes cannot serve is noted as withheld, and each plan works that out anew.
+- "Leave 16 times what you take, up to a margin" replaces both kinds of small newcomer. Queries that expire have a limit of their own, in place of a reserve.
+- Late queries share tables. In a region that an earlier query reads, they change neither the sample nor the spills, and they get no pooled pins.
+
+[Taking room back failed once](bugs/late-queries-block-growth.md). That attempt halved late queries' wants, but left them their needs, and the plan's one cut still deepened for everyone. Now late queries' needs are loans too, and no cut is common.
+
+## Figures
+
+Verdicts from `planner_bench`, on each scenario's own seed, as whole / coarse / refused. "After" includes the leased slots, which landed at the same time and also take registers.
+
+| | first plan, before | after | 66 changes, before | after | in 50 requests, before | after |
+|---|---|---|---|---|---|---|
+| `kestrel-storm` | 500/0/0 | 500/0/0 | 66/0/0 | 66/0/0 | 493/4/3 | 436/64/0 |
+| `kestrel-ops` | 512/2/0 | 512/2/0 | 66/0/0 | 66/0/0 | 486/7/21 | 429/77/8 |
+| `kestrel-1000` | 1,592/408/0 | 1,695/305/0 | 14/33/19 | 54/12/0 | | |
+| `kestrel-1000-wide` | 1,977/23/0 | 1,914/86/0 | 14/4/48 | 65/1/0 | | |
+| `tofino2` | 500/0/0 | 500/0/0 | 66/0/0 | 66/0/0 | 469/3/28 | 389/103/8 |
+| `tofino1` | 351/46/103 | 399/23/78 | 52/0/14 | 52/1/13 | 229/0/271 | 55/167/278 |
+
+Only the two large first plans were measured after the last change, which allows 16 misses for a table. Without the slots, the wide plan was 1,956/44/0.
+
+Exact shares of the results with rows, in percent. This is the rule alone, shortly before its last changes, with 0.6.0's scheduler: the rig, live plans, seed 601, one run each.
+
+| | `small-storm` | `small-surge` | `small-hostile` | hosting | access | exchange | datacenter | scrubbing |
+|---|---|---|---|---|---|---|---|---|
+| before | 100 | 80.7 | 70.8 | 46.5 | 94.6 | 94.8 | 60.9 | 81.3 |
+| after | 100 | 80.7 | 69.8 | 46.7 | 94.6 | 94.8 | 61.3 | 81.2 |
+
+Alert rows named went from 63.1 to 65.4% in the surge, and from 39.3 to 42.7% in `small-hostile`.
+**Neither scenario of 1,000 switches was run with packets,** so what keeping thresholds gains there rests on the study.
+
+## What we tried
+
+| choice | outcome |
+|---|---|
+| Every query keeps a quarter of its wants at most | A trained first plan at a cut of 2 lost cells in 21 taps to greedy newcomers. So a request that finds the switches nearly empty keeps all. |
+| Requests keep more while the switches are half empty | The storm in 50 requests had 457 whole, against 472 with a bound of an eighth. Other things changed between those runs. |
+| First queries leave 1/64, 1/32 or 1/16 of the registers | In the wide plan, 29, 37 and 44 were coarse, and 43, 6 and 2 changes were refused. None was once newcomers began at the running queries' cut. |
+| Always cut needs evenly | The wide plan's expected tuples rose from 17 to 58 million, and 313 queries were coarse. |
+| A newcomer is whole at its bare needs | The last ones filled the switches with guarantees, and a running query grew to 240 cells where it had 390 alone. A seventh way to place arrays did not help. They are late instead. |
+| Measure a newcomer by how much the program grows | Taking loans back hides that, so newcomers left no margin. It is now measured against the guarantees. |
+| A new version gets a new admission number | Edits used up the margin: `small-ops` had 15 coarse and 2 refused changes, against 2 and none. |
+| Always count a table's units in its queries' cost | `tofino1` refused 78 for 100, but the wide plan had 57 coarse for 44. They count only where no cut of needs is enough. |
+| Late queries leave a sixteenth of each stage's tables | Whole newcomers took those, and none was ever coarse. |
+
+## Costs
+
+- **The code grew.** The files of admission, layout and replanning went from 3,140 to about 3,360 lines, and from 68 to 64 constants. One search went, but taking room back is new. The margins of registers are still several fractions.
+- **A cluster that is filled by many requests has more coarse queries,** and mostly fewer refused. Its first request keeps all that it wants, as only a first plan did before. On `tofino1`, 7 fewer are admitted that way.
+- The margin makes more of the wide plan coarse. Those with a threshold keep it.
+- A late query can cut an earlier one's region in two, which costs that query a window's standing bounds.
+- `late` and `expires` remain, and `inherited_spills` for upgrades.
+
+## Fault tests
+
+400 seeds of the simulator passed. So did `run crowded --seed 1`, on four overloaded cores and with 1% of the queries checked. It refused only 6 queries, and requests took 6.4 s at the median.
+One run of `twins` **failed**, on four cores where it needs eight, at a load of three a core: results were up to 15 s late and healthy switches were named, and two queries named under half of their twin's rows.
+It admitted 4 greedy queries whole and 110 coarse. That run shows nothing either way.

@@ -49,6 +49,7 @@ A band is a whole run of its own, and each slice of a divided query lies in one 
 |---|---|---|
 | `small-customers`, seed 601, 20 windows: exact | 59 of 60 | 60 of 60 |
 | the same: tuples a window; delivery at p99 | 37,600; 2.6 s | 12,000; 0.38 s |
+| `small-customers`, seed 611, 60 windows: exact; attack rows named | not run | 180 of 180; 309 of 309 |
 | `kestrel-customers`, seed 611, 5 windows from cold: exact | not run | **3 of 15** |
 
 **The target of 98% is missed at full size.** That run was made before the switch had leased slots. It took 2.6 million tuples a window.

@@ -114,12 +114,14 @@ bool KeepsThreshold(const AllocatedQuery& query) {
 }
 
 bounds::SplitQuery WithOwnThreshold(const AllocatedQuery& query) {
-  const Tap& leader = *LeaderOf(query);
-  const uint32_t index = MainLeafOf(leader, query);
   bounds::SplitQuery split = query.split;
-  split.leaves[index].threshold.reset();
-  if (const std::optional<int64_t> bound = bounds::QuietBound(split, index, leader.measure))
-    split.leaves[index].threshold = {leader.measure, *bound};
+  for (const Tap& tap : query.taps) {
+    if (tap.role != Role::kLeader) continue;
+    const uint32_t index = MainLeafOf(tap, query);
+    split.leaves[index].threshold.reset();
+    if (const std::optional<int64_t> bound = bounds::QuietBound(split, index, tap.measure))
+      split.leaves[index].threshold = {tap.measure, *bound};
+  }
   return split;
 }
 

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kPairsPerSample = 64;
 
 // A spent meter is only read, so that workers do not fight over its line.
-bool TakeFrom(std::atomic<int64_t>& room) { return room > 0 && room-- > 0; }
+bool TakeFrom(std::atomic<int64_t>& room) { return room > 0 && room.fetch_sub(1) > 0; }
 
 }  // namespace
 
@@ -45,7 +45,7 @@ bool SampleReserve::PassThin(uint32_t region, uint64_t hash) {
     return true;
   }
   const int64_t kept = thinnest ? 0 : limits.spill_reserve / program::kThinnestReserveDivisor;
-  return use.own < limits.spill_reserve - kept && use.own++ < limits.spill_reserve;
+  return use.own < limits.spill_reserve - kept && use.own.fetch_add(1) < limits.spill_reserve;
 }
 
 bool SampleReserve::PassDense(uint32_t region, int halvings, uint64_t count) {

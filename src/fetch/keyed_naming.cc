@@ -29,14 +29,10 @@ void KeyedReader::PlanNaming() {
     const Summary* summary = LatestSummary(s);
     return summary != nullptr ? summary->packets : 0;
   });
-  if (listings_ == 0 && !SwitchesToList().empty()) {
-    naming_ = Naming::kListing;
-  } else if (std::ranges::any_of(ledger_.keys(),
-                                 [&](auto& key) { return SampleToName(key).has_value(); })) {
-    naming_ = Naming::kSampling;
-  } else if (listings_ < kMostListings && !SwitchesToList().empty()) {
-    naming_ = Naming::kListing;
-  }
+  if (listings_ < kMostListings && !SwitchesToList().empty()) naming_ = Naming::kListing;
+  if (naming_ == Naming::kListing && listings_ == 0) return;
+  const auto has_sample = [&](const KeyRecord& key) { return SampleToName(key).has_value(); };
+  if (std::ranges::any_of(ledger_.keys(), has_sample)) naming_ = Naming::kSampling;
 }
 
 std::optional<FetchStep> KeyedReader::SampleToName(const KeyRecord& key) const {

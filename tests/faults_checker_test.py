@@ -188,6 +188,15 @@ class AlertsTest(unittest.TestCase):
         self.results[1]["partial"] = ["a"]
         self.assertIn("may be where it was seen", self.faults_of(*events))
 
+    def test_a_window_with_incomplete_suspects_starts_the_hold_again(self):
+        quiet = {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
+        self.results[1] = self.results[1] | quiet | {"suspects": ROWS[:1]}
+        self.results[2] = self.results[4] = self.results[5] = self.results[2] | quiet
+        self.results[3] = self.results[2] | {"suspects_complete": False}
+        reason = {"reason": "no_longer_seen"}
+        self.assertEqual(self.faults_of(("start", 1), ("end", 5, reason)), "")
+        self.assertIn("may be where it was seen", self.faults_of(("start", 1), ("end", 4, reason)))
+
     def test_a_key_that_is_back_needs_an_event(self):
         row = self.results[1]
         self.results[4] = row

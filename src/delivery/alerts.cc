@@ -240,7 +240,10 @@ class Step {
   // that report lack the key, and none of the others went missing while it disappeared.
   bool Doubt(const std::string& key, Alert& alert, bool others_lack_it) {
     alert.unseen_since = std::min(alert.unseen_since, window_);
-    if (!others_lack_it || !config_.suspected_alerts) return false;
+    if (!others_lack_it || !config_.suspected_alerts) {
+      alert.quiet_since = kNever;
+      return false;
+    }
     alert.quiet_since = std::min(alert.quiet_since, window_);
     const Window held = alert.quiet_since + hold_ - 1;
     if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held)) return false;

@@ -26,7 +26,7 @@ struct Alert {
   bool started = false;          // Or else it is waiting out the start hold.
   Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
   Window unseen_since = kNever;  // The same for those in which it is neither a row nor suspected.
-  Window quiet_since = kNever;   // The first of those in which the switches that reported lack it.
+  Window quiet_since = kNever;   // The same for those in which the switches that reported lack it.
   std::string values;            // As of its latest event.
   bool exact = false;            // Or else those are lower bounds.
   bool suspected = false;        // Its key has not yet been in the rows.

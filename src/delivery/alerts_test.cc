@@ -265,6 +265,19 @@ TEST_F(AlertRulesTest, AKeyThatMayHaveGoneWithASwitchKeepsItsAlert) {
   }
 }
 
+TEST_F(AlertRulesTest, AWindowThatSaysNothingOfTheKeyStartsTheHoldAgainInAnOutageToo) {
+  EXPECT_THAT(Play("Aa?aa"), ElementsAre("start 0", "end 4"));
+  EXPECT_THAT(Play("P.???aaa"), ElementsAre("start 0"));
+}
+
+TEST_F(AlertRulesTest, ASwitchThatIsBackTooBrieflyToRuleTheKeyOutEndsNoAlert) {
+  ASSERT_THAT(Play("Paaa"), ElementsAre("start 0"));
+  ASSERT_THAT(Take(control::TestResult("q", 4, {{"198.51.100.1", 1'000}}, {"192.0.2.0/24"})),
+              testing::SizeIs(1));
+  for (Window window = 5; window < 9; ++window)
+    EXPECT_THAT(Take(Lacking({"a"}, window)), IsEmpty());
+}
+
 TEST_F(AlertRulesTest, AnAlertEndsOnceThatSwitchIsBackThoughAnotherIsNot) {
   EXPECT_THAT(Play("Abbbcc"), ElementsAre("start 0", "end 4"));
 }

@@ -117,7 +117,8 @@ def _has_left(key, window, rows):
     if seen is None:
         return False
     since = [w for w in range(seen + 1, window + 1) if w in rows]
-    held = min(w for w in since if rows[w].reporters_lack(key)) + END_HOLD_WINDOWS - 1
+    unknown = max((w for w in since if not rows[w].reporters_lack(key)), default=seen)
+    held = min(w for w in since if w > unknown) + END_HOLD_WINDOWS - 1
     if window < held:
         return False
     known = [w for w in [seen, *since] if rows[w].knows_gaps]

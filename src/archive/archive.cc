@@ -134,6 +134,8 @@ void Archive::Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch) 
   };
   const Piece* piece = Find(fetch.window);
   if (piece == nullptr) return answer(absl::NotFoundError(""));
+  // The peer refuses a damaged file, and would ask for it for as long as this planner claims it.
+  if (fetch.offset == 0) Check(piece->segment.FileName());
   context_.ComputeApart(
       kReadingLane,
       std::bind_front(&Disk::Read, disk_, piece->segment.FileName(), fetch.offset, kPartBytes),
@@ -187,7 +189,10 @@ void Archive::RemoveExpired() {
 void Archive::CheckOne() {
   if (pieces_.empty()) return;
   const auto drawn = static_cast<ptrdiff_t>(context_.environment.Random() % pieces_.size());
-  const std::string name = std::next(pieces_.begin(), drawn)->second.segment.FileName();
+  Check(std::next(pieces_.begin(), drawn)->second.segment.FileName());
+}
+
+void Archive::Check(const std::string& name) {
   context_.ComputeApart(
       kWritingLane,
       [disk = disk_, name]() -> absl::Status {

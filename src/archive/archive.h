@@ -58,6 +58,7 @@ class Archive : public delivery::OlderRecords {
   void MakePieces();
   absl::Status CatchingUp(Window window) const;
   Window Oldest() const;
+  void Check(const std::string& name);
   // Forgets a segment that is damaged, so that it is copied again.
   absl::Status Unreadable(const std::string& name, const absl::Status& why);
 

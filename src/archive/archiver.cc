@@ -76,7 +76,7 @@ void Archiver::Work() {
   if (!working_) return;
   if (unsaved_) return Save(*std::exchange(unsaved_, std::nullopt));
   if (const std::optional<Span> due = DueFromStore()) return ArchiveFromStore(*due);
-  CopyFromPeer(Lacking());
+  CopyFromPeer();
 }
 
 Windows Archiver::Lacking() const {
@@ -84,10 +84,11 @@ Windows Archiver::Lacking() const {
 }
 
 // The newest first, as readers want those most. What only a planner that is down has is passed
-// over.
-void Archiver::CopyFromPeer(const Windows& lacking) {
+// over until the rest is copied, as each try costs seconds.
+void Archiver::CopyFromPeer() {
+  const Windows lacking = Lacking() - passed_over_;
   working_ = !lacking.empty();
-  if (!working_) return;
+  if (!working_) return passed_over_.clear();
   const Window window = upper(lacking) - 1;
   fetcher_.Fetch(archive_.inventory(), window, context_.index,
                  [=, this](absl::StatusOr<Segment> segment) {
@@ -96,7 +97,8 @@ void Archiver::CopyFromPeer(const Windows& lacking) {
                    for (const Windows& held : archive_.inventory().held) {
                      if (!contains(held, window)) elsewhere += held;
                    }
-                   CopyFromPeer(lacking & elsewhere);
+                   passed_over_ += lacking - elsewhere;
+                   CopyFromPeer();
                  });
 }
 
@@ -115,8 +117,9 @@ void Archiver::Save(Segment segment) {
   });
 }
 
+// The time may be kNever.
 Window Archiver::WindowsIn(Nanos time) const {
-  return (time + context_.WindowLength() - 1) / context_.WindowLength();
+  return time / context_.WindowLength() + (time % context_.WindowLength() > 0 ? 1 : 0);
 }
 
 Window Archiver::SegmentWindows() const {

@@ -56,7 +56,7 @@ class Archiver {
   std::optional<Span> DueFromStore() const;
   void ArchiveFromStore(Span span);
   Windows Lacking() const;
-  void CopyFromPeer(const Windows& lacking);
+  void CopyFromPeer();
   void Judge();
 
   const control::Context& context_;
@@ -64,6 +64,7 @@ class Archiver {
   const Source source_;
   Fetcher fetcher_{context_.environment, context_.cluster.speed};
   bool working_ = false;
+  Windows passed_over_;
   Nanos next_listing_ = std::numeric_limits<Nanos>::min();  // These two are on the steady clock.
   Nanos next_deadline_ = std::numeric_limits<Nanos>::min();
   Window due_ = 0;      // Earlier windows are to be safe by the next deadline,

@@ -115,6 +115,32 @@ TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
   EXPECT_EQ(Problems(), "");
 }
 
+TEST_F(ArchivesTest, AGapIsNamedForTheEarlierWindowsOfABundleThatItTook) {
+  Start();
+  Play(5);
+  const Window first = next_;
+  const Window last = first + 39;
+  std::vector<query::Result> bundle;
+  for (Window window = first; window <= last; ++window) bundle.push_back(RandomResult("a", window));
+  control::PutBundle(database_, bundle);
+  for (; next_ <= last; ++next_) {
+    time_.RunFor(kLength);
+    control::PutResults(database_, {RandomResult("b", next_)}, next_ + 1);
+  }
+  Play(45);
+  for (const int planner : {0, 1, 2}) {
+    std::erase_if(DiskOf(planner).files, [&](const auto& file) {
+      const SegmentId id = SegmentId::Parse(file.first).value();
+      return id.first <= last && last < id.end;
+    });
+  }
+  Play(15);
+  EXPECT_EQ(History(0, "a", kFirst, first + 2).value(), Committed("a", kFirst, first - 1));
+  EXPECT_EQ(lost_, Windows(Span(first, first + 3)));
+  EXPECT_EQ(History(0, "b", kFirst, first + 2).value(), Committed("b", kFirst, first + 2));
+  EXPECT_TRUE(lost_.empty());
+}
+
 TEST_F(ArchivesTest, LargeResultsAreArchivedBeforeTheyCrowdTheStore) {
   cluster_.config.retention = 3'600 * kSecond;
   max_bytes_ = 20'000;
@@ -155,6 +181,25 @@ TEST_F(ArchivesTest, ADamagedFileIsCopiedAgainThoughNobodyReadsIt) {
   ExpectWholeAt(0);
 }
 
+TEST_F(ArchivesTest, ADamagedLastCopyHoldsUpNoOtherWindowsCopying) {
+  cluster_.config.retention = kLength;
+  Start();
+  Play(150);
+  time_.RunFor(kLength);
+  ASSERT_GT(DiskOf(1).files.size(), 100);
+  auto& [name, bytes] = *std::next(DiskOf(1).files.begin(), 90);
+  const SegmentId damaged = SegmentId::Parse(name).value();
+  bytes.back() ^= 1;
+  planners_[2].reset();
+  DiskOf(0).files.clear();
+  Restart(0);
+  Play(5);
+  planners_[1].reset();
+  const absl::StatusOr<Lines> older = History(0, "", 0, damaged.first - 1);
+  ASSERT_EQ(older.status(), absl::OkStatus());
+  EXPECT_EQ(*older, Committed("", 0, damaged.first - 1));
+}
+
 TEST_F(ArchivesTest, HistoryAgesByTheWindowsCountedAndNotByAnyClock) {
   constexpr Window kLeap = 5'000;
   cluster_.config.history_keep = 100 * kLength;
@@ -188,6 +233,20 @@ TEST_F(ArchivesTest, OnePlannersSettingDeletesNoHistory) {
   EXPECT_LT(History(2, "a").value().size(), 3 * kRetained);
 }
 
+TEST_F(ArchivesTest, PlannersThatHaveNeverRunExpireNothing) {
+  cluster_.config.planner_nodes = 1;
+  control::PutFirstPlan(database_, cluster_);
+  Restart(0);
+  Play(60);
+  cluster_.config.planner_nodes = 3;
+  Restart(0);
+  Play(5);
+  ExpectWholeAt(0);
+  for (const int planner : {1, 2}) Restart(planner);
+  Play(15);
+  ExpectWholeAt(2);
+}
+
 TEST_F(ArchivesTest, KeepingNothingLeavesOnlyTheRetention) {
   cluster_.config.history_keep = 0;
   Start();
@@ -217,30 +276,57 @@ TEST_F(ArchivesTest, AfterARestoreTheWindowsSinceTheBackupHaveOnlyTheirNewResult
   for (const int planner : {0, 1, 2}) ExpectWholeAt(planner);
 }
 
-TEST_F(ArchivesTest, DiscardingTheFutureReachesTheArchive) {
-  constexpr Window kPresent = kFirst + 25;
+class DiscardTest : public ArchivesTest {
+ protected:
+  static constexpr Window kPresent = kFirst + 25;
+
+  void Discard() {
+    const control::SharedSnapshot latest = Latest();
+    planners_ = {};
+    for (bool done = false; !done;) {
+      const auto dated =
+          planner::Dated::Decode(database_.Apply(planner::Dated::Reads(kPresent)).value());
+      const planner::RewindStep step = planner::Rewind(dated.value(), *latest, kPresent, 9).value();
+      for (const store::Txn& txn : step.writes.body) ASSERT_TRUE(database_.Apply(txn).ok());
+      ASSERT_TRUE(database_.Apply(step.writes.commit).value().succeeded);
+      done = step.is_last;
+    }
+    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "discarded")}}).ok());
+    for (auto* log : {&results_, &events_})
+      log->erase(log->lower_bound({kPresent, ""}), log->end());
+    next_ = kPresent;
+    for (const int planner : {0, 1, 2}) Restart(planner);
+    time_.RunFor(kSecond);
+  }
+};
+
+TEST_F(DiscardTest, DiscardingTheFutureReachesTheArchive) {
   Start();
   Play(80);
   ASSERT_GT(Floor(), kPresent + kRetained);
-  const control::SharedSnapshot latest = Latest();
-  planners_ = {};
-  for (bool done = false; !done;) {
-    const auto dated =
-        planner::Dated::Decode(database_.Apply(planner::Dated::Reads(kPresent)).value());
-    const planner::RewindStep step = planner::Rewind(dated.value(), *latest, kPresent, 9).value();
-    for (const store::Txn& txn : step.writes.body) ASSERT_TRUE(database_.Apply(txn).ok());
-    ASSERT_TRUE(database_.Apply(step.writes.commit).value().succeeded);
-    done = step.is_last;
-  }
-  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "discarded")}}).ok());
-  for (auto* log : {&results_, &events_}) log->erase(log->lower_bound({kPresent, ""}), log->end());
-  next_ = kPresent;
-  for (const int planner : {0, 1, 2}) Restart(planner);
-  time_.RunFor(kSecond);
+  Discard();
   ExpectWholeAt(0);
   Play(70);
   ASSERT_GT(Floor(), kPresent + kRetained);
   ExpectWholeAt(1);
+}
+
+TEST_F(DiscardTest, KnownBugAnArchivedBundleKeepsItsEarlierWindows) {
+  Start();
+  Play(5);
+  CatchUp(40);
+  Play(45);
+  ASSERT_GT(Floor(), kFirst + 45);
+  Discard();
+  EXPECT_EQ(History(0, "a").value().size(), kPresent - kFirst);
+}
+
+TEST_F(DiscardTest, KnownBugAStoredBundleKeepsItsEarlierWindows) {
+  Start();
+  Play(5);
+  CatchUp(40);
+  Discard();
+  EXPECT_EQ(History(0, "a").value().size(), kPresent - kFirst);
 }
 
 }  // namespace

@@ -91,7 +91,10 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     at_.stored = std::max(at_.stored, at_.first);
     for (const Span& gap : inventory.Lost() - archive_.Held()) {
       if (at_.stored < gap.lower() || at_.stored >= gap.upper()) continue;
-      const Window first = context_.cluster.timeline.AtOrAfter(at_.stored);
+      // The windows just before it that have had no result may have been in a bundle inside it.
+      const Window reach = OfEvents() ? 0 : store::kMaxBundledResults - 1;
+      const Window first =
+          context_.cluster.timeline.AtOrAfter(std::max(at_.first, at_.stored - reach));
       page_.lost += Span(first, std::min(gap.upper(), at_.last + 1));
       at_.first = at_.stored = gap.upper();
     }

@@ -1,0 +1,25 @@
+# Review of the archive and of bundles
+
+A model that wrote neither read them against [the manual](../../docs/history.md), and wrote a test for each doubt. Each test below failed before its fix.
+
+## A planner that had never run expired all history
+
+Fixed. History is kept for the second shortest `keep` among the planners, and one that has never run counts as keeping for ever.
+So with one planner up and the others never started, the agreed time was the largest integer. Rounding it up to windows overflowed, and the negative count expired all but the newest segment.
+Going from one planner to three deleted the whole archive, if the old one restarted first. So did a cluster whose other planners came late, without any alarm of a gap.
+
+The rounding no longer adds. **Test:** `PlannersThatHaveNeverRunExpireNothing`. Every older test started all its planners at once.
+
+## One damaged file stopped a new disk from catching up
+
+Fixed. A planner copies the newest window that it lacks. If the only live holder's file was damaged, the copy failed its checksum, but the holder did not learn of that and went on claiming it.
+So nothing older was copied until the background check drew that file, which takes nine days on average for 90 days of history. Meanwhile all older history had one copy.
+
+A holder now checks a file when a peer asks for its start. That alone was not enough: a dead planner still claimed the window, and was tried for 6 s before each older segment, or 43 hours in all.
+Windows whose holders have failed are now passed over until the rest is copied. **Test:** `ADamagedLastCopyHoldsUpNoOtherWindowsCopying`.
+
+## A gap hid the results that it took from before it
+
+Fixed. A bundle is stored under its last window. If that was lost, `history` gave no results for its earlier windows, named no loss, and ended with status 0.
+The windows just before a gap in which the query has no result now count as lost, as far back as a bundle can reach. For a query that did not run then, that names up to 99 windows too many.
+**Test:** `AGapIsNamedForTheEarlierWindowsOfABundleThatItTook`.

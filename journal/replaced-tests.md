@@ -75,6 +75,26 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | Four tests of the janitor, which stepped the planners' clocks | the same, with the time really passing | As strict: the windows and the expected floors are the same. They leave out the wait after a leap, which `ABootWithEveryClockAheadAgesNoResult` covers. The review made them store the time first, and changed no check. |
 | `APlannerThatDiesInItsTurnIsPassedOver`, `AChangeScheduledFarAheadHoldsUpNoOther` | the same, with other waits | As strict. A change no longer waits for switches, so the waits restore the old moments. The first still asserts that the planner died in its turn. |
 
+## Moves by request only (c71d112)
+
+| old test | replacement | verdict |
+|---|---|---|
+| Four tests of when a name is taken, in `membership_test` | the same for a switch that returns after a restore, and `OnlyARequestMovesANameEvenFromAVacantAddress` | As strict. The calls to the old address now decide only such returns, and each case is kept. A newcomer must stay out even of a vacant name. |
+| Their checks for `NameInUse` | none | The message is gone. keys_test.py still requires "stays out" in the newcomer's log. |
+| `ANameThatNoNodeCanReachIsMovedOnlyByRequest`: a refusal outlasts a planner's restart | none | Needless for a newcomer. Weaker by design for a return, which now succeeds whenever the old address falls vacant. A request had made that move. |
+| `TwoSwitchesCanTradeAddresses`, `ASwitchThatMovesByItselfStillLeavesAsScheduled`, `ASiteFromARequestOutlastsAMove` | the same, by request or by a new site | As strict. The expected members are the same. |
+| keys_test.py: four tests that moved a switch by starting it | the same, with `node add` or at the old address | As strict. The expected counts are the same. |
+| `test_a_paused_switch_keeps_its_name_and_a_dead_one_does_not` | `test_a_paused_switch_keeps_its_name` | As strict, and the switch must count again once it wakes. `transport_test` still checks that a paused process is seen to hang. |
+| The known bug of a namesake that starts while the member is stopped | the same, passing | Stricter. Both members must also count. |
+
+## Alerts in an outage, and clients' reads (452e6aa)
+
+| old test | replacement | verdict |
+|---|---|---|
+| `KnownBugAReadIsNeverOlderThanAnotherNodesWrite` | `AClientsReadIsNeverOlderThanAnotherNodesWrite` | Stricter for a read that is marked as a client's. **But nothing required that any read has the mark.** `ClientReadsTest` now does, for plans, alerts, a result, a stream and history. |
+| `ASuspectedAlertBecomesCertainAndStaysSo`, `AnAlertThatAnEarlierReleaseStoredIsCertain` | the same, with one suspected `update` | As strict. Each still requires the whole list, and a certain `end`. |
+| tests/faults/alerts.py: no suspected event follows a certain one | allowed for an `update` of a key that is back | As strict for a key. **The alert without a key was excused at any time.** It must now have had no event for the end hold. The rule for `no_longer_seen` copied [a fault](bugs/end-hold-with-a-break.md) of the product's, and is mended with it. Nobody else has checked those two edits yet. |
+
 ## Other changes
 
 | old test | replacement | verdict |
@@ -84,4 +104,5 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `AttacksRaiseThemAcrossFailoverAndSilenceDoesNot` (b14d7f1) | the same, with two events of one window swapped | As strict. It still requires the whole list, in the order that the manual now gives. |
 | The page's test of a suspected alert | the same, with any number of suspected updates before the certain one | It failed once with an extra update. A switch that returns in mid-window can double a suspected value, and that is an update by the rules. The first and last events are required as before. |
 | `put_clocks_right` in clocks_test.py: a planner names the wrong time as soon as `status` does | the same, within 10 s, and twice | It failed once in CI. The test was wrong: `status` speaks for the first node that notices, and a planner can lag by 4 s. Another model confirmed that from the code. It found a first version too lax, with 90 s and one sighting. |
-| `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | Not yet checked by another. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed. |
+| `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | As strict. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed, and history_test.py requires the same error of `collect` with the archive on. |
+| `LinesOfResults` in sim/alerts_test.cc (cb46c41) | the same, for every window of a record | Stricter. It also judges each window of a stretch, of which the alerter sees only the last. |

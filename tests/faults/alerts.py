@@ -144,7 +144,11 @@ def _advance(firing, event, rows):
     elif key not in firing or firing[key]["id"] != event["id"]:
         return "follows no start"
     elif _is_suspected(event) and not _is_suspected(firing[key]):
-        if event["event"] == "update" and (key is None or _is_back(key, event["window"], rows)):
+        window = event["window"]
+        was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
+        if event["event"] == "update" and (
+            _is_back(key, window, rows) if key is not None else was_silent
+        ):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event

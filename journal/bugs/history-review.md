@@ -23,3 +23,22 @@ Windows whose holders have failed are now passed over until the rest is copied. 
 Fixed. A bundle is stored under its last window. If that was lost, `history` gave no results for its earlier windows, named no loss, and ended with status 0.
 The windows just before a gap in which the query has no result now count as lost, as far back as a bundle can reach. For a query that did not run then, that names up to 99 windows too many.
 **Test:** `AGapIsNamedForTheEarlierWindowsOfABundleThatItTook`.
+
+## `set-time --discard` deleted the earlier windows of a bundle
+
+Fixed in the store, and open in the archive. The command promises to keep earlier results. It treated a bundle with windows on both sides of the present as a stretch, which goes whole.
+Up to 99 delivered results of each query were then replaced by blank ones. That needs a cluster that has run ahead for longer than its error, and a backlog at just those windows.
+
+The repair now stores the earlier windows again, under the last of them. That record has a new revision, so the alerter would judge it twice. Its cursor therefore moves past it.
+**Tests:** `AStoredBundleKeepsItsEarlierWindows`, and `ABundleKeepsItsEarlierResultsAndTheyAreNotJudgedAgain`, which fails if the cursor stays.
+
+If the bundle has already left the store, it is in the part of a segment that the repair voids, and `history` lacks its earlier windows without naming a loss.
+A fix would read past the end of an earlier lineage, and give the cut record a place in a stream's order. **Test:** `KnownBugAnArchivedBundleKeepsItsEarlierWindows`.
+
+## Read, and found sound
+
+- A stream's id that resumes inside a bundle, in memory, in the store and in the archive.
+- The alerter's settled mark, and its search for removed queries, while a bundle is still to come.
+- The janitor before a planner's first survey, and between a restore and the new lineage.
+- A backup takes the store first and the archive after it, so no window falls between them.
+- A switch's key cannot ask for segments.

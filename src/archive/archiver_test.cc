@@ -284,8 +284,8 @@ class DiscardTest : public ArchivesTest {
     const control::SharedSnapshot latest = Latest();
     planners_ = {};
     for (bool done = false; !done;) {
-      const auto dated =
-          planner::Dated::Decode(database_.Apply(planner::Dated::Reads(kPresent)).value());
+      const auto dated = planner::Dated::Read(
+          std::bind_front(&store::MemoryDatabase::Apply, &database_), kPresent);
       const planner::RewindStep step = planner::Rewind(dated.value(), *latest, kPresent, 9).value();
       for (const store::Txn& txn : step.writes.body) ASSERT_TRUE(database_.Apply(txn).ok());
       ASSERT_TRUE(database_.Apply(step.writes.commit).value().succeeded);
@@ -321,7 +321,7 @@ TEST_F(DiscardTest, KnownBugAnArchivedBundleKeepsItsEarlierWindows) {
   EXPECT_EQ(History(0, "a").value().size(), kPresent - kFirst);
 }
 
-TEST_F(DiscardTest, KnownBugAStoredBundleKeepsItsEarlierWindows) {
+TEST_F(DiscardTest, AStoredBundleKeepsItsEarlierWindows) {
   Start();
   Play(5);
   CatchUp(40);

@@ -81,10 +81,10 @@ class TimeSetter {
   }
 
   absl::StatusOr<planner::Dated> ReadDated(Window present) {
-    NP_ASSIGN_OR_RETURN(store::TxnResult read, Await<store::TxnResult>([&](auto done) {
-                          self_.store().Run(planner::Dated::Reads(present), done);
-                        }));
-    return planner::Dated::Decode(std::move(read));
+    const auto run = [this](const store::Txn& txn) {
+      return Await<store::TxnResult>([&](auto done) { self_.store().Run(txn, done); });
+    };
+    return planner::Dated::Read(run, present);
   }
 
   absl::StatusOr<control::Snapshot> LoadLatest(const planner::Dated& dated) {

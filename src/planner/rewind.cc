@@ -1,5 +1,8 @@
 #include "planner/rewind.h"
 
+#include <deque>
+#include <ranges>
+
 #include "control/packed_record.h"
 #include "delivery/alerter.h"
 #include "delivery/scales.h"
@@ -12,6 +15,7 @@ namespace {
 constexpr size_t kKeysPerStep = 64;
 constexpr int64_t kEventsPerStep = 32;
 constexpr size_t kBytesPerStep = store::kMaxTxnBytes / 2;
+constexpr size_t kBundlesPerStep = 8;
 constexpr Window kMostPlanLead = 100;  // That a slow change can have.
 
 // The places of the reads, after those of the cursors.
@@ -43,6 +47,28 @@ Window RewindCursors(const Dated& dated, const store::Cursors& cursors, Window p
     writes.push_back(store::PutCursor(query, {std::min(cursor.first, last + 1), last}));
   }
   return std::max(owed, std::min(cursors.floor, present));
+}
+
+// Stores its earlier windows again, under the last of them. These writes must not be parted.
+absl::Status CutBundle(const store::StoredResult& bundle, const store::Cursors& cursors,
+                       Window present, Operations& writes) {
+  const Window first = bundle.window - bundle.repeats.count;
+  if (first >= present) {
+    return absl::DataLossError(fmt::format("the results of {} are damaged", bundle.query));
+  }
+  std::deque<store::PackedLine> lines;
+  std::vector<store::NewResult> kept;
+  for (Window window = first; window < present; ++window) {
+    NP_ASSIGN_OR_RETURN(lines.emplace_back(), store::PackLine(bundle.At(window).line));
+    kept.push_back({window, &lines.back()});
+  }
+  store::Txn txn{.then = {store::Delete({store::kResults.Key(bundle.window, bundle.query)}),
+                          store::Delete({store::kRepeats.Key(bundle.window, bundle.query)})}};
+  const store::Cursors before{
+      .by_query = {{bundle.query, {cursors.by_query.at(bundle.query).first, first - 1}}}};
+  store::AddCommit(txn, before, bundle.query, kept, bundle.committed);
+  std::ranges::move(txn.then, std::back_inserter(writes));
+  return absl::OkStatus();
 }
 
 // An alert that has started keeps its `since`, which is part of its id.
@@ -84,16 +110,20 @@ absl::Status RewindEvents(const Dated& dated, Window present, Operations& writes
   return absl::OkStatus();
 }
 
-absl::Status RewindReaders(const Dated& dated, Window owed, Operations& writes) {
+absl::Status RewindReaders(const Dated& dated, Window present, Window owed, Operations& writes) {
+  const Window settled = delivery::DecodeSettled(dated.read.entries[kEventsSettled]);
   for (const Read read : {kAlertCursor, kWebhooks}) {
     for (const store::Entry& entry : dated.read.entries[read]) {
       NP_ASSIGN_OR_RETURN(auto position, delivery::Position::Parse(entry.value));
       position.low = std::min(position.low, owed);
       position.from = std::min(position.from, owed);
+      // All that is left has been judged, though a bundle that was cut has a new revision.
+      if (read == kAlertCursor && settled >= present) {
+        position.done = position.through = dated.read.revision;
+      }
       writes.push_back(store::Put(entry.key, position.ToString()));
     }
   }
-  const Window settled = delivery::DecodeSettled(dated.read.entries[kEventsSettled]);
   writes.push_back(delivery::kEventLog.settled.Put(std::min(settled, owed)));
   return absl::OkStatus();
 }
@@ -139,9 +169,7 @@ store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& lat
   return publication;
 }
 
-}  // namespace
-
-store::Txn Dated::Reads(Window present) {
+store::Txn DatedReads(Window present) {
   store::Txn txn{.then = store::CursorReads()};
   NP_CHECK(txn.then.size() == kHeads);
   txn.then.insert(txn.then.end(),
@@ -155,13 +183,36 @@ store::Txn Dated::Reads(Window present) {
   return txn;
 }
 
-absl::StatusOr<Dated> Dated::Decode(store::TxnResult read) {
-  Dated dated{std::move(read)};
+// One that is past its cursor was given up by a repair that did not finish.
+store::Txn BundleReads(const std::vector<store::Entry>& repeats, const store::Cursors& cursors,
+                       Window present) {
+  store::Txn txn;
+  for (const store::Entry& entry : repeats) {
+    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+    if (!one || !one->bundled || one->first >= present || one->last < present) continue;
+    const auto cursor = cursors.by_query.find(one->query);
+    if (cursor == cursors.by_query.end() || cursor->second.last < one->last) continue;
+    txn.then.push_back(store::Get({store::kResults.Key(one->last, one->query)}));
+    if (txn.then.size() == kBundlesPerStep) break;
+  }
+  return txn;
+}
+
+}  // namespace
+
+absl::StatusOr<Dated> Dated::Read(const Run& run, Window present) {
+  Dated dated;
+  NP_ASSIGN_OR_RETURN(dated.read, run(DatedReads(present)));
+  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(dated.read));
+  NP_ASSIGN_OR_RETURN(const store::TxnResult bundles,
+                      run(BundleReads(dated.read.entries[kRepeats], cursors, present)));
+  for (const store::Entry& entry : std::views::join(bundles.entries)) {
+    NP_ASSIGN_OR_RETURN(dated.bundles.emplace_back(), store::DecodeResult(entry));
+  }
   for (const store::Entry& entry : dated.read.entries[kHeads]) {
     NP_ASSIGN_OR_RETURN(dated.heads.emplace_back(), store::ParsePlanHead(entry));
   }
   if (dated.heads.empty()) return absl::UnavailableError("there is no plan yet");
-  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(dated.read));
   dated.latest_result = cursors.settled - 1;
   for (const auto& [query, cursor] : cursors.by_query) {
     dated.latest_result = std::max(dated.latest_result, cursor.last);
@@ -181,20 +232,24 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   const Window owed = RewindCursors(dated, cursors, present, writes);
   NP_RETURN_IF_ERROR(RewindAlerts(dated, present, writes));
   if (writes.empty()) NP_RETURN_IF_ERROR(RewindEvents(dated, present, writes));
-  RewindStep step{.is_last = writes.empty()};
+  RewindStep step{.is_last = writes.empty() && dated.bundles.empty()};
   if (step.is_last) step.writes = ReplacePlans(dated, latest, present, owed, id);
   store::Txn& txn = step.writes.commit;
   txn.conditions.clear();
-  for (const store::Operation& read : Dated::Reads(present).then) {
+  for (const store::Operation& read : DatedReads(present).then) {
     txn.conditions.push_back(store::UnchangedSince(read.range, dated.read.revision));
   }
+  for (const store::StoredResult& bundle : dated.bundles) {
+    NP_RETURN_IF_ERROR(CutBundle(bundle, cursors, present, txn.then));
+  }
+  if (!dated.bundles.empty()) return step;
   for (size_t i = 0, bytes = 0; i < std::min(writes.size(), kKeysPerStep); ++i) {
     if (bytes += writes[i].value.size(); i == 0 || bytes <= kBytesPerStep) {
       txn.then.push_back(std::move(writes[i]));
     }
   }
   if (!step.is_last) return step;
-  NP_RETURN_IF_ERROR(RewindReaders(dated, owed, txn.then));
+  NP_RETURN_IF_ERROR(RewindReaders(dated, present, owed, txn.then));
   for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kWeights}) {
     txn.then.push_back(store::Delete(keys.From(present)));
   }

@@ -2,19 +2,21 @@
 #pragma once
 
 #include "control/allocation_log.h"
+#include "store/result_log.h"
 
 namespace needlepoint::planner {
 
 // The store at one revision, as far as it holds windows.
 struct Dated {
-  static store::Txn Reads(Window present);
-  static absl::StatusOr<Dated> Decode(store::TxnResult read);
+  using Run = std::function<absl::StatusOr<store::TxnResult>(const store::Txn&)>;
+  static absl::StatusOr<Dated> Read(const Run& run, Window present);
 
   // The windows from `present` on that have results, or that a plan has passed over.
   Window WindowsAhead(Window present) const;
 
   store::TxnResult read;
   std::vector<store::PlanHead> heads;
+  std::vector<store::StoredResult> bundles;  // Some of those that span `present`.
   Window latest_result = -1;
 };
 

@@ -22,7 +22,9 @@ class RewindTest : public PlannersTest {
     time_.RunFor(2 * kLength);
   }
   void Add(const std::string& name) { Change(control::TestChange(control::TestSource(name))); }
-  Dated Read() { return Dated::Decode(database_.Apply(Dated::Reads(Now())).value()).value(); }
+  Dated Read() {
+    return Dated::Read(std::bind_front(&store::MemoryDatabase::Apply, &database_), Now()).value();
+  }
 
   static auto Attacked(const std::string& query, Window window) {
     return TestResult(query, window, {{"192.0.2.1", 1'000}});
@@ -142,6 +144,42 @@ TEST_F(RewindTest, AnAlertOfTheFutureEndsWithItsQueryAndNoSooner) {
   EXPECT_THAT(Open(), testing::ElementsAre("added"));
   EXPECT_THAT(Events(), testing::ElementsAre(testing::AllOf(testing::HasSubstr("\"end\","),
                                                             testing::HasSubstr("brief"))));
+}
+
+TEST_F(RewindTest, ABundleKeepsItsEarlierResultsAndTheyAreNotJudgedAgain) {
+  constexpr int kQueries = 30;  // More than one step takes.
+  Start();
+  PutResults(database_, {TestResult("removed", kFirst)});
+  const auto result = [](int query, Window window) {
+    const std::string name = fmt::format("q{}", query);
+    return window == kFirst + 3 ? Attacked(name, window) : TestResult(name, window);
+  };
+  for (int i = 0; i < kQueries; ++i) {
+    std::vector<query::Result> results;
+    for (Window window = kFirst + i; window < kFirst + 60; ++window)
+      results.push_back(result(i, window));
+    control::PutBundle(database_, results);
+  }
+  ASSERT_TRUE(database_.Apply({.then = {store::kSettled.Put(kFirst + 60)}}).ok());
+  time_.RunUntil((kFirst + kQueries) * kLength);
+  const store::Revision judged = database_.revision();
+  const Window present = Now();
+  RewindTo(present);
+  for (int i = 0; i < kQueries; ++i) {
+    const std::string name = result(i, 0).query;
+    ASSERT_EQ(control::TestCursors(database_).by_query.at(name),
+              (store::Cursor{kFirst + i, present - 1}));
+    const auto kept = store::DecodeResult(Stored({store::kResults.Key(present - 1, name)}).at(0));
+    for (Window window = kFirst + i; window < present; ++window) {
+      EXPECT_EQ(kept.value().At(window).line, query::FormatResult(result(i, window)));
+    }
+  }
+  // One query is left with two results, which make no bundle.
+  EXPECT_EQ(Stored(store::kResults.From(kFirst + 1)).size(), kQueries + 1);
+  EXPECT_EQ(Events().size(), 8);
+  for (const store::Entry& entry : Stored(delivery::kEventLog.keys.From(0))) {
+    EXPECT_LE(entry.modified, judged) << entry.key;
+  }
 }
 
 class PastAlertTest : public RewindTest {

@@ -12,4 +12,4 @@ A window that says nothing of the key now starts the hold again, as it does for 
 The cost is an alert that stays open longer where suspects are often incomplete. They were in 2 of 7,968 results of `small-outage`.
 
 **Tests.** `ASwitchThatIsBackTooBrieflyToRuleTheKeyOutEndsNoAlert` and `AWindowThatSaysNothingOfTheKeyStartsTheHoldAgainInAnOutageToo` failed before the fix.
-The fault test's checker had the same mistake, which is why the two agreed on 3,000 random histories. It now has the new rule.
+The fault test's checker had the same mistake, which is why the two agreed on 3,000 random histories. With the new rule, they agree on 3,000 others, which have 3,588 such ends.

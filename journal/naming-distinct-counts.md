@@ -25,3 +25,6 @@ Rows named by one run on recorded windows, with [the pool of samples](sample-poo
 The first version stopped with tuples left, at 361 and 1,457 of 400,000: a key that three switches had shown was too light for a row of its own, so nothing asked for its sample. The row for 100,000 is of that version.
 
 On the rig, with live plans and 12 windows of seed 601, this and the pool took the rows of `many_source_ddos` from 133 to 168 in `small-hostile`. They made no difference in `small-surge` (102 and 101) or `small-mixed` (17 and 16).
+
+**The gain has not yet shown on real nodes.** On the rig, with the same recorded windows of 200 switches and the scheduler of seven ranks, the network-wide query named 3 and 21 victims, against 0 and 46 without this change.
+Customers' queries named 288 in the second window, against 306. There the query is divided into parts that share their nodes with dearer results. We did not find out whether the parts lack tuples, or spend them before they begin to name.

@@ -88,9 +88,7 @@ struct Pong {
 // How a run stands in the contest for tuples.
 struct Priority {
   int64_t reserved = 0;
-  // Above 0: beyond its reservation it gets only what runs without one leave, and its price counts
-  // so many times.
-  int64_t handicap = 0;
+  int64_t worth = 1;            // Of an exact result.
   bool all_or_nothing = false;  // It gets no tuples unless it can finish.
   bool fallback = false;        // It has the thresholds of the query's fallback.
 };
@@ -106,7 +104,7 @@ struct Assign {
   Priority priority;
   // In tuples.
   int64_t expected = 0;
-  int64_t price = 0;        // Of the whole result. The cheapest goes first.
+  int64_t price = 0;        // Of the whole result.
   int64_t max_load = 0;     // The node declines if the part would take its load over this.
   bool steady = false;      // The query's last result was not throttled.
   bool names = false;       // Short of an exact result, its tuples are likely to buy rows.
@@ -114,7 +112,6 @@ struct Assign {
   bool may_move = false;    // Or if it finds that it has no room.
   int64_t max_tuples = 0;   // Like a Collect's.
   Nanos expires = 0;
-  bool follows_failure = false;  // Of a node that had the result or one of its parts.
 };
 
 // Asks how a part stands, and grants its findings. A part that is not asked for is dropped.
@@ -128,7 +125,7 @@ struct Collect {
 
 // The tuples that a window's parts take at one node.
 struct Load {
-  int64_t light = 0;  // Of light results. Those go first, so no others are in their way.
+  int64_t light = 0;  // Of light or steady results, which do not wait for the others.
   int64_t all = 0;
   int64_t For(bool is_light) const { return is_light ? light : all; }
   void Add(int64_t tuples, bool is_light) {

@@ -96,7 +96,7 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
 }
 
 // The sample that proves a count over 600 is about 205 tuples.
-TEST_F(Starvation, KnownBugASampleOfOverAQuarterOfAShareNamesItsVictim) {
+TEST_F(Starvation, ASampleOfOverAQuarterOfAShareNamesItsVictim) {
   workload_.cluster.config.budget = 300;
   AddFloodedQuery("a", 8);
   AddFloodedQuery("b", 8);
@@ -144,13 +144,13 @@ class TinyBudget : public Starvation {
 
 TEST_F(TinyBudget, FourFloodedCountsAllNameVictims) { EXPECT_EQ(NamingAmong(4), 4); }
 
-TEST_F(TinyBudget, KnownBugMostOfSixteenFloodedCountsNameAVictim) { EXPECT_GT(NamingAmong(16), 8); }
+TEST_F(TinyBudget, MostOfSixteenFloodedCountsNameAVictim) { EXPECT_GT(NamingAmong(16), 8); }
 
 TEST_F(TinyBudget, OneFloodedCountLeavesASteadyQueryItsUsualTuples) {
   EXPECT_THAT(SteadyRowsBeside(1), AllOf(SizeIs(kFloodWindows), Each(kSteadyHosts)));
 }
 
-TEST_F(TinyBudget, KnownBugSixteenFloodedCountsLeaveASteadyQueryItsUsualTuples) {
+TEST_F(TinyBudget, SixteenFloodedCountsLeaveASteadyQueryItsUsualTuples) {
   EXPECT_THAT(SteadyRowsBeside(16), AllOf(SizeIs(kFloodWindows), Each(kSteadyHosts)));
 }
 

@@ -17,6 +17,8 @@ constexpr int64_t kMarginFraction = 4;
 constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
 // A price that falls stays within this factor of the last cost.
 constexpr int64_t kMostPriceLag = 2;
+// Findings are worth so many times a run of their size, as all that they took is lost without them.
+constexpr int64_t kFindingsWorth = 8;
 constexpr int kMostRestarts = 2;
 // Of a result to write. A narrow row costs as much as one of kLeastColumns.
 constexpr size_t kLeastColumns = 3;
@@ -33,11 +35,12 @@ Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
       setup_(std::move(setup)),
       priority_(priority),
       stays_(stays),
-      record_(tools.partitions.RecordOf(*pending_.query)) {
+      record_(tools.partitions.RecordOf(*pending_.query)),
+      expected_(tools.partitions.Price(*pending_.query)) {
   setup_.last_place = tools.partitions.LastPlace(*pending_.query);
   // They have yielded the result to this node, so they would not run its parts either.
   for (uint32_t rank = 0; rank < pending_.rank; ++rank) {
-    NoteFailure(pending_.succession.NodeAt(rank));
+    tools_.placer.NoteFailure(pending_.succession.NodeAt(rank));
   }
   if (stays_ || !HasTimeForPeers()) {
     parts_.push_back({{.tuples = tools.partitions.Price(*pending_.query)}, kMostRestarts});
@@ -52,14 +55,9 @@ Coordinator::~Coordinator() {
   for (Part& part : parts_) Dismiss(part, true);
 }
 
-void Coordinator::NoteFailure(uint32_t node) {
-  tools_.placer.NoteFailure(node);
-  follows_failure_ = true;
-}
-
 bool Coordinator::HasTimeForPeers() const {
   const Timing& timing = context_.timing;
-  return context_.SinceClose(pending_.window) <= timing.last_moment - timing.least_run;
+  return context_.SinceClose(pending_.window) <= timing.commit_deadline - timing.least_run;
 }
 
 const Shape& Coordinator::shape() {
@@ -115,7 +113,7 @@ void Coordinator::Take(Part& part, protocol::PartReport report) {
   if (report.load) {
     tools_.placer.NoteLoad(holder.node, pending_.window, *report.load);
   } else if (holder.node != context_.index) {
-    NoteFailure(holder.node);
+    tools_.placer.NoteFailure(holder.node);
   }
   if (report.state == State::kDone) return TakeFindings(part, std::move(report));
   if (report.state == State::kReturned) return TakeBack(part, report);
@@ -148,7 +146,7 @@ void Coordinator::TakeFindings(Part& part, protocol::PartReport report) {
   const bool fits = report.findings && fetch::Fits(*report.findings, setup);
   NP_CHECK(fits || remote);
   if (remote) other_tuples_ += report.Tuples();
-  if (!fits) return NoteFailure(node);
+  if (!fits) return tools_.placer.NoteFailure(node);
   if (part.findings) other_tuples_ += part.findings->usage.tuples;
   part.findings = std::move(report.findings);
   if (remote) part.unheard = std::move(report.unheard);
@@ -185,7 +183,7 @@ void Coordinator::CheckUnheard(Part& part) {
   }
   if (!known && !peers_fault && HasTimeForPeers()) return;
   part.unheard.clear();
-  if (peers_fault) NoteFailure(*part.piece.node);
+  if (peers_fault) tools_.placer.NoteFailure(*part.piece.node);
   part.done = !peers_fault || ++part.restarts > kMostRestarts;
 }
 
@@ -212,7 +210,7 @@ void Coordinator::Place(Part& part) {
   const Nanos since_close = context_.SinceClose(pending_.window);
   const bool no_time_for_peers = !HasTimeForPeers();
   // Once the result is late in any case, it may as well be exact.
-  const bool no_time = since_close > timing.last_moment - 2 * timing.round_trip &&
+  const bool no_time = since_close > timing.commit_deadline - 2 * timing.round_trip &&
                        since_close < 2 * timing.window && !part.tried.empty();
   if (no_time || (no_time_for_peers && part.findings)) {
     part.done = true;
@@ -229,7 +227,7 @@ void Coordinator::Place(Part& part) {
   if (!room && !no_time_for_peers && (parts_.size() > 1 || !part.tried.empty())) return;
   const Placer::Offer offer =
       room && !no_time_for_peers && !stays_
-          ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, priority_, Rank()),
+          ? tools_.placer.Choose(pending_, part.piece, IsLight(context_, priority_, Price()),
                                  part.tried)
           : Placer::Offer{context_.index, std::numeric_limits<int64_t>::max()};
   part.tried.push_back(offer.node);
@@ -250,16 +248,12 @@ int64_t Coordinator::Price() const {
   return price;
 }
 
-// A guess must not put it ahead of the queries that are known to be light.
-int64_t Coordinator::Rank() const {
-  return Price() + (record_ == Record::kSteady || priority_.handicap > 0 ? 0 : PartSize(context_));
-}
-
 protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
   const double share = static_cast<double>(part.piece.tuples + 1) /
                        static_cast<double>(Price() + std::ssize(parts_));
   protocol::Priority priority = priority_;
   priority.reserved = static_cast<int64_t>(share * static_cast<double>(priority.reserved));
+  if (HasGrown()) priority.worth = plan::kWorthWithRows;
   return {.id = part.holder->id,
           .query = pending_.query->name,
           .window = pending_.window,
@@ -268,18 +262,17 @@ protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .last_place = part.piece.slices != program::kAllSlices ? setup_.last_place : 0,
           .priority = priority,
           .expected = part.piece.tuples,
-          .price = Rank(),
+          .price = Price(),
           .max_load = max_load,
           .steady = part.restarts == 0 && record_ == Record::kSteady,
-          .names = record_ != Record::kFruitless,
+          .names = Names(record_),
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
                         parts_.size() < program::kSlices && pending_.succession.size() > 1,
           .may_move =
               !part.piece.fixed && part.restarts == 0 && !pending_.query->late &&
-              tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Rank())),
+              tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Price())),
           .max_tuples = part.holder->grant,
-          .expires = context_.environment.Now() + context_.timing.pull_life,
-          .follows_failure = follows_failure_};
+          .expires = context_.environment.Now() + context_.timing.pull_life};
 }
 
 void Coordinator::Watch(Part& part) {
@@ -288,13 +281,13 @@ void Coordinator::Watch(Part& part) {
   const Nanos awake = context_.clock.Awake();
   const Nanos since_close = context_.SinceClose(pending_.window);
   if (holder.unanswered_since && awake - *holder.unanswered_since >= timing.pong_wait) {
-    NoteFailure(holder.node);
+    tools_.placer.NoteFailure(holder.node);
     return Dismiss(part, true);
   }
   // Findings are taken as far as they fit, once waiting for more room would make them late.
-  const bool overdue = holder.ready_since && since_close >= timing.hard_deadline &&
+  const bool overdue = holder.ready_since && since_close >= timing.window &&
                        awake - *holder.ready_since >= timing.round_trip;
-  if (!holder.abridged && (overdue || since_close >= timing.last_moment - timing.round_trip)) {
+  if (!holder.abridged && (overdue || since_close >= timing.commit_deadline - timing.round_trip)) {
     const int64_t more = std::min(part.piece.findings - holder.grant,
                                   context_.budget.Available() / std::ssize(parts_));
     holder.grant += std::max<int64_t>(more, 0);
@@ -312,8 +305,7 @@ void Coordinator::StopIfInVain(Part& part) {
   const auto fell_short = [](const Part& other) {
     return other.done && other.findings && other.findings->usage.throttled;
   };
-  if (since_close < timing.soft_deadline ||
-      part.holder->placed > timing.soft_deadline - timing.least_run ||
+  if (since_close < timing.PinsDue() || part.holder->placed > timing.PinsDue() - timing.least_run ||
       std::ranges::none_of(parts_, fell_short)) {
     return;
   }
@@ -344,28 +336,25 @@ bool Coordinator::AwaitsGrant(const Part& part) const {
          part.holder->grant < part.piece.findings;
 }
 
-// They rank as usual needs. As reservations, a flooded result's findings would starve light runs.
+int64_t Coordinator::GrantLacking(const Part& part) const {
+  const int64_t most = std::min(context_.budget.share() / 2, kMostFindings);
+  return std::max<int64_t>(std::min(part.piece.findings, most) - part.holder->grant, 1);
+}
+
 std::vector<Claim> Coordinator::MakeClaims() const {
   if (!InvolvesPeers()) return {};
   const Timing& timing = context_.timing;
   TupleBudget& budget = context_.budget;
-  const Nanos left = timing.hard_deadline - context_.SinceClose(pending_.window);
+  const Nanos left = timing.window - context_.SinceClose(pending_.window);
   const int64_t capacity = std::max(budget.Capacity(left), budget.share());
-  const int64_t most = std::min(budget.share() / 2, kMostFindings);
-  int64_t price = 0;
-  for (const Part& part : parts_) price += part.piece.findings;
   std::vector<Claim> claims;
-  Claim coming{.price = price, .capacity = capacity};
+  const int64_t worth = kFindingsWorth * priority_.worth;
+  Claim coming{.capacity = capacity, .worth = worth};
   for (const Part& part : parts_) {
     if (AwaitsGrant(part)) {
-      const int64_t more =
-          std::max<int64_t>(std::min(part.piece.findings, most) - part.holder->grant, 1);
-      claims.push_back({.price = price,
-                        .need = more,
-                        .capacity = capacity,
-                        .round = more,
-                        .least = more,
-                        .usual = more});
+      const int64_t more = GrantLacking(part);
+      claims.push_back(
+          {.need = more, .capacity = capacity, .worth = worth, .round = more, .least = more});
     } else if (IsUnplaced(part)) {
       coming.need += kLeastPartGrant;
     } else if (IsRemote(part) && left < budget.span() + timing.least_run / 2) {
@@ -373,7 +362,7 @@ std::vector<Claim> Coordinator::MakeClaims() const {
       coming.need += std::max<int64_t>(part.piece.findings - part.holder->grant, 0);
     }
   }
-  coming.usual = coming.need;
+  coming.price = coming.need;
   claims.push_back(coming);
   for (Claim& claim : claims) claim.late = pending_.query->late;
   return claims;
@@ -411,7 +400,7 @@ bool Coordinator::LookLowerForTop() {
   last_place_ = last->missed && last_place_ ? 0 : last->rank;
   const Timing& timing = context_.timing;
   if (!last->missed || setup_.last_place == 0 ||
-      context_.SinceClose(pending_.window) >= timing.hard_deadline - timing.least_run) {
+      context_.SinceClose(pending_.window) >= timing.window - timing.least_run) {
     return false;
   }
   setup_.last_place = *last_place_;
@@ -420,6 +409,13 @@ bool Coordinator::LookLowerForTop() {
     part.tried.clear();
   }
   return true;
+}
+
+bool Coordinator::HasGrown() const { return stream::HasGrown(context_, expected_, Price()); }
+
+bool Coordinator::Names(Record record) const {
+  return HasGrown() || record == Record::kNaming ||
+         (record != Record::kFruitless && priority_.worth > 1);
 }
 
 // By the parts that have ended.
@@ -435,13 +431,23 @@ Record Coordinator::Judge() const {
     rows += std::ranges::count_if(part.findings->seen,
                                   [](const bounds::Row& row) { return row.fewest > 0; });
   }
-  if (!throttled) return std::ranges::all_of(parts_, &Part::done) ? Record::kSteady : record_;
+  // The last window's parts may have ended since this result began.
+  const Record last = tools_.partitions.RecordOf(*pending_.query);
+  if (!throttled && std::ranges::all_of(parts_, &Part::done)) return Record::kSteady;
+  if (!throttled) return HasGrown() ? Record::kNaming : last;
   // One that was given next to nothing has not been tried.
   const int64_t worth = std::max(rows * kTuplesWorthARow * context_.switches(), PartSize(context_));
-  return tuples <= worth && !last_place_ ? Record::kNaming : Record::kFruitless;
+  const bool names = (rows > 0 || Names(last)) && tuples <= worth && !last_place_;
+  return names ? Record::kNaming : Record::kFruitless;
 }
 
 void Coordinator::Remember() {
+  // The last window's result has ended well since this one began, and knows better than its
+  // guesses.
+  if (!finishing_ && record_ != Record::kSteady && !HasGrown() &&
+      tools_.partitions.RecordOf(*pending_.query) == Record::kSteady) {
+    return;
+  }
   std::vector<Piece> pieces;
   for (const Part& part : parts_) pieces.push_back(part.piece);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;

@@ -92,22 +92,23 @@ class Coordinator {
   static bool IsUnplaced(const Part& part) {
     return !part.holder && !part.done && part.unheard.empty();
   }
-  void NoteFailure(uint32_t node);
   bool HasTimeForPeers() const;
   bool AwaitsGrant(const Part& part) const;
+  int64_t GrantLacking(const Part& part) const;
   void Take(Part& part, protocol::PartReport report);
   void TakeFindings(Part& part, protocol::PartReport report);
   void CheckUnheard(Part& part);
   void TakeBack(Part& part, const protocol::PartReport& report);
   void Place(Part& part);
   int64_t Price() const;
-  int64_t Rank() const;
   protocol::Assign Terms(const Part& part, int64_t max_load) const;
   void Watch(Part& part);
   void StopIfInVain(Part& part);
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
+  bool HasGrown() const;
+  bool Names(Record record) const;
   Record Judge() const;
 
   const Context& context_;
@@ -116,12 +117,12 @@ class Coordinator {
   fetch::RunSetup setup_;
   const protocol::Priority priority_;
   const bool stays_;
-  const Record record_;  // When it began.
+  const Record record_;  // When it began, like the next.
+  const int64_t expected_;
   std::optional<Shape> shape_;
   std::list<Part> parts_;
   int64_t other_tuples_ = 0;           // Of findings, and of parts that were begun again.
   std::optional<int64_t> last_place_;  // As the parts of a `top` found it.
-  bool follows_failure_ = false;
   bool finishing_ = false;
   std::shared_ptr<WorkQueue::Step> last_step_;  // While the result is made on another thread.
 };

@@ -23,19 +23,15 @@ constexpr int64_t kSmallestGrant = 2;
 // many times, or the second if the run cannot finish. The switches keep to the grant.
 constexpr int64_t kOverbooking = 16;
 constexpr int64_t kNamingOverbooking = 4;
-constexpr int64_t kFirstLook = 16;  // Tuples a switch.
 
 // Of what a run has spent, the most that its next round is expected to take.
 constexpr int64_t kRoundGrowth = 4;
 
-constexpr int64_t kNamingCostFraction = 2;  // Of what an exact result takes.
-constexpr int64_t kMostGrowth = 2;          // Of what a run has shown so far.
-constexpr int64_t kMostUsualSeconds = 4;    // Of the share. Dearer results do not keep their place.
-constexpr int64_t kRunMarginFraction = 4;   // Of what a run is expected to take.
+constexpr int64_t kMostGrowth = 2;         // Of what a run has shown that it needs.
+constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
 
-constexpr int64_t kSharingPrecedence = 4;
-// What a distinct count has listed calls for many times as much in samples, so it gives way sooner.
-constexpr int64_t kDistinctWeight = 8;
+// A throttled query gets one round this often, however dear it seems, as it may have turned light.
+constexpr uint64_t kWindowsBetweenLooks = 2;
 
 int64_t WorthwhileGrant(const Context& context) {
   const int64_t switches = context.switches();
@@ -43,15 +39,10 @@ int64_t WorthwhileGrant(const Context& context) {
                     kWorthwhileGrant * switches);
 }
 
-int64_t FirstLook(const Context& context) {
-  return std::min(kFirstLook * context.switches(), context.budget.share() / 2);
-}
-
 // For the shortest run and its commit.
 bool IsTooLate(const Context& context, Window window) {
   const Timing& timing = context.timing;
-  return context.SinceClose(window + kWindowsUntilLate) + timing.shortest_run + timing.round_trip >
-         0;
+  return context.SinceClose(window + kWindowsUntilLate) + 3 * timing.round_trip > 0;
 }
 
 }  // namespace
@@ -66,7 +57,6 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
       price_(terms.price),
       steady_(terms.steady),
       names_(terms.names),
-      follows_failure_(terms.follows_failure),
       worker_(context, pending_, std::move(worker)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
@@ -98,27 +88,25 @@ void Job::Overhear() {
   }
 }
 
-Nanos Job::DeadlineIf(bool finishes) const {
+// That time after the close, or later if the run began late.
+Nanos Job::NoSoonerThan(Nanos after_close) const {
   const Timing& timing = context_.timing;
-  if (late_) return began_ + timing.soft_deadline;
+  if (late_) return began_ + timing.PinsDue();
   const Nanos close = timing.Close(pending_.window);
-  Nanos usual = close + (finishes ? timing.hard_deadline : timing.soft_deadline);
-  if (finishes && follows_failure_) {
-    usual = std::clamp(began_ + timing.hard_deadline, usual, close + timing.extended_deadline);
-  }
-  // Only near the end, or heavy runs would count on the light ones' waiting.
-  if (finishes && IsLight(context_, priority_, Price()) &&
-      context_.SinceClose(pending_.window) >= timing.soft_deadline - timing.round_trip) {
-    usual = close + timing.extended_deadline;
-  }
-  return std::max(std::clamp(began_ + timing.least_run, usual, close + timing.last_moment),
-                  began_ + timing.shortest_run);
+  return std::max(
+      std::clamp(began_ + timing.least_run, close + after_close, close + timing.commit_deadline),
+      began_ + 2 * timing.round_trip);
+}
+
+Nanos Job::Deadline() const {
+  return NoSoonerThan(finishes_ ? context_.timing.ask_deadline : context_.timing.PinsDue());
 }
 
 bool Job::TooSlowToGoOn() const {
   const Nanos end = context_.clock.Trace() + kStepsToEnd * worker_.slowest_step();
   const Timing& timing = context_.timing;
-  return !late_ && end > std::max(Deadline(), timing.Close(pending_.window) + timing.last_moment);
+  return !late_ &&
+         end > std::max(Deadline(), timing.Close(pending_.window) + timing.commit_deadline);
 }
 
 void Job::MakeUpForPause() {
@@ -134,7 +122,7 @@ bool Job::IsHeavy() const {
 // A query that was throttled may have turned light, which its first answers show.
 int64_t Job::Expected() const {
   if (steady_ || spent_when_priced_ == 0) return expected_;
-  return std::min(expected_, kMostGrowth * (spent_when_priced_ + shown_));
+  return std::min(expected_, spent_when_priced_ + kMostGrowth * shown_);
 }
 
 int64_t Job::Price() const {
@@ -228,27 +216,9 @@ int64_t Job::Booking() const {
                 context_.switches() / 8 + 1, least_useful_}));
 }
 
-// Parts that share rank by what they have had so far for each result, as if a
-// fraction of the nodes took that much, since they cannot move. Among them, the one with fewest
-// rounds goes next. A result that was light and exact keeps its own rank.
-int64_t Job::Rank() const {
-  const bool known_light = steady_ && IsLight(context_, priority_, Price());
-  if (Sharers() == 1 || !Names() || known_light) return Price();
-  const int64_t had =
-      CountsDistinct() ? kDistinctWeight * (shared_->tuples() + Booking()) : shared_->tuples();
-  return kLightRuns * PartSize(context_) + had * context_.nodes() / kSharingPrecedence / Sharers() +
-         rounds_ + 1;
-}
-
 bool Job::CountsDistinct() const {
   const LeadingView& led = shared_->ViewOf(member_);
   return led.program->tables[led.view->table].kind == program::TableKind::kDistinct;
-}
-
-// Its result's parts divide that by what each was expected to take.
-int64_t Job::FairPart() const {
-  const double part = static_cast<double>(expected_ + 1) / static_cast<double>(price_ + 1);
-  return static_cast<int64_t>(part * static_cast<double>(kFairRuns * PartSize(context_)));
 }
 
 // A round's limits may exceed its grant, but not for what the switches are known to hold. That
@@ -260,58 +230,63 @@ int64_t Job::LimitFor(int64_t grant) const {
                   demand_.held > grant ? demand_.round * grant / demand_.held : demand_.round);
 }
 
-Claim Job::MakeClaim() const {
-  const Timing& timing = context_.timing;
-  const int64_t need = (Need() + Sharers() - 1) / Sharers();
-  const Nanos left = DeadlineIf(true) - context_.clock.Trace() - timing.round_trip;
-  // Late results live off what the others leave.
-  Claim claim{.price = Rank() + (late_ ? context_.budget.share() : 0),
-              .need = need,
-              .reserved = late_ ? 0 : std::max<int64_t>(priority_.reserved - spent_, 0),
-              .capacity = context_.budget.Capacity(left),
-              .in_flight = InFlight() + being_built_,
-              .had = shared_ && !CountsDistinct() ? spent_ / Sharers() : spent_,
-              .begun = spent_ > context_.switches() || awaited_ > 0 || being_built_ > 0,
-              .fruitless = !names_,
-              .handicap = priority_.handicap,
-              .all_or_nothing = priority_.all_or_nothing,
-              .late = pending_.query->late};
-  // A reservation has no margin of its own.
-  if (claim.reserved > 0) claim.reserved += priority_.reserved / kRunMarginFraction;
-  if (steady_ && !late_ && price_ <= kMostUsualSeconds * context_.budget.share())
-    claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
-  if (Names() && !late_ && !Futile())
-    claim.naming = std::max<int64_t>(
-        std::min(spent_ / Sharers() + need, claim.capacity * kNamingCostFraction) /
-                kNamingCostFraction -
-            spent_ / Sharers(),
-        0);
-  if (!late_ && !Futile() && priority_.handicap == 0)
-    claim.fair_part = std::max<int64_t>(FairPart() - claim.had, 0);
-  // One that is given nothing else still gets an early look at how things stand.
-  if (rounds_ == 0 && !Names()) {
-    claim.naming = std::min(need, FirstLook(context_));
-    claim.looks = true;
-  }
-  if (claim.all_or_nothing && !claim.begun) {
-    // It has to be over before the next window's runs begin.
-    const Nanos ample =
-        -context_.SinceClose(pending_.window + 1) - context_.PullLead() - timing.round_trip;
-    claim.capacity = ample > 0 ? context_.budget.Capacity(ample) : 0;
-  }
-  if (parked_at_ || claim.all_or_nothing) claim.reserved = claim.naming = claim.fair_part = 0;
+bool Job::IsReady() const {
   // Only their first answers show that a surge has hit the other queries.
-  const Nanos start = claim.late ? 2 * timing.round_trip : -context_.PullLead();
-  const bool ready = awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
-                     context_.SinceClose(pending_.window) >= start;
-  if (!ready || !puller_.BetweenRounds()) return claim;
+  const Nanos start = pending_.query->late ? 2 * context_.timing.round_trip : -context_.PullLead();
+  return awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
+         puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
+}
+
+// A run is planned to end within a window. Only near that end may it count on the time up to the
+// deadline. It passes the time for its pins only if it then fits beside the next window's runs.
+void Job::SetCapacities(Claim& claim, int64_t next_load) const {
+  const Timing& timing = context_.timing;
+  const auto capacity_by = [&](Nanos after_close) {
+    return context_.budget.Capacity(NoSoonerThan(after_close) - context_.clock.Trace() -
+                                    timing.round_trip);
+  };
+  const Nanos late_start = std::max<Nanos>(began_ - timing.Close(pending_.window), 0);
+  claim.naming_capacity = capacity_by(timing.PinsDue());
+  claim.capacity = capacity_by(std::min(late_start + timing.window, timing.ask_deadline));
+  if (context_.SinceClose(pending_.window) <= timing.window - timing.least_run) return;
+  if (priority_.all_or_nothing && !IsOnItsWay()) return;
+  const int64_t needed_next = context_.SinceClose(pending_.window) > timing.PinsDue()
+                                  ? 0
+                                  : std::min(next_load, context_.budget.share() / 2);
+  claim.capacity = std::max(claim.capacity, capacity_by(timing.ask_deadline) - needed_next);
+}
+
+Claim Job::MakeClaim(int64_t next_load) const {
+  const bool grown = HasGrown(context_, expected_, spent_ + Shown());
+  const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
+  Claim claim{.need = (Unmet() + Sharers() - 1) / Sharers(),
+              .spent = spent_ / Sharers(),
+              .price = Price() / Sharers(),
+              .part = static_cast<double>(std::max<int64_t>(expected_, 1)) /
+                      static_cast<double>(std::max({price_, expected_, int64_t{1}})),
+              .worth = grown ? plan::kWorthWithRows : std::max<int64_t>(priority_.worth, 1),
+              .is_extra = priority_.all_or_nothing || late_,
+              .late = pending_.query->late,
+              .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
+              .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
+              .in_flight = InFlight() + being_built_};
+  SetCapacities(claim, next_load);
+  if (!priority_.all_or_nothing && !Futile())
+    claim.yield = grown || Names() ? Yield::kRows : Yield::kLittle;
+  if (!claim.is_extra) {
+    // A need is partly a guess.
+    const int64_t reserved = priority_.reserved + priority_.reserved / kRunMarginFraction;
+    claim.reserved = std::max<int64_t>(reserved - spent_, 0);
+    if (steady_) claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
+  }
+  // The next window's runs do not displace it.
+  if (IsOnItsWay() && !late_ &&
+      context_.SinceClose(pending_.window) > context_.timing.PinsDue() - context_.timing.round_trip)
+    claim.usual = claim.need;
+  if (!IsReady()) return claim;
   claim.round = Booking();
-  claim.least = std::min(claim.round, std::max({WorthwhileGrant(context_), least_useful_,
-                                                std::min(demand_.least, PartSize(context_))}));
-  // Each piece of a round costs a header or two at every switch, so a run that can wait begins only
-  // once there is room for nearly all of it.
-  if (claim.all_or_nothing && !claim.begun)
-    claim.opening = std::min(need - need / (kRunMarginFraction + 1), context_.budget.share() / 2);
+  claim.least =
+      std::min(claim.round, std::max({WorthwhileGrant(context_), least_useful_, demand_.least}));
   return claim;
 }
 

@@ -30,7 +30,7 @@ class Job {
 
   // The tuples that it still takes to be exact, as far as is known.
   int64_t Unmet() const;
-  // The same with a margin, for the scheduler. A price must not include that, or it would grow.
+  // The same with a margin, for grants and loads. A price must not include that, or it would grow.
   int64_t Need() const;
   // Of its whole result, with what this run has shown beyond what was expected.
   int64_t Price() const;
@@ -41,13 +41,14 @@ class Job {
   // Gives up on stragglers for the time being if that ends the round, and prices the next one.
   void Advance();
 
-  Claim MakeClaim() const;
+  // `next_load` is what the next window's runs are expected to take at this node.
+  Claim MakeClaim(int64_t next_load) const;
   void Serve(const Ration& ration, bool claimed_a_round);
   bool throttled() const { return throttled_; }
   bool finishes() const { return finishes_; }  // When it was last served.
 
-  // The soft deadline, or the hard one if it can be exact; later if it began late.
-  Nanos Deadline() const { return DeadlineIf(finishes_); }
+  // A run that cannot be exact ends in time for its pins. Any ends later if it began late.
+  Nanos Deadline() const;
   // It computes so slowly that another round would make its result late.
   bool TooSlowToGoOn() const;
   // Gives the run, once, the time that it would get if it began now.
@@ -90,7 +91,7 @@ class Job {
     bool Open() const { return request && !request->answered; }
   };
 
-  Nanos DeadlineIf(bool finishes) const;
+  Nanos NoSoonerThan(Nanos after_close) const;
   bool IsHeavy() const;
   bool Expects(uint32_t switch_index) const;
   bool IsExcused(uint32_t switch_index) const;
@@ -103,9 +104,10 @@ class Job {
   // Another's reads may be all that it lacks for its rows.
   bool Names() const { return names_ || (shared_ && shared_->bears_fruit()); }
   bool CountsDistinct() const;  // Needs shared reads.
-  int64_t Rank() const;
   int64_t Booking() const;
-  int64_t FairPart() const;
+  bool IsReady() const;
+  bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
+  void SetCapacities(Claim& claim, int64_t next_load) const;
   int64_t LimitFor(int64_t grant) const;
   bool AwaitsTurn() const;
   void Overhear();
@@ -124,7 +126,6 @@ class Job {
   const int64_t price_;
   const bool steady_;
   const bool names_;
-  const bool follows_failure_;
   Worker worker_;
   std::shared_ptr<SharedReads> shared_;
   uint32_t member_ = 0;

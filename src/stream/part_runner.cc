@@ -168,7 +168,7 @@ bool PartRunner::ShouldReturn(const Part& part) const {
   const Job& job = *part.job;
   const Timing& timing = context_.timing;
   if (job.WantsNothing() ||
-      context_.SinceClose(part.terms.window) > timing.hard_deadline - timing.least_run) {
+      context_.SinceClose(part.terms.window) > timing.window - timing.least_run) {
     return false;
   }
   const int64_t need = job.Need();
@@ -187,11 +187,10 @@ bool PartRunner::NoSuccessorHelps(Job& job) {
   const bool due = context_.clock.Trace() >= job.Deadline();
   const Standby::Help help = standby_.HelpFor(job.pending());
   if (help == Standby::Help::kNone) {
-    return due ||
-           (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.soft_deadline);
+    return due || (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.PinsDue());
   }
   const Nanos margin = help == Standby::Help::kAtHand ? timing.probe_interval : -timing.round_trip;
-  if (!due || since_close < timing.last_moment + margin) return false;
+  if (!due || since_close < timing.commit_deadline + margin) return false;
   // They answer a peer, or the run asked them too late for want of budget.
   if (help == Standby::Help::kAtHand || job.throttled()) job.ExcuseSwitches();
   return true;
@@ -207,7 +206,7 @@ bool PartRunner::IsOver(const Job& job) const {
   if (job.TooSlowToGoOn()) return true;
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
-  if (since_close < timing.extended_deadline &&
+  if (since_close < timing.ask_deadline &&
       (job.AwaitsMostSwitches() || job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
     return false;
   }
@@ -297,13 +296,8 @@ void PartRunner::Drop(Part& part) {
   if (part.job->proved_costly()) memories_[key].costly = true;
   if (const auto memory = memories_.find(key); memory != memories_.end() && memory->second.costly)
     memory->second.window = std::max(memory->second.window, part.terms.window);
-  Spending& spending = spent_[part.terms.window];
-  spending.load.Add(part.job->spent() / part.job->Sharers(),
-                    IsLight(context_, part.terms.priority, part.job->Price()));
-  if (part.terms.priority.handicap == 0 && part.job->finishes() &&
-      part.job->spent() <= PartSize(context_)) {
-    spending.small += part.job->spent();
-  }
+  spent_[part.terms.window].Add(part.job->spent() / part.job->Sharers(),
+                                GoesFirst(part.terms, part.job->Price()));
   if (!IsOwn(part)) helped_ = std::max(helped_.value_or(part.terms.window), part.terms.window);
 }
 
@@ -326,8 +320,7 @@ int64_t PartRunner::LoadOf(const Part& part) const {
 // Every report tells the load, so it is kept as a sum.
 void PartRunner::Recount(Part& part) {
   const protocol::Load before = std::exchange(part.load, {});
-  if (part.job && !part.gone)
-    part.load.Add(LoadOf(part), IsLight(context_, part.terms.priority, part.job->Price()));
+  if (part.job && !part.gone) part.load.Add(LoadOf(part), GoesFirst(part.terms, part.job->Price()));
   protocol::Load& load = loads_[part.terms.window];
   load.light += part.load.light - before.light;
   load.all += part.load.all - before.all;
@@ -336,7 +329,7 @@ void PartRunner::Recount(Part& part) {
 
 protocol::Load PartRunner::LoadIn(Window window) const {
   const auto gone = spent_.find(window);
-  protocol::Load load = gone == spent_.end() ? protocol::Load{} : gone->second.load;
+  protocol::Load load = gone == spent_.end() ? protocol::Load{} : gone->second;
   if (const auto running = loads_.find(window); running != loads_.end()) {
     load.light += running->second.light;
     load.all += running->second.all;
@@ -344,11 +337,19 @@ protocol::Load PartRunner::LoadIn(Window window) const {
   return load;
 }
 
+// Its result is light, or takes about what it did when it was last exact.
+bool PartRunner::GoesFirst(const protocol::Assign& terms, int64_t price) const {
+  return IsLight(context_, terms.priority, price) ||
+         (terms.steady && !terms.priority.all_or_nothing && price <= kPartOutgrowth * terms.price);
+}
+
 // That of the parts which this one would have to wait for.
 int64_t PartRunner::LoadBefore(const protocol::Assign& terms) const {
-  if (terms.priority.handicap == 0)
-    return LoadIn(terms.window).For(IsLight(context_, terms.priority, terms.price));
-  const auto rank = [](const protocol::Assign& one) { return one.price * one.priority.handicap; };
+  if (!terms.priority.all_or_nothing)
+    return LoadIn(terms.window).For(GoesFirst(terms, terms.price));
+  const auto rank = [](const protocol::Assign& one) {
+    return one.priority.all_or_nothing ? one.price / std::max<int64_t>(one.priority.worth, 1) : 0;
+  };
   int64_t load = LoadIn(terms.window).all;
   for (const Part& part : parts_) {
     if (part.job && !part.gone && part.terms.window == terms.window && part.job->spent() == 0 &&
@@ -356,11 +357,6 @@ int64_t PartRunner::LoadBefore(const protocol::Assign& terms) const {
       load -= LoadOf(part);
   }
   return load;
-}
-
-int64_t PartRunner::SmallTuples(Window window) const {
-  const auto found = spent_.find(window);
-  return found == spent_.end() ? 0 : found->second.small;
 }
 
 bool PartRunner::HoldsPeersParts() const {

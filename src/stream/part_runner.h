@@ -35,9 +35,6 @@ class PartRunner {
 
   protocol::Load LoadIn(Window window) const;
 
-  // What the small runs of a window took. The next window's will want as much at once.
-  int64_t SmallTuples(Window window) const;
-
   bool Empty() const { return parts_.empty(); }
   bool HoldsPeersParts() const;
   // The latest window of which a peer's part has ended since the last call.
@@ -66,10 +63,6 @@ class PartRunner {
     std::shared_ptr<const fetch::Hints> hints;
     bool costly = false;
   };
-  struct Spending {
-    protocol::Load load;
-    int64_t small = 0;
-  };
   // With the version, and whether it is of the fallback.
   using MemoryKey = std::tuple<std::string, int64_t, program::Slices, bool>;
 
@@ -78,6 +71,7 @@ class PartRunner {
   const Pending* Find(const protocol::Assign& terms) const;
   int64_t LoadOf(const Part& part) const;
   void Recount(Part& part);
+  bool GoesFirst(const protocol::Assign& terms, int64_t price) const;
   int64_t LoadBefore(const protocol::Assign& terms) const;
   void Consider(Part& part, Window closed, bool able);
   std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
@@ -108,7 +102,7 @@ class PartRunner {
   std::map<MemoryKey, Memory> memories_;
   Window last_closed_ = 0;
   std::vector<std::shared_ptr<SharedReads>> shared_;
-  std::map<Window, Spending> spent_;  // By parts that are gone.
+  std::map<Window, protocol::Load> spent_;  // By parts that are gone.
   std::optional<Window> helped_;
 };
 

@@ -91,10 +91,10 @@ int64_t Partitions::Price(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
   if (memory != nullptr) return Sum(memory->pieces, &Piece::tuples);
   if (of_fallbacks_) return query.reservation;
+  if (!query.fallback) return query.expected_tuples > 0 ? query.expected_tuples : query.reservation;
   // A run is measured only if it is tried, so one that must win its tuples gets the benefit of the
   // doubt.
-  return query.expected_tuples -
-         (query.fallback && !query.measured ? query.expected_tuples / 4 : 0);
+  return query.expected_tuples - (query.measured ? 0 : query.expected_tuples / 4);
 }
 
 Record Partitions::RecordOf(const plan::PlannedQuery& query) const {

@@ -24,7 +24,7 @@ struct Piece {
 enum class Record : uint8_t {
   kNone,
   kSteady,     // It had all the tuples that it wanted.
-  kNaming,     // It was throttled, but had rows for its tuples.
+  kNaming,     // It was throttled, but had rows for its tuples, or is likely to.
   kFruitless,  // It had too few.
 };
 

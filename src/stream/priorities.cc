@@ -9,8 +9,6 @@ namespace {
 constexpr Window kMemoryWindows = 100;
 constexpr Window kContestWindows = 3;
 constexpr int64_t kReach = 4;
-// A fallback that takes this many times its reservation has outgrown it.
-constexpr int64_t kOutgrowth = 2;
 
 }  // namespace
 
@@ -18,23 +16,15 @@ bool FallsBack(const plan::PlannedQuery& query) {
   return query.fallback && *query.fallback != plan::ThresholdsOf(query.split);
 }
 
-int64_t Priorities::HandicapOf(const plan::PlannedQuery& query) const {
+int64_t Priorities::WorthOf(const plan::PlannedQuery& query) const {
   const auto latest = latest_.find(query.name);
-  const double worth = latest == latest_.end()   ? query.worth
-                       : latest->second.has_rows ? plan::kWorthWithRows
-                                                 : 1;
-  return std::min<int64_t>(std::llround(plan::kWorthWithRows / worth), plan::kWorthWithRows) *
-         (query.coarse ? plan::kWorthWithRows : 1);
+  if (latest != latest_.end()) return latest->second.has_rows ? plan::kWorthWithRows : 1;
+  return std::clamp<int64_t>(std::llround(query.worth), 1, plan::kWorthWithRows);
 }
 
-protocol::Priority Priorities::Of(const plan::PlannedQuery& query, bool fallback,
-                                  int64_t price) const {
-  if (FallsBack(query) && !fallback) return {.handicap = HandicapOf(query), .all_or_nothing = true};
-  const bool outgrown = query.fallback && (!fallback || price > kOutgrowth * query.reservation);
-  const int64_t least_handicap = query.late ? 1 : 0;  // So that it never counts as light.
-  return {.reserved = query.reservation,
-          .handicap = outgrown ? HandicapOf(query) : least_handicap,
-          .fallback = fallback};
+protocol::Priority Priorities::Of(const plan::PlannedQuery& query, bool fallback) const {
+  if (FallsBack(query) && !fallback) return {.worth = WorthOf(query), .all_or_nothing = true};
+  return {.reserved = query.reservation, .worth = WorthOf(query), .fallback = fallback};
 }
 
 bool Priorities::IsWorthTrying(const Pending& pending, int64_t price) const {
@@ -45,17 +35,16 @@ bool Priorities::IsWorthTrying(const Pending& pending, int64_t price) const {
     lately.all_served &= contest.all_served;
   }
   return lately.all_served || lately.dearest_served == 0 ||
-         price * HandicapOf(*pending.query) <= kReach * lately.dearest_served;
+         price / WorthOf(*pending.query) <= kReach * lately.dearest_served;
 }
 
 void Priorities::Note(const Finished& finished, int64_t price, bool fallback) {
   const Window window = finished.pending.window;
   const plan::PlannedQuery* query = finished.pending.query;
-  const int64_t handicap = Of(*query, false, price).handicap;
-  if (handicap == 0) return;
+  const int64_t worth = WorthOf(*query);
   const bool served = !fallback && !finished.usage.throttled;
   if (served || finished.rows > 0) latest_[query->name] = {window, finished.rows > 0};
-  if (fallback) return;
+  if (fallback || !FallsBack(*query)) return;
   if (!contests_.contains(window)) {
     std::erase_if(contests_, [&](const auto& one) { return one.first < window - kContestWindows; });
     std::erase_if(latest_,
@@ -63,7 +52,7 @@ void Priorities::Note(const Finished& finished, int64_t price, bool fallback) {
   }
   Contest& contest = contests_[window];
   contest.all_served &= served;
-  if (served) contest.dearest_served = std::max(contest.dearest_served, price * handicap);
+  if (served) contest.dearest_served = std::max(contest.dearest_served, price / worth);
 }
 
 }  // namespace needlepoint::stream

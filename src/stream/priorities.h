@@ -13,8 +13,8 @@ bool FallsBack(const plan::PlannedQuery& query);
 
 class Priorities {
  public:
-  // Of the query's own run or of its fallback, which is expected to take `price`.
-  protocol::Priority Of(const plan::PlannedQuery& query, bool fallback, int64_t price) const;
+  // Of the query's own run or of its fallback.
+  protocol::Priority Of(const plan::PlannedQuery& query, bool fallback) const;
 
   // Whether a run of that price is worth placing beside its fallback. One that is far dearer than
   // any that was lately served is not, unless all were.
@@ -28,11 +28,11 @@ class Priorities {
     bool has_rows = false;
   };
   struct Contest {
-    int64_t dearest_served = 0;  // A price, times its handicap.
+    int64_t dearest_served = 0;  // A price, for its worth.
     bool all_served = true;
   };
 
-  int64_t HandicapOf(const plan::PlannedQuery& query) const;
+  int64_t WorthOf(const plan::PlannedQuery& query) const;
 
   std::map<std::string, Latest> latest_;
   std::map<Window, Contest> contests_;

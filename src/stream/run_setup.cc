@@ -7,6 +7,8 @@ namespace {
 
 constexpr int64_t kPartsPerShare = 4;
 constexpr int64_t kPartTuplesPerSwitch = 16;
+constexpr int64_t kLightParts = 5;
+constexpr int64_t kSurprisingGrowth = 3;
 
 // The result's own plan stands in for one that is no longer kept. Null while it is being loaded.
 std::shared_ptr<const plan::Plan> PlanIn(Window window, const Context& context,
@@ -95,6 +97,15 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
 int64_t PartSize(const Context& context) {
   const int64_t share = std::max<int64_t>(context.budget.share(), kPartsPerShare);
   return std::clamp(kPartTuplesPerSwitch * context.switches(), share / kPartsPerShare, share / 2);
+}
+
+bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price) {
+  return !priority.all_or_nothing && price <= kLightParts * PartSize(context);
+}
+
+bool HasGrown(const Context& context, int64_t expected, int64_t tuples) {
+  const int64_t noise = std::min(kPartTuplesPerSwitch * context.switches(), PartSize(context));
+  return tuples > kSurprisingGrowth * expected + noise;
 }
 
 }  // namespace needlepoint::stream

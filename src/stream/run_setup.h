@@ -7,7 +7,6 @@
 
 #include "fetch/query_run.h"
 #include "stream/pending_results.h"
-#include "stream/scheduler.h"
 
 namespace needlepoint::stream {
 
@@ -26,8 +25,10 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
 
-inline bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price) {
-  return IsLight(price, priority.handicap, PartSize(context));
-}
+// Whether a result of that price stays near its owner, and goes before dear ones.
+bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price);
+
+// Whether a run takes so much more than expected that an attack has probably given it rows.
+bool HasGrown(const Context& context, int64_t expected, int64_t tuples);
 
 }  // namespace needlepoint::stream

@@ -20,8 +20,6 @@ constexpr Window kShortWindows = 2;  // For so long after a shortage, the next i
 // No round takes the room to place so many parts, or this fraction of the share if that is less.
 constexpr int64_t kPartsToPlace = 96;
 constexpr int64_t kPlacingFraction = 8;
-// Runs that cannot finish also leave this fraction, for results that turn out dearer than expected.
-constexpr int64_t kSurpriseFraction = 16;
 
 }  // namespace
 
@@ -98,10 +96,10 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
       late_runs_ += late && !dropped ? 1 : 0;
       dropped ? CommitBlank(pending, closed) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
-      const Partitions& partitions = pending.query->fallback ? fallback_partitions_ : partitions_;
-      const int64_t price = std::max(partitions.Price(*pending.query), pending.query->reservation);
       const int64_t need = PartSize(context_);  // Its price here may be out of date.
-      looming_.push_back({price, need, need, context_.budget.Capacity(context_.timing.least_run)});
+      looming_.push_back({.need = need,
+                          .reserved = need,
+                          .capacity = context_.budget.Capacity(context_.timing.least_run)});
       looming_.back().late = pending.query->late;
     }
   }
@@ -146,8 +144,7 @@ void Runner::Open(const Pending& pending) {
                                    placer_,   puller_,
                                    queue_,    directory_};
     slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
-        context_, tools, pending, *std::move(setup),
-        priorities_.Of(query, fallback, tools.partitions.Price(query)), stays)};
+        context_, tools, pending, *std::move(setup), priorities_.Of(query, fallback), stays)};
   }
 }
 
@@ -209,18 +206,12 @@ void Runner::Commit(Finished finished) {
 }
 
 // What arrives now stays in the way for a second, and the next window may close in that time.
-int64_t Runner::ClosesInReach(Window window) const {
-  const Timing& timing = context_.timing;
-  const Nanos reach = context_.SinceClose(window) + context_.budget.span() + timing.round_trip;
-  return std::max<Nanos>(reach, 0) / timing.window;
-}
-
 int64_t Runner::Kept(Window closed) const {
-  const int64_t share = context_.budget.share();
-  const int64_t closes = ClosesInReach(closed);
-  const int64_t light = std::max(parts_.SmallTuples(closed), parts_.SmallTuples(closed - 1));
-  return share / kSurpriseFraction * (looming_.empty() ? 1 : 4) +
-         std::min(closes * (light + light / 4), share / 3);
+  const Timing& timing = context_.timing;
+  const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
+  const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
+  const int64_t light = std::max(parts_.LoadIn(closed).light, parts_.LoadIn(closed - 1).light);
+  return std::min(closes * (light + light / 4), context_.budget.share() / 3);
 }
 
 void Runner::Grant(Window closed) {
@@ -228,14 +219,8 @@ void Runner::Grant(Window closed) {
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
   int64_t unsent = puller_.Backlog();
-  // Runs that can wait leave the next window's light results room to begin together.
-  const int64_t light = std::min(parts_.LoadIn(closed).light, share - share / 4);
   for (const Job* job : jobs) {
-    Claim& claim = claims.emplace_back(job->MakeClaim());
-    if (claim.all_or_nothing && !claim.begun) {
-      claim.capacity = std::max<int64_t>(claim.capacity - light, 0);
-      if (claim.opening > 0 && ClosesInReach(job->pending().window) > 0) claim.opening += light;
-    }
+    claims.push_back(job->MakeClaim(parts_.LoadIn(job->pending().window - 1).light));
     unsent += job->being_built();
   }
   std::vector<size_t> firsts;
@@ -252,21 +237,19 @@ void Runner::Grant(Window closed) {
   std::vector<Ration> rations = Schedule(claims, {context_.budget.Available() - unsent - reports,
                                                   placing, Kept(closed), PartSize(context_)});
 
-  int64_t held = placing + 2 * reports + share / kSurpriseFraction;
+  int64_t held = placing + 2 * reports + share / 16;
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
     if (!claim.late && (claim.usual > 0 || claim.need <= claim.reserved)) held += rations[i].held;
-    if (!claim.late && claim.begun && !rations[i].finishes) short_in_ = closed;
+    if (!claim.late && claim.spent > context_.switches() && !rations[i].finishes)
+      short_in_ = closed;
   }
   puller_.Hold(std::min(held, share / 2));
 
   // Pulls carry their requests in the order in which they were made.
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](size_t i) {
-    return std::tuple(claims[i].late, !rations[i].assured, claims[i].handicap > 0, claims[i].price,
-                      -claims[i].reserved);
-  });
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return rations[i].rank; });
   // A round that would never fit at once goes out switch by switch, in its turn.
   const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
   if (first != order.end() && unsent == 0 && claims[*first].least + reports > share / 2 &&

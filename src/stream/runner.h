@@ -54,7 +54,6 @@ class Runner {
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);
   void Grant(Window closed);
-  int64_t ClosesInReach(Window window) const;
   int64_t Kept(Window closed) const;
 
   const Context& context_;

@@ -1,260 +1,221 @@
 #include "stream/scheduler.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
-#include <map>
-#include <numeric>
-#include <utility>
+#include <cmath>
+#include <tuple>
 
 namespace needlepoint::stream {
 namespace {
 
-// Naming a result's keys ranks like a whole result of this fraction of its price, but after the
-// light ones.
-constexpr int64_t kNamingFraction = 16;
-// An assured result goes ahead of the other dear ones in time, if it takes no more than so many
-// times `most_held`.
-constexpr int64_t kEarlyRuns = 16;
+// An exact result without rows is worth 1. One that was exact last time, and takes no more now, is
+// worth this many times more, and an extra one this many times less.
+constexpr double kStandingWorth = 64;
+// Of naming keys, by what that yields.
+constexpr double kWorthOfRows = 64;
+constexpr double kWorthOfLittle = 0.5;
+// In parts' sizes. Each step of naming doubles what the result has had, and is priced at so much
+// more than that, as a light result is better finished.
+constexpr int64_t kFirstNamingParts = 2;
+constexpr int64_t kNamingSurchargeParts = 24;
+// A run of so many parts' sizes that fits in its reservation waits for no other.
+constexpr int64_t kPromptParts = 2;
 
-bool FitsReservation(const Claim& claim) { return claim.need <= claim.reserved; }
+struct Bid {
+  size_t claim = 0;
+  int64_t tuples = 0;  // With those of the run's smaller steps.
+  bool reserved = false;
+  double cost = 0;  // Its price for its worth.
+};
 
-// A need is partly a guess, so a run that seems to need up to twice its reservation keeps its place
-// until it has spent that.
-bool MayFitReservation(const Claim& claim) {
-  return claim.handicap == 0 && claim.reserved > 0 &&
-         claim.had + claim.need <= 2 * (claim.had + claim.reserved);
+bool IsAssured(const Claim& claim) { return claim.need <= std::max(claim.reserved, claim.usual); }
+
+double CostOf(const Claim& claim, double price, double worth) {
+  return price / worth * (claim.is_extra ? kStandingWorth : 1);
 }
 
-bool IsLightClaim(const Claim& claim, const Supply& supply) {
-  return IsLight(claim.price, claim.handicap, supply.most_held);
+// What a run has spent would be lost if it gave way, so only `tuples` more of it count.
+double FinishingCost(const Claim& claim, int64_t tuples) {
+  const double left =
+      static_cast<double>(tuples) / static_cast<double>(claim.spent + claim.need + 1);
+  return CostOf(claim, left * static_cast<double>(claim.price), static_cast<double>(claim.worth));
 }
 
-// What a run has spent would be lost if it gave way.
-int64_t RankOf(const Claim& claim) {
-  if (claim.all_or_nothing && claim.begun) return 0;
-  return claim.price * std::max<int64_t>(claim.handicap, 1);
+Bid BidToFinish(size_t index, const Claim& claim) {
+  const bool reserved = claim.need <= claim.reserved;
+  const double cost = FinishingCost(claim, claim.need - (reserved ? 0 : claim.reserved));
+  return {index, claim.need, reserved, claim.need <= claim.usual ? cost / kStandingWorth : cost};
 }
 
-int64_t NamingRank(const Claim& claim, const Supply& supply) {
-  return (claim.looks ? 0 : RankOf(claim) / kNamingFraction) + (kLightRuns + 1) * supply.most_held;
-}
-
-// However dear its result seems, a run is owed its fair part, and a first round: its price is a
-// guess until then.
-bool IsOwed(const Claim& claim) {
-  return claim.handicap == 0 && (!claim.begun || claim.fair_part > 0);
-}
-
-// The order in time.
-std::pair<int, int64_t> TurnOf(const Claim& claim, const Ration& ration, const Supply& supply) {
-  if (ration.finishes) {
-    if (FitsReservation(claim) || (claim.all_or_nothing && claim.begun)) return {0, claim.price};
-    if (MayFitReservation(claim)) return {1, 0};
-    const bool early = ration.assured && claim.price <= kEarlyRuns * supply.most_held;
-    if (early || IsLightClaim(claim, supply)) return {1, claim.price};
+void BidToName(size_t index, const Claim& claim, int64_t reserved, int64_t part_size,
+               std::vector<Bid>& bids) {
+  const auto add = [&](int64_t tuples, bool is_reserved, double price, double worth) {
+    if (tuples >= std::max<int64_t>(claim.least, 1) && tuples < claim.need)
+      bids.push_back({index, tuples, is_reserved, CostOf(claim, price, worth)});
+  };
+  if (claim.looks)
+    add(claim.least, false, static_cast<double>(claim.least) / claim.part, kWorthOfRows);
+  const auto surcharge = static_cast<double>(kNamingSurchargeParts * part_size);
+  const double worth = claim.yield == Yield::kRows ? kWorthOfRows : kWorthOfLittle;
+  if (claim.yield == Yield::kRows &&
+      surcharge / worth < FinishingCost(claim, claim.spent + claim.need))
+    add(reserved, true, surcharge, 1);
+  for (auto total = static_cast<double>(kFirstNamingParts * part_size);; total *= 2) {
+    const int64_t tuples = std::llround(total * claim.part) - claim.spent;
+    if (tuples >= claim.need) return;
+    add(tuples, false, surcharge + total, worth);
   }
-  if (!ration.finishes && IsOwed(claim) && !claim.begun)
-    return {1, kLightRuns * supply.most_held + 1};
-  if (IsOwed(claim)) return {2, ration.finishes ? 0 : claim.had + 1};
-  return {claim.handicap > 0 ? 4 : 3, ration.finishes ? RankOf(claim) : NamingRank(claim, supply)};
 }
 
-// Shares out what the node can take in, in one pass after another.
-class Allotment {
+std::vector<Bid> BidsInOrder(std::span<const Claim> claims, int64_t part_size) {
+  // After a failure, reservations can add up to more than a node can take. Those that finish
+  // nothing then leave half of that to others.
+  int64_t too_small = 1;
+  for (const Claim& claim : claims) too_small += claim.reserved < claim.need ? claim.reserved : 0;
+  std::vector<Bid> bids;
+  for (size_t i = 0; i < claims.size(); ++i) {
+    const Claim& claim = claims[i];
+    bids.push_back(BidToFinish(i, claim));
+    const double fits = std::min(
+        static_cast<double>(claim.naming_capacity) / 2 / static_cast<double>(too_small), 1.0);
+    if (claim.yield != Yield::kNothing)
+      BidToName(i, claim, std::llround(fits * static_cast<double>(claim.reserved)), part_size,
+                bids);
+  }
+  std::ranges::stable_sort(bids, {}, [&](const Bid& bid) {
+    return std::tuple(claims[bid.claim].late, !bid.reserved, bid.cost, claims[bid.claim].turn);
+  });
+  return bids;
+}
+
+// What the node can still take in. Runs that end later can wait, as far as their capacity allows.
+class Intake {
  public:
-  Allotment(std::span<const Claim> claims, const Supply& supply, std::vector<Ration>& rations)
-      : claims_(claims), supply_(supply), rations_(rations), firm_(claims.size()) {
-    for (const Claim& claim : claims) taken_[claim.capacity] = 0;
+  int64_t LeftOf(int64_t capacity) const {
+    int64_t left = capacity;
+    int64_t taken = 0;
+    for (const auto& [within, tuples] : taken_) {
+      taken += tuples;
+      left = std::min(left, std::max(within, capacity) - taken);
+    }
+    return left;
+  }
+  void Take(int64_t capacity, int64_t tuples) { taken_[capacity] += tuples; }
+
+ private:
+  absl::btree_map<int64_t, int64_t> taken_;  // By the claims' capacity.
+};
+
+// Sets the allowances, and returns the steps that fit. One that only names keys may be cut short.
+std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
+                       std::span<Ration> rations) {
+  Intake intake;
+  int64_t unmet = 0;  // Of the runs that are not late.
+  for (const Claim& claim : claims) unmet += claim.late ? 0 : claim.need;
+  std::vector<Bid> steps;
+  for (Bid bid : bids) {
+    const Claim& claim = claims[bid.claim];
+    Ration& ration = rations[bid.claim];
+    if (ration.finishes) continue;
+    const bool finishes = bid.tuples == claim.need;
+    const int64_t capacity = finishes ? claim.capacity : claim.naming_capacity;
+    const int64_t left = std::max<int64_t>(intake.LeftOf(capacity) - (claim.late ? unmet : 0), 0);
+    bid.tuples = std::min(bid.tuples, ration.allowance + left);
+    if (bid.tuples < (finishes ? claim.need : std::max(claim.least, ration.allowance + 1)))
+      continue;
+    intake.Take(capacity, bid.tuples - ration.allowance);
+    if (!claim.late) unmet -= bid.tuples - ration.allowance;
+    ration = {finishes, finishes && IsAssured(claim), bid.tuples};
+    steps.push_back(bid);
+  }
+  return steps;
+}
+
+// Reserved and assured steps go before any other naming. Whatever is free after the steps that fit
+// goes to naming too, beyond the allowances.
+std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Ration> rations,
+                             std::span<const Bid> bids, std::vector<Bid> steps, int64_t part_size) {
+  std::erase_if(steps, [&](const Bid& step) {
+    return rations[step.claim].assured && step.tuples < claims[step.claim].need;
+  });
+  const double before_naming =
+      static_cast<double>(kNamingSurchargeParts * part_size) / kWorthOfRows;
+  for (Bid& step : steps) {
+    const Claim& claim = claims[step.claim];
+    const bool assured = rations[step.claim].assured;
+    if (assured) step.cost = FinishingCost(claim, claim.need) / kStandingWorth;
+    if (assured || step.reserved) step.cost = std::min(step.cost, before_naming);
+    if (assured && step.reserved && claim.spent + claim.need <= kPromptParts * part_size)
+      step.cost = 0;
+  }
+  // A dear reservation can afford to let light runs ask first, and those may need many rounds.
+  std::ranges::stable_sort(
+      steps, {}, [&](const Bid& step) { return std::pair(claims[step.claim].late, step.cost); });
+  std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
+    return claims[bid.claim].yield != Yield::kNothing && bid.tuples > rations[bid.claim].allowance;
+  });
+  return steps;
+}
+
+// Grants rounds out of what is free now. What a run takes is gone for a second, and those before it
+// may be only between rounds, so room is held for them.
+class Pacer {
+ public:
+  Pacer(std::span<const Claim> claims, const Supply& supply)
+      : supply_(supply),
+        free_(supply.available - supply.placing),
+        free_for_late_(free_ - supply.kept) {
+    for (const Claim& claim : claims)
+      free_for_late_ -= claim.late ? 0 : std::max(claim.need - claim.in_flight, claim.round);
   }
 
-  // Returns what is firmly each claim's.
-  std::vector<int64_t> Run(std::span<const size_t> cheapest_first) && {
-    Assure(cheapest_first, FitsReservation);
-    Assure(cheapest_first, MayFitReservation);
-    const auto unhindered = static_cast<size_t>(std::ranges::count(claims_, 0, &Claim::handicap));
-    const std::span<const size_t> first = cheapest_first.first(unhindered);
-    Assure(first, [this](const Claim& claim) { return IsLightClaim(claim, supply_); });
-    Assure(first, [](const Claim& claim) { return claim.need <= claim.usual; });
-    ReserveForTheRest();
-    for (const std::span<const size_t> some : {first, cheapest_first.subspan(unhindered)}) {
-      FinishOrName(some);
-      Allow(some);
-    }
-    return std::move(firm_);
+  void Serve(const Claim& claim, int64_t tuples, Ration& ration) {
+    // A round that does not fit yet keeps its room, or smaller ones could pass it for ever.
+    const int64_t had = ration.rank == 0 ? 0 : std::max(ration.grant, claim.least);
+    if (ration.rank == 0) ration.rank = ++ranked_;
+    held_ -= ration.held;
+    const int64_t wanted = tuples == claim.need ? claim.round : std::min(tuples, claim.round);
+    const int64_t grant = std::min(wanted, had + RoomFor(claim, ration));
+    if (grant >= claim.least) ration.grant = std::max(ration.grant, grant);
+    const int64_t takes = std::max(ration.grant, claim.least);
+    free_ -= takes - had;
+    if (claim.late) free_for_late_ -= takes - had;
+    if (!ration.finishes) return;
+    const int64_t asked = claim.in_flight + takes;
+    const int64_t with_margin = tuples + (claim.spent + tuples) / 4;
+    held_ += ration.held = std::max<int64_t>(std::min(with_margin, supply_.part_size) - asked, 0);
+    if (ration.assured) owed_ += std::max<int64_t>(with_margin - asked - ration.held, 0);
   }
 
  private:
-  // Runs with later deadlines can wait, as far as their own capacity allows.
-  int64_t Left(size_t i) const {
-    int64_t left = claims_[i].capacity;
-    int64_t taken = 0;
-    for (const auto& [capacity, tuples] : taken_) {
-      taken += tuples;
-      if (capacity >= claims_[i].capacity) left = std::min(left, capacity - taken);
-    }
-    return std::max<int64_t>(left, 0);
+  int64_t RoomFor(const Claim& claim, const Ration& ration) const {
+    int64_t room = free_ + (ration.assured ? supply_.placing / 2 : 0);
+    if (!ration.finishes) room -= supply_.kept;
+    // A small run is soon over, and waiting for others would leave the room idle.
+    if (!ration.finishes || claim.spent + claim.need > supply_.part_size)
+      room -= held_ + (ration.assured ? 0 : owed_);
+    return claim.late ? std::min(room, free_for_late_) : room;
   }
 
-  void Give(size_t i, int64_t tuples) {
-    firm_[i] += tuples;
-    taken_[claims_[i].capacity] += tuples;
-  }
-
-  void FinishIfRoom(size_t i) {
-    if (claims_[i].need - firm_[i] > Left(i)) return;
-    Give(i, claims_[i].need - firm_[i]);
-    rations_[i].finishes = true;
-  }
-
-  void Assure(std::span<const size_t> order, const auto& qualifies) {
-    for (const size_t i : order) {
-      if (qualifies(claims_[i])) FinishIfRoom(i);
-      rations_[i].assured = rations_[i].finishes;
-    }
-  }
-
-  // In a surge or after a failure, reservations and fair parts can add up to more than a node can
-  // take. Those that do not finish their runs then leave half of the rest to whole results.
-  void ReserveForTheRest() {
-    std::vector<int64_t> parts(claims_.size());
-    const auto owed = [&](size_t i) { return std::max(claims_[i].reserved, claims_[i].fair_part); };
-    int64_t all = 1;
-    for (size_t i = 0; i < claims_.size(); ++i) all += rations_[i].finishes ? 0 : owed(i);
-    for (size_t i = 0; i < claims_.size(); ++i) {
-      if (rations_[i].finishes) continue;
-      const double fits =
-          std::min(static_cast<double>(Left(i)) / 2 / static_cast<double>(all), 1.0);
-      parts[i] = static_cast<int64_t>(fits * static_cast<double>(owed(i)));
-    }
-    for (size_t i = 0; i < claims_.size(); ++i)
-      Give(i, std::min(parts[i], claims_[i].need - firm_[i]));
-  }
-
-  // What is left goes in equal shares to those that do not finish. Later claims get none of it that
-  // is likely to name keys.
-  void Allow(std::span<const size_t> some) {
-    const auto is_unfinished = [&](size_t i) {
-      return !rations_[i].finishes && !claims_[i].all_or_nothing;
-    };
-    const int64_t unfinished = std::ranges::count_if(some, is_unfinished);
-    for (const size_t i : some)
-      rations_[i].allowance = firm_[i] + Left(i) / (is_unfinished(i) ? unfinished : 1);
-    for (const size_t i : some) {
-      if (is_unfinished(i) && claims_[i].naming > 0 && !claims_[i].looks)
-        taken_[claims_[i].capacity] += rations_[i].allowance - firm_[i];
-    }
-  }
-
-  void FinishOrName(std::span<const size_t> cheapest_first) {
-    std::vector<size_t> unnamed;
-    std::ranges::copy_if(cheapest_first, std::back_inserter(unnamed),
-                         [&](size_t i) { return claims_[i].naming > firm_[i]; });
-    std::ranges::stable_sort(unnamed, {},
-                             [&](size_t i) { return NamingRank(claims_[i], supply_); });
-    auto next = unnamed.begin();
-    for (const size_t i : cheapest_first) {
-      for (; next != unnamed.end() && NamingRank(claims_[*next], supply_) <= RankOf(claims_[i]);
-           ++next) {
-        const int64_t wanted = std::min(claims_[*next].naming, claims_[*next].need) - firm_[*next];
-        Give(*next, std::clamp<int64_t>(wanted, 0, Left(*next) / (unnamed.end() - next)));
-      }
-      FinishIfRoom(i);
-    }
-  }
-
-  const std::span<const Claim> claims_;
   const Supply& supply_;
-  std::vector<Ration>& rations_;
-  std::vector<int64_t> firm_;
-  std::map<int64_t, int64_t> taken_;  // By the claims' capacity.
+  int64_t free_;
+  int64_t free_for_late_;
+  int64_t held_ = 0;
+  int64_t owed_ = 0;  // To assured runs, beyond what is held.
+  int64_t ranked_ = 0;
 };
-
-// What no run that can finish has a use for goes to the others, whatever their allowances. Those
-// that had too few rows take turns.
-void GrantTheRest(std::span<const Claim> claims, const Supply& supply, int64_t available,
-                  std::vector<size_t> order, std::vector<Ration>& rations) {
-  std::ranges::stable_sort(order, {}, [&](size_t i) {
-    return std::pair(claims[i].handicap > 0, claims[i].fruitless ? claims[i].had : 0);
-  });
-  for (const size_t i : order) {
-    Ration& ration = rations[i];
-    if (ration.finishes || claims[i].all_or_nothing) continue;
-    const int64_t grant = std::min(claims[i].round, ration.grant + available);
-    // Or smaller rounds could pass it for ever.
-    if (grant < claims[i].least) available -= std::min(claims[i].least, supply.most_held);
-    if (grant < claims[i].least || grant <= ration.grant) continue;
-    available -= grant - std::exchange(ration.grant, grant);
-    ration.allowance = std::max(ration.allowance, grant);
-  }
-}
-
-std::vector<Ration> Divide(std::span<const Claim> claims, const Supply& supply) {
-  std::vector<size_t> order(claims.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(
-      order, {}, [&](size_t i) { return std::pair(claims[i].handicap > 0, RankOf(claims[i])); });
-  std::vector<Ration> rations(claims.size());
-  const std::vector<int64_t> firm = Allotment(claims, supply, rations).Run(order);
-
-  // Room is held for the later rounds of those that go first.
-  std::ranges::stable_sort(order, {},
-                           [&](size_t i) { return TurnOf(claims[i], rations[i], supply); });
-  int64_t available = supply.available - supply.placing;
-  int64_t unheld_needs = 0;
-  auto naming = std::ranges::count_if(order, [&](size_t i) {
-    return !rations[i].finishes && claims[i].round > 0 && claims[i].handicap == 0;
-  });
-  for (const size_t i : order) {
-    const Claim& claim = claims[i];
-    Ration& ration = rations[i];
-    if (ration.finishes) {
-      // What it takes is gone for a second, and the runs before it may be only between rounds.
-      const bool yields = claim.fruitless && !ration.assured && claim.handicap == 0;
-      const int64_t room = available - (yields ? unheld_needs : 0);
-      const int64_t grant =
-          std::min(claim.round, room + (IsLightClaim(claim, supply) ? supply.placing / 2 : 0));
-      if (grant >= claim.least && (claim.opening == 0 || room >= claim.opening))
-        ration.grant = grant;
-      const int64_t later = firm[i] - claim.in_flight - ration.grant;
-      ration.held = std::max<int64_t>(later - std::max<int64_t>(firm[i] - supply.most_held, 0), 0);
-      unheld_needs += std::max<int64_t>(later, 0) - ration.held;
-      available -= std::max({ration.grant + ration.held, claim.least, claim.opening});
-    } else if (claim.round > 0 && !claim.all_or_nothing) {
-      // Naming takes many rounds, so these all go at once.
-      const int64_t room = available - supply.kept;
-      const int64_t grant = std::max(
-          std::min({claim.round, firm[i], room / std::max<int64_t>(naming--, 1)}), claim.least);
-      const bool owed = firm[i] > 0 || IsOwed(claim);
-      // A fair part holds room for a round that does not fit yet.
-      const bool fair = claim.begun && IsOwed(claim);
-      if (owed && grant <= room) ration.grant = grant;
-      available -= fair && ration.grant == 0 ? std::min(grant, supply.most_held) : ration.grant;
-    }
-  }
-
-  GrantTheRest(claims, supply, available - supply.kept - unheld_needs, std::move(order), rations);
-  return rations;
-}
 
 }  // namespace
 
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply) {
-  std::vector<Claim> early;
-  std::vector<Claim> late;
-  std::ranges::partition_copy(claims, std::back_inserter(late), std::back_inserter(early),
-                              &Claim::late);
-  const std::vector<Ration> firsts = Divide(early, supply);
-  int64_t needed = 0;
-  for (size_t i = 0; i < early.size(); ++i)
-    needed += std::max(early[i].need - early[i].in_flight, firsts[i].grant);
-  for (Claim& claim : late) claim.capacity = std::max<int64_t>(claim.capacity - needed, 0);
-  Supply rest = supply;
-  rest.available -= needed + std::exchange(rest.kept, 0);
-  const std::vector<Ration> lasts = Divide(late, rest);
-
-  std::vector<Ration> rations;
-  auto first = firsts.begin();
-  auto last = lasts.begin();
-  for (const Claim& claim : claims) rations.push_back(claim.late ? *last++ : *first++);
+  std::vector<Ration> rations(claims.size());
+  const std::vector<Bid> bids = BidsInOrder(claims, supply.part_size);
+  std::vector<Bid> steps = Allot(claims, bids, rations);
+  Pacer pacer(claims, supply);
+  for (const Bid& step : InTimeOrder(claims, rations, bids, std::move(steps), supply.part_size))
+    pacer.Serve(claims[step.claim], step.tuples, rations[step.claim]);
+  for (Ration& ration : rations) ration.rank = ration.rank > 0 ? ration.rank : std::ssize(rations);
   return rations;
 }
 

@@ -10,10 +10,28 @@ namespace {
 using testing::ElementsAre;
 
 constexpr int64_t kCapacity = 3'000;
-constexpr Supply kSupply{.available = 1'000, .kept = 100, .most_held = 250};
+constexpr Supply kSupply{.available = 1'000, .kept = 100, .part_size = 250};
 
+// A whole result that is of use only if it finishes.
 Claim Ready(int64_t need, int64_t reserved = 0) {
-  return {need, need, reserved, kCapacity, need, 10};
+  return {.need = need, .reserved = reserved, .capacity = kCapacity, .round = need, .least = 10};
+}
+
+Claim BetweenRounds(Claim claim) {
+  claim.round = claim.least = 0;
+  return claim;
+}
+
+Claim Flooded(Yield yield = Yield::kRows, int64_t reserved = 0) {
+  Claim claim = Ready(90'000, reserved);
+  claim.yield = yield;
+  return claim;
+}
+
+template <typename T>
+Claim With(Claim claim, T Claim::*field, std::type_identity_t<T> value) {
+  claim.*field = value;
+  return claim;
 }
 
 template <typename T>
@@ -28,40 +46,8 @@ TEST(Schedule, TheCheapestWholeResultsAreFinished) {
               ElementsAre(false, true, true, true));
 }
 
-TEST(Schedule, AReservationGoesBeforeCheaperResults) {
-  EXPECT_THAT(Each(&Ration::finishes, {Ready(2'000, 2'000), Ready(900), Ready(1'500)}),
-              ElementsAre(true, true, false));
-}
-
-TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
-  const std::vector claims = {Ready(90'000, 2'000), Ready(90'000, 2'000), Ready(1'400)};
-  EXPECT_THAT(Each(&Ration::finishes, claims), ElementsAre(false, false, true));
-  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(800, 800, 1'502));
-}
-
-TEST(Schedule, ARunThatSeemsTooDearAsksOnceBeforeAHeavyOneTakesAll) {
-  Claim heavy = Ready(2'900);
-  heavy.usual = heavy.need;
-  heavy.begun = true;
-  Claim guessed = Ready(2'000, 50);
-  EXPECT_GE(Each(&Ration::grant, {heavy, guessed})[1], guessed.least);
-  guessed.begun = true;
-  EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
-}
-
-TEST(Schedule, ARunAsksOnceEvenIfLightResultsHaveBookedAllThatTheNodeCanTake) {
-  std::vector claims(3, Ready(1'000));
-  for (Claim& claim : claims) claim.round = claim.least = 0;
-  claims.push_back(Ready(90'000, 50));
-  EXPECT_EQ(Each(&Ration::grant, claims).back(), claims.back().least);
-}
-
-TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
-  Claim earlier = Ready(800);
-  earlier.capacity = 1'000;
-  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), earlier}), ElementsAre(true, true));
-  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), Ready(780), Ready(790), earlier}),
-              ElementsAre(true, true, true, false));
+TEST(Schedule, ARunThatCannotFinishDoesNotStart) {
+  EXPECT_THAT(Each(&Ration::grant, {Ready(600), Ready(9'000)}), ElementsAre(600, 0));
 }
 
 TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
@@ -71,95 +57,90 @@ TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
   EXPECT_EQ(Each(&Ration::grant, claims).back(), kSupply.available);
 }
 
-Claim Unreserved(int64_t need, int64_t handicap) {
-  Claim claim = Ready(need);
-  claim.opening = need;
-  claim.handicap = handicap;
-  claim.all_or_nothing = true;
-  return claim;
+TEST(Schedule, AReservationGoesBeforeUsualNeedsAndThoseBeforeNaming) {
+  const Claim usual = With(Ready(2'000), &Claim::usual, 2'000);
+  EXPECT_THAT(Each(&Ration::finishes, {usual, Ready(2'500, 2'500)}), ElementsAre(false, true));
+  EXPECT_THAT(Each(&Ration::allowance, {Flooded(), usual}), ElementsAre(1'000, 2'000));
 }
 
-TEST(Schedule, ARunWithAHandicapGetsOnlyWhatNamingLeaves) {
-  Claim hit = Ready(90'000, 100);
-  hit.naming = 2'900;
-  EXPECT_THAT(Each(&Ration::grant, {Unreserved(200, 1), hit}), ElementsAre(0, 900));
-}
-
-TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
-  Claim late = Ready(200, 200);
-  late.late = true;
-  EXPECT_THAT(Each(&Ration::grant, {late, Ready(300)}), ElementsAre(200, 300));
-  Claim hit = Ready(90'000, 100);
-  EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, Each(&Ration::grant, {hit})[0]));
-  hit.round = hit.least = 0;  // Between two rounds.
-  EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, 0));
+TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
+  const Claim flooded = Flooded(Yield::kRows, 2'000);
+  const std::vector claims = {flooded, flooded, With(Ready(1'500), &Claim::usual, 1'500)};
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(750, 750, 1'500));
 }
 
 TEST(Schedule, AResultWithRowsGoesBeforeACheaperEmptyOne) {
-  EXPECT_THAT(Each(&Ration::finishes, {Unreserved(1'000, 8), Unreserved(2'500, 1)}),
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(1'000), With(Ready(2'500), &Claim::worth, 8)}),
               ElementsAre(false, true));
 }
 
-TEST(Schedule, ARunThatCanWaitBeginsOnlyWithRoomForAllOfIt) {
-  EXPECT_THAT(Each(&Ration::grant, {Unreserved(600, 1), Unreserved(700, 1), Unreserved(9'000, 1)}),
-              ElementsAre(600, 0, 0));
+TEST(Schedule, ARunThatIsNearlyOverGoesBeforeACheaperResult) {
+  const Claim begun{.need = 1'600, .spent = 5'000, .capacity = kCapacity};
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(2'000), begun}), ElementsAre(false, true));
 }
 
-TEST(Schedule, AFruitlessRunLeavesAllThatAnEarlierOneStillNeeds) {
-  Claim waiting = Ready(700);
-  waiting.round = waiting.least = 0;
-  Claim dear = Ready(2'000);
-  EXPECT_THAT(Each(&Ration::grant, {dear, waiting}), ElementsAre(750, 0));
-  dear.fruitless = true;
-  EXPECT_THAT(Each(&Ration::grant, {dear, waiting}), ElementsAre(300, 0));
+TEST(Schedule, NamingGoesAfterALightResultAndBeforeADearOne) {
+  EXPECT_THAT(
+      Each(&Ration::allowance, {Ready(2'500), Flooded(), With(Ready(500), &Claim::worth, 8)}),
+      ElementsAre(0, 2'500, 500));
+}
+
+TEST(Schedule, ARunThatNamesLittleGetsOnlyWhatIsLeft) {
+  EXPECT_THAT(Each(&Ration::allowance, {Flooded(Yield::kLittle), Ready(2'500)}),
+              ElementsAre(500, 2'500));
+  EXPECT_THAT(Each(&Ration::grant, {Flooded(Yield::kLittle), Ready(300)}), ElementsAre(600, 300));
+}
+
+TEST(Schedule, FloodedRunsGetWholeStepsInTheirTurns) {
+  std::vector<Claim> claims;
+  for (const uint32_t turn : {7, 0, 6, 1, 5, 2, 4, 3})
+    claims.push_back(With(Flooded(), &Claim::turn, turn));
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(0, 500, 0, 500, 500, 500, 500, 500));
+}
+
+TEST(Schedule, ARunThatSeemsTooDearAsksOnceThoughOthersWouldTakeAll) {
+  const Claim heavy = With(Ready(2'900), &Claim::usual, 2'900);
+  const Claim guessed = Flooded(Yield::kLittle);
+  EXPECT_EQ(Each(&Ration::grant, {heavy, With(guessed, &Claim::looks, true)})[1], guessed.least);
+  EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
+}
+
+TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
+  const Claim earlier = With(Ready(800), &Claim::capacity, 1'000);
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), earlier}), ElementsAre(true, true));
+  EXPECT_THAT(Each(&Ration::finishes, {Ready(700), Ready(780), Ready(790), earlier}),
+              ElementsAre(true, true, true, false));
+}
+
+TEST(Schedule, AnExtraRunGetsOnlyWhatNamingLeaves) {
+  EXPECT_THAT(Each(&Ration::grant, {With(Ready(200), &Claim::is_extra, true), Flooded()}),
+              ElementsAre(0, 900));
+}
+
+TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
+  const Claim late = With(Ready(200, 200), &Claim::late, true);
+  EXPECT_THAT(Each(&Ration::grant, {late, Ready(300)}), ElementsAre(200, 300));
+  const Claim hit = Flooded(Yield::kLittle, 100);
+  EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, Each(&Ration::grant, {hit})[0]));
+  EXPECT_THAT(Each(&Ration::grant, {late, BetweenRounds(hit)}), ElementsAre(0, 0));
 }
 
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
-  Claim waiting = Ready(200);
-  waiting.round = waiting.least = 0;
-  waiting.in_flight = 50;
-  EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), waiting}), ElementsAre(850, 0));
+  const Claim waiting = With(BetweenRounds(Ready(200)), &Claim::in_flight, 50);
+  EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), waiting}), ElementsAre(800, 0));
 }
 
-TEST(Schedule, ARunThatCannotFinishGetsOnlyWhatIsLeft) {
-  EXPECT_THAT(Each(&Ration::grant, {Ready(90'000), Ready(300)}), ElementsAre(600, 300));
+TEST(Schedule, OtherRunsLeaveAllThatAnAssuredOneStillNeeds) {
+  EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), BetweenRounds(Ready(700))}), ElementsAre(750, 0));
+  EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), BetweenRounds(Ready(700, 700))}),
+              ElementsAre(125, 0));
 }
 
-// Its result is far too dear, and its next round is a sample that is of use only whole.
-Claim Sampling(int64_t had) {
-  Claim claim = Ready(90'000);
-  claim.least = 200;
-  claim.had = had;
-  claim.begun = claim.fruitless = true;
-  return claim;
-}
-
-TEST(Schedule, AFairPartGoesAfterLightResultsAndBeforeTheRestOfAHeavyOne) {
-  Claim heavy = Ready(2'000);
-  heavy.begun = true;
-  Claim owed = Sampling(50);
-  owed.fair_part = 100;
-  EXPECT_THAT(Each(&Ration::grant, {heavy, owed, Ready(700)}), ElementsAre(100, 200, 700));
-}
-
-TEST(Schedule, FruitlessRunsTakeTurnsAndSmallRoundsDoNotPassALargeOne) {
-  Claim cheaper = Sampling(900);
-  cheaper.price /= 2;
-  cheaper.least = 10;
-  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50)}), ElementsAre(0, 900));
-  EXPECT_THAT(Each(&Ration::grant, {cheaper, Sampling(50), Ready(750)}), ElementsAre(0, 0, 750));
-}
-
-TEST(Schedule, ARunThatSeemsToPassItsReservationGoesBeforeFairParts) {
-  Claim bystander = Ready(1'500, 900);
-  bystander.begun = true;
-  bystander.round = 300;
-  Claim flooded = Sampling(0);
-  flooded.fair_part = 1'000;
-  std::vector claims(8, flooded);
-  claims.push_back(bystander);
-  EXPECT_TRUE(Each(&Ration::assured, claims).back());
-  EXPECT_EQ(Each(&Ration::grant, claims).back(), 300);
+TEST(Schedule, SmallRoundsDoNotPassASampleThatWaitsForRoom) {
+  const Claim sampling = With(Flooded(), &Claim::least, 400);
+  const Claim light = With(Ready(600), &Claim::worth, 8);
+  EXPECT_THAT(Each(&Ration::grant, {light, sampling, With(Flooded(), &Claim::turn, 1)}),
+              ElementsAre(600, 0, 0));
 }
 
 using ScheduledNode = Rig;
@@ -188,8 +169,7 @@ TEST_F(CrowdedNodes, GuessesAtItsPartsDoNotKeepALightQueryAmongTheDear) {
   EXPECT_EQ(ExactAfterASpikeBeside(160), 6);
 }
 
-// Probably as a fair part comes after the light results.
-TEST_F(CrowdedNodes, KnownBugAQueryRecoversThoughLightResultsFillEveryNode) {
+TEST_F(CrowdedNodes, AQueryRecoversThoughLightResultsFillEveryNode) {
   EXPECT_EQ(ExactAfterASpikeBeside(120), 6);
 }
 
@@ -210,8 +190,7 @@ class FloodedNewcomers : public Rig {
 
 TEST_F(FloodedNewcomers, ADearResultIsExactWithoutThem) { ExpectExactBeside(0); }
 
-// Their first rounds and fair parts go before it, and their load turns its parts away.
-TEST_F(FloodedNewcomers, KnownBugADearResultStaysExactBesideFour) { ExpectExactBeside(4); }
+TEST_F(FloodedNewcomers, ADearResultStaysExactBesideFour) { ExpectExactBeside(4); }
 
 // Room is kept for placing parts, for surprises and for the next window's light results.
 TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {

@@ -37,7 +37,7 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const Nanos stuck_for = seen_open - StuckSince(state, pending);
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
-  const Nanos patience = timing.hard_deadline + timing.round_trip +
+  const Nanos patience = timing.ask_deadline + timing.round_trip +
                          (pending.turn - 1) * reluctance * timing.next_in_line;
   // An owner that works off a backlog holds the later results too.
   if (stuck_for >= patience && !behind_ && !MayBeHeld(state, state.open.front()))

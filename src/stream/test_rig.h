@@ -94,6 +94,7 @@ class ScriptedRun : public fetch::QueryRun {
     if (!exact) {
       findings.seen = {bounds::AnyRow(columns_)};
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
+      findings.usage.throttled = stopped == query::Reason::kThrottled;
     }
     for (uint32_t i = 0; i < asked_.size(); ++i) {
       if (!asked_[i] || heard_[i] || (!drained_.empty() && drained_[i])) continue;

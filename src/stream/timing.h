@@ -22,23 +22,21 @@ struct Timing {
     return std::clamp(Short(120) + Short(150) * switches / 1'000, Short(150), longest_pull_lead);
   }
 
+  // After the close. What runs have learnt by then still shapes the window after next.
+  Nanos PinsDue() const { return focus_times.back() - OfWindow(200); }
+
   Nanos window;
 
   // After a window's close, in proportion to the window.
-  Nanos soft_deadline = OfWindow(2'600);  // Runs that cannot be exact end.
-  Nanos hard_deadline = OfWindow(2'850);  // So do the others, unless a fault has held them up.
-  // For a run that waits for switches, or that can then be exact if it is light or a node's failure
-  // has put it off. A client that reads from one planner has time after it to move to another.
-  Nanos extended_deadline = OfWindow(4'000);
-  // For a run that began later still. The store has time after it for an election.
-  Nanos last_moment = OfWindow(5'000);
-  // A result that still waits for a thread for heavy work is then made without that.
-  Nanos last_step = OfWindow(5'100);
-  Nanos least_run = OfWindow(1'000);   // The time that a run gets if it begins late,
-  Nanos shortest_run = OfWindow(400);  // and if that would take it past the last moment.
+  // Runs stop asking. A client that reads from one planner has time after it to move to another.
+  Nanos ask_deadline = OfWindow(4'000);
+  // The result is made of what is known, even if its runs began late or wait for a thread. The
+  // store has time after it for an election.
+  Nanos commit_deadline = OfWindow(5'000);
+  Nanos least_run = OfWindow(1'000);   // The time that a run gets if it begins late.
   Nanos next_in_line = OfWindow(900);  // Between successors that stop trusting a live owner.
   // Focus that waits for other runs is sent before switches build the tables that it is for, and
-  // again in the last moment, with that of the runs that ended at the soft deadline.
+  // again in the last moment, with that of the runs that ended by PinsDue.
   std::array<Nanos, 2> focus_times = {OfWindow(2'300), OfWindow(2'800)};
 
   // These depend on the network: they shrink with shorter windows, but do not grow.

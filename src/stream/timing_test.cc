@@ -62,7 +62,7 @@ TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds) {
 // The owner is cut off from the switches, and waits for a successor that cannot commit.
 TEST_F(TimingTest, TheLatestRunLeavesTheStoreTimeForAnElection) {
   const Timing timing(kWindow);
-  EXPECT_LT(timing.last_moment + timing.probe_interval + kElection, 2 * kWindow);
+  EXPECT_LT(timing.commit_deadline + timing.probe_interval + kElection, 2 * kWindow);
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ void WorkQueue::Offload(size_t lane, const std::shared_ptr<Step>& step,
 bool WorkQueue::IsOverdue(const Step& step) const {
   const Timing& timing = context_.timing;
   const bool late = context_.SinceClose(step.window + kWindowsUntilLate) + timing.round_trip > 0;
-  return context_.SinceClose(step.window) >= timing.last_step &&
+  return context_.SinceClose(step.window) >= timing.commit_deadline &&
          context_.clock.Awake() - step.added >= (late ? timing.window : timing.round_trip);
 }
 

@@ -22,7 +22,7 @@ Two versions of a simulator test for the third cause passed with and without it,
 | `surge_throttles_missed` | shows | does not, in two runs |
 | `fair_parts_name_nothing`, rows | 13 and 20 | 62 |
 
-**Open.** 62 rows are still under half of what they named before fair parts. In the tightest replays the bystander is still throttled: 8 results over nine replays, against 20 before fair parts.
+**Since closed** by [the one rule](../scheduling-rule.md), with which both tests below pass. Before that, 62 rows are still under half of what they named before fair parts. In the tightest replays the bystander is still throttled: 8 results over nine replays, against 20 before fair parts.
 
 The simulator shows both, with four switches and one node of 600 tuples a second. No fix was tried.
 

@@ -50,3 +50,8 @@ A fix probably needs a rank for queries by their age, in the scheduler and in pl
 
 Those six are `incomplete_flows_13` and `new_tcp_connections_14`, throttled together three times: twice as a switch came back, and once just after a stream node left.
 So a change of members can also tip these results, which have no slack. That was not looked into further, and has no test of its own.
+
+## With the one rule
+
+A result that was exact last time now [keeps its worth](../scheduling-rule.md) whatever its size, and dear newcomers' load does not turn its parts away.
+The test above passes, and is no longer expected to fail. The long fault test was not run for that change.

@@ -51,8 +51,8 @@ That tester also judged the rewritten tests: stricter overall, but one no longer
 **Cost.** A stream node can keep four cores busy, not two. With six joins its peak memory was 0.8 to 1.0 GB, where it was 0.6 to 1.0. A successor that repeats the work of a slow
 but live owner now does so ahead of its own newer queries; with 24 joins on two nodes, no fewer results had rows.
 
-**Left.** A step cannot be interrupted, so an older costly query, or a result of 10,000 rows, can wait for one step of a newer one each time that it needs the thread.
-Up to three first steps of new costly queries in a window still run on the node's own thread. Neither cost the old query a result in these runs. `WorkQueueTest.KnownBugNewerQueriesDoNotDelayALargeResult` shows the wait.
+**The last wait.** A step cannot be interrupted, so an older costly query waited for one step of a newer one each time that it needed the thread. It now starts on a further thread,
+up to four, and a new join is never tried on the node's own. `WorkQueueTest.NewerQueriesDoNotDelayALargeResult` showed the wait. Ordinary steps still run in the order in which they come.
 
 **Tests.** `WorkQueue.OrdinaryStepsDoNotWaitForCostlyOnes`, and in `WorkQueueTest`: `LongStepsOfNewerQueries...`, two `FirstStepsOfNewer...` and `AnOlderQueryThatIsTakenOver...`.
 Each of the last four failed when we imitated the old rule that it is about. Two model reviewers had judged `WorkQueueTest` too loose. It now has steps of 1.5 s and a failover, checks for one result

@@ -1,6 +1,6 @@
 # A light result takes 3.1 s after its owner dies in a surge
 
-Open.
+The seed passes since [the reserve and the rule](../scheduling-rule.md) changed, and its test is no longer expected to fail. A successor still does not know the owner's price.
 
 **Found by** the lead, with `simulate --seeds 10000`. Seed 2075: `standing_0, window 3: took 3.116 s as stream 3 died 0.376 s before the close`. The limit is 3 s. The result is exact.
 

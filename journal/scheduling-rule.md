@@ -1,0 +1,63 @@
+# One scheduling rule, and a small reserve
+
+**The problem.** In `kestrel-1000-wide`, half of the results with rows were degraded while half of the budget was idle. A node kept 22% of its share
+for pings that never came. The scheduler had seven ranks and a run seven deadlines, and six expected failures showed running queries that starved.
+A trial that served only the cheapest result first reached 95%, but cut the rows named in `small-hostile` from 70% to 41%, and ignored reservations.
+
+All figures are from the rig, on virtual time, with recorded plans, cached windows and the switches and readers of release 0.6.0. They are for seed 601, **which the rule was tuned on**.
+They count the results' labels and rows against the true rows' number; `check` was not run on them. Shares are of all results / of those with rows.
+Rows named in `small-hostile` move by five points with any change, and an exact share by one or two.
+
+| workload | before | small reserve | and the rule |
+|---|---|---|---|
+| an eighth of `kestrel-1000-wide`: 40 nodes, 250 queries, 5 windows from cold | 58.4 / 52.2 | 83.9 / 70.8 | 90.4 / 88.2 |
+| its idle budget, %; median delivery, s | 47; 2.48 | 37; 1.41 | 30; 0.53 |
+| `small-surge`, 12 windows; alerts' rows named | | 91.8 / 79.3; 65 | 93.6 / 84.1; 69 |
+| `small-hostile`, likewise | | 88.5 / 71.8; 39 | 88.7 / 71.8; 38 |
+| `access` of bench/shapes, 7 windows | | 94.4 / 94.1 | 96.0 / 95.7 |
+| `datacenter`, likewise | | 60.6 / 60.3 | 63.7 / 63.2 |
+| 80 switches and 250 queries on 20,000 tuples a second, many with fallbacks | | 67.1 / 71.4 | 66.3 / 68.7 |
+
+The last column is from before three small fixes that tests called for. "Before" imitates the reserve of 320 nodes.
+
+**What it costs.** Runs that can finish may go on to 4 s, so the 99th percentile of delivery in the two surges rose from 2.9 s to 3.6 and 3.8 s. The last workload lost
+up to three points, and its median delivery rose from 0.2 to 0.7 s. An owner that answers but does not commit is now replaced at 4.2 s, not 3.05.
+
+## The reserve
+
+| option | outcome |
+|---|---|
+| Fixed groups of 16 nodes, which ping only each other | Not built. Results would be late when 60 of 64 nodes die, which a test forbids. |
+| Eight fixed starts for a node's lines | Not built. A dead node's queries would meet on few successors. |
+| **Only the next three in line ping,** and 15 fixed nodes may ask about switches | About 4% of a share among 320 nodes, with offers. As nodes fail, the pingers change but their number does not. |
+
+A node that has moved up past many others grants the further pongs out of its budget. Many nodes that can send but hear nothing would still exceed the reserve.
+
+## What was tried
+
+Each figure is against the run before it, while the rest of the rule was still changing.
+
+| change | effect | kept |
+|---|---|---|
+| Naming steps priced only by what the result has had | `datacenter` 45%: nearly half of the tuples went to small results that were then dropped. | no |
+| A surcharge on naming, and no naming out of a light result's reservation | `datacenter` from 49 to 59% | yes |
+| Pricing only what is left of a run | 1.5 points there | yes |
+| Small runs ignore the room that is held for others | 2 points there, 1.6 in `access` | yes |
+| Holding no room at all | 1 point | no |
+| Naming worth 32, not 64 | `small-hostile` named 43%, not 52% | no |
+| Naming steps that start at four tuples a switch | Sixteen flooded counts each got too little for a sample. | no |
+| Waiting for room for six tuples a switch before any round | 38% fewer marks, but as much more idle | no |
+| Prices of throttled runs that fall slowly, or are doubled | under a point | no |
+| Dear reservations let light runs ask first | The eighth, with rows: 82 to 86% | yes |
+| An unfinished result no longer overwrites what the last one learnt | With smaller changes, 86.5 / 86.3 to 90.4 / 88.2 | yes |
+
+**A wrong guess** was that the ranks decided who starved. Much was in the owner's memory: a result that ended after the next had begun was overwritten by that one's guesses,
+so a query was hardly ever known to be fruitless, or steady again.
+
+## What is left
+
+- 22 to 38% of the budget is idle while results are throttled. A share turns over in 1.12 s, and rounds spend well under their grants.
+- Reservations go first, and dear results without rows hold large ones. That is probably why the trial without them did better.
+- `datacenter` cannot reach 90% by scheduling: with perfect prices and packing, its budget covers 79%. `hosting` (47%) and `scrubbing` (81%) are `refining` or `overflow`, not `throttled`.
+- The parts of one result are scheduled apart, so most parts of a result that cannot finish may still run.
+- The tests on tiny budgets pass narrowly. Several flipped with small changes to the rule.

@@ -15,8 +15,9 @@ class FrameQueue {
  public:
   struct Received {
     Nanos time = 0;
-    Frame frame;          // Valid until Advance.
-    bool merged = false;  // By offload, from several packets.
+    Nanos time_error = 0;  // It may have come so much later.
+    Frame frame;           // Valid until Advance.
+    bool merged = false;   // By offload, from several packets.
   };
 
   FrameQueue() = default;

@@ -131,6 +131,19 @@ TEST_P(FrameQueueTest, AfterAPauseAFrameIsInItsOwnWindowOrCountedAsDropped) {
   });
 }
 
+// A switch installs its first program between its last look before a window and its first in it.
+TEST_P(FrameQueueTest, AFrameFromAfterASkipIsReadOrCountedAsDropped) {
+  Capture([&] {
+    ReadAll();
+    absl::SleepFor(absl::Milliseconds(1));
+    const Nanos start = SystemNow();
+    Inject("far", UdpFrame("first"));
+    for (const auto& lane : lanes_) lane->SkipTo(start);
+    const size_t read = ReadAll().packets.size();
+    EXPECT_EQ(read + Sum(&PacketSource::Dropped), 1);
+  });
+}
+
 TEST_P(FrameQueueTest, HoldsABurstAndCountsEachFrameOfAnOverflow) {
   Capture([&] {
     constexpr int kFrames = 30'000;

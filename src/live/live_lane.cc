@@ -79,6 +79,8 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
       frame.in_port = input.in_port;
       input.survey.Add(frame);
       AddFrame(std::max(received->time, read_until_), frame, batch);
+    } else if (received->time + received->time_error >= skip_until_) {
+      ++dropped_;
     }
   }
   return false;

@@ -153,7 +153,9 @@ class XdpQueue final : public FrameQueue {
     received_.time = std::exchange(looked_at_, SystemNow());
     uint32_t first = 0;
     end_ += xsk_ring_cons__peek(&filled_, kChunks, &first);
-    is_window_known_ = WindowOf(SystemNow() - kToleratedDelay, window_length_) <=
+    const Nanos latest = SystemNow();
+    received_.time_error = latest - received_.time;
+    is_window_known_ = WindowOf(latest - kToleratedDelay, window_length_) <=
                        WindowOf(received_.time, window_length_);
     return next_ != end_;
   }

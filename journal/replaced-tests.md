@@ -106,3 +106,20 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `put_clocks_right` in clocks_test.py: a planner names the wrong time as soon as `status` does | the same, within 10 s, and twice | It failed once in CI. The test was wrong: `status` speaks for the first node that notices, and a planner can lag by 4 s. Another model confirmed that from the code. It found a first version too lax, with 90 s and one sighting. |
 | `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | As strict. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed, and history_test.py requires the same error of `collect` with the archive on. |
 | `LinesOfResults` in sim/alerts_test.cc (cb46c41) | the same, for every window of a record | Stricter. It also judges each window of a stretch, of which the alerter sees only the last. |
+
+| `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | Not yet checked by another. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed. |
+
+## Slots, draws and live input
+
+| old test | replacement | verdict |
+|---|---|---|
+| `AFrameFromBeforeTheClockWasSetBackHoldsUpNoOther` (6923963) | the same, waiting for the kernel to hand its block over | As strict, but for that wait. It fails if the lane does not count the frame as lost, and also if it counts the frame but leaves it in the queue. |
+| The live tests' helpers, which read one batch (6923963) | `ReadUntil`, which reads until none is left | Stricter. The checks of each packet's time and port remain, and now cover every batch. |
+| The property tests' restarted switches (6923963) | on odd seeds, half a window counted as dropped | **Weaker.** An unbounded gap lost half of its seeds. It has them all again. Drops have their own test, `HoldTheTruthWhenSwitchesCountTheirDrops`, which drops a fortieth of a window so that bounds have little slack. It caught each of five faults put in on purpose: in distinct counts, sums, minima and maxima, mirrors, and the total over switches. |
+| `ExactnessRecoversWithinTenWindowsOfMissingOrWrongTraining` (5d285cc) | the same, with slots and without | As strict. Without slots it requires all that it did. |
+| `model_test`: a view's spills equal `spills_held` (5d285cc) | they may exceed it by the table's slots | Laxer than it had to be. It is exact again for distinct tables and for views without slots, and allows only the view's own slots and the shared ones. |
+| `FairPrice`, from a view's summary (5d285cc) | from its listed records | As strict. The two are equal without slots. |
+| `AFloodedTableLeavesHalfOfTheSwitchsPoolToTheNext` (5d285cc) | `AFloodTakesWhatABetterClaimLeavesAndNoMore` | **Weaker, as the rule is gone.** A better rank is now safer, but among equal ranks a flood can take the whole pool: a table that wanted 700 of 3,200 got none. That costs exactness, and no bound. `KnownBugAFloodInOneTableCostsAnotherNoSpills` stands for it. |
+| `DivideSpills`: six tests of pools and measured claims (5d285cc) | tests of ranks and floors | As strict for the new rule, with exact figures. A small measured claim no longer gets a quota of its own, so that test went with its rule. |
+| `HoldTheTruthWhenDrawsClearKeys`, 120 seeds (9a6f211) | 50 seeds, which must also count packets | Fewer cases, and no assertion lost. Seeds 51 to 700 passed once in the review, before the cap on samples. |
+| `TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent` (b5d6ff6) | the same, reading `Reading::thinner` | As strict. |

@@ -250,6 +250,13 @@ void ExpectSpills(const program::Table& table, const program::Reading& reading,
   }
 }
 
+// The slots that can give the view a spill which passed no meter.
+uint32_t SlotsRead(const program::Table& table, const program::View& view) {
+  uint32_t own = 0;
+  for (const uint32_t region : view.regions) own += table.regions[region].own_slots;
+  return own > 0 && table.kind == program::TableKind::kReduce ? own + table.shared_slots : 0;
+}
+
 void ExpectSummary(const program::Table& table, const program::View& view,
                    const std::map<program::Key, KeyTruth>& truth, Snapshot& snapshot) {
   const program::Section all = snapshot
@@ -262,7 +269,7 @@ void ExpectSummary(const program::Table& table, const program::View& view,
   const program::Summary summary = all.summary.value_or(program::Summary{});
   EXPECT_EQ(all.entries.size(), summary.entries_used);
   EXPECT_GE(all.spills.size() + all.mirrored.count, summary.spills_held);
-  EXPECT_LE(all.spills.size() + all.mirrored.count, summary.spills_held + program::SlotsOf(table));
+  EXPECT_LE(all.spills.size() + all.mirrored.count, summary.spills_held + SlotsRead(table, view));
   bool saturated = false;
   for (const program::Reading& entry : all.entries) {
     EXPECT_TRUE(table.anonymous && !entry.pinned

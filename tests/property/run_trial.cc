@@ -200,11 +200,14 @@ class Runner {
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic.open(index));
     plane.Begin(window);
     const auto batch = std::make_unique<PacketBatch>();
+    const bool drops = failed && outage->second == Outage::kDropped;
+    // One that will not report still counts the second half, for what it keeps between windows.
+    const Nanos lost = failed ? std::min(TimeLost(outage->second, length), length / 2) : 0;
     uint64_t dropped = 0;
     for (const std::unique_ptr<PacketSource>& lane : lanes) {
       lane->SkipTo(window * length);
       do {
-        NP_RETURN_IF_ERROR(lane->Read(window * length + (failed ? length / 2 : 0), *batch));
+        NP_RETURN_IF_ERROR(lane->Read(window * length + lost, *batch));
         dropped += batch->size;
       } while (batch->size > 0);
       do {
@@ -213,9 +216,8 @@ class Runner {
       } while (batch->size > 0);
     }
     std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
-    if (failed)
-      trial_.seed % 2 == 0 ? snapshot->MarkPartial()
-                           : snapshot->MarkDropped(std::max<uint64_t>(dropped, 1));
+    if (drops) snapshot->MarkDropped(std::max<uint64_t>(dropped, 1));
+    if (failed && !drops) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     if (failed && outage->second == Outage::kForgotten)
       snapshot = std::make_unique<ForgottenSnapshot>();

@@ -85,6 +85,10 @@ TEST(Results, SuspectTheRowsOfTheSwitchesThatReported) {
   RunSeeds(OutageTrial, 300, {"suspected", "suspected anew", "parts", "overheard"});
 }
 
+TEST(Results, HoldTheTruthWhenSwitchesCountTheirDrops) {
+  RunSeeds(DroppingTrial, 180, {"exact, with rows", "switch_missing", "parts", "overheard"});
+}
+
 TEST(Results, ACellWithManyPinnedKeysIsReadInFewRounds) {
   Tally tally;
   EXPECT_EQ(RunTrial(CrowdedTrial(32'380), tally), absl::OkStatus());

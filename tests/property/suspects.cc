@@ -25,7 +25,7 @@ query::Result TruthOn(std::vector<MemoryPacket> packets, const Trial& trial,
   return reference::EvaluateAll(traffic, {query}).value().at(window - trial.windows.first);
 }
 
-// A switch that restarted has reported the packets since, unless windows are compared.
+// A switch that lost some time has reported the packets since, unless windows are compared.
 std::vector<MemoryPacket> Reported(const Trial& trial, const std::set<int>& lags, Window window) {
   const Nanos length = trial.config.window_length;
   std::vector<MemoryPacket> packets = trial.packets;
@@ -33,8 +33,7 @@ std::vector<MemoryPacket> Reported(const Trial& trial, const std::set<int>& lags
     std::erase_if(packets, [&](const MemoryPacket& packet) {
       const auto outage = trial.outages.find({packet.switch_index, window - lag});
       return outage != trial.outages.end() &&
-             (outage->second != Outage::kRestarted || lags.size() > 1 ||
-              packet.time % length < length / 2);
+             (lags.size() > 1 || packet.time % length < TimeLost(outage->second, length));
     });
   }
   return packets;

@@ -298,6 +298,21 @@ Trial OutageTrial(uint64_t seed) {
   return trial;
 }
 
+Trial DroppingTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial,  HarshTrial,   CrowdedTrial,  DividedTrial,
+                                 MergedTrial, DrawingTrial, SkippingTrial, SharedTrial,
+                                 OutageTrial, BandedTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 10));
+  trial.must_be_exact = false;
+  trial.outages.clear();
+  for (Window window = trial.windows.first; window <= trial.windows.last; ++window) {
+    for (int64_t n = dice.Between(0, 2); n > 0; --n)
+      trial.outages[{dice.Below(trial.topology.switches.size()), window}] = Outage::kDropped;
+  }
+  return trial;
+}
+
 void Subdivide(program::Program& program, Dice& dice) {
   for (uint32_t t = 0; t < program.tables.size(); ++t) {
     program::Table& table = program.tables[t];
@@ -355,9 +370,9 @@ std::string Describe(const Trial& trial) {
       trial.budget ? std::to_string(*trial.budget) : "reserved", trial.grant, trial.max_rows,
       trial.late_queries, trial.training.size(), trial.packets.size());
   for (const auto& [where, outage] : trial.outages) {
-    text +=
-        fmt::format("window {} s{} is {}\n", where.second, where.first,
-                    std::array{"silent", "restarted", "forgetful"}[static_cast<size_t>(outage)]);
+    text += fmt::format(
+        "window {} s{} is {}\n", where.second, where.first,
+        std::array{"silent", "restarted", "forgetful", "dropping"}[static_cast<size_t>(outage)]);
   }
   for (size_t i = 0; i < std::min(trial.packets.size(), kMaxDescribedPackets); ++i) {
     text += DescribePacket(trial.packets[i], config.window_length);

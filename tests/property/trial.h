@@ -16,7 +16,14 @@ enum class Outage : uint8_t {
   kSilent,     // The switch does not answer for the window.
   kRestarted,  // It counted only the window's second half, and says so.
   kForgotten,  // It answers that it does not have the window.
+  kDropped,    // It lacks the window's first few packets, and says how many.
 };
+
+// The time at the start of its window whose packets the switch does not report.
+inline Nanos TimeLost(Outage outage, Nanos window_length) {
+  if (outage == Outage::kDropped) return window_length / 40;
+  return outage == Outage::kRestarted ? window_length / 2 : window_length;
+}
 
 struct Trial {
   uint64_t seed = 0;
@@ -79,6 +86,9 @@ Trial BandedTrial(uint64_t seed);
 // Many switches fail, under queries whose rows a missing switch leaves in doubt. Half of the trials
 // have ample limits.
 Trial OutageTrial(uint64_t seed);
+
+// One of the other kinds, with switches that drop a few packets. So the bounds have little slack.
+Trial DroppingTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);

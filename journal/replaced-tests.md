@@ -107,8 +107,6 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | As strict. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed, and history_test.py requires the same error of `collect` with the archive on. |
 | `LinesOfResults` in sim/alerts_test.cc (cb46c41) | the same, for every window of a record | Stricter. It also judges each window of a stretch, of which the alerter sees only the last. |
 
-| `test_collect_says_that_its_windows_are_past_the_retention` in status_test.py | the same, with `[history] keep = "0s"` | Not yet checked by another. It waits until `query why` finds a window gone, and the archive now answers that. No assertion changed. |
-
 ## Slots, draws and live input
 
 | old test | replacement | verdict |

@@ -11,12 +11,12 @@ namespace {
 
 // The most of the room that is kept for all-or-nothing claims, if the others could use the rest.
 constexpr double kWholeClaimsShare = 0.6;
-constexpr double kWholeClaimsMargin = 1.25;
+constexpr double kWholeClaimsMargin = 1.1;
 
 // Claims that the pool may not hold have floors from this part of it up, so that they fail one by
 // one.
-constexpr double kDoubtfulFloor = 0.75;
-constexpr int64_t kMostBookings = 2;  // Claims beyond so many times the pool would only waste it.
+constexpr double kDoubtfulFloor = 0.9;
+constexpr double kMostBookings = 1.25;  // Claims beyond so many times the pool would only waste it.
 
 constexpr int64_t kReserveDivisor = 5;    // Reserves take at most this part of what is not needed.
 constexpr int64_t kDenseDrawDivisor = 8;  // Of the pool of samples, for one region.
@@ -115,11 +115,11 @@ class Divider {
     int64_t better = 0;
     for (const auto& [claim, region] : ranked_) {
       const double place =
-          static_cast<double>(better) / static_cast<double>(kMostBookings * shared + 1);
+          static_cast<double>(better) / static_cast<double>(Times(kMostBookings, shared) + 1);
       region->pool_floor =
           std::min(Times(kWholeClaimsMargin * whole_.enlargement, better),
                    Times(std::lerp(kDoubtfulFloor, 1.0, std::min(place, 1.0)), shared));
-      if (better > kMostBookings * shared) region->pool_draw = 0;
+      if (place > 1) region->pool_draw = 0;
       better += Usual(*claim);
     }
     for (program::Table& table : program_.tables) {  // Without a draw it needs no meter.

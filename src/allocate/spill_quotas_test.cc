@@ -51,14 +51,14 @@ TEST(DivideSpills, RanksWholeClaimsCheapestFirstAndLeavesTheOthersTheirOwnPools)
       {{{0, 900, 900, true}, {0, 160, 160, true}, {0, 40, 40, true}}, {{0, 5'000, 5'000}}}, 1'000);
   EXPECT_THAT(program.tables, ElementsAre(Pool(0), Pool(400)));
   EXPECT_EQ(program.spill_pool, 600);
-  EXPECT_THAT(program.tables[0].regions, ElementsAre(Floor(250), Floor(50), Floor(0)));
+  EXPECT_THAT(program.tables[0].regions, ElementsAre(Floor(220), Floor(44), Floor(0)));
   EXPECT_THAT(program.tables[1].regions, ElementsAre(Floor(600)));
 }
 
 TEST(DivideSpills, ClaimsThatThePoolMayNotHoldStillHaveRanksOfTheirOwn) {
-  const auto tables = Lay({{4, {0, 900, 900, true}}}, 1'000).tables;
-  EXPECT_THAT(tables[0].regions,
-              ElementsAre(Floor(0), Floor(862), Floor(974), Field(&Region::pool_draw, 0)));
+  const auto tables = Lay({{5, {0, 400, 400, true}}}, 1'000).tables;
+  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(0), Floor(440), Floor(880), Floor(995),
+                                             Field(&Region::pool_draw, 0)));
 }
 
 TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
@@ -68,8 +68,8 @@ TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
 }
 
 TEST(DivideSpills, WorthOutweighsSize) {
-  const auto tables = Lay({{{0, 100, 100, true, 1}, {0, 400, 400, true, 8}}}, 625).tables;
-  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(500), Floor(0)));
+  const auto tables = Lay({{{0, 100, 100, true, 1}, {0, 400, 400, true, 8}}}, 550).tables;
+  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(440), Floor(0)));
 }
 
 TEST(DivideSpills, TablesKeepWhatTheyUsuallyTakeAndShareMostOfTheRoomForTheirPeaks) {

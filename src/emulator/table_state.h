@@ -128,12 +128,14 @@ struct Copy : Registers {
   uint32_t sharing_regions = 0;  // Those for which that is not 0.
 };
 
-// The floors of the switch's pool fall in steps; see Program::spill_pool. They start two steps
-// down, so that the worst claim can begin, and end two up, so that it cannot take the others' last
-// spills.
+// The floors of the switch's pool fall in steps; see Program::spill_pool. They start a step down,
+// so that the worst claim can begin, and end two up, so that it cannot take the others' last
+// spills. They fall slowly at first, as slots that are filling spill little.
 inline constexpr int64_t kFloorSteps = 32;
 inline int64_t FloorStepsLeft(Nanos left, Nanos window_length) {
-  return 2 + std::clamp<Nanos>(left, 0, window_length - 1) * (kFloorSteps - 4) / window_length;
+  const double part = static_cast<double>(std::clamp<Nanos>(left, 0, window_length - 1)) /
+                      static_cast<double>(window_length);
+  return 2 + static_cast<int64_t>((kFloorSteps - 2) * part * (4 - part) / 3);
 }
 
 struct TableState {

@@ -18,7 +18,8 @@ constexpr double kHotPacketsPerSpill = 48;
 constexpr double kPacketsPerSpill = 3;
 constexpr double kMostUnderestimate = 4;
 
-constexpr double kWholeSpillShare = 1.0 / 3;  // Of a switch's, the most for one tap.
+// Of a switch's, the most for one tap. One that has been inexact may have twice that.
+constexpr double kWholeSpillShare = 1.0 / 3;
 
 constexpr double kOwnSlotsPerSpill = 0.02;
 constexpr double kSharedSlotsPerSpill = 0.09;
@@ -128,8 +129,10 @@ int64_t SpillsWithSlots(const Tap& tap) {
 bool CanBeWhole(const Tap& tap, const Network& network) {
   const double busiest =
       std::min(static_cast<double>(SpillsWithSlots(tap)), tap.load.spills.value_or(INFINITY));
-  return AwayShare(tap, network) * busiest <=
-         (tap.load.struggled ? 1 : kWholeSpillShare) * network.SpillsPerWindow();
+  // The whole network has no home switch, though a surge makes it seem to.
+  const double away = split::IsNetworkWide(tap.source) ? 1 : AwayShare(tap, network);
+  return away * busiest <=
+         (tap.load.struggled ? 2 : 1) * kWholeSpillShare * network.SpillsPerWindow();
 }
 
 double SlotShare(const std::vector<SharedTable>& shared, const Program& program,

@@ -63,7 +63,7 @@ class KeySlots {
     return Outcome::kAdded;
   }
 
-  // The records that they hold, by cell and then key. A key can have one in each way.
+  // The records that they hold, by cell. A key can have one in each way, and those come together.
   std::vector<Words> Held() const;
 
  private:

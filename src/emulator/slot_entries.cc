@@ -73,7 +73,7 @@ class CellKeys {
 
   size_t SortAndCountNamed() {
     const auto weight = [&](const HeldKey& held) { return held.counts[layout_.voting_measure]; };
-    std::ranges::stable_sort(keys_.begin() + 1, keys_.end(), std::greater(), weight);
+    std::ranges::sort(keys_.begin() + 1, keys_.end(), std::greater(), weight);
     uint64_t rest = rest_[layout_.voting_measure];
     size_t named = 1;
     for (size_t i = 0; i < keys_.size(); ++i) {

@@ -32,7 +32,7 @@ In `hostile`, asking a follower about pinned keys without waiting for the scan, 
 rows from 11,000 to 15,400.
 
 **These gains held only in part on fresh seeds.** The table is from seed 501, on which the changes were made. On seeds 601 to 603, 24 of 99 results of the
-network-wide SYN counts were exact after the surge's first window, though most victims were named. The cause of the gap is not known.
+network-wide SYN counts were exact after the surge's first window, though most victims were named. One cause was a preview that missed a few victims; see [leased slots](leased-slots.md#the-preview).
 
 ## What failed, and wrong guesses
 

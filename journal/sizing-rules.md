@@ -51,14 +51,9 @@ The pools divide what `mirrors_per_second` and the agent's memory leave after th
 | Claim | Gets |
 |---|---|
 | distinct counts, mirrors and leaves without a threshold, which can use any amount | equal shares by table, up to what each wants |
-| other `reduce` leaves, whose spills help only if none is dropped | all that they want, cheapest for their worth first; 40% is kept for them. Leaves that have rows or were inexact are worth most, and followers least. |
+| other `reduce` leaves, whose spills help only if none is dropped | a [rank](leased-slots.md#ranking-the-claims-on-spills) in the switch's pool, cheapest for their worth first; up to 60% is kept for them |
 
-A leaf that was inexact for several windows is sized from its measured spills. Its small regions get
-quotas that others cannot drain, out of a tenth of what is spare, and its others may book a pool up to
-three times over. What no claim takes enlarges the pools, up to sixteenfold.
-
-Tables seldom peak together. So where more than three of them count, each puts two thirds of its pool into one for the whole
-switch, and regions may draw as if there were twice as much to divide.
+What no claim takes enlarges the pools, up to sixteenfold. Tables seldom peak together, so each keeps what it usually takes, and puts two thirds of the rest into the switch's pool.
 
 ## Replanning
 

@@ -1,5 +1,7 @@
 # One pool of spills for the whole switch
 
+The rule for drawing on this pool has since been replaced by [ranks](leased-slots.md#ranking-the-claims-on-spills).
+
 ## Problem
 
 A key that is not pinned is exact only if its cell lost no spill. In `kestrel-storm` at the full rate (seed 502), whole tables had no room for

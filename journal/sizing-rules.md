@@ -51,7 +51,7 @@ The pools divide what `mirrors_per_second` and the agent's memory leave after th
 | Claim | Gets |
 |---|---|
 | distinct counts, mirrors and leaves without a threshold, which can use any amount | equal shares by table, up to what each wants |
-| other `reduce` leaves, whose spills help only if none is dropped | a [rank](leased-slots.md#ranking-the-claims-on-spills) in the switch's pool, cheapest for their worth first; up to 60% is kept for them |
+| other `reduce` leaves, whose spills help only if none is dropped | a [rank](leased-slots.md#ranking-the-claims-on-spills) in the switch's pool, cheapest for their worth first; up to 65% is kept for them |
 
 What no claim takes enlarges the pools, up to sixteenfold. Tables seldom peak together, so each keeps what it usually takes, and puts two thirds of the rest into the switch's pool.
 

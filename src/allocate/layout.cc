@@ -161,8 +161,10 @@ double WorthOfSpills(const Tap& tap) {
 SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
                     const Network& network) {
   const bool reduces = shared.taps.front()->source.shape.kind == program::TableKind::kReduce;
+  // A count of hosts needs all its spills too, to show that a flooded network has few.
+  const bool needs_all = reduces || has_slots;
   SpillClaim claim{
-      .all_or_nothing = reduces, .worth = kRoundingError, .late = IsLate(shared, atom)};
+      .all_or_nothing = needs_all, .worth = kRoundingError, .late = IsLate(shared, atom)};
   claim.inherited = true;
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
@@ -182,7 +184,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
     const bool takes_any = tap.load.small || tap.role == Role::kWhole;
     if (reduces && !takes_any && !CanBeWhole(tap, network)) return;
     const int64_t wanted = has_slots ? SpillsWithSlots(tap) : tap.want.spills;
-    const int64_t spills = reduces && reader.share < narrowest ? 0 : wanted;
+    const int64_t spills = needs_all && reader.share < narrowest ? 0 : wanted;
     claim.usual = std::max<int64_t>(claim.usual, part(spills, leak * reader.share * away));
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);

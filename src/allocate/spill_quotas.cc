@@ -10,7 +10,7 @@ namespace needlepoint::allocate {
 namespace {
 
 // The most of the room that is kept for all-or-nothing claims, if the others could use the rest.
-constexpr double kWholeClaimsShare = 0.6;
+constexpr double kWholeClaimsShare = 0.65;
 constexpr double kWholeClaimsMargin = 1.1;
 
 // Claims that the pool may not hold have floors from this part of it up, so that they fail one by

@@ -49,10 +49,10 @@ TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
 TEST(DivideSpills, RanksWholeClaimsCheapestFirstAndLeavesTheOthersTheirOwnPools) {
   const program::Program program = Lay(
       {{{0, 900, 900, true}, {0, 160, 160, true}, {0, 40, 40, true}}, {{0, 5'000, 5'000}}}, 1'000);
-  EXPECT_THAT(program.tables, ElementsAre(Pool(0), Pool(400)));
-  EXPECT_EQ(program.spill_pool, 600);
+  EXPECT_THAT(program.tables, ElementsAre(Pool(0), Pool(350)));
+  EXPECT_EQ(program.spill_pool, 650);
   EXPECT_THAT(program.tables[0].regions, ElementsAre(Floor(220), Floor(44), Floor(0)));
-  EXPECT_THAT(program.tables[1].regions, ElementsAre(Floor(600)));
+  EXPECT_THAT(program.tables[1].regions, ElementsAre(Floor(650)));
 }
 
 TEST(DivideSpills, ClaimsThatThePoolMayNotHoldStillHaveRanksOfTheirOwn) {

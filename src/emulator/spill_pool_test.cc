@@ -48,15 +48,19 @@ std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims) {
   return held;
 }
 
-TEST(SpillPool, AFloodTakesWhatABetterClaimLeavesAndNoMore) {
-  const std::vector<uint32_t> held = SpillsHeld({{kPool, 400}, {0, 20}});
-  EXPECT_EQ(held[1], 20 * kTicks);
-  EXPECT_GT(held[0], 1'000);
+TEST(SpillPool, AFloodTakesOnlyWhatABetterClaimLeaves) {
+  const std::vector<uint32_t> held = SpillsHeld({{kPool, 400}, {0, 10}});
+  EXPECT_EQ(held[1], 10 * kTicks);
+  EXPECT_GT(held[0], 500);
+}
+
+TEST(SpillPool, AFloodedTableLeavesHalfToTheNext) {
+  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 7}}), (std::vector<uint32_t>{kPool / 2, 7 * kTicks}));
 }
 
 // So a surge can degrade a distinct count that it misses, if that spills more than was expected.
 TEST(SpillPool, KnownBugAFloodInOneTableCostsAnotherNoSpills) {
-  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 7}})[1], SpillsHeld({{0, 0}, {0, 7}})[1]);
+  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 14}})[1], SpillsHeld({{0, 0}, {0, 14}})[1]);
 }
 
 }  // namespace

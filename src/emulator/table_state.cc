@@ -117,8 +117,14 @@ int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
 bool TableState::MayBorrow(uint32_t region, int64_t steps_left) const {
   const int64_t borrowed = borrowed_.load(std::memory_order_relaxed);
   const int64_t floor = layout.table.regions[region].pool_floor;
+  // Distinct tables have one floor, so each leaves as many over it as it has had.
+  const int64_t for_others =
+      layout.table.kind == program::TableKind::kDistinct && layout.regions[region].own_slots == 0
+          ? borrowed
+          : 0;
   return borrowed < layout.table.switch_pool_draw &&
-         switch_pool_->load(std::memory_order_relaxed) > floor * steps_left / kFloorSteps;
+         switch_pool_->load(std::memory_order_relaxed) >
+             floor * steps_left / kFloorSteps + for_others;
 }
 
 bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair, const Registers& registers,

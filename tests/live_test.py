@@ -51,6 +51,7 @@ class LiveTest(ClusterTestCase):
 
     def test_counts_two_interfaces_and_bounds_what_it_drops(self):
         self.succeed("up", "--interface", "near0,near1:7")
+        self.succeed("watch", "--count", 1)  # The first window may be two boundaries away.
         first = sleep_into_next_window()
         send("far0", 20_000, 60)
         send("far1", 3, 9_014)

@@ -61,3 +61,4 @@ so a query was hardly ever known to be fruitless, or steady again.
 - `datacenter` cannot reach 90% by scheduling: with perfect prices and packing, its budget covers 79%. `hosting` (47%) and `scrubbing` (81%) are `refining` or `overflow`, not `throttled`.
 - The parts of one result are scheduled apart, so most parts of a result that cannot finish may still run.
 - The tests on tiny budgets pass narrowly. Several flipped with small changes to the rule.
+- Two of 1,600 simulator seeds [delay or degrade a light result](bugs/light-takeover-seed-2075.md) after its owner fails. Before the rule, one of 10,000 did.

@@ -1,6 +1,6 @@
 # A light result takes 3.1 s after its owner dies in a surge
 
-The seed passes since [the reserve and the rule](../scheduling-rule.md) changed, and its test is no longer expected to fail. A successor still does not know the owner's price.
+Open. This seed passes since [the reserve and the rule](../scheduling-rule.md) changed, and its test is no longer expected to fail. A successor still does not know the owner's price.
 
 **Found by** the lead, with `simulate --seeds 10000`. Seed 2075: `standing_0, window 3: took 3.116 s as stream 3 died 0.376 s before the close`. The limit is 3 s. The result is exact.
 
@@ -15,3 +15,9 @@ The seed passes since [the reserve and the rule](../scheduling-rule.md) changed,
 It was not checked whether the light results on the successor fit in one second of its share, which the promise assumes and the checker does not test.
 
 **Test.** `Simulation.KnownBugALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts` runs the seed. Any change may reshuffle a seed, so its passing would not prove a fix.
+
+## Still open, and more frequent with the one rule
+
+Two of seeds 0 to 1,599 show the same kind of fault. In 993 the successor's run was granted nothing from 1.4 to 3.0 s, and ended `throttled`.
+In 1363 a part waited a second for room, and the result took 3.7 s. Treating a light run as reserved until it has spent its reservation mended neither.
+The likely cause, which was not confirmed, is that the rule no longer keeps a quarter of the share free while a takeover looms, nor a sixteenth for surprises.

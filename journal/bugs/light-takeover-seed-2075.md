@@ -20,4 +20,4 @@ It was not checked whether the light results on the successor fit in one second 
 
 Two of seeds 0 to 1,599 show the same kind of fault. In 993 the successor's run was granted nothing from 1.4 to 3.0 s, and ended `throttled`.
 In 1363 a part waited a second for room, and the result took 3.7 s. Treating a light run as reserved until it has spent its reservation mended neither.
-The likely cause, which was not confirmed, is that the rule no longer keeps a quarter of the share free while a takeover looms, nor a sixteenth for surprises.
+Nor did keeping a quarter of the share free while a takeover looms, and a sixteenth otherwise, as the old ranks did. The cause is not known.

@@ -99,6 +99,18 @@ void Mirrored::Add(const CarriedValues& packet) {
   ++count;
 }
 
+Mirrored Mirrored::TakeFirst(size_t packets) {
+  Mirrored first{static_cast<uint32_t>(std::min<size_t>(packets, count))};
+  size_t bytes = 0;
+  Cursor cursor(rows);
+  for (uint32_t i = 0; i < first.count; ++i)
+    bytes += sizeof(Length) + cursor.Take(cursor.Take<Length>()).size();
+  first.rows = rows.substr(0, bytes);
+  rows.erase(0, bytes);
+  count -= first.count;
+  return first;
+}
+
 std::vector<std::string_view> Mirrored::Rows() const {
   std::vector<std::string_view> all;
   all.reserve(std::min<size_t>(count, rows.size() / sizeof(Length)));

@@ -22,6 +22,7 @@ struct Mirrored {
   // So that a report fits in a message.
   bool IsFull() const { return rows.size() >= 32 << 20; }
   void Add(const CarriedValues& packet);
+  Mirrored TakeFirst(size_t packets);
   // Fewer than `count` if it is damaged.
   std::vector<std::string_view> Rows() const;
 };

@@ -32,16 +32,25 @@ constexpr std::string_view RoleName(Role role) {
   return static_cast<size_t>(role) < kNames.size() ? kNames[static_cast<size_t>(role)] : "unknown";
 }
 
-// Stream node to switch. One that comes before `window` is sealed waits for that, until it expires.
+// One request's place in a pull. The switch sends its answer until the report holds `credit`
+// tuples, those of earlier turns included, and queues the rest.
+struct Turn {
+  uint32_t asks = 0;  // They are the pull's next ones, unless there is a ticket.
+  uint32_t credit = 0;
+  uint32_t spare = 0;   // An ask may exceed its limit by so much, if nothing is then withheld.
+  uint64_t ticket = 0;  // Of a queued answer to go on with. It serves once.
+  // The answer is to end where the credit does, as if the asks' limits had been that low.
+  bool may_cut = false;
+};
+
+// Stream node to switch. It is answered at most once. One that comes before `window` is sealed waits for that, until it expires.
 struct Pull {
   uint64_t id = 0;
   Window window = 0;  // The latest that is asked about.
   Nanos sent = 0;
-  Nanos expires = 0;  // The grant lapses then, so no answer may leave later.
+  Nanos expires = 0;  // The credit lapses then, so no answer may leave later.
   std::vector<program::Ask> asks;
-  // Of all the sections. Most asks get silence, so this may be far less than their limits add up
-  // to.
-  int64_t max_tuples = std::numeric_limits<int64_t>::max();
+  std::vector<Turn> turns;  // By rank.
   // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
   Nanos earliest = std::numeric_limits<Nanos>::min();
   bool time_agreed = false;  // `sent` is the cluster's time, and not the sender's best guess.
@@ -49,15 +58,19 @@ struct Pull {
 
 // One tuple, besides its sections.
 struct Report {
+  // Only a finished answer proves anything, by its records or by its silence.
+  enum class Progress : uint8_t { kForgotten, kQueued, kFinished };
+
   uint64_t id = 0;
   Window window = 0;
   Nanos clock = 0;           // The switch's, on sending.
   Nanos counting_since = 0;  // Without a gap.
   Window plan_from = 0;      // Of the plan that `window` ran under.
+  // Pieces of answers: see pieces.h. Asks are numbered through all the turns.
   std::vector<program::Section> sections;
-  // Asks that were answered as if they had this lower limit, which was all that the grant had left.
-  std::vector<std::pair<uint32_t, uint32_t>> lowered_limits;
-  uint32_t asks_left = 0;   // The last ones, from the first whose section did not fit.
+  std::vector<Progress> turns;
+  uint64_t first_ticket = 0;  // The queued answers have this and the next ones, in turn.
+  int64_t queued_tuples = 0;  // In all of those.
   bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
   Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
   // The cluster's time, carried forward from when the switch's clock last agreed with it.

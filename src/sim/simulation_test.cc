@@ -95,7 +95,7 @@ TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
   const Tamper switches_send_every_spill = [](const History&, Nanos, protocol::Message& message) {
     auto* pull = std::get_if<protocol::Pull>(&message);
     if (pull == nullptr) return;
-    pull->max_tuples = protocol::Pull{}.max_tuples;
+    for (protocol::Turn& turn : pull->turns) turn.credit = 1'000'000;
     for (program::Ask& ask : pull->asks) {
       ask.limit = 1'000'000;
       ask.fetches.push_back({.limit = ask.limit});

@@ -1,1 +1,2 @@
 needlepoint_module(stream USES timekeeping)
+target_link_libraries(stream_test np_switch)

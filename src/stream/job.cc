@@ -111,6 +111,8 @@ bool Job::TooSlowToGoOn() const {
 
 void Job::MakeUpForPause() {
   if (std::exchange(made_up_, true)) return;
+  // It would wait for tuples behind the query's next results, which wait for its commit.
+  if (throttled() && IsTooLate(context_, pending_.window)) return;
   began_ = context_.clock.Trace();
   late_ = IsTooLate(context_, pending_.window);
 }
@@ -126,13 +128,13 @@ int64_t Job::Expected() const {
 }
 
 int64_t Job::Price() const {
-  return price_ - expected_ + std::max({Expected(), spent_, spent_when_priced_ + shown_});
+  return price_ - expected_ + std::max({Expected(), spent_ + in_flight_, spent_when_priced_ + shown_});
 }
 
 int64_t Job::Shown() const { return std::max<int64_t>(shown_ - (spent_ - spent_when_priced_), 0); }
 
 int64_t Job::Unmet() const {
-  return WantsNothing() ? 0 : std::max({Expected() - spent_, Shown(), int64_t{1}});
+  return WantsNothing() ? 0 : std::max({Expected() - spent_, Shown(), in_flight_, int64_t{1}});
 }
 
 // A fetch of what the switches have counted needs no margin.
@@ -155,6 +157,8 @@ int64_t Job::Estimate(const fetch::Demand& demand) const {
 
 void Job::Advance() {
   if (shared_) Overhear();
+  spent_ += account_->spent - std::exchange(accounted_, account_->spent);
+  in_flight_ = InFlight(true);
   if (worker_.busy()) return;
   if (awaited_ > 0) DropStragglers();
   if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
@@ -199,13 +203,24 @@ void Job::GiveUp(uint32_t switch_index) {
   priced_ = false;
 }
 
-int64_t Job::InFlight() const {
+int64_t Job::InFlight(bool only_counted) const {
   double tuples = 0;
   for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
     const Question& question = questions_[index];
-    if (question.Open() && !question.given_up) tuples += question.request->Booked();
+    if (question.Open() && !question.given_up && (!only_counted || question.request->ticket != 0)) tuples += question.request->expected;
   }
   return static_cast<int64_t>(tuples);
+}
+
+int64_t Job::Unsent() const {
+  double tuples = 0;
+  for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
+    const Question& question = questions_[index];
+    if (question.Open() && !question.given_up && question.request->Waits())
+      tuples += question.request->expected;
+  }
+  return being_built_ +
+         std::clamp<int64_t>(granted_until_ - account_->spent, 0, static_cast<int64_t>(tuples));
 }
 
 // What the node's budget has to set aside for the next round.
@@ -269,7 +284,7 @@ Claim Job::MakeClaim(int64_t next_load) const {
               .late = pending_.query->late,
               .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
               .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
-              .in_flight = InFlight() + being_built_};
+              .in_flight = InFlight(false) + being_built_};
   SetCapacities(claim, next_load);
   if (!priority_.all_or_nothing && !Futile())
     claim.yield = grown || Names() ? Yield::kRows : Yield::kLittle;
@@ -290,10 +305,17 @@ Claim Job::MakeClaim(int64_t next_load) const {
   return claim;
 }
 
+// A run whose price is unknown, or that may have to settle for naming keys, does better to take
+// what its credit covers and choose again.
+bool Job::TakesWholeAnswers() const {
+  const bool priced = rounds_ > 0 || expected_ > 0;
+  return finishes_ && priced && (steady_ || !Names() || spent_ + Unmet() <= priority_.reserved);
+}
+
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
   finishes_ = ration.finishes;
-  assured_ = ration.assured;
   throttled_ |= !finishes_;
+  if (!finishes_ && granted_until_ == kNever) granted_until_ = 0;
   if (parked_at_ &&
       (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {
     parked_at_.reset();
@@ -306,11 +328,13 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   if (AwaitsTurn()) return;
   const bool whole = ration.grant >= Booking();
   throttled_ |= !whole;
-  const int64_t limit = LimitFor(ration.grant);
+  const int64_t expected = TakesWholeAnswers() ? std::max(Booking(), ration.grant) : ration.grant;
+  const int64_t limit = LimitFor(expected);
   // A run that cannot finish plans for what it has.
   const int64_t budget =
       finishes_ ? fetch::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
   being_built_ = ration.grant;
+  granted_until_ = steady_ && TakesWholeAnswers() ? kNever : account_->spent + ration.grant;
   spdlog::trace(
       "{} in window {} on node {}, after {} ms: spent {}, needs {}, {}, is granted {}; price {}, "
       "reserved {}, free {}",
@@ -327,11 +351,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
                       std::optional<fetch::Round> round) {
                     being_built_ = 0;
                     const bool built = round.has_value();
-                    if (built) {
-                      const auto limits =
-                          static_cast<double>(std::max(round->granted, ration.grant));
-                      Ask(*std::move(round), static_cast<double>(ration.grant) / limits);
-                    }
+                    if (built) Ask(*std::move(round), expected);
                     least_useful_ = awaited_ > 0 ? 0 : 2 * limit;
                     if (awaited_ > 0 || (built && limit < demand_.round)) return;
                     // Asking has bought nothing, so this is as far as the run gets with its
@@ -341,7 +361,8 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
                   });
 }
 
-void Job::Ask(fetch::Round round, double fill) {
+void Job::Ask(fetch::Round round, int64_t expected) {
+  const double fill = static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
     ++awaited_;
@@ -349,8 +370,14 @@ void Job::Ask(fetch::Round round, double fill) {
         SwitchRequest{.asks = std::move(round.asks[index]),
                       .window = pending_.window,
                       .on_answer = std::bind_front(&Job::Absorb, this, index),
-                      .fill = fill,
-                      .assured = assured_ && (steady_ || spent_ + Need() <= PartSize(context_))});
+                      .account = account_});
+    request->expected = fill * static_cast<double>(request->Cost());
+    request->may_cut = !TakesWholeAnswers();
+    const int64_t spare = PartSize(context_) / context_.switches();
+    // A run that has grown far beyond its history must find that out soon.
+    if (rounds_ == 0 && !request->may_cut)
+      request->CutDown(std::lround(request->AtLeastALook(2 * request->expected)) + spare);
+    if (!request->may_cut) request->spare = spare;
     puller_.Add(index, request);
     if (shared_) shared_->NoteRequest(request);
     questions_[index] = {std::move(request)};
@@ -359,9 +386,7 @@ void Job::Ask(fetch::Round round, double fill) {
 }
 
 void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) {
-  for (const program::Section& section : sections) spent_ += section.Tuples();
   heard_[switch_index] = true;
-  held_back_ |= questions_[switch_index].request->held_back;
   if (shared_) {
     // Its own answer may rest on those before it.
     Overhear();
@@ -438,7 +463,7 @@ bool Job::LacksMostSwitches() const {
   return false;
 }
 
-bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled_; }
+bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled(); }
 
 std::vector<uint32_t> Job::Unheard() const {
   std::vector<uint32_t> unheard;
@@ -450,21 +475,15 @@ std::vector<uint32_t> Job::Unheard() const {
   return unheard;
 }
 
-bool Job::WaitedForBudget() const {
-  return throttled_ || held_back_ || std::ranges::any_of(questions_, [](const Question& question) {
-           return question.Open() && question.request->held_back;
-         });
-}
-
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
-  const bool out_of_time = awaited_ > 0 && !WaitedForBudget();
+  const bool out_of_time = awaited_ > 0 && !throttled();
   return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
 void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   std::optional<query::Reason> stopped = WhyStopped();
-  const bool waited = WaitedForBudget();
+  const bool waited = throttled();
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!IsExcused(index)) continue;
     worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });

@@ -26,7 +26,10 @@ class Job {
   int64_t spent() const { return spent_; }
   // Among so many runs, what it spends and needs is divided.
   int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
-  int64_t being_built() const { return being_built_; }
+  Account& account() { return *account_; }
+  // Of its last grant, or of all its round if it is steady and takes whole answers.
+  int64_t Unsent() const;
+  int64_t being_built() const { return being_built_; }  // Of that.
 
   // The tuples that it still takes to be exact, as far as is known.
   int64_t Unmet() const;
@@ -44,7 +47,7 @@ class Job {
   // `next_load` is what the next window's runs are expected to take at this node.
   Claim MakeClaim(int64_t next_load) const;
   void Serve(const Ration& ration, bool claimed_a_round);
-  bool throttled() const { return throttled_; }
+  bool throttled() const { return throttled_ || account_->waited; }
   bool finishes() const { return finishes_; }  // When it was last served.
 
   // A run that cannot be exact ends in time for its pins. Any ends later if it began late.
@@ -92,13 +95,14 @@ class Job {
   };
 
   Nanos NoSoonerThan(Nanos after_close) const;
+  bool TakesWholeAnswers() const;
   bool IsHeavy() const;
   bool Expects(uint32_t switch_index) const;
   bool IsExcused(uint32_t switch_index) const;
   bool IsStraggler(const Question& question, Nanos awake) const;
   bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
   bool LacksMostSwitches() const;
-  int64_t InFlight() const;
+  int64_t InFlight(bool only_counted) const;
   int64_t Estimate(const fetch::Demand& demand) const;
   int64_t Expected() const;
   // Another's reads may be all that it lacks for its rows.
@@ -112,10 +116,9 @@ class Job {
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();
-  void Ask(fetch::Round round, double fill);
+  void Ask(fetch::Round round, int64_t expected);
   void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
   void GiveUp(uint32_t switch_index);
-  bool WaitedForBudget() const;
   std::optional<query::Reason> WhyStopped() const;
 
   const Context& context_;
@@ -144,11 +147,13 @@ class Job {
   int64_t shown_ = 0;
   bool priced_ = false;  // No answer has come since `demand_` was found.
   bool finishes_ = true;
-  bool assured_ = false;
+  const std::shared_ptr<Account> account_ = std::make_shared<Account>();
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
-  bool held_back_ = false;  // So had a request that is now answered, though its round was granted.
   int rounds_ = 0;
   int64_t spent_ = 0;
+  int64_t accounted_ = 0;  // Of that, what its account has shown.
+  int64_t granted_until_ = 0;  // Of its account's spending.
+  int64_t in_flight_ = 0;  // What the switches have queued for it.
   int64_t spent_when_priced_ = 0;
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.

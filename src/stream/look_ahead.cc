@@ -84,20 +84,19 @@ void LookAhead::Begin(Window window) {
 
 void LookAhead::Ask() {
   const int64_t share = context_.budget.share();
-  const int64_t room = std::clamp(context_.budget.Available() - puller_.Backlog(),
+  const int64_t room = std::clamp(context_.budget.Available(),
                                   share / kLeastRoundFraction, share / kMostRoundFraction);
   requests_.clear();
+  const auto account = std::make_shared<Account>();
   for (auto& [s, ask] : lookout_->Next(room)) {
     const auto absorb = [this, s = s](const std::vector<program::Section>& sections) {
       for (const program::Section& section : sections) lookout_->Absorb(s, section);
       context_.wake();
     };
     // The pull must not wait for the open window's seal.
-    puller_.Add(s, requests_.emplace_back(
-                       std::make_shared<SwitchRequest>(SwitchRequest{.asks = {std::move(ask)},
-                                                                     .window = *window_ - 1,
-                                                                     .on_answer = absorb,
-                                                                     .assured = true})));
+    const double expected = ask.limit + 1;
+    puller_.Add(s, requests_.emplace_back(std::make_shared<SwitchRequest>(
+                       SwitchRequest{{std::move(ask)}, *window_ - 1, absorb, account, expected})));
   }
   round_due_ = context_.clock.Awake() + context_.timing.round_trip * 3 / 4;
 }

@@ -20,8 +20,11 @@ class NodeClock {
   // Decides which windows have closed.
   Nanos Trace() const { return environment_.Now(); }
 
+  // Real time, through pauses too.
+  Nanos Steady() const { return environment_.Steady(); }
+
   // How long the node has been running, leaving out pauses and steps. It never goes back, and gains
-  // at most two ticks on real time. The budget is kept in this time.
+  // at most two ticks on real time. Credits lapse in this time.
   Nanos Awake() const;
 
   // Whether another node's reading of the time agrees, in answer to a message that left at `sent`.

@@ -68,8 +68,10 @@ class PendingResults {
 
   bool Listed(Window window) const { return next_ > window; }
 
-  // The cursors that it reads in a window.
-  int64_t NearCount() const { return std::ssize(Watched()); }
+  // The cursors that it reads in a window, and the marks of a second's readings.
+  int64_t NearCount() const { 
+    return std::ssize(Watched()) + kSecond / context_.timing.poll_interval + 1;
+  }
 
   // Whether an audit has let OldestNeeded rise since the last call.
   bool TakeRelease() { return std::exchange(released_, false); }

@@ -1,10 +1,11 @@
 #include "stream/puller.h"
 
 #include <algorithm>
-#include <cmath>
+#include <span>
 
 #include "base/wire.h"
 #include "packet/timeline.h"
+#include "protocol/pieces.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -21,29 +22,22 @@ constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
 
-constexpr int64_t kLeastAskTuples = 8;  // That an ask is cut down to.
+// A part of an answer is worth a report from so many tuples, or this fraction of a small share.
+constexpr int64_t kLeastPiece = 32;
+constexpr int64_t kLeastPieceFraction = 32;
 
-int64_t RoundUp(double tuples) { return static_cast<int64_t>(std::ceil(tuples)); }
-
-void CutDown(SwitchRequest& request, int64_t most) {
-  if (request.Cost() <= most) return;
-  const double booked = request.Booked();
-  request.asks.resize(std::min<int64_t>(std::ssize(request.asks), most));
-  for (program::Ask& ask : request.asks) {
-    ask.limit = std::min<int64_t>(ask.limit, most / std::ssize(request.asks) - 1);
+// A report gives the size of its queued answers together, so it is divided as was expected.
+void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
+  double all = 0;
+  for (const SwitchRequest* request : requests) all += request->expected + 1;
+  for (SwitchRequest* request : requests) {
+    const double part = static_cast<double>(tuples) * (request->expected + 1) / all;
+    const auto cost = static_cast<double>(request->Cost());
+    request->expected = std::max(std::min({part, cost, request->may_cut ? request->AtLeastALook(request->expected) : cost}), 1.0);
   }
-  request.fill = std::min(booked / static_cast<double>(request.Cost()), 1.0);
 }
 
 }  // namespace
-
-int64_t SwitchRequest::Cost() const {
-  int64_t cost = 0;
-  for (const program::Ask& ask : asks) cost += int64_t{ask.limit} + 1;
-  return cost;
-}
-
-double SwitchRequest::Booked() const { return fill * static_cast<double>(Cost()); }
 
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
 Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
@@ -51,23 +45,25 @@ Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
   if (switch_index >= links_.size()) links_.resize(switch_index + 1);
-  CutDown(*request,
-          std::clamp<int64_t>(context_.budget.share() - 1, 1, MostTuples(links_[switch_index])));
+  request->CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
+  request->switch_index = switch_index;
+  request->sweep = sweep_ + 1;
   links_[switch_index].requests.push_back(request);
-  has_new_ = has_unsent_ = true;
+  credits_.LineUp(request);
+  has_new_ = true;
 }
 
 int64_t Puller::MostTuples(const Link& link) const {
+  if (link.silent) return 0;
   const bool recent = context_.clock.Awake() - link.limited < context_.timing.window;
   return link.most_tuples > 0 && recent ? link.most_tuples : kMaxPullTuples;
 }
 
 // After a second loss, the answer may have been too large to send.
 void Puller::NoteLoss(Link& link, SwitchRequest& request) {
-  if (++request.losses < 2 || request.Cost() <= kSafePullTuples) return;
-  link.most_tuples = std::max({request.Cost() / 4, kSafePullTuples, 2 * std::ssize(request.asks)});
+  if (++request.losses < 2 || request.last_credit <= kSafePullTuples) return;
+  link.most_tuples = std::max(request.last_credit / 4, kSafePullTuples);
   link.limited = context_.clock.Awake();
-  CutDown(request, link.most_tuples);
 }
 
 // A pull that leaves before the close waits at the switch.
@@ -76,46 +72,12 @@ Nanos Puller::AnswerableAt(Window window) const {
          std::clamp<Nanos>(-context_.SinceClose(window), 0, context_.PullLead());
 }
 
-bool Puller::BetweenRounds() const {
-  return round_pulls_ == 0 || context_.clock.Awake() >= round_due_;
-}
-
 void Puller::Flush() {
-  // The node looks for work far more often than a walk over a thousand switches finds any.
-  if (!std::exchange(ticked_, false) && !has_unsent_) return;
   const std::vector<uint32_t>& serving = context_.roster.switches;
   if (!serving.empty() && serving.back() >= links_.size()) links_.resize(serving.back() + 1);
-  if (links_.empty()) return;
-  if (std::exchange(has_new_, false)) {
-    ++round_;
-    round_pulls_ = 0;
-  }
-  bool room = true;
-  const uint32_t first = first_in_turn_;
-  // Half of what nobody has booked saves a second pull where answers are larger than expected.
-  const int64_t slack = std::max<int64_t>(context_.budget.Available() - Backlog() - held_, 0) / 2 /
-                        std::ssize(links_);
-  has_unsent_ = false;
-  for (uint32_t turn = 0; turn < links_.size(); ++turn) {
-    const uint32_t index = (first + turn) % links_.size();
-    Link& link = links_[index];
-    std::erase_if(link.requests, [](const auto& weak) {
-      const auto request = weak.lock();
-      return !request || request->answered;
-    });
-    // A switch that found no room keeps its turn, or smaller pulls could pass it for ever.
-    if (room && !link.silent && !SendRequests(index, slack)) {
-      room = false;
-      first_in_turn_ = index;
-    }
-    for (const auto& weak : link.requests) {
-      const auto request = weak.lock();
-      if (request->pull != 0) continue;
-      has_unsent_ = true;
-      request->held_back |= !link.silent;
-    }
-  }
-  SendProbes();
+  SendRequests();
+  // The node looks for work far more often than a walk over a thousand switches finds any.
+  if (std::exchange(ticked_, false)) SendProbes();
 }
 
 void Puller::SendProbes() {
@@ -124,7 +86,8 @@ void Puller::SendProbes() {
   const uint32_t first = first_to_probe_;
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
-    const Link& link = links_[index];
+    Link& link = links_[index];
+    std::erase_if(link.requests, [](const auto& weak) { return weak.expired(); });
     if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
     }
@@ -132,7 +95,7 @@ void Puller::SendProbes() {
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse_ ? link.last_sent <= lapse_ : !link.last_sent && !time_.Agreed();
     if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < kMostVainProbes)) continue;
-    if (context_.budget.Available() <= 0) return;
+    if (context_.budget.Available() <= 0) continue;
     Probe(index);
     if (untried) continue;
     vain_probes_.Add(1, awake + interval);
@@ -140,46 +103,46 @@ void Puller::SendProbes() {
   }
 }
 
-// Not for long, as a switch that has not answered at all would be named as missing.
-bool Puller::Yields(const SwitchRequest& request) const {
-  return request.retried && !request.assured &&
-         context_.clock.Awake() - request.last_sent < context_.timing.straggler_wait;
+void Puller::SendRequests() {
+  const bool begins_sweep = has_new_ && BetweenRounds();
+  if (begins_sweep) {
+    ++sweep_;
+    sweep_pulls_ = 0;
+    has_new_ = false;
+  }
+  const auto most = [this](uint32_t index) { return MostTuples(links_[index]); };
+  const auto requests_of = [this](uint32_t index) -> const auto& { return links_[index].requests; };
+  const Credits::Terms terms{
+      context_.budget.Available(),
+      std::clamp<int64_t>(context_.budget.share() / kLeastPieceFraction, 1, kLeastPiece),
+      sweep_,
+      WindowOf(context_.clock.Trace() + context_.timing.one_way, context_.timing.window),
+      most,
+      requests_of};
+  for (const Draft& draft : credits_.Divide(terms)) Send(draft, begins_sweep);
 }
 
-bool Puller::SendRequests(uint32_t switch_index, int64_t slack) {
-  Sent sent{.switch_index = switch_index};
-  std::vector<program::Ask> asks;
-  int64_t cost = 1;
-  double booked = 1;
-  const auto send = [&] {
-    sent.grant = std::min({std::exchange(cost, 1), RoundUp(std::exchange(booked, 1)) + slack,
-                           context_.budget.Available()});
-    Send(std::exchange(sent, {.switch_index = switch_index}), std::exchange(asks, {}));
-  };
-  bool all = true;
-  for (const auto& weak : links_[switch_index].requests) {
-    const auto request = weak.lock();
-    if (request->pull != 0) continue;
-    const int64_t most = request->first_sent ? kSafePullTuples : MostTuples(links_[switch_index]);
-    if (!sent.parts.empty() && cost + request->Cost() > most) send();
-    const int64_t left = context_.budget.Available() - RoundUp(booked + request->Booked());
-    if (Yields(*request) && left < held_) continue;
-    all = left >= 0;
-    if (!all) break;
-    // Or it could take all that is booked for the requests after it.
-    CutDown(*request,
-            RoundUp(2 * request->Booked()) + slack + kLeastAskTuples * std::ssize(request->asks));
-    cost += request->Cost();
-    booked += request->Booked();
+void Puller::Send(const Draft& draft, bool begins_sweep) {
+  Sent sent{.switch_index = draft.switch_index};
+  protocol::Pull pull;
+  for (const auto& [request, credit] : draft.turns) {
+    const auto asks = static_cast<uint32_t>(request->asks.size());
     sent.window = std::max(sent.window, request->window);
-    sent.parts.push_back({request, static_cast<uint32_t>(request->asks.size())});
-    asks.insert(asks.end(), request->asks.begin(), request->asks.end());
+    sent.credit = std::max(sent.credit, credit + 1);
+    sent.parts.push_back({request, asks, request->ticket == 0});
+    pull.turns.push_back({asks, static_cast<uint32_t>(credit), request->spare, request->ticket, request->may_cut});
+    if (request->ticket == 0) std::ranges::copy(request->asks, std::back_inserter(pull.asks));
     request->pull = next_id_;
+    request->last_credit = credit;
     request->last_sent = AnswerableAt(request->window);
     if (!request->first_sent) request->first_sent = request->last_sent;
   }
-  if (!sent.parts.empty()) send();
-  return all;
+  if (begins_sweep) {
+    sent.sweep = sweep_;
+    ++sweep_pulls_;
+    sweep_due_ = AnswerableAt(sent.window) + context_.timing.round_trip;
+  }
+  Send(std::move(sent), std::move(pull));
 }
 
 bool Puller::NeedsProbe(const Link& link) const {
@@ -203,7 +166,7 @@ void Puller::Probe(uint32_t switch_index) {
   Send(std::move(probe), {});
 }
 
-void Puller::Send(Sent sent, std::vector<program::Ask> asks) {
+void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.clock = time_.Now();
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
@@ -212,22 +175,15 @@ void Puller::Send(Sent sent, std::vector<program::Ask> asks) {
   // Further pulls do not put off the probe for one that is not answered.
   if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
-  if (!sent.parts.empty()) {
-    sent.round = round_;
-    ++round_pulls_;
-    round_due_ = answerable + context_.timing.round_trip;
-  }
-  context_.budget.Grant(sent.grant);
+  context_.budget.Grant(sent.credit);
   int64_t items = 1;
-  for (const program::Ask& ask : asks) items += ask.Items();
-  protocol::Pull pull{next_id_,
-                      sent.window,
-                      sent.clock,
-                      sent.clock + context_.timing.pull_life,
-                      std::move(asks),
-                      sent.grant - 1,
-                      sent.clock - context_.timing.clock_tolerance,
-                      time_.Agreed()};
+  for (const program::Ask& ask : pull.asks) items += ask.Items();
+  pull.id = next_id_;
+  pull.window = sent.window;
+  pull.sent = sent.clock;
+  pull.expires = sent.clock + context_.timing.pull_life;
+  pull.earliest = sent.clock - context_.timing.clock_tolerance;
+  pull.time_agreed = time_.Agreed();
   context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
                                          ? kPullsPerSizeSample * wire::Encode(pull).size()
                                          : 0);
@@ -240,7 +196,7 @@ void Puller::Tick() {
   const Nanos awake = context_.clock.Awake();
   const Nanos life = context_.timing.grant_life;
   for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
-    context_.budget.Release(std::exchange(pull->second.grant, 0));
+    context_.budget.Release(std::exchange(pull->second.credit, 0));
     const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
     pull = forgotten ? sent_.erase(pull) : std::next(pull);
   }
@@ -289,10 +245,10 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   const auto found = sent_.find(report.id);
   if (found == sent_.end() || found->second.switch_index != switch_index) return;
   const Sent sent = std::move(sent_.extract(found).mapped());
-  context_.budget.Release(sent.grant);
-  if (sent.round == round_ && !sent.parts.empty()) {
-    round_due_ = context_.clock.Awake() + context_.timing.answer_gap;
-    if (--round_pulls_ == 0) context_.wake();
+  context_.budget.Release(sent.credit);
+  if (sent.sweep == sweep_ && !sent.parts.empty()) {
+    sweep_due_ = context_.clock.Awake() + context_.timing.answer_gap;
+    if (--sweep_pulls_ == 0) context_.wake();
   }
   time_.Hear(switch_index, sent.steady, report);
   if (!context_.clock.Compare(sent.clock, report.clock)) {
@@ -321,72 +277,74 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   }
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
+  std::erase_if(link.requests, [](const auto& weak) {
+    const auto request = weak.lock();
+    return !request || request->answered;
+  });
   for (const auto& weak : link.requests) {
     const auto request = weak.lock();
-    if (request && request->pull < id && request->window <= sent.window &&
-        (sent.parts.empty() || sent.awake - request->last_sent > context_.timing.probe_interval)) {
-      if (request->pull != 0) NoteLoss(link, *request);
-      request->pull = 0;
-      has_unsent_ = true;
+    if (request->Waits()) {
+      credits_.LineUp(request);
+    } else if (request->pull < id && request->window <= sent.window &&
+               (sent.parts.empty() ||
+                sent.awake - request->last_sent > context_.timing.probe_interval)) {
+      NoteLoss(link, *request);
+      SendAgain(request);
       context_.wake();
     }
   }
+}
+
+// Without a ticket it begins anew, as the switch's next answer may differ from its last.
+void Puller::SendAgain(const std::shared_ptr<SwitchRequest>& request, uint64_t ticket) {
+  if (ticket == 0) {
+    for (const program::Section& piece : std::exchange(request->pieces, {}))
+      request->expected += static_cast<double>(piece.Tuples());
+  }
+  request->ticket = ticket;
+  request->pull = 0;
+  credits_.LineUp(request);
 }
 
 void Puller::Deliver(const Sent& sent, protocol::Report report) {
+  using enum protocol::Report::Progress;
+  report.turns.resize(sent.parts.size(), kForgotten);
   std::vector<program::Section>& sections = report.sections;
-  std::ranges::stable_sort(sections, {}, &program::Section::ask);
-  int64_t asks_done = -int64_t{report.asks_left};
-  for (const Sent::Part& part : sent.parts) asks_done += part.asks;
+  if (!std::ranges::is_sorted(sections, {}, &program::Section::ask))
+    std::ranges::fill(report.turns, kForgotten);
   auto section = sections.begin();
   uint32_t end_ask = 0;
-  for (const Sent::Part& part : sent.parts) {
+  uint64_t next_ticket = report.first_ticket;
+  std::vector<SwitchRequest*> queued;
+  for (size_t turn = 0; turn < sent.parts.size(); ++turn) {
+    const Sent::Part& part = sent.parts[turn];
     const uint32_t first_ask = std::exchange(end_ask, end_ask + part.asks);
-    std::vector<program::Section> own;
-    for (; section != sections.end() && section->ask < end_ask; ++section) {
-      own.push_back(std::move(*section));
-      own.back().ask -= first_ask;
-    }
+    const auto first = section;
+    while (section != sections.end() && section->ask < end_ask) ++section;
+    const uint64_t ticket = report.turns[turn] == kQueued ? next_ticket++ : 0;
+    const bool finished = report.turns[turn] == kFinished;
     const auto request = part.request.lock();
-    if (!request || request->answered) continue;
-    if (end_ask <= asks_done) {
-      for (const auto& [ask, limit] : report.lowered_limits) {
-        if (ask >= first_ask && ask - first_ask < request->asks.size() && ask < end_ask) {
-          request->asks[ask - first_ask].limit = limit;
-        }
-      }
+    // Of a pull that was taken for lost, only a whole answer is of use.
+    if (!request || request->answered || (request->pull != report.id && !(finished && part.begins)))
+      continue;
+    if (part.begins) request->pieces.clear();
+    for (program::Section& piece : std::span(first, section)) {
+      piece.ask -= first_ask;
+      request->account->spent += piece.Tuples();
+      request->expected = std::max(request->expected - static_cast<double>(piece.Tuples()), 1.0);
+      protocol::AddPiece(request->pieces, std::move(piece));
+    }
+    if (finished) {
       request->answered = true;
-      request->on_answer(std::move(own));
-    } else if (request->pull == report.id) {
-      // It is cut down to twice its booking, and booked in full, so that the next pull gets
-      // further.
-      CutDown(*request, std::max(RoundUp(2 * request->Booked()),
-                                 kLeastAskTuples * std::ssize(request->asks)));
-      request->fill = 1;
-      request->retried = true;
-      request->pull = 0;
-      has_unsent_ = true;
-      request->first_sent.reset();
-      context_.wake();
+      request->on_answer(std::move(request->pieces));
+      continue;
     }
+    request->first_sent.reset();
+    SendAgain(request, ticket);
+    if (ticket != 0) queued.push_back(request.get());
   }
-}
-
-int64_t Puller::Backlog() const {
-  if (!has_unsent_) return 0;
-  double firm = 0;
-  double yielding = 0;
-  for (const Link& link : links_) {
-    if (link.silent) continue;
-    double report = 1;
-    for (const auto& weak : link.requests) {
-      const auto request = weak.lock();
-      if (!request || request->answered || request->pull != 0) continue;
-      (Yields(*request) ? yielding : firm) += request->Booked() + std::exchange(report, 0);
-    }
-  }
-  const int64_t unheld = context_.budget.Available() - RoundUp(firm) - held_;
-  return RoundUp(firm) + std::clamp<int64_t>(unheld, 0, RoundUp(yielding));
+  ShareOut(report.queued_tuples, queued);
+  if (!queued.empty() && sent_.empty()) context_.wake();
 }
 
 bool Puller::Overdue(const Link& link, Nanos awake) const {

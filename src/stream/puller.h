@@ -6,63 +6,33 @@
 #include <vector>
 
 #include "stream/context.h"
+#include "stream/credits.h"
 #include "timekeeping/cluster_clock.h"
 
 namespace needlepoint::stream {
-
-// One round's asks of one switch. The puller keeps trying until it is answered or destroyed.
-struct SwitchRequest {
-  std::vector<program::Ask> asks;
-  Window window = 0;
-  // Runs once, with `ask` indexes into `asks`. Must not destroy any request.
-  std::function<void(std::vector<program::Section>)> on_answer;
-  double fill = 1;  // The part of its cost that the answer is expected to come to.
-
-  bool assured = false;  // Its run is within its reservation or its usual needs.
-
-  uint64_t pull = 0;                // The latest that carried it; 0 if it is waiting to be sent.
-  std::optional<Nanos> first_sent;  // In awake time, and not before the window's close.
-  Nanos last_sent = 0;
-  int losses = 0;
-  bool retried = false;    // A pull's grant ended before it.
-  bool held_back = false;  // It has had to wait for room in the budget.
-  bool answered = false;
-
-  int64_t Cost() const;   // The most tuples that the sections can hold.
-  double Booked() const;  // What a pull sets aside for it.
-};
 
 // Asks are never repeated blindly, as that would double the load on a switch that is merely slow.
 // An overdue switch gets an empty pull, and asks are sent again once that, or any pull sent as
 // much later, overtakes them.
 //
-// A pull's grant may be less than its requests could cost. The switch then cuts its answer short
-// where the grant ends, and the requests that it left go in a later pull.
+// A pull's credit counts against the budget until it is answered or has lapsed. What does not fit
+// in it waits at the switch, and a later pull goes on from there.
 class Puller {
  public:
   Puller(const Context& context, timekeeping::ClusterClock& time);
 
-  // Cuts the request down, if need be, to what one grant can cover.
   void Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request);
 
   // Sends one pull to each switch that needs one, as far as the budget allows.
   void Flush();
 
-  // Whether the last pulls that began a round are answered, or their answers have stopped coming.
-  // Rounds that wait for this share their pulls, each of which costs a tuple.
-  bool BetweenRounds() const;
+  // Whether a new request would go at once, and not wait for the next sweep.
+  bool BetweenRounds() const { return sweep_pulls_ == 0 || context_.clock.Awake() >= sweep_due_; }
 
-  // Frees lapsed grants, and marks silent switches.
+  // Frees lapsed credits, and marks silent switches.
   void Tick();
 
   void Receive(uint32_t switch_index, protocol::Report report, size_t bytes);
-
-  // So many tuples are held for the later rounds of assured runs. Answers that turn out larger than
-  // was booked for them do not get those, unless they are assured too.
-  void Hold(int64_t tuples) { held_ = tuples; }
-
-  // The tuples that requests not yet sent will take.
-  int64_t Backlog() const;
 
   // It has not answered for so long that nobody should wait for it.
   bool Silent(uint32_t switch_index) const {
@@ -113,15 +83,16 @@ class Puller {
     struct Part {
       std::weak_ptr<SwitchRequest> request;
       uint32_t asks = 0;
+      bool begins = false;  // The pull carried them, and no ticket.
     };
     uint32_t switch_index = 0;
     Window window = 0;
     Nanos clock = 0;
     Nanos steady = 0;
     Nanos awake = 0;
-    int64_t grant = 1;  // With the report itself. 0 once it has lapsed.
+    int64_t credit = 1;  // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
-    uint64_t round = 0;
+    uint64_t sweep = 0;  // If it is one of those that began it.
   };
 
   int64_t MostTuples(const Link& link) const;
@@ -131,12 +102,13 @@ class Puller {
   bool ReachesMostSwitches() const;
   void CompareWithPeers();
   void ForgiveSilence();
-  bool Yields(const SwitchRequest& request) const;
-  bool SendRequests(uint32_t switch_index, int64_t slack);
+  void SendRequests();
+  void Send(const Draft& draft, bool begins_sweep);
   void SendProbes();
   bool NeedsProbe(const Link& link) const;
   void Probe(uint32_t switch_index);
-  void Send(Sent sent, std::vector<program::Ask> asks);
+  void Send(Sent sent, protocol::Pull pull);
+  void SendAgain(const std::shared_ptr<SwitchRequest>& request, uint64_t ticket = 0);
   void Deliver(const Sent& sent, protocol::Report report);
 
   const Context& context_;
@@ -147,14 +119,14 @@ class Puller {
   std::vector<uint32_t> unheard_;
   bool peers_reach_more_ = false;
   uint64_t next_id_;
-  uint64_t round_ = 0;  // Rises with each Flush that has new requests.
-  int64_t held_ = 0;
+  Credits credits_;
+  // New requests wait until the last ones' pulls are answered, or their answers have stopped
+  // coming. They then go together, in a sweep, and share their reports.
+  uint64_t sweep_ = 0;
+  int64_t sweep_pulls_ = 0;  // That are not answered.
+  Nanos sweep_due_ = 0;      // In awake time.
   bool has_new_ = false;
-  bool has_unsent_ = false;  // Some request may be waiting to be sent.
-  bool ticked_ = true;       // Since the last Flush.
-  int64_t round_pulls_ = 0;  // That are not answered.
-  Nanos round_due_ = 0;      // In awake time.
-  uint32_t first_in_turn_ = 0;
+  bool ticked_ = true;  // Since the last Flush.
   uint32_t first_to_probe_ = 0;
   SlidingSum vain_probes_;  // Since one last ended a silence.
 };

@@ -92,19 +92,20 @@ void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
     // A switch begins a window, and so may go down, `one_way` early: see ReplayClock.
     if (unreachable_(to.index, Now() + timing_.one_way, answered + 2 * timing_.one_way)) return;
     const SharedEvent arrival = Schedule(answered + timing_.one_way - Now(), "a switch");
-    const uint64_t id = pull->id;
-    Launch(flights_[id] = {to, std::move(*pull), answered, arrival});
+    Launch({to, std::move(*pull), answered, arrival});
   } else if (const Nanos arrives = Now() + timing_.one_way;
              to.role != protocol::Role::kSwitch || !unreachable_(to.index, arrives, arrives)) {
     real_.Send(to, std::move(message));
   }
 }
 
-void ReplayHost::Launch(Flight& flight) {
+void ReplayHost::Launch(Flight flight) {
+  const uint64_t id = flight.pull.id = flight.losses == 0 ? flight.id : real_.Random();
   flight.sent = flight.pull.sent = real_.Now();
   flight.pull.earliest = protocol::Pull{}.earliest;
   flight.pull.expires = flight.sent + kPullLife;
   real_.Send(flight.to, flight.pull);
+  flights_.emplace(id, std::move(flight));
 }
 
 // A pull that a later probe overtakes was lost.
@@ -126,6 +127,7 @@ void ReplayHost::ProbeLateSwitches() {
 
 void ReplayHost::Land(protocol::NodeId from, protocol::Report report, size_t bytes) {
   if (auto landed = flights_.extract(report.id)) {
+    report.id = landed.mapped().id;
     report.clock = landed.mapped().answered;
     return Allow(landed.mapped().arrival,
                  [this, from, bytes, report = std::move(report)]() mutable {
@@ -135,14 +137,18 @@ void ReplayHost::Land(protocol::NodeId from, protocol::Report report, size_t byt
   const auto probe = probes_.find(from.index);
   if (probe == probes_.end() || probe->second.first != report.id) return;
   const Nanos probed = probes_.extract(probe).mapped().second;
+  std::vector<Flight> lost;
   for (auto next = flights_.begin(); next != flights_.end();) {
-    Flight& flight = (next++)->second;
-    if (flight.to != from || flight.sent >= probed || flight.pull.window > report.window) continue;
+    const auto at = next++;
+    const Flight& flight = at->second;
+    if (flight.to == from && flight.sent < probed && flight.pull.window <= report.window)
+      lost.push_back(std::move(flights_.extract(at).mapped()));
+  }
+  for (Flight& flight : lost) {
     if (++flight.losses <= kMostLosses) {
-      Launch(flight);
+      Launch(std::move(flight));
     } else {
       *flight.arrival = {[] {}};
-      flights_.erase(std::prev(next));
     }
   }
   Proceed();

@@ -41,6 +41,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
     SharedEvent arrival;
     Nanos sent = 0;  // In real time.
     int losses = 0;
+    uint64_t id = pull.id;  // The node's. Each try has its own, as a switch answers an id once.
   };
 
   Nanos Now() override { return elapsed_ + skipped_; }
@@ -60,7 +61,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   void Allow(const SharedEvent& event, std::function<void()> run);
   void Transact(store::Txn txn, bool repeated, const SharedEvent& event,
                 std::function<void(absl::StatusOr<store::TxnResult>)> done);
-  void Launch(Flight& flight);
+  void Launch(Flight flight);
   void Land(protocol::NodeId from, protocol::Report report, size_t bytes);
   void ProbeLateSwitches();
   void Take(protocol::NodeId conductor, protocol::Step step);

@@ -218,10 +218,10 @@ void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
-  int64_t unsent = puller_.Backlog();
+  int64_t unsent = 0;
   for (const Job* job : jobs) {
     claims.push_back(job->MakeClaim(parts_.LoadIn(job->pending().window - 1).light));
-    unsent += job->being_built();
+    unsent += job->Unsent();
   }
   std::vector<size_t> firsts;
   for (const auto& [key, slot] : slots_) {
@@ -244,9 +244,7 @@ void Runner::Grant(Window closed) {
     if (!claim.late && claim.spent > context_.switches() && !rations[i].finishes)
       short_in_ = closed;
   }
-  puller_.Hold(std::min(held, share / 2));
 
-  // Pulls carry their requests in the order in which they were made.
   std::vector<size_t> order(jobs.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) { return rations[i].rank; });
@@ -256,7 +254,31 @@ void Runner::Grant(Window closed) {
       std::ranges::all_of(rations, [](const Ration& ration) { return ration.grant == 0; })) {
     rations[*first].grant = claims[*first].least;
   }
-  for (const size_t i : order) jobs[i]->Serve(rations[i], claims[i].round > 0);
+  int64_t granted = 0;  // To the runs after the one at hand.
+  const auto with_reports = [&](const Job* job) {
+    const int64_t tuples = job->Unsent();
+    return tuples + std::min(tuples, reports);
+  };
+  for (const size_t i : order) {
+    jobs[i]->Serve(rations[i], claims[i].round > 0);
+    granted += with_reports(jobs[i]);
+  }
+  // A grant has allowed for the other runs already. Answers that exceed it must leave them room.
+  int64_t rank = 0;
+  int64_t held_before = placing + 2 * reports;
+  int64_t free = context_.budget.Available();
+  for (const size_t i : order) {
+    const int64_t own = with_reports(jobs[i]);
+    granted -= own;
+    free -= own;
+    const int64_t kept =
+        granted + std::min(std::max(held_before, rations[i].assured ? 0 : held), share / 2);
+    jobs[i]->account().rank = ++rank;
+    jobs[i]->account().leave_free = own > 0 ? std::clamp<int64_t>(free, 0, kept) : kept;
+    granted += jobs[i]->being_built();  // The puller does not know of that yet.
+    free += jobs[i]->being_built();
+    held_before += std::max(rations[i].held, std::min(claims[i].reserved, PartSize(context_)));
+  }
   auto place = firsts.begin();
   for (auto& [key, slot] : slots_) slot.coordinator->Serve(std::span(rations).subspan(*place++));
 }

@@ -12,6 +12,7 @@
 #include "store/memory_store.h"
 #include "stream/replay_clock.h"
 #include "stream/replay_host.h"
+#include "switch/answer_queue.h"
 
 namespace needlepoint::stream {
 
@@ -60,7 +61,8 @@ class ScriptedRun : public fetch::QueryRun {
     for (size_t i = 0; i < needed_.size(); ++i) {
       const int64_t limit = std::min({needed_[i], round_size_, grant / askable - 1});
       if (limit <= 0 || away_[i]) continue;
-      round.asks[i] = {{.window = window_, .limit = static_cast<uint32_t>(limit)}};
+      const auto records = static_cast<uint32_t>(limit);
+      round.asks[i] = {{.window = window_, .limit = records, .fetches = {{.limit = records}}}};
       round.granted += limit + 1;
       asked_[i] = true;
     }
@@ -283,7 +285,7 @@ class Rig : public testing::Test {
       ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
       if (hosts_[from].lost_switches.contains(to.index)) return;
-      if (!pull->asks.empty() && time_.Now() < fake.loses_asks_until) return;
+      if (!pull->turns.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
       if (wait > pull->expires - pull->sent) return;
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
@@ -294,28 +296,18 @@ class Rig : public testing::Test {
     }
   }
 
-  void Answer(protocol::NodeId from, uint32_t to, const protocol::Pull& pull) {
+  void Answer(protocol::NodeId from, uint32_t to, protocol::Pull pull) {
     protocol::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
     report.carried_time = report.clock;
     report.holds_from = time_.Now() / kWindow - switches_[from.index].windows_held;
+    const auto answer = [&](const program::Ask& ask) -> std::optional<program::Section> {
+      if (switches_[from.index].quiet) return std::nullopt;
+      if (ask.window < report.holds_from) return {{.state = program::Section::State::kUnknown}};
+      return {{.entries = std::vector<program::Reading>(std::min(ask.limit, ask.fetches.at(0).limit))}};
+    };
+    queues_.try_emplace(from.index, 0).first->second.Serve(pull, time_.Now(), answer, report);
     int64_t tuples = 1;
-    for (uint32_t ask = 0; ask < pull.asks.size() && !switches_[from.index].quiet; ++ask) {
-      const int64_t room = pull.max_tuples - tuples;
-      const uint32_t limit =
-          room >= 3 ? std::min<int64_t>(pull.asks[ask].limit, room) : pull.asks[ask].limit;
-      if (limit > room + 1) {
-        report.asks_left = pull.asks.size() - ask;
-        break;
-      }
-      if (limit < pull.asks[ask].limit) report.lowered_limits.emplace_back(ask, limit);
-      program::Section& section = report.sections.emplace_back(ask);
-      if (pull.asks[ask].window < report.holds_from) {
-        section.state = program::Section::State::kUnknown;
-      } else {
-        section.entries.resize(limit);
-      }
-      tuples += report.sections.back().Tuples();
-    }
+    for (const program::Section& section : report.sections) tuples += section.Tuples();
     if (tuples <= largest_report_) Post(from, to, std::move(report), tuples);
   }
 
@@ -373,6 +365,7 @@ class Rig : public testing::Test {
   std::optional<store::PlanHead> head_;
   runtime::Cluster cluster_;
   std::vector<FakeSwitch> switches_;
+  std::map<uint32_t, switches::AnswerQueue> queues_;  // Theirs.
   std::deque<Host> hosts_;
   plan::Members members_;
   std::vector<plan::Plan> unpublished_;

@@ -38,22 +38,21 @@ TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit)
       timing_(timing),
       limit_(limit),
       share_(limit),
-      span_(kSecond + 2 * timing.tick) {}
+      span_(kSecond) {}
 
 void TupleBudget::SetHeadroom(int64_t tuples) {
   share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction);
 }
 
 int64_t TupleBudget::Available() {
-  const Nanos now = clock_.Awake();
-  return share_ - outstanding_ - lapsing_.At(now) - recent_.At(now);
+  return share_ - outstanding_ - lapsing_.At(clock_.Awake()) - recent_.At(clock_.Steady());
 }
 
 // Room that comes free can be granted only then, and is used a round trip later.
 int64_t TupleBudget::Capacity(Nanos duration) {
   duration = std::max<Nanos>(duration, 0);
   const Nanos cycle = span_ + 2 * timing_.one_way;
-  const int64_t in_the_way = recent_.Outlasting(clock_.Awake() + duration % cycle);
+  const int64_t in_the_way = recent_.Outlasting(clock_.Steady() + duration % cycle);
   return std::max<int64_t>((duration / cycle + 1) * share_ - in_the_way, 0);
 }
 
@@ -68,7 +67,8 @@ void TupleBudget::NoteRequest(int64_t items, size_t bytes) {
 }
 
 void TupleBudget::Receive(int64_t tuples, size_t bytes) {
-  const Nanos whole_millisecond = (clock_.Awake() / kMillisecond + 1) * kMillisecond;
+  const Nanos now = clock_.Steady();
+  const Nanos whole_millisecond = (now / kMillisecond + 1) * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
 
   usage_.tuples += tuples;
@@ -77,7 +77,6 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   if (usage_.tuples_by_tenth.size() > kMaxTenthsHeld) {
     usage_.tuples_by_tenth.erase(usage_.tuples_by_tenth.begin());
   }
-  const Nanos now = clock_.Awake();
   last_second_.Add(tuples, now + kSecond);
   usage_.peak_tuples_per_second = std::max(usage_.peak_tuples_per_second, last_second_.At(now));
 }

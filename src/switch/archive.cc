@@ -10,10 +10,8 @@
 namespace needlepoint::switches {
 namespace {
 
-constexpr int64_t kLeastLoweredLimit = 3;  // With less room, an ask waits for the next pull.
 constexpr int64_t kAboutAsLarge = 4;
 constexpr Nanos kLongestWait = 86'400 * kSecond;
-constexpr size_t kMostMirroredBytes = 48 << 20;  // Over one full section, and under one message.
 constexpr Nanos kClockReportGap = 200 * kMillisecond;
 
 }  // namespace
@@ -59,6 +57,7 @@ void Archive::FreeMemory() {
 
 void Archive::ExpectFrom(Window window) {
   expected_ = window;
+  queue_.Trim(environment_.Steady());
   AnswerWaiting();
 }
 
@@ -75,6 +74,7 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
   if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
     return ReportClock(from, pull);
   }
+  if (IsRepeat(from, pull)) return;
   if (IsReady(pull.window)) {
     if (ready_.size() < kMaxWaitingPulls) Enqueue({from, std::move(pull)});
     return;
@@ -88,6 +88,14 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
   waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
   if (snapshot != nullptr) LineUp(arrivals_, *snapshot);
   ++arrivals_;
+}
+
+// A credit serves once.
+bool Archive::IsRepeat(protocol::NodeId from, const protocol::Pull& pull) {
+  if (pull.turns.empty()) return false;
+  if (served_[0].size() == kMaxWaitingPulls) served_[1] = std::exchange(served_[0], {});
+  const std::pair name(from.index, pull.id);
+  return served_[1].contains(name) || !served_[0].insert(name).second;
 }
 
 // Silence would look like this switch's failure, though the sender's clock may be the wrong one.
@@ -181,25 +189,7 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   } else {
     report.counting_since = environment_.Now();
   }
-  int64_t tuples = 0;
-  size_t mirrored_bytes = 0;
-  for (uint32_t index = 0; index < pull.asks.size(); ++index) {
-    program::Ask& ask = pull.asks[index];
-    const int64_t room = pull.max_tuples - tuples - 1;
-    const bool lowered = room >= kLeastLoweredLimit && room < ask.limit;
-    if (lowered) ask.limit = static_cast<uint32_t>(room);
-    std::optional<program::Section> section = SectionFor(ask);
-    if (!section) continue;
-    tuples += section->Tuples();
-    mirrored_bytes += section->mirrored.rows.size();
-    if (tuples > pull.max_tuples || mirrored_bytes > kMostMirroredBytes) {
-      report.asks_left = pull.asks.size() - index;
-      break;
-    }
-    section->ask = index;
-    if (lowered) report.lowered_limits.emplace_back(index, ask.limit);
-    report.sections.push_back(*std::move(section));
-  }
+  queue_.Serve(pull, environment_.Steady(), std::bind_front(&Archive::SectionFor, this), report);
   report.clock = environment_.Now();
   report.carried_time = carried_time_.Now();
   if (report.clock <= pull.expires) environment_.Send(to, std::move(report));

@@ -4,6 +4,8 @@
 // a time, and whatever else that thread has to do comes between them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <limits>
 #include <map>
@@ -12,6 +14,7 @@
 
 #include "emulator/data_plane.h"
 #include "runtime/environment.h"
+#include "switch/answer_queue.h"
 #include "switch/register_reader.h"
 #include "timekeeping/carried_time.h"
 
@@ -70,6 +73,7 @@ class Archive {
 
   void FreeMemory();
   bool IsReady(Window window) const;
+  bool IsRepeat(protocol::NodeId from, const protocol::Pull& pull);
   void ReportClock(protocol::NodeId to, const protocol::Pull& pull);
   void AnswerWaiting();
   const emulator::Snapshot* BeingRead(Window window) const;
@@ -95,6 +99,9 @@ class Archive {
   uint64_t arrivals_ = 0;
   std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.
   std::set<protocol::NodeId> told_clock_;  // Just now.
+  AnswerQueue queue_{environment_.Random()};
+  // The senders and ids of the latest pulls with credit, and of those before them.
+  std::array<absl::flat_hash_set<std::pair<uint32_t, uint64_t>>, 2> served_;
 };
 
 }  // namespace needlepoint::switches

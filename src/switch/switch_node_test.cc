@@ -110,7 +110,7 @@ class SwitchNodeTest : public testing::Test {
   void Pull(Window window, Nanos lifetime, uint64_t view = 0) {
     const program::Ask ask{
         .view = view, .window = kFirst + window, .limit = 1, .summary = true, .cutoff = 0};
-    Tell(protocol::Pull{1, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}});
+    Tell(protocol::Pull{++pulls_, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}, {{1, 2}}});
   }
   program::Section Read(Window window, uint64_t view = 0) {
     sent_.clear();
@@ -147,6 +147,7 @@ class SwitchNodeTest : public testing::Test {
   store::PlanRelay relay_{store_, relay_environment_};
   PlanSubscriber plans_{environment_, {.stream_nodes = 1}, 0};
   std::optional<store::PlanHead> head_;
+  uint64_t pulls_ = 0;
   bool live_ = false;
   Faults faults_;
   Traffic traffic_;
@@ -168,26 +169,21 @@ TEST_F(RunningSwitchTest, IsCompleteFromTheFirstWindow) {
   EXPECT_GE(node_->packets(), 3 * kPacketsPerWindow);
 }
 
-TEST_F(RunningSwitchTest, StopsAtTheFirstSectionThatExceedsThePullsGrant) {
+TEST_F(RunningSwitchTest, QueuesWhatExceedsTheCreditAndUsesACreditOnce) {
+  using enum protocol::Report::Progress;
   RunTo(1.01);
   const program::Ask loud{.window = kFirst, .limit = 5, .cutoff = 0};  // Lists one entry.
   const program::Ask quiet{.window = kFirst, .limit = 5, .cutoff = kPacketsPerWindow};
-  Tell(protocol::Pull{1, kFirst, time_.Now(), kNever, {quiet, loud, quiet, loud, quiet}, 1});
+  const protocol::Pull pull{
+      1, kFirst, time_.Now(), kNever, {quiet, loud, loud, quiet}, {{2, 1}, {1, 1}, {1, 1}}};
+  Tell(pull);
+  Tell(pull);
   time_.RunFor(0);
+  ASSERT_EQ(sent_.size(), 1);
   const auto& report = std::get<protocol::Report>(sent_.back());
   ASSERT_EQ(report.sections.size(), 1);
   EXPECT_EQ(report.sections[0].ask, 1);
-  EXPECT_EQ(report.asks_left, 2);
-}
-
-TEST_F(RunningSwitchTest, LowersALimitToWhatTheGrantHasLeftAndSaysSo) {
-  RunTo(1.01);
-  const program::Ask loud{.window = kFirst, .limit = 50, .cutoff = 0};
-  Tell(protocol::Pull{1, kFirst, time_.Now(), kNever, {loud, loud}, 8});
-  time_.RunFor(0);
-  const auto& report = std::get<protocol::Report>(sent_.back());
-  EXPECT_EQ(report.lowered_limits, (std::vector<std::pair<uint32_t, uint32_t>>{{0, 7}, {1, 6}}));
-  EXPECT_EQ(report.asks_left, 0);
+  EXPECT_EQ(report.turns, (std::vector{kFinished, kQueued, kFinished}));
 }
 
 TEST_F(RunningSwitchTest, ReadsLightTrafficLessOftenOnlyIfItCanWait) {

@@ -54,6 +54,7 @@ struct Pull {
   // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
   Nanos earliest = std::numeric_limits<Nanos>::min();
   bool time_agreed = false;  // `sent` is the cluster's time, and not the sender's best guess.
+  std::string packed_asks;   // In place of `asks`: see key_book.h.
 };
 
 // One tuple, besides its sections.
@@ -75,6 +76,7 @@ struct Report {
   Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
   // The cluster's time, carried forward from when the switch's clock last agreed with it.
   std::optional<Nanos> carried_time;
+  bool lacks_keys = false;  // Of the node's KeyBook.
 };
 
 // Stream node to switch, after a window's runs or an audit.
@@ -82,6 +84,7 @@ struct Committed {
   Window focus_from = 0;
   std::vector<program::Focus> focus;
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
+  std::string packed_focus;  // In place of `focus`: see key_book.h.
 };
 
 // Between stream nodes; each counts as one tuple. A node that may be ahead of the time does not

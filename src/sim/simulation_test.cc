@@ -92,16 +92,14 @@ TEST_F(Simulation, ASeedReplays) {
 }
 
 TEST_F(Simulation, CatchesSpillsThatFloodAStreamNode) {
-  const Tamper switches_send_every_spill = [](const History&, Nanos, protocol::Message& message) {
-    auto* pull = std::get_if<protocol::Pull>(&message);
-    if (pull == nullptr) return;
-    for (protocol::Turn& turn : pull->turns) turn.credit = 1'000'000;
-    for (program::Ask& ask : pull->asks) {
-      ask.limit = 1'000'000;
-      ask.fetches.push_back({.limit = ask.limit});
+  const Tamper switches_ignore_credits = [](const History&, Nanos, protocol::Message& message) {
+    auto* report = std::get_if<protocol::Report>(&message);
+    if (report == nullptr) return;
+    for (program::Section& section : report->sections) {
+      if (!section.spills.empty()) section.spills.resize(10'000, section.spills[0]);
     }
   };
-  EXPECT_TRUE(Breaks(switches_send_every_spill, Promise::kBudget, "tuples in the second"));
+  EXPECT_TRUE(Breaks(switches_ignore_credits, Promise::kBudget, "tuples in the second"));
 }
 
 TEST_F(Simulation, CatchesCountsDoubledByAChangeOfProgram) {

@@ -258,13 +258,14 @@ void Committer::Announce(const std::set<Window>& busy) {
   if (results_.TakeRelease()) TellSwitches(results_.settled(), {});
 }
 
-void Committer::TellSwitches(Window from, std::vector<program::Focus> focus) {
-  const protocol::Committed committed{from, std::move(focus), results_.OldestNeeded()};
+void Committer::TellSwitches(Window from, const std::vector<program::Focus>& focus) {
+  protocol::Committed committed{.focus_from = from, .oldest_needed = results_.OldestNeeded()};
   int64_t items = 1;
-  for (const program::Focus& one : committed.focus) items += one.Items();
-  const size_t bytes = wire::Encode(committed).size();
+  for (const program::Focus& one : focus) items += one.Items();
+  const size_t bare_bytes = wire::Encode(committed).size();
   for (const uint32_t index : context_.roster.switches) {
-    context_.budget.NoteRequest(items, bytes);
+    committed.packed_focus = context_.keys->Pack(index, focus);
+    context_.budget.NoteRequest(items, bare_bytes + committed.packed_focus.size());
     context_.environment.Send({protocol::Role::kSwitch, index}, committed);
   }
 }

@@ -32,7 +32,7 @@ class Committer {
   void Announce(const std::set<Window>& busy);
 
   // The focus takes effect in that window, if it arrives in time.
-  void TellSwitches(Window from, std::vector<program::Focus> focus);
+  void TellSwitches(Window from, const std::vector<program::Focus>& focus);
 
   // Reports the tuples taken in, whether or not the node has committed anything.
   void ReportUsage(Window window, std::vector<protocol::UsageReport::Entry> entries = {});

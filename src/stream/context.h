@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "protocol/key_book.h"
 #include "runtime/environment.h"
 #include "stream/node_clock.h"
 #include "stream/timing.h"
@@ -35,6 +36,7 @@ struct Context {
   std::function<void()> wake;  // Has the node look for work soon, before its next tick.
   // To a stream node. A message to this one arrives a moment later, and is no tuple.
   std::function<void(uint32_t node, protocol::PeerMessage)> tell;
+  std::shared_ptr<protocol::KeyBook> keys = std::make_shared<protocol::KeyBook>();
 
   int64_t switches() const { return std::ssize(roster.switches); }
   int64_t nodes() const { return std::ssize(roster.nodes); }

@@ -45,8 +45,8 @@ void LookAhead::Advance() {
 
 void LookAhead::Conclude() {
   if (!lookout_) return;
-  std::vector<program::Focus> focus = lookout_->Focus();
-  if (!focus.empty()) committer_.TellSwitches(*window_ + 1, std::move(focus));
+  const std::vector<program::Focus> focus = lookout_->Focus();
+  if (!focus.empty()) committer_.TellSwitches(*window_ + 1, focus);
   requests_.clear();
   lookout_.reset();
 }

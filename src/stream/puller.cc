@@ -125,18 +125,23 @@ void Puller::SendRequests() {
 void Puller::Send(const Draft& draft, bool begins_sweep) {
   Sent sent{.switch_index = draft.switch_index};
   protocol::Pull pull;
+  std::vector<const program::Ask*> new_asks;
   for (const auto& [request, credit] : draft.turns) {
     const auto asks = static_cast<uint32_t>(request->asks.size());
     sent.window = std::max(sent.window, request->window);
     sent.credit = std::max(sent.credit, credit + 1);
     sent.parts.push_back({request, asks, request->ticket == 0});
     pull.turns.push_back({asks, static_cast<uint32_t>(credit), request->spare, request->ticket, request->may_cut});
-    if (request->ticket == 0) std::ranges::copy(request->asks, std::back_inserter(pull.asks));
+    for (const program::Ask& ask : std::span(request->asks).first(request->ticket == 0 ? asks : 0)) {
+      new_asks.push_back(&ask);
+      context_.budget.NoteRequest(ask.Items(), 0);
+    }
     request->pull = next_id_;
     request->last_credit = credit;
     request->last_sent = AnswerableAt(request->window);
     if (!request->first_sent) request->first_sent = request->last_sent;
   }
+  pull.packed_asks = context_.keys->Pack(draft.switch_index, new_asks);
   if (begins_sweep) {
     sent.sweep = sweep_;
     ++sweep_pulls_;
@@ -176,15 +181,13 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
   context_.budget.Grant(sent.credit);
-  int64_t items = 1;
-  for (const program::Ask& ask : pull.asks) items += ask.Items();
   pull.id = next_id_;
   pull.window = sent.window;
   pull.sent = sent.clock;
   pull.expires = sent.clock + context_.timing.pull_life;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
-  context_.budget.NoteRequest(items, pull.id % kPullsPerSizeSample == 0
+  context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                          ? kPullsPerSizeSample * wire::Encode(pull).size()
                                          : 0);
   context_.environment.Send({protocol::Role::kSwitch, sent.switch_index}, std::move(pull));
@@ -241,6 +244,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   int64_t tuples = 1;
   for (const program::Section& section : report.sections) tuples += section.Tuples();
   context_.budget.Receive(tuples, bytes);
+  if (report.lacks_keys) context_.keys->Forget(switch_index);
 
   const auto found = sent_.find(report.id);
   if (found == sent_.end() || found->second.switch_index != switch_index) return;
@@ -289,6 +293,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
                (sent.parts.empty() ||
                 sent.awake - request->last_sent > context_.timing.probe_interval)) {
       NoteLoss(link, *request);
+      context_.keys->Forget(switch_index);
       SendAgain(request);
       context_.wake();
     }

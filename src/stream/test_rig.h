@@ -291,14 +291,16 @@ class Rig : public testing::Test {
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
       const Nanos way = fake.link_free - time_.Now() + kOneWay;
       if (way > pull->expires - pull->sent) return;
-      time_.After(std::max(wait, way) + fake.slowness,
-                  [=, this, pull = *pull] { Answer(to, from, pull); });
+      protocol::Pull arrived = *pull;
+      arrived.asks = keys_[{to.index, from}].UnpackAsks(pull->packed_asks);
+      time_.After(std::max(wait, way) + fake.slowness, [=, this] { Answer(to, from, arrived); });
     }
   }
 
   void Answer(protocol::NodeId from, uint32_t to, protocol::Pull pull) {
     protocol::Report report{pull.id, pull.window, time_.Now() + switches_[from.index].clock_error};
     report.carried_time = report.clock;
+    report.lacks_keys = keys_[{from.index, to}].TakeLack();
     report.holds_from = time_.Now() / kWindow - switches_[from.index].windows_held;
     const auto answer = [&](const program::Ask& ask) -> std::optional<program::Section> {
       if (switches_[from.index].quiet) return std::nullopt;
@@ -366,6 +368,7 @@ class Rig : public testing::Test {
   runtime::Cluster cluster_;
   std::vector<FakeSwitch> switches_;
   std::map<uint32_t, switches::AnswerQueue> queues_;  // Theirs.
+  std::map<std::pair<uint32_t, uint32_t>, protocol::KeyBookCopy> keys_;  // By switch and node.
   std::deque<Host> hosts_;
   plan::Members members_;
   std::vector<plan::Plan> unpublished_;

@@ -70,6 +70,8 @@ void Archive::SetTime(Nanos time) {
 }
 
 void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
+  if (!pull.packed_asks.empty())
+    pull.asks = KeysOf(from).UnpackAsks(std::exchange(pull.packed_asks, {}));
   if (pull.time_agreed) carried_time_.Confirm(pull.sent);
   if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
     return ReportClock(from, pull);
@@ -190,6 +192,7 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
     report.counting_since = environment_.Now();
   }
   queue_.Serve(pull, environment_.Steady(), std::bind_front(&Archive::SectionFor, this), report);
+  report.lacks_keys = keys_.contains(to) && KeysOf(to).TakeLack();
   report.clock = environment_.Now();
   report.carried_time = carried_time_.Now();
   if (report.clock <= pull.expires) environment_.Send(to, std::move(report));

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "emulator/data_plane.h"
+#include "protocol/key_book.h"
 #include "runtime/environment.h"
 #include "switch/answer_queue.h"
 #include "switch/register_reader.h"
@@ -47,6 +48,8 @@ class Archive {
   void ExpectFrom(Window window);
 
   void Answer(protocol::NodeId from, protocol::Pull pull);
+
+  protocol::KeyBookCopy& KeysOf(protocol::NodeId node) { return keys_[node]; }
 
   // The cluster may have gone back, and discarded what it read of later windows.
   void SetTime(Nanos time);
@@ -99,6 +102,7 @@ class Archive {
   uint64_t arrivals_ = 0;
   std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.
   std::set<protocol::NodeId> told_clock_;  // Just now.
+  std::map<protocol::NodeId, protocol::KeyBookCopy> keys_;
   AnswerQueue queue_{environment_.Random()};
   // The senders and ids of the latest pulls with credit, and of those before them.
   std::array<absl::flat_hash_set<std::pair<uint32_t, uint64_t>>, 2> served_;

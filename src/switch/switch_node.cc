@@ -63,6 +63,8 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
     if (from.role == protocol::Role::kConductor) archive_.SetTime(order->time);
   } else if (auto* committed = std::get_if<protocol::Committed>(&message)) {
     archive_.ReleaseBefore(committed->oldest_needed);
+    if (!committed->packed_focus.empty())
+      committed->focus = archive_.KeysOf(from).UnpackFocus(committed->packed_focus);
     if (committed->focus.empty()) return;
     if (focus_.size() == kMaxFocusMessages) focus_.pop_front();
     focus_.push_back(std::move(*committed));

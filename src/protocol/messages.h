@@ -48,7 +48,7 @@ struct Pull {
   uint64_t id = 0;
   Window window = 0;  // The latest that is asked about.
   Nanos sent = 0;
-  Nanos expires = 0;  // The credit lapses then, so no answer may leave later.
+  Nanos expires = 0;  // The credit lapses then, so no section may leave later.
   std::vector<program::Ask> asks;
   std::vector<Turn> turns;  // By rank.
   // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.

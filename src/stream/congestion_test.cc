@@ -29,5 +29,12 @@ TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesHalfAWindow) {
   ExpectExactWhenARoundTakes(kWindow / 2);
 }
 
+TEST_F(CongestionTest, LinksThatAreKnownToBeSlowSetOffNoTakeovers) {
+  ExpectExactWhenARoundTakes(1'200 * kMillisecond);
+  for (Host& host : hosts_) host.runs = 0;
+  time_.RunFor(5 * kWindow);
+  for (const Host& host : hosts_) EXPECT_EQ(host.runs, 5);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

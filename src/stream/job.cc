@@ -445,7 +445,7 @@ bool Job::CheckCutOff() {
 
 bool Job::IsStraggler(const Question& question, Nanos awake) const {
   const std::optional<Nanos>& sent = question.request->first_sent;
-  return sent && awake - *sent >= context_.timing.straggler_wait;
+  return sent && awake - *sent >= puller_.Patience(question.request->switch_index);
 }
 
 bool Job::LacksMostSwitches() const {

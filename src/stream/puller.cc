@@ -12,11 +12,13 @@ namespace {
 
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
+constexpr int kLagWindows = 4;  // For so long after a slow answer, others are expected.
 // A report must fit in one message. The first does with ordinary packets, the second with any.
 constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
 // In a probe interval. When all switches are slow, probing them all would only slow them more.
 constexpr int64_t kMostVainProbes = 32;
+constexpr int64_t kMostVainProbesIfMostOwe = 4;
 constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
 
 // The statistics take the size of one pull in so many, as that encodes it a second time.
@@ -41,7 +43,7 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
 
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
 Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
-    : context_(context), time_(time), next_id_(context.environment.Random() / 4 + 1) {}
+    : context_(context), time_(time), next_id_(context.environment.Random() / 4 + 1), first_to_probe_(Mix(context.index) >> 40) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
   if (switch_index >= links_.size()) links_.resize(switch_index + 1);
@@ -66,6 +68,32 @@ void Puller::NoteLoss(Link& link, SwitchRequest& request) {
   link.limited = context_.clock.Awake();
 }
 
+void Puller::NoteLag(Link& link, const Sent& sent) const {
+  const Nanos awake = context_.clock.Awake();
+  const Nanos lag = awake - sent.answerable - context_.timing.round_trip;
+  if (lag < link.lag / 2) return;
+  link.lag = std::max(link.lag, lag);
+  link.lagged = awake;
+}
+
+void Puller::FindUsualLag() {
+  const Nanos since = context_.clock.Awake() - kLagWindows * context_.timing.window;
+  std::vector<Nanos> lags;
+  for (Link& link : links_) {
+    if (link.lagged < since) link.lag = 0;
+    if (link.lag > 0) lags.push_back(link.lag);
+  }
+  const int64_t half = context_.switches() / 2;
+  if (std::ssize(lags) > half) std::ranges::nth_element(lags, lags.begin() + half, std::greater());
+  usual_lag_ = std::ssize(lags) > half ? lags[half] : 0;
+}
+
+// What every wait for the switch is prolonged by. A node that is then cut off still shows it in
+// time for a successor.
+Nanos Puller::Leeway(const Link& link) const {
+  return std::min(2 * std::max(link.lag, usual_lag_), context_.timing.silent_after * 3 / 4);
+}
+
 // A pull that leaves before the close waits at the switch.
 Nanos Puller::AnswerableAt(Window window) const {
   return context_.clock.Awake() +
@@ -84,6 +112,10 @@ void Puller::SendProbes() {
   const Nanos awake = context_.clock.Awake();
   const Nanos interval = context_.timing.probe_interval;
   const uint32_t first = first_to_probe_;
+  const bool most_owe = context_.roster.HoldsForMost([&](uint32_t index) {
+    return index < links_.size() && links_[index].unanswered_since.value_or(kNever) <= awake - interval;
+  });
+  const int64_t most_vain = awake < probes_help_until_ ? kNever : most_owe ? kMostVainProbesIfMostOwe : kMostVainProbes;
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
@@ -91,10 +123,10 @@ void Puller::SendProbes() {
     if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
     }
-    if (link.last_sent && awake - *link.last_sent < interval) continue;
+    if (link.last_sent && awake - *link.last_sent < interval + Leeway(link)) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
-    const bool untried = lapse_ ? link.last_sent <= lapse_ : !link.last_sent && !time_.Agreed();
-    if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < kMostVainProbes)) continue;
+    const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since : !link.last_sent && !time_.Agreed();
+    if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < most_vain)) continue;
     if (context_.budget.Available() <= 0) continue;
     Probe(index);
     if (untried) continue;
@@ -176,7 +208,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
   Link& link = links_[sent.switch_index];
-  const Nanos answerable = AnswerableAt(sent.window);
+  const Nanos answerable = sent.answerable = AnswerableAt(sent.window);
   // Further pulls do not put off the probe for one that is not answered.
   if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
@@ -203,10 +235,11 @@ void Puller::Tick() {
     const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
     pull = forgotten ? sent_.erase(pull) : std::next(pull);
   }
+  FindUsualLag();
   for (Link& link : links_) {
     if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
     link.silent =
-        link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after;
+        link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
   }
   CompareWithPeers();
 }
@@ -274,11 +307,15 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   if (names_window || std::ranges::none_of(link.requests, is_of_a_later_window)) {
     if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
     // The probe has ended a silence, and others may too.
-    if (sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake)
+    const bool prompt = context_.clock.Awake() - sent.answerable <= context_.timing.round_trip;
+    if (prompt && sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake) {
       vain_probes_ = {};
+      probes_help_until_ = context_.clock.Awake() + context_.timing.answer_gap;
+    }
     link.unanswered_since.reset();
     link.silent = false;
   }
+  NoteLag(link, sent);
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
   std::erase_if(link.requests, [](const auto& weak) {
@@ -353,7 +390,7 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
 }
 
 bool Puller::Overdue(const Link& link, Nanos awake) const {
-  return link.unanswered_since && awake - *link.unanswered_since > context_.timing.straggler_wait;
+  return link.unanswered_since && awake - *link.unanswered_since > context_.timing.straggler_wait + Leeway(link);
 }
 
 // When most switches were silent and one comes back, the fault was probably this node's.

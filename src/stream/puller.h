@@ -39,6 +39,11 @@ class Puller {
     return switch_index < links_.size() && links_[switch_index].silent;
   }
 
+  // How long a round waits for it, which is longer while its link or most links are slow.
+  Nanos Patience(uint32_t switch_index) const {
+    return context_.timing.straggler_wait + Leeway(links_[switch_index]);
+  }
+
   // It has owed an answer for as long as a round waits for a straggler.
   bool Overdue(uint32_t switch_index) const {
     return switch_index < links_.size() && Overdue(links_[switch_index], context_.clock.Awake());
@@ -58,6 +63,9 @@ class Puller {
   // Whether it reaches most switches, and every one that a peer is known to reach.
   bool ReachesSwitches() const { return ReachesMostSwitches() && !peers_reach_more_; }
 
+  // Most switches have lately taken longer than a round trip.
+  bool LinksAreSlow() const { return usual_lag_ > 0; }
+
   // A few of the overdue switches, unless most are.
   const std::vector<uint32_t>& Unheard() const { return unheard_; }
   void NoteHeardByPeer(uint32_t switch_index);
@@ -75,6 +83,8 @@ class Puller {
     std::optional<Nanos> heard;  // Likewise.
     bool doubted = false;        // It is to be probed, though it owes no answer.
     bool silent = false;
+    Nanos lag = 0;     // The most by which a recent answer exceeded a round trip.
+    Nanos lagged = 0;  // When that was, in awake time.
     Window holds_from = protocol::Report{}.holds_from;
     // The first and last times, in awake time, that a peer has heard it while it was overdue here.
     std::optional<std::pair<Nanos, Nanos>> heard_by_peers;
@@ -90,6 +100,7 @@ class Puller {
     Nanos clock = 0;
     Nanos steady = 0;
     Nanos awake = 0;
+    Nanos answerable = 0;  // In awake time.
     int64_t credit = 1;  // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
     uint64_t sweep = 0;  // If it is one of those that began it.
@@ -97,6 +108,9 @@ class Puller {
 
   int64_t MostTuples(const Link& link) const;
   void NoteLoss(Link& link, SwitchRequest& request);
+  void NoteLag(Link& link, const Sent& sent) const;
+  void FindUsualLag();
+  Nanos Leeway(const Link& link) const;
   Nanos AnswerableAt(Window window) const;
   bool Overdue(const Link& link, Nanos awake) const;
   bool ReachesMostSwitches() const;
@@ -117,6 +131,7 @@ class Puller {
   std::map<uint64_t, Sent> sent_;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   std::vector<uint32_t> unheard_;
+  Nanos usual_lag_ = 0;  // The median of the links'.
   bool peers_reach_more_ = false;
   uint64_t next_id_;
   Credits credits_;
@@ -127,7 +142,8 @@ class Puller {
   Nanos sweep_due_ = 0;      // In awake time.
   bool has_new_ = false;
   bool ticked_ = true;  // Since the last Flush.
-  uint32_t first_to_probe_ = 0;
+  uint32_t first_to_probe_;  // Nodes differ, or all would probe the same few switches.
+  Nanos probes_help_until_ = 0;  // In awake time: one has just ended a silence promptly.
   SlidingSum vain_probes_;  // Since one last ended a silence.
 };
 

@@ -290,8 +290,10 @@ class Rig : public testing::Test {
       if (wait > pull->expires - pull->sent) return;
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
       const Nanos way = fake.link_free - time_.Now() + kOneWay;
-      if (way > pull->expires - pull->sent) return;
+      const Nanos lateness = way - (pull->expires - pull->sent);
+      if (lateness > 2 * kSecond) return;
       protocol::Pull arrived = *pull;
+      for (protocol::Turn& turn : arrived.turns) turn.credit = lateness > 0 ? 0 : turn.credit;
       arrived.asks = keys_[{to.index, from}].UnpackAsks(pull->packed_asks);
       time_.After(std::max(wait, way) + fake.slowness, [=, this] { Answer(to, from, arrived); });
     }

@@ -13,6 +13,10 @@ namespace {
 constexpr int64_t kAboutAsLarge = 4;
 constexpr Nanos kLongestWait = 86'400 * kSecond;
 constexpr Nanos kClockReportGap = 200 * kMillisecond;
+// A pull that is no later than the first has met a slow link, if the clock was right within the
+// second.
+constexpr Nanos kMostLateness = 2 * kSecond;
+constexpr Nanos kClockTrust = 30 * kSecond;
 
 }  // namespace
 
@@ -74,7 +78,7 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
     pull.asks = KeysOf(from).UnpackAsks(std::exchange(pull.packed_asks, {}));
   if (pull.time_agreed) carried_time_.Confirm(pull.sent);
   if (const Nanos now = environment_.Now(); now < pull.earliest || now > pull.expires) {
-    return ReportClock(from, pull);
+    return AnswerUntimely(from, std::move(pull));
   }
   if (IsRepeat(from, pull)) return;
   if (IsReady(pull.window)) {
@@ -101,10 +105,18 @@ bool Archive::IsRepeat(protocol::NodeId from, const protocol::Pull& pull) {
 }
 
 // Silence would look like this switch's failure, though the sender's clock may be the wrong one.
-// Pulls that piled up during a pause get one report in all, as their grants have lapsed.
-void Archive::ReportClock(protocol::NodeId to, const protocol::Pull& pull) {
+// Pulls that piled up during a pause get one report in all, as their credits have lapsed.
+void Archive::AnswerUntimely(protocol::NodeId to, protocol::Pull pull) {
   if (!told_clock_.insert(to).second) return;
   environment_.After(kClockReportGap, [this, to] { told_clock_.erase(to); });
+  // Sending its asks again would only slow the link further, so their answers are queued.
+  const Nanos now = environment_.Now();
+  if (now > pull.expires && now - kMostLateness <= pull.expires && IsReady(pull.window) &&
+      carried_time_.AgreedWithin(kClockTrust) && !IsRepeat(to, pull)) {
+    for (protocol::Turn& turn : pull.turns) turn.credit = 0;
+    pull.expires = now + kClockReportGap;
+    return Reply(to, pull);
+  }
   environment_.Send(to, protocol::Report{.id = pull.id,
                                          .clock = environment_.Now(),
                                          .only_clock = true,

@@ -77,7 +77,7 @@ class Archive {
   void FreeMemory();
   bool IsReady(Window window) const;
   bool IsRepeat(protocol::NodeId from, const protocol::Pull& pull);
-  void ReportClock(protocol::NodeId to, const protocol::Pull& pull);
+  void AnswerUntimely(protocol::NodeId to, protocol::Pull pull);
   void AnswerWaiting();
   const emulator::Snapshot* BeingRead(Window window) const;
   void LineUpWaiting();

@@ -22,6 +22,7 @@ class CarriedTime {
   bool Confirm(Nanos time) {
     if (time < host_.Now() - kTolerance || time > host_.Now() + kTolerance) return false;
     offset_ = OwnOffset(host_);
+    confirmed_ = host_.Steady();
     return true;
   }
 
@@ -29,9 +30,16 @@ class CarriedTime {
     return offset_ ? std::optional(host_.Steady() + *offset_) : std::nullopt;
   }
 
+  // Whether the host's clock agreed at most so long ago, and has not been set since.
+  bool AgreedWithin(Nanos age) const {
+    return offset_ && host_.Steady() - confirmed_ <= age &&
+           std::abs(OwnOffset(host_) - *offset_) <= kTolerance;
+  }
+
  private:
   runtime::Environment& host_;
   std::optional<Nanos> offset_;
+  Nanos confirmed_ = 0;  // In steady time.
 };
 
 }  // namespace needlepoint::timekeeping

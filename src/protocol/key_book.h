@@ -43,9 +43,9 @@ class KeyBook {
 
   uint8_t edition_ = 0;
   absl::flat_hash_map<program::Key, uint32_t> numbers_;
-  std::vector<std::string> spellings_;  // By number.
+  std::vector<std::string> spellings_;               // By number.
   std::vector<Candidate> candidates_{kMaxBookKeys};  // By hash.
-  std::vector<Told> told_;              // By switch.
+  std::vector<Told> told_;                           // By switch.
 };
 
 // What a switch has of one node's.

@@ -18,17 +18,17 @@ std::vector<program::Focus> PinsOf(uint32_t first, uint32_t count) {
 
 TEST(KeyBook, AsksComeBackWhole) {
   const program::Ask bare;
-  const program::Ask full{.view = Mix(3),
-                          .window = -1,
-                          .summary = true,
-                          .usual = {{.packets = 1ULL << 40, .spills_whole = false}},
-                          .cutoff = 0,
-                          .slices = 0,
-                          .cell_cutoffs = {{{}, program::kUnbounded}},
-                          .except = {{1}, program::Key(100, 7)},
-                          .fetches = {{.of = program::Fetch::Of::kKey, .known = {{1}, {2}}},
-                                      {.known = {{1}, {2}}}},
-                          .known_skips = program::Skipped{}};
+  const program::Ask full{
+      .view = Mix(3),
+      .window = -1,
+      .summary = true,
+      .usual = {{.packets = 1ULL << 40, .spills_whole = false}},
+      .cutoff = 0,
+      .slices = 0,
+      .cell_cutoffs = {{{}, program::kUnbounded}},
+      .except = {{1}, program::Key(100, 7)},
+      .fetches = {{.of = program::Fetch::Of::kKey, .known = {{1}, {2}}}, {.known = {{1}, {2}}}},
+      .known_skips = program::Skipped{}};
   const std::array asks = {&full, &bare};
   KeyBook book;
   KeyBookCopy copy;

@@ -43,7 +43,8 @@ struct Turn {
   bool may_cut = false;
 };
 
-// Stream node to switch. It is answered at most once. One that comes before `window` is sealed waits for that, until it expires.
+// Stream node to switch. It is answered at most once. One that comes before `window` is sealed
+// waits for that, until it expires.
 struct Pull {
   uint64_t id = 0;
   Window window = 0;  // The latest that is asked about.
@@ -72,7 +73,7 @@ struct Report {
   std::vector<Progress> turns;
   uint64_t first_ticket = 0;  // The queued answers have this and the next ones, in turn.
   int64_t queued_tuples = 0;  // In all of those.
-  bool only_clock = false;  // The pull came too early or too late, and gets no other answer.
+  bool only_clock = false;    // The pull came too early or too late, and gets no other answer.
   Window holds_from = std::numeric_limits<Window>::min();  // It has no earlier window, for good.
   // The cluster's time, carried forward from when the switch's clock last agreed with it.
   std::optional<Nanos> carried_time;

@@ -92,8 +92,8 @@ class Credits::Division {
       after = static_cast<double>(RoundUp(before) + room);
     }
     taken_ += RoundUp(after) - RoundUp(before) + (is_new ? 1 : 0);
-    Funded& pull = is_new ? pulls_.emplace_back(Funded{{key.first}, key.second})
-                          : pulls_[place->second];
+    Funded& pull =
+        is_new ? pulls_.emplace_back(Funded{{key.first}, key.second}) : pulls_[place->second];
     if (is_new) places_[key] = pulls_.size() - 1;
     pull.expected = after;
     pull.draft.turns.push_back({request, RoundUp(after)});
@@ -127,7 +127,8 @@ class Credits::Division {
       const int64_t more = room > 0 ? room / 2 / pulls : (room - pulls + 1) / pulls;
       // Or it could take all that is meant for the requests after it.
       if (request->may_cut && request->ticket == 0)
-        request->CutDown(RoundUp(request->AtLeastALook(2 * request->expected)) + std::max<int64_t>(more, 0));
+        request->CutDown(RoundUp(request->AtLeastALook(2 * request->expected)) +
+                         std::max<int64_t>(more, 0));
       most = std::min(most + request->Cost(), terms_.most(pull.draft.switch_index));
       funded = std::max(funded, credit);
       credit = std::max(credit, std::min(funded + more, most));
@@ -144,8 +145,8 @@ class Credits::Division {
 
 void Credits::LineUp(const std::shared_ptr<SwitchRequest>& request) {
   if (std::exchange(request->in_line, true)) return;
-  const auto line = std::ranges::find(lines_.rbegin(), lines_.rend(), request->account,
-                                      &Line::account);
+  const auto line =
+      std::ranges::find(lines_.rbegin(), lines_.rend(), request->account, &Line::account);
   (line != lines_.rend() ? *line : lines_.emplace_back(Line{request->account}))
       .requests.push_back(request);
 }

@@ -128,7 +128,8 @@ int64_t Job::Expected() const {
 }
 
 int64_t Job::Price() const {
-  return price_ - expected_ + std::max({Expected(), spent_ + in_flight_, spent_when_priced_ + shown_});
+  return price_ - expected_ +
+         std::max({Expected(), spent_ + in_flight_, spent_when_priced_ + shown_});
 }
 
 int64_t Job::Shown() const { return std::max<int64_t>(shown_ - (spent_ - spent_when_priced_), 0); }
@@ -207,7 +208,8 @@ int64_t Job::InFlight(bool only_counted) const {
   double tuples = 0;
   for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
     const Question& question = questions_[index];
-    if (question.Open() && !question.given_up && (!only_counted || question.request->ticket != 0)) tuples += question.request->expected;
+    if (question.Open() && !question.given_up && (!only_counted || question.request->ticket != 0))
+      tuples += question.request->expected;
   }
   return static_cast<int64_t>(tuples);
 }
@@ -362,7 +364,8 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
 }
 
 void Job::Ask(fetch::Round round, int64_t expected) {
-  const double fill = static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
+  const double fill =
+      static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
     ++awaited_;

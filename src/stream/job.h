@@ -151,9 +151,9 @@ class Job {
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int rounds_ = 0;
   int64_t spent_ = 0;
-  int64_t accounted_ = 0;  // Of that, what its account has shown.
+  int64_t accounted_ = 0;      // Of that, what its account has shown.
   int64_t granted_until_ = 0;  // Of its account's spending.
-  int64_t in_flight_ = 0;  // What the switches have queued for it.
+  int64_t in_flight_ = 0;      // What the switches have queued for it.
   int64_t spent_when_priced_ = 0;
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.

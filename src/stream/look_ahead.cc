@@ -84,8 +84,8 @@ void LookAhead::Begin(Window window) {
 
 void LookAhead::Ask() {
   const int64_t share = context_.budget.share();
-  const int64_t room = std::clamp(context_.budget.Available(),
-                                  share / kLeastRoundFraction, share / kMostRoundFraction);
+  const int64_t room = std::clamp(context_.budget.Available(), share / kLeastRoundFraction,
+                                  share / kMostRoundFraction);
   requests_.clear();
   const auto account = std::make_shared<Account>();
   for (auto& [s, ask] : lookout_->Next(room)) {

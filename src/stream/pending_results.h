@@ -69,7 +69,7 @@ class PendingResults {
   bool Listed(Window window) const { return next_ > window; }
 
   // The cursors that it reads in a window, and the marks of a second's readings.
-  int64_t NearCount() const { 
+  int64_t NearCount() const {
     return std::ssize(Watched()) + kSecond / context_.timing.poll_interval + 1;
   }
 

@@ -35,7 +35,9 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
   for (SwitchRequest* request : requests) {
     const double part = static_cast<double>(tuples) * (request->expected + 1) / all;
     const auto cost = static_cast<double>(request->Cost());
-    request->expected = std::max(std::min({part, cost, request->may_cut ? request->AtLeastALook(request->expected) : cost}), 1.0);
+    request->expected = std::max(
+        std::min({part, cost, request->may_cut ? request->AtLeastALook(request->expected) : cost}),
+        1.0);
   }
 }
 
@@ -43,7 +45,10 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
 
 // Ids start at random, so that answers to an earlier process are not mistaken for this one's.
 Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
-    : context_(context), time_(time), next_id_(context.environment.Random() / 4 + 1), first_to_probe_(Mix(context.index) >> 40) {}
+    : context_(context),
+      time_(time),
+      next_id_(context.environment.Random() / 4 + 1),
+      first_to_probe_(Mix(context.index) >> 40) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
   if (switch_index >= links_.size()) links_.resize(switch_index + 1);
@@ -113,9 +118,12 @@ void Puller::SendProbes() {
   const Nanos interval = context_.timing.probe_interval;
   const uint32_t first = first_to_probe_;
   const bool most_owe = context_.roster.HoldsForMost([&](uint32_t index) {
-    return index < links_.size() && links_[index].unanswered_since.value_or(kNever) <= awake - interval;
+    return index < links_.size() &&
+           links_[index].unanswered_since.value_or(kNever) <= awake - interval;
   });
-  const int64_t most_vain = awake < probes_help_until_ ? kNever : most_owe ? kMostVainProbesIfMostOwe : kMostVainProbes;
+  const int64_t most_vain = awake < probes_help_until_ ? kNever
+                            : most_owe                 ? kMostVainProbesIfMostOwe
+                                                       : kMostVainProbes;
   for (uint32_t turn = 0; turn < links_.size(); ++turn) {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
@@ -125,7 +133,8 @@ void Puller::SendProbes() {
     }
     if (link.last_sent && awake - *link.last_sent < interval + Leeway(link)) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
-    const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since : !link.last_sent && !time_.Agreed();
+    const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since
+                                : !link.last_sent && !time_.Agreed();
     if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < most_vain)) continue;
     if (context_.budget.Available() <= 0) continue;
     Probe(index);
@@ -163,8 +172,10 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
     sent.window = std::max(sent.window, request->window);
     sent.credit = std::max(sent.credit, credit + 1);
     sent.parts.push_back({request, asks, request->ticket == 0});
-    pull.turns.push_back({asks, static_cast<uint32_t>(credit), request->spare, request->ticket, request->may_cut});
-    for (const program::Ask& ask : std::span(request->asks).first(request->ticket == 0 ? asks : 0)) {
+    pull.turns.push_back(
+        {asks, static_cast<uint32_t>(credit), request->spare, request->ticket, request->may_cut});
+    for (const program::Ask& ask :
+         std::span(request->asks).first(request->ticket == 0 ? asks : 0)) {
       new_asks.push_back(&ask);
       context_.budget.NoteRequest(ask.Items(), 0);
     }
@@ -219,9 +230,8 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.expires = sent.clock + context_.timing.pull_life;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
-  context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
-                                         ? kPullsPerSizeSample * wire::Encode(pull).size()
-                                         : 0);
+  context_.budget.NoteRequest(
+      1, pull.id % kPullsPerSizeSample == 0 ? kPullsPerSizeSample * wire::Encode(pull).size() : 0);
   context_.environment.Send({protocol::Role::kSwitch, sent.switch_index}, std::move(pull));
   sent_.emplace(next_id_++, std::move(sent));
 }
@@ -238,8 +248,8 @@ void Puller::Tick() {
   FindUsualLag();
   for (Link& link : links_) {
     if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
-    link.silent =
-        link.unanswered_since && awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
+    link.silent = link.unanswered_since &&
+                  awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
   }
   CompareWithPeers();
 }
@@ -390,7 +400,8 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
 }
 
 bool Puller::Overdue(const Link& link, Nanos awake) const {
-  return link.unanswered_since && awake - *link.unanswered_since > context_.timing.straggler_wait + Leeway(link);
+  return link.unanswered_since &&
+         awake - *link.unanswered_since > context_.timing.straggler_wait + Leeway(link);
 }
 
 // When most switches were silent and one comes back, the fault was probably this node's.

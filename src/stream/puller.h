@@ -101,7 +101,7 @@ class Puller {
     Nanos steady = 0;
     Nanos awake = 0;
     Nanos answerable = 0;  // In awake time.
-    int64_t credit = 1;  // With the report itself. 0 once it has lapsed.
+    int64_t credit = 1;    // With the report itself. 0 once it has lapsed.
     std::vector<Part> parts;
     uint64_t sweep = 0;  // If it is one of those that began it.
   };
@@ -141,10 +141,10 @@ class Puller {
   int64_t sweep_pulls_ = 0;  // That are not answered.
   Nanos sweep_due_ = 0;      // In awake time.
   bool has_new_ = false;
-  bool ticked_ = true;  // Since the last Flush.
-  uint32_t first_to_probe_;  // Nodes differ, or all would probe the same few switches.
+  bool ticked_ = true;           // Since the last Flush.
+  uint32_t first_to_probe_;      // Nodes differ, or all would probe the same few switches.
   Nanos probes_help_until_ = 0;  // In awake time: one has just ended a silence promptly.
-  SlidingSum vain_probes_;  // Since one last ended a silence.
+  SlidingSum vain_probes_;       // Since one last ended a silence.
 };
 
 }  // namespace needlepoint::stream

@@ -307,7 +307,8 @@ class Rig : public testing::Test {
     const auto answer = [&](const program::Ask& ask) -> std::optional<program::Section> {
       if (switches_[from.index].quiet) return std::nullopt;
       if (ask.window < report.holds_from) return {{.state = program::Section::State::kUnknown}};
-      return {{.entries = std::vector<program::Reading>(std::min(ask.limit, ask.fetches.at(0).limit))}};
+      return {
+          {.entries = std::vector<program::Reading>(std::min(ask.limit, ask.fetches.at(0).limit))}};
     };
     queues_.try_emplace(from.index, 0).first->second.Serve(pull, time_.Now(), answer, report);
     int64_t tuples = 1;
@@ -369,7 +370,7 @@ class Rig : public testing::Test {
   std::optional<store::PlanHead> head_;
   runtime::Cluster cluster_;
   std::vector<FakeSwitch> switches_;
-  std::map<uint32_t, switches::AnswerQueue> queues_;  // Theirs.
+  std::map<uint32_t, switches::AnswerQueue> queues_;                     // Theirs.
   std::map<std::pair<uint32_t, uint32_t>, protocol::KeyBookCopy> keys_;  // By switch and node.
   std::deque<Host> hosts_;
   plan::Members members_;

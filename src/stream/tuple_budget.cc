@@ -34,11 +34,7 @@ int64_t SlidingSum::Outlasting(Nanos time) const {
 }
 
 TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit)
-    : clock_(clock),
-      timing_(timing),
-      limit_(limit),
-      share_(limit),
-      span_(kSecond) {}
+    : clock_(clock), timing_(timing), limit_(limit), share_(limit), span_(kSecond) {}
 
 void TupleBudget::SetHeadroom(int64_t tuples) {
   share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction);

@@ -110,7 +110,8 @@ class SwitchNodeTest : public testing::Test {
   void Pull(Window window, Nanos lifetime, uint64_t view = 0) {
     const program::Ask ask{
         .view = view, .window = kFirst + window, .limit = 1, .summary = true, .cutoff = 0};
-    Tell(protocol::Pull{++pulls_, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}, {{1, 2}}});
+    Tell(protocol::Pull{
+        ++pulls_, kFirst + window, time_.Now(), time_.Now() + lifetime, {ask}, {{1, 2}}});
   }
   program::Section Read(Window window, uint64_t view = 0) {
     sent_.clear();

@@ -1,4 +1,4 @@
-# With 1,000 switches and 320 stream nodes, results name healthy switches (open)
+# With 1,000 switches and 320 stream nodes, results name healthy switches (partly fixed)
 
 **Found by** [a run on many machines](../delivery-time.md#320-stream-nodes): 23% exact, 6 results late, and switches named in every window.
 
@@ -38,6 +38,8 @@ The rest needs a node to tell a slow link from a cut one, which would slow every
 
 With 50 switches, even the last row collapses at 1.1 s. Nodes at the front of the queues see no expiry, so they still take over from those at the back.
 Five changes to how a node detects failures, for 0.3 s more, were not kept. One finding stands: all nodes probe the same first switches, whose links clog first.
+
+**A third attempt** was [kept](../credits.md#slow-links). With 50 switches, results are now exact at 1.2 s, with no takeovers. At 1.5 s the test still fails.
 
 **What this does not show.** No result was late here: the late ones probably came from stream nodes that were short of CPU, two to a host.
 One machine cannot run 1,320 processes in real time, nor saturate separate hosts' networks.

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "base/wire.h"
 
 namespace needlepoint::protocol {
@@ -47,7 +45,8 @@ TEST(KeyBook, OnlyNewPinsAreSpelledOut) {
 }
 
 TEST(KeyBook, LossesRestartsAndNewEditionsNeverChangeWhatIsRead) {
-  std::mt19937 random(1);
+  uint64_t draws = 0;
+  const auto random = [&] { return Mix(++draws); };
   KeyBook book;
   KeyBookCopy copy;
   int unread = 0;

@@ -310,6 +310,7 @@ Claim Job::MakeClaim(int64_t next_load) const {
 // A run whose price is unknown, or that may have to settle for naming keys, does better to take
 // what its credit covers and choose again.
 bool Job::TakesWholeAnswers() const {
+  if (HasGrown(context_, expected_, spent_ + Shown())) return false;
   const bool priced = rounds_ > 0 || expected_ > 0;
   return finishes_ && priced && (steady_ || !Names() || spent_ + Unmet() <= priority_.reserved);
 }

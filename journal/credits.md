@@ -52,11 +52,13 @@ Left to try: parts that stay on one node, so that their keys are known; times as
 |---|---|
 | A late pull's answers are queued. | It was thrown away and sent again. Its report takes the place of the one with only a clock, so the budget assumes no more. The switch must have agreed with the cluster's time in the last 30 s. |
 | Waits grow by twice the recent lag, of the link or of the median link, up to 1.5 s. | A node at the back of the queues took itself for cut off. |
-| A node with slow links does not outrank a live owner. | It would join the same queues. |
-| While most switches owe an answer, only four are probed at a time, until a probe is answered promptly. | With the first three alone, a round of 1.2 s still collapsed, under the probes. |
+| While most switches owe an answer, only four are probed at a time, until a probe is answered promptly. | Without this, a round of 1.2 s still collapsed, under the probes. |
 
 With 16 nodes and 50 switches, a round that takes each link 1.2 s is now exact and sets off no takeover. The edge was 0.8 s. At 1.5 s the test still fails.
 A node that is cut off just after its links were slow is replaced up to 1.5 s later.
+
+One more rule was undone: that a node with slow links does not outrank a live owner. In the simulator, an owner that had lost the store then made a result late.
+The rig's `--link-mbit` gave no figures: at 1 to 50 Mbit/s its runs gave no results, before the change or after, probably as the first plan came too late.
 
 ## The grid, on paper
 

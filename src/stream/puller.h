@@ -63,9 +63,6 @@ class Puller {
   // Whether it reaches most switches, and every one that a peer is known to reach.
   bool ReachesSwitches() const { return ReachesMostSwitches() && !peers_reach_more_; }
 
-  // Most switches have lately taken longer than a round trip.
-  bool LinksAreSlow() const { return usual_lag_ > 0; }
-
   // A few of the overdue switches, unless most are.
   const std::vector<uint32_t>& Unheard() const { return unheard_; }
   void NoteHeardByPeer(uint32_t switch_index);

@@ -178,8 +178,7 @@ void StreamNode::Step() {
   if (time_.NotAhead()) {
     look_ahead_.Advance();
     const bool reaches = puller_.ReachesSwitches();
-    // A live owner may only be further back in the queues that slow this node.
-    runner_.Begin(closing, IsAble() && !puller_.LinksAreSlow());
+    runner_.Begin(closing, IsAble());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();

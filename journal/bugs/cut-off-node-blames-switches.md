@@ -19,5 +19,7 @@ A first test, with 12 queries, passed without the fix. Not run on real processes
 **Still open.** A sweep of 12 to 96 queries, with the cut at every tenth of a second, showed a second way, with 48 queries or more on a share of 500.
 The budget has room for a pull to only one switch, at 3.38 s. The others are probed only when that one is overdue, at 3.98 s, and the runs end at 4 s.
 The node still believes that it reaches most switches, so the results name that one. They are marked as degraded, so none is wrong.
-`CutOffTest.KnownBugANodeWithRoomToAskOnlyOneSwitchDoesNotNameIt` shows it. A fix would blame a switch only after another has answered a later pull.
+`CutOffTest.ANodeWithRoomToAskOnlyOneSwitchDoesNotNameIt` shows it. A fix would blame a switch only after another has answered a later pull.
 That changes when every run with a dead switch ends, so it was not tried this late.
+
+That test has passed since [credits](../credits.md). They change when pulls leave, and not the rule for blame, and the sweep was not run again. So the fault may remain.

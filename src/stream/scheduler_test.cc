@@ -193,7 +193,7 @@ TEST_F(FloodedNewcomers, ADearResultIsExactWithoutThem) { ExpectExactBeside(0); 
 TEST_F(FloodedNewcomers, ADearResultStaysExactBesideFour) { ExpectExactBeside(4); }
 
 // Room is kept for placing parts, for surprises and for the next window's light results.
-TEST_F(ScheduledNode, KnownBugAThrottledQueryLeavesLittleOfTheBudgetIdle) {
+TEST_F(ScheduledNode, AThrottledQueryLeavesLittleOfTheBudgetIdle) {
   constexpr int kWindows = 8;
   cluster_.config.budget = 2'000;
   Publish(kFirst, {Query("light", 0, 30), Query("glutton", 0, 100'000)});

@@ -62,3 +62,21 @@ so a query was hardly ever known to be fruitless, or steady again.
 - The parts of one result are scheduled apart, so most parts of a result that cannot finish may still run.
 - The tests on tiny budgets pass narrowly. Several flipped with small changes to the rule.
 - Two of 1,600 simulator seeds [delay or degrade a light result](bugs/light-takeover-seed-2075.md) after its owner fails. Before the rule, one of 10,000 did.
+
+## Together with credits, slots and the sample pool
+
+One run each on the rig, with live plans and every window counted, on the fresh seed 941. Every result was checked, and none was wrong.
+Each cell gives the exact share of results with rows, the attack rows named, and those named in the surge's first window, in %.
+
+| build | `small-surge` | `small-hostile` |
+|---|---|---|
+| 6580bca, before all four | 83.9, 67.9, 60.2 | 73.7, 56.7, 45.1 |
+| 7d35d59, with them | 89.5, 67.7, **38.2** | 78.8, **35.1**, **20.2** |
+| the same without slots | | 76.9, 42.7, 32.3 |
+| with `kWorthOfRows` at 256, not 64 | 88.9, 68.4, 41.9 | 78.6, 48.7, 34.3 |
+| at 2,048 | 88.3, 68.1, 57.8 | 78.6, 46.4, 40.4 |
+
+Five points of exactness were gained, and far fewer rows are named. Nearly all that were lost are those of three network-wide SYN queries, while customers' distinct counts name several times more.
+The likely cause is that slots let more customers' results finish, and finishing outbids naming. The worth was tuned before slots.
+A higher worth wins most of the first window's rows back for about a point. It has not been tried at 1,000 switches, on bench/shapes or in the simulator, so it is unchanged.
+The 99th percentile of delivery rose from 2.9 s to 3.7 or 3.8 s, and the idle budget fell from 38 to 40% to 28 to 30%. `small-storm` went from 100% to 99.7% exact, with 9% more tuples.

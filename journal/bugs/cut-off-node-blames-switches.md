@@ -22,4 +22,5 @@ The node still believes that it reaches most switches, so the results name that 
 `CutOffTest.ANodeWithRoomToAskOnlyOneSwitchDoesNotNameIt` shows it. A fix would blame a switch only after another has answered a later pull.
 That changes when every run with a dead switch ends, so it was not tried this late.
 
-That test has passed since [credits](../credits.md). They change when pulls leave, and not the rule for blame, and the sweep was not run again. So the fault may remain.
+That test has passed since [credits](../credits.md). They change when pulls leave, and not the rule for blame. So the sweep was run again, with 12, 24, 48, 72 and 96 queries and cuts from 0 to 3.9 s.
+None of its 200 cases names a switch.

@@ -189,7 +189,7 @@ which priced a locked-out result at half as much.
 
 - **A third of the budget is still idle in a surge:** 38%, for 39% before. A node keeps an eighth of its share for placing parts and a sixteenth for surprises. In a window's last
   1.2 s it keeps up to a third more for the next one's light results, and a grant is booked for a round trip before its tuples count. Taking those would
-  cost light results their promptness, and we did not try. `ScheduledNode.AThrottledQueryLeavesLittleOfTheBudgetIdle` is expected to fail.
+  cost light results their promptness, and we did not try. `ScheduledNode.AThrottledQueryLeavesLittleOfTheBudgetIdle` failed until credits came.
 - A fair part is due on each part's node. Where light results fill that node, the part gets little. If they fill all, a query that was dear and has turned light
   can stay throttled: `CrowdedNodes.KnownBugAQueryRecovers...`. We did not trace it.
 - A sample that is larger than a part's usual size, as `many_source_ddos_39`'s, is still cut off. That query names next to nothing, as before: `Starvation.KnownBugASampleOfOverAQuarter...`.

@@ -1,6 +1,6 @@
 # A large result blocks a planner's event loop
 
-**Found by.** An earlier session, with `query run -e packets` on the demo (K26).
+**Found by.** A trial of `query run -e packets` on the demo (K26).
 
 **How it showed.** Each 20 MB line cost each planner about 1.5 s of CPU, in which it answered nothing.
 

@@ -1,6 +1,6 @@
 # `reference` does not finish on a bag joined to itself
 
-**Found by.** An earlier session's property tests (K25). It showed again on harsh seeds 30001 to 32500, where the evaluator had taken 51 GB after four minutes.
+**Found by.** The property tests (K25). It showed again on harsh seeds 30001 to 32500, where the evaluator had taken 51 GB after four minutes.
 
 **Cause.** The true answer grows with the cube of the packets, and nothing limited the rows that a join makes.
 

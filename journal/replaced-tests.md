@@ -93,7 +93,7 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 |---|---|---|
 | `KnownBugAReadIsNeverOlderThanAnotherNodesWrite` | `AClientsReadIsNeverOlderThanAnotherNodesWrite` | Stricter for a read that is marked as a client's. **But nothing required that any read has the mark.** `ClientReadsTest` now does, for plans, alerts, a result, a stream and history. |
 | `ASuspectedAlertBecomesCertainAndStaysSo`, `AnAlertThatAnEarlierReleaseStoredIsCertain` | the same, with one suspected `update` | As strict. Each still requires the whole list, and a certain `end`. |
-| tests/faults/alerts.py: no suspected event follows a certain one | allowed for an `update` of a key that is back | As strict for a key. **The alert without a key was excused at any time.** It must now have had no event for the end hold. The rule for `no_longer_seen` copied [a fault](bugs/end-hold-with-a-break.md) of the product's, and is mended with it. Nobody else has checked those two edits yet. |
+| tests/faults/alerts.py: no suspected event follows a certain one | allowed for an `update` of a key that is back | As strict for a key. **The alert without a key was excused at any time.** It must now have had no event for the end hold. The rule for `no_longer_seen` copied [a fault](bugs/end-hold-with-a-break.md) of the product's, and is mended with it. Both edits are [judged below](#scheduling-admission-and-credits). |
 
 ## Other changes
 
@@ -121,3 +121,23 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `DivideSpills`: six tests of pools and measured claims (5d285cc) | tests of ranks and floors | As strict for the new rule, with exact figures. A small measured claim no longer gets a quota of its own, so that test went with its rule. |
 | `HoldTheTruthWhenDrawsClearKeys`, 120 seeds (9a6f211) | 50 seeds, which must also count packets | Fewer cases, and no assertion lost. Seeds 51 to 700 passed once in the review, before the cap on samples. |
 | `TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent` (b5d6ff6) | the same, reading `Reading::thinner` | As strict. |
+
+## Scheduling, admission and credits
+
+| old test | replacement | verdict |
+|---|---|---|
+| `Schedule`: the cheapest results, reservations, late and extra runs, rows, the next window, room that is held, turns and samples | the same cases in the rule's terms | As strict, with exact figures. `AReservationGoesBeforeCheaperResults` is gone, and two other tests require what it did. |
+| `ARunAsksOnceEvenIfLightResultsHaveBookedAllThatTheNodeCanTake` | none | **Lost,** and now back. The run may also have what is free, so the test requires at least its first round. Runs now ask so only in every second window. |
+| `ARunThatSeemsToPassItsReservationGoesBeforeFairParts` | none | **Lost, with its behaviour.** A run that needs 1,500 tuples and has reserved 900 was assured beside eight flooded ones. Without rows or an exact last result, it now gets nothing. The margin over a reservation is a quarter. |
+| `ARunThatCanWaitBeginsOnlyWithRoomForAllOfIt` | `ARunThatCannotFinishDoesNotStart` | Weaker by the rule's design. Nothing now requires that a run waits until all that it needs is free at once. |
+| The `WorkQueue` fixtures | step times for every thread of a lane, and a test that calls `Advance` itself | As strict. No expectation changed, and two were added. |
+| `ScriptedRun` and the fake switch | a run that says when it was throttled, and the switch's real queue and key book | Closer to the product. The fake queues every late pull, where a switch queues one in 200 ms for each node, so **the tests of slow links are a little kinder than a real switch.** |
+| planner_test: the plan's one cut | `CutOf` a query that the flood misses, or that must keep its room | As strict for that query, with the same limits. A check of the newcomers' cut now reads only the last one's. |
+| `LargeNewcomersLeaveRoomForASurgeUntilReservationsAreFreed`, with room for 2.5 queries | the same, with room for 3 | As strict. `Capacity::reserved` now includes the margin, 30% for 25%, so the budget is the same. |
+| revision_test: `IsFirst`, and a verdict's kind | admission number 0, and the same kind | As strict. |
+| spill_quotas_test, `FairPrice`, `ExactnessRecoversWithinTenWindowsOfMissingOrWrongTraining` | see above | A second reading agrees. With slots, the last no longer requires an inexact start, so only its runs without slots show a recovery. |
+| spill_pool_test | tests of floors, and of the half that a distinct table leaves | Stricter for distinct tables. **None had a count, and that hid [a fault](bugs/surge-takes-spills.md).** |
+| `StopsAtTheFirstSectionThatExceedsThePullsGrant`, `LowersALimitToWhatTheGrantHasLeftAndSaysSo` | `QueuesWhatExceedsTheCreditAndUsesACreditOnce`, `AnswerQueueTest.*` | Stricter, as a repeated pull must get no answer. A report no longer gives the lowered limit. No reader used that: they go by what is withheld. |
+| `CatchesSpillsThatFloodAStreamNode`, by forged pulls | the same, by forged reports | As strict. It tests the checker, and requires the same violation. |
+| tests/faults/alerts.py: the hold for `no_longer_seen` (a2465bf) | it starts again after a window in doubt | As strict. One function both requires and permits the end, so an early end and a missing one both fail. |
+| The same file: any suspected update of the alert without a key (3851ef8) | only after an end hold without an event | Stricter, and the product's rule implies it. An excused update is not remembered, so further ones are excused until the next certain event. |

@@ -86,6 +86,12 @@ TEST_F(Simulation, ALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
   for (const Violation& violation : Simulate(2'075).violations) ADD_FAILURE() << violation.what;
 }
 
+TEST_F(Simulation, KnownBugALightResultIsPromptThoughItsSuccessorKnowsOnlyItsReservation) {
+  for (const uint64_t seed : {1'072, 1'232}) {
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+  }
+}
+
 TEST_F(Simulation, ASeedReplays) {
   for (uint64_t seed = 0; seed < 5; ++seed) EXPECT_EQ(Simulate(seed).digest, Simulate(seed).digest);
   EXPECT_NE(Simulate(0).digest, Simulate(1).digest);

@@ -105,6 +105,12 @@ TEST(Schedule, ARunThatSeemsTooDearAsksOnceThoughOthersWouldTakeAll) {
   EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
 }
 
+TEST(Schedule, ARunAsksOnceEvenIfLightResultsHaveBookedAllThatTheNodeCanTake) {
+  std::vector claims(3, BetweenRounds(Ready(1'000)));
+  claims.push_back(With(Flooded(Yield::kLittle, 50), &Claim::looks, true));
+  EXPECT_GE(Each(&Ration::grant, claims).back(), claims.back().least);
+}
+
 TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
   const Claim earlier = With(Ready(800), &Claim::capacity, 1'000);
   EXPECT_THAT(Each(&Ration::finishes, {Ready(700), earlier}), ElementsAre(true, true));

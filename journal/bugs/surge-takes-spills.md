@@ -16,3 +16,15 @@ It costs such a table the spills that it could have borrowed.
 **Still open** for trained plans of large networks: what a table borrows from the switch's pool, a flood can take first. The result is marked, and pins make
 the next one exact. Without that pool, [a sixth fewer](../switch-spill-pool.md) of Kestrel's quiet counts had whole spills, and there was no time to measure
 the full surge. `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills` is expected to fail.
+
+## Counts, once the pool had ranks
+
+**Found by** seeds 1177 and 1381. Slots and the pool of samples were suspected, but their plans had neither.
+
+**Cause.** Ranked counts have no pool of their own. A floor keeps only what better claims usually take, which was 0 to 4 spills.
+So the flooded counts could empty a pool of 147 or 224, and leave nothing for the query on ACKs.
+
+**Fix.** A count leaves as many spills in the pool as it has had, up to 256. That is next to nothing of a default switch's 750,000, though no large scenario was run with it.
+Leaving twice as many mended no more of the seeds that then failed.
+
+**Tests.** `SpillPool.AFloodedCountLeavesTheLastSpillsToAQuietOneOfItsRank`, and both seeds.

@@ -58,6 +58,32 @@ TEST(SpillPool, AFloodedTableLeavesHalfToTheNext) {
   EXPECT_EQ(SpillsHeld({{0, 400}, {0, 7}}), (std::vector<uint32_t>{kPool / 2, 7 * kTicks}));
 }
 
+TEST(SpillPool, AFloodedCountLeavesTheLastSpillsToAQuietOneOfItsRank) {
+  std::vector<program::Table> tables;
+  std::vector<Packet> packets;
+  for (const uint32_t sources : {2 * kPool, 20U}) {
+    const uint32_t host = tables.size();
+    program::Table& table =
+        tables.emplace_back(CountBy({{Field::kIpSrc}}, {.cells = 1, .pool_draw = 99'999}));
+    table.route_field = Field::kIpDst;
+    table.routes = {{Prefix::V4(host), 0}};
+    table.switch_pool_draw = kPool;
+    for (uint32_t source = 1; source <= sources; ++source) packets.push_back(TcpTo(host, source));
+  }
+  program::Program program = ProgramOf(tables);
+  program.spill_pool = kPool;
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+  ASSERT_TRUE(plane->Install(Placed(std::move(program))).ok());
+  const auto snapshot = RunWindow(*plane, 0, packets);
+  const auto summary_of = [&](uint64_t view) {
+    const auto section = snapshot->Answer({.view = view, .summary = true});
+    return section.value_or(program::Section()).summary.value_or(program::Summary());
+  };
+  EXPECT_GT(summary_of(0).spills_held, kPool * 9 / 10);
+  EXPECT_GT(summary_of(1).spills_held, 0);
+  EXPECT_TRUE(summary_of(1).spills_whole);
+}
+
 // So a surge can degrade a distinct count that it misses, if that spills more than was expected.
 TEST(SpillPool, KnownBugAFloodInOneTableCostsAnotherNoSpills) {
   EXPECT_EQ(SpillsHeld({{0, 400}, {0, 14}})[1], SpillsHeld({{0, 0}, {0, 14}})[1]);

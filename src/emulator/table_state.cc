@@ -9,6 +9,10 @@
 namespace needlepoint::emulator {
 namespace {
 
+// A floor keeps nothing for a claim that usually takes nothing, or that ranks after a flooded one.
+// So a count leaves as many spills in the switch's pool as it has had, up to this.
+constexpr int64_t kMostLeftByCounts = 256;
+
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
 size_t SlotBytes(const TableLayout& layout) {
@@ -121,7 +125,7 @@ bool TableState::MayBorrow(uint32_t region, int64_t steps_left) const {
   const int64_t for_others =
       layout.table.kind == program::TableKind::kDistinct && layout.regions[region].own_slots == 0
           ? borrowed
-          : 0;
+          : std::min(borrowed, kMostLeftByCounts);
   return borrowed < layout.table.switch_pool_draw &&
          switch_pool_->load(std::memory_order_relaxed) >
              floor * steps_left / kFloorSteps + for_others;

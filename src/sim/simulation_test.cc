@@ -74,6 +74,12 @@ TEST_F(Simulation, AFloodLeavesATableThatItMissesItsSpills) {
   for (const Violation& violation : Simulate(4'864).violations) ADD_FAILURE() << violation.what;
 }
 
+TEST_F(Simulation, FloodedCountsLeaveAQuietOneItsFewSpills) {
+  for (const uint64_t seed : {1'177, 1'381}) {
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+  }
+}
+
 TEST_F(Simulation, ANodeThatAsksLateAndIsCutOffBlamesNoSwitch) {
   for (const Violation& violation : Simulate(2'437).violations) ADD_FAILURE() << violation.what;
 }

@@ -28,3 +28,23 @@ So the flooded counts could empty a pool of 147 or 224, and leave nothing for th
 Leaving twice as many mended no more of the seeds that then failed.
 
 **Tests.** `SpillPool.AFloodedCountLeavesTheLastSpillsToAQuietOneOfItsRank`, and both seeds.
+
+## Switches with few spills
+
+**Found by** seed 1094, where a count by protocol was admitted coarse, and 1149, where a surge degraded the query on ACKs.
+
+**Cause.** Each region of a distinct count, or of a count without a threshold, needed 32 spills. Those switches had 351 and 321 a window.
+One table's regions took most of them, which left too few to admit another query whole, or a pool of only 63.
+
+**Fix.** That need is at most a 64th of the switch's spills. Nothing changes from 2,048 spills a window up. Mirrors keep their 32:
+a first version cut theirs too, and three other seeds failed, as a mirror cannot borrow.
+
+These are the seeds of 2,000 to 6,999 that have at most 200 mirrors a second. The exception for mirrors was found on them.
+
+| | seeds that fail | exact results | `coarse` | `refining` | `overflow` |
+|---|---|---|---|---|---|
+| before both fixes | 15 | 36,039 | 472 | 946 | 790 |
+| after | 1 | 36,504 | 230 | 637 | 1,045 |
+
+**Still open.** In that one, 5044, and in 433, a surge degrades the query on ACKs. Both passed before; 5044 did so only as its result was inexact without the surge too.
+In 5044 several flooded counts probably leave too little of a small pool. In 433 the query is now a mirror, which loses two packets, probably as a replan in the surge shrinks its quota. `Simulation.KnownBugASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills` runs both.

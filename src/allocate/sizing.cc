@@ -272,6 +272,10 @@ void ApplyFloors(Tap& tap, const Network& network) {
       tap.want.cache_slots = std::max(tap.want.cache_slots, kSmallRoom.cache_slots);
     }
   }
+  // Every region has the burst, so on a switch with few spills one table could need them all.
+  // A mirror keeps its own, as it cannot borrow from the switch's pool.
+  if (shape.kind != TableKind::kMirror)
+    tap.need.burst = std::min(tap.need.burst, Whole(network.SpillsPerWindow() / kSpillingLeaders));
   if (tap.load.struggled)
     tap.want.spills = std::max(tap.want.spills, Whole(1.25 * tap.load.spills.value_or(0)));
   if (shape.keys.empty()) tap.need.cells = tap.want.cells = 1;

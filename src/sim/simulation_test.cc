@@ -80,6 +80,18 @@ TEST_F(Simulation, FloodedCountsLeaveAQuietOneItsFewSpills) {
   }
 }
 
+TEST_F(Simulation, OneTablesRegionsDoNotNeedAllOfAFewSpills) {
+  for (const uint64_t seed : {1'094, 1'149}) {
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+  }
+}
+
+TEST_F(Simulation, KnownBugASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills) {
+  for (const uint64_t seed : {433, 5'044}) {
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+  }
+}
+
 TEST_F(Simulation, ANodeThatAsksLateAndIsCutOffBlamesNoSwitch) {
   for (const Violation& violation : Simulate(2'437).violations) ADD_FAILURE() << violation.what;
 }

@@ -26,14 +26,29 @@ The windows just before a gap in which the query has no result now count as lost
 
 ## `set-time --discard` deleted the earlier windows of a bundle
 
-Fixed in the store, and open in the archive. The command promises to keep earlier results. It treated a bundle with windows on both sides of the present as a stretch, which goes whole.
+Fixed. The command promises to keep earlier results. It treated a bundle with windows on both sides of the present as a stretch, which goes whole.
 Up to 99 delivered results of each query were then replaced by blank ones. That needs a cluster that has run ahead for longer than its error, and a backlog at just those windows.
 
 The repair now stores the earlier windows again, under the last of them. That record has a new revision, so the alerter would judge it twice. Its cursor therefore moves past it.
-**Tests:** `AStoredBundleKeepsItsEarlierWindows`, and `ABundleKeepsItsEarlierResultsAndTheyAreNotJudgedAgain`, which fails if the cursor stays.
+**Test:** `ABundleKeepsItsEarlierResultsAndTheyAreNotJudgedAgain`, which fails if the cursor stays.
 
-If the bundle has already left the store, it is in the part of a segment that the repair voids, and `history` lacks its earlier windows without naming a loss.
-A fix would read past the end of an earlier lineage, and give the cut record a place in a stream's order. **Test:** `KnownBugAnArchivedBundleKeepsItsEarlierWindows`.
+That left the same loss in the archive, which a sweep over the floor's and the present's places showed to be wider than the first test:
+
+- A bundle that had left the store was in the part of a segment that the repair voids.
+- One that was still stored, with the floor inside it and past the present, was stored again under the floor, where nobody reads.
+- A stretch lost its windows before the floor in both ways. That is the usual case, as a leap of the time is one stretch, though its results hold no counts.
+
+The cause was that a segment did not hold all the results of its own windows. Now it also holds the stretches and bundles that begin in it and end later.
+Where a lineage ends, a reader cuts them, unless the store still had them when the next lineage began. That one rule serves restores and discards alike, and the repair did not change.
+
+| option | why not |
+|---|---|
+| Read the voided segments past the lineage's end. | The bundle can be several segments later. Nobody claims, copies or backs up those, so a lost disk would bring the loss back. |
+| Have the repair fetch the segments, and store the earlier windows again. | It would need a planner, and they would lie under the floor. |
+| Split each bundle at the segment's end. | Planners end their segments at different windows, so a stream's id would mean different things at each. |
+| Have the repair record its present, and cut what is stored after it. | A repair that is interrupted and run again has two presents. Either choice loses or doubles some windows. |
+
+**Tests:** `SpannedTest` and `ABundleInALaterSegmentKeepsItsEarlierWindowsTwiceOver`. They fail both if nothing is cut and if everything is.
 
 ## Read, and found sound
 

@@ -12,13 +12,15 @@ constexpr size_t kSegmentsPerBatch = 64;
 
 }  // namespace
 
-void Archive::Survey(Done done, bool for_client) {
+void Archive::Survey(Done done, bool for_client, bool with_repeats) {
   context_.store.Run(
-      Inventory::Reads(for_client), [this, done](const absl::StatusOr<store::TxnResult>& read) {
+      Inventory::Reads(for_client, with_repeats),
+      [=, this](const absl::StatusOr<store::TxnResult>& read) {
         if (!read.ok() || read->revision < inventory_.revision) return done(read.status());
         absl::StatusOr<Inventory> next =
             Inventory::Decode(*read, context_.cluster.config.planner_nodes);
         if (!next.ok()) return done(next.status());
+        if (disk_ && next->lineage.id == 0 && !with_repeats) return Survey(done, for_client, true);
         if (!disk_) next->lineage.start = next->floor;
         const Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
         if (before.id != inventory_.lineage.id || before.earlier != inventory_.lineage.earlier) {
@@ -98,19 +100,22 @@ void Archive::Read(Wanted wanted, control::Callback<delivery::Batch> done) {
   }
   std::vector<Piece> pieces;
   Window end = wanted.first;
+  Ending ending;
   for (const Piece* piece = nullptr; pieces.size() < kSegmentsPerBatch && (piece = Find(end));) {
     if (piece->segment.reach <= wanted.last) pieces.push_back({end, piece->end, piece->segment});
     end = piece->end;
+    ending = inventory_.lineage.EndingOf(piece->segment.lineage);
+    if (end == ending.window) break;
   }
   // With an error, it also gives the segment that failed.
-  const auto read = [disk = disk_, pieces, wanted, end] {
+  const auto read = [disk = disk_, pieces, wanted, end, ending] {
     using Outcome = std::pair<absl::StatusOr<delivery::Batch>, SegmentId>;
     delivery::Batch batch{.end = end};
     Wanted rest = wanted;
     size_t bytes = 0;
     for (const Piece& piece : pieces) {
       rest.first = piece.first;
-      auto part = ReadSegment(*disk, piece.segment, rest, piece.end, kBatchBytes);
+      auto part = ReadSegment(*disk, piece.segment, rest, piece.end, kBatchBytes, ending);
       if (!part.ok()) return Outcome(part.status(), piece.segment);
       for (const delivery::SharedRecord& record : part->records) bytes += record->Bytes();
       std::ranges::move(part->records, std::back_inserter(batch.records));

@@ -24,7 +24,7 @@ class Archive : public delivery::OlderRecords {
   bool has_disk() const { return disk_ != nullptr; }
 
   // Reads the inventory again.
-  void Survey(Done done, bool for_client = false);
+  void Survey(Done done, bool for_client = false, bool with_repeats = false);
   const Inventory& inventory() const { return inventory_; }
 
   Windows Held() const { return held_ & Span(inventory_.lineage.start, kNever); }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_format.h"
+#include "store/keys.h"
 
 namespace needlepoint::archive {
 namespace {
@@ -10,7 +11,47 @@ namespace {
 constexpr size_t kSegmentRecordBytes = 64 << 20;  // In memory, for each log.
 // A segment is made early if the windows that wait take this part of what the store may keep.
 constexpr size_t kSegmentsPerStore = 16;
+constexpr size_t kSpanningPerRead = 32;
 constexpr Nanos kListingPeriod = 30 * kSecond;
+
+// Adds the results under those keys, which the store must still have.
+void AddResults(store::Store& store, std::vector<std::string> keys, delivery::Batch batch,
+                const control::Callback<delivery::Batch>& done) {
+  if (keys.empty()) return done(std::move(batch));
+  store::Txn txn;
+  for (; !keys.empty() && txn.then.size() < kSpanningPerRead; keys.pop_back()) {
+    txn.then.push_back(store::Get({keys.back()}));
+  }
+  store.Run(std::move(txn), [&store, done, keys = std::move(keys), batch = std::move(batch)](
+                                const absl::StatusOr<store::TxnResult>& read) mutable {
+    if (!read.ok()) return done(read.status());
+    for (const std::vector<store::Entry>& found : read->entries) {
+      if (found.empty()) return done(absl::AbortedError("a result has left the store"));
+      absl::StatusOr<delivery::Record> record = delivery::kResultLog.Decode(found[0]);
+      if (!record.ok()) return done(record.status());
+      batch.records.push_back(std::make_shared<const delivery::Record>(*std::move(record)));
+    }
+    AddResults(store, std::move(keys), std::move(batch), done);
+  });
+}
+
+// Adds the stretches and bundles that begin before the batch's end, and are stored after it.
+void AddSpanning(store::Store& store, delivery::Batch batch,
+                 const control::Callback<delivery::Batch>& done) {
+  const store::Txn txn{.then = {store::kFloor.Read(), store::Get(store::kRepeats.From(batch.end))}};
+  store.Run(txn, [&store, done,
+                  batch = std::move(batch)](const absl::StatusOr<store::TxnResult>& read) mutable {
+    const auto floor = read.ok() ? store::WindowMark::Decode(read->entries[0]) : read.status();
+    if (!floor.ok()) return done(floor.status());
+    if (*floor > batch.end) return done(delivery::PastRetention(batch.end, *floor));
+    std::vector<std::string> keys;
+    for (const store::Entry& entry : read->entries[1]) {
+      const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+      if (one && one->first < batch.end) keys.push_back(store::kResults.Key(one->last, one->query));
+    }
+    AddResults(store, std::move(keys), std::move(batch), done);
+  });
+}
 
 }  // namespace
 
@@ -141,27 +182,32 @@ std::optional<Span> Archiver::DueFromStore() const {
 
 void Archiver::ArchiveFromStore(Span span) {
   using delivery::Batch;
-  const auto read = [this, first = span.lower()](delivery::Feed& feed, Window end,
-                                                 const std::function<void(Batch)>& then) {
-    delivery::ReadBatch(feed, {}, first, end, kSegmentRecordBytes,
-                        [this, then](absl::StatusOr<Batch> batch) {
-                          batch.ok() ? then(*std::move(batch)) : StepUnlessFailed(batch.status());
-                        });
+  const auto unless_failed = [this](std::function<void(Batch)> then) {
+    return [this, then = std::move(then)](absl::StatusOr<Batch> batch) {
+      batch.ok() ? then(*std::move(batch)) : StepUnlessFailed(batch.status());
+    };
   };
-  read(source_.events, span.upper(),
-       [=, this, lineage = archive_.inventory().lineage.id](const Batch& events) {
-         read(source_.results, events.end, [=, this](Batch results) {
-           context_.ComputeApart(
-               kWritingLane,
-               [=, length = context_.WindowLength(), results = std::move(results)] {
-                 const auto later = std::ranges::lower_bound(events.records, results.end, {},
-                                                             &delivery::Record::window);
-                 return MakeSegment(span.lower(), results.end, lineage, length, results.records,
-                                    {events.records.begin(), later});
-               },
-               std::bind_front(&Archiver::Save, this));
-         });
-       });
+  const auto save = [this, span, lineage = archive_.inventory().lineage.id](const Batch& events,
+                                                                            Batch results) {
+    context_.ComputeApart(
+        kWritingLane,
+        [=, length = context_.WindowLength(), results = std::move(results)] {
+          const auto later =
+              std::ranges::lower_bound(events.records, results.end, {}, &delivery::Record::window);
+          return MakeSegment(span.lower(), results.end, lineage, length, results.records,
+                             {events.records.begin(), later});
+        },
+        std::bind_front(&Archiver::Save, this));
+  };
+  const auto read_results = [=, this](const Batch& events) {
+    delivery::ReadBatch(source_.results, {}, span.lower(), events.end, kSegmentRecordBytes,
+                        unless_failed([=, this](Batch results) {
+                          AddSpanning(context_.store, std::move(results),
+                                      unless_failed(std::bind_front(save, events)));
+                        }));
+  };
+  delivery::ReadBatch(source_.events, {}, span.lower(), span.upper(), kSegmentRecordBytes,
+                      unless_failed(read_results));
 }
 
 void Archiver::Judge() {

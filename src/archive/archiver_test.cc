@@ -278,23 +278,21 @@ TEST_F(ArchivesTest, AfterARestoreTheWindowsSinceTheBackupHaveOnlyTheirNewResult
 
 class DiscardTest : public ArchivesTest {
  protected:
-  static constexpr Window kPresent = kFirst + 25;
-
-  void Discard() {
+  void Discard(Window present) {
     const control::SharedSnapshot latest = Latest();
     planners_ = {};
     for (bool done = false; !done;) {
-      const auto dated = planner::Dated::Read(
-          std::bind_front(&store::MemoryDatabase::Apply, &database_), kPresent);
-      const planner::RewindStep step = planner::Rewind(dated.value(), *latest, kPresent, 9).value();
+      const auto dated =
+          planner::Dated::Read(std::bind_front(&store::MemoryDatabase::Apply, &database_), present);
+      const planner::RewindStep step = planner::Rewind(dated.value(), *latest, present, 9).value();
       for (const store::Txn& txn : step.writes.body) ASSERT_TRUE(database_.Apply(txn).ok());
       ASSERT_TRUE(database_.Apply(step.writes.commit).value().succeeded);
       done = step.is_last;
     }
-    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "discarded")}}).ok());
-    for (auto* log : {&results_, &events_})
-      log->erase(log->lower_bound({kPresent, ""}), log->end());
-    next_ = kPresent;
+    const std::string epoch = std::to_string(database_.revision());
+    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, epoch)}}).ok());
+    for (auto* log : {&results_, &events_}) log->erase(log->lower_bound({present, ""}), log->end());
+    next_ = std::max(control::TestCursors(database_).by_query.at("a").last + 1, Floor());
     for (const int planner : {0, 1, 2}) Restart(planner);
     time_.RunFor(kSecond);
   }
@@ -303,31 +301,65 @@ class DiscardTest : public ArchivesTest {
 TEST_F(DiscardTest, DiscardingTheFutureReachesTheArchive) {
   Start();
   Play(80);
-  ASSERT_GT(Floor(), kPresent + kRetained);
-  Discard();
+  ASSERT_GT(Floor(), kFirst + 25 + kRetained);
+  Discard(kFirst + 25);
   ExpectWholeAt(0);
   Play(70);
-  ASSERT_GT(Floor(), kPresent + kRetained);
+  ASSERT_GT(Floor(), kFirst + 25 + kRetained);
   ExpectWholeAt(1);
 }
 
-TEST_F(DiscardTest, KnownBugAnArchivedBundleKeepsItsEarlierWindows) {
+// The settled mark moves with `a`, so several segments end inside the bundle of `b`.
+TEST_F(DiscardTest, ABundleInALaterSegmentKeepsItsEarlierWindowsTwiceOver) {
   Start();
   Play(5);
-  CatchUp(40);
+  std::vector<query::Result> bundle;
+  for (Window at = next_; at < kFirst + 65; ++at) bundle.push_back(RandomResult("b", at));
+  control::PutBundle(database_, bundle);
+  for (; next_ < kFirst + 65; ++next_) {
+    time_.RunFor(kLength);
+    control::PutResults(database_, {RandomResult("a", next_)}, next_ + 1);
+  }
   Play(45);
-  ASSERT_GT(Floor(), kFirst + 45);
-  Discard();
-  EXPECT_EQ(History(0, "a").value().size(), kPresent - kFirst);
+  for (const Window present : {kFirst + 25, kFirst + 15}) {
+    Discard(present);
+    ExpectWholeAt(0);
+    Play(30);
+  }
 }
 
-TEST_F(DiscardTest, AStoredBundleKeepsItsEarlierWindows) {
+// Whether windows 5 to 44 are a stretch or a bundle; the store's floor; and the present.
+class SpannedTest : public DiscardTest,
+                    public testing::WithParamInterface<std::tuple<bool, Window, Window>> {};
+
+TEST_P(SpannedTest, EarlierWindowsComeOnceAfterARestoreAndADiscard) {
+  const auto [is_stretch, floor, present] = GetParam();
+  cluster_.config.retention = 1'000 * kLength;
   Start();
   Play(5);
-  CatchUp(40);
-  Discard();
-  EXPECT_EQ(History(0, "a").value().size(), kPresent - kFirst);
+  is_stretch ? Leap(40) : CatchUp(40);
+  Play(kSegmentWindows);
+  store::Txn sweep{.then = {store::kFloor.Put(kFirst + floor)}};
+  for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kEventLog.keys})
+    sweep.then.push_back(store::Delete(keys.Before(kFirst + floor)));
+  sweep.then.push_back(store::Put(store::kEpochKey, "restored"));
+  ASSERT_TRUE(database_.Apply(sweep).ok());
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  time_.RunFor(kSecond);
+  ExpectWholeAt(0);
+
+  Discard(kFirst + present);
+  // Stream nodes write a stretch again, from the floor on.
+  if (is_stretch && next_ < kFirst + present) Leap(kFirst + present - next_);
+  ExpectWholeAt(0);
+  DiskOf(1).files.clear();
+  Play(20);
+  ExpectWholeAt(1);
 }
+
+INSTANTIATE_TEST_SUITE_P(, SpannedTest,
+                         testing::Combine(testing::Bool(), testing::Values(3, 25, 60),
+                                          testing::Values(6, 25, 26, 44)));
 
 }  // namespace
 }  // namespace needlepoint::archive

@@ -6,6 +6,7 @@
 
 namespace needlepoint::archive {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ending, window, carried_over)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, id, epoch, start, earlier)
 
 namespace {
@@ -14,7 +15,7 @@ constexpr const char* kLineageKey = "archive/lineage";
 constexpr const char* kHeldPrefix = "archive/held/";
 
 // The places of the reads.
-enum Place : uint8_t { kFloor, kResultsSettled, kEventsSettled, kEpoch, kLineage, kHeld };
+enum Place : uint8_t { kFloor, kResultsSettled, kEventsSettled, kEpoch, kLineage, kHeld, kRepeats };
 
 struct Holding {
   uint64_t lineage = 0;
@@ -25,14 +26,26 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, lineage, spans, keep)
 
 std::string HeldKey(size_t planner) { return kHeldPrefix + std::to_string(planner); }
 
+Ending EndingAt(Window floor, const store::TxnResult& read) {
+  Ending ending{floor};
+  if (read.entries.size() <= kRepeats) return ending;
+  for (const store::Entry& entry : read.entries[kRepeats]) {
+    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+    if (one && one->first < floor && floor <= one->last) ending.carried_over.insert(one->query);
+  }
+  return ending;
+}
+
 absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor) {
   const std::string epoch = read.entries[kEpoch].empty() ? "" : read.entries[kEpoch][0].value;
   if (read.entries[kLineage].empty()) return Lineage{.epoch = epoch, .start = floor};
   NP_ASSIGN_OR_RETURN(Lineage lineage,
                       store::ParseRecord<Lineage>(read.entries[kLineage][0].value));
   if (lineage.epoch == epoch) return lineage;
-  lineage.earlier[std::exchange(lineage.id, 0)] = floor;
-  for (auto& [id, end] : lineage.earlier) end = std::min(end, floor);
+  lineage.earlier[std::exchange(lineage.id, 0)] = {};
+  for (auto& [id, ending] : lineage.earlier) {
+    if (ending.window >= floor) ending = EndingAt(floor, read);
+  }
   lineage.start = std::min(lineage.start, floor);
   lineage.epoch = epoch;
   return lineage;
@@ -53,17 +66,24 @@ Windows ValidWindows(const Holding& holding, const Lineage& lineage) {
 
 }  // namespace
 
+Ending Lineage::EndingOf(uint64_t lineage) const {
+  const auto found = earlier.find(lineage);
+  return found != earlier.end() ? found->second : Ending{};
+}
+
 Span Lineage::ValidFor(uint64_t lineage) const {
   if (lineage == id) return {start, kNever};
   const auto end = earlier.find(lineage);
-  return {start, end == earlier.end() ? start : end->second};
+  return {start, end == earlier.end() ? start : end->second.window};
 }
 
-store::Txn Inventory::Reads(bool for_client) {
-  return {.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
-                   delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
-                   store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix))},
-          .for_client = for_client};
+store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
+  store::Txn txn{.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
+                          delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
+                          store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix))},
+                 .for_client = for_client};
+  if (with_repeats) txn.then.push_back(store::Get(store::kRepeats.From(0)));
+  return txn;
 }
 
 absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t planners) {
@@ -89,7 +109,7 @@ Nanos Inventory::AgreedKeep() const {
 }
 
 store::Txn Inventory::PutLineage(Lineage next) const {
-  std::erase_if(next.earlier, [&](const auto& one) { return one.second <= next.start; });
+  std::erase_if(next.earlier, [&](const auto& one) { return one.second.window <= next.start; });
   return {.conditions = {store::UnchangedSince({kLineageKey}, revision),
                          store::UnchangedSince({store::kEpochKey}, revision)},
           .then = {store::Put(kLineageKey, store::FormatRecord(next))}};

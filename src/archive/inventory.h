@@ -19,6 +19,7 @@ using Span = boost::icl::right_open_interval<Window>;
 using Windows = boost::icl::interval_set<Window, std::less, Span>;
 
 struct Lineage {
+  Ending EndingOf(uint64_t lineage) const;
   // The windows for which that lineage's segments count.
   Span ValidFor(uint64_t lineage) const;
   Span ValidIn(const SegmentId& segment) const {
@@ -28,11 +29,12 @@ struct Lineage {
   uint64_t id = 0;  // 0 until a planner has given this epoch one.
   std::string epoch;
   Window start = 0;  // Earlier windows have expired, or left the store before it had an archive.
-  std::map<uint64_t, Window> earlier;  // Where each earlier lineage ends.
+  std::map<uint64_t, Ending> earlier;
 };
 
 struct Inventory {
-  static store::Txn Reads(bool for_client);  // See store::Txn.
+  // See store::Txn. Only a lineage that has no id yet needs the store's stretches and bundles.
+  static store::Txn Reads(bool for_client, bool with_repeats);
   static absl::StatusOr<Inventory> Decode(const store::TxnResult& read, size_t planners);
 
   // Each fails if what it replaces has changed since this was read.

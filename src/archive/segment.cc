@@ -82,6 +82,13 @@ void AddBlocks(bool events, std::span<const SharedRecord> records, Index& index,
   }
 }
 
+void CutAfter(Window last, delivery::Record& result) {
+  store::Repeats& repeats = result.repeats;
+  result.lines = {repeats.MoveLine(result.lines[0], result.window, last)};
+  repeats.count -= std::exchange(result.window, last) - last;
+  if (!repeats.lines.empty()) repeats.lines.resize(repeats.count);
+}
+
 }  // namespace
 
 std::string SegmentId::FileName() const {
@@ -106,7 +113,7 @@ Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_len
   std::set<Window> counted;
   for (const SharedRecord& result : results) {
     index.id.reach = std::min(index.id.reach, result->FirstWindow());
-    counted.insert(result->window);
+    if (result->window < end) counted.insert(result->window);
   }
   index.id.counted = std::ssize(counted);
   std::string blocks;
@@ -135,7 +142,7 @@ absl::StatusOr<Segment> CheckSegment(std::string bytes) {
 }
 
 absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
-                                            Window end, size_t max_bytes) {
+                                            Window end, size_t max_bytes, const Ending& ending) {
   const ReadAt read = std::bind_front(&Disk::Read, &disk, id.FileName());
   uint64_t next = 0;
   NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, next));
@@ -149,10 +156,13 @@ absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, con
     NP_ASSIGN_OR_RETURN(const std::string packed,
                         ReadChecked(read, offset, entry.bytes, entry.hash));
     NP_ASSIGN_OR_RETURN(const std::string block, ApplyPatch("", packed, entry.inflated_bytes));
-    NP_ASSIGN_OR_RETURN(std::vector<delivery::Record> records,
-                        DecodeBlock(block, entry.query, index.window_length, wanted.first, end));
+    const bool cuts = end == ending.window && !ending.carried_over.contains(entry.query);
+    NP_ASSIGN_OR_RETURN(
+        std::vector<delivery::Record> records,
+        DecodeBlock(block, entry.query, index.window_length, wanted.first, cuts ? kNever : end));
     for (delivery::Record& record : records) {
-      if (record.FirstWindow() > wanted.last) break;
+      if (record.FirstWindow() > std::min(wanted.last, end - 1)) break;
+      if (record.window >= end) CutAfter(end - 1, record);
       bytes += record.Bytes();
       std::vector<SharedRecord>& of_window = by_window[record.window];
       of_window.push_back(std::make_shared<const delivery::Record>(std::move(record)));

@@ -1,4 +1,5 @@
-// A file of the archive: every result and alert event that the store held for some windows.
+// A file of the archive: every result and alert event of some windows. A stretch or a bundle is
+// whole in each segment that has one of its windows, and is read from the one that has its last.
 //
 //   "npseg01\n", the size of the index, its checksum    8 bytes each
 //   the index                                           the segment's id, and a list of its blocks
@@ -33,7 +34,16 @@ struct Segment {
   std::string bytes;
 };
 
-// The records are those of the windows in [first, end), each query's in order.
+// Where a lineage's segments stop counting. A stretch or a bundle that spans it is cut there,
+// unless the next lineage has it too.
+struct Ending {
+  bool operator==(const Ending&) const = default;
+
+  Window window = kNever;
+  std::set<std::string> carried_over;  // The queries whose spanning result the next one has.
+};
+
+// The records are those that have a window in [first, end), each query's in order.
 Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_length,
                     std::span<const delivery::SharedRecord> results,
                     std::span<const delivery::SharedRecord> events);
@@ -44,6 +54,7 @@ absl::StatusOr<Segment> CheckSegment(std::string bytes);
 // The wanted records that are stored under windows before `end`. The batch ends sooner if they take
 // over `max_bytes`, but has at least one window. kDataLoss if what it reads is damaged.
 absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
-                                            Window end, size_t max_bytes);
+                                            Window end, size_t max_bytes,
+                                            const Ending& ending = {});
 
 }  // namespace needlepoint::archive

@@ -12,7 +12,9 @@ constexpr int kHistoryTries = 3;
 absl::StatusOr<archive::Inventory> ReadInventory(node::Participant& self) {
   NP_ASSIGN_OR_RETURN(const store::TxnResult read,
                       self.loop().Await<absl::StatusOr<store::TxnResult>>([&](auto done) {
-                        self.store().Run(archive::Inventory::Reads(/*for_client=*/true), done);
+                        self.store().Run(
+                            archive::Inventory::Reads(/*for_client=*/true, /*with_repeats=*/false),
+                            done);
                       }));
   return archive::Inventory::Decode(read, self.cluster().planners.size());
 }

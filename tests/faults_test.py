@@ -38,3 +38,8 @@ class FaultsTest(unittest.TestCase):
     @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
     def test_on_live_interfaces(self):
         self.assert_promises_hold("interfaces")
+
+    @needs(cores=4, seconds=60)
+    @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
+    def test_restarts_on_live_interfaces(self):
+        self.assert_promises_hold("interfaces", "--restarts")

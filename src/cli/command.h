@@ -37,6 +37,7 @@ void AddRoleCommands(CLI::App& program);
 void AddDrainCommands(CLI::App& program);
 void AddNodeCommand(CLI::App& program);
 void AddRevokeCommand(CLI::App& node);
+void AddRestartCommand(CLI::App& node);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
 void AddHistoryCommand(CLI::App& program);

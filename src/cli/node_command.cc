@@ -104,7 +104,7 @@ void AddRoleWord(CLI::App& command, NodeOptions& options) {
 void AddNodeCommand(CLI::App& program) {
   const auto options = std::make_shared<NodeOptions>();
   CLI::App& node = *program.add_subcommand(
-      "node", "Add or remove a switch or a stream node, or revoke a switch's key");
+      "node", "Add or remove a switch or a stream node; restart a switch, or revoke its key");
   node.require_subcommand(1);
   node.footer("Examples:\n  needlepoint node add stream\n  needlepoint node rm switch ams-3");
 
@@ -137,6 +137,7 @@ void AddNodeCommand(CLI::App& program) {
       ->required();
   AddRemoteOptions(remove, options->remote);
 
+  AddRestartCommand(node);
   AddRevokeCommand(node);
 }
 

@@ -20,6 +20,8 @@ struct RoleOptions {
   std::string id;
   bool trust_disk = false;
   bool start_alone = false;
+  std::optional<uint32_t> follows;
+  std::unique_ptr<node::Restarts> restarts;  // A switch's.
 };
 
 using Runner = std::function<absl::Status(deploy::ClusterFile, uint32_t index)>;
@@ -36,9 +38,23 @@ absl::Status RunOnce(const std::string& role, const RoleOptions& options, const 
   return BadInput("{} has no {} {}", options.cluster.Path().string(), role, options.id);
 }
 
-absl::Status RunRole(const std::string& role, const RoleOptions& options, const Runner& run) {
+absl::Status RunRole(const std::string& role, RoleOptions& options, const Runner& run) {
+  if (options.follows) {
+    return options.follows == node::restart::Version()
+               ? absl::OkStatus()
+               : BadInput("the new program speaks another protocol than the one that runs");
+  }
+  if (role == "switch") options.restarts = std::make_unique<node::Restarts>();
   while (true) {
     absl::Status ended = RunOnce(role, options, run);
+    if (options.restarts && options.restarts->as_old.has_successor()) {
+      options.restarts->as_old.AwaitRelease();
+      return absl::OkStatus();
+    }
+    if (options.restarts && options.restarts->as_new.waits()) {
+      options.restarts->as_new.GiveUp(ended);
+      continue;
+    }
     if (node::IsRetired(ended)) {
       spdlog::info("{}", std::string(ended.message()));
       return absl::OkStatus();
@@ -50,10 +66,10 @@ absl::Status RunRole(const std::string& role, const RoleOptions& options, const 
 
 // A switch builds its tables and snapshots on whichever thread is free. With an arena for each
 // thread, every arena grows to the size of a whole program, which costs a fifth more memory.
-absl::Status RunSwitch(deploy::ClusterFile cluster, uint32_t index) {
+absl::Status RunSwitch(deploy::ClusterFile cluster, uint32_t index, node::Restarts* restarts) {
   mallopt(M_ARENA_MAX, 1);
   KeepFreedMemory();
-  return node::RunSwitch(std::move(cluster), index);
+  return node::RunSwitch(std::move(cluster), index, nullptr, restarts);
 }
 
 absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index, const std::string& dir) {
@@ -87,7 +103,12 @@ void AddRoleCommands(CLI::App& program) {
           [options](const deploy::ClusterFile& cluster, uint32_t index) {
             return RunStream(cluster, index, options->cluster.dir);
           });
-  AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options, RunSwitch);
+  AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options,
+          [options](deploy::ClusterFile cluster, uint32_t index) {
+            return RunSwitch(std::move(cluster), index, options->restarts.get());
+          })
+      .add_option(node::kFollowsOption, options->follows)
+      ->group("");
   CLI::App& etcd = AddRole(program, "etcd",
                            "Run one etcd member in the foreground, guarded against a stale disk",
                            "0 --dir /var/lib/needlepoint", options,

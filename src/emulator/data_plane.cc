@@ -40,6 +40,12 @@ class Emulator final : public SharingPlane {
     focus_.push_back(focus);
   }
 
+  std::vector<program::Focus> Wanted() const override {
+    std::vector<program::Focus> wanted = taps_.Wanted();
+    wanted.insert(wanted.end(), focus_.begin(), focus_.end());
+    return wanted;
+  }
+
   void Prepare() override {
     // Before its first program runs, a switch has all the time that it needs to write entries.
     const bool running = layout_ != nullptr && !layout_->tables.empty();

@@ -54,6 +54,8 @@ class DataPlane {
 
   // Takes effect at the next Begin, as far as the rate of table writes allows.
   virtual void Apply(const program::Focus& focus) = 0;
+  // A focus that gives another plane this one's entries. No other call may run meanwhile.
+  virtual std::vector<program::Focus> Wanted() const { return {}; }
 
   // Does ahead what the next Begin would do for the program and the focus so far. The open window
   // is not affected.

@@ -110,6 +110,17 @@ void Taps::Apply(const program::Focus& focus) {
   WantSkips(tap->second, std::move(skips));
 }
 
+std::vector<program::Focus> Taps::Wanted() const {
+  std::vector<program::Focus> wanted;
+  for (const auto& [id, tap] : taps_) {
+    program::Focus focus{.tap = id, .skips = tap.unwritten_skips.value_or(tap.skips)};
+    for (const auto& pin : tap.pins) focus.pins.push_back(pin.what);
+    for (const auto& zoom : tap.zooms) focus.zooms.push_back(zoom.what);
+    wanted.push_back(std::move(focus));
+  }
+  return wanted;
+}
+
 void Taps::WantSkips(Tap& tap, std::vector<program::Key> elements) const {
   const program::Table& table = layout_->program->tables[tap.views[0]->table];
   const uint32_t words = program::WordsOf(table.elements);

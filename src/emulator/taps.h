@@ -36,6 +36,7 @@ class Taps {
 
   // Needs a program. Ignores unknown taps, and keys of the wrong width.
   void Apply(const program::Focus& focus);
+  std::vector<program::Focus> Wanted() const;  // All that is left of those.
 
   // Writes up to `writes` new table entries, each tap's most wanted first. The rest wait.
   // Returns how many it wrote.

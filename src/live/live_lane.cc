@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "packet/frame_parser.h"
 
 namespace needlepoint {
@@ -31,6 +32,8 @@ LiveLane::LiveLane(std::vector<Input> inputs, std::vector<InterfaceWatch> watche
 
 void LiveLane::SkipTo(Nanos time) {
   if (time < opened_) ++lost_;
+  boundary_ = time;
+  carried_over_ = 0;
   if (time > read_until_) skip_until_ = read_until_ = time;
 }
 
@@ -78,6 +81,8 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
       Frame frame = received->frame;
       frame.in_port = input.in_port;
       input.survey.Add(frame);
+      if (received->time < boundary_) [[unlikely]]
+        carried_over_ += Mix(received->time);
       AddFrame(std::max(received->time, read_until_), frame, batch);
     } else if (received->time + received->time_error >= skip_until_) {
       ++dropped_;

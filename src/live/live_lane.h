@@ -36,6 +36,7 @@ class LiveLane : public PacketSource {
   absl::Status Read(Nanos until, PacketBatch& batch) override;
   uint64_t Lost() override { return lost_; }
   uint64_t Dropped() const override { return dropped_; }
+  uint64_t CarriedOver() const override { return carried_over_; }
   // To wake for each block costs up to as much as the counting, so it is done only to avoid drops.
   bool AwaitsPackets() const override { return read_until_ < busy_until_; }
 
@@ -57,6 +58,8 @@ class LiveLane : public PacketSource {
   Nanos busy_until_ = 0;
   uint64_t lost_ = 0;
   uint64_t dropped_ = 0;
+  Nanos boundary_ = 0;  // The last that was skipped to.
+  uint64_t carried_over_ = 0;
   bool has_seen_merging_ = false;
   Nanos log_drops_at_ = 0;
   Nanos warn_at_ = kNever;

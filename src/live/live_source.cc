@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <net/if_arp.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <chrono>
@@ -92,6 +93,14 @@ absl::StatusOr<InterfaceWatch> OpenInterface(const LiveInterface& interface, Nan
 
 Nanos SystemNow() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+absl::StatusOr<Descriptor> ShareStamps() {
+  Descriptor idle(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (!idle.is_open() || setsockopt(idle.number(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) != 0)
+    return SystemError("cannot have the kernel stamp frames");
+  return idle;
 }
 
 absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,

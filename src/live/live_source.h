@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/file.h"
 #include "packet/live_interface.h"
 #include "packet/source.h"
 
@@ -21,5 +22,9 @@ Nanos SystemNow();
 absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces,
                                      size_t threads = 1, Nanos window_length = kNever,
                                      const std::function<Nanos()>& clock = SystemNow);
+
+// While this is open, the kernel stamps a frame once, so all captures agree on its window.
+// Otherwise it reads the clock for each of them.
+absl::StatusOr<Descriptor> ShareStamps();
 
 }  // namespace needlepoint

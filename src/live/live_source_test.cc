@@ -44,6 +44,31 @@ TEST(LiveSource, AFrameFromBeforeTheClockWasSetBackHoldsUpNoOther) {
   });
 }
 
+TEST(LiveSource, TwoCapturesWithSharedStampsAgreeOnWhatTheyCarryOver) {
+  OnAPairOfItsOwn([](PacketSource& one) {
+    const Descriptor stamps = ShareStamps().value();
+    const auto other = std::move(OpenInterfaces({{"near"}})->front());
+    Nanos boundary =
+        absl::GetCurrentTimeNanos() + 3'600 * kSecond;  // So each frame comes too late.
+    const auto agree = [&] {
+      return one.CarriedOver() != 0 && one.CarriedOver() == other->CarriedOver();
+    };
+    // The kernel begins to share them a moment later.
+    for (int tries = 0; tries < 100 && !agree(); ++tries) {
+      for (PacketSource* source : {&one, other.get()}) {
+        ASSERT_TRUE(ReadUntil(*source, boundary).status.ok());
+        source->SkipTo(boundary);
+        EXPECT_EQ(source->CarriedOver(), 0);
+      }
+      Send("far", "late");
+      absl::SleepFor(absl::Milliseconds(30));
+      ++boundary;
+      for (PacketSource* source : {&one, other.get()}) ReadUntil(*source, boundary);
+    }
+    EXPECT_TRUE(agree());
+  });
+}
+
 TEST(LiveSource, RefusesWhatItWouldMiscount) {
   OnAPairOfItsOwn([](PacketSource&) {
     EXPECT_THAT(OpenInterfaces({{"absent"}}).status().ToString(), testing::HasSubstr("on absent"));

@@ -64,6 +64,13 @@ tcp::acceptor Bind(asio::io_context& io, const Address& address) {
   return acceptor;
 }
 
+tcp::acceptor Inherit(asio::io_context& io, const Descriptor& listening) {
+  int family = AF_INET;
+  socklen_t size = sizeof family;
+  getsockopt(listening.number(), SOL_SOCKET, SO_DOMAIN, &family, &size);
+  return {io, family == AF_INET6 ? tcp::v6() : tcp::v4(), dup(listening.number())};
+}
+
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   using Done = std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)>;
@@ -165,6 +172,7 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
         handler_(std::move(handler)) {}
 
   uint16_t port() const override { return acceptor_.local_endpoint().port(); }
+  int number() override { return acceptor_.native_handle(); }
   uint64_t accepted() const override { return accepted_; }
 
   void Accept() {
@@ -326,14 +334,15 @@ bool IsDropped(const absl::Status& status) {
 
 absl::StatusOr<std::shared_ptr<Listener>> Listener::Open(asio::io_context& io,
                                                          const Address& address, Tls tls,
-                                                         Handler handler) {
+                                                         Handler handler, Descriptor listening) {
   if (!tls && !address.IsLoopback()) {
     return BadInput("{} is not on loopback, so it needs credentials: see `needlepoint certs`",
                     address.ToString());
   }
   try {
-    auto listener =
-        std::make_shared<TcpListener>(Bind(io, address), std::move(tls), std::move(handler));
+    auto listener = std::make_shared<TcpListener>(
+        listening.is_open() ? Inherit(io, listening) : Bind(io, address), std::move(tls),
+        std::move(handler));
     listener->Accept();
     return listener;
   } catch (const boost::system::system_error& error) {

@@ -13,6 +13,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/file.h"
 #include "base/status.h"
 #include "base/time.h"
 #include "net/address.h"
@@ -116,13 +117,16 @@ class Listener {
  public:
   using Handler = std::function<void(std::shared_ptr<Socket>)>;
 
-  // Refuses an address off loopback without TLS. Port 0 picks a free one.
+  // Refuses an address off loopback without TLS. Port 0 picks a free one. A socket that is given
+  // must listen at the address already.
   static absl::StatusOr<std::shared_ptr<Listener>> Open(asio::io_context& io,
                                                         const Address& address, Tls tls,
-                                                        Handler handler);
+                                                        Handler handler,
+                                                        Descriptor listening = Descriptor());
   virtual ~Listener() = default;
 
   virtual uint16_t port() const = 0;
+  virtual int number() = 0;  // Its descriptor's.
   virtual uint64_t accepted()
       const = 0;  // Connections so far, whatever became of their handshakes.
 };

@@ -44,7 +44,8 @@ std::map<NodeId, net::Address> NodeAddresses(const deploy::ClusterFile& cluster)
 }
 
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFile cluster,
-                                                               NodeId self, size_t pool_threads) {
+                                                               NodeId self, size_t pool_threads,
+                                                               bool listens) {
   RaiseOpenFileLimit();
   if (cluster.credentials.empty() && !net::CanTellUsersApart()) {
     return BadInput(
@@ -59,26 +60,35 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFi
                                                       SwitchNameOf(cluster, self)));
   std::unique_ptr<Participant> joined(
       new Participant(std::move(cluster), self, pool_threads, std::move(node_tls), store_tls));
-  if (self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->Listen());
+  if (listens && self.role != Role::kConductor) NP_RETURN_IF_ERROR(joined->Listen());
   return joined;
+}
+
+absl::Status Participant::Listen() {
+  NP_RETURN_IF_ERROR(transport_.Listen());
+  if (nodes_.at(self_).IsLoopback()) return absl::OkStatus();
+  CheckOwnAddress();
+  const absl::Status waited = loop_.RunUntil([&] { return checked_address_; }, kOwnAddressPatience);
+  return absl::IsDeadlineExceeded(waited) ? absl::OkStatus() : waited;
+}
+
+absl::Status Participant::TakeOver(Descriptor listening) {
+  NP_ASSIGN_OR_RETURN(const net::Address own, net::Address::Parse(vitals_.address));
+  transport_.SetAddress(self_, own);
+  NP_RETURN_IF_ERROR(transport_.Listen(std::move(listening)));
+  vitals_.took_over = true;
+  if (!own.IsLoopback()) CheckOwnAddress();
+  return absl::OkStatus();
 }
 
 // Off loopback a node listens on every interface, so a copy of it can start on any host, and would
 // call the others under its id. The real one may be down just then, so the check is repeated.
-absl::Status Participant::Listen() {
-  NP_RETURN_IF_ERROR(transport_.Listen());
-  if (nodes_.at(self_).IsLoopback()) return absl::OkStatus();
-  const auto checked = std::make_shared<bool>();
-  const auto check = [this, checked] {
-    transport_.CheckOwnAddress([this, checked](absl::Status status) {
-      *checked = true;
-      if (!status.ok()) loop_.Stop(std::move(status));
-    });
-  };
-  check();
-  loop_.Every(kOwnAddressPeriod, check);
-  const absl::Status waited = loop_.RunUntil([&] { return *checked; }, kOwnAddressPatience);
-  return absl::IsDeadlineExceeded(waited) ? absl::OkStatus() : waited;
+void Participant::CheckOwnAddress() {
+  transport_.CheckOwnAddress([this](absl::Status status) {
+    checked_address_ = true;
+    if (!status.ok()) loop_.Stop(std::move(status));
+  });
+  loop_.AfterWall(kOwnAddressPeriod, [this] { CheckOwnAddress(); });
 }
 
 absl::StatusOr<std::unique_ptr<Participant>> Participant::Observe(deploy::ClusterFile cluster) {
@@ -201,6 +211,11 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   } else if (const auto* vitals = std::get_if<protocol::Vitals>(&message)) {
     answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
     if (on_stage_) on_stage_(from, vitals->stage);
+  } else if (const auto* restart = std::get_if<protocol::Restart>(&message)) {
+    if (from.role != Role::kConductor || restart->incarnation != vitals_.incarnation ||
+        std::exchange(vitals_.restart, restart->id) == restart->id)
+      return;
+    vitals_.restart_problem = std::string(begin_restart_().message());
   } else if (const auto* seek = std::get_if<protocol::Seek>(&message)) {
     const absl::StatusOr<net::Address> address = net::Address::Parse(seek->address);
     if (from.role != Role::kPlanner || !address.ok()) return;

@@ -22,10 +22,11 @@ class Participant {
   using Stage = protocol::Vitals::Stage;
 
   // A node listens on its address. A conductor has none. A switch's index is its place in the
-  // cluster file, until Identify.
+  // cluster file, until Identify. One that is to TakeOver does not listen until then.
   static absl::StatusOr<std::unique_ptr<Participant>> Join(deploy::ClusterFile cluster,
                                                            protocol::NodeId self,
-                                                           size_t pool_threads = 1);
+                                                           size_t pool_threads = 1,
+                                                           bool listens = true);
 
   // Joins under a number of its own, beside conductor 0 and any other observer.
   static absl::StatusOr<std::unique_ptr<Participant>> Observe(deploy::ClusterFile cluster);
@@ -37,6 +38,13 @@ class Participant {
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(protocol::NodeId self);
+
+  // For a switch's restart. Probes are told what `begin` gives, and any later failure.
+  void OnRestart(std::function<absl::Status()> begin) { begin_restart_ = std::move(begin); }
+  void MarkRestartFailed(std::string_view why) { vitals_.restart_problem = why; }
+  int ListeningSocket() { return transport_.ListeningSocket(); }
+  void HangUp() { transport_.HangUp(); }
+  absl::Status TakeOver(Descriptor listening);
 
   // A planner or a stream node hears no switch's key without this. It keeps a file in `dir`.
   void FollowRevocations(const std::filesystem::path& dir);
@@ -52,7 +60,7 @@ class Participant {
   // Also to those that join later.
   void ConnectToAll(protocol::Role role);
 
-  // Gets every message but Probe, Vitals and Seek. Those that come earlier are dropped.
+  // Gets every message but Probe, Vitals, Restart and Seek. Those that come earlier are dropped.
   void OnMessage(runtime::Transport::Receiver receiver) { receiver_ = std::move(receiver); }
 
   void MarkReady() { vitals_.stage = Stage::kReady; }
@@ -96,6 +104,7 @@ class Participant {
   Participant(deploy::ClusterFile cluster, protocol::NodeId self, size_t pool_threads,
               net::Tls node_tls, const net::Tls& store_tls);
   absl::Status Listen();
+  void CheckOwnAddress();
   void NameSwitchesAsInFile();
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes);
 
@@ -115,6 +124,10 @@ class Participant {
   std::function<void(protocol::Vitals&)> before_answering_;
   std::map<uint64_t, Answer> answers_;
   std::function<void(protocol::NodeId, Stage)> on_stage_;
+  bool checked_address_ = false;
+  std::function<absl::Status()> begin_restart_ = [] {
+    return absl::UnavailableError("it has not begun to count, or runs a replay or outages");
+  };
 };
 
 }  // namespace needlepoint::node

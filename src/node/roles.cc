@@ -128,11 +128,14 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
 }  // namespace
 
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
-                       std::unique_ptr<emulator::DataPlane> plane) {
+                       std::unique_ptr<emulator::DataPlane> plane, Restarts* restarts) {
+  const bool follows = restarts != nullptr && restarts->as_new.waits();
+  if (follows) NP_RETURN_IF_ERROR(restarts->as_new.CheckPlace(file, index));
   const auto threads = static_cast<size_t>(file.switches[index].threads);
-  NP_ASSIGN_OR_RETURN(const auto self,
-                      Participant::Join(std::move(file), {Role::kSwitch, index},
-                                        threads + kSpareThreads + kPreparingThreads));
+  NP_ASSIGN_OR_RETURN(
+      const auto self,
+      Participant::Join(std::move(file), {Role::kSwitch, index},
+                        threads + kSpareThreads + kPreparingThreads, /*listens=*/!follows));
   const deploy::SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;
@@ -146,6 +149,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (!entry.capture.empty()) {
     NP_ASSIGN_OR_RETURN(lanes, open());
   }
+  if (follows) restarts->as_new.LimitWait(*self);
   NP_ASSIGN_OR_RETURN(runtime::Cluster cluster, AwaitOrigin(*self, plans));
   timeline = cluster.timeline;
   if (lanes.empty()) {
@@ -158,6 +162,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
     NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, timeline));
     if (outages) {
       if (plane) return BadInput("a scenario's outages need switches that count their own packets");
+      if (follows) return BadInput("its scenario has outages");
       FailingSwitch node(cluster, seat.id, self->loop(), plans, *outages,
                          static_cast<int>(threads));
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
@@ -171,7 +176,10 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
     self->loop().Every(kHealthPeriod, [&] {
       if (!node.status().ok()) self->loop().Stop(node.status());
     });
+  } else if (restarts != nullptr) {
+    restarts->as_old.Serve(*self, index, seat.id, node);
   }
+  if (follows) NP_RETURN_IF_ERROR(restarts->as_new.Follow(*self, seat.id, node));
   return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
 }
 

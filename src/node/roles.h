@@ -6,12 +6,23 @@
 #include "deploy/cluster_file.h"
 #include "emulator/data_plane.h"
 #include "etcd/etcd_guard.h"
+#include "node/new_process.h"
+#include "node/old_process.h"
 
 namespace needlepoint::node {
 
-// With a `plane` in place of the emulator, it reads no packets.
+// A process's parts in the restart that began it, if one did, and in the one that will end it.
+struct Restarts {
+  Relaunch relaunch;
+  NewProcess as_new{relaunch};
+  OldProcess as_old{relaunch};
+};
+
+// With a `plane` in place of the emulator, it reads no packets. It needs `restarts` to be
+// restarted.
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
-                       std::unique_ptr<emulator::DataPlane> plane = nullptr);
+                       std::unique_ptr<emulator::DataPlane> plane = nullptr,
+                       Restarts* restarts = nullptr);
 
 // These two keep a copy of the revocations in `dir`.
 absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index,

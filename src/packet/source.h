@@ -30,6 +30,10 @@ class PacketSource {
   // The packets that have gone and were counted, as of the last Read that gave none.
   virtual uint64_t Dropped() const { return 0; }
 
+  // A digest of the packets from before the last SkipTo that came too late, and were yielded since.
+  // Those of several lanes add up.
+  virtual uint64_t CarriedOver() const { return 0; }
+
   // Whether Read may be given a time that is a little ahead, and then yields packets as they come.
   virtual bool AwaitsPackets() const { return false; }
 

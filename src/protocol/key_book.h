@@ -58,6 +58,10 @@ class KeyBookCopy {
   // Whether it has found a key lacking since the last call.
   bool TakeLack() { return std::exchange(lacks_, false); }
 
+  void serialize(auto& archive) {  // NOLINT(readability-identifier-naming): cereal's name.
+    archive(edition_, spellings_, places_, count_, lacks_);
+  }
+
  private:
   class Unpacker;
   template <typename T>

@@ -303,6 +303,12 @@ struct SegmentPart {
   std::optional<std::string> bytes;  // None if the planner cannot give it.
 };
 
+// An operator's command to a switch's process. Repeated until its Vitals have the id.
+struct Restart {
+  uint64_t id = 0;
+  uint64_t incarnation = 0;
+};
+
 // Answered by a node's process, not by its role, and so also before the role has started.
 struct Probe {};
 struct Vitals {
@@ -321,11 +327,15 @@ struct Vitals {
   std::string address;                // Likewise.
 
   std::vector<std::string> history_problems;  // A planner's, for a person.
+
+  uint64_t restart = 0;         // The last that it was asked for.
+  std::string restart_problem;  // Why that was called off.
+  bool took_over = false;       // It began with a restart, and so missed nothing.
 };
 
 using Message =
     std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
                  Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
-                 Sighting, SetTime, FetchSegment, SegmentPart>;
+                 Sighting, SetTime, FetchSegment, SegmentPart, Restart>;
 
 }  // namespace needlepoint::protocol

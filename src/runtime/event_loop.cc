@@ -54,6 +54,12 @@ void EventLoop::Drain() {
   lanes_.clear();
 }
 
+void EventLoop::EndThreads() {
+  if (pool_) pool_->join();
+  for (auto& [lane, thread] : lanes_) thread.join();
+  Drain();
+}
+
 void EventLoop::Stop(absl::Status status) {
   NP_CHECK(!status.ok());
   stopped_.Update(std::move(status));

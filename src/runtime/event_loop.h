@@ -64,6 +64,8 @@ class EventLoop : public Environment {
 
   // Waits for the offloaded work that has begun, and drops the rest.
   void Drain();
+  // Waits for all of it. The next Offload starts new threads.
+  void EndThreads();
 
  private:
   void Post(net::asio::thread_pool& pool, std::function<void()> work, std::function<void()> done);

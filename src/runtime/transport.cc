@@ -31,7 +31,9 @@ Transport::Transport(EventLoop& loop, Options options, Receiver receiver)
   loop_.SetSender([this](NodeId to, protocol::Message message) { Send(to, std::move(message)); });
 }
 
-Transport::~Transport() {
+Transport::~Transport() { HangUp(); }
+
+void Transport::HangUp() {
   loop_.SetSender(nullptr);
   for (auto& [id, peer] : peers_) {
     if (peer.dialed) peer.dialed->Close();
@@ -93,12 +95,13 @@ void Transport::SetAddress(NodeId node, const net::Address& address) {
   if (Peer& peer = Watch(node); peer.dialed) std::exchange(peer.dialed, nullptr)->Close();
 }
 
-absl::Status Transport::Listen() {
+absl::Status Transport::Listen(Descriptor listening) {
   listening_as_ = options_.addresses.at(options_.self);
-  NP_ASSIGN_OR_RETURN(listener_, net::Listener::Open(loop_.io(), listening_as_, options_.tls,
-                                                     [this](std::shared_ptr<net::Socket> socket) {
-                                                       Accepted(std::move(socket));
-                                                     }));
+  NP_ASSIGN_OR_RETURN(
+      listener_, net::Listener::Open(
+                     loop_.io(), listening_as_, options_.tls,
+                     [this](std::shared_ptr<net::Socket> socket) { Accepted(std::move(socket)); },
+                     std::move(listening)));
   return absl::OkStatus();
 }
 

@@ -68,8 +68,12 @@ class Transport {
   // whose key is revoked does not count. `done` runs once.
   void Seek(const net::Address& address, std::function<void(protocol::Sighting)> done);
 
-  // On this node's own address.
-  absl::Status Listen();
+  // On this node's own address. A socket that is given must listen there already.
+  absl::Status Listen(Descriptor listening = Descriptor());
+  int ListeningSocket() { return listener_->number(); }
+
+  // Closes every connection. The loop must not run afterwards.
+  void HangUp();
 
   // After Listen, with TLS: calls that address, and gives an error if another process answers.
   void CheckOwnAddress(const std::function<void(absl::Status)>& done);

@@ -214,6 +214,22 @@ void Archive::Erase(Snapshots::iterator first, Snapshots::iterator end) {
   for (; first != end; first = snapshots_.erase(first)) bytes_ -= first->second.bytes;
 }
 
+Archive::Holdings Archive::TakeAll() {
+  Holdings all{.keys = std::exchange(keys_, {})};
+  for (auto& [window, held] : snapshots_) all.windows[window] = std::move(held.sealed);
+  Erase(snapshots_.begin(), snapshots_.end());
+  return all;
+}
+
+void Archive::ReplaceBefore(Window window, Holdings holdings) {
+  ReleaseBefore(window);
+  for (auto& [earlier, sealed] : holdings.windows) {
+    if (earlier < window) Add(earlier, std::move(sealed), environment_.Now(), 0);
+  }
+  last_read_ = std::max(last_read_, window - 1);
+  keys_ = std::move(holdings.keys);
+}
+
 void Archive::ReleaseBefore(Window window) {
   Erase(snapshots_.begin(), snapshots_.lower_bound(window));
 }

@@ -31,6 +31,10 @@ class Archive {
     Window plan_from = 0;
     Nanos counting_since = 0;
   };
+  struct Holdings {
+    std::map<Window, Sealed> windows;
+    std::map<protocol::NodeId, protocol::KeyBookCopy> keys;
+  };
 
   Archive(runtime::Environment& environment, int64_t memory_bytes)
       : environment_(environment), memory_bytes_(memory_bytes) {}
@@ -53,6 +57,10 @@ class Archive {
 
   // The cluster may have gone back, and discarded what it read of later windows.
   void SetTime(Nanos time);
+
+  Holdings TakeAll();
+  // Another process's take the place of all before that window.
+  void ReplaceBefore(Window window, Holdings holdings);
 
   void ReleaseBefore(Window window);
   void DropFrom(Window window);

@@ -47,7 +47,9 @@ struct Pump::Shared {
     sharer.reset();
     const uint64_t lost_before = std::exchange(lost, 0);
     const uint64_t dropped_before = std::exchange(dropped, 0);
+    uint64_t carried_over = 0;
     for (const auto& lane : lanes) {
+      carried_over += lane->CarriedOver();
       lost += lane->Lost();
       dropped += lane->Dropped();
     }
@@ -55,6 +57,7 @@ struct Pump::Shared {
         .status = status,
         .lost_packets = lost != lost_before,
         .dropped = dropped - dropped_before,
+        .carried_over = carried_over,
         .can_wait = std::ranges::all_of(lanes, &PacketSource::CanWait),
         .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets)};
   }
@@ -102,6 +105,8 @@ bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 bool Pump::HasSeveralLanes() const { return shared_->lanes.size() > 1; }
 
 int64_t Pump::packets() const { return shared_->packets; }
+
+std::vector<program::Focus> Pump::Wanted() const { return shared_->plane->Wanted(); }
 
 void Pump::Prepare(Change change, std::optional<Opening> opening,
                    std::function<void(absl::Status)> done) {

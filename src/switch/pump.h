@@ -30,6 +30,7 @@ class Pump {
     absl::Status status;        // After an error, each slice has it until the lanes are reopened.
     bool lost_packets = false;  // An unknown number.
     uint64_t dropped = 0;
+    uint64_t carried_over = 0;    // Into the open window so far: see PacketSource.
     bool can_wait = false;        // All the lanes can.
     bool awaits_packets = false;  // The next slice may be run before its time.
   };
@@ -42,6 +43,7 @@ class Pump {
   bool CanReopen() const;
   bool HasSeveralLanes() const;
   int64_t packets() const;
+  std::vector<program::Focus> Wanted() const;  // Only while none of its work runs.
 
   // Makes the change for the next window, and then opens that if there is an `opening`. `done` is
   // told why, if the program was refused; the last one then stays. Without an `opening`, it may

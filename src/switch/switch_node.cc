@@ -47,7 +47,7 @@ void SwitchNode::Start() {
   if (cluster_.unpaced) {
     MoveTo(kBeforeAll);
   } else {
-    clock_ = skip_to_ = environment_.Now();
+    started_ = clock_ = skip_to_ = environment_.Now();
     MoveTo(WindowAt(clock_));
   }
   if (window_ != kNever) counting_since_ = std::max(skip_to_, StartOf(window_));
@@ -58,6 +58,7 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
   if (plans_.Receive(from, message)) return;
   if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
+    last_asked_ = clock_;
     archive_.Answer(from, std::move(*pull));
   } else if (const auto* order = std::get_if<protocol::SetTime>(&message)) {
     if (from.role == protocol::Role::kConductor) archive_.SetTime(order->time);
@@ -65,9 +66,7 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
     archive_.ReleaseBefore(committed->oldest_needed);
     if (!committed->packed_focus.empty())
       committed->focus = archive_.KeysOf(from).UnpackFocus(committed->packed_focus);
-    if (committed->focus.empty()) return;
-    if (focus_.size() == kMaxFocusMessages) focus_.pop_front();
-    focus_.push_back(std::move(*committed));
+    if (!committed->focus.empty()) AddFocus(std::move(*committed));
   } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     if (!cluster_.unpaced) return;
     conductor_ = from;
@@ -78,6 +77,12 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
     plans_due_ = std::max(plans_due_, proceed->plans);
     if (std::exchange(idle_, false)) Step();
   }
+}
+
+void SwitchNode::AddFocus(protocol::Committed committed) {
+  if (share_focus_) share_focus_(committed);
+  if (focus_.size() == kMaxFocusMessages) focus_.pop_front();
+  focus_.push_back(std::move(committed));
 }
 
 Window SwitchNode::WindowAt(Nanos time) const {
@@ -282,6 +287,7 @@ void SwitchNode::Run(Nanos until) {
     const Nanos span = until - std::exchange(open_->read_until, until);
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
     awaits_packets_ = slice.awaits_packets;
+    open_->carried_over = slice.carried_over;
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });
 }

@@ -14,6 +14,15 @@
 
 namespace needlepoint::switches {
 
+// How a node has begun a window, from which it could take the place of another with its packets.
+struct Offer {
+  Window window = 0;
+  Window plan_from = 0;
+  uint64_t carried_over = 0;  // See PacketSource.
+  bool whole = false;
+  bool operator==(const Offer&) const = default;
+};
+
 // A window is answered as complete only if all its packets went through the data plane.
 class SwitchNode : public runtime::Node {
  public:
@@ -38,6 +47,19 @@ class SwitchNode : public runtime::Node {
   // The first error in reading packets, if there was one.
   const absl::Status& status() const { return status_; }
 
+  // For a node that is to be replaced. `share` gets the focus so far, and all that comes until it
+  // is set to null. None of the node's offloaded work may be running when it is given.
+  void ShareFocus(std::function<void(const protocol::Committed&)> share);
+  bool Accepts(const Offer& offer) const;  // Just now.
+  Archive::Holdings Yield() { return archive_.TakeAll(); }
+
+  // For the one that replaces it.
+  void AddFocus(protocol::Committed committed);
+  std::optional<Offer> MakeOffer() const;
+  void TakeOver(Window from, Archive::Holdings held) {
+    archive_.ReplaceBefore(from, std::move(held));
+  }
+
  private:
   static constexpr Window kBeforeAll = std::numeric_limits<Window>::min();
 
@@ -47,6 +69,7 @@ class SwitchNode : public runtime::Node {
     Nanos packet_gap = 0;  // The mean in the last slice, or 0 if packets cannot wait.
     bool previewed = false;
     bool next_prepared = false;
+    uint64_t carried_over = 0;
   };
 
   struct Installed {
@@ -75,6 +98,7 @@ class SwitchNode : public runtime::Node {
   void NoteDrops(uint64_t packets);
   uint64_t MostDropped();  // In the open window.
   std::vector<program::Focus> TakeFocus(Window window);
+  std::optional<Offer> DescribeOpenWindow() const;
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
   Nanos PreviewTime() const;
@@ -106,6 +130,10 @@ class SwitchNode : public runtime::Node {
   bool preparing_ = false;
   Nanos preparing_took_ = 0;  // The last time that it was done ahead.
   std::deque<protocol::Committed> focus_;
+
+  Nanos started_ = 0;
+  Nanos last_asked_ = 0;
+  std::function<void(const protocol::Committed&)> share_focus_;
 
   // Under a conductor.
   protocol::NodeId conductor_;

@@ -25,6 +25,7 @@ constexpr uint32_t kHost = 7;
 struct Faults {
   uint64_t lost = 0;
   uint64_t dropped = 0;
+  uint64_t carried_over = 0;
   absl::Status error;
   bool can_wait = false;
   int reads = 0;
@@ -41,6 +42,7 @@ class FaultySource : public PacketSource {
   }
   uint64_t Lost() override { return faults_.lost; }
   uint64_t Dropped() const override { return faults_.dropped; }
+  uint64_t CarriedOver() const override { return faults_.carried_over; }
   bool CanWait() const override { return faults_.can_wait; }
 
  private:
@@ -87,12 +89,14 @@ class SwitchNodeTest : public testing::Test {
     head_->published = database_.revision();
   }
 
+  Lanes Open(Faults& faults) const {
+    Lanes lanes = *traffic_.open(0);
+    lanes[0] = std::make_unique<FaultySource>(std::move(lanes[0]), faults);
+    return lanes;
+  }
+
   void Start() {
-    const OpenLanes open = [this] {
-      Lanes lanes = *traffic_.open(0);
-      lanes[0] = std::make_unique<FaultySource>(std::move(lanes[0]), faults_);
-      return lanes;
-    };
+    const OpenLanes open = [this] { return Open(faults_); };
     relay_.Start();
     plans_.Start();
     node_.emplace(cluster_, 0, environment_, plans_, *open(), 1, open);
@@ -104,7 +108,7 @@ class SwitchNodeTest : public testing::Test {
     time_.RunUntil(kFirst * kLength + static_cast<Nanos>(windows * kLength));
   }
   void Tell(protocol::Message message) {
-    node_->Receive({Role::kStream, 0}, std::move(message), 0);
+    (answering_ ? *answering_ : *node_).Receive({Role::kStream, 0}, std::move(message), 0);
   }
 
   void Pull(Window window, Nanos lifetime, uint64_t view = 0) {
@@ -154,6 +158,7 @@ class SwitchNodeTest : public testing::Test {
   Traffic traffic_;
   runtime::Cluster cluster_;
   std::optional<SwitchNode> node_;
+  SwitchNode* answering_ = nullptr;  // In its place.
 };
 
 class RunningSwitchTest : public SwitchNodeTest {
@@ -273,6 +278,76 @@ TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
   RunTo(3.1);
   EXPECT_FALSE(Read(1).entries.at(0).pinned);
   EXPECT_TRUE(Read(2).entries.at(0).pinned);
+}
+
+// A second node starts in window 2.
+class HandoverTest : public RunningSwitchTest {
+ protected:
+  HandoverTest() {
+    RunTo(0.5);
+    Tell(protocol::Committed{kFirst + 1, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
+    RunTo(2.5);
+    next_.emplace(cluster_, 0, environment_, plans_, Open(next_faults_));
+    node_->ShareFocus(std::bind_front(&SwitchNode::AddFocus, &*next_));
+    next_->Start();
+  }
+
+  // Gives the new node's first window.
+  Window HandOver(double from, double until = 9) {
+    for (int step = 0; from + step * 0.01 < until; ++step) {
+      RunTo(from + step * 0.01);
+      const std::optional<Offer> offer = next_->MakeOffer();
+      if (!offer || !node_->Accepts(*offer)) continue;
+      next_->TakeOver(offer->window, node_->Yield());
+      answering_ = &*next_;
+      return offer->window - kFirst;
+    }
+    return kNever;
+  }
+
+  Faults next_faults_;
+  std::optional<SwitchNode> next_;
+};
+
+TEST_F(HandoverTest, LeavesEveryWindowCompleteAndKeepsThePins) {
+  EXPECT_EQ(HandOver(2.5), 4);
+  RunTo(6.1);
+  EXPECT_EQ(States(0, 5), "CCCCCC");
+  EXPECT_TRUE(Read(4).entries.at(0).pinned);
+}
+
+TEST_F(HandoverTest, WaitsForAWindowInWhichTheNewNodeLostNothing) {
+  RunTo(4.1);
+  next_faults_.lost = 1;
+  EXPECT_EQ(HandOver(4.1, 5.1), kNever);
+  next_faults_.dropped = 1;
+  EXPECT_EQ(HandOver(5.1), 6);
+  RunTo(7.1);
+  EXPECT_EQ(States(3, 6), "CCCC");
+}
+
+TEST_F(HandoverTest, DoesNotWaitIfBothNodesLosePackets) {
+  RunTo(4.1);
+  faults_.lost = next_faults_.lost = 1;
+  EXPECT_EQ(HandOver(4.1), 4);
+  RunTo(6.1);
+  EXPECT_EQ(States(3, 5), "CPC");
+}
+
+TEST_F(HandoverTest, WaitsForABoundaryThatTheSamePacketsHaveCrossed) {
+  faults_.carried_over = 77;
+  EXPECT_EQ(HandOver(2.5, 5), kNever);
+  next_faults_.carried_over = 77;
+  EXPECT_EQ(HandOver(5), 5);
+}
+
+TEST_F(HandoverTest, RefusesAnOfferOfAnotherWindowOrAnOlderPlan) {
+  RunTo(4.5);
+  const Offer offer = next_->MakeOffer().value();
+  EXPECT_TRUE(node_->Accepts(offer));
+  EXPECT_FALSE(node_->Accepts({offer.window, offer.plan_from - 1, 0, true}));
+  RunTo(5.5);
+  EXPECT_FALSE(node_->Accepts(offer));
 }
 
 TEST_F(RunningSwitchTest, KeepsSnapshotsUntilTheyAreReleased) {

@@ -47,6 +47,8 @@ def run(options):
         print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
     form = FORMS[options.form]
     plan = nemesis.full_plan(options.seed, form.rounds) or nemesis.SHORT_PLAN
+    if options.restarts:
+        plan = nemesis.RESTARTS_PLAN
     options.out.mkdir(parents=True, exist_ok=True)
     clocks = None
     if options.clocks:
@@ -108,7 +110,8 @@ def interfaces(options):
         burst_gap_seconds = FORMS["short"].burst_gap_seconds
         with sender, Recorder(options.program, deployment, events, options.seed, burst_gap_seconds):
             churn.submit(deployment, events, {live.NAME: live.QUERY}, random.Random(options.seed))
-            nemesis.Nemesis(cluster, events, faults_file, options.seed).run(live.PLAN)
+            plan = nemesis.RESTARTS_PLAN[:1] if options.restarts else live.PLAN
+            nemesis.Nemesis(cluster, events, faults_file, options.seed).run(plan)
     report = checker.check(read_lines(record_file), read_lines(faults_file), None, [])
     live.check(report, read_lines(record_file))
     print(report)
@@ -187,6 +190,8 @@ def parse_options():
     checking.add_argument("--faults", type=Path, help="what was broken when, as JSON Lines")
     for each in running, pairing, feeding, recording:
         each.add_argument("--seed", type=int, default=1)
+    for each in running, feeding:
+        each.add_argument("--restarts", action="store_true", help="of switches, and no faults")
     for each in recording, checking:
         each.add_argument("--cluster", type=Path, required=True, help="the cluster file")
     for each in running, pairing, checking:

@@ -125,6 +125,9 @@ class Cluster:
             self._processes.pop(node).wait()
             self._pids.pop(node, None)
 
+    def restart_switches(self):
+        subprocess.run([self._program, "node", "restart", "--all", *self._place], check=True)
+
     def signal(self, nodes, number):
         for node in nodes:
             for pid in {self._processes[node].pid, self._pids[node]}:

@@ -48,6 +48,8 @@ FULL_PLAN = [
     ("kill_and_restore_old_disk", "etcd_quorum"),
     ("kill", "everything"),
 ]
+# A restart is no fault, so it excuses nothing.
+RESTARTS_PLAN = [("restart", "switches")] * 2
 
 
 def full_plan(seed, rounds):
@@ -73,6 +75,7 @@ class Nemesis:
         self._dice = random.Random(seed)
 
     def run(self, plan):
+        self._faults_path.touch()
         for member in of_role(self._cluster.nodes, "etcd"):
             self._copy(self._cluster.disk(member), self._old_disk(member))
         due = time.monotonic()
@@ -80,7 +83,10 @@ class Nemesis:
             due += FAULT_GAP_SECONDS
             time.sleep(max(0, due - time.monotonic()))
             self._record.note("memory", peaks=self._cluster.peak_memory())
-            self._inflict(way, whom)
+            if way == "restart":
+                self._cluster.restart_switches()
+            else:
+                self._inflict(way, whom)
         self._record.note("memory", peaks=self._cluster.peak_memory())
 
     def _inflict(self, way, whom):

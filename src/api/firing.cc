@@ -6,7 +6,7 @@ namespace {
 std::shared_ptr<const KeyAnswers> AnswersOf(const ResultBoard::Digest& digest) {
   if (digest.answers) return digest.answers;
   const auto result = delivery::ResultView::Parse(digest.record->lines[0]);
-  return result.ok() ? std::make_shared<KeyAnswers>(*result) : nullptr;
+  return result.ok() ? KeyAnswers::ForAlerts(*result) : nullptr;
 }
 
 }  // namespace

@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "delivery/groups.h"
+
 namespace needlepoint::api {
+
+std::shared_ptr<const KeyAnswers> KeyAnswers::ForAlerts(const delivery::ResultView& result) {
+  const std::optional<delivery::Groups> groups = delivery::GroupRows(result);
+  return std::make_shared<const KeyAnswers>(groups ? groups->result : result);
+}
 
 KeyAnswers::KeyAnswers(const delivery::ResultView& result)
     : window_(result.json().value("window", Window{0})), covered_(result) {

@@ -8,6 +8,9 @@ namespace needlepoint::api {
 
 class KeyAnswers {
  public:
+  // Its keys are those of the result's alerts, which may be groups.
+  static std::shared_ptr<const KeyAnswers> ForAlerts(const delivery::ResultView& result);
+
   explicit KeyAnswers(const delivery::ResultView& result);
 
   Window window() const { return window_; }

@@ -51,7 +51,7 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
   for (const Json& entry : result->json()["affected"])
     digest.reasons.insert(entry.value("reason", ""));
   if (record->IsLarge() && delivery::RaisesAlerts(*result))
-    digest.answers = std::make_shared<KeyAnswers>(*result);
+    digest.answers = KeyAnswers::ForAlerts(*result);
   Window window = record->FirstWindow();
   for (const std::string& line : record->repeats.lines) {
     const auto earlier = delivery::ResultView::Parse(line);

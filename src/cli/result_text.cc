@@ -1,6 +1,7 @@
 #include "cli/result_text.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -94,8 +95,21 @@ std::string EventText(const Json& event) {
   const char* remark = event.value("certainty", "") == "suspected" ? " (suspected)"
                        : event.value("exact", true)                ? ""
                                                                    : " (lower bounds)";
-  const std::string detail =
-      event.contains("reason") ? Plain(event["reason"]) : Pairs(event.at("values")) + remark;
+  std::string detail = Pairs(event.at("values")) + remark;
+  if (!event.value("largest", Json()).empty()) detail += ", largest " + Pairs(event["largest"][0]);
+  if (event.contains("reason")) {
+    const std::string last = std::exchange(detail, Plain(event["reason"]));
+    if (event.contains("duration_seconds")) {
+      detail +=
+          " after " + absl::FormatDuration(absl::Seconds(event["duration_seconds"].get<double>()));
+    }
+    if (!event.value("peak", Json()).empty()) {
+      const bool is_bound =
+          !event.value("peak_exact", false) && event.value("certainty", "") == "certain";
+      detail += fmt::format(", peak {}{}, last {}", is_bound ? "at least " : "",
+                            Pairs(event["peak"]), last);
+    }
+  }
   return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
                                Plain(event.at("event")), Plain(event.at("query")),
                                Pairs(event.at("key")), detail, Plain(event.at("id")))) +

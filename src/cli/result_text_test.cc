@@ -27,5 +27,13 @@ TEST(ResultTextTest, AnEventSaysWhenItIsOnlySuspected) {
   EXPECT_EQ(EventText(event), "T  start   q  port=80  n=5 (suspected)  [a1]\n");
 }
 
+TEST(ResultTextTest, AnEndSaysHowLongAndHowLargeTheAttackWas) {
+  const auto event = nlohmann::ordered_json::parse(R"({"event": "end", "start": "T", "id": "a1",
+    "query": "q", "key": {"port": 80}, "values": {"n": 5}, "exact": true, "certainty": "certain",
+    "duration_seconds": 93, "peak": {"n": 9}, "peak_exact": false, "reason": "cleared"})");
+  EXPECT_EQ(EventText(event),
+            "T  end     q  port=80  cleared after 1m33s, peak at least n=9, last n=5  [a1]\n");
+}
+
 }  // namespace
 }  // namespace needlepoint::cli

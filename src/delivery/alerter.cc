@@ -14,6 +14,7 @@ const std::string kStatePrefix(kAlertStatePrefix);
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
+constexpr size_t kMaxBatchAlerts = 1'000;        // They are judged and packed on the event loop.
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 
 absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
@@ -175,7 +176,7 @@ void Alerter::JudgeOffLoop(const Delivery& delivery) {
 // Stops when the batch is full, before a result that may follow a gap in its query's, and before a
 // large one that has yet to be judged on another thread.
 void Alerter::TakePending(Batch& batch) {
-  for (; !pending_.empty(); pending_.pop_front()) {
+  for (; !pending_.empty() && batch.alerts < kMaxBatchAlerts; pending_.pop_front()) {
     const Record& record = *pending_.front().record;
     if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
     Effect effect = judged_
@@ -194,7 +195,7 @@ void Alerter::TakePending(Batch& batch) {
 bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
                   std::vector<std::string> events) {
   if (events.empty() && next == AlertsOf(query)) return true;
-  if (batch.writes.contains(query) || batch.writes.size() == kMaxBatchQueries) return false;
+  if (batch.writes.size() + 2 > 2 * kMaxBatchQueries) return false;
   std::vector<store::Operation> writes = {
       next.by_key.empty() ? store::Delete({kStatePrefix + query})
                           : store::Put(kStatePrefix + query, control::PackRecord(next))};
@@ -202,11 +203,13 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
     writes.push_back(
         store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events))));
   }
-  size_t bytes = batch.bytes;
+  const auto replaced = batch.writes.find(kStatePrefix + query);
+  size_t bytes = batch.bytes - (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
   for (const store::Operation& write : writes) bytes += write.value.size();
   if (!batch.writes.empty() && bytes > kMaxBatchBytes) return false;
   batch.bytes = bytes;
-  batch.writes[query] = std::move(writes);
+  batch.alerts += next.by_key.size();
+  for (const store::Operation& write : writes) batch.writes[write.range.first] = write;
   if (next.by_key.empty()) {
     open_.erase(query);
     awaited_.erase(query);
@@ -318,9 +321,7 @@ void Alerter::Commit(Batch batch) {
   store::Txn txn{.conditions = {{.range = {kAlertCursorKey}, .revision = cursor_revision_}},
                  .then = {store::Put(kAlertCursorKey, position_.ToString()),
                           kEventLog.settled.Put(Settled())}};
-  for (auto& [query, writes] : batch.writes) {
-    std::ranges::move(writes, std::back_inserter(txn.then));
-  }
+  for (auto& [key, write] : batch.writes) txn.then.push_back(std::move(write));
   context_.store.Run(std::move(txn), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return Fail(result.status());
     if (!result->succeeded) return Stop();

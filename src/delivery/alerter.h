@@ -36,10 +36,11 @@ class Alerter {
   void SetActive(bool active);
 
  private:
-  // The writes of one transaction. Its results are of different queries, so no key comes twice.
+  // The writes of one transaction.
   struct Batch {
-    std::map<std::string, std::vector<store::Operation>> writes;
+    std::map<std::string, store::Operation> writes;  // By key.
     size_t bytes = 0;
+    size_t alerts = 0;  // That were judged for it.
   };
 
   // What one result does to its query's alerts.

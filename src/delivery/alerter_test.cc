@@ -53,6 +53,42 @@ TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
   EXPECT_EQ(writes, 2);
 }
 
+TEST_F(AlerterTest, AGroupsPeakAndLastValuesOutlastEveryPlanner) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  Window window = kFirst;
+  for (const int64_t n : {100, 190, 120, 110, 0, 0}) {
+    query::Result result = control::TestResult("q", ++window, {{"192.0.2.7", n}, {"192.0.2.8", 1}});
+    result.labels = {{"group_alerts_by", "ip.dst/24"}};
+    if (n == 0) result.rows.clear();
+    time_.RunUntil((window + 1) * kLength);
+    control::PutResults(database_, {result}, window);
+    time_.RunFor(10 * kLength);
+    for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  }
+  ASSERT_THAT(Story(), ElementsAre("start 1", "cleared 6"));
+  const Json end = Events().back();
+  EXPECT_EQ(end["peak"].begin().value(), 191);
+  EXPECT_EQ(end["values"].begin().value(), 111);
+  EXPECT_EQ(end["last_window"], kFirst + 4);
+}
+
+TEST_F(AlerterTest, ABacklogOfOneAttackTakesFewWrites) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  time_.RunUntil((kFirst + 61) * kLength);
+  int writes = 0;
+  const auto count = std::make_shared<store::MemoryDatabase::Listener>(
+      [&](const store::Entry& entry) { writes += entry.key == "alerts/state/q" ? 1 : 0; });
+  database_.Listen(count);
+  std::vector<query::Result> results;
+  for (Window window = kFirst + 1; window <= kFirst + 60; ++window)
+    results.push_back(control::TestResult("q", window, kOneVictim));
+  control::PutBundle(database_, results);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+  EXPECT_EQ(writes, 1);
+}
+
 TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
   Start();
   Change(control::TestChange(control::TestSource("q")));

@@ -1,7 +1,10 @@
 #include "delivery/alerts.h"
 
+#include <cmath>
+
 #include "base/time_format.h"
 #include "base/wire.h"
+#include "delivery/groups.h"
 #include "store/store.h"
 
 namespace needlepoint::delivery {
@@ -11,7 +14,11 @@ constexpr const char* kOverflowKey = "null";
 constexpr const char* kSwitchLabel = "alerts";
 // Values get longer after their alert has begun. Past this, an alert keeps those that it has.
 constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
-static_assert(2 * (kMaxGrownBytes + kMaxAlertBytesPerQuery) < store::kMaxTxnBytes,
+constexpr size_t kMaxCourseBytes = 2 * kMaxAlertBytesPerQuery;
+constexpr size_t kMaxLargestBytes = 100'000;  // Of groups' rows, in one window's events.
+// Keys can hold anything. Values are digits and repeated names, which are stored in under half.
+static_assert(2 * kMaxAlertBytesPerQuery + kMaxGrownBytes + kMaxCourseBytes + kMaxLargestBytes <
+                  store::kMaxTxnBytes,
               "One transaction holds a query's alerts and their events");
 
 std::string StartTimeOf(const Config& config, Window window) {
@@ -26,6 +33,15 @@ bool Doubled(const std::string& before, const Json& now) {
     if (was >= 0 && value > was && value >= 2 * was) return true;
   }
   return false;
+}
+
+// It has the columns of `now`, as a new version of the query may have others.
+std::string PeakOf(const std::string& before, Json now) {
+  const Json old = before.empty() ? Json() : Json::parse(before, nullptr, false);
+  for (auto& [column, value] : now.items()) {
+    if (old.contains(column) && old[column] > value) value = old[column];
+  }
+  return now.dump();
 }
 
 bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::string& key) {
@@ -62,6 +78,12 @@ class Step {
       Emit("end", key, owed.first, owed.second);
   }
 
+  void Take(const Groups& groups) {
+    groups_ = &groups;
+    Take(groups.result);
+    groups_ = nullptr;
+  }
+
   void Take(const ResultView& result) {
     if (result.rows().empty() && result.SuspectsOverThreshold().empty() && alerts_.by_key.empty())
       return;
@@ -74,12 +96,16 @@ class Step {
       // Doubt does not keep up a suspected alert.
       if (alert.suspected || !InDoubt(result, covered, key)) return Miss(key, alert);
       alert.absent_since = kNever;
+      alert.course.peak_exact = false;
       if (!lingering.contains(key)) return Doubt(key, alert, result.SuspectsAreComplete());
       alert.unseen_since = alert.quiet_since = kNever;
       return false;
     });
     if (MakeRoomFor(present)) present = Present(result, covered);
-    bytes_ = KeptBytes();
+    for (const auto& [key, alert] : alerts_.by_key) {
+      bytes_ += key.size() + alert.values.size();
+      course_bytes_ += alert.course.Bytes();
+    }
     for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
   }
 
@@ -115,12 +141,6 @@ class Step {
       if (alerts_.by_key.contains(key)) keys.insert(std::move(key));
     }
     return keys;
-  }
-
-  size_t KeptBytes() const {
-    size_t bytes = 0;
-    for (const auto& [key, alert] : alerts_.by_key) bytes += key.size() + alert.values.size();
-    return bytes;
   }
 
   // Rows come before suspects. Of each, the keys that have an alert keep it, and new ones get what
@@ -195,8 +215,11 @@ class Step {
   }
 
   void See(const std::string& key, const Sighting& sighting, bool exact) {
-    const auto [entry, added] = alerts_.by_key.try_emplace(key, Alert{.since = window_});
+    const auto [entry, added] =
+        alerts_.by_key.try_emplace(key, Alert{.since = window_, .course = {.peak_exact = true}});
     Alert& alert = entry->second;
+    alert.course.window = window_;
+    alert.course.peak_exact &= exact;
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
     // An alert that has been announced as certain stays so, and takes its values only from rows.
@@ -206,6 +229,8 @@ class Step {
     }
     const bool confirmed =
         std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
+    if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
+    Follow(alert.course, sighting.values, exact);
     const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back;
     const bool due = alert.started ? is_news || Doubled(alert.values, sighting.values) ||
                                          Span(alert.announced) > kAlertReminderInterval
@@ -223,10 +248,32 @@ class Step {
     if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
   }
 
+  void Follow(Course& course, const Json& values, bool exact) {
+    course_bytes_ -= course.Bytes();
+    course.values = values.dump();
+    course.exact = exact;
+    course.peak = PeakOf(course.peak, values);
+    if (course_bytes_ + course.Bytes() > kMaxCourseBytes) course = {.window = window_};
+    course_bytes_ += course.Bytes();
+  }
+
+  // The member `largest` of a group's event, if there is room for it.
+  std::string LargestOf(const std::string& key) {
+    if (groups_ == nullptr || !groups_->largest.contains(key)) return "";
+    Json rows = Json::array();
+    for (const Json* row : groups_->largest.at(key)) rows.push_back(*row);
+    const std::string member = R"(,"largest":)" + rows.dump();
+    largest_bytes_ += member.size();
+    return largest_bytes_ <= kMaxLargestBytes ? member : "";
+  }
+
   // Only this event is suspected, so a receiver that drops those still gets the alert's `end`.
   void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting) {
     alert.awaits_row = true;
-    Alert suspect{.since = alert.since, .values = sighting.values.dump(), .suspected = true};
+    Alert suspect{.since = alert.since,
+                  .values = sighting.values.dump(),
+                  .suspected = true,
+                  .course = alert.course};
     const size_t bytes = bytes_ + suspect.values.size() - alert.values.size();
     if (bytes <= kMaxGrownBytes) {
       bytes_ = std::max(bytes_, bytes);
@@ -268,10 +315,14 @@ class Step {
   void Emit(std::string_view type, const std::string& key, Alert& alert,
             std::string_view reason = {}) {
     alert.announced = window_;
+    if (type == "end" && !alert.course.values.empty()) {
+      alert.values = alert.course.values;
+      alert.exact = alert.course.exact;
+    }
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
                     DescribeAlert(config_, query_, alerts_, key, alert)));
-    event += reason.empty() ? "}" : fmt::format(R"(,"reason":"{}"}})", reason);
+    event += reason.empty() ? LargestOf(key) + '}' : fmt::format(R"(,"reason":"{}"}})", reason);
   }
 
   const Config& config_;
@@ -281,7 +332,10 @@ class Step {
   // The end hold, in windows.
   const Window hold_ = std::max<Nanos>(config_.alert_end_hold - 1, 0) / config_.window_length + 1;
   QueryAlerts& alerts_;
-  size_t bytes_ = 0;  // Of its keys and values.
+  const Groups* groups_ = nullptr;  // While they are taken.
+  size_t bytes_ = 0;                // Of its keys and values.
+  size_t course_bytes_ = 0;
+  size_t largest_bytes_ = 0;
 };
 
 }  // namespace
@@ -289,12 +343,17 @@ class Step {
 // Keys, values and labels are JSON text already, and a surge has thousands of events.
 std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
                           const std::string& key, const Alert& alert) {
-  return fmt::format(R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}")",
-                     wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version,
-                     alerts.labels, key, alert.values, alert.exact,
-                     alert.suspected ? "suspected" : "certain", alert.since,
-                     StartTimeOf(config, alert.since));
+  const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
+  const Nanos duration = std::max<Window>(last - alert.since, 0) * config.window_length +
+                         std::max(alerts.own_window, config.window_length);
+  return fmt::format(
+      R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+      R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
+      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{})",
+      wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version, alerts.labels,
+      key, alert.values, alert.exact, alert.suspected ? "suspected" : "certain", alert.since,
+      StartTimeOf(config, alert.since), last, static_cast<double>(duration) / kSecond,
+      alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact);
 }
 
 bool RaisesAlerts(const ResultView& result) {
@@ -305,13 +364,20 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        int64_t skipped) {
   Step step(config, query, window, alerts);
+  const Json labels = result.json().value("labels", Json::object());
+  if (!alerts.by_key.empty() &&
+      GroupingOf(labels) != GroupingOf(Json::parse(alerts.labels, nullptr, false))) {
+    step.EndAll("regrouped");
+  }
   alerts.version = result.json().value("version", 0);
-  alerts.labels = result.json().value("labels", Json::object()).dump();
+  alerts.labels = labels.dump();
+  alerts.own_window = std::llround(result.json().value("seconds", 0.0) * kSecond);
   if (!RaisesAlerts(result)) {
     step.EndAll("turned_off");
   } else {
     if (skipped > 0) step.TakeSilence(window - skipped);
-    step.Take(result);
+    const std::optional<Groups> groups = GroupRows(result);
+    groups ? step.Take(*groups) : step.Take(result);
   }
   if (alerts.by_key.empty()) alerts = {};
   return std::move(step.events);
@@ -324,7 +390,9 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
                     .started = true,
                     .values = end.value("values", Json::object()).dump(),
                     .exact = end.value("exact", false),
-                    .suspected = end.value("certainty", "") == "suspected"};
+                    .suspected = end.value("certainty", "") == "suspected",
+                    .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
+                               .peak = end.value("peak", Json()).dump()}};
   if (alert.since >= before) return;
   if (alerts.by_key.empty()) {
     alerts.version = end.value("version", 0);

@@ -17,6 +17,18 @@ inline constexpr size_t kMaxAlertsPerQuery = 1'000;
 inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
 inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
 
+// What an alert's `end` reports. It follows every window, and not only those with an event.
+struct Course {
+  size_t Bytes() const { return values.size() + peak.size(); }
+
+  Window window = 0;        // The last in which the key was a row or suspected.
+  std::string values;       // Its last. Like the peak, empty if they are not known.
+  bool exact = false;       // Or else those are lower bounds.
+  std::string peak;         // Each column's largest value.
+  bool peak_exact = false;  // The key has never been in doubt.
+  bool operator==(const Course&) const = default;
+};
+
 struct Alert {
   // Of its latest event, if it has one. After `set-time --discard`, that may be before `since`.
   Window ValuesWindow() const { return announced > 0 ? announced : since; }
@@ -31,13 +43,14 @@ struct Alert {
   bool exact = false;            // Or else those are lower bounds.
   bool suspected = false;        // Its key has not yet been in the rows.
   bool awaits_row = false;       // Its key was announced as suspected again.
+  Course course;
   bool operator==(const Alert&) const = default;
 };
 
-// Changes only when something happens, so that steady results cost no writes.
 struct QueryAlerts {
   int64_t version = 0;
   std::string labels = "{}";
+  Nanos own_window = 0;                 // The length of the query's, if that is not the cluster's.
   std::map<std::string, Alert> by_key;  // Keys, values and labels are JSON text.
   Outages outages;
   // By key, with their reasons: earlier alerts whose `end` was discarded, and is the next event.
@@ -45,11 +58,12 @@ struct QueryAlerts {
   bool operator==(const QueryAlerts&) const = default;
 };
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, window, values, exact, peak, peak_exact)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
                                                 unseen_since, quiet_since, values, exact, suspected,
-                                                awaits_row)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, by_key, outages,
-                                                owed_ends)
+                                                awaits_row, course)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
+                                                outages, owed_ends)
 
 // False if a label turns them off.
 bool RaisesAlerts(const ResultView& result);
@@ -68,8 +82,8 @@ std::vector<std::string> EndAlerts(const Config& config, const std::string& quer
 // with its next sighting. If its key has another by now, it ends again with the next result.
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
 
-// What all of an alert's events share: its id, query, labels, key and start, and its values.
-// They are the members of a JSON object, without its braces.
+// What all of an alert's events share: its id, query, labels, key and start, its values and its
+// course. They are the members of a JSON object, without its braces.
 std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
                           const std::string& key, const Alert& alert);
 

@@ -119,6 +119,24 @@ TEST_F(AlertRulesTest, OneIdCarriesAFloodThroughAShortLull) {
   EXPECT_EQ(alerts_, QueryAlerts{});
 }
 
+TEST_F(AlertRulesTest, AnEndHasThePeakTheDurationAndTheLastValues) {
+  Play(".PD.P..");
+  EXPECT_EQ(last_event_["peak"].begin().value(), 2'000);
+  EXPECT_EQ(last_event_["values"].begin().value(), 1'000);
+  EXPECT_EQ(last_event_["last_window"], 4);
+  EXPECT_EQ(last_event_["duration_seconds"], 12);
+  EXPECT_EQ(last_event_["peak_exact"], true);
+}
+
+TEST_F(AlertRulesTest, ACertainPeakComesOnlyFromRowsAndSaysThatItWasInDoubt) {
+  for (const char* script : {".2P..", ".P2P..", ".P?P..", ".P?.."}) {
+    Play(script);
+    EXPECT_EQ(last_event_["peak"].begin().value(), 1'000) << script;
+    EXPECT_EQ(last_event_["peak_exact"], false) << script;
+    EXPECT_EQ(last_event_["exact"], true) << script;
+  }
+}
+
 TEST_F(AlertRulesTest, ASecondFloodHasItsOwnId) {
   EXPECT_THAT(Play("P..P"), ElementsAre("start 0", "end 2", "start 3"));
   EXPECT_EQ(ids_.size(), 2);

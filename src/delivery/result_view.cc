@@ -96,7 +96,10 @@ std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells)
 }  // namespace
 
 absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
-  Json json = Json::parse(line, nullptr, false);
+  return Of(Json::parse(line, nullptr, false));
+}
+
+absl::StatusOr<ResultView> ResultView::Of(Json json) {
   const auto all = [&](const char* name, const auto& test) {
     return json.contains(name) && json[name].is_array() && std::ranges::all_of(json[name], test);
   };

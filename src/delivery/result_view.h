@@ -18,6 +18,7 @@ using Json = nlohmann::ordered_json;
 class ResultView {
  public:
   static absl::StatusOr<ResultView> Parse(const std::string& line);
+  static absl::StatusOr<ResultView> Of(Json json);
 
   // A result does not give its columns' types. Until they are set, they are told from the values.
   void SetColumns(std::vector<query::Column> columns) { columns_ = std::move(columns); }

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/byte_order_mark.h"
+#include "query/alert_grouping.h"
 #include "query/allow_list.h"
 #include "query/limits.h"
 #include "query/parser.h"
@@ -96,6 +97,18 @@ absl::StatusOr<std::map<std::string, std::string>> CheckLabels(const syntax::Que
     }
   }
   return labels;
+}
+
+absl::Status CheckGroupingLabel(const syntax::Query& written, const Query& query) {
+  for (const syntax::Item& label : written.labels) {
+    if (label.name.Text() != kGroupingLabel) continue;
+    const absl::Status checked =
+        CheckGrouping(query.labels.at(kGroupingLabel), query.steps.back().columns);
+    if (checked.ok()) continue;
+    return ErrorAt(label.term.span, std::string(checked.message()),
+                   R"(list key columns, as in "customer", "ip.dst/24" or "site, net.dst/24/48")");
+  }
+  return absl::OkStatus();
 }
 
 // The values that a query gives to a template's parameters, by name.
@@ -232,6 +245,7 @@ absl::StatusOr<Query> CheckQuery(const syntax::Query& written, Definitions& defi
       pattern == nullptr ? CheckBody(written.body, scope) : Instantiate(written, *pattern, scope);
   if (!steps.ok()) return WithNotesOnTables(steps.status(), scope);
   query.steps = *std::move(steps);
+  NP_RETURN_IF_ERROR(CheckGroupingLabel(written, query));
   for (const std::string_view name : scope.used_constants) {
     const Definitions::Constant& constant = definitions.constants[name];
     if (!constant.syntax->table_keys.empty()) query.tables.push_back(constant.value->expr.table);

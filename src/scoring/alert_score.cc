@@ -6,6 +6,7 @@
 #include "base/must.h"
 #include "base/time_format.h"
 #include "delivery/alerts.h"
+#include "query/alert_grouping.h"
 
 namespace needlepoint::scoring {
 namespace {
@@ -31,7 +32,9 @@ const std::optional<query::Result>& AsTrue(const OwedResults::Entry& entry) {
   return entry.truth ? entry.truth : entry.result;
 }
 
-ResultView ViewOf(const query::Result& result) {
+// Each victim is scored by its own alert, whatever the query groups them by.
+ResultView ViewOf(query::Result result) {
+  result.labels.erase(query::kGroupingLabel);
   ResultView view = Must(ResultView::Parse(query::FormatResult(result)));
   view.SetColumns(result.columns);
   return view;

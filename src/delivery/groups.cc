@@ -1,0 +1,102 @@
+#include "delivery/groups.h"
+
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+
+#include "packet/prefix.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+using GroupMembers = std::map<std::string, std::vector<const Json*>>;
+
+// The cells are a row's, or the patterns of an `affected` entry.
+Json GroupKeyOf(const query::Grouping& grouping, const Json& cells) {
+  Json key = Json::object();
+  for (const auto& [name, lengths] : grouping) {
+    if (!cells.contains(name)) continue;
+    Json& cell = key[name] = cells[name];
+    if (!lengths || !cell.is_string()) continue;
+    if (const auto prefix = ParsePrefix(cell.get_ref<const std::string&>())) {
+      cell = FormatPrefix(prefix->Truncated((*lengths)[prefix->v6 ? 1 : 0]));
+    }
+  }
+  return key;
+}
+
+const Json& CellOf(const Json* row, const std::string& column) {
+  static const Json kAbsent;
+  const auto cell = row->find(column);
+  return cell == row->end() ? kAbsent : *cell;
+}
+
+// Null if a value is, as that may stand for one with no lower bound.
+Json SumOf(const std::vector<const Json*>& rows, const std::string& column) {
+  absl::int128 sum = 0;
+  for (const Json* row : rows) {
+    const Json& cell = CellOf(row, column);
+    if (!cell.is_number_integer()) return nullptr;
+    sum += cell.get<int64_t>();
+  }
+  return static_cast<int64_t>(std::clamp<absl::int128>(sum, INT64_MIN, INT64_MAX));
+}
+
+// Gives each group's row, and leaves only its largest members.
+Json SumGroups(const ResultView& result, const query::Grouping& grouping, GroupMembers& groups) {
+  Json sums = Json::array();
+  if (groups.empty()) return sums;
+  const Json columns = result.ValuesOf(*groups.begin()->second.front());
+  const std::string first = columns.empty() ? "" : columns.begin().key();
+  for (auto& [key, rows] : groups) {
+    Json& sum = sums.emplace_back(GroupKeyOf(grouping, *rows.front()));
+    for (const auto& column : columns.items()) sum[column.key()] = SumOf(rows, column.key());
+    sum["rows_in_group"] = rows.size();
+    const auto end = rows.begin() + std::min<ptrdiff_t>(std::ssize(rows), kLargestRowsOfGroup);
+    std::ranges::partial_sort(rows, end, [&](const Json* a, const Json* b) {
+      return CellOf(a, first) != CellOf(b, first) ? CellOf(a, first) > CellOf(b, first) : *a < *b;
+    });
+    rows.erase(end, rows.end());
+  }
+  return sums;
+}
+
+}  // namespace
+
+std::optional<query::Grouping> GroupingOf(const Json& labels) {
+  const auto label = labels.find(query::kGroupingLabel);
+  if (label == labels.end() || !label->is_string()) return std::nullopt;
+  const auto grouping = query::ParseGrouping(label->get_ref<const std::string&>());
+  return grouping.ok() ? std::optional(*grouping) : std::nullopt;
+}
+
+std::optional<Groups> GroupRows(const ResultView& result) {
+  const auto grouping = GroupingOf(result.json().value("labels", Json()));
+  if (!grouping) return std::nullopt;
+  GroupMembers rows;
+  for (const Json& row : result.rows()) rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
+  // A suspect that is ruled out must not count through another key's doubt.
+  GroupMembers suspects;
+  std::optional<CoveredKeys> covered;
+  for (const Json& row : result.Suspects()) {
+    if (!covered) covered.emplace(result);
+    if (!covered->Contains(result.KeyOf(row))) continue;
+    suspects[GroupKeyOf(*grouping, row).dump()].push_back(&row);
+  }
+  Json json = {{"keys", Json::array()},
+               {"affected", Json::array()},
+               {"rows", SumGroups(result, *grouping, rows)},
+               {"suspects", SumGroups(result, *grouping, suspects)}};
+  for (const query::GroupColumn& column : *grouping) json["keys"].push_back(column.name);
+  for (const Json& entry : result.json()["affected"]) {
+    json["affected"].push_back({{"keys", GroupKeyOf(*grouping, entry["keys"])}});
+  }
+  if (!result.exact()) json["affected"][0]["switches"] = result.MissingSwitches();
+  for (const auto& [name, value] : result.json().items()) {
+    if (!json.contains(name)) json[name] = value;
+  }
+  rows.merge(suspects);
+  return Groups{ResultView::Of(std::move(json)).value(), std::move(rows)};
+}
+
+}  // namespace needlepoint::delivery

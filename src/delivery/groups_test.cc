@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "control/test_support.h"
+#include "delivery/alerts.h"
+#include "query/compile.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+class GroupsTest : public testing::Test {
+ protected:
+  query::Result Next(const std::map<std::string, int64_t>& rows,
+                     const std::vector<std::string>& doubted = {}) {
+    query::Result result = control::TestResult("q", ++window_, rows, doubted);
+    result.columns[1].name = "n";
+    return result;
+  }
+
+  // Each event's reason or kind, key and values.
+  std::string Take(query::Result result) {
+    result.labels["group_alerts_by"] = label_;
+    const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
+    std::string story;
+    for (const std::string& line : AdvanceAlerts({}, "q", result.window, view, alerts_)) {
+      event_ = Json::parse(line);
+      story += fmt::format("{} {} {};", event_.value<std::string>("reason", event_["event"]),
+                           event_["key"].dump(), event_["values"].dump());
+    }
+    std::erase(story, '"');
+    return story;
+  }
+
+  std::string label_ = "ip.dst/24";
+  Window window_ = 0;
+  QueryAlerts alerts_;
+  Json event_;
+};
+
+TEST_F(GroupsTest, AnAttackThatMovesInsideAPrefixIsOneAlert) {
+  EXPECT_EQ(Take(Next({{"192.0.2.1", 10}, {"192.0.2.2", 30}})),
+            "start {ip.dst:192.0.2.0/24} {n:40,rows_in_group:2};");
+  EXPECT_EQ(event_["largest"].dump(),
+            R"([{"ip.dst":"192.0.2.2","n":30},{"ip.dst":"192.0.2.1","n":10}])");
+  for (int host = 70; host > 60; --host)
+    EXPECT_EQ(Take(Next({{fmt::format("192.0.2.{}", host), host}})), "");
+  EXPECT_EQ(Take(Next({})), "");
+  EXPECT_EQ(Take(Next({})), "cleared {ip.dst:192.0.2.0/24} {n:61,rows_in_group:1};");
+  EXPECT_EQ(event_["peak"].dump(), R"({"n":70,"rows_in_group":2})");
+}
+
+TEST_F(GroupsTest, MoreRowsThanTheLimitOfAlertsAreOneAndTheirSumSaturates) {
+  label_ = "";
+  query::Result result = Next({});
+  for (uint32_t i = 0; i < 5'000; ++i) result.rows.push_back({Prefix::V4(i), INT64_MAX / 2});
+  EXPECT_EQ(Take(result), "start {} {n:9223372036854775807,rows_in_group:5000};");
+  EXPECT_EQ(event_["largest"].size(), 5);
+}
+
+TEST_F(GroupsTest, EachIpVersionHasItsLengthAndAnotherColumnSplitsAGroup) {
+  label_ = "customer, ip.dst/24/48";
+  query::Result result = Next({{"192.0.2.1", 1}, {"192.0.2.2", 2}, {"2001:db8:a:b::1", 3}});
+  result.columns.push_back({"customer", Type::kText});
+  for (query::Row& row : result.rows) row.emplace_back(&row == result.rows.data() ? "a" : "b");
+  EXPECT_EQ(Take(result),
+            "start {customer:a,ip.dst:192.0.2.0/24} {n:1,rows_in_group:1};"
+            "start {customer:b,ip.dst:192.0.2.0/24} {n:2,rows_in_group:1};"
+            "start {customer:b,ip.dst:2001:db8:a::/48} {n:3,rows_in_group:1};");
+}
+
+TEST_F(GroupsTest, DoubtAboutAnyOfItsKeysKeepsAGroupOpen) {
+  Take(Next({{"192.0.2.1", 10}}, {"192.0.2.128/25"}));
+  EXPECT_EQ(event_["exact"], false);
+  for (const char* doubted : {"192.0.2.99", "192.0.2.0/24", "192.0.0.0/8"}) {
+    for (int i = 0; i < 3; ++i) EXPECT_EQ(Take(Next({}, {doubted})), "") << doubted;
+  }
+  EXPECT_EQ(Take(Next({}, {"192.0.3.1"})), "");
+  EXPECT_THAT(Take(Next({}, {"192.0.3.1"})), testing::StartsWith("cleared"));
+}
+
+TEST_F(GroupsTest, OnlySuspectsThatAreNotRuledOutCount) {
+  query::Result result = Next({{"192.0.2.1", 10}, {"192.0.2.200", 7}}, {"192.0.2.128/25"});
+  result.suspects = std::exchange(result.rows, {});
+  result.suspects_over_threshold = true;
+  EXPECT_EQ(Take(result), "start {ip.dst:192.0.2.0/24} {n:7,rows_in_group:1};");
+  EXPECT_EQ(event_["certainty"], "suspected");
+  EXPECT_EQ(event_["largest"][0]["ip.dst"], "192.0.2.200");
+}
+
+TEST_F(GroupsTest, ANewGroupingDoesNotSayThatTheAttackHasCleared) {
+  Take(Next({{"192.0.2.1", 10}}));
+  label_ = " ip.dst/24 ";
+  EXPECT_EQ(Take(Next({{"192.0.2.1", 10}})), "");
+  label_ = "ip.dst/16";
+  EXPECT_EQ(Take(Next({{"192.0.2.1", 10}})),
+            "regrouped {ip.dst:192.0.2.0/24} {n:10,rows_in_group:1};"
+            "start {ip.dst:192.0.0.0/16} {n:10,rows_in_group:1};");
+}
+
+TEST_F(GroupsTest, ALabelThatCannotWorkIsRefused) {
+  for (const auto& [label, problem] :
+       std::map<std::string, std::string>{{"net.dts", "did you mean `net.dst`"},
+                                          {"n", "unknown key column `n`"},
+                                          {"site/24", "holds no addresses"},
+                                          {"net.dst/24", "a length for each IP version"},
+                                          {"net.dst/33/48", "0 to 32 bits"},
+                                          {"net.dst/24/", "0 to 32 bits"},
+                                          {"site, site", "twice"},
+                                          {"site, net.dst/24/48", "OK"}}) {
+    const std::string text = fmt::format(
+        R"(query q [group_alerts_by = "{}"] {{ packets | reduce n = count() by site, net.dst }})",
+        label);
+    EXPECT_THAT(query::Compile({{"-", text}}).status().ToString(), testing::HasSubstr(problem));
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::delivery

@@ -1,6 +1,7 @@
 #include "emulator/cut_packets.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "packet/cut_fields.h"
 #include "program/match.h"
@@ -48,16 +49,23 @@ CutPackets::CutPackets(const program::Program& program, const Origin& origin)
   }
 }
 
+// A switch tests no payload. So the classifier is right about a packet that has lost nothing else,
+// as most have in a capture of headers, and only the tables that it reaches can be in doubt.
 void CutPackets::Withhold(const PacketBatch& batch, Classified& classified) {
   for (uint32_t t = 0; t < reads_.size(); ++t) {
     if ((batch.cut & reads_[t].cut_bits) == 0) continue;
-    for (uint32_t i = 0; i < batch.size; ++i) {
-      if ((batch.packets[i].words[kPresentWord] & reads_[t].cut_bits) == 0) continue;
-      uint64_t& counted = classified.tables[t].words[i / 64];
-      const uint64_t bit = uint64_t{1} << i % 64;
-      if ((partial_[t] && (counted & bit) == 0) || !IsInDoubt(t, batch, i)) continue;
-      counted &= ~bit;
-      partial_[t] = true;
+    const bool lacks_headers = (batch.cut & reads_[t].cut_bits) != kCutPayload;
+    PacketMask& counted = classified.tables[t];
+    const PacketMask doubtful =
+        lacks_headers && !partial_[t] ? PacketMask::First(batch.size) : counted;
+    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
+      for (uint64_t left = doubtful.words[w]; left != 0; left &= left - 1) {
+        const uint32_t i = w * 64 + std::countr_zero(left);
+        if ((batch.packets[i].words[kPresentWord] & reads_[t].cut_bits) == 0) continue;
+        if (!IsInDoubt(t, batch, i)) continue;
+        counted.words[w] &= ~(uint64_t{1} << i % 64);
+        partial_[t] = true;
+      }
     }
   }
 }

@@ -20,7 +20,7 @@ pass records where each window's packets start and end. The options for the repl
 | hold early packets in memory | unbounded when two captures are joined end to end |
 
 The reader holds early packets up to 32 MiB, then forgets the latest windows and seeks back for them.
-A sorted file holds nothing.
+A sorted file holds nothing. Captures that were joined end to end later got [a reader each](replay-speed.md).
 
 `capture_bench` on a shared 32-core machine gave, in million packets a second on one core, in two runs:
 

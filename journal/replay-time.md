@@ -22,7 +22,7 @@ Fewer threads or rarer garbage collection in etcd gained nothing beyond the nois
 
 Of the eight, one is the commit. The others are each node's reading of cursors, an audit, the settled mark and the alerts' cursor. So sharing commits
 among windows would gain little, as successors must still see each commit within 0.7 s of virtual time. The cure is a store in memory at the
-conductor, written to etcd in batches. It is not built. A test keeps the count from growing.
+conductor, which replays of captures [now have](replay-speed.md). A test keeps the count from growing.
 
 The scenario in `tests/fast_replay_test.py` stopped giving results on f68aea8 in four runs of four, and ends in under 20 s on 1e8aad9.
 

@@ -88,13 +88,23 @@ class RunTest(ClusterTestCase):
         self.assertEqual(processes_using(self.dir), [])
 
     def test_etcds_own_variables_change_nothing(self):
+        config = self.write("etcd.toml", "[store]\nnodes = 1")
         with mock.patch.dict(os.environ, ETCD_NAME="other", ETCD_DATA_DIR=str(self.folder)):
-            self.assert_agrees_with_reference(self.capture("ams", [3000]))
+            self.assert_agrees_with_reference([*self.capture("ams", [3000]), "--config", config])
+
+    def test_a_replay_of_captures_starts_etcd_only_if_it_is_asked_for(self):
+        inputs, stats = self.capture("ams", [3000]), self.folder / "stats.json"
+        for nodes in (0, 1):
+            config = self.write("store.toml", f"[store]\nnodes = {nodes}")
+            self.assert_agrees_with_reference([*inputs, "--config", config], "--stats", stats)
+            self.assertEqual("etcd" in json.loads(stats.read_text())["roles"], nodes == 1)
 
     def test_a_replay_outlasts_the_retention(self):
         inputs = self.capture("ams", [3000, 3600, 900000])
-        config = self.write("short.toml", '[store]\nretention = "30s"')
-        self.assertEqual(len(self.assert_agrees_with_reference([*inputs, "--config", config])), 202)
+        for nodes in (0, 1):
+            config = self.write("short.toml", f'[store]\nretention = "30s"\nnodes = {nodes}')
+            results = self.assert_agrees_with_reference([*inputs, "--config", config])
+            self.assertEqual(len(results), 202)
 
     def test_a_paced_replay_gives_the_same_windows(self):
         inputs = self.capture("ams", [3000, 3004, 90000])

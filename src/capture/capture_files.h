@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,6 +36,13 @@ struct CaptureExtent {
   uint64_t unread_files = 0;  // Named like its pieces, beside a capture that is one file.
 
   bool operator==(const CaptureExtent&) const = default;
+};
+
+// What the process that starts a cluster tells a switch of its capture.
+struct IndexedCapture {
+  CaptureExtent extent;
+  std::string saved_index;
+  std::shared_ptr<const void> copies;  // The unpacked ones that it names last as long as this.
 };
 
 struct Capture {

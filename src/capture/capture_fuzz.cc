@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "capture/capture_source.h"
+#include "capture/saved_index.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -23,9 +24,11 @@ void AsCapture(std::string_view bytes) {
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
     if (index->filter.Counts(record)) ++unread;
   }
+  const auto passed_on = DecodeIndex(EncodeIndex(*index), {{path}, {path}}, kSecond, {});
+  NP_CHECK(passed_on.has_value());
   const auto source =
-      *ReplayCapture(std::make_shared<CaptureIndex>(*index), 0, 0, /*max_held_bytes=*/500);
-  for (const auto& [window, span] : index->windows) {
+      *ReplayCapture(std::make_shared<CaptureIndex>(*passed_on), 0, 0, /*max_held_bytes=*/500);
+  for (const Window window : index->WindowsWithPackets()) {
     NP_CHECK(ReadWindows(*source, {window, window}, kSecond, [&](const PacketBatch& batch) {
                unread -= batch.size;
              }).ok());

@@ -2,14 +2,19 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "capture/file_stamp.h"
 #include "capture/overlap_check.h"
 #include "capture/repeat_check.h"
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
+#include "packet/protocols.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
 namespace {
+
+constexpr uint64_t kMostRecordsLate = 20'000;  // A replay can hold so many whole frames.
+constexpr size_t kMostRuns = 16;
 
 // Names do not give the order: a ring of files wraps around, and some programs number backwards.
 void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
@@ -25,9 +30,16 @@ void SortByFirstPacket(std::vector<CapturePiece>& pieces) {
   });
 }
 
-void StartSpansAtEarliestRecords(CaptureIndex& index) {
+// A replay would have to hold, or read again, all that lies between a later window and this one.
+bool BeginsRun(const CaptureIndex& index, Window window, uint64_t record) {
+  const auto later = index.runs.back().upper_bound(window);
+  return index.runs.size() < kMostRuns && later != index.runs.back().end() &&
+         record - later->second.start.record > kMostRecordsLate;
+}
+
+void StartSpansAtEarliestRecords(CaptureIndex::Run& run) {
   const CaptureReader::Position* later = nullptr;
-  for (auto& [window, earlier] : boost::adaptors::reverse(index.windows)) {
+  for (auto& [window, earlier] : boost::adaptors::reverse(run)) {
     if (later != nullptr && later->record < earlier.start.record) earlier.start = *later;
     later = &earlier.start;
   }
@@ -58,7 +70,9 @@ class FrameChecks {
     survey_.Add(record.frame);
     if (MayBeOnLoopback(record)) return;
     if (!rules_.counts_repeats) repeats_.Add(record.frame, record.time, window);
-    if (record.frame.wire_length <= rules_.mtu || record.device == Device::kInfiniBand) return;
+    const size_t link_bytes = record.frame.link == Link::kEthernet ? kEthernetHeaderBytes : 0;
+    if (record.frame.wire_length <= rules_.mtu + link_bytes) return;
+    if (record.device == Device::kInfiniBand) return;
     if (const uint32_t length = IpLengthOnWire(record.frame); length > rules_.mtu) {
       over_mtu_.insert(window);
       longest_ = std::max(longest_, length);
@@ -96,9 +110,7 @@ class FrameChecks {
 
 // Where no port has a frame for so long that a replay skips it, none has entered.
 void MarkAllLacking(CaptureIndex& index) {
-  std::set<Window> occupied;
-  for (const auto& [window, span] : index.windows) occupied.insert(window);
-  for (const Timeline::Stretch& stretch : ReplayTimeline(occupied).stretches) {
+  for (const Timeline::Stretch& stretch : ReplayTimeline(index.WindowsWithPackets()).stretches) {
     index.lacking.add(WindowSet::interval_type(stretch.first, stretch.last));
   }
 }
@@ -121,7 +133,7 @@ class TransitCheck {
   void Finish(CaptureIndex& index) {
     if (!has_core_ || !has_others_ || repeats_.Finish().empty()) return;
     MarkAllLacking(index);
-    for (const auto& [window, span] : index.windows) index.doubled.insert(window);
+    index.doubled = index.WindowsWithPackets();
     index.warnings.push_back(fmt::format(
         "packets show at several ports, with no direction, so what a core port brought may count "
         "again as it leaves. Its switch counts nothing, and results are degraded. Capture with "
@@ -143,6 +155,7 @@ class TransitCheck {
 template <typename Visit>
 absl::Status ReadSpans(CaptureReader& reader, bool& starts_piece, CaptureIndex& index,
                        Visit visit) {
+  index.runs.emplace_back();
   CaptureIndex::Span* span = nullptr;
   Window window = 0;  // Of `span`.
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
@@ -153,8 +166,9 @@ absl::Status ReadSpans(CaptureReader& reader, bool& starts_piece, CaptureIndex& 
     if (const Nanos into = record.time - window * index.window_length;
         span == nullptr || into < 0 || into >= index.window_length) {
       window = WindowOf(record.time, index.window_length);
+      if (BeginsRun(index, window, reader.record())) index.runs.emplace_back();
       const auto [entry, is_new] =
-          index.windows.try_emplace(window, CaptureIndex::Span{reader.Tell()});
+          index.runs.back().try_emplace(window, CaptureIndex::Span{reader.Tell()});
       span = &entry->second;
       if (is_new) index.known_times[reader.record()] = record.time;
     }
@@ -162,21 +176,24 @@ absl::Status ReadSpans(CaptureReader& reader, bool& starts_piece, CaptureIndex& 
     span->last_time = record.time;
     visit(record, window);
   }
-  StartSpansAtEarliestRecords(index);
-  for (const auto& [key, last] : index.windows)
-    index.known_times[last.last_record] = last.last_time;
+  for (CaptureIndex::Run& run : index.runs) {
+    StartSpansAtEarliestRecords(run);
+    for (const auto& [key, last] : run) index.known_times[last.last_record] = last.last_time;
+  }
   return reader.status();
 }
 
 // The frames that pass `assumed` are checked, so the index holds only if it has the same filter.
 absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
                                            const std::vector<CapturePiece>& pieces,
-                                           Nanos window_length, const CaptureRules& rules,
-                                           const CaptureExtent& before) {
-  CaptureIndex index = {.sizes = SizesOfPieces(pieces[0].path), .window_length = window_length};
+                                           const CaptureRules& rules, const CaptureExtent& before,
+                                           CaptureIndex index) {
   for (const CapturePiece& piece : pieces) index.pieces.push_back(piece.path);
-  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(index.pieces));
-  LossFinder losses(pieces, window_length);
+  NP_ASSIGN_OR_RETURN(
+      CaptureReader reader,
+      CaptureReader::Open(index.pieces,
+                          std::bind_front(&UnpackedCopies::OpenAndKeep, &index.copies)));
+  LossFinder losses(pieces, index.window_length);
   PortCensus ports(rules);
   OverlapCheck overlaps;
   bool starts_piece = true;
@@ -207,7 +224,7 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   index.lacking = losses.Finish();
   index.filter = ports.Choose();
   index.countable = ports.Check();
-  if (index.filter == assumed) index.countable.Update(overlaps.Finish(index.pieces));
+  if (index.filter == assumed) index.countable.Update(overlaps.Finish(index));
   index.warnings = ports.Warnings();
   if (ports.IsInDoubt()) MarkAllLacking(index);
   checks.Finish(index);
@@ -218,14 +235,34 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
 
 }  // namespace
 
+std::set<Window> CaptureIndex::WindowsWithPackets() const {
+  std::set<Window> windows;
+  for (const Run& run : runs) {
+    for (const auto& [window, span] : run) windows.insert(window);
+  }
+  return windows;
+}
+
+CaptureIndex BeginIndex(const std::vector<CapturePiece>& pieces, Nanos window_length,
+                        const CaptureRules& rules) {
+  CaptureIndex index = {.sizes = SizesOfPieces(pieces[0].path), .window_length = window_length};
+  std::map<std::string, uint64_t> files;
+  for (const auto& [path, size] : index.sizes) files[path.filename()] = 0;
+  for (const CapturePiece& piece : pieces) files[piece.path.filename()] = StampOfFile(piece.path);
+  index.basis = wire::Fingerprint(files, window_length, rules, StampOfFile("/proc/self/exe"));
+  return index;
+}
+
 // Only the whole capture shows its ports. So one of several ports is read twice, unless the
 // settings say which count.
 absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nanos window_length,
                                           const CaptureRules& rules, const CaptureExtent& before) {
   SortByFirstPacket(pieces);
+  CaptureIndex index;
   for (PortFilter assumed = PortFilter::Of(rules);;) {
-    NP_ASSIGN_OR_RETURN(CaptureIndex index,
-                        IndexAssuming(assumed, pieces, window_length, rules, before));
+    CaptureIndex begun = BeginIndex(pieces, window_length, rules);
+    if (begun.basis == index.basis) begun.copies = index.copies;
+    NP_ASSIGN_OR_RETURN(index, IndexAssuming(assumed, pieces, rules, before, std::move(begun)));
     if (std::exchange(assumed, index.filter) == index.filter) return index;
   }
 }

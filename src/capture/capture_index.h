@@ -9,6 +9,7 @@
 #include "capture/capture_reader.h"
 #include "capture/loss_finder.h"
 #include "capture/ports.h"
+#include "capture/unpacked_copies.h"
 
 namespace needlepoint {
 
@@ -18,21 +19,36 @@ struct CaptureIndex {
     uint64_t last_record = 0;       // The window's last packet.
     Nanos last_time = 0;
   };
+  // A stretch of the capture that is roughly in time order, and has a reader of its own. Captures
+  // that were joined end to end are one each. Its spans speak only of its own packets.
+  using Run = std::map<Window, Span>;
 
+  std::set<Window> WindowsWithPackets() const;
+  // The index must outlive it.
+  absl::StatusOr<CaptureReader> OpenReader() const {
+    return CaptureReader::Open(pieces, std::bind_front(&UnpackedCopies::Open, &copies));
+  }
+
+  uint64_t basis = 0;  // Identifies what it was made from: the files, the settings and the program.
   std::vector<std::filesystem::path> pieces;  // In the order of their first packets.
+  UnpackedCopies copies;
   // What a replay checks, as files may be replaced or grow: the times of the records at the ends of
   // the spans and at the starts of the pieces, and the sizes that the files had.
   std::map<uint64_t, Nanos> known_times;
   std::map<std::filesystem::path, uintmax_t> sizes;
   CaptureExtent extent;
   Nanos window_length = 0;
-  std::map<Window, Span> windows;  // Those with packets.
-  WindowSet lacking;               // Those that are known to lack some.
-  std::set<Window> doubled;        // Those of them whose packets may count twice.
+  std::vector<Run> runs;
+  WindowSet lacking;         // The windows that are known to lack packets.
+  std::set<Window> doubled;  // Those of them whose packets may count twice.
   PortFilter filter;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;
 };
+
+// What is known before any file is read: the basis, the sizes and the window's length.
+CaptureIndex BeginIndex(const std::vector<CapturePiece>& pieces, Nanos window_length,
+                        const CaptureRules& rules);
 
 // Reads the whole capture, so any damage is found here. `before` is what an earlier pass found.
 absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nanos window_length,

@@ -101,9 +101,10 @@ bool IsLossyFilter(std::string_view filter, Link link) {
 
 }  // namespace
 
-absl::StatusOr<CaptureReader> CaptureReader::Open(std::vector<std::filesystem::path> pieces) {
-  NP_ASSIGN_OR_RETURN(InputFile file, InputFile::Open(pieces.front()));
-  CaptureReader reader(std::move(pieces), std::move(file));
+absl::StatusOr<CaptureReader> CaptureReader::Open(std::vector<std::filesystem::path> pieces,
+                                                  InputFile::Opener open) {
+  NP_ASSIGN_OR_RETURN(InputFile file, InputFile::Open(pieces.front(), open));
+  CaptureReader reader(std::move(pieces), std::move(open), std::move(file));
   if (!reader.ReadFileHeader()) return reader.status_;
   return reader;
 }
@@ -160,7 +161,7 @@ bool CaptureReader::NeedRestOfPcapRecord(std::string_view& bytes) {
 }
 
 bool CaptureReader::OpenPiece(size_t piece) {
-  absl::StatusOr<InputFile> file = InputFile::Open(pieces_[piece]);
+  absl::StatusOr<InputFile> file = InputFile::Open(pieces_[piece], open_);
   status_.Update(file.status());
   if (!file.ok()) return false;
   file_ = *std::move(file);

@@ -81,7 +81,8 @@ class CaptureReader {
     std::shared_ptr<const Section> section;
   };
 
-  static absl::StatusOr<CaptureReader> Open(std::vector<std::filesystem::path> pieces);
+  static absl::StatusOr<CaptureReader> Open(std::vector<std::filesystem::path> pieces,
+                                            InputFile::Opener open = Decompressor::Open);
   static bool StartsLikeCapture(const std::filesystem::path& path);
 
   // Shows the next record, and stays before it. False at the end, and after an error.
@@ -109,8 +110,8 @@ class CaptureReader {
   void Seek(const Position& position);
 
  private:
-  CaptureReader(std::vector<std::filesystem::path> pieces, InputFile file)
-      : pieces_(std::move(pieces)), file_(std::move(file)) {}
+  CaptureReader(std::vector<std::filesystem::path> pieces, InputFile::Opener open, InputFile file)
+      : pieces_(std::move(pieces)), open_(std::move(open)), file_(std::move(file)) {}
 
   uint32_t Read16(std::string_view bytes, size_t at) const;
   uint32_t Read32(std::string_view bytes, size_t at) const;
@@ -145,6 +146,7 @@ class CaptureReader {
   bool SetInterface(uint32_t number, Record& record);
 
   std::vector<std::filesystem::path> pieces_;
+  InputFile::Opener open_;
   size_t piece_ = 0;
   uint64_t record_ = 0;
   std::function<void(const Note&)> listener_;
@@ -167,7 +169,7 @@ inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
 }
 
 // The record has its time and bytes.
-inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
+[[gnu::always_inline]] inline bool CaptureReader::SetInterface(uint32_t number, Record& record) {
   const Interface& interface = section_->interfaces[number];
   record.frame.link = interface.link;
   record.interface = record.frame.in_port = number;

@@ -5,9 +5,11 @@
 
 #include <set>
 
+#include "base/file.h"
 #include "base/parallel.h"
 #include "capture/capture_source.h"
 #include "capture/lookalikes.h"
+#include "capture/saved_index.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -41,6 +43,16 @@ void AddLostWindows(const WindowSet& lost, std::set<Window>& replayed) {
   }
 }
 
+absl::StatusOr<CaptureIndex> LoadOrMakeIndex(const fs::path& file, std::vector<CapturePiece> pieces,
+                                             Nanos window_length, const CaptureRules& rules,
+                                             const CaptureExtent& known) {
+  constexpr size_t kMaxIndexBytes = 1 << 30;
+  std::optional<CaptureIndex> saved =
+      DecodeIndex(ReadFile(file, kMaxIndexBytes).value_or(""), pieces, window_length, rules);
+  if (saved && saved->extent == known) return *std::move(saved);
+  return IndexCapture(std::move(pieces), window_length, rules, known);
+}
+
 }  // namespace
 
 absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,
@@ -60,7 +72,7 @@ absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch
 }
 
 absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config, CaptureUse use,
-                                     std::vector<CaptureExtent>* extents) {
+                                     std::vector<IndexedCapture>* indexed) {
   NP_ASSIGN_OR_RETURN(const std::vector<Capture> captures, ListCaptures(path));
   NP_RETURN_IF_ERROR(CheckOtherFiles(path, captures));
   std::vector<std::string> names;
@@ -82,15 +94,15 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
     }
     if (use == CaptureUse::kReplay) NP_RETURN_IF_ERROR(indexes[i]->countable);
     Warn(captures[i].path, *indexes[i]);
-    for (const auto& [window, span] : indexes[i]->windows) occupied.insert(window);
+    occupied.merge(indexes[i]->WindowsWithPackets());
     lost += indexes[i]->lacking;
     found.push_back(indexes[i]->extent);
+    if (indexed != nullptr) indexed->push_back({found[i], EncodeIndex(*indexes[i]), indexes[i]});
   }
   if (use == CaptureUse::kReplay) {
     AddLostWindows(lost, occupied);
     for (const std::string& warning : FindLookalikes(captures, found)) spdlog::warn(warning);
   }
-  if (extents != nullptr) std::ranges::copy(found, std::back_inserter(*extents));
   Traffic traffic = {
       MakeTopology(config, names), config.window_length, ReplayTimeline(occupied), {}};
   traffic.open = [indexes = std::move(indexes), switches = traffic.topology.switches](uint32_t i) {
@@ -100,14 +112,17 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
 }
 
 absl::StatusOr<Lanes> OpenCapture(const fs::path& path, const Config& config,
-                                  const std::string& switch_name, CaptureExtent& known) {
+                                  const std::string& switch_name, CaptureExtent& known,
+                                  const fs::path& index_file) {
   NP_ASSIGN_OR_RETURN(std::vector<CapturePiece> pieces, ListPieces(path));
   NP_ASSIGN_OR_RETURN(CaptureIndex index,
-                      IndexCapture(std::move(pieces), config.window_length,
-                                   CaptureRules::Of(config, switch_name), known));
+                      LoadOrMakeIndex(index_file, std::move(pieces), config.window_length,
+                                      CaptureRules::Of(config, switch_name), known));
   NP_RETURN_IF_ERROR(index.countable);
   Warn(path, index);
-  for (const Window window : index.doubled) index.windows.erase(window);
+  for (CaptureIndex::Run& run : index.runs) {
+    for (const Window window : index.doubled) run.erase(window);
+  }
   if (const CaptureExtent& now = index.extent; known.packets == 0) {
     known = now;
   } else if (now.packets > 0) {

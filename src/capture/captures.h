@@ -15,16 +15,18 @@ namespace needlepoint {
 enum class CaptureUse : uint8_t { kReplay, kTraining };
 
 // Reads every file through, for the timeline and to find any damage. For a replay, the settings
-// must fit the captures. Adds each switch's extent to `extents`.
+// must fit the captures. Adds each switch's capture to `indexed`.
 absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, const Config& config,
                                      CaptureUse use = CaptureUse::kReplay,
-                                     std::vector<CaptureExtent>* extents = nullptr);
+                                     std::vector<IndexedCapture>* indexed = nullptr);
 
 // One switch's packets, from a Capture's `path`. Windows lack what `known` has and the capture no
 // longer does. `known` is then widened to what it has now. A window that seems to show packets
 // twice yields none, as a switch's counts of a lacking window are taken for lower bounds.
+// The capture is first read through, unless `index_file` holds a `saved_index` that still fits it.
 absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Config& config,
-                                  const std::string& switch_name, CaptureExtent& known);
+                                  const std::string& switch_name, CaptureExtent& known,
+                                  const std::filesystem::path& index_file = {});
 
 // For a switch that reads no capture, but interfaces or a scenario. A scenario's packets all come
 // in at port 0.

@@ -9,8 +9,8 @@ constexpr size_t kReadBytes = 128 << 10;  // Small enough to stay in a core's ca
 
 }  // namespace
 
-absl::StatusOr<InputFile> InputFile::Open(const std::filesystem::path& path) {
-  NP_ASSIGN_OR_RETURN(std::unique_ptr<Decompressor> file, Decompressor::Open(path));
+absl::StatusOr<InputFile> InputFile::Open(const std::filesystem::path& path, const Opener& open) {
+  NP_ASSIGN_OR_RETURN(std::unique_ptr<Decompressor> file, open(path));
   return InputFile(path, std::move(file));
 }
 

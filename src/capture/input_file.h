@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -14,7 +15,10 @@ namespace needlepoint {
 // Offsets count uncompressed bytes.
 class InputFile {
  public:
-  static absl::StatusOr<InputFile> Open(const std::filesystem::path& path);
+  using Opener = std::function<decltype(Decompressor::Open)>;
+
+  static absl::StatusOr<InputFile> Open(const std::filesystem::path& path,
+                                        const Opener& open = Decompressor::Open);
 
   // The bytes from offset() on: `count` or more, unless the file ends or fails first.
   // They stay valid until the next Peek or Seek.

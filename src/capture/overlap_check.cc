@@ -32,7 +32,8 @@ void OverlapCheck::AddToStart(uint64_t number, const CaptureReader::Record& reco
   starts_.back().hashes.push_back(HashRecord(record));
 }
 
-absl::Status OverlapCheck::Finish(const std::vector<std::filesystem::path>& pieces) const {
+absl::Status OverlapCheck::Finish(const CaptureIndex& index) const {
+  const std::vector<std::filesystem::path>& pieces = index.pieces;
   std::multimap<uint64_t, const Start*> by_last_hash;
   std::set<Nanos> times;
   for (const Start& start : starts_) {
@@ -43,7 +44,7 @@ absl::Status OverlapCheck::Finish(const std::vector<std::filesystem::path>& piec
   }
   if (times.empty()) return absl::OkStatus();
 
-  NP_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::Open(pieces));
+  NP_ASSIGN_OR_RETURN(CaptureReader reader, index.OpenReader());
   std::deque<uint64_t> recent;
   for (CaptureReader::Record record; reader.record() < starts_.back().number && reader.Peek(record);
        reader.Advance()) {

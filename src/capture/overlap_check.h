@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "capture/capture_reader.h"
+#include "capture/capture_index.h"
 
 namespace needlepoint {
 
@@ -24,7 +24,7 @@ class OverlapCheck {
   }
 
   // Bad input if there is such a part. Reads the capture again if one begins in another's time.
-  absl::Status Finish(const std::vector<std::filesystem::path>& pieces) const;
+  absl::Status Finish(const CaptureIndex& index) const;
 
  private:
   // A part's first records.

@@ -33,6 +33,9 @@ absl::StatusOr<net::Tls> StoreTls(const deploy::ClusterFile& cluster) {
 
 absl::Status Backup(const BackupOptions& options) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
+  if (cluster.memory_store)
+    return BadInput(
+        "this replay keeps its store in memory: to back one up, set `nodes` under [store]");
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
   const bool local = options.cluster.file.empty() && deploy::IsLocalCluster(cluster);

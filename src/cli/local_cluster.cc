@@ -12,12 +12,20 @@
 #include "etcd/etcd_guard.h"
 #include "packet/timeline.h"
 #include "replay/await_webhooks.h"
+#include "store/served_store.h"
 
 namespace needlepoint::cli {
 namespace {
 
 constexpr double kMaxSpeed = 1e6;
 constexpr int kMaxRestarts = 3;  // Of each node.
+
+absl::StatusOr<std::unique_ptr<store::StoreServer>> ServeStoreIfInMemory(
+    const deploy::ClusterFile& cluster) {
+  if (!cluster.memory_store) return nullptr;
+  NP_ASSIGN_OR_RETURN(const net::Tls tls, net::LoadTls(cluster.credentials, net::TlsUse::kMutual));
+  return store::StoreServer::Open(cluster.etcd[0].address, tls);
+}
 
 // `posted` says whether the webhooks got every event; the results are whole either way.
 absl::Status Conduct(deploy::ClusterFile& cluster, const std::string& dir, Recording& recording,
@@ -30,6 +38,7 @@ absl::Status Conduct(deploy::ClusterFile& cluster, const std::string& dir, Recor
   net::PortReservations ports;
   NP_RETURN_IF_ERROR(deploy::CreateLocalCluster(cluster, folder.path, ports));
   NP_RETURN_IF_ERROR(recording.OpenFiles());
+  NP_ASSIGN_OR_RETURN(const auto store, ServeStoreIfInMemory(cluster));
   NP_ASSIGN_OR_RETURN(const auto self,
                       node::Participant::Join(cluster, {protocol::Role::kConductor, 0}));
   self->loop().StopOnSignals();
@@ -101,6 +110,8 @@ absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options
   progress.Clear();
   LogSkippedWindows(cluster.timeline);
   cluster.speed = options.speed;
+  // A scenario is run to measure a cluster, and etcd is a part of that.
+  cluster.memory_store = options.speed == 0 && !inputs.scenario && inputs.config.store_nodes == 0;
   const int64_t fair_share = CoreCount() / cluster.switches.size();
   for (deploy::SwitchEntry& node : cluster.switches) {
     node.threads = options.threads != 0 ? options.threads

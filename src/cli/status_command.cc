@@ -152,9 +152,10 @@ absl::Status Status(const StatusOptions& options) {
   // Without the store, the file's nodes are shown.
   self->FollowPlans(timeout, deploy::ClusterFile::Moves::kPast).IgnoreError();
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
-  const std::vector<etcd::MemberHealth> members = self->store_admin().Health();
+  const std::vector<etcd::MemberHealth> members =
+      cluster.memory_store ? std::vector<etcd::MemberHealth>() : self->store_admin().Health();
   ordered_json processes = ordered_json::array();
-  bool store_serves = false;
+  bool store_serves = cluster.memory_store;
   for (const deploy::NodeName& node : deploy::ListNodes(self->cluster())) {
     processes.push_back(DescribeProcess(*self, {options.cluster.dir}, node, members));
     store_serves |= node.role == deploy::kEtcdRole && processes.back()["state"] == "up";

@@ -62,7 +62,7 @@ struct Config {
   int64_t stream_nodes = 4;
   int64_t budget = 2'000'000;  // Tuples a second, whole cluster.
   int64_t planner_nodes = 3;
-  int64_t store_nodes = 0;  // etcd members; 0 is one for `run` and `demo`, three for `up`.
+  int64_t store_nodes = 0;  // etcd members; 0 leaves their number to the command.
   Nanos retention = 3'600 * kSecond;
   Nanos history_keep = 90 * 86'400 * kSecond;  // 0 keeps nothing past the retention.
   Strategy strategy = Strategy::kNeedlepoint;

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "base/process.h"
 #include "base/time_format.h"
 #include "config/toml_values.h"
@@ -29,6 +30,9 @@ struct Duration {
 };
 struct Instant {
   std::optional<Nanos>& value;
+};
+struct Flag {  // Written only if it is set.
+  bool& value;
 };
 struct NodeLists {
   ClusterFile& cluster;
@@ -95,6 +99,7 @@ void Fields(auto& field, ClusterFile& cluster) {
   field("store_credentials", Path{cluster.store_credentials});
   field("store_quota_bytes", cluster.store_quota_bytes);
   field("scratch", cluster.scratch);
+  field("memory_store", Flag{cluster.memory_store});
   field("timeline", cluster.timeline.stretches);
   field("inputs", cluster.inputs);
   field("nodes", NodeLists{cluster});
@@ -129,6 +134,9 @@ struct Writer {
     if (!list.empty()) table.insert(key, ToToml(list));
   }
   void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
+  void operator()(std::string_view key, Flag flag) {
+    if (flag.value) table.insert(key, true);
+  }
   void operator()(std::string_view key, Instant instant) {
     if (!instant.value) return;
     table.insert(key, FormatInstant(*instant.value));
@@ -179,6 +187,7 @@ class Reader {
     duration.value = parsed.value_or(0);
     Expect(parsed.has_value(), node, R"(expected a duration such as "250ms")");
   }
+  void Read(const toml::node& node, Flag& flag) { Read(node, flag.value); }
   void Read(const toml::node& node, Instant& instant) {
     instant.value = ParseInstant(node.value_or(""));
     Expect(instant.value.has_value(), node, R"(expected a time such as "2030-01-31T12:00:00Z")");
@@ -268,6 +277,7 @@ absl::Status ClusterFile::Validate() const {
   if (etcd.size() != 1 && etcd.size() != 3) {
     return BadInput("the store needs one etcd member or three, not {}", etcd.size());
   }
+  if (memory_store && !scratch) return BadInput("only `run` can keep a store in memory");
   if (speed == 0 && timeline.stretches.empty()) return BadInput("speed 0 needs a timeline");
   Window previous = -1;
   for (const Timeline::Stretch& stretch : timeline.stretches) {
@@ -298,6 +308,10 @@ absl::Status ClusterFile::Validate() const {
     }
   }
   return ValidateSwitches(*this);
+}
+
+fs::path ClusterFile::IndexFileOf(const SwitchEntry& node) const {
+  return read_from.parent_path() / "indexes" / fmt::format("{:016x}", HashBytes(node.name));
 }
 
 Topology ClusterFile::MakeTopology() const {
@@ -414,7 +428,7 @@ absl::StatusOr<ClusterFile> ReadClusterFile(const fs::path& path) {
 }
 
 absl::StatusOr<ClusterFile> ParseClusterFile(const std::string& text, const fs::path& path) {
-  ClusterFile cluster;
+  ClusterFile cluster{.read_from = path};
   NP_ASSIGN_OR_RETURN(cluster.config, ParseConfig(text, path, {}, {"cluster"}));
   const toml::table root = toml::parse(text, path.string());  // ParseConfig checked the syntax.
   if (!root.contains("cluster")) return BadInput("{} has no [cluster] table", path.string());

@@ -56,6 +56,8 @@ struct ClusterFile {
   Nanos election_timeout = 250 * kMillisecond;
   int64_t store_quota_bytes = int64_t{8} << 30;
   bool scratch = false;  // The store is thrown away afterwards, so its writes are not synced.
+  // No etcd runs. The process that started the cluster serves the store, at the member's address.
+  bool memory_store = false;
 
   std::vector<SwitchEntry> switches;
   std::vector<net::Address> streams;
@@ -65,6 +67,10 @@ struct ClusterFile {
   // These are not in the file; Follow sets them.
   std::set<protocol::NodeId> removed;
   std::set<protocol::NodeId> unlisted;  // Switches that the file cannot start.
+
+  // Nor are these.
+  std::vector<IndexedCapture> indexed;  // By switch, in the process that described the cluster.
+  std::filesystem::path read_from;
 
   // Where the file has an address for a stream node that no member has, either the node is about to
   // start there, or it has been replaced by one that has a file of its own.
@@ -76,6 +82,7 @@ struct ClusterFile {
 
   absl::Status Validate() const;
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.
+  std::filesystem::path IndexFileOf(const SwitchEntry& node) const;  // Only in a local cluster.
   Topology MakeTopology() const;
   plan::Members MakeMembers() const;
   std::vector<net::Address> ApiAddresses() const;

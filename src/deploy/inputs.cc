@@ -108,7 +108,7 @@ absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
       NP_RETURN_IF_ERROR(CheckNeedsNoCapture(inputs.config, at.name));
   } else {
     NP_ASSIGN_OR_RETURN(inputs.traffic, OpenCaptures(options.traces, inputs.config,
-                                                     CaptureUse::kReplay, &inputs.extents));
+                                                     CaptureUse::kReplay, &inputs.captures));
     inputs.traffic.timeline =
         FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
   }

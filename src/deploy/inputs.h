@@ -32,7 +32,7 @@ struct Inputs {
   Config config;
   Traffic traffic;
   std::shared_ptr<const traffic::Scenario> scenario;  // Null for captures.
-  std::vector<CaptureExtent> extents;                 // Of captures, by switch.
+  std::vector<IndexedCapture> captures;               // By switch.
 };
 
 // A misspelt name under [core_ports] would have transit packets counted twice.

@@ -1,6 +1,7 @@
 #include "deploy/layout.h"
 
 #include <boost/locale/encoding_utf.hpp>
+#include <fstream>
 
 #include "base/process.h"
 #include "capture/captures.h"
@@ -33,6 +34,15 @@ absl::Status CheckPathsAreUtf8(const ClusterFile& cluster) {
   return absl::OkStatus();
 }
 
+// A switch that finds no sound index makes its own, so a failure here costs only time.
+void SaveIndexes(const ClusterFile& cluster) {
+  for (size_t i = 0; i < cluster.indexed.size(); ++i) {
+    const fs::path path = cluster.IndexFileOf(cluster.switches[i]);
+    MakeFolder(path.parent_path()).IgnoreError();
+    std::ofstream(path, std::ios::binary) << cluster.indexed[i].saved_index;
+  }
+}
+
 }  // namespace
 
 PortPicker PortsFrom(uint16_t base) {
@@ -53,7 +63,8 @@ absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const I
                                  .scenario = Absolute(options.scenario),
                                  .windows = options.windows,
                                  .seed = options.seed},
-                      .timeline = inputs.traffic.timeline};
+                      .timeline = inputs.traffic.timeline,
+                      .indexed = inputs.captures};
   if (cluster.config.store_nodes == 0) cluster.config.store_nodes = standing ? 3 : 1;
   for (const Topology::Switch& node : inputs.traffic.topology.switches) {
     cluster.switches.push_back({node.name});
@@ -65,7 +76,7 @@ absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const I
     }
     for (size_t i = 0; i < captures.size(); ++i) {
       cluster.switches[i].capture = Absolute(captures[i].path);
-      cluster.switches[i].captured = inputs.extents.at(i);
+      cluster.switches[i].captured = inputs.captures.at(i).extent;
     }
   }
   NP_RETURN_IF_ERROR(CheckPathsAreUtf8(cluster));
@@ -119,7 +130,10 @@ absl::Status CreateLocalCluster(ClusterFile& cluster, const fs::path& dir,
   NP_RETURN_IF_ERROR(cluster.Validate());
   NP_RETURN_IF_ERROR(net::IssueCredentials(dir / cluster.StoreCredentials(), {}));
   NP_RETURN_IF_ERROR(WriteClusterFile(cluster, dir / kClusterFileName));
+  std::vector<IndexedCapture> indexed = std::move(cluster.indexed);
   NP_ASSIGN_OR_RETURN(cluster, ReadClusterFile(dir / kClusterFileName));
+  cluster.indexed = std::move(indexed);
+  SaveIndexes(cluster);
   return absl::OkStatus();
 }
 

@@ -19,7 +19,7 @@ NodeName NameOf(const ClusterFile& cluster, protocol::NodeId node) {
 
 std::vector<NodeName> ListNodes(const ClusterFile& cluster) {
   std::vector<NodeName> nodes;
-  for (uint32_t i = 0; i < cluster.etcd.size(); ++i) {
+  for (uint32_t i = 0; i < cluster.etcd.size() && !cluster.memory_store; ++i) {
     nodes.push_back({std::string(kEtcdRole), i, std::to_string(i), cluster.etcd[i].address});
   }
   for (const auto& [role, count] : {std::pair{Role::kPlanner, cluster.planners.size()},

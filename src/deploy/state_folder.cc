@@ -137,7 +137,8 @@ absl::Status StateFolder::CheckIsNoDeployment() const {
 
 // By a lock, as anyone's editor may have replaced the cluster file, and the folder may be shared.
 absl::Status StateFolder::CheckIsOwn() const {
-  return CheckOwner(path, Lock({std::string(kEtcdRole), 0}));
+  NP_RETURN_IF_ERROR(CheckOwner(path, Lock({std::string(kEtcdRole), 0})));
+  return CheckOwner(path, Lock({std::string(RoleName(Role::kPlanner)), 0}));
 }
 
 // A member that no Supervisor has started has no lock.
@@ -161,6 +162,7 @@ absl::Status StateFolder::Clear() const {
     fs::remove(Log(node));
     fs::remove(Lock(node));
   }
+  for (const SwitchEntry& node : cluster.switches) fs::remove(cluster.IndexFileOf(node));
   fs::remove(FirstQueries());
   fs::remove(path / kClusterFileName);
   return absl::OkStatus();

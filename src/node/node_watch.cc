@@ -24,7 +24,7 @@ NodeWatch::NodeWatch(Participant& self, uint32_t index, const net::Tls& store_tl
       gap_(std::clamp(self.cluster().config.window_length / kProbesPerWindow, kLeastGap, kMostGap)),
       store_(self.loop(), self.cluster().EtcdOptionsOf(0, {}), store_tls) {
   self.loop().Every(gap_, [this] { Probe(); });
-  CheckStore();
+  if (!self.cluster().memory_store) CheckStore();
 }
 
 std::map<NodeId, std::string> NodeWatch::Addresses() const {

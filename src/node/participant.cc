@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "net/local_peer.h"
 #include "node/fixed_settings.h"
+#include "store/served_store.h"
 
 namespace needlepoint::node {
 namespace {
@@ -53,7 +54,7 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFi
         "cluster file, rename `store_credentials` to `credentials`");
   }
   net::Tls store_tls;  // A switch never calls the store.
-  if (self.role != Role::kSwitch) {
+  if (self.role != Role::kSwitch && !cluster.memory_store) {
     NP_ASSIGN_OR_RETURN(store_tls, net::LoadTls(cluster.StoreCredentials(), net::TlsUse::kMutual));
   }
   NP_ASSIGN_OR_RETURN(net::Tls node_tls, net::LoadTls(cluster.credentials, net::TlsUse::kNodes,
@@ -102,7 +103,7 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
       nodes_(NodeAddresses(cluster_)),
       loop_(pool_threads),
       transport_(loop_,
-                 {cluster_.id, self, nodes_, std::move(node_tls),
+                 {cluster_.id, self, nodes_, node_tls,
                   self.role == Role::kSwitch ? std::optional(runtime::NewObserver()) : std::nullopt,
                   FollowsRevocations(cluster_, self)},
                  std::bind_front(&Participant::Receive, this)),
@@ -111,18 +112,22 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
       vitals_{
           .incarnation = loop_.Random(), .pid = getpid(), .name = SwitchNameOf(cluster_, self)} {
   NameSwitchesAsInFile();
+  if (cluster_.memory_store) {
+    served_store_ = std::make_unique<store::ServedStore>(loop_, self, cluster_.etcd[0].address,
+                                                         std::move(node_tls));
+  }
   if (self.role == Role::kSwitch)
     vitals_.address = cluster_.switches[self.index].address.ToString();
   if (self.role != Role::kStream && self.role != Role::kPlanner) return;
-  relay_ =
-      std::make_unique<store::PlanRelay>(store_, loop_, std::bind_front(&Participant::Learn, this));
+  relay_ = std::make_unique<store::PlanRelay>(store(), loop_,
+                                              std::bind_front(&Participant::Learn, this));
   relay_->Start();
 }
 
 void Participant::FollowRevocations(const std::filesystem::path& dir) {
   if (!FollowsRevocations(cluster_, self_)) return;
   revocations_ = std::make_unique<store::RevocationFollower>(
-      store_, loop_, dir / fmt::format("revoked-{}.json", cluster_.id),
+      store(), loop_, dir / fmt::format("revoked-{}.json", cluster_.id),
       std::bind_front(&runtime::Transport::SetRevocations, &transport_));
 }
 
@@ -168,8 +173,8 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
       absl::StatusOr<store::TxnResult> present;
     };
     const auto read = std::make_shared<Read>();
-    store::LoadLatestCatalog(store_, [this, read](auto catalog) {
-      store_.Run(PresentWindowReads(), [read, catalog = std::move(catalog)](auto present) {
+    store::LoadLatestCatalog(store(), [this, read](auto catalog) {
+      store().Run(PresentWindowReads(), [read, catalog = std::move(catalog)](auto present) {
         *read = {catalog, std::move(present)};
       });
     });
@@ -267,9 +272,9 @@ absl::StatusOr<std::vector<NodeId>> Participant::AwaitStage(Stage stage, Nanos t
 
 absl::StatusOr<runtime::Cluster> Participant::AwaitCluster() {
   MarkReady();
-  NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store_));
-  NP_RETURN_IF_ERROR(CheckFixedSettings(loop_, store_, cluster_, start));
-  if (self_.role == Role::kPlanner) AdoptFixedSettings(store_, cluster_);
+  NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store()));
+  NP_RETURN_IF_ERROR(CheckFixedSettings(loop_, store(), cluster_, start));
+  if (self_.role == Role::kPlanner) AdoptFixedSettings(store(), cluster_);
   if (relay_)
     relay_->SetOrigin(
         {start.first_window, start.wall, store_.epoch(), DescribeFixedSettings(cluster_)});

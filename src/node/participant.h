@@ -33,7 +33,7 @@ class Participant {
 
   const deploy::ClusterFile& cluster() const { return cluster_; }
   runtime::EventLoop& loop() { return loop_; }
-  store::Store& store() { return store_; }
+  store::Store& store() { return served_store_ ? *served_store_ : store_; }
   const store::PlanRelay& relay() const { return *relay_; }  // Of a planner or a stream node.
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
@@ -116,6 +116,7 @@ class Participant {
   runtime::Transport transport_;
   etcd::EtcdStore store_;
   etcd::EtcdAdmin store_admin_;
+  std::unique_ptr<store::Store> served_store_;  // In place of those two, if the file says so.
   std::unique_ptr<store::PlanRelay> relay_;
   std::unique_ptr<store::RevocationFollower> revocations_;
   runtime::Transport::Receiver receiver_;

@@ -52,7 +52,9 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadOutages(
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
-  if (!node.capture.empty()) return OpenCapture(node.capture, file.config, node.name, known);
+  if (!node.capture.empty()) {
+    return OpenCapture(node.capture, file.config, node.name, known, file.IndexFileOf(node));
+  }
   NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.interfaces));
   if (!node.interfaces.empty()) {
     return OpenInterfaces(node.interfaces, node.threads, file.config.window_length);

@@ -40,6 +40,9 @@ class PacketSource {
   // Whether it is known to lack some of a window's packets, as a capture that recorded drops does.
   virtual bool Lacks(Window /*window*/) const { return false; }
 
+  // Whether it is known to have none at all.
+  virtual bool IsEmpty(Window /*window*/) const { return false; }
+
   // Whether its packets are the same however late they are read. An interface's are not.
   virtual bool CanWait() const { return false; }
 };

@@ -108,10 +108,19 @@ int64_t Pump::packets() const { return shared_->packets; }
 
 std::vector<program::Focus> Pump::Wanted() const { return shared_->plane->Wanted(); }
 
+void Pump::Offload(std::function<void()> work, std::function<void()> done) {
+  if (!light_) return environment_.Offload(std::move(work), std::move(done));
+  work();
+  environment_.After(0, std::move(done));
+}
+
 void Pump::Prepare(Change change, std::optional<Opening> opening,
                    std::function<void(absl::Status)> done) {
   auto installed = std::make_shared<absl::Status>();
-  environment_.Offload(
+  const auto is_empty = [&](const auto& lane) { return lane->IsEmpty(opening->window); };
+  light_ = shared_->unpaced && opening && !opening->reopen && !change.program &&
+           !shared_->lanes.empty() && std::ranges::all_of(shared_->lanes, is_empty);
+  Offload(
       [shared = shared_, installed, change = std::move(change), opening] {
         if (change.program) *installed = shared->plane->Install(change.program);
         for (const program::Focus& focus : change.focus) shared->plane->Apply(focus);
@@ -136,20 +145,20 @@ void Pump::Run(Nanos until, std::function<void(Slice)> done) {
     if (--shared_->working == 0) done(shared_->EndSlice());
   };
   for (int worker = 0; worker < std::ssize(shared_->batches); ++worker) {
-    environment_.Offload([shared = shared_, worker] { shared->Work(worker); }, worker_done);
+    Offload([shared = shared_, worker] { shared->Work(worker); }, worker_done);
   }
 }
 
 void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
   auto preview = std::make_shared<std::unique_ptr<emulator::Preview>>();
-  environment_.Offload([shared = shared_, preview] { *preview = shared->plane->Peek(); },
-                       [preview, done = std::move(done)] { done(std::move(*preview)); });
+  Offload([shared = shared_, preview] { *preview = shared->plane->Peek(); },
+          [preview, done = std::move(done)] { done(std::move(*preview)); });
 }
 
 void Pump::Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done) {
   auto sealed = std::make_shared<std::unique_ptr<emulator::Snapshot>>();
-  environment_.Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },
-                       [sealed, done = std::move(done)] { done(std::move(*sealed)); });
+  Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },
+          [sealed, done = std::move(done)] { done(std::move(*sealed)); });
 }
 
 }  // namespace needlepoint::switches

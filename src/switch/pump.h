@@ -59,6 +59,10 @@ class Pump {
  private:
   struct Shared;  // With work in flight, which may outlive the pump.
 
+  void Offload(std::function<void()> work, std::function<void()> done);
+
+  // The open window is an empty one of a replay. Waking a thread would cost more than its work.
+  bool light_ = false;
   runtime::Environment& environment_;
   const std::shared_ptr<Shared> shared_;
 };

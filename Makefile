@@ -58,7 +58,7 @@ package: all
 
 bench: all
 	@packaging/install-packages bench
-	cmake --build $(BUILD) --target live_link
+	cmake --build $(BUILD) --target live_link two_way
 	NEEDLEPOINT=$(abspath $(BUILD))/needlepoint /usr/bin/python3 bench/run.py $(ARGS)
 
 jobs:

@@ -15,7 +15,7 @@ from harness.lab import Lab, Options
 from harness.process import Failure, find_program
 from harness.scenario import ROOT
 from harness.table import Table, machine, save
-from suites import baselines, commands, live, sampling, scaling, targets, variants
+from suites import baselines, captures, commands, live, sampling, scaling, targets, variants
 
 SUITES: dict[str, Callable[[Lab], Iterator[Table]]] = {
     "targets": targets.targets,
@@ -29,6 +29,7 @@ SUITES: dict[str, Callable[[Lab], Iterator[Table]]] = {
     "shapes": variants.shapes,
     "scaling": scaling.scaling,
     "commands": commands.commands,
+    "captures": captures.captures,
     "live": live.live,
 }
 SEEDS = [101, 102, 103]

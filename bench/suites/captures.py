@@ -1,7 +1,6 @@
 """What it costs to replay a capture, beside nfdump and beside reading the file."""
 
 import json
-import shutil
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass

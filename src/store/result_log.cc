@@ -18,6 +18,7 @@ namespace {
 constexpr char kPlainFormatVersion = 1;
 constexpr char kRepeatedFormatVersion = 2;
 constexpr char kBundleFormatVersion = 3;
+constexpr char kExperienceFormatVersion = 3;
 constexpr size_t kLeastBundledResults = 3;  // A bundle takes two keys.
 constexpr size_t kMaxBundleBytes = 64'000;  // Unpacked.
 constexpr size_t kCompressFromBytes = 400;
@@ -129,10 +130,28 @@ void AddBundle(Txn& txn, const std::string& query, std::span<const NewResult> re
 
 std::string CursorKey(const std::string& query) { return kCursorPrefix + query; }
 
+struct PlainCursor {
+  Window first = 0;
+  Window last = 0;
+};
+
+// A commit compares the stored bytes, so each cursor has just one encoding.
+std::string EncodeCursor(const Cursor& cursor) {
+  return cursor.experience ? EncodeValue(cursor, kExperienceFormatVersion)
+                           : EncodeValue(PlainCursor{cursor.first, cursor.last});
+}
+
+absl::StatusOr<Cursor> DecodeCursor(const Entry& entry) {
+  if (entry.value.starts_with(kExperienceFormatVersion))
+    return DecodeValue<Cursor>(entry, kExperienceFormatVersion);
+  NP_ASSIGN_OR_RETURN(const PlainCursor plain, DecodeValue<PlainCursor>(entry));
+  return Cursor{plain.first, plain.last};
+}
+
 Condition CursorIs(const std::string& query, const Cursor& cursor) {
   return {.kind = Condition::Kind::kValueEquals,
           .range = {CursorKey(query)},
-          .value = EncodeValue(cursor)};
+          .value = EncodeCursor(cursor)};
 }
 
 Condition FloorUnchanged(const Cursors& known) {
@@ -264,7 +283,7 @@ absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
     for (const Entry& entry : found) {
       if (!entry.key.starts_with(kCursorPrefix)) return cursors;  // The caller's own reads follow.
       NP_ASSIGN_OR_RETURN(cursors.by_query[entry.key.substr(std::strlen(kCursorPrefix))],
-                          DecodeValue<Cursor>(entry));
+                          DecodeCursor(entry));
       cursors.latest_commit = std::max(cursors.latest_commit, entry.modified);
     }
   }
@@ -272,7 +291,7 @@ absl::StatusOr<Cursors> DecodeCursors(const TxnResult& result) {
 }
 
 Operation PutCursor(const std::string& query, const Cursor& cursor) {
-  return Put(CursorKey(query), EncodeValue(cursor));
+  return Put(CursorKey(query), EncodeCursor(cursor));
 }
 
 void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done) {
@@ -285,7 +304,8 @@ void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now) {
   NP_CHECK(!results.empty());
-  Cursor moved{results.front().window - results.front().repeats.count, results.back().window};
+  Cursor moved{results.front().window - results.front().repeats.count, results.back().window,
+               results.back().experience};
   if (const auto old = known.by_query.find(query); old != known.by_query.end()) {
     NP_CHECK(old->second.last < moved.first);
     moved.first = old->second.first;

@@ -60,10 +60,20 @@ struct PackedLine {
 // kResourceExhausted past either limit above.
 absl::StatusOr<PackedLine> PackLine(std::string line);
 
+// How a query's result went, for whichever node makes the next. It affects only scheduling.
+struct Experience {
+  int64_t version = 0;
+  int64_t price = 0;   // The tuples that an exact result takes.
+  uint8_t record = 0;  // A stream::Record.
+  bool has_rows = false;
+  bool operator==(const Experience&) const = default;
+};
+
 // Outlives versions and removals, so that a name that comes back carries on in window order.
 struct Cursor {
   Window first = 0;
   Window last = 0;
+  std::optional<Experience> experience;
   bool operator==(const Cursor&) const = default;
 };
 
@@ -141,6 +151,7 @@ struct NewResult {
   Window window = 0;
   const PackedLine* line = nullptr;
   Repeats repeats;
+  std::optional<Experience> experience;
 
   size_t Operations() const { return repeats.count > 0 ? 2 : 1; }
 };

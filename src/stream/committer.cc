@@ -151,7 +151,7 @@ std::vector<store::NewResult> Committer::TurnOf(const QueryState& state, const Q
     const Finished& finished = held->second.finished;
     if (!Stands(finished) || operations > store::kMaxTxnOperations) break;
     bytes += finished.line.bytes.size();
-    turn.push_back({finished.Last(), &finished.line, finished.repeats});
+    turn.push_back({finished.Last(), &finished.line, finished.repeats, finished.experience});
     operations += turn.back().Operations();
   }
   return turn;

@@ -21,6 +21,7 @@ struct Finished {
   std::shared_ptr<const query::Result> result;
   store::Repeats
       repeats;  // With these, `line` is that of the last window, and not the pending one.
+  std::optional<store::Experience> experience;
 };
 
 using FormatFunction = absl::FunctionRef<std::string(const query::Result&)>;

@@ -200,4 +200,15 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
             last_place};
 }
 
+void Partitions::Inherit(const Pending& pending, Window window,
+                         const store::Experience& experience) {
+  const Memory* own = Recall(*pending.query);
+  if (window + kPartitionMemoryWindows < pending.window || (own != nullptr && own->window > window))
+    return;
+  memories_[pending.query->name] = {.version = experience.version,
+                                    .window = window,
+                                    .pieces = {{.tuples = experience.price}},
+                                    .record = static_cast<Record>(experience.record)};
+}
+
 }  // namespace needlepoint::stream

@@ -60,6 +60,9 @@ class Partitions {
   void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record,
                 std::optional<int64_t> last_place);
 
+  // Takes over what another node learnt in `window`, unless this one has run the query since.
+  void Inherit(const Pending& pending, Window window, const store::Experience& experience);
+
  private:
   using SliceTuples = std::array<double, program::kSlices>;
   struct Memory {

@@ -268,7 +268,7 @@ void PendingResults::NoteCommit(const std::string& query, const store::Cursor& c
 void PendingResults::Move(const std::string& query, const store::Cursor& cursor, bool ours) {
   const auto [known, added] = cursors_.by_query.try_emplace(query, cursor);
   const bool moved = added || known->second.last < cursor.last;
-  if (moved) known->second = cursor;
+  if (known->second.last <= cursor.last) known->second = cursor;
   const auto found = queries_.find(query);
   // A reading can show this node's own commit before the commit's reply does.
   if (found == queries_.end() || (!moved && !ours)) return;

@@ -38,6 +38,11 @@ bool Priorities::IsWorthTrying(const Pending& pending, int64_t price) const {
          price / WorthOf(*pending.query) <= kReach * lately.dearest_served;
 }
 
+void Priorities::NoteRows(const plan::PlannedQuery& query, Window window, bool has_rows) {
+  Latest& latest = latest_[query.name];
+  if (latest.window <= window) latest = {window, has_rows};
+}
+
 void Priorities::Note(const Finished& finished, int64_t price, bool fallback) {
   const Window window = finished.pending.window;
   const plan::PlannedQuery* query = finished.pending.query;

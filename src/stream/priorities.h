@@ -21,6 +21,8 @@ class Priorities {
   bool IsWorthTrying(const Pending& pending, int64_t price) const;
 
   void Note(const Finished& finished, int64_t price, bool fallback);
+  // Of a result that another node made.
+  void NoteRows(const plan::PlannedQuery& query, Window window, bool has_rows);
 
  private:
   struct Latest {

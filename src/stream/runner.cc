@@ -94,9 +94,12 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending, able)) {
       backlog_runs += dropped ? 0 : 1;
       late_runs_ += late && !dropped ? 1 : 0;
+      Inherit(state, pending);
       dropped ? CommitBlank(pending, closed) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
-      const int64_t need = PartSize(context_);  // Its price here may be out of date.
+      Inherit(state, pending);
+      const int64_t price = partitions_.Price(*pending.query);
+      const int64_t need = std::min(price + price / 2 + context_.switches(), PartSize(context_));
       looming_.push_back({.need = need,
                           .reserved = need,
                           .capacity = context_.budget.Capacity(context_.timing.least_run)});
@@ -124,6 +127,16 @@ void Runner::CommitBlank(const Pending& pending, Window closed) {
   if (!blank) return;
   ++blanks_;
   Commit(*std::move(blank));
+}
+
+// Without this, a query that changes hands would lose its place among the node's others.
+void Runner::Inherit(const QueryState& state, const Pending& pending) {
+  const auto cursor = results_.cursors().by_query.find(pending.query->name);
+  if (state.last_was_ours || cursor == results_.cursors().by_query.end()) return;
+  const auto& [first, last, experience] = cursor->second;
+  if (!experience || experience->version != pending.query->version) return;
+  partitions_.Inherit(pending, last, *experience);
+  priorities_.NoteRows(*pending.query, last, experience->has_rows);
 }
 
 void Runner::Open(const Pending& pending) {
@@ -200,6 +213,11 @@ void Runner::Commit(Finished finished) {
   if (spdlog::should_log(spdlog::level::debug)) {
     spdlog::debug("{} in window {}, after {} ms: {}", pending.query->name, pending.window,
                   context_.SinceClose(pending.window) / kMillisecond, FormatUsage(finished.usage));
+  }
+  const plan::PlannedQuery& query = *pending.query;
+  if (const Record record = partitions_.RecordOf(query); record != Record::kNone) {
+    finished.experience = {query.version, partitions_.Price(query), static_cast<uint8_t>(record),
+                           priorities_.Of(query, false).worth > 1};
   }
   committer_.Add(std::move(finished));
   context_.wake();

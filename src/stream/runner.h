@@ -50,6 +50,7 @@ class Runner {
   void BeginFor(const QueryState& state, Window closed, bool able);
   Window FirstBegunAfter(const Pending& pending) const;
   void CommitBlank(const Pending& pending, Window closed);
+  void Inherit(const QueryState& state, const Pending& pending);
   void Open(const Pending& pending);
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);

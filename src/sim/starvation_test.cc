@@ -154,5 +154,21 @@ TEST_F(TinyBudget, SixteenFloodedCountsLeaveASteadyQueryItsUsualTuples) {
   EXPECT_THAT(SteadyRowsBeside(16), AllOf(SizeIs(kFloodWindows), Each(kSteadyHosts)));
 }
 
+TEST_F(TinyBudget, ALightAttackThatBeginsWithAFloodIsCountedAtOnce) {
+  AddFloodedQueries(16, 8);
+  workload_.first_queries.push_back(query::CompileBody(
+      R"(packets | filter tcp.dstport == 23 and not payload contains "x" | reduce n = count())",
+      "mirrored"));
+  for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
+    for (uint32_t i = 0; i < 600; ++i) {
+      workload_.packets.push_back({i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1),
+                                   MakeTcp({Prefix::V4(1), Prefix::V4(2), 40'000, 23}, 0x10)});
+    }
+  }
+  RunFlood();
+  ASSERT_THAT(results_["mirrored"], SizeIs(kFloodWindows));
+  for (const nlohmann::json& result : results_["mirrored"]) EXPECT_EQ(result["status"], "exact");
+}
+
 }  // namespace
 }  // namespace needlepoint::sim

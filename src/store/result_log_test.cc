@@ -110,6 +110,18 @@ TEST_F(ResultLog, ConsecutiveResultsShareAKeyAndKeepTheirOwnLines) {
   EXPECT_TRUE(absl::IsNotFound(Lookup("q", 5).status()));
 }
 
+TEST_F(ResultLog, ACursorKeepsTheLastResultsExperience) {
+  ASSERT_TRUE(Commit(Read(), "q", 1));
+  const PackedLine line = *PackLine("{}");
+  const Experience experience{.version = 2, .price = 1'040, .record = 1, .has_rows = true};
+  Txn txn;
+  AddCommit(txn, Read(), "q", std::array{NewResult{2, &line, {}, experience}}, 300);
+  ASSERT_TRUE(database_.Apply(txn)->succeeded);
+  EXPECT_EQ(Read().by_query["q"], (Cursor{1, 2, experience}));
+  ASSERT_TRUE(Commit(Read(), "q", 3));
+  EXPECT_EQ(Read().by_query["q"], (Cursor{1, 3}));
+}
+
 TEST_F(ResultLog, FormatVersionOneIsStable) {
   ASSERT_TRUE(Commit(Read(), "q", 599715200));
   EXPECT_EQ(StoredHex("results/00000000000599715200/q"), "01ac0200027b7d");

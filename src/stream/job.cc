@@ -30,6 +30,10 @@ constexpr int64_t kRoundGrowth = 4;
 constexpr int64_t kMostGrowth = 2;         // Of what a run has shown that it needs.
 constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
 
+// A light run that has only to fetch what the switches have counted will be exact for its price.
+// The prices of flooded runs are guesses that mostly prove far too low.
+constexpr int64_t kWorthOfAKnownPrice = 8;
+
 // A throttled query gets one round this often, however dear it seems, as it may have turned light.
 constexpr uint64_t kWindowsBetweenLooks = 2;
 
@@ -287,6 +291,8 @@ Claim Job::MakeClaim(int64_t next_load) const {
               .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
               .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
               .in_flight = InFlight(false) + being_built_};
+  const bool price_is_known = demand_.held > 0 && demand_.least == 0 && !demand_.divisible;
+  if (price_is_known && IsLight(context_, priority_, Price())) claim.worth *= kWorthOfAKnownPrice;
   SetCapacities(claim, next_load);
   if (!priority_.all_or_nothing && !Futile())
     claim.yield = grown || Names() ? Yield::kRows : Yield::kLittle;

@@ -33,10 +33,11 @@ class Report:
         self.failures[kind].append(why)
 
     def __str__(self):
-        lines = [f"{name}: {figure}" for name, figure in self.figures.items()]
+        lines = []  # Failures come first, as a log may be cut short.
         for kind, whys in self.failures.items():
             lines.append(f"FAILED {kind}: {len(whys)}")
             lines += [f"    {why[:400]}" for why in whys[:EXAMPLES_SHOWN]]
+        lines += [f"{name}: {figure}" for name, figure in self.figures.items()]
         return "\n".join(lines if self.failures else [*lines, "Every promise held."])
 
 

@@ -1,6 +1,6 @@
 # A light result takes 3.1 s after its owner dies in a surge
 
-Open. This seed passes since [the reserve and the rule](../scheduling-rule.md) changed, and its test is no longer expected to fail. A successor still does not know the owner's price.
+Fixed: [the cursor now tells a successor the owner's price](bystander-throttled-in-takeover.md).
 
 **Found by** the lead, with `simulate --seeds 10000`. Seed 2075: `standing_0, window 3: took 3.116 s as stream 3 died 0.376 s before the close`. The limit is 3 s. The result is exact.
 
@@ -30,4 +30,4 @@ Those two seeds pass, and three others of 200 to 1,599 fail: 1072, 1232 and 1503
 - Its first round, 1.16 s after the close, is granted 143 tuples. The answers come to 238, and the second round leaves only at 2.42 s.
 - The last round is granted 6 tuples at 2.43 s, with 35 free, yet the result is ready only at 3.11 s. That wait is unexplained. The room that credits leave for other runs is a suspect.
 
-No fix was tried. `Simulation.KnownBugALightResultIsPromptThoughItsSuccessorKnowsOnlyItsReservation` runs 1072 and 1232.
+They pass since the cursor holds the price. `Simulation.ASuccessorKnowsWhatALightResultTakes` runs 1072 and 1232.

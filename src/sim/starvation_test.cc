@@ -30,14 +30,17 @@ class Starvation : public testing::Test {
     workload_.cluster.timeline.stretches = {{kFirstWindow, kNever}};
   }
 
+  std::string BodyOfFlooded(uint32_t network) const {
+    return fmt::format(
+        "packets | filter ip.dst in 10.{}.0.0/16 | distinct ip.dst, ip.src"
+        " | reduce n = count() by ip.dst | filter n > {} | map ip.dst",
+        network, threshold_);
+  }
+
   // A query for hosts with many sources, of which its network has `victims`.
   void AddFloodedQuery(const std::string& name, uint32_t victims) {
     const auto network = static_cast<uint32_t>(workload_.first_queries.size());
-    workload_.first_queries.push_back(query::CompileBody(
-        fmt::format("packets | filter ip.dst in 10.{}.0.0/16 | distinct ip.dst, ip.src"
-                    " | reduce n = count() by ip.dst | filter n > {} | map ip.dst",
-                    network, threshold_),
-        name));
+    workload_.first_queries.push_back(query::CompileBody(BodyOfFlooded(network), name));
     for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
       for (uint32_t i = 0; i < victims * sources_per_victim_; ++i) {
         const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())),
@@ -155,7 +158,13 @@ TEST_F(TinyBudget, SixteenFloodedCountsLeaveASteadyQueryItsUsualTuples) {
 }
 
 TEST_F(TinyBudget, ALightAttackThatBeginsWithAFloodIsCountedAtOnce) {
-  AddFloodedQueries(16, 8);
+  workload_.cluster.config.stream_nodes = 2;
+  workload_.cluster.config.budget *= 2;
+  AddFloodedQuery("flooded", 16);
+  for (int i = 0; i < 7; ++i) {  // They share their reads, so each seems cheap.
+    workload_.first_queries.push_back(
+        query::CompileBody(BodyOfFlooded(0), fmt::format("twin{}", i)));
+  }
   workload_.first_queries.push_back(query::CompileBody(
       R"(packets | filter tcp.dstport == 23 and not payload contains "x" | reduce n = count())",
       "mirrored"));
@@ -167,7 +176,8 @@ TEST_F(TinyBudget, ALightAttackThatBeginsWithAFloodIsCountedAtOnce) {
   }
   RunFlood();
   ASSERT_THAT(results_["mirrored"], SizeIs(kFloodWindows));
-  for (const nlohmann::json& result : results_["mirrored"]) EXPECT_EQ(result["status"], "exact");
+  for (const nlohmann::json& result : results_["mirrored"])
+    EXPECT_EQ(result["status"], "exact") << result;
 }
 
 }  // namespace

@@ -291,7 +291,7 @@ Claim Job::MakeClaim(int64_t next_load) const {
               .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
               .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
               .in_flight = InFlight(false) + being_built_};
-  const bool price_is_known = demand_.held > 0 && demand_.least == 0 && !demand_.divisible;
+  const bool price_is_known = demand_.held > 0 && demand_.least == 0;
   if (price_is_known && IsLight(context_, priority_, Price())) claim.worth *= kWorthOfAKnownPrice;
   SetCapacities(claim, next_load);
   if (!priority_.all_or_nothing && !Futile())

@@ -1,5 +1,6 @@
 """The rig's one command, at a tiny size, with every answer checked."""
 
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -37,6 +38,28 @@ class RigTest(unittest.TestCase):
         down = "windows with a switch down, scored apart"
         self.assertEqual(first[down], ["0"])
         self.assertNotEqual(second[down], ["0"])
+
+    def test_each_host_makes_its_own_part_of_a_recording_from_a_bundle(self):
+        self.figures()
+        folder = Path(self.folder)
+        hosts = ["--switch-hosts=127.0.0.2,127.0.0.3"]
+        hosts += [f"--{role}-hosts=127.0.0.1" for role in ("stream", "planner", "etcd")]
+        pack = [sys.executable, DRIVER.with_name("pack.py"), *TINY, "--cache", folder, *hosts]
+        subprocess.run([*pack, "--out", folder / "packed"], check=True)
+        bundle = Path(shutil.move(folder / "packed", folder / "elsewhere"))
+
+        def windows(recording):
+            files = recording.glob("*/[0-9]*")
+            return {file.relative_to(recording): file.read_bytes() for file in files}
+
+        self.assertFalse(windows(bundle / "recording"))
+        parts = []
+        for host in ("127.0.0.2", "127.0.0.3"):
+            subprocess.run([bundle / "play", "count", folder / host, host], check=True)
+            parts.append(windows(folder / host / "recording"))
+        (recording,) = folder.glob("rig-*")
+        self.assertTrue(all(parts) and parts[0].keys().isdisjoint(parts[1]))
+        self.assertTrue(parts[0] | parts[1] == windows(recording))
 
     def test_a_recording_serves_real_processes(self):
         figures = self.figures("--wall-clock", "--lead", "6")

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from harness.bundle import ROLES, Bundle
 from harness.lab import Job, Lab, Options, digest
 from harness.process import Failure, execute
 from harness.scenario import Scenario
@@ -74,43 +75,18 @@ class RigLab(Lab):
         ).returncode:
             raise Failure(f"`rig run` exited with {status}")
 
-    def _write_cluster(self, scenario: Scenario, folder: Path) -> Path:
-        """Its planners have no queries to change, and do not replan."""
-        cluster, no_queries = folder / "cluster.toml", folder / "none.npq"
-        no_queries.write_text("# The plans are the recording's.\n")
-        hosts = [f"--{role}-hosts={NODE_HOST}" for role in ("stream", "planner", "etcd")]
-        self.call(
-            *("init", "--out", cluster, "--base-port", self.rig.base_port, "--queries", no_queries),
-            *("--scenario", self.file_of(scenario | {"levers.replan": False})),
-            *(*hosts, f"--switch-hosts={SWITCH_HOST}"),
-        )
-        first = self.runs[0].stats["first_window"]
-        timeline = f"timeline = [{{first = {first}, last = {first + scenario['windows'] - 1}}}]"
-        cluster.write_text(cluster.read_text().replace("timeline = []", timeline))
-        return cluster
-
     def _play(self, scenario: Scenario, results: Path) -> None:
         folder = results.parent
-        cluster = ["--cluster", self._write_cluster(scenario, folder)]
-        recording = [*cluster, "--cache", self.recording(scenario)]
+        hosts = {role: NODE_HOST for role in ROLES} | {"switch": SWITCH_HOST}
+        bundle = Bundle(folder / "bundle", self.options.program)
+        bundle.write(scenario, self.recording(scenario), hosts, self.rig.base_port)
+        (folder / "recording").symlink_to(self.recording(scenario).resolve())
         with ExitStack() as stack:
-
-            def start(*command: object) -> "subprocess.Popen[bytes]":
-                process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE)
-                stack.enter_context(process)
+            for host in (NODE_HOST, SWITCH_HOST):
+                process = stack.enter_context(subprocess.Popen([bundle.play, "run", folder, host]))
                 stack.callback(process.terminate)
-                return process
-
-            start(self.options.program, "host", *cluster, "--name", NODE_HOST, "--dir", folder)
-            plans = start(self.program, "plans", *recording, "--lead", self.rig.lead_seconds)
-            # Until the switches are there, planner 0 holds back a first plan of its own.
-            if not (plans.stdout and plans.stdout.readline()):
-                raise Failure("`rig plans` did not start the cluster")
-            start(self.program, "switches", *recording, "--host", SWITCH_HOST)
-            collect = [self.options.program, "collect", *cluster, *outputs(results)]
-            execute(collect, self.options.timeout)
-            if plans.wait() != 0:
-                raise Failure("`rig plans` failed")
+            execute([bundle.play, "collect", folder, self.rig.lead_seconds], self.options.timeout)
+        (folder / "stats.json").replace(results.with_suffix(".stats"))
         stats = json.loads(results.with_suffix(".stats").read_text())
         # Each switch tells the CPU time of the process that they all share.
         stats["roles"]["switch"]["cpu_seconds"] /= scenario["network.switches"]

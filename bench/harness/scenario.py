@@ -77,8 +77,9 @@ class Scenario:
         """Unlike `text`, it is the same wherever the project lies."""
         return self.name, *sorted(self.changes.items())
 
-    def text(self) -> str:
-        values = {"base": str(self.base)} | dict(sorted(self.changes.items()))
+    def text(self, folder: Path = FOLDER) -> str:
+        """`folder` holds the project's scenarios, as seen from the file."""
+        values = {"base": str(folder / self.base.name)} | dict(sorted(self.changes.items()))
         return "".join(
             f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items()
         )

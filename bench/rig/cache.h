@@ -28,6 +28,7 @@ class Cache {
   std::optional<RecordedPlans> ReadPlans() const;
   absl::Status WritePlans(const RecordedPlans& plans) const;
 
+  std::vector<Window> Windows() const;  // That have tables, in order.
   std::optional<Tables> ReadTables(Window window) const;
   absl::StatusOr<std::string> ReadSwitch(Window window, uint32_t index) const;
 
@@ -43,7 +44,6 @@ class Cache {
 
  private:
   std::filesystem::path FolderOf(Window window) const { return folder_ / std::to_string(window); }
-  std::vector<Window> Windows() const;
 
   const std::filesystem::path folder_;
 };

@@ -82,7 +82,7 @@ absl::Status PublishPlans(const deploy::ClusterFile& cluster, const Cache& cache
     }
     NP_RETURN_IF_ERROR(published.status());
     if (!published->succeeded) return BadInput("the store has a plan that is not the recording's");
-    if (!last) fmt::print("started\n");
+    if (!last) fmt::print("the first window begins at {}\n", start.wall / kSecond);
     std::fflush(stdout);
     last = publication.head;
     last->published = published->revision;

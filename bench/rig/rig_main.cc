@@ -83,6 +83,7 @@ struct ServeOptions {
   std::string cluster;
   std::string cache;
   std::string host;
+  std::string scenario;  // To count.
   int64_t lead_seconds = 15;
 };
 
@@ -95,6 +96,8 @@ absl::Status Serve(const ServeOptions& options, bool switches) {
   std::signal(SIGPIPE, SIG_IGN);
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, deploy::ReadClusterFile(options.cluster));
   const Cache cache(options.cache);
+  if (!options.scenario.empty())
+    return CountSwitches(cluster, options.scenario, cache, options.host);
   return switches ? ServeSwitches(cluster, cache, options.host)
                   : PublishPlans(cluster, cache, options.lead_seconds * kSecond);
 }
@@ -114,11 +117,17 @@ int Main(int count, char** arguments) {
   plans.add_option("--lead", serve.lead_seconds, "Seconds until the first window")
       ->check(CLI::Range(1, 3'600));
   CLI::App& switches = *app.add_subcommand("switches", "Real switches that serve cached windows");
-  AddServeOptions(switches, serve);
-  switches.add_option("--host", serve.host, "As the cluster file names it")->required();
+  CLI::App& part = *app.add_subcommand("count", "Make one host's part of a recording again");
+  part.add_option("--scenario", serve.scenario, "The recording's")
+      ->required()
+      ->check(CLI::ExistingFile);
+  for (CLI::App* command : {&switches, &part}) {
+    AddServeOptions(*command, serve);
+    command->add_option("--host", serve.host, "As the cluster file names it")->required();
+  }
   CLI11_PARSE(app, count, arguments);
   const absl::Status status =
-      plans || switches ? Serve(serve, switches.parsed()) : RunAndWrite(std::move(run));
+      plans || switches || part ? Serve(serve, switches.parsed()) : RunAndWrite(std::move(run));
   if (status.ok()) return 0;
   fmt::print(stderr, "rig: {}\n", std::string(status.message()));
   return absl::IsInvalidArgument(status) ? 2 : 1;

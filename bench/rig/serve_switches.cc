@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "base/parallel.h"
+#include "node/participant.h"
 #include "node/roles.h"
 #include "rig/wall_clock.h"
 
@@ -81,7 +82,46 @@ class ServedPlane final : public emulator::DataPlane {
   std::future<Counted> restoring_;
 };
 
+absl::StatusOr<std::vector<uint32_t>> SwitchesOn(const std::string& host,
+                                                 const deploy::ClusterFile& cluster,
+                                                 const Network& network) {
+  std::vector<uint32_t> own;
+  for (uint32_t index = 0; index < cluster.switches.size(); ++index) {
+    if (plan::FindSwitch(network.traffic.topology, cluster.switches[index].name) != index) {
+      return BadInput("the cluster file must list the scenario's switches, in order");
+    }
+    if (cluster.switches[index].address.host == host) own.push_back(index);
+  }
+  if (own.empty()) return BadInput("the cluster file puts no switch on {}", host);
+  return own;
+}
+
+// Until the switches are there, planner 0 holds back a first plan of its own.
+absl::Status AwaitFirstPlan(const deploy::ClusterFile& cluster) {
+  NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
+  return node::AwaitStart(self->loop(), self->store()).status();
+}
+
 }  // namespace
+
+absl::Status CountSwitches(const deploy::ClusterFile& cluster, const std::string& scenario,
+                           const Cache& cache, const std::string& host) {
+  NP_ASSIGN_OR_RETURN(const deploy::Inputs inputs, deploy::LoadInputs({.scenario = scenario}));
+  const Network network = Network::Of(inputs);
+  NP_ASSIGN_OR_RETURN(const std::vector<uint32_t> own, SwitchesOn(host, cluster, network));
+  const std::vector<Window> windows = cache.Windows();
+  if (windows.empty()) return BadInput("the cache has no window's tables");
+  for (const Window window : windows) {
+    const std::optional<Tables> tables = cache.ReadTables(window);
+    if (!tables) return BadInput("the tables of window {} are not of this build", window);
+    const auto count = [&](size_t i, size_t /*thread*/) -> absl::Status {
+      NP_ASSIGN_OR_RETURN(const std::string counted, Count(network, *tables, own[i]));
+      return cache.WriteSwitch(window, own[i], counted);
+    };
+    NP_RETURN_IF_ERROR(ParallelFor(own.size(), CoreCount(), count));
+  }
+  return absl::OkStatus();
+}
 
 absl::Status ServeSwitches(const deploy::ClusterFile& cluster, const Cache& cache,
                            const std::string& host) {
@@ -91,14 +131,8 @@ absl::Status ServeSwitches(const deploy::ClusterFile& cluster, const Cache& cach
   NP_ASSIGN_OR_RETURN(const deploy::Inputs inputs, deploy::LoadInputs(cluster.inputs));
   const Network network = Network::Of(inputs);
   CachedWindows windows(network, cache);
-  std::vector<uint32_t> own;
-  for (uint32_t index = 0; index < cluster.switches.size(); ++index) {
-    if (plan::FindSwitch(network.traffic.topology, cluster.switches[index].name) != index) {
-      return BadInput("the cluster file must list the scenario's switches, in order");
-    }
-    if (cluster.switches[index].address.host == host) own.push_back(index);
-  }
-  if (own.empty()) return BadInput("the cluster file puts no switch on {}", host);
+  NP_ASSIGN_OR_RETURN(const std::vector<uint32_t> own, SwitchesOn(host, cluster, network));
+  NP_RETURN_IF_ERROR(AwaitFirstPlan(cluster));
   // The first answers about the last window then have the CPU to themselves.
   const std::chrono::nanoseconds wait(
       static_cast<Nanos>(static_cast<double>(cluster.config.window_length) / cluster.speed / 5));

@@ -80,9 +80,7 @@ class Answerer {
         table_(table),
         layout_(table.layout()),
         names_(names),
-        room_(ask.limit) {
-    if (ask.slices != program::kAllSlices) cut_ = program::CutIntoSlices(layout_.table, view);
-  }
+        room_(ask.limit) {}
 
   program::Section Run() {
     if (layout_.table.skip_entries > 0) TellOfSkips();
@@ -112,24 +110,33 @@ class Answerer {
     uint32_t position;  // Of its region, in the view's.
   };
 
-  // Runs of the entries in the asked slices of one region.
-  std::vector<SealedTable::Entries> AskedEntries(uint32_t position) const {
+  // Runs of the entries in the asked slices of one region. Most asks need none, or all twice.
+  std::span<const SealedTable::Entries> AskedEntries(uint32_t position) {
+    if (first_run_.empty()) {
+      if (ask_.slices != program::kAllSlices) cut_ = program::CutIntoSlices(layout_.table, view_);
+      first_run_.resize(view_.regions.size() + 1);
+      for (uint32_t each = 0; each < view_.regions.size(); ++each) {
+        AppendRuns(each, runs_);
+        first_run_[each + 1] = runs_.size();
+      }
+    }
+    return {runs_.begin() + first_run_[position], runs_.begin() + first_run_[position + 1]};
+  }
+
+  void AppendRuns(uint32_t position, std::vector<SealedTable::Entries>& runs) const {
     const uint32_t region = view_.regions[position];
-    if (ask_.slices == program::kAllSlices) return {table_.EntriesOf(region)};
+    if (cut_.empty() || (cut_[position].All() & ~ask_.slices) == 0)
+      return runs.push_back(table_.EntriesOf(region));
     const program::RegionSlices& slices = cut_[position];
-    if ((slices.All() & ask_.slices) == 0) return {};
-    if ((slices.All() & ~ask_.slices) == 0) return {table_.EntriesOf(region)};
     const RegionLayout& slots = table_.refinement().regions()[region];
-    std::vector<SealedTable::Entries> runs;
-    for (size_t n = 0; n < slices.count(); ++n) {
-      if ((slices.Nth(n) & ask_.slices) == 0) continue;
+    for (size_t n = slices.NextIn(ask_.slices, 0); n < slices.count();
+         n = slices.NextIn(ask_.slices, n + 1)) {
       const uint32_t first = slices.FirstCell(n);
       while (n + 1 < slices.count() && (slices.Nth(n + 1) & ask_.slices) != 0) ++n;
       const uint32_t end = slices.FirstCell(n + 1);
       runs.push_back(table_.EntriesIn(slots.first_slot + first, slots.first_slot + end));
       table_.AppendPinsOf(region, first, end, runs);
     }
-    return runs;
   }
 
   // Takes a cell's name too.
@@ -271,11 +278,16 @@ class Answerer {
     if (sent < listed.size()) withheld_.largest = listed[sent].value;
   }
 
-  // Empty if the key was certainly not seen.
-  std::optional<program::Reading> ReadKey(const Place& place, Words key) {
+  // Empty if the key was certainly not seen, or its entry's total shows it to be within its cutoff.
+  std::optional<program::Reading> ReadKey(const Place& place, const program::Cutoff& probe) {
     const std::optional<uint32_t> entry = table_.EntryAt(place.Slot());
     if (!entry) return std::nullopt;
-    program::Reading reading = Read(*entry, place, key);
+    const uint64_t most = table_.Most(table_.EntryFor(*entry, probe.key), ask_.measure);
+    if (layout_.table.kind != program::TableKind::kMirror &&
+        !IsOver(Unsampled(most, layout_.regions[place.region].sample_shift), probe.value)) {
+      return std::nullopt;
+    }
+    program::Reading reading = Read(*entry, place, probe.key);
     if (reading.counted[0] == 0 && reading.rest[0] == 0) return std::nullopt;
     if (reading.counted[0] == 0 && reading.whole && reading.spills == 0) return std::nullopt;
     return reading;
@@ -288,7 +300,7 @@ class Answerer {
     std::optional<program::Reading> reading;
     uint32_t sample_shift = 0;
     for (const Place& place : PlacesOf(probe.key)) {
-      std::optional<program::Reading> part = ReadKey(place, probe.key);
+      std::optional<program::Reading> part = ReadKey(place, probe);
       if (!part) continue;
       if (reading) {  // A mirror's other regions.
         part->counted[0] = SaturatingAdd(part->counted[0], reading->counted[0]);
@@ -413,7 +425,7 @@ class Answerer {
     if (!goes_without_saying || NeedsSummary()) section_.summary = summary;
   }
 
-  void AddRegion(uint32_t position, program::Summary& summary) const {
+  void AddRegion(uint32_t position, program::Summary& summary) {
     const uint32_t region = view_.regions[position];
     const RegionLayout& slots = table_.refinement().regions()[region];
     for (const SealedTable::Entries run : AskedEntries(position)) {
@@ -441,8 +453,11 @@ class Answerer {
   SealedTable& table_;
   const TableLayout& layout_;
   const Topology& names_;
+  // AskedEntries fills in these three.
   std::vector<program::RegionSlices> cut_;  // Empty if the ask is for all.
-  uint32_t room_;                           // Records.
+  std::vector<SealedTable::Entries> runs_;
+  absl::InlinedVector<uint32_t, 8> first_run_;  // By the region's position, and one more.
+  uint32_t room_;                               // Records.
   program::Section section_;
   program::Withheld withheld_;
   absl::flat_hash_set<program::Key> just_read_;

@@ -1,11 +1,18 @@
 #include "emulator/sealed_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "program/key.h"
 
 namespace needlepoint::emulator {
+namespace {
+
+// A search of all entries misses the cache at each step, and one of so many stays in a line or two.
+constexpr uint32_t kEntriesInBlock = 8;
+
+}  // namespace
 
 uint32_t SpillWords(const TableLayout& layout) {
   if (layout.table.kind == program::TableKind::kMirror) return 1 + kPacketWords + 2;
@@ -26,6 +33,11 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
   std::vector<uint32_t>& entry_of_slot = scratch;
   if (entries > 0 && entry_of_slot.size() < layout.slots) entry_of_slot.resize(layout.slots);
   for (uint32_t entry = entries; entry-- > 0;) entry_of_slot[SlotOf(entry)] = entry;
+  block_shift_ = static_cast<int>(std::bit_width(layout.slots / (entries / kEntriesInBlock + 2)));
+  for (uint32_t entry = 0; entry < entries; ++entry) {
+    while (first_entry_.size() <= SlotOf(entry) >> block_shift_) first_entry_.push_back(entry);
+  }
+  first_entry_.push_back(entries);
 
   // The meter comes after the registers, so no cell can record that one of its spills was dropped.
   // The agent finds that out by checking off the packets that the spills stand for.
@@ -51,10 +63,15 @@ SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {
 }
 
 SealedTable::Entries SealedTable::EntriesIn(uint32_t first_slot, uint32_t end_slot) const {
-  const auto from = [&](uint32_t slot) -> uint32_t {
-    return std::ranges::lower_bound(contents_.rows.slots, slot) - contents_.rows.slots.begin();
-  };
-  return {from(first_slot), from(end_slot)};
+  return {FirstEntryFrom(first_slot), FirstEntryFrom(end_slot)};
+}
+
+uint32_t SealedTable::FirstEntryFrom(uint32_t slot) const {
+  const size_t block = slot >> block_shift_;
+  if (block + 1 >= first_entry_.size()) return first_entry_.back();
+  const auto slots = contents_.rows.slots.begin();
+  return std::lower_bound(slots + first_entry_[block], slots + first_entry_[block + 1], slot) -
+         slots;
 }
 
 void SealedTable::AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t end_cell,
@@ -76,9 +93,9 @@ void SealedTable::AppendPinsOf(uint32_t region, uint32_t first_cell, uint32_t en
 }
 
 std::optional<uint32_t> SealedTable::EntryAt(uint32_t slot) const {
-  const auto found = std::ranges::lower_bound(contents_.rows.slots, slot);
-  if (found == contents_.rows.slots.end() || *found != slot) return std::nullopt;
-  return found - contents_.rows.slots.begin();
+  const uint32_t found = FirstEntryFrom(slot);
+  if (found == contents_.rows.slots.size() || SlotOf(found) != slot) return std::nullopt;
+  return found;
 }
 
 uint32_t SealedTable::EntryFor(uint32_t first, Words key) const {

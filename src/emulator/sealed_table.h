@@ -108,10 +108,14 @@ class SealedTable {
     return Words(contents_.spills).subspan(size_t{serial} * spill_words_, spill_words_);
   }
 
+  uint32_t FirstEntryFrom(uint32_t slot) const;
+
   const TableLayout& layout_;
   std::shared_ptr<const Refinement> refinement_;
   Contents contents_;
   uint32_t spill_words_;
+  int block_shift_ = 0;                // Of a slot, to give its block.
+  std::vector<uint32_t> first_entry_;  // By block, and one more.
   std::vector<uint32_t> first_spill_;  // By entry, and one more: where it starts in `by_entry_`.
   std::vector<uint32_t> by_entry_;
   std::vector<bool> all_held_;  // By entry: the spills account for all that was meant to spill.

@@ -43,6 +43,7 @@ constexpr double kLuckyDeviations = 3;
 
 // A cell with many pinned keys is read in doubling steps, as each takes a round.
 int64_t EntriesToAskFor(const CellRecord& cell, uint32_t s) {
+  if (cell.at.Find(s) == nullptr) return kEntriesPerCell;
   const auto is_listed = [s](const KeyRecord* key) {
     const KeyRecord::AtSwitch* at = key->at.Find(s);
     return at != nullptr && at->listed;
@@ -169,17 +170,23 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
   }
   std::ranges::stable_sort(holders, std::greater(),
                            [](const auto& one) { return one.first.Left(); });
+  const auto has_all = [](const KeyRecord::AtSwitch& at) {
+    return at.spills.fetched > 0 && at.spills.Left() == 0;
+  };
+  BySwitch<std::vector<program::Key>> known;
+  for (size_t i = 0; i < cell.keys.size() && !round.rehearsal(); ++i) {
+    for (const auto& [s, at] : cell.keys[i]->at) {
+      if (has_all(at)) known.Get(s).push_back(cell.keys[i]->key);
+    }
+  }
   for (const auto& [held, s] : holders) {
     const int64_t limit = std::clamp<int64_t>(std::min(most, round.room() - 1), 1, held.Left());
     program::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
     round.NoteHeld(limit);
-    program::Fetch& fetch = ask->fetches.emplace_back(program::Fetch{
-        program::Fetch::Of::kCell, cell.name, held.fetched, static_cast<uint32_t>(limit)});
-    for (const KeyRecord* key : cell.keys) {
-      const KeyRecord::AtSwitch* at = key->at.Find(s);
-      if (at != nullptr && at->spills.fetched > 0 && at->spills.Left() == 0)
-        fetch.known.push_back(key->key);
+    if (!round.rehearsal()) {
+      ask->fetches.push_back({program::Fetch::Of::kCell, cell.name, held.fetched,
+                              static_cast<uint32_t>(limit), known.ValueOr(s, {})});
     }
     most -= limit;
     if (most <= 0) return;
@@ -404,10 +411,10 @@ void KeyedReader::Tighten(KeyRecord& key, RoundBuilder& round) {
   if (resumes) std::erase_if(unread, is_bounded);
   const int64_t seen = Size(key.estimate.seen);
   int64_t bound = MayBeAbsent(key) ? 0 : BoundToProve(key);
-  for (const uint32_t s : askable_) {
-    if (bound <= 0 || round.rehearsal() || std::ranges::binary_search(unread, s)) continue;
-    bound -= static_cast<int64_t>(ledger_.UnseenAt(key, s, style_.measure));
-  }
+  std::vector<uint32_t> others;
+  if (!round.rehearsal()) std::ranges::set_difference(askable_, unread, std::back_inserter(others));
+  for (size_t i = 0; i < others.size() && bound > 0; ++i)
+    bound -= static_cast<int64_t>(ledger_.UnseenAt(key, others[i], style_.measure));
   // Also if the grant runs out partway, or the first switches would be asked the same for ever.
   if (!round.rehearsal() && !resumes) ++key.tightenings;
   key.read_in_full |= !round.rehearsal() && bound == 0;

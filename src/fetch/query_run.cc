@@ -111,7 +111,7 @@ class Run : public QueryRun {
     heard_[switch_index] = true;
     given_up_[switch_index] = false;
     Reconsider();
-    std::vector<const program::Section*> section_of(asks.size());
+    absl::InlinedVector<const program::Section*, 4> section_of(asks.size());
     for (const program::Section& section : sections) {
       tuples_ += section.Tuples();
       if (section.ask < asks.size()) section_of[section.ask] = &section;

@@ -14,6 +14,7 @@ Reader::Reader(const ReaderSetup& setup)
       summaries_(absent_.size()),
       states_(absent_.size()),
       dropped_(absent_.size()),
+      is_askable_(absent_.size()),
       lost_(absent_.size()) {}
 
 bool Reader::Reads(const program::Ask& ask) const {
@@ -22,11 +23,14 @@ bool Reader::Reads(const program::Ask& ask) const {
 
 void Reader::Absorb(uint32_t switch_index, const program::Ask& ask,
                     const program::Section* section) {
-  const auto place = std::ranges::lower_bound(switch_ids(), switch_index);
-  if (place == switch_ids().end() || *place != switch_index) return;
+  // Most readers have all the switches.
+  if (switch_index >= switches() || switch_ids()[switch_index] != switch_index) {
+    const auto place = std::ranges::lower_bound(switch_ids(), switch_index);
+    if (place == switch_ids().end() || *place != switch_index) return;
+    switch_index = place - switch_ids().begin();
+  }
   // Another run's ask proves nothing here unless it is about the same things.
   if (ask.measure != blank_.measure || ask.slices != blank_.slices) return;
-  switch_index = place - switch_ids().begin();
   const program::Section silence;
   const program::Section& answer = section != nullptr ? *section : silence;
   std::optional<State>& first = states_[switch_index];
@@ -57,7 +61,8 @@ void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& 
   askable_.clear();
   for (uint32_t s = 0; s < switches(); ++s) {
     absent_[s] = silent[switch_ids()[s]] || states_[s] == State::kUnknown || IsLeftOut(s);
-    if (!absent_[s] && !unreachable[switch_ids()[s]] && !lost_[s]) askable_.push_back(s);
+    is_askable_[s] = !absent_[s] && !unreachable[switch_ids()[s]] && !lost_[s];
+    if (is_askable_[s]) askable_.push_back(s);
   }
 }
 
@@ -102,6 +107,7 @@ void Reader::Summarize(RoundBuilder& round) {
 
 ReaderHints Reader::Lessons() const {
   ReaderHints hints{.view = blank_.view, .slices = blank_.slices};
+  hints.switches.reserve(switches());
   for (uint32_t s = 0; s < switches(); ++s) {
     std::optional<Summary>& summary = hints.switches.emplace_back(summaries_[s]).summary;
     if (!summary && setup_.hints != nullptr) summary = setup_.hints->At(s).summary;

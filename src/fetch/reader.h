@@ -173,7 +173,7 @@ class Reader {
                     const program::Section& section) = 0;
 
   uint32_t switches() const { return states_.size(); }
-  bool IsAskable(uint32_t s) const { return std::ranges::binary_search(askable_, s); }
+  bool IsAskable(uint32_t s) const { return s < is_askable_.size() && is_askable_[s]; }
   Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
 
   // Packets of the missing switches that no counter has. It may be kUnbounded.
@@ -194,6 +194,7 @@ class Reader {
 
   std::vector<std::optional<program::Section::State>> states_;
   std::vector<uint64_t> dropped_;
+  std::vector<bool> is_askable_;
   std::vector<bool> lost_;  // The switch no longer has the snapshot that it first answered from.
 };
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <cmath>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,11 +19,11 @@ inline int64_t WithMargin(double usual) {
 
 class RoundBuilder {
  public:
-  // A `rehearsal` only finds the price: readers must not remember having asked, and need
-  // not fill in the asks.
+  // A `rehearsal` only finds the price: readers must not remember having asked. It makes no asks,
+  // and gives one stand-in for them all.
   RoundBuilder(size_t switches, int64_t grant, bool rehearsal)
-      : grant_(grant), rehearsal_(rehearsal), expected_(switches) {
-    round_.asks.resize(switches);
+      : switches_(switches), grant_(grant), rehearsal_(rehearsal) {
+    if (!rehearsal) round_.asks.resize(switches);
   }
 
   // Later calls give switches by their place in this list.
@@ -35,30 +35,38 @@ class RoundBuilder {
   // The switch's ask for the view and window of `blank`, with room for `records` more. Null if the
   // grant does not stretch to it.
   program::Ask* Buy(uint32_t switch_index, const program::Ask& blank, int64_t records) {
-    const size_t place = PlaceOf(switch_index, blank);
-    std::vector<program::Ask>& asks = round_.asks[among_[switch_index]];
-    const int64_t price = records + (place == asks.size() ? 1 : 0);
+    Booking& booking = BookingOf(switch_index, blank);
+    const int64_t price = records + (booking.place ? 0 : 1);
     if (price > room()) {
       Forgo();
       return nullptr;
     }
     round_.granted += price;
-    if (place == asks.size()) asks.push_back(blank);
-    asks[place].limit += static_cast<uint32_t>(records);
-    return &asks[place];
+    if (rehearsal_) {
+      booking.place = 0;
+      return &stand_in_;
+    }
+    std::vector<program::Ask>& asks = round_.asks[among_[switch_index]];
+    if (!booking.place) {
+      booking.place = asks.size();
+      asks.push_back(blank);
+    }
+    program::Ask& ask = asks[*booking.place];
+    ask.limit += static_cast<uint32_t>(records);
+    return &ask;
   }
 
   // The same for records that may come or not. Those of one ask share their margin, and
   // once the grant is used up, questions that expect silence make do with the room that it has.
   program::Ask* Expect(uint32_t switch_index, const program::Ask& blank, double records) {
-    const size_t place = PlaceOf(switch_index, blank);
-    auto& expected = expected_[among_[switch_index]];
-    if (expected.size() <= place) expected.resize(place + 1);
-    const double before = expected[place];
-    const int64_t wanted = WithMargin(before + records) - WithMargin(before);
-    const bool rides = before > 0 && records < kLikelySilent && wanted > room();
+    Booking& booking = BookingOf(switch_index, blank);
+    const int64_t with_margin = WithMargin(booking.expected + records);
+    const int64_t wanted = with_margin - booking.with_margin;
+    const bool rides = booking.expected > 0 && records < kLikelySilent && wanted > room();
     program::Ask* ask = Buy(switch_index, blank, rides ? 0 : wanted);
-    if (ask != nullptr) expected[place] += records;
+    if (ask == nullptr) return nullptr;
+    booking.expected += records;
+    booking.with_margin = with_margin;
     return ask;
   }
 
@@ -92,16 +100,28 @@ class RoundBuilder {
  private:
   static constexpr double kLikelySilent = 0.1;
 
-  // Among the switch's asks; past the last if it has none for that view and window.
-  size_t PlaceOf(uint32_t switch_index, const program::Ask& blank) const {
-    size_t place = 0;
-    for (const program::Ask& ask : round_.asks[among_[switch_index]]) {
-      if (ask.view == blank.view && ask.window == blank.window) break;
-      ++place;
+  // Of one ask.
+  struct Booking {
+    std::optional<uint32_t> place;  // Among its switch's, once it is bought.
+    double expected = 0;
+    int64_t with_margin = 0;
+  };
+  struct OfView {
+    uint64_t view = 0;
+    Window window = 0;
+    std::vector<Booking> by_switch;
+  };
+
+  Booking& BookingOf(uint32_t switch_index, const program::Ask& blank) {
+    const uint32_t s = among_[switch_index];
+    for (OfView& one : views_) {
+      if (one.view == blank.view && one.window == blank.window) return one.by_switch[s];
     }
-    return place;
+    views_.push_back({blank.view, blank.window, std::vector<Booking>(switches_)});
+    return views_.back().by_switch[s];
   }
 
+  size_t switches_;
   int64_t grant_;
   bool rehearsal_;
   bool forgone_ = false;
@@ -110,7 +130,8 @@ class RoundBuilder {
   Round round_;
   absl::flat_hash_map<std::pair<const void*, bool>, Use> claims_;
   std::span<const uint32_t> among_;
-  std::vector<absl::InlinedVector<double, 2>> expected_;  // Of each ask.
+  std::vector<OfView> views_;
+  program::Ask stand_in_;
 };
 
 }  // namespace needlepoint::fetch

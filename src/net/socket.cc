@@ -75,9 +75,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   using Done = std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)>;
 
-  Dialer(asio::io_context& io, Address address, const Tls& tls, Done done)
+  Dialer(asio::io_context& io, Address address, Tls tls, Done done)
       : address_(std::move(address)),
-        socket_(std::make_shared<Socket>(tcp::socket(io), tls)),
+        tls_(std::move(tls)),
+        socket_(std::make_shared<Socket>(tcp::socket(io), nullptr)),
         names_(asio::use_service<Names>(io)),
         timer_(io),
         done_(std::move(done)) {}
@@ -127,8 +128,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
   void Handshake() {
+    if (!tls_) return Finish({});
+    // Not sooner, as TLS's buffers cost more than all the rest of a call that is refused.
+    socket_ = std::make_shared<Socket>(std::move(socket_->tcp()), tls_);
     auto* secure = socket_->secure();
-    if (secure == nullptr) return Finish({});
     handshaking_ = true;
     socket_->ProbeClosely(true);
     GiveUpAfter(kDialedHandshakeTimeout);
@@ -154,7 +157,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
   const Address address_;
-  const std::shared_ptr<Socket> socket_;
+  const Tls tls_;
+  std::shared_ptr<Socket> socket_;
   Names& names_;
   asio::steady_timer timer_;
   Nanos connect_timeout_ = 0;

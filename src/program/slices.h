@@ -19,6 +19,10 @@ class RegionSlices {
     return std::rotl(kAllSlices >> (kSlices - count_), static_cast<int>(first_));
   }
   Slices Nth(size_t n) const { return SliceOf(first_ + n); }
+  // The first of them from the nth on that is in the set; count() or more if there is none.
+  size_t NextIn(Slices set, size_t n) const {
+    return n + std::countr_zero(std::rotr(set, static_cast<int>(first_ + n)));
+  }
   Slices OfCell(uint32_t cell) const { return Nth(uint64_t{cell} * count_ / cells_); }
   uint32_t FirstCell(size_t n) const { return (n * cells_ + count_ - 1) / count_; }
 

@@ -2,6 +2,8 @@
 // digest. A key is its number less the last key's, with a Use in the low bits.
 #include "protocol/key_book.h"
 
+#include <absl/hash/hash.h>
+
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/wire.h"
@@ -20,6 +22,7 @@ constexpr size_t kMaxSpellingBytes = 128 * kMaxBookKeys;
 constexpr size_t kMaxUnpackedBytes = 256 << 20;  // A number takes more room as a key.
 constexpr size_t kFewSwitchesDivisor = 32;
 constexpr size_t kDigestBytes = 8;
+constexpr size_t kUsualPackedBytes = 255;
 
 template <typename T>
 constexpr bool kIsOptional = boost::mp11::mp_similar<T, std::optional<int>>::value;
@@ -63,6 +66,7 @@ class KeyBook::Packer {
     if (switch_index >= book.told_.size()) book.told_.resize(switch_index + 1);
     told_ = &book.told_[switch_index];
     told_->numbers.resize(kMaxBookKeys);
+    out_.bytes.reserve(kUsualPackedBytes);
     Varint(book.edition_);
   }
 
@@ -115,23 +119,29 @@ class KeyBook::Packer {
   }
 
   void PutKey(const Key& key) {
-    auto found = book_.numbers_.find(key);
-    if (found == book_.numbers_.end()) {
+    static const uint64_t kSeed = absl::Hash<int>()(0);  // Traffic cannot know it.
+    const uint64_t hash = HashWords(key, kSeed);
+    // Most keys are a word or two, for which a call to memcmp costs more than the rest.
+    const auto matches = [&](uint32_t number) {
+      return std::ranges::equal(book_.keys_[number].key, key, std::equal_to<>());
+    };
+    uint32_t number = book_.numbers_.Find(hash, matches);
+    if (number == bounds::HashIndex::kNone) {
       if (!book_.IsWorthANumber(key)) {
         out_(uint8_t{kUnnumbered}, key);
         return;
       }
-      found = book_.numbers_.emplace(key, book_.spellings_.size()).first;
-      book_.spellings_.push_back(wire::Encode(key));
+      number = book_.numbers_.FindOrAdd(hash, matches);
+      book_.keys_.push_back({key, wire::Encode(key)});
     }
-    const uint32_t number = found->second;
+    const std::string& spelling = book_.keys_[number].spelling;
     const int64_t step = int64_t{number} - std::exchange(last_number_, number);
     const bool is_new = !told_->numbers[number];
     Varint((step < 0 ? -2 * step - 1 : 2 * step) * kUses + (is_new ? kNew : kKnown));
-    if (is_new) out_.bytes += book_.spellings_[number];
+    if (is_new) out_.bytes += spelling;
     told_->numbers[number] = true;
     told_->count += is_new ? 1 : 0;
-    digest_ = HashBytes(book_.spellings_[number], digest_);
+    digest_ = HashBytes(spelling, digest_);
   }
 
   KeyBook& book_;

@@ -6,12 +6,11 @@
 // numbers stand for, so a switch that has missed one fails to read it, and never misreads it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 #include <string>
 #include <vector>
 
+#include "bounds/hash_index.h"
 #include "program/readout.h"
 
 namespace needlepoint::protocol {
@@ -37,13 +36,17 @@ class KeyBook {
     uint32_t hash = 0;
     uint32_t uses = 0;
   };
+  struct Numbered {
+    program::Key key;
+    std::string spelling;
+  };
   class Packer;
 
   bool IsWorthANumber(const program::Key& key);
 
   uint8_t edition_ = 0;
-  absl::flat_hash_map<program::Key, uint32_t> numbers_;
-  std::vector<std::string> spellings_;               // By number.
+  bounds::HashIndex numbers_;
+  std::vector<Numbered> keys_;                       // By number.
   std::vector<Candidate> candidates_{kMaxBookKeys};  // By hash.
   std::vector<Told> told_;                           // By switch.
 };

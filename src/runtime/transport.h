@@ -2,6 +2,8 @@
 // ways, and is made again for as long as the node that dialed it lives.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -111,6 +113,10 @@ class Transport {
     }
   };
 
+  struct HashOfId {
+    size_t operator()(protocol::NodeId id) const { return absl::HashOf(id.role, id.index); }
+  };
+
   // The peer, which the next sweep will look at.
   Peer& Watch(protocol::NodeId id);
   void DialIfDue(protocol::NodeId to, Peer& peer);
@@ -135,7 +141,7 @@ class Transport {
   const Receiver receiver_;
   std::shared_ptr<net::Listener> listener_;
   net::Address listening_as_;
-  std::map<protocol::NodeId, Peer> peers_;
+  absl::node_hash_map<protocol::NodeId, Peer, HashOfId> peers_;
   std::vector<protocol::NodeId> watched_;
   SwitchRights rights_;
   bool identified_ = false;

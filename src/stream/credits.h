@@ -18,6 +18,7 @@ struct Account {
   int64_t leave_free = 0;  // Of the budget, for the later needs of others.
   int64_t spent = 0;       // The tuples that have come for it, those of unfinished answers too.
   bool waited = false;     // A request has had to wait for room in the budget.
+  bool changed = false;    // A request was sent, or is to be again, since the holder cleared this.
 };
 
 // One round's asks of one switch. The puller keeps trying until it is answered or destroyed.

@@ -163,7 +163,7 @@ int64_t Job::Estimate(const fetch::Demand& demand) const {
 void Job::Advance() {
   if (shared_) Overhear();
   spent_ += account_->spent - std::exchange(accounted_, account_->spent);
-  in_flight_ = InFlight(true);
+  in_flight_ = static_cast<int64_t>(Survey().queued);
   if (worker_.busy()) return;
   if (awaited_ > 0) DropStragglers();
   if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
@@ -203,30 +203,34 @@ void Job::DropStragglers() {
 
 void Job::GiveUp(uint32_t switch_index) {
   questions_[switch_index].given_up = true;
+  account_->changed = true;
   --awaited_;
   worker_.Apply([switch_index](fetch::QueryRun& run) { run.GiveUp(switch_index); });
   priced_ = false;
 }
 
-int64_t Job::InFlight(bool only_counted) const {
-  double tuples = 0;
-  for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (question.Open() && !question.given_up && (!only_counted || question.request->ticket != 0))
-      tuples += question.request->expected;
+// The node asks for these several times in each step, and most steps change no request.
+const Job::Outstanding& Job::Survey() const {
+  if (!std::exchange(account_->changed, false)) return outstanding_;
+  outstanding_ = {};
+  for (size_t index = 0; index < questions_.size(); ++index) {
+    const auto& [request, given_up] = questions_[index];
+    if (!request) continue;
+    outstanding_.first_answers |= !heard_[index] && (request->first_sent || given_up);
+    outstanding_.sent += request->first_sent ? 1 : 0;
+    outstanding_.given_up |= given_up;
+    if (given_up) continue;
+    outstanding_.since = std::min(outstanding_.since, request->first_sent.value_or(kNever));
+    outstanding_.tuples += request->expected;
+    if (request->ticket != 0) outstanding_.queued += request->expected;
+    if (request->Waits()) outstanding_.unsent += request->expected;
   }
-  return static_cast<int64_t>(tuples);
+  return outstanding_;
 }
 
 int64_t Job::Unsent() const {
-  double tuples = 0;
-  for (size_t index = 0; awaited_ > 0 && index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (question.Open() && !question.given_up && question.request->Waits())
-      tuples += question.request->expected;
-  }
-  return being_built_ +
-         std::clamp<int64_t>(granted_until_ - account_->spent, 0, static_cast<int64_t>(tuples));
+  return being_built_ + std::clamp<int64_t>(granted_until_ - account_->spent, 0,
+                                            static_cast<int64_t>(Survey().unsent));
 }
 
 // What the node's budget has to set aside for the next round.
@@ -290,7 +294,7 @@ Claim Job::MakeClaim(int64_t next_load) const {
               .late = pending_.query->late,
               .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
               .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
-              .in_flight = InFlight(false) + being_built_};
+              .in_flight = static_cast<int64_t>(Survey().tuples) + being_built_};
   const bool price_is_known = demand_.held > 0 && demand_.least == 0;
   if (price_is_known && IsLight(context_, priority_, Price())) claim.worth *= kWorthOfAKnownPrice;
   SetCapacities(claim, next_load);
@@ -392,6 +396,7 @@ void Job::Ask(fetch::Round round, int64_t expected) {
     if (shared_) shared_->NoteRequest(request);
     questions_[index] = {std::move(request)};
   }
+  account_->changed = true;
   if (awaited_ > 0) ++rounds_;
 }
 
@@ -403,7 +408,8 @@ void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) 
     shared_->Record(member_, switch_index, questions_[switch_index].request->asks, sections);
   }
   if (!questions_[switch_index].given_up) --awaited_;
-  worker_.Apply([this, switch_index, request = questions_[switch_index].request,
+  account_->changed = true;
+  worker_.Apply([this, switch_index, request = std::move(questions_[switch_index].request),
                  sections = std::move(sections)](fetch::QueryRun& run) {
     run.Absorb(switch_index, request->asks, sections);
     priced_ = false;
@@ -428,6 +434,7 @@ bool Job::IsExcused(uint32_t switch_index) const {
 }
 
 bool Job::ExpectsFirstAnswers() const {
+  if (!Survey().first_answers) return false;
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
     if (!heard_[index] && Expects(index) && (question.request->first_sent || question.given_up))
@@ -443,6 +450,7 @@ bool Job::HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const {
 }
 
 bool Job::AwaitsMostSwitches() const {
+  if (2 * Survey().sent <= context_.roster.witnesses.size()) return false;
   return HoldsForMost(
       [](const Question& question) { return question.Open() && question.request->first_sent; });
 }
@@ -463,8 +471,10 @@ bool Job::LacksMostSwitches() const {
   const auto lacks = [&](const Question& question) {
     return question.Open() && (question.given_up || IsStraggler(question, awake));
   };
-  if (puller_.ReachesSwitches())
-    return std::ranges::any_of(questions_, lacks) && HoldsForMost(lacks);
+  if (puller_.ReachesSwitches()) {
+    return (Survey().given_up || Survey().since <= awake - context_.timing.straggler_wait) &&
+           HoldsForMost(lacks);
+  }
   // However lately this run has asked, it would blame a switch that owes another run an answer.
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];
@@ -503,13 +513,18 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
     }
   }
   // A run that is finished takes no more answers.
-  for (Question& question : questions_) question.request.reset();
+  DropRequests();
   worker_.Compute(
       IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); }, std::move(done));
 }
 
-void Job::Abandon() {
+void Job::DropRequests() {
   for (Question& question : questions_) question.request.reset();
+  account_->changed = true;
+}
+
+void Job::Abandon() {
+  DropRequests();
   worker_.Abandon();
 }
 

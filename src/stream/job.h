@@ -89,9 +89,19 @@ class Job {
 
  private:
   struct Question {
-    std::shared_ptr<SwitchRequest> request;  // The latest.
+    std::shared_ptr<SwitchRequest> request;  // The latest, until it is answered.
     bool given_up = false;
-    bool Open() const { return request && !request->answered; }
+    bool Open() const { return request != nullptr; }
+  };
+  // Of the open questions.
+  struct Outstanding {
+    size_t sent = 0;
+    bool first_answers = false;  // A switch that was asked has told the run nothing yet.
+    bool given_up = false;       // Some are, and the rest leaves those out.
+    Nanos since = kNever;        // When the first was sent.
+    double tuples = 0;           // That are expected.
+    double queued = 0;           // Of those, like the next.
+    double unsent = 0;
   };
 
   Nanos NoSoonerThan(Nanos after_close) const;
@@ -102,7 +112,7 @@ class Job {
   bool IsStraggler(const Question& question, Nanos awake) const;
   bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
   bool LacksMostSwitches() const;
-  int64_t InFlight(bool only_counted) const;
+  const Outstanding& Survey() const;
   int64_t Estimate(const fetch::Demand& demand) const;
   int64_t Expected() const;
   // Another's reads may be all that it lacks for its rows.
@@ -116,6 +126,7 @@ class Job {
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();
+  void DropRequests();
   void Ask(fetch::Round round, int64_t expected);
   void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
   void GiveUp(uint32_t switch_index);
@@ -136,7 +147,8 @@ class Job {
 
   std::vector<Question> questions_;  // By switch, like the next.
   std::vector<bool> heard_;
-  size_t awaited_ = 0;  // Open questions that are not given up.
+  size_t awaited_ = 0;               // Open questions that are not given up.
+  mutable Outstanding outstanding_;  // Out of date if the account has changed.
   Nanos began_;
   bool late_;  // It began too late for its result to be on time.
   bool made_up_ = false;

@@ -117,10 +117,11 @@ void Puller::SendProbes() {
   const Nanos awake = context_.clock.Awake();
   const Nanos interval = context_.timing.probe_interval;
   const uint32_t first = first_to_probe_;
-  const bool most_owe = context_.roster.HoldsForMost([&](uint32_t index) {
-    return index < links_.size() &&
-           links_[index].unanswered_since.value_or(kNever) <= awake - interval;
-  });
+  const bool most_owe =
+      none_owes_before_ <= awake - interval && context_.roster.HoldsForMost([&](uint32_t index) {
+        return index < links_.size() &&
+               links_[index].unanswered_since.value_or(kNever) <= awake - interval;
+      });
   const int64_t most_vain = awake < probes_help_until_ ? kNever
                             : most_owe                 ? kMostVainProbesIfMostOwe
                                                        : kMostVainProbes;
@@ -128,14 +129,14 @@ void Puller::SendProbes() {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
     std::erase_if(link.requests, [](const auto& weak) { return weak.expired(); });
-    if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
-      continue;
-    }
     if (link.last_sent && awake - *link.last_sent < interval + Leeway(link)) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since
                                 : !link.last_sent && !time_.Agreed();
     if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < most_vain)) continue;
+    if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
+      continue;
+    }
     if (context_.budget.Available() <= 0) continue;
     Probe(index);
     if (untried) continue;
@@ -166,7 +167,9 @@ void Puller::SendRequests() {
 void Puller::Send(const Draft& draft, bool begins_sweep) {
   Sent sent{.switch_index = draft.switch_index};
   protocol::Pull pull;
-  std::vector<const program::Ask*> new_asks;
+  sent.parts.reserve(draft.turns.size());
+  pull.turns.reserve(draft.turns.size());
+  absl::InlinedVector<const program::Ask*, 16> new_asks;
   for (const auto& [request, credit] : draft.turns) {
     const auto asks = static_cast<uint32_t>(request->asks.size());
     sent.window = std::max(sent.window, request->window);
@@ -179,6 +182,7 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
       new_asks.push_back(&ask);
       context_.budget.NoteRequest(ask.Items(), 0);
     }
+    request->account->changed = true;
     request->pull = next_id_;
     request->last_credit = credit;
     request->last_sent = AnswerableAt(request->window);
@@ -246,7 +250,9 @@ void Puller::Tick() {
     pull = forgotten ? sent_.erase(pull) : std::next(pull);
   }
   FindUsualLag();
+  none_owes_before_ = awake;
   for (Link& link : links_) {
+    none_owes_before_ = std::min(none_owes_before_, link.unanswered_since.value_or(kNever));
     if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
     link.silent = link.unanswered_since &&
                   awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
@@ -353,6 +359,7 @@ void Puller::SendAgain(const std::shared_ptr<SwitchRequest>& request, uint64_t t
     for (const program::Section& piece : std::exchange(request->pieces, {}))
       request->expected += static_cast<double>(piece.Tuples());
   }
+  request->account->changed = true;
   request->ticket = ticket;
   request->pull = 0;
   credits_.LineUp(request);
@@ -380,6 +387,7 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
     if (!request || request->answered || (request->pull != report.id && !(finished && part.begins)))
       continue;
     if (part.begins) request->pieces.clear();
+    request->pieces.reserve(section - first);
     for (program::Section& piece : std::span(first, section)) {
       piece.ask -= first_ask;
       request->account->spent += piece.Tuples();
@@ -428,6 +436,7 @@ std::optional<bool> Puller::Answers(uint32_t switch_index) {
 
 bool Puller::ReachesMostSwitches() const {
   const Nanos awake = context_.clock.Awake();
+  if (awake - none_owes_before_ <= context_.timing.straggler_wait) return true;
   return !context_.roster.HoldsForMost(
       [&](uint32_t index) { return index < links_.size() && Overdue(links_[index], awake); });
 }

@@ -46,7 +46,8 @@ class Puller {
 
   // It has owed an answer for as long as a round waits for a straggler.
   bool Overdue(uint32_t switch_index) const {
-    return switch_index < links_.size() && Overdue(links_[switch_index], context_.clock.Awake());
+    return switch_index < links_.size() && links_[switch_index].unanswered_since &&
+           Overdue(links_[switch_index], context_.clock.Awake());
   }
 
   // If it owes an answer, the wait for that begins anew.
@@ -127,6 +128,7 @@ class Puller {
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
+  Nanos none_owes_before_ = 0;  // In awake time. It spares most walks over the links.
   std::vector<uint32_t> unheard_;
   Nanos usual_lag_ = 0;  // The median of the links'.
   bool peers_reach_more_ = false;

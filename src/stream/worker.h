@@ -62,9 +62,7 @@ class Worker {
   }
 
   // Runs a short step on this thread, as soon as the run is free.
-  void Apply(std::function<void(fetch::QueryRun&)> step) {
-    busy() ? waiting_.push_back(std::move(step)) : step(*run_);
-  }
+  void Apply(auto step) { busy() ? waiting_.push_back(std::move(step)) : step(*run_); }
 
   // Drops the step that is under way, which may still use the run. Nothing more may be computed.
   void Abandon() {

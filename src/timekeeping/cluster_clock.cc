@@ -75,7 +75,9 @@ void ClusterClock::Hear(uint32_t switch_index, Nanos asked, const protocol::Repo
   const auto offset = [now](Nanos time) {
     return std::clamp<Nanos>(time, -kNever / 2, kNever / 2) - now;  // Sums must not overflow.
   };
-  Reading& reading = readings_[switch_index] = {now, now - asked, offset(report.clock)};
+  if (switch_index >= readings_.size()) readings_.resize(switch_index + 1);
+  Reading& reading =
+      readings_[switch_index].emplace(Reading{now, now - asked, offset(report.clock)});
   if (report.carried_time) reading.carried = offset(*report.carried_time);
   JudgeSoon();
 }
@@ -123,12 +125,14 @@ void ClusterClock::Judge() {
 // Where the offset of each witness that has answered lies.
 std::vector<ClusterClock::Range> ClusterClock::Ranges(Pick pick) {
   std::vector<Range> ranges;
+  ranges.reserve(witnesses_.size());
   const Nanos oldest = Steady() - Real(kReadingLife);
   for (const uint32_t index : witnesses_) {
-    const auto found = readings_.find(index);
-    if (found == readings_.end() || found->second.heard < oldest) continue;
-    if (const std::optional<Nanos> low = pick(found->second)) {
-      ranges.push_back({*low, *low + found->second.round_trip});
+    if (index >= readings_.size()) continue;
+    const std::optional<Reading>& reading = readings_[index];
+    if (!reading || reading->heard < oldest) continue;
+    if (const std::optional<Nanos> low = pick(*reading)) {
+      ranges.push_back({*low, *low + reading->round_trip});
     }
   }
   return ranges;

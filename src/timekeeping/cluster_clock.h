@@ -7,7 +7,6 @@
 // may be behind, but is never ahead.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "plan/drains.h"
@@ -102,7 +101,7 @@ class ClusterClock : public runtime::Environment {
   Nanos read_ = 0;           // When the last reading of it ended, on the steady clock.
   Nanos unwritten_for_ = 0;  // How long the store has worked with no planner storing the time.
   std::vector<uint32_t> witnesses_;
-  std::map<uint32_t, Reading> readings_;
+  std::vector<std::optional<Reading>> readings_;  // By switch.
   bool judging_ = false;
 };
 

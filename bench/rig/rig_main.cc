@@ -8,9 +8,11 @@
 #include <fstream>
 
 #include "base/file.h"
-#include "base/process.h"
 #include "rig/experiment.h"
 #include "rig/wall_clock.h"
+
+// jemalloc's options. All the nodes' memory is far more than the TLB covers with small pages.
+const char* malloc_conf = "thp:always";  // NOLINT(misc-use-internal-linkage)
 
 namespace needlepoint::rig {
 namespace {
@@ -106,7 +108,6 @@ int Main(int count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("rig"));
   spdlog::set_pattern("%T %^%l%$: %v");
   spdlog::cfg::load_env_levels();
-  KeepFreedMemory();
   CLI::App app("Runs Needlepoint's real roles against cached snapshots. See docs/rig.md.");
   app.require_subcommand(1);
   RunOptions run;

@@ -4,3 +4,11 @@ needlepoint_module(base
             absl::flat_hash_set absl::inlined_vector fmt::fmt spdlog::spdlog
             nlohmann_json::nlohmann_json Boost::headers ZLIB::ZLIB PkgConfig::ZSTD
             Threads::Threads)
+
+# It saves a stream node over a quarter of its CPU: see journal/stream-cpu.md. Sanitizers bring their
+# own allocators.
+if(NOT NEEDLEPOINT_SANITIZE)
+  find_library(JEMALLOC jemalloc REQUIRED)
+  target_link_libraries(np_base PUBLIC ${JEMALLOC})
+  target_compile_definitions(np_base PRIVATE NEEDLEPOINT_JEMALLOC)
+endif()

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -15,6 +14,10 @@
 #include <fstream>
 
 #include "base/file.h"
+
+#ifdef NEEDLEPOINT_JEMALLOC
+#include <jemalloc/jemalloc.h>
+#endif
 
 namespace needlepoint {
 namespace {
@@ -167,9 +170,12 @@ void AskForTurnsOf(Nanos length) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void KeepFreedMemory() {
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);  // The most that it allows.
-  mallopt(M_TRIM_THRESHOLD, 128 << 20);
+void UseFirstArena() {
+#ifdef NEEDLEPOINT_JEMALLOC
+  unsigned first = 0;
+  [[maybe_unused]] thread_local const int kOnce =
+      mallctl("thread.arena", nullptr, nullptr, &first, sizeof first);
+#endif
 }
 
 ResourceUse ResourceUseOf(pid_t pid) {

@@ -68,9 +68,10 @@ uint64_t RaiseOpenFileLimit();
 // correspondingly fewer. Linux before 6.12 ignores that.
 void AskForTurnsOf(Nanos length);
 
-// Each window needs about as much memory as the last. If that went back to the system in between,
-// the page faults would take a quarter of a switch's time, most of it around the close.
-void KeepFreedMemory();
+// From now on this thread allocates from the same arena as the first. A role's work goes to
+// whichever thread is free, and with an arena each, all would grow to hold it: a fifth more memory
+// in a switch.
+void UseFirstArena();
 
 struct ResourceUse {
   Nanos cpu = 0;

@@ -1,8 +1,6 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "base/process.h"
@@ -64,19 +62,6 @@ absl::Status RunRole(const std::string& role, RoleOptions& options, const Runner
   }
 }
 
-// A switch builds its tables and snapshots on whichever thread is free. With an arena for each
-// thread, every arena grows to the size of a whole program, which costs a fifth more memory.
-absl::Status RunSwitch(deploy::ClusterFile cluster, uint32_t index, node::Restarts* restarts) {
-  mallopt(M_ARENA_MAX, 1);
-  KeepFreedMemory();
-  return node::RunSwitch(std::move(cluster), index, nullptr, restarts);
-}
-
-absl::Status RunStream(const deploy::ClusterFile& cluster, uint32_t index, const std::string& dir) {
-  KeepFreedMemory();
-  return node::RunStream(cluster, index, dir);
-}
-
 CLI::App& AddRole(CLI::App& program, const std::string& role, const std::string& description,
                   const std::string& example_id, const std::shared_ptr<RoleOptions>& options,
                   const Runner& run) {
@@ -101,11 +86,11 @@ void AddRoleCommands(CLI::App& program) {
           });
   AddRole(program, "stream", "Run one stream node in the foreground", "17", options,
           [options](const deploy::ClusterFile& cluster, uint32_t index) {
-            return RunStream(cluster, index, options->cluster.dir);
+            return node::RunStream(cluster, index, options->cluster.dir);
           });
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options,
           [options](deploy::ClusterFile cluster, uint32_t index) {
-            return RunSwitch(std::move(cluster), index, options->restarts.get());
+            return node::RunSwitch(std::move(cluster), index, nullptr, options->restarts.get());
           })
       .add_option(node::kFollowsOption, options->follows)
       ->group("");

@@ -46,7 +46,9 @@ class Bundle:
         self._copy(self.program, Path("bin/needlepoint"))
         for program in (rig, self.program.with_name("etcd")):
             self._copy(program, Path("bin", program.name))
-        for name, path in set(re.findall(r"(\S+) => (/\S+)", execute(["ldd", self.program, rig]).output)):
+        for name, path in set(
+            re.findall(r"(\S+) => (/\S+)", execute(["ldd", self.program, rig]).output)
+        ):
             if not name.startswith(C_LIBRARY):
                 self._copy(Path(path), Path("lib", name))
 
@@ -55,10 +57,14 @@ class Bundle:
     ) -> None:
         """Its planners have no queries to change, and do not replan."""
         folder = self.folder.resolve()
-        cluster, no_queries, light = (folder / n for n in ("cluster.toml", "none.npq", "light.toml"))
+        cluster, no_queries, light = (
+            folder / n for n in ("cluster.toml", "none.npq", "light.toml")
+        )
         no_queries.write_text("# The plans are the recording's.\n")
         rate = min(scenario["network.packets_per_second"], TRAINING_PACKETS_PER_SECOND)
-        light.write_text((scenario.at_rate(rate) | {"levers.replan": False}).text(Path("scenarios")))
+        light.write_text(
+            (scenario.at_rate(rate) | {"levers.replan": False}).text(Path("scenarios"))
+        )
         inputs = ["--queries", no_queries, "--scenario", light]
         places = [f"--{role}-hosts={hosts[role]}" for role in ROLES]
         execute([self.program, "init", "--out", cluster, "--base-port", port, *inputs, *places])

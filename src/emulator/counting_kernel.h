@@ -137,7 +137,8 @@ class CountingKernel final : public Kernel {
       SetAside(copy->shared_below, UpdateWords(layout_), updates, aside);
     Count(updates, *copy);
     if (aside.count == 0) return;
-    const Words regions = Words(aside.words[kUpdateRegion]).first(aside.count);
+    const Column uncounted = aside.words[kUpdateRegion];  // Counting overwrites the updates.
+    const Words regions = Words(uncounted).first(aside.count);
     const std::unique_lock lock = state_.Lock();
     Count(aside, state_.shared);
     state_.ReleaseSpent(regions, *copy);

@@ -58,3 +58,20 @@ and 150 ticks. The other half is five steps, two to four calls to the store, one
 
 Only skipping empty windows can go well below that: the conductor could run the first few of a stretch, and repeat the last one's results. That was not built.
 It would be a second source of results, which must know about `previous`, longer windows, alerts that last, and queries that are added meanwhile.
+
+## The result
+
+[Captures](../docs/captures.md#speed) has the figures, from a seed that was not used above. Whole frames meet their target in a large capture, but not with 2 million packets. Headers miss theirs by a factor of two.
+In the same runs, the 22 captures took 12.5, 12.8 and 13.2 s and 56 to 58 CPU seconds. 1e80968 took 34.4 s and 164, once. The runs also found [a crash](bugs/leftover-regions.md).
+
+| what is left of the 4.9 s for headers | seconds |
+|---|---|
+| counting, without training | about 2.5 |
+| starting nine processes, planning and answering | 0.7 |
+| parsing | 0.65 |
+| reading twice | 0.35 |
+| the index's checks | 0.3 |
+
+So a tenth of nfdump's time needs a quicker pipeline: the rest alone is under it. On the EPYC, headers gained only about a tenth, against a half on the busy Xeon. The cause was not found.
+
+ISA-L unpacked 280 MB of gzip in 0.83 s, and zlib in 1.51 s. That would save a fifth of such a replay, but the rules for cut and damaged streams rest on zlib's errors, so it was left.

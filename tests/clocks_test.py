@@ -34,10 +34,12 @@ def window_now(error=0):
     return int((time.time() + error) // WINDOW_SECONDS)
 
 
-class ClocksTest(unittest.TestCase):
+class ClocksTestCase(unittest.TestCase):
+    settings = ""
+
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        (self.folder / "scenario.toml").write_text(SCENARIO)
+        (self.folder / "scenario.toml").write_text(self.settings + SCENARIO)
         inputs = scenario_inputs(self.folder / "scenario.toml")
         self.cluster = self.enterContext(
             Cluster(os.environ["NEEDLEPOINT"], inputs, self.folder, clocks=Clocks(self.folder))
@@ -87,6 +89,8 @@ class ClocksTest(unittest.TestCase):
         self.await_exact(query=query)
         eventually(lambda: self.command("status").returncode == 0)
 
+
+class ClocksTest(ClocksTestCase):
     def test_every_host_boots_hours_ahead(self):
         self.boot(0)
         earlier = self.await_exact()

@@ -28,6 +28,7 @@ struct Health {
   std::vector<NodeHealth> nodes;
   bool results_stopped = false;
   int64_t overdue_queries = 0;
+  int64_t failing_outputs = 0;
   std::vector<std::string> problems;  // Sentences, the gravest first. None if all is well.
 };
 

@@ -44,6 +44,8 @@ void AddHealth(Families& out, const Health& health) {
   out.Add("results_stopped", "1 if no result comes by its deadline, or none can.",
           health.results_stopped);
   out.Add("overdue_queries", "Queries whose result is past its deadline.", health.overdue_queries);
+  out.Add("outputs_failing", "Webhooks, Alertmanagers and databases that are failing.",
+          health.failing_outputs);
   for (const NodeHealth& node : health.nodes) {
     if (node.role == "switch") continue;  // They have `switch_missing`.
     const Labels labels = {{"role", node.role}, {"node", node.id}, {"address", node.address}};

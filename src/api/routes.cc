@@ -102,10 +102,12 @@ const std::vector<Routes::Route>& Routes::All() {
   return kRoutes;
 }
 
-Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes)
+Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
+               const Outputs& outputs)
     : node_(node),
       access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
+      outputs_(outputs),
       started_(node.calendar().Current()) {
   node.results().Observe([this](const delivery::SharedRecord& record) { feeder_.Note(record); });
 }
@@ -159,6 +161,9 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
     health.problems.insert(health.problems.begin(), std::move(problem));
   }
   std::ranges::copy(node_.archiver().standing().problems, std::back_inserter(health.problems));
+  const std::vector<std::string> of_outputs = ProblemsOf(outputs_);
+  std::ranges::copy(of_outputs, std::back_inserter(health.problems));
+  health.failing_outputs = std::ssize(of_outputs);
   return health;
 }
 

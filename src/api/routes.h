@@ -6,6 +6,7 @@
 #include "api/access_control.h"
 #include "api/board_feeder.h"
 #include "api/health.h"
+#include "api/output.h"
 #include "api/result_board.h"
 #include "api/shared_reply.h"
 #include "planner/planner_node.h"
@@ -24,7 +25,8 @@ class Routes {
   };
   static const std::vector<Route>& All();
 
-  Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes);
+  Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
+         const Outputs& outputs);
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
@@ -61,6 +63,7 @@ class Routes {
   planner::PlannerNode& node_;
   AccessControl access_control_;
   const NodeSource nodes_;
+  const Outputs& outputs_;
   const Window started_;
   Window seen_from_ = started_;  // This planner has seen every result from this window on.
   int gaps_ = 0;                 // In its feed, which that allows for.

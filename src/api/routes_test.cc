@@ -14,7 +14,7 @@ class RoutesTest : public planner::PlannersTest {
  protected:
   RoutesTest() {
     Start();
-    routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr);
+    routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr, outputs_);
     Change(control::TestChange(control::TestSource("q")));
   }
 
@@ -33,6 +33,7 @@ class RoutesTest : public planner::PlannersTest {
 
   planner::SlowEnvironment& environment() { return planners_[0]->environment; }
 
+  Outputs outputs_;
   std::optional<Routes> routes_;
   std::deque<std::string> bodies_;
 };

@@ -45,13 +45,13 @@ absl::Status Server::ServeEarly(uint32_t planner) {
 }
 
 absl::Status Server::Serve(planner::PlannerNode& node) {
-  for (const std::string& url : delivery::WebhookUrls(node.context().cluster.config)) {
-    NP_ASSIGN_OR_RETURN(webhooks_.emplace_back(), Webhook::Create(io_, node, url));
+  for (const delivery::Destination& to : delivery::DestinationsOf(node.context().cluster.config)) {
+    NP_ASSIGN_OR_RETURN(outputs_.emplace_back(), Output::Create(io_, node, to));
   }
   NP_RETURN_IF_ERROR(Listen());
   // Nothing may fail from here on, as the node keeps callbacks into these.
-  routes_ = std::make_unique<Routes>(node, std::move(access_control_), nodes_);
-  for (const auto& webhook : webhooks_) webhook->Start();
+  routes_ = std::make_unique<Routes>(node, std::move(access_control_), nodes_, outputs_);
+  for (const auto& output : outputs_) output->Start();
   return absl::OkStatus();
 }
 

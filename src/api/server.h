@@ -1,4 +1,4 @@
-// A planner's face to the outside: the HTTP API, the web page and the webhooks.
+// A planner's face to the outside: the HTTP API, the web page and the outputs.
 #pragma once
 
 #include <filesystem>
@@ -6,7 +6,6 @@
 
 #include "api/http_server.h"
 #include "api/routes.h"
-#include "api/webhook.h"
 
 namespace needlepoint::api {
 
@@ -32,6 +31,7 @@ class Server {
   absl::Status Serve(planner::PlannerNode& node);
 
   uint16_t port() const { return http_->port(); }
+  const Outputs& outputs() const { return outputs_; }
 
  private:
   absl::Status Listen();
@@ -44,7 +44,7 @@ class Server {
   uint32_t planner_ = 0;
   std::unique_ptr<Routes> routes_;
   std::unique_ptr<HttpServer> http_;
-  std::vector<std::unique_ptr<Webhook>> webhooks_;
+  Outputs outputs_;
 };
 
 }  // namespace needlepoint::api

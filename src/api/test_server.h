@@ -69,6 +69,12 @@ class ServerTest : public testing::Test {
     OnLoop([&] { control::PutResults(database_, results); });
   }
 
+  // For an output to post to.
+  std::unique_ptr<HttpServer> Receiver(const std::function<void(Call, const Respond&)>& receive) {
+    const auto screen = [](Call&) { return std::nullopt; };
+    return HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr, {screen, receive}).value();
+  }
+
   std::unique_ptr<Client> Connect(std::string token = "") {
     return Client::Open({addresses_, credentials_, std::move(token)}).value();
   }

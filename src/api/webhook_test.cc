@@ -3,6 +3,7 @@
 
 #include "api/limits.h"
 #include "api/test_server.h"
+#include "api/webhook.h"
 
 namespace needlepoint::api {
 namespace {
@@ -22,9 +23,7 @@ TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
     respond({});
     if (taken.size() == 2) ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.webhooks = {fmt::format("http://a:b@127.0.0.1:{}?to=noc", receiver->port())};
   Start();
   Commit({TestResult("q", first_, {{"192.0.2.7", 500}})});
@@ -33,7 +32,7 @@ TEST_F(ServerTest, AWebhookGetsEachEventInOrderDespiteFailures) {
   ended.get_future().wait();
   TearDown();
   EXPECT_THAT(taken, ElementsAre("start", "end"));
-  EXPECT_FALSE(Webhook::Create(loop_.io(), planners_[0]->node, "file:///tmp/events").ok());
+  EXPECT_FALSE(Output::Create(loop_.io(), planners_[0]->node, {.url = "file:///tmp/events"}).ok());
 }
 
 TEST_F(ServerTest, ABatchThatIsRejectedLosesOnlyTheEventAtFault) {
@@ -45,9 +44,7 @@ TEST_F(ServerTest, ABatchThatIsRejectedLosesOnlyTheEventAtFault) {
     respond({});
     if (taken.back() == "192.0.2.5") ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   std::map<std::string, int64_t> rows;
@@ -68,9 +65,7 @@ TEST_F(ServerTest, ASuccessorRepeatsAtMostTheUnsavedEventsAndLosesNone) {
     respond({});
     if (different.insert(call.body).second && different.size() == 1'800) ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   std::map<std::string, int64_t> rows;
@@ -93,9 +88,7 @@ TEST_F(ServerTest, OnlyRejectionsCountTowardsSkippingAnEvent) {
     answers.pop_back();
     if (answers.empty()) ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   Commit({TestResult("q", first_, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});
@@ -114,9 +107,7 @@ TEST_F(ServerTest, BatchesGrowAgainForAReceiverThatIsAlwaysSlow) {
     respond({});
     if (sizes.size() == 3) ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   Commit({TestResult("q", first_, {{"192.0.2.1", 5}, {"192.0.2.2", 5}, {"192.0.2.3", 5}})});
@@ -134,9 +125,7 @@ TEST_F(ServerTest, ABatchThatGetsNoAnswerInTimeIsSentAgainInSmallerOnes) {
     sizes.size() == 1 ? unanswered.push_back(respond) : respond({});
     if (sizes.size() == 2) ended.set_value();
   };
-  const auto receiver = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                         {[](Call&) { return std::nullopt; }, receive})
-                            .value();
+  const auto receiver = Receiver(receive);
   cluster_.config.batch_webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   Commit({TestResult("q", first_, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});

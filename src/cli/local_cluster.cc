@@ -6,12 +6,12 @@
 #include "capture/captures.h"
 #include "cli/output_file.h"
 #include "cli/standing_cluster.h"
-#include "delivery/webhook_cursor.h"
+#include "delivery/output_cursor.h"
 #include "deploy/layout.h"
 #include "deploy/supervisor.h"
 #include "etcd/etcd_guard.h"
 #include "packet/timeline.h"
-#include "replay/await_webhooks.h"
+#include "replay/await_outputs.h"
 #include "store/served_store.h"
 
 namespace needlepoint::cli {
@@ -27,7 +27,7 @@ absl::StatusOr<std::unique_ptr<store::StoreServer>> ServeStoreIfInMemory(
   return store::StoreServer::Open(cluster.etcd[0].address, tls);
 }
 
-// `posted` says whether the webhooks got every event; the results are whole either way.
+// `posted` says whether the outputs got every line; the results are whole either way.
 absl::Status Conduct(deploy::ClusterFile& cluster, const std::string& dir, Recording& recording,
                      absl::Status& posted) {
   const TemporaryFolder temporary;
@@ -57,7 +57,7 @@ absl::Status Conduct(deploy::ClusterFile& cluster, const std::string& dir, Recor
   }
   turn.reset();
   NP_RETURN_IF_ERROR(recording.Follow(*self));
-  posted = replay::AwaitWebhooks(*self);
+  posted = replay::AwaitOutputs(*self);
   return absl::OkStatus();
 }
 
@@ -149,8 +149,8 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
   cluster.scratch = true;
-  if (!delivery::WebhookUrls(cluster.config).empty()) {
-    spdlog::warn("this replay's alerts go to the webhooks");
+  if (!delivery::DestinationsOf(cluster.config).empty()) {
+    spdlog::warn("this replay goes to the config's webhooks and other outputs");
   }
   Recording recording(recording_options, cluster);
   absl::Status posted;

@@ -169,7 +169,7 @@ absl::Status Status(const StatusOptions& options) {
     break;
   }
   for (const auto& [incarnation, answer] : self->answers()) {
-    for (const std::string& problem : answer.vitals.history_problems) {
+    for (const std::string& problem : answer.vitals.problems) {
       if (std::ranges::count(health.problems, problem) == 0) health.problems.push_back(problem);
     }
   }

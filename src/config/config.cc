@@ -28,11 +28,14 @@ using Count = Ranged<int64_t>;
 struct Duration : Count {};
 using needlepoint::ReadValue;
 using Urls = std::vector<std::string>;
+struct DatabaseUrl {
+  std::string* text;
+};
 
 struct Setting {
   std::string_view table;  // Empty at the top level.
   std::string_view key;
-  std::variant<Count, Duration, bool*, Strategy*, Urls*> target;
+  std::variant<Count, Duration, bool*, Strategy*, Urls*, DatabaseUrl> target;
 };
 
 // Every setting with a fixed name, for both reading and writing.
@@ -63,6 +66,7 @@ std::vector<Setting> Settings(Config& c) {
       {"store", "nodes", Count{&c.store_nodes, 0, 7}},
       {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
       {"history", "keep", Duration{{&c.history_keep, 0, kHour * 24 * 3'650}}},
+      {"history", "postgresql", DatabaseUrl{&c.postgresql}},
       {"levers", "share", &c.levers.share},
       {"levers", "local_bounds", &c.levers.local_bounds},
       {"levers", "standing_bounds", &c.levers.standing_bounds},
@@ -74,6 +78,7 @@ std::vector<Setting> Settings(Config& c) {
       {"levers", "replan", &c.levers.replan},
       {"alerts", "webhooks", &c.webhooks},
       {"alerts", "batch_webhooks", &c.batch_webhooks},
+      {"alerts", "alertmanagers", &c.alertmanagers},
       {"alerts", "start_hold", Duration{{&c.alert_start_hold, 0, 24 * kHour}}},
       {"alerts", "end_hold", Duration{{&c.alert_end_hold, 0, 24 * kHour}}},
       {"alerts", "suspected", &c.suspected_alerts},
@@ -127,6 +132,22 @@ absl::Status ReadValue(const toml::node& node, std::string_view key, Urls* urls)
                  "password, as in %40",
                  is_valid));
   return absl::OkStatus();
+}
+
+// A password with a bare `/` or `@` would be taken for a host in part, and shown in messages.
+absl::Status ReadValue(const toml::node& node, std::string_view key, const DatabaseUrl& url) {
+  const std::string& text = *url.text = node.value_or("?");
+  const bool has_scheme = text.starts_with("postgresql://") || text.starts_with("postgres://");
+  const size_t login_end = text.find_first_of("/@", text.find("//") + 2);
+  const size_t last_at = text.rfind('@');
+  if (text.empty() || (has_scheme && (last_at == std::string::npos || last_at == login_end))) {
+    return absl::OkStatus();
+  }
+  return ErrorAt(
+      node.source(),
+      fmt::format(R"(`{}` must be a URL such as "postgresql://user:password@host/database". )"
+                  "Percent-encode a `/`, `%` or `@` in a password, as in %40",
+                  key));
 }
 
 absl::Status ReadSites(const toml::table& table, Config& config) {
@@ -206,6 +227,7 @@ using needlepoint::ToToml;
 toml::array ToToml(const Urls* urls) { return ToToml(*urls); }
 int64_t ToToml(const Count& count) { return *count.value; }
 std::string ToToml(const Duration& duration) { return FormatDuration(*duration.value); }
+std::string ToToml(const DatabaseUrl& url) { return *url.text; }
 bool ToToml(const bool* flag) { return *flag; }
 std::string_view ToToml(const Strategy* strategy) { return StrategyName(*strategy); }
 

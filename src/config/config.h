@@ -72,6 +72,8 @@ struct Config {
   CaptureTables captures;
   std::vector<std::string> webhooks;
   std::vector<std::string> batch_webhooks;  // Take arrays of events.
+  std::vector<std::string> alertmanagers;
+  std::string postgresql;  // A URL, or empty.
   Nanos alert_start_hold = 0;
   Nanos alert_end_hold = 6 * kSecond;
   bool suspected_alerts = true;

@@ -80,6 +80,8 @@ TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
   EXPECT_THAT(Error("stream = 2"), HasSubstr("write [stream]"));
   EXPECT_THAT(Error("levers.pins = 1"), HasSubstr("true or false"));
   EXPECT_THAT(Error("core_ports.a = [2147483648]"), HasSubstr("port numbers"));
+  for (const char* url : {"5", "'host=db'", "'postgresql://a:b/c@db'", "'postgres://a:b@c@db'"})
+    EXPECT_THAT(Error(std::string("history.postgresql = ") + url), HasSubstr("a URL")) << url;
   EXPECT_THAT(Error("alerts.webhooks = [\"example.com\"]"), HasSubstr("URLs"));
   for (const std::string url :
        {"http://a@b:c@example.com", "http://", "http://example.com:0", "http://example.com:99999",

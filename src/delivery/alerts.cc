@@ -315,10 +315,7 @@ class Step {
   void Emit(std::string_view type, const std::string& key, Alert& alert,
             std::string_view reason = {}) {
     alert.announced = window_;
-    if (type == "end" && !alert.course.values.empty()) {
-      alert.values = alert.course.values;
-      alert.exact = alert.course.exact;
-    }
+    if (type == "end") alert.TakeLastValues();
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
                     DescribeAlert(config_, query_, alerts_, key, alert)));
@@ -339,6 +336,12 @@ class Step {
 };
 
 }  // namespace
+
+void Alert::TakeLastValues() {
+  if (course.values.empty()) return;
+  values = course.values;
+  exact = course.exact;
+}
 
 // Keys, values and labels are JSON text already, and a surge has thousands of events.
 std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,

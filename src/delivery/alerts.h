@@ -32,6 +32,7 @@ struct Course {
 struct Alert {
   // Of its latest event, if it has one. After `set-time --discard`, that may be before `since`.
   Window ValuesWindow() const { return announced > 0 ? announced : since; }
+  void TakeLastValues();  // From its course, if they are known.
 
   Window since = 0;              // The first window that had the key.
   Window announced = 0;          // Of its latest event.

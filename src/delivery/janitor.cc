@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "control/request.h"
-#include "delivery/webhook_cursor.h"
+#include "delivery/output_cursor.h"
 #include "query/limits.h"
 #include "store/keys.h"
 
@@ -50,7 +50,7 @@ void Janitor::Sweep(Window unarchived) {
   store::Txn read{.then = store::CursorReads()};
   read.then.insert(read.then.end(),
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
-                    store::GetKeys(control::Receipts()), store::Get(WebhookCursors()),
+                    store::GetKeys(control::Receipts()), store::Get(OutputCursors()),
                     store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey}),
                     timekeeping::StoredTime::Read()});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
@@ -71,7 +71,8 @@ absl::Status Janitor::Read(store::TxnResult result) {
   survey_->repeats = std::move(found[4]);
   survey_->crowded = !found[5].empty();
   survey_->time = timekeeping::StoredTime::Decode(found[6]);
-  for (const Position& position : WebhookPositions(context_.cluster.config, found[3])) {
+  for (const Destination& output : DestinationsOf(context_.cluster.config)) {
+    const Position position = output.PositionIn(found[3]).value_or(Position{});
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
   sweeps_.push_back(result.revision);

@@ -39,7 +39,7 @@ class Janitor {
     std::vector<store::PlanHead> heads;
     Window unarchived = 0;
     Window alerted = 0;      // Alerts have seen every result of an earlier window.
-    Window posted = kNever;  // Every webhook has had the events of earlier windows.
+    Window posted = kNever;  // Every output has had the lines of earlier windows.
     std::vector<store::Entry> receipts;
     std::vector<store::Entry> repeats;
     bool crowded = false;

@@ -83,6 +83,25 @@ void Widen(Json& bounds, const Json& others) {
   }
 }
 
+// Of entries that may cover the key.
+std::optional<Json> JoinNarrowest(const std::vector<const Json*>& entries, const Json& key) {
+  std::vector<const Json*> whole;  // The keys of those that cover all that the key can mean.
+  for (const Json* entry : entries) {
+    if (AllHold((*entry)["keys"], key)) whole.push_back(&(*entry)["keys"]);
+  }
+  std::optional<Json> joined;
+  for (const Json* entry : entries) {
+    const Json& keys = (*entry)["keys"];
+    const auto is_narrower = [&](const Json* other) {
+      return AllHold(keys, *other) && !AllHold(*other, keys);
+    };
+    if (std::ranges::any_of(whole, is_narrower)) continue;
+    if (!joined) joined = *entry;
+    Widen((*joined)["bounds"], entry->value("bounds", Json::object()));
+  }
+  return joined;
+}
+
 std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
   std::string values;
   for (const auto& [column, length] : shape) {
@@ -145,22 +164,10 @@ Json ResultView::ValuesOf(const Json& row) const {
 
 std::optional<Json> ResultView::Covering(const Json& key) const {
   std::vector<const Json*> entries;
-  std::vector<const Json*> whole;  // The keys of those that cover all that the key can mean.
   for (const Json& entry : json_["affected"]) {
     if (MayCover(entry["keys"], key)) entries.push_back(&entry);
-    if (AllHold(entry["keys"], key)) whole.push_back(&entry["keys"]);
   }
-  std::optional<Json> joined;
-  for (const Json* entry : entries) {
-    const Json& keys = (*entry)["keys"];
-    const auto is_narrower = [&](const Json* other) {
-      return AllHold(keys, *other) && !AllHold(*other, keys);
-    };
-    if (std::ranges::any_of(whole, is_narrower)) continue;
-    if (!joined) joined = *entry;
-    Widen((*joined)["bounds"], entry->value("bounds", Json::object()));
-  }
-  return joined;
+  return JoinNarrowest(entries, key);
 }
 
 // Text can hold anything, so it stands for an unknown type.
@@ -241,6 +248,7 @@ Json ResultView::Why(const Json& key) const {
 }
 
 CoveredKeys::CoveredKeys(const ResultView& result) {
+  size_t place = 0;
   for (const Json& entry : result.json()["affected"]) {
     const Json& patterns = entry["keys"];
     Shape shape;
@@ -252,9 +260,20 @@ CoveredKeys::CoveredKeys(const ResultView& result) {
         shape[column] = AsPrefix(pattern).value_or(Prefix()).length;
       }
     }
-    entries_[shape].push_back({ValuesIn(shape, patterns), std::move(ranges)});
+    entries_[shape].push_back({ValuesIn(shape, patterns), std::move(ranges), place++});
   }
   for (auto& [shape, entries] : entries_) std::ranges::sort(entries, {}, &Entry::values);
+}
+
+std::optional<Json> CoveredKeys::Covering(const ResultView& result, const Json& key) const {
+  std::vector<const Json*> found;
+  for (const auto& [shape, entries] : entries_) {
+    for (const Entry& entry :
+         std::ranges::equal_range(entries, ValuesIn(shape, key), {}, &Entry::values)) {
+      if (MayCover(entry.ranges, key)) found.push_back(&result.json()["affected"][entry.place]);
+    }
+  }
+  return JoinNarrowest(found, key);
 }
 
 bool CoveredKeys::Contains(const Json& key) const {

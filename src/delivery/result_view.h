@@ -72,6 +72,9 @@ class CoveredKeys {
   // `key` is as KeyOf gives it.
   bool Contains(const Json& key) const;
 
+  // Likewise, as ResultView::Covering. The result is the one that this was made from.
+  std::optional<Json> Covering(const ResultView& result, const Json& key) const;
+
  private:
   // The columns in which an entry has a value, each with its prefix length if it has one.
   using Shape = std::map<std::string, int>;
@@ -79,6 +82,7 @@ class CoveredKeys {
   struct Entry {
     std::string values;  // In the columns of its shape.
     Json ranges;         // By column; null if it has none.
+    size_t place = 0;    // In `affected`.
   };
 
   std::map<Shape, std::vector<Entry>> entries_;  // Sorted by their values.

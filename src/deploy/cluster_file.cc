@@ -455,8 +455,10 @@ absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
   std::ostringstream text;
   text << FormatConfig(cluster.config) << '\n'
        << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
-  // A webhook's URL is often its password.
-  const bool secret = !cluster.config.webhooks.empty() || !cluster.config.batch_webhooks.empty();
+  // An output's URL often holds its password.
+  const Config& config = cluster.config;
+  const bool secret = !config.webhooks.empty() || !config.batch_webhooks.empty() ||
+                      !config.alertmanagers.empty() || !config.postgresql.empty();
   return ReplaceFile(path, text.str(), secret ? Readers::kOwner : Readers::kAnyone);
 }
 

@@ -235,7 +235,8 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](protocol::Vitals& vitals) {
     vitals.refusals = player.refusals();
-    vitals.history_problems = node.archiver().standing().problems;
+    vitals.problems = node.archiver().standing().problems;
+    std::ranges::move(api::ProblemsOf(server->outputs()), std::back_inserter(vitals.problems));
     vitals.time_problem = node.TimeProblem();
   };
   if (scenario && cluster.unpaced && index == 0) {

@@ -5,8 +5,8 @@
 
 #include "control/packed_record.h"
 #include "delivery/alerter.h"
+#include "delivery/output_cursor.h"
 #include "delivery/scales.h"
-#include "delivery/webhook_cursor.h"
 #include "store/keys.h"
 
 namespace needlepoint::planner {
@@ -24,7 +24,7 @@ enum Read : uint8_t {
   kRepeats,
   kAlertStates,
   kAlertCursor,
-  kWebhooks,
+  kOutputs,
   kEventsSettled,
   kEvents
 };
@@ -113,7 +113,7 @@ absl::Status RewindEvents(const Dated& dated, Window present, Operations& writes
 
 absl::Status RewindReaders(const Dated& dated, Window present, Window owed, Operations& writes) {
   const Window settled = delivery::DecodeSettled(dated.read.entries[kEventsSettled]);
-  for (const Read read : {kAlertCursor, kWebhooks}) {
+  for (const Read read : {kAlertCursor, kOutputs}) {
     for (const store::Entry& entry : dated.read.entries[read]) {
       NP_ASSIGN_OR_RETURN(auto position, delivery::Position::Parse(entry.value));
       position.low = std::min(position.low, owed);
@@ -178,7 +178,7 @@ store::Txn DatedReads(Window present) {
                    store::Get(store::kRepeats.From(0)),
                    store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
                    store::Get({delivery::kAlertCursorKey}),
-                   store::Get(delivery::WebhookCursors()),
+                   store::Get(delivery::OutputCursors()),
                    delivery::kEventLog.settled.Read(),
                    {.range = delivery::kEventLog.keys.From(present), .limit = kEventsPerStep}});
   return txn;
@@ -240,6 +240,9 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   for (const store::Operation& read : DatedReads(present).then) {
     txn.conditions.push_back(store::UnchangedSince(read.range, dated.read.revision));
   }
+  // In every step, as the cursors no longer tell the latest result once they are taken back.
+  const std::string last = std::to_string(dated.latest_result);
+  txn.then.push_back(store::Put(delivery::kDiscards.Key(present, last), last));
   for (const store::StoredResult& bundle : dated.bundles) {
     NP_RETURN_IF_ERROR(CutBundle(bundle, cursors, present, txn.then));
   }

@@ -326,7 +326,7 @@ struct Vitals {
   std::string name;                   // A switch's, as in its cluster file.
   std::string address;                // Likewise.
 
-  std::vector<std::string> history_problems;  // A planner's, for a person.
+  std::vector<std::string> problems;  // A planner's, for a person.
 
   uint64_t restart = 0;         // The last that it was asked for.
   std::string restart_problem;  // Why that was called off.

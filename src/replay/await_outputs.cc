@@ -1,7 +1,7 @@
-#include "replay/await_webhooks.h"
+#include "replay/await_outputs.h"
 
 #include "delivery/alerter.h"
-#include "delivery/webhook_cursor.h"
+#include "delivery/output_cursor.h"
 #include "store/keys.h"
 
 namespace needlepoint::replay {
@@ -10,7 +10,7 @@ namespace {
 using delivery::Position;
 
 constexpr Nanos kPollGap = 50 * kMillisecond;
-constexpr Nanos kWebhookStallLimit =
+constexpr Nanos kOutputStallLimit =
     40 * kSecond;  // Longer than the longest pause between two tries.
 
 struct Progress {
@@ -23,11 +23,11 @@ absl::StatusOr<store::TxnResult> Run(node::Participant& self, store::Txn txn) {
       [&](auto done) { self.store().Run(std::move(txn), done); });
 }
 
-// Done when no result is newer than the alerter's position, and no event than any webhook's.
+// Done when no result is newer than the alerter's position, and no line than any output's.
 absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
   NP_ASSIGN_OR_RETURN(const store::TxnResult read,
                       Run(self, {.then = {store::Get({delivery::kAlertCursorKey}),
-                                          store::Get(delivery::WebhookCursors())}}));
+                                          store::Get(delivery::OutputCursors())}}));
   if (read.entries[0].empty()) return Progress{};
   Progress progress;
   store::Txn check;
@@ -37,8 +37,8 @@ absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
   };
   NP_ASSIGN_OR_RETURN(const Position alerted, Position::Parse(read.entries[0][0].value));
   require(delivery::kResultLog, alerted);
-  for (const Position& at : delivery::WebhookPositions(self.cluster().config, read.entries[1])) {
-    require(delivery::kEventLog, at);
+  for (const delivery::Destination& output : delivery::DestinationsOf(self.cluster().config)) {
+    require(output.log(), output.PositionIn(read.entries[1]).value_or(Position{}));
   }
   NP_ASSIGN_OR_RETURN(const store::TxnResult checked, Run(self, std::move(check)));
   progress.done = checked.succeeded;
@@ -47,10 +47,10 @@ absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
 
 }  // namespace
 
-absl::Status AwaitWebhooks(node::Participant& self) {
-  if (delivery::WebhookUrls(self.cluster().config).empty()) return absl::OkStatus();
+absl::Status AwaitOutputs(node::Participant& self) {
+  if (delivery::DestinationsOf(self.cluster().config).empty()) return absl::OkStatus();
   std::string positions;
-  for (Nanos moved = net::SteadyNow(); net::SteadyNow() - moved < kWebhookStallLimit;) {
+  for (Nanos moved = net::SteadyNow(); net::SteadyNow() - moved < kOutputStallLimit;) {
     if (const absl::StatusOr<Progress> progress = ReadProgress(self); progress.ok()) {
       if (progress->done) return absl::OkStatus();
       if (positions != progress->positions) moved = net::SteadyNow();
@@ -58,10 +58,10 @@ absl::Status AwaitWebhooks(node::Participant& self) {
     }
     NP_RETURN_IF_ERROR(self.loop().Sleep(kPollGap));
   }
-  return absl::UnavailableError(
-      fmt::format("the results are whole, but some alerts were not posted: a webhook took no "
-                  "event for {} s. With --dir, the planners' logs say why",
-                  kWebhookStallLimit / kSecond));
+  return absl::UnavailableError(fmt::format(
+      "the results are whole, but not all was sent: a webhook or another output took nothing "
+      "for {} s. With --dir, the planners' logs say why",
+      kOutputStallLimit / kSecond));
 }
 
 }  // namespace needlepoint::replay

@@ -1,4 +1,4 @@
-// Keeps a replay's cluster up until its alerts have reached the webhooks.
+// Keeps a replay's cluster up until its outputs have had all its alerts and results.
 #pragma once
 
 #include "node/participant.h"
@@ -6,6 +6,6 @@
 namespace needlepoint::replay {
 
 // Call it once the last result is committed. Fails if a receiver takes no event for a long time.
-absl::Status AwaitWebhooks(node::Participant& self);
+absl::Status AwaitOutputs(node::Participant& self);
 
 }  // namespace needlepoint::replay

@@ -1,0 +1,148 @@
+#include "api/alertmanager.h"
+
+#include <absl/strings/ascii.h>
+
+#include "api/limits.h"
+#include "base/time_format.h"
+#include "net/trace_clock.h"
+
+namespace needlepoint::api {
+namespace {
+
+using delivery::Json;
+
+WebhookUrl AlertsRoute(WebhookUrl url) {
+  constexpr std::string_view kRoute = "api/v2/alerts";
+  const std::string path = url.target.substr(0, url.target.find('?'));
+  if (!path.ends_with(kRoute)) {
+    url.target.insert(path.size(), fmt::format("{}{}", path.ends_with('/') ? "" : "/", kRoute));
+  }
+  return url;
+}
+
+std::string AsText(const Json& value) {
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+// Alertmanager takes only text, under names of letters, digits and `_`.
+void AddAsText(Json& to, const std::string& prefix, const Json& members) {
+  if (!members.is_object()) return;
+  for (const auto& [column, value] : members.items()) {
+    std::string name = prefix + column;
+    std::ranges::replace_if(
+        name, [](char c) { return !absl::ascii_isalnum(c); }, '_');
+    to[name] = AsText(value);
+  }
+}
+
+Json AlertLabels(const Json& alert, bool is_certain) {
+  Json labels;
+  AddAsText(labels, "", alert.value("labels", Json()));
+  AddAsText(labels, "", alert.value("key", Json()));
+  labels["alertname"] = alert.value("query", "");
+  labels["alert_id"] = alert.value("id", "");
+  labels["certainty"] = is_certain ? "certain" : "suspected";
+  return labels;
+}
+
+Json AlertAnnotations(const Json& alert) {
+  Json annotations;
+  AddAsText(annotations, "", alert.value("values", Json()));
+  AddAsText(annotations, "peak_", alert.value("peak", Json()));
+  for (const char* name : {"exact", "peak_exact", "duration_seconds", "reason"}) {
+    if (alert.contains(name)) annotations[name] = AsText(alert[name]);
+  }
+  std::string summary = alert.value("query", "") + ':';
+  for (const char* part : {"key", "values"}) {
+    const Json cells = alert.value(part, Json());
+    for (const auto& [name, value] : cells.items()) summary += ' ' + name + '=' + AsText(value);
+  }
+  annotations["summary"] = summary;
+  return annotations;
+}
+
+}  // namespace
+
+Alertmanager::Alertmanager(net::asio::io_context& io, const control::Context& context,
+                           const WebhookUrl& url)
+    : Webhook(io, AlertsRoute(url), /*batched=*/true), context_(context) {}
+
+// It also takes a firing alert. Alertmanager goes by its own clock, so no time is in the future.
+std::string Alertmanager::Format(const std::string& event) {
+  const Json alert = Json::parse(event);
+  const std::string id = alert.value("id", "");
+  Json& labels =
+      posting_.try_emplace(id, posted_.contains(id) ? posted_[id] : Json()).first->second;
+  // A certain alert stays so through an `update` that is only suspected.
+  const bool is_certain = alert.value("certainty", "") != "suspected" ||
+                          (labels.is_object() && labels["certainty"] == "certain");
+  const Json old_labels = std::exchange(labels, AlertLabels(alert, is_certain));
+  const Nanos now = net::WallNow();
+  const Nanos start =
+      std::min(alert.value("since_window", Window{0}) * context_.WindowLength(), now);
+  Json posted = {{"labels", old_labels},
+                 {"annotations", AlertAnnotations(alert)},
+                 {"startsAt", FormatInstant(start)},
+                 {"endsAt", FormatInstant(now)}};
+  const std::string replaced =
+      old_labels.is_null() || old_labels == labels ? "" : posted.dump() + ',';
+  posted["labels"] = labels;
+  if (alert.value("event", "") == "end") {
+    const Nanos end = (alert.value("window", Window{0}) + 1) * context_.WindowLength();
+    posted["endsAt"] = FormatInstant(std::clamp(end, start, now));
+    labels = nullptr;
+  } else {
+    posted.erase("endsAt");
+  }
+  return replaced + posted.dump();
+}
+
+void Alertmanager::EndPost(bool taken) {
+  for (auto& [id, labels] : std::exchange(posting_, {})) {
+    if (taken && labels.is_null()) posted_.erase(id);
+    if (taken && !labels.is_null()) posted_[id] = std::move(labels);
+  }
+}
+
+void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
+  Webhook::Send(lines, [this, done](const Outcome& outcome) {
+    EndPost(outcome.finished > 0);
+    done(outcome);
+  });
+}
+
+void Alertmanager::Refresh(bool is_first, std::function<void(absl::Status)> done) {
+  if (is_first) posted_.clear();
+  delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {
+    if (!open.ok()) return done(open.status());
+    firing_ = *std::move(open);
+    PostFiring(done);
+  });
+}
+
+// Even with none, so that a server that is away is noticed before an attack.
+void Alertmanager::PostFiring(const std::function<void(absl::Status)>& done) {
+  std::string body;
+  size_t count = 0;
+  while (!firing_.empty() && count < kMaxBatchEvents && body.size() < kMaxBatchBytes) {
+    auto& [query, alerts] = *firing_.begin();
+    if (alerts.by_key.empty()) {
+      firing_.erase(firing_.begin());
+      continue;
+    }
+    const auto next = alerts.by_key.extract(alerts.by_key.begin());
+    if (!next.mapped().started) continue;
+    next.mapped().TakeLastValues();
+    if (count++ > 0) body += ',';
+    body += Format(
+        '{' + DescribeAlert(context_.cluster.config, query, alerts, next.key(), next.mapped()) +
+        '}');
+  }
+  Post('[' + body + ']', count, [this, done](const absl::StatusOr<net::HttpResponse>& response) {
+    const absl::Status failure = FailureOf(response);
+    EndPost(failure.ok());
+    failure.ok() && !firing_.empty() ? PostFiring(done) : done(failure);
+  });
+}
+
+}  // namespace needlepoint::api

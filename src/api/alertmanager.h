@@ -1,0 +1,33 @@
+// Keeps a Prometheus Alertmanager's alerts the same as the cluster's.
+#pragma once
+
+#include "api/webhook.h"
+#include "delivery/alerter.h"
+
+namespace needlepoint::api {
+
+// Alertmanager forgets an alert when it restarts, or has not heard of it for some minutes. So each
+// refresh posts all that are firing.
+class Alertmanager : public Webhook {
+ public:
+  // The URL is that of its own page.
+  Alertmanager(net::asio::io_context& io, const control::Context& context, const WebhookUrl& url);
+
+  std::string Name() const override { return "The Alertmanager at " + Origin(); }
+  void Send(const Lines& lines, std::function<void(Outcome)> done) override;
+  void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
+
+ private:
+  std::string Format(const std::string& event) override;
+  void PostFiring(const std::function<void(absl::Status)>& done);
+  void EndPost(bool taken);
+
+  const control::Context& context_;
+  // Alertmanager knows an alert by its labels, so when they change, it must end under the old ones.
+  std::map<std::string, delivery::Json> posted_;  // The labels, by id.
+  std::map<std::string, delivery::Json>
+      posting_;                  // What the post under way changes; null ends one.
+  delivery::OpenAlerts firing_;  // That the refresh has yet to post.
+};
+
+}  // namespace needlepoint::api

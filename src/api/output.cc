@@ -1,0 +1,181 @@
+#include "api/output.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/alertmanager.h"
+#include "api/limits.h"
+#include "api/postgres_sink.h"
+#include "net/trace_clock.h"
+
+namespace needlepoint::api {
+namespace {
+
+using delivery::Position;
+using delivery::Subscription;
+
+constexpr Nanos kFirstRetry = 250 * kMillisecond;
+constexpr int kMaxRetryDoublings = 7;
+constexpr Nanos kRefreshGap = 30 * kSecond;
+constexpr Nanos kFailedRefreshGap = 2 * kSecond;
+constexpr Nanos kHarmlessFailure = 5 * kSecond;  // As when a receiver restarts.
+constexpr Nanos kLossShown = 300 * kSecond;      // Nothing mends one, so it is shown for a time.
+
+}  // namespace
+
+// URLs often hold secrets, so messages leave them out.
+absl::StatusOr<std::unique_ptr<Output>> Output::Create(net::asio::io_context& io,
+                                                       planner::PlannerNode& node,
+                                                       const delivery::Destination& to) {
+  using enum delivery::Destination::Kind;
+  std::unique_ptr<Sink> sink;
+  if (to.kind == kPostgres) {
+    sink = std::make_unique<PostgresSink>(io, node.context().store, to.url);
+  } else if (const std::optional<WebhookUrl> url = ParseWebhookUrl(to.url); !url) {
+    return BadInput("each webhook or Alertmanager must be an http:// or https:// URL");
+  } else if (to.kind == kAlertmanager) {
+    sink = std::make_unique<Alertmanager>(io, node.context(), *url);
+  } else {
+    sink = std::make_unique<Webhook>(io, *url, to.kind == kBatchWebhook);
+  }
+  return std::make_unique<Output>(io, node, to, std::move(sink));
+}
+
+Output::Output(net::asio::io_context& io, planner::PlannerNode& node,
+               const delivery::Destination& to, std::unique_ptr<Sink> sink)
+    : node_(node),
+      feed_(to.log().HoldsEvents() ? node.events() : node.results()),
+      sink_(std::move(sink)),
+      cursor_(node.context(), to,
+              [this] {
+                if (std::exchange(awaits_cursor_, false)) Pump();
+              }),
+      timer_(io) {}
+
+// A planner that does not lead loads the cursor too, for its problem.
+void Output::Start() {
+  if (!node_.leadership().Leading() && net::SteadyNow() < next_load_) return Restart();
+  next_load_ = net::SteadyNow() + control::kBeat;
+  cursor_.Load([this](absl::StatusOr<std::optional<Position>> position) {
+    if (!position.ok() || !node_.leadership().Leading()) {
+      failing_since_ = kNever;
+      return Restart();
+    }
+    // A new output starts with what the store holds, and not with months of history.
+    Subscribe({.position = *position, .older = *position ? &node_.archive() : nullptr});
+  });
+}
+
+void Output::Subscribe(Subscription::Options options) {
+  options.from = 0;
+  options.from_oldest = true;
+  options.expand = Subscription::Expand::kBundles;
+  const auto opened = [this, options](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
+    if (absl::IsOutOfRange(subscription.status())) {
+      NoteLoss(fmt::format("has a gap: {}", std::string(subscription.status().message())));
+      return Subscribe({.older = options.older});
+    }
+    if (!subscription.ok()) {
+      NoteTry(subscription.status(), net::SteadyNow());
+      return Restart(control::kBeat);
+    }
+    saved_ = (*subscription)->position();
+    if (!options.position) cursor_.Advance(saved_, 0);
+    if (options.older == nullptr) return Subscribe({.position = saved_, .older = &node_.archive()});
+    subscription_ = *std::move(subscription);
+    Refresh(/*is_first=*/true);
+  };
+  Subscription::Open(feed_, options, opened);
+}
+
+void Output::Pump() {
+  if (!node_.leadership().Leading() || cursor_.lost()) return Restart();
+  const Nanos now = net::SteadyNow();
+  if (pending_.empty()) return now < next_refresh_ ? ReadPage() : Refresh(/*is_first=*/false);
+  awaits_cursor_ = cursor_.unsaved() + kMaxBatchEvents > kMaxUnsavedEvents;
+  if (awaits_cursor_) return;
+  sink_->Send(pending_, [this, now](const Sink::Outcome& outcome) { Sent(outcome, now); });
+}
+
+void Output::ReadPage() {
+  const Position& at = subscription_->position();
+  if (at.Oldest() > saved_.Oldest() || at.EndsPassOf(saved_)) cursor_.Advance(saved_ = at, 0);
+  subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
+    if (!page.ok()) {
+      NoteTry(page.status(), net::SteadyNow());
+      return Restart(control::kBeat);
+    }
+    pending_.assign(std::make_move_iterator(page->begin()), std::make_move_iterator(page->end()));
+    Pump();
+  });
+}
+
+// Its failure holds up no line.
+void Output::Refresh(bool is_first) {
+  sink_->Refresh(is_first, [this, began = net::SteadyNow()](const absl::Status& failure) {
+    next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
+    NoteTry(failure, began);
+    ReadPage();
+  });
+}
+
+void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
+  Nanos pause = outcome.pause;
+  if (outcome.finished > 0) {
+    failures_ = 0;
+    saved_ = std::move(pending_[outcome.finished - 1].after);
+    pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(outcome.finished));
+    cursor_.Advance(saved_, outcome.finished);
+    NoteTry(absl::OkStatus(), began);
+    if (!outcome.failure.ok()) {
+      NoteLoss(fmt::format("refused an event, which was skipped: {}",
+                           std::string(outcome.failure.message())));
+    }
+  } else if (!outcome.failure.ok()) {
+    NoteTry(outcome.failure, began - pause);  // It will last as long as the sink asks.
+    pause = std::max(pause, kFirstRetry << std::min(failures_++, kMaxRetryDoublings));
+  }
+  pause > 0 ? After(pause, &Output::Pump) : Pump();
+}
+
+void Output::NoteTry(const absl::Status& failure, Nanos began) {
+  const Nanos now = net::SteadyNow();
+  failing_since_ = failure.ok() ? kNever : std::min(failing_since_, began);
+  if (failure.ok()) {
+    if (now >= loss_shown_until_) cursor_.SetProblem("");
+    return;
+  }
+  const std::string why(failure.message());
+  spdlog::warn("{} failed ({}); will retry", sink_->Name(), why);
+  if (now - failing_since_ < kHarmlessFailure) return;
+  cursor_.SetProblem(fmt::format("{} is failing: {}.", sink_->Name(), why));
+  loss_shown_until_ = 0;
+}
+
+void Output::NoteLoss(const std::string& what) {
+  cursor_.SetProblem(fmt::format("{} {}.", sink_->Name(), what));
+  spdlog::error("{}", problem());
+  loss_shown_until_ = net::SteadyNow() + kLossShown;
+}
+
+void Output::After(Nanos wait, void (Output::*then)()) {
+  timer_.expires_after(std::chrono::nanoseconds(wait));
+  timer_.async_wait([this, then](net::ErrorCode cancelled) {
+    if (!cancelled) (this->*then)();
+  });
+}
+
+void Output::Restart(Nanos wait) {
+  subscription_.reset();
+  pending_.clear();
+  After(wait, &Output::Start);
+}
+
+std::vector<std::string> ProblemsOf(const Outputs& outputs) {
+  std::vector<std::string> problems;
+  for (const auto& output : outputs) {
+    if (!output->problem().empty()) problems.push_back(output->problem());
+  }
+  return problems;
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,68 @@
+#include "api/postgres_rows.h"
+#include "api/test_server.h"
+
+namespace needlepoint::api {
+namespace {
+
+// Each value's key, name, bounds and exactness.
+std::vector<std::string> ValueRowsOf(const query::Result& result) {
+  const auto record = std::make_shared<const delivery::Record>(
+      delivery::Record{.query = "q", .lines = {query::FormatResult(result)}});
+  std::vector<std::string> rows;
+  for (Json& row : Json::parse(InsertParameters({&record, 1}).value().at(1))) {
+    rows.push_back(Json{row["key"]["ip.dst"], row["low"], row["high"], row["exact"]}.dump());
+  }
+  return rows;
+}
+
+TEST(PostgresRowsTest, AValueHasTheBoundsOfTheNarrowestEntryThatCoversIt) {
+  query::Result result = control::TestResult(
+      "q", 1, {{"10.0.0.1", 5}, {"10.0.0.2", 6}, {"10.1.0.1", 7}, {"192.0.2.1", INT64_MAX}},
+      {"10.0.0.0/8", "10.0.0.1", "10.0.0.0/24"});
+  const std::string& column = result.columns[1].name;
+  result.affected[0].bounds = {};
+  result.affected[1].bounds[column] = {5, 9};
+  result.affected[2].bounds[column] = {0, 70};
+  EXPECT_THAT(
+      ValueRowsOf(result),
+      testing::ElementsAre(R"(["10.0.0.1",5,9,false])", R"(["10.0.0.2",6,70,false])",
+                           R"(["10.1.0.1",7,null,false])",
+                           R"(["192.0.2.1",9223372036854775807,9223372036854775807,true])"));
+}
+
+TEST(PostgresRowsTest, ARowWithoutValuesIsKept) {
+  query::Result result = control::TestResult("q", 1, {{"10.0.0.1", 5}});
+  result.columns.pop_back();
+  result.rows[0].pop_back();
+  EXPECT_THAT(ValueRowsOf(result), testing::ElementsAre(R"(["10.0.0.1",null,null,true])"));
+}
+
+TEST_F(ServerTest, AnAlertThatBecomesCertainEndsAsSuspectedAtAlertmanager) {
+  std::map<std::string, bool> firing;  // By certainty.
+  std::promise<void> suspected;
+  std::promise<void> certain;
+  const auto receive = [&](const Call& call, const Respond& respond) {
+    EXPECT_EQ(call.path, "/am/api/v2/alerts");
+    for (const Json& alert : Json::parse(call.body)) {
+      const std::string certainty = alert["labels"]["certainty"];
+      if (firing.insert_or_assign(certainty, !alert.contains("endsAt")).second)
+        (certainty == "certain" ? certain : suspected).set_value();
+    }
+    respond({});
+  };
+  const auto receiver = Receiver(receive);
+  cluster_.config.alertmanagers = {fmt::format("http://127.0.0.1:{}/am", receiver->port())};
+  Start();
+  query::Result doubted = control::TestResult("q", first_, {{"192.0.2.7", 500}}, {"0.0.0.0/0"});
+  doubted.suspects = std::exchange(doubted.rows, {});
+  doubted.suspects_over_threshold = true;
+  Commit({doubted});
+  suspected.get_future().wait();
+  Commit({control::TestResult("q", first_ + 1, {{"192.0.2.7", 500}})});
+  certain.get_future().wait();
+  TearDown();
+  EXPECT_EQ(firing, (std::map<std::string, bool>{{"suspected", false}, {"certain", true}}));
+}
+
+}  // namespace
+}  // namespace needlepoint::api

@@ -1,0 +1,81 @@
+#include "api/postgres_connection.h"
+
+#include <libpq-fe.h>
+#include <poll.h>
+
+#include "net/trace_clock.h"
+#include "query/result.h"
+
+namespace needlepoint::api {
+namespace {
+
+constexpr Nanos kStatementPatience = 60 * kSecond;
+constexpr int kStopCheckMilliseconds = 50;
+
+absl::Status FirstLineOf(std::string_view message) {
+  return absl::UnavailableError(query::EscapeText(message.substr(0, message.find('\n'))));
+}
+
+}  // namespace
+
+PostgresConnection::PostgresConnection(std::string url, std::stop_token stop)
+    : url_(std::move(url)), stop_(std::move(stop)), connection_(nullptr, PQfinish) {}
+
+absl::Status PostgresConnection::Failure() const {
+  return FirstLineOf(PQerrorMessage(connection_.get()));
+}
+
+absl::Status PostgresConnection::Open() {
+  // libpq's own message would quote the password.
+  PQconninfoOption* parsed = PQconninfoParse(url_.c_str(), nullptr);
+  if (parsed == nullptr) return BadInput("its URL is malformed, or has an unknown parameter");
+  PQconninfoFree(parsed);
+  // The URL overrides those before it.
+  const std::array<const char*, 6> names = {"connect_timeout", "tcp_user_timeout",
+                                            "application_name", "dbname", "client_encoding"};
+  const std::array<const char*, 6> values = {"3", "20000", "needlepoint", url_.c_str(), "UTF8"};
+  connection_.reset(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
+  if (PQstatus(connection_.get()) != CONNECTION_OK || PQsetnonblocking(connection_.get(), 1) != 0) {
+    absl::Status failure = Failure();
+    connection_.reset();
+    return failure;
+  }
+  // Or else the server would go on with what this side has given up, once for each try.
+  const std::string settings =
+      fmt::format("SET statement_timeout = {}; SET client_min_messages = error",
+                  kStatementPatience / kMillisecond);
+  return Run(settings.c_str());
+}
+
+absl::Status PostgresConnection::Run(const char* sql, const std::vector<std::string>& parameters) {
+  std::vector<const char*> values(parameters.size());
+  std::ranges::transform(parameters, values.begin(), [](auto& text) { return text.c_str(); });
+  const int sent = values.empty()
+                       ? PQsendQuery(connection_.get(), sql)
+                       : PQsendQueryParams(connection_.get(), sql, static_cast<int>(values.size()),
+                                           nullptr, values.data(), nullptr, nullptr, 0);
+  absl::Status status = sent == 1 ? AwaitResults() : Failure();
+  if (!status.ok()) connection_.reset();
+  return status;
+}
+
+absl::Status PostgresConnection::AwaitResults() {
+  PGconn* connection = connection_.get();
+  const Nanos deadline = net::SteadyNow() + kStatementPatience;
+  while (!stop_.stop_requested() && net::SteadyNow() < deadline) {
+    const int unsent = PQflush(connection);
+    if (unsent < 0 || PQconsumeInput(connection) == 0) return Failure();
+    while (PQisBusy(connection) == 0) {
+      const std::unique_ptr<PGresult, void (*)(PGresult*)> result(PQgetResult(connection), PQclear);
+      if (!result) return absl::OkStatus();
+      const std::string_view error = PQresultErrorMessage(result.get());
+      if (!error.empty()) return FirstLineOf(error);
+    }
+    pollfd socket{PQsocket(connection), static_cast<int16_t>(POLLIN | (unsent > 0 ? POLLOUT : 0))};
+    poll(&socket, 1, kStopCheckMilliseconds);
+  }
+  return absl::DeadlineExceededError(
+      fmt::format("no answer in {} s", kStatementPatience / kSecond));
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,36 @@
+// A connection to PostgreSQL, for a thread that may block.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+struct pg_conn;
+
+namespace needlepoint::api {
+
+class PostgresConnection {
+ public:
+  // A stop ends a statement's wait at once.
+  PostgresConnection(std::string url, std::stop_token stop);
+
+  bool is_open() const { return connection_ != nullptr; }
+  absl::Status Open();
+
+  // One transaction, which may have several statements if it has no parameters. After a failure it
+  // may have been committed, and the connection is closed.
+  absl::Status Run(const char* sql, const std::vector<std::string>& parameters = {});
+
+ private:
+  absl::Status AwaitResults();
+  absl::Status Failure() const;
+
+  const std::string url_;
+  const std::stop_token stop_;
+  std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;
+};
+
+}  // namespace needlepoint::api

@@ -1,0 +1,67 @@
+#include "api/postgres_sink.h"
+
+#include <boost/asio/post.hpp>
+
+#include "api/limits.h"
+#include "api/postgres_rows.h"
+#include "delivery/output_cursor.h"
+#include "store/keys.h"
+
+namespace needlepoint::api {
+namespace {
+
+// A window's results come in dozens of commits. After a small batch, more get time to gather.
+constexpr size_t kSmallBatchBytes = 4'000;
+constexpr Nanos kGatheringTime = 100 * kMillisecond;
+
+}  // namespace
+
+void PostgresSink::Send(const Lines& lines, std::function<void(Outcome)> done) {
+  Results results;
+  size_t bytes = 0;
+  for (const delivery::Delivery& line : lines) {
+    results.push_back(line.record);
+    bytes += line.line().size();
+    if (results.size() == kMaxBatchEvents || bytes >= kMaxBatchBytes) break;
+  }
+  const Outcome taken{.finished = results.size(),
+                      .pause = bytes < kSmallBatchBytes ? kGatheringTime : 0};
+  Write(std::move(results), [=](const absl::Status& failure) {
+    done(failure.ok() ? taken : Outcome{.failure = failure});
+  });
+}
+
+void PostgresSink::Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) {
+  Write({}, done);
+}
+
+void PostgresSink::Write(Results results, const std::function<void(absl::Status)>& done) {
+  if (!discards_) {
+    return store_.Run({.then = {store::Get(delivery::kDiscards.From(0))}, .for_client = true},
+                      [=, this](const absl::StatusOr<store::TxnResult>& read) {
+                        if (!read.ok()) return done(read.status());
+                        discards_ = read->entries[0];
+                        Write(results, done);
+                      });
+  }
+  net::asio::post(thread_, [this, done, results = std::move(results)] {
+    net::asio::post(io_, [done, status = Insert(results)] { done(status); });
+  });
+}
+
+absl::Status PostgresSink::Insert(const Results& results) {
+  if (!connection_.is_open()) {
+    NP_RETURN_IF_ERROR(connection_.Open());
+    NP_RETURN_IF_ERROR(connection_.Run(kCreateTablesSql));
+    for (const store::Entry& discard : *discards_) {
+      const auto first = delivery::kDiscards.Parse(discard.key);
+      if (!first) continue;
+      NP_RETURN_IF_ERROR(connection_.Run(kDiscardSql, {std::to_string(first->window), discard.value,
+                                                       std::to_string(discard.modified)}));
+    }
+  }
+  NP_ASSIGN_OR_RETURN(const std::vector<std::string> parameters, InsertParameters(results));
+  return connection_.Run(kInsertSql, parameters);
+}
+
+}  // namespace needlepoint::api

@@ -1,0 +1,37 @@
+// Writes results to PostgreSQL, on a thread of its own.
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "api/postgres_connection.h"
+#include "api/sink.h"
+#include "net/socket.h"
+
+namespace needlepoint::api {
+
+class PostgresSink : public Sink {
+ public:
+  PostgresSink(net::asio::io_context& io, store::Store& store, const std::string& url)
+      : io_(io), store_(store), connection_(url, stop_.get_token()) {}
+  ~PostgresSink() override { stop_.request_stop(); }
+
+  std::string Name() const override { return "The output to PostgreSQL"; }
+  void Send(const Lines& lines, std::function<void(Outcome)> done) override;
+  void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
+
+ private:
+  using Results = std::vector<delivery::SharedRecord>;
+
+  void Write(Results results, const std::function<void(absl::Status)>& done);
+  absl::Status Insert(const Results& results);
+
+  net::asio::io_context& io_;
+  store::Store& store_;
+  // Read once, as a planner starts again after each.
+  std::optional<std::vector<store::Entry>> discards_;
+  std::stop_source stop_;
+  PostgresConnection connection_;
+  net::asio::thread_pool thread_{1};  // Last, so that it ends first.
+};
+
+}  // namespace needlepoint::api

@@ -1,0 +1,31 @@
+// What an output sends its lines to.
+#pragma once
+
+#include <deque>
+
+#include "delivery/subscription.h"
+
+namespace needlepoint::api {
+
+// Takes one call at a time. It must outlive the running of its loop.
+class Sink {
+ public:
+  using Lines = std::deque<delivery::Delivery>;
+  struct Outcome {
+    size_t finished = 0;  // Of the first lines. With a failure, they are given up.
+    absl::Status failure;
+    Nanos pause = 0;  // At least this long, before the next call.
+  };
+  virtual ~Sink() = default;
+
+  // Starts a sentence, and has no secret.
+  virtual std::string Name() const = 0;
+
+  // Sends some of the first lines, and at most kMaxBatchEvents. A line may come a second time.
+  virtual void Send(const Lines& lines, std::function<void(Outcome)> done) = 0;
+
+  // Called now and then while no line waits, and first when this planner takes over.
+  virtual void Refresh(bool is_first, std::function<void(absl::Status)> done) = 0;
+};
+
+}  // namespace needlepoint::api

@@ -1,0 +1,190 @@
+"""Alerts reach a real Alertmanager, and results a real PostgreSQL, whatever fails meanwhile."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+from clocks_test import HOURS, ClocksTestCase
+from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
+
+SCENARIO = """
+network = {switches = 1, packets_per_second = 300}
+stream.nodes = 1
+store = {nodes = 1, retention = "3s"}
+queries.text = '''
+  query busy [customer = "o'neil; -- \\\\ \\x00"] { packets | reduce n = count() by ip.proto }
+'''
+"""
+
+
+class OutputTestCase(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.port = probe.getsockname()[1]
+
+    def up(self, settings):
+        self.succeed("up", "--scenario", self.write("s.toml", settings + SCENARIO), "--speed", 3)
+
+    def serve(self, command, **options):
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        self.server = subprocess.Popen(command, **quiet, **options)
+        self.addCleanup(self.stop_server)
+
+    def stop_server(self):
+        self.server.send_signal(signal.SIGQUIT)  # Neither server saves anything first.
+        self.server.wait()
+
+    def kill_leader(self):
+        def leaders():
+            apis = enumerate(planner["api"] for planner in self.processes("planner"))
+            return [i for i, api in apis if "planner_leading 1\n" in fetch(api, "/metrics")]
+
+        self.kill("planner", eventually(leaders)[0])
+
+    def problems(self):
+        return " ".join(self.status()["problems"])
+
+
+class AlertmanagerTest(OutputTestCase):
+    def start_server(self):
+        config = self.write("am.yml", "route: {receiver: none}\nreceivers: [{name: none}]\n")
+        self.serve(
+            [
+                "prometheus-alertmanager",
+                f"--config.file={config}",
+                f"--storage.path={self.folder / 'am'}",
+                f"--web.listen-address=127.0.0.1:{self.port}",
+                "--cluster.listen-address=",
+            ]
+        )
+
+    def of_tcp(self):
+        with contextlib.suppress(OSError):
+            return json.loads(fetch(f"127.0.0.1:{self.port}", '/api/v2/alerts?filter=ip_proto="6"'))
+
+    def test_an_alert_fires_outlasts_both_sides_and_ends(self):
+        self.up(f'alerts.alertmanagers = ["http://user:secret@127.0.0.1:{self.port}"]')
+        eventually(lambda: f"at http://127.0.0.1:{self.port} is failing" in self.problems())
+        for planner in self.processes("planner"):
+            eventually(lambda api=planner["api"]: "outputs_failing 1\n" in fetch(api, "/metrics"))
+        self.start_server()
+        (alert,) = eventually(self.of_tcp)
+        events = map(json.loads, self.succeed("history", "--events", "--from=1h").splitlines())
+        start = next(event for event in events if event["key"] == {"ip.proto": 6})
+        own = {"alertname": "busy", "alert_id": start["id"], "certainty": "certain"}
+        self.assertEqual(alert["labels"], {**start["labels"], **own, "ip_proto": "6"})
+        self.assertRegex(alert["annotations"]["summary"], r"^busy: ip.proto=6 n=\d+$")
+        eventually(lambda: "Alertmanager" not in self.problems())
+
+        self.stop_server()
+        self.kill_leader()
+        self.start_server()
+        self.assertEqual(eventually(self.of_tcp)[0]["labels"], alert["labels"])
+        self.succeed("query", "rm", "busy")
+        eventually(lambda: self.of_tcp() == [])
+
+
+class PostgresTestCase(OutputTestCase):
+    def setUp(self):
+        super().setUp()
+        self.programs = max(Path("/usr/lib/postgresql").glob("*/bin/initdb")).parent
+        home = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        home.chmod(0o777)
+        self.owner = {"user": "nobody" if os.geteuid() == 0 else None, "cwd": home}
+        initdb = [self.programs / "initdb", "-Ddata", "-Unoc", "-Atrust", "-EUTF8", "--no-sync"]
+        subprocess.run(initdb, check=True, capture_output=True, **self.owner)
+        self.url = f"postgresql://noc:secret@127.0.0.1:{self.port}/postgres"
+        self.settings = f'history.postgresql = "{self.url}"\n'
+        self.start_server()
+
+    def start_server(self):
+        command = [self.programs / "postgres", "-Ddata", "-h127.0.0.1", f"-p{self.port}", "-k", ""]
+        self.serve([*command, "-F"], **self.owner)  # Only its process is ever lost.
+        eventually(lambda: self.select("SELECT 1"))
+
+    def select(self, sql):
+        command = [self.programs / "psql", self.url, "-XAtc", f"SELECT to_json(t) FROM ({sql}) t"]
+        lines = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+        return [list(json.loads(line).values()) for line in lines.splitlines()]
+
+    def assert_has_every_value_once(self):
+        last = self.status()["window"]
+        eventually(
+            lambda: self.select(f"SELECT FROM needlepoint_results WHERE window_number = {last}")
+        )
+        lines = self.succeed("history", "busy", "--from=0", "--to", last).splitlines()
+        results = list(map(json.loads, lines))
+        up_to_last = f"WHERE window_number <= {last}"
+        self.assertCountEqual(
+            self.select(
+                f"SELECT window_number, key, name, low FROM needlepoint_values {up_to_last}"
+            ),
+            [
+                [result["window"], {"ip.proto": row["ip.proto"]}, "n", row["n"]]
+                for result in results
+                for row in result["rows"]
+            ],
+        )
+        windows = "generate_series(window_number - windows + 1, window_number)"
+        self.assertEqual(
+            self.select(f"SELECT {windows} FROM needlepoint_results {up_to_last} ORDER BY 1"),
+            [[result["window"]] for result in results],
+        )
+
+
+class PostgresTest(PostgresTestCase):
+    def test_nothing_is_missed_or_doubled_after_an_outage_past_the_retention(self):
+        self.up(self.settings)
+        labels = eventually(lambda: self.select("SELECT labels FROM needlepoint_results"))
+        self.assertEqual(labels[0], [{"customer": "o'neil; -- \\ \\x00"}])
+        self.stop_server()
+        first = json.loads(self.succeed("watch", "--from=oldest", "--count=1"))["window"]
+        unwritten = self.status()["window"] + 2
+        eventually(lambda: "PostgreSQL is failing" in self.problems())
+        self.assertNotIn("secret", self.problems())
+
+        def oldest_in_store():
+            error = needlepoint("collect", "--windows=1", "--dir", self.dir).stderr
+            return int(error.split()[-1]) if "the oldest kept is" in error else first
+
+        eventually(lambda: oldest_in_store() > unwritten)
+        self.kill_leader()
+        self.start_server()
+        self.assert_has_every_value_once()
+        eventually(lambda: "PostgreSQL" not in self.problems())
+
+    def test_a_replay_waits_for_it_and_a_second_one_adds_nothing(self):
+        scenario = self.write("s.toml", self.settings + SCENARIO)
+        for _ in range(2):
+            lines = self.succeed("run", "--scenario", scenario, "--windows=5").splitlines()
+            counts = [row["n"] for line in lines for row in json.loads(line)["rows"]]
+            self.assertGreaterEqual(len(counts), 5)
+            self.assertCountEqual(
+                self.select("SELECT low, high, exact FROM needlepoint_values"),
+                [[n, n, True] for n in counts],
+            )
+
+
+class DiscardTest(PostgresTestCase, ClocksTestCase):
+    def setUp(self):
+        PostgresTestCase.setUp(self)
+        ClocksTestCase.setUp(self)
+
+    def has(self, window):
+        return self.select(f"SELECT FROM needlepoint_values WHERE window_number = {window}")
+
+    def test_what_was_dated_in_the_future_leaves_the_database_too(self):
+        self.boot(2 * HOURS)
+        future = self.await_exact(2 * HOURS)
+        eventually(lambda: self.has(future))
+        self.put_clocks_right("needlepoint set-time --discard")
+        self.assert_repairs("--discard")
+        present = self.await_exact()
+        eventually(lambda: self.has(present))
+        self.assertFalse(self.has(future))

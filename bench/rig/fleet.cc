@@ -4,6 +4,9 @@
 
 #include "base/parallel.h"
 #include "base/wire.h"
+#include "emulator/long_tables.h"
+#include "packet/timeline.h"
+#include "program/periods.h"
 
 namespace needlepoint::rig {
 namespace {
@@ -42,9 +45,14 @@ double Drift::Percent() const {
 
 class Fleet::Plane final : public emulator::DataPlane {
  public:
-  Plane(Fleet& fleet, uint32_t index) : fleet_(fleet), index_(index) {}
+  Plane(Fleet& fleet, uint32_t index)
+      : fleet_(fleet),
+        traffic_(fleet.network_.traffic),
+        index_(index),
+        long_({fleet.network_.limits, traffic_.window_length, traffic_.topology, index}) {}
 
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
+    long_.Install(*program);
     next_.program = std::move(program);
     return absl::OkStatus();
   }
@@ -52,6 +60,7 @@ class Fleet::Plane final : public emulator::DataPlane {
   void Apply(const program::Focus& focus) override {
     items_ += 1 + focus.Items();
     next_.focus.push_back(focus);
+    long_.Apply(focus);
   }
 
   void Prepare() override { changes_.push_back({next_.program, std::exchange(next_.focus, {})}); }
@@ -59,6 +68,7 @@ class Fleet::Plane final : public emulator::DataPlane {
   void Begin(Window window) override {
     Prepare();
     window_ = window;
+    long_.Begin(window);
     fleet_.NoteBegin(window, {std::exchange(items_, 0), index_, std::exchange(changes_, {})});
   }
 
@@ -71,12 +81,23 @@ class Fleet::Plane final : public emulator::DataPlane {
 
   std::unique_ptr<emulator::Snapshot> Seal() override {
     Counted* const counted = fleet_.Find(window_, index_);
-    return SnapshotOf(counted != nullptr ? std::exchange(*counted, {}) : Counted{});
+    if (long_.AnyRuns()) CountInLongTables();
+    return long_.Seal(SnapshotOf(counted != nullptr ? std::exchange(*counted, {}) : Counted{}));
   }
 
  private:
+  // They carry their counts from window to window, so they are never cached.
+  void CountInLongTables() {
+    const Lanes lanes = traffic_.open(index_).value();
+    const auto count = [this](const PacketBatch& batch) { long_.Process(batch, 0); };
+    for (const auto& lane : lanes)
+      NP_CHECK(ReadWindows(*lane, {window_, window_}, traffic_.window_length, count).ok());
+  }
+
   Fleet& fleet_;
+  const Traffic& traffic_;
   const uint32_t index_;
+  emulator::LongTables long_;
   Window window_ = 0;
   Change next_;
   std::vector<Change> changes_;
@@ -115,7 +136,7 @@ absl::StatusOr<Tables> Fleet::Refine(Window window) {
     leader_->Prepare();
   }
   offers_.erase(offers_.begin(), offers_.upper_bound(window));
-  Tables tables{window, *program_, leader_->NextEntries()};
+  Tables tables{window, *program::TablesOf({}, program_), leader_->NextEntries()};
   leader_->Begin(window);
   leader_->Seal();
   return tables;

@@ -12,6 +12,7 @@
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
 #include "query/compile.h"
+#include "query/windows.h"
 
 namespace needlepoint::allocate {
 namespace {
@@ -22,7 +23,9 @@ using Ends = absl::flat_hash_map<std::string_view, Window>;
 void EndBefore(const Ends& ends, Window from, std::vector<AllocatedQuery>& queries) {
   for (AllocatedQuery& query : queries) {
     const auto end = ends.find(query.name);
-    if (end != ends.end()) query.last_window = std::min(query.last_window, end->second - 1);
+    if (end == ends.end()) continue;
+    query.last_window =
+        std::min(query.last_window, query.split.period.LastThrough(end->second - 1));
   }
   std::erase_if(queries, [&](const AllocatedQuery& query) {
     return query.last_window < std::max(from, query.first_window);
@@ -86,7 +89,14 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, Window from,
                const Training& training, const Network& network) {
   const query::Query& query = *change.query;
   Addition addition{.change = &change, .verdict = {change.name}};
-  const Window first_window = std::max(from + query::Lookback(query), change.not_before);
+  const Nanos length = network.config.window_length;
+  if (const absl::Status fits = query::CheckWindows(query, length); !fits.ok()) {
+    addition.verdict = {
+        .name = change.name, .kind = Verdict::Kind::kRefused, .why = std::string(fits.message())};
+    return addition;
+  }
+  const Window first_window = std::max(query::FirstResult(query, from, length),
+                                       query::PeriodOf(query, length).LastOf(change.not_before));
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
@@ -238,8 +248,11 @@ class Admission {
       query.admission = late ? number_ : addition.admission.value_or(number_);
       query.first_window = addition.verdict.first_window;
       query.expires = change.windows > 0;
-      if (query.expires)
-        query.last_window = LastOf(change.windows, query.first_window, change.timeline);
+      if (query.expires) {
+        const int64_t step = query.split.period.windows;
+        const int64_t windows = std::min(change.windows - 1, (kNever - 1) / step) * step + 1;
+        query.last_window = LastOf(windows, query.first_window, change.timeline);
+      }
       query.SetLate(late);
       for (Tap& tap : query.taps) tap.cut = cut_;
     }

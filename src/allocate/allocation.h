@@ -46,7 +46,9 @@ struct AllocatedQuery {
   bool expires = false;        // Standing queries do not count against it.
   uint8_t coarseness = 0;      // Above 0 if `coarse`; see coarse_forms.h.
   std::vector<Tap> taps;
-  std::optional<int64_t> live_tuples;  // A window, when it was last revised.
+  std::vector<program::Program> long_tables;  // Once it is laid out; see long_tables.h.
+  bool outgrown = false;                      // Its taps have been sized anew since.
+  std::optional<int64_t> live_tuples;         // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
 
   // Whether its results may be coarse.

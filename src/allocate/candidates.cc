@@ -8,6 +8,7 @@
 #include "allocate/bands.h"
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
+#include "allocate/long_tables.h"
 #include "allocate/tuple_prices.h"
 #include "allocate/zooms.h"
 #include "base/wire.h"
@@ -126,6 +127,11 @@ double ChanceOfPassing(const Profile::HeavyKey& key, double threshold) {
   return std::erfc(distance / std::sqrt(2 * variance)) / 2;
 }
 
+bool IsSmallFor(const Tap& tap, const Training& training, const Network& network) {
+  const auto windows = static_cast<double>(tap.source.shape.period.windows);
+  return network.IsSmall(windows * training.busiest_switch_packets());
+}
+
 Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
   const std::shared_ptr<const Profile> profile = training.ProfileOf(tap.source, tap.measure);
   const auto keys_in = [&](double share) {
@@ -138,7 +144,7 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
             .busiest_keys = keys_in(profile->busiest_share),
             .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
             .hot = profile->table_share > kHotShare,
-            .small = network.IsSmall(training.busiest_switch_packets())};
+            .small = IsSmallFor(tap, training, network)};
   if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
   const double packets_per_flow = PacketsPerSighting(tap.source.shape);
@@ -163,7 +169,7 @@ void TrimForVerdicts(Tap& tap, const Training& training, const Network& network)
       tap.exact_counts || network.IsBaseline())
     return;
   if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
-  if (network.IsSmall(training.busiest_switch_packets())) return;
+  if (IsSmallFor(tap, training, network)) return;
   program::Table& shape = tap.source.shape;
   if (tap.threshold >= kThresholdPerCommonElement * int64_t{kCommonElements}) {
     shape.common_elements = training.CommonElements(shape, kCommonElements);
@@ -299,8 +305,9 @@ AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query,
   const Config& config = network.config;
   split::Split split =
       split::SplitAt(method.depth, query::ForWindow(query, config.window_length), network.topology);
-  split.query.ceilings = bounds::Ceilings::For(config.window_length);
+  SetWindows(query, config.window_length, split);
   AllocatedQuery best = ProposeSplit(planned, split, method, training, network);
+  KeepApart(best);
   const auto rows =
       method.bands && config.levers.local_bounds ? split::FindRowBounds(split) : std::nullopt;
   if (!rows) return best;
@@ -314,6 +321,7 @@ AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query,
     std::optional<split::Split> banded = split::InBands(split, *rows, routes, sampled_in);
     if (!banded) continue;
     AllocatedQuery form = ProposeBands(planned, *std::move(banded), training, network);
+    KeepApart(form);
     if (few || CostOf(form, network) < (1 - kSavingWorthRoutes) * cost) best = std::move(form);
   }
   return best;
@@ -372,10 +380,12 @@ void CountAs(AllocatedQuery form, bool alone, AllocatedQuery& running) {
       if (!same && !(alone && TestsOrigin(tap.source))) tap.id = fresh.id;
       tap.source = fresh.source;
       tap.origins = fresh.origins;
+      tap.long_form = fresh.long_form;
     }
     ids[fresh.id] = tap.id;
   }
   running.split = std::move(form.split);
+  running.long_tables.clear();
   for (bounds::Leaf& leaf : running.split.leaves) leaf.tap = ids.at(leaf.tap);
 }
 
@@ -412,7 +422,7 @@ bool TestsOrigin(const split::Source& source) {
 }
 
 uint64_t MeaningOf(const query::Query& query) {
-  return wire::Fingerprint(query.steps, query.tables);
+  return wire::Fingerprint(query.steps, query.tables, query.every);
 }
 
 }  // namespace needlepoint::allocate

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "allocate/coarse_forms.h"
+#include "base/time_format.h"
 #include "program/limits.h"
 #include "program/match.h"
 #include "query/format.h"
@@ -148,6 +149,10 @@ std::string DescribeLeaf(const Allocation& plan, const AllocatedQuery& query, si
   if (!leaf.origins.empty())
     line("read", fmt::format("apart for each {}", Info(leaf.origins[0]).name));
   if (leaf.lag > 0) line("lag", fmt::format("{} windows", leaf.lag));
+  if (table.period.IsLong()) {
+    line("every", fmt::format("{}: {} of the cluster's windows are one window below",
+                              FormatDuration(query.split.every), table.period.windows));
+  }
   line("role", FormatRole(leaf, tap));
   line("levels", FormatLevels(table, *view));
   line("spills", FormatSpills(table, *view, tap));

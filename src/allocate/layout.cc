@@ -9,6 +9,7 @@
 
 #include "allocate/candidates.h"
 #include "allocate/close_hosts.h"
+#include "allocate/long_tables.h"
 #include "allocate/slot_room.h"
 #include "allocate/spill_quotas.h"
 #include "allocate/surge_room.h"
@@ -215,19 +216,23 @@ absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, const Networ
   std::vector<std::vector<SpillClaim>> claims;
   for (const SharedTable& table : shared) {
     std::vector<SpillClaim>& of_table = claims.emplace_back();
+    if (table.fixed != nullptr) continue;
     for (const Region& region : program.tables[claims.size() - 1].regions) {
       const Atom& atom = table.atoms[of_table.size()];
       of_table.push_back(ClaimFor(table, atom, region.own_slots > 0, network));
     }
   }
-  const int64_t memory = config.limits.agent_memory_bytes / program::kSnapshotsHeld -
-                         UsableRegisterBits(config.limits) / program::kBanks / 8;
+  int64_t memory = config.limits.agent_memory_bytes / program::kSnapshotsHeld -
+                   UsableRegisterBits(config.limits) / program::kBanks / 8;
   int64_t budget = program::SpillsPerWindow(config.limits, config.window_length);
+  std::vector<Table> long_tables = TakeLongTables(shared, budget, memory, claims, program);
   if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, program));
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program);
-    if (program::MostSpillBytes(program) <= memory || budget == 0) return absl::OkStatus();
+    if (program::MostSpillBytes(program) <= memory || budget == 0) break;
   }
+  std::ranges::move(long_tables, std::back_inserter(program.tables));
+  return absl::OkStatus();
 }
 
 // A tap keeps its id when a switch joins that its match must take in.
@@ -309,6 +314,10 @@ double SpareShare(uint8_t cut) { return cut >= kDeepestCut ? 0 : std::exp2(-0.5 
 Program BuildTables(const std::vector<SharedTable>& shared, const Network& network) {
   Program program;
   for (const SharedTable& from : shared) {
+    if (from.fixed != nullptr) {
+      program.tables.push_back(from.fixed->tables[0]);
+      continue;
+    }
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
     table.route_field = from.taps.front()->source.scope_field;
     table.pin_bitmaps =
@@ -337,6 +346,7 @@ absl::StatusOr<Program> BuildProgram(const std::vector<SharedTable>& shared,
   if (RegisterBitsOf(program, limits) > limits.stages * limits.register_bits_per_stage)
     return OverLimit("register_bits_per_stage is used up");
   AddViews(shared, program);
+  AddFixedViews(shared, program);
   NP_RETURN_IF_ERROR(Finish(shared, network, program));
   return program;
 }
@@ -374,6 +384,7 @@ void Adopt(const std::vector<SharedTable>& shared, Program program, const Networ
   }
   program.secret = plan.program.secret;
   plan.program = std::move(program);
+  FixLongTables(plan);
 }
 
 }  // namespace needlepoint::allocate

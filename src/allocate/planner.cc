@@ -10,6 +10,7 @@
 #include "allocate/budget.h"
 #include "allocate/candidates.h"
 #include "allocate/lending.h"
+#include "allocate/long_tables.h"
 #include "allocate/replanner.h"
 #include "allocate/reservations.h"
 #include "allocate/resume.h"
@@ -75,6 +76,7 @@ class NetworkPlanner : public TrainedPlanner {
       rest = rest.subspan(additions + removals);
     }
     if (changes.empty() || !changes.back().query) LayOutAgain(plan, training_, network_);
+    RenewLongTables(plan, training_, network_);
     AssignOwners(plan.queries, network_.config);
     SeedViews(current.program.views, plan);
     Log("admitted", plan);

@@ -235,13 +235,16 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
   const Window now = LastWindowOf(histories);
   Window last_revision = kNeverRevised;
   for (size_t i = 0; i < histories.size(); ++i) {
-    small &= network_.IsSmall(BusiestPackets(histories[i]));
+    const auto windows = static_cast<double>(plan.queries[i].split.period.windows);
+    small &= network_.IsSmall(BusiestPackets(histories[i]) / windows);
     last_revision = std::max(last_revision, plan.queries[i].revised_for);
   }
   std::vector<Revised> revisions;
   bool due = last_revision + kLazyWindows <= now && plan.from + kLazyWindows <= now;
   for (size_t i = 0; i < histories.size(); ++i) {
-    if (auto revision = Revise(plan.queries[i], histories[i], small, plan.program, network_)) {
+    if (auto revision = Revise(plan.queries[i], histories[i],
+                               small && network_.IsSmall(BusiestPackets(histories[i])),
+                               plan.program, network_)) {
       due |= revision->urgent;
       revisions.push_back({i, *std::move(revision)});
     }
@@ -307,7 +310,7 @@ bool Replanner::Refine(Allocation& plan) const {
   for (size_t i = 0; i < plan.queries.size(); ++i) {
     // Reservations grow only so far, so what is free on paper may be in use.
     tuples.Hold(plan.queries[i].name, plan.queries[i].expected_tuples);
-    if (plan.queries[i].coarse)
+    if (plan.queries[i].coarse && !plan.queries[i].split.period.IsLong())
       coarse.emplace_back(i, FormsFromWhole(plan.queries[i], plan.from, network_));
   }
   std::ranges::stable_sort(coarse, {}, [&](const auto& one) {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "allocate/close_hosts.h"
+#include "allocate/long_tables.h"
 #include "allocate/tuple_prices.h"
 
 namespace needlepoint::allocate {
@@ -239,7 +240,8 @@ double BusiestPackets(const History& history) {
 
 std::optional<Revision> Revise(const AllocatedQuery& query, const History& history, bool small,
                                const program::Program& program, const Network& network) {
-  if (history.recent.empty() || history.recent.back().window < query.revised_for)
+  if (history.recent.empty() || history.recent.back().window < query.revised_for ||
+      query.outgrown || !CanBeResized(query))
     return std::nullopt;
   const bool struggling = !query.coarse && IsStruggling(query, history);
   Revision revision{query, struggling};
@@ -278,6 +280,7 @@ std::optional<Revision> Revise(const AllocatedQuery& query, const History& histo
   revision.urgent |= outgrown || watches || (IsNew(query, history) && !small);
   const bool helps =
       struggling && !std::ranges::equal(query.taps, revised.taps, std::not_fn(GainsRoom));
+  revised.outgrown = query.split.period.IsLong();
   if (changed || outgrown || watches || helps) return revision;
   if (std::ssize(history.recent) < kWindowsToPrice) return std::nullopt;
   return Reprice(query, revised, network);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "allocate/close_hosts.h"
+#include "allocate/long_tables.h"
 #include "allocate/surge_room.h"
 #include "base/wire.h"
 
@@ -259,7 +260,7 @@ std::string SharingKey(const Tap& tap, const Network& network) {
   const bool shares = network.config.levers.share && source.shape.zoom_levels.empty() &&
                       (!network.IsBaseline() || source.shape.kind == TableKind::kMirror);
   return wire::Encode(source.shape, source.scope_field, SpansRegions(source), SharingClass(tap),
-                      shares ? 0 : tap.id);
+                      shares ? tap.long_form : tap.id);
 }
 
 std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const Training& training,
@@ -276,6 +277,7 @@ std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const
       AddLayers(taps, tables);
     }
   }
+  FindLongTables(queries, tables);
   return tables;
 }
 

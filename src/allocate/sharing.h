@@ -26,7 +26,9 @@ struct Atom {
 struct SharedTable {
   std::vector<const Tap*> taps;  // They all have the table's shape and scope field.
   std::vector<Atom> atoms;
+  const program::Program* fixed = nullptr;  // In place of atoms, for a long table that is running.
 
+  bool IsLong() const { return taps.front()->source.shape.period.IsLong(); }
   bool IsLate() const { return std::ranges::all_of(taps, &Tap::late); }
 };
 

@@ -68,6 +68,7 @@ struct Tap {
   int64_t threshold = 0;      // The lowest value that the query tells its keys apart at, if known.
   bool exact_counts = false;  // kDistinct: the query needs the counts, and not just verdicts.
   double origins = 1;         // Switches or sites that it is read apart for; see Leaf::origins.
+  uint64_t long_form = 0;     // It shares a table only with taps that have the same; see KeepApart.
   Load load;
   bool late = false;  // See AllocatedQuery::IsLate.
   uint8_t cut = 0;    // Two steps halve what it is lent.

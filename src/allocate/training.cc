@@ -97,6 +97,20 @@ split::Source Unfiltered(const split::Source& source, std::vector<program::Opera
   return {AllBy({program::Rule{}}, std::move(keys)).shape, source.scope_field, source.scope};
 }
 
+// Pairs are taken to be new in each window, which is the most that there can be.
+Profile Lengthened(Profile profile, Period period) {
+  const auto windows = static_cast<double>(period.windows);
+  profile.packets *= windows;
+  profile.volume *= windows;
+  profile.keys *= std::pow(windows, profile.key_growth);
+  for (Profile::HeavyKey& heavy : profile.heaviest) {
+    heavy.packets *= windows;
+    heavy.value *= windows;
+  }
+  for (float& sighting : profile.sightings) sighting *= static_cast<float>(windows);
+  return profile;
+}
+
 std::vector<float> Largest(const absl::flat_hash_map<uint64_t, double>& sums, double scale) {
   std::vector<float> all;
   for (const auto& [name, sum] : sums) all.push_back(static_cast<float>(sum * scale));
@@ -190,6 +204,11 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
   Profile profile;
   if (empty()) return profile;
   const program::Table& shape = source.shape;
+  if (shape.period.IsLong()) {
+    split::Source usual = source;
+    usual.shape.period = {};
+    return Lengthened(*ProfileOf(usual, measure), shape.period);
+  }
   const SampleIndex::Selection selection = index_.Select(shape, source.scope_field);
   const Tally tally = Count(source, measure, selection);
   const double fraction = fraction_ * tally.kept;

@@ -65,7 +65,7 @@ bool LacksStore(const std::vector<NodeHealth>& nodes) { return NoneUp(nodes, "et
 
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
                    const std::map<std::string, Window>& latest_results, std::optional<Window> due,
-                   Nanos alert_lag) {
+                   Nanos alert_lag, Window known_from) {
   if (LacksStore(nodes) && std::ranges::any_of(nodes, &NodeHealth::reaches_store)) {
     // What it knows of the store and of the results is wrong.
     std::vector<NodeHealth> others = nodes;
@@ -78,10 +78,12 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
   size_t owed = 0;
   std::vector<std::string> overdue;
   for (const store::Catalog::Query& query : catalog.queries) {
-    if (!due || *due < query.first_window || *due > query.last_window) continue;
+    if (!due || *due > query.last_window) continue;
+    const Window last_due = query.period.LastThrough(*due);
+    if (last_due < std::max(query.first_window, known_from)) continue;
     ++owed;
     const auto latest = latest_results.find(query.name);
-    if (latest == latest_results.end() || latest->second < *due) overdue.push_back(query.name);
+    if (latest == latest_results.end() || latest->second < last_due) overdue.push_back(query.name);
   }
   Health health{.nodes = nodes, .results_stopped = true, .overdue_queries = std::ssize(overdue)};
   std::vector<std::string>& problems = health.problems;

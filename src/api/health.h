@@ -44,6 +44,6 @@ bool LacksStore(const std::vector<NodeHealth>& nodes);
 // Results have stopped once none has come by its deadline, or as soon as none can.
 Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& catalog,
                    const std::map<std::string, Window>& latest_results, std::optional<Window> due,
-                   Nanos alert_lag = 0);
+                   Nanos alert_lag = 0, Window known_from = 0);
 
 }  // namespace needlepoint::api

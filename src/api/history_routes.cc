@@ -81,8 +81,10 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
                        });
 }
 
-void FindResult(planner::PlannerNode& node, const std::string& query, std::optional<Window> window,
-                const control::Callback<std::string>& done) {
+namespace {
+
+void FindResultOf(planner::PlannerNode& node, const std::string& query,
+                  std::optional<Window> window, const control::Callback<std::string>& done) {
   const auto take_page = [=](absl::StatusOr<HistoryPage> page) {
     if (!page.ok()) return done(page.status());
     if (!page->lines.empty()) return done(std::move(page->lines[0]));
@@ -98,6 +100,20 @@ void FindResult(planner::PlannerNode& node, const std::string& query, std::optio
                              {node.results(), {query}, HistoryCursor::Of(*window, *window)},
                              take_page);
       });
+}
+
+}  // namespace
+
+void FindResult(planner::PlannerNode& node, const std::string& query, std::optional<Window> window,
+                const control::Callback<std::string>& done) {
+  FindResultOf(node, query, window, [=, &node](absl::StatusOr<std::string> line) {
+    const control::SharedSnapshot& latest = node.latest().Cached();
+    const auto* running = latest ? control::FindQuery(*latest->plan, query) : nullptr;
+    if (!absl::IsNotFound(line.status()) || !window || running == nullptr ||
+        !running->split.period.IsLong())
+      return done(std::move(line));
+    FindResultOf(node, query, running->split.period.LastOf(*window), done);
+  });
 }
 
 }  // namespace needlepoint::api

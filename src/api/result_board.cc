@@ -46,6 +46,7 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
   Digest digest{.record = record,
                 .rows = result->rows().size(),
                 .affected = result->json()["affected"].size(),
+                .length = result->Length(),
                 .missing = result->MissingSwitches(),
                 .largest = LargestValues(*result)};
   for (const Json& entry : result->json()["affected"])
@@ -77,7 +78,9 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
   if (record.window > window) {
     window = record.window;
     std::erase_if(queries, [&](const auto& query) {
-      return query.second.recent.back().window < window - planner::kUsageHistoryWindows;
+      const Window next =
+          query.second.recent.back().window + query.second.latest.length / window_length;
+      return next < window - planner::kUsageHistoryWindows;
     });
   }
   const Summary summary{record.window, digest.affected == 0, digest.rows,

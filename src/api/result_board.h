@@ -28,6 +28,7 @@ struct ResultBoard {
     delivery::SharedRecord record;
     size_t rows = 0;
     size_t affected = 0;
+    Nanos length = 0;  // Only with `every`.
     std::set<std::string> reasons;
     std::set<std::string> missing;  // Switches.
     std::vector<Summary> bundled;   // Its earlier windows, without their delays.

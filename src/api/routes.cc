@@ -146,17 +146,17 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
   if (snapshot == nullptr) return JudgeHealth(nodes, {}, {}, std::nullopt);
   const plan::Members& members = snapshot->plan->members;
   const runtime::Cluster& cluster = node_.context().cluster;
-  std::optional<Window> due = DueWindow(cluster, node_.calendar().Current());
+  const std::optional<Window> due = DueWindow(cluster, node_.calendar().Current());
   for (const std::string& name : results_.MissingSwitches()) {
     if (results_.window < due) break;
     const auto ids = members.SwitchesNamed(name, snapshot->Present(node_.calendar().Current()));
     if (!ids.empty())
       nodes.push_back({"switch", name, members.switches[ids[0]].address, "missing"});
   }
-  if (due < started_) due.reset();
   Health health = JudgeHealth(
       nodes, snapshot->catalog, results_.LatestWindows(), due,
-      AlertLag(cluster, node_.results().SettledAt(INT64_MAX), node_.events().SettledAt(INT64_MAX)));
+      AlertLag(cluster, node_.results().SettledAt(INT64_MAX), node_.events().SettledAt(INT64_MAX)),
+      started_);
   if (std::string problem = node_.TimeProblem(); !problem.empty()) {
     health.problems.insert(health.problems.begin(), std::move(problem));
   }

@@ -32,7 +32,7 @@ struct Leaf {
   program::TableKind kind = program::TableKind::kReduce;
   uint32_t key_count = 0;
   bool bag = false;
-  int lag = 0;  // Read from this many windows back.
+  int lag = 0;  // Read from this many of the query's windows back.
 
   // Its first keys, if they are `switch` or `site`. The table lacks them, and is read apart for
   // each of their values: a key then has the whole threshold at its own switches, and none
@@ -59,6 +59,9 @@ struct SplitQuery {
   // its keys with a threshold of its own. By leaf, this picks those of its rows that the steps
   // take.
   std::vector<query::Expr> bands;
+
+  Period period;
+  Nanos every = 0;  // As in the query.
 };
 
 // The query for the rows of one band, with only that leaf.

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "packet/timeline.h"
 #include "query/compile.h"
+#include "query/windows.h"
 #include "reference/probes.h"
 #include "traffic/attack_packets.h"
 
@@ -64,7 +65,7 @@ std::vector<Timeline::Stretch> TouchedWindows(const query::Query& query, const W
   std::set<Window> windows;
   for (const reference::Injection& attack : workload.attacks) {
     if (!Touches(attack, query)) continue;
-    const Window last = WindowOf(attack.end - 1, length) + query::Lookback(query);
+    const Window last = WindowOf(attack.end - 1, length) + query::WindowsReached(query, length);
     for (Window window = WindowOf(attack.start, length) - 1;
          window <= std::min(last, workload.windows.back()); ++window) {
       windows.insert(window);

@@ -44,8 +44,8 @@ store::Catalog MakeCatalog(const allocate::Allocation& allocation,
                          .drains = allocation.drains,
                          .members = allocation.members};
   for (const allocate::AllocatedQuery& query : allocation.queries) {
-    catalog.queries.push_back(
-        {query.name, query.version, query.text, query.first_window, query.last_window});
+    catalog.queries.push_back({query.name, query.version, query.text, query.first_window,
+                               query.last_window, query.split.period});
     int64_t& last = catalog.last_versions[query.name];
     last = std::max(last, query.version);
   }

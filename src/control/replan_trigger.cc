@@ -34,6 +34,17 @@ bool IsOutdated(const allocate::Allocation& plan, Window now) {
          members.StreamsIn(later) != members.StreamsIn(plan.from);
 }
 
+// The start of a period of a long query that has outgrown its tables, if it is time to plan for
+// that.
+std::optional<Window> NextRenewal(const allocate::Allocation& plan, Window now, bool unpaced) {
+  for (const allocate::AllocatedQuery& query : plan.queries) {
+    const Window start = query.split.period.FirstOf(now + 2);
+    // A replay's switches are a window ahead of its planners.
+    if (query.outgrown && start > now + (unpaced ? 1 : 0) && start >= plan.from) return start;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void ReplanTrigger::Run(std::function<void()> done) {
@@ -45,18 +56,20 @@ void ReplanTrigger::Run(std::function<void()> done) {
   };
   latest_.Read([this, finish](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return finish(false);
-    const auto work = [planner = context_.planner, plan = (*base)->plan, now = calendar_.Current(),
-                       config = context_.cluster.config] {
+    const std::optional<Window> renewal =
+        NextRenewal(*(*base)->plan, calendar_.Current(), context_.cluster.unpaced);
+    const auto work = [renewal, planner = context_.planner, plan = (*base)->plan,
+                       now = calendar_.Current(), config = context_.cluster.config] {
       if (!Fits(*plan, config).ok()) return Refit(*planner, *plan, config);
       std::optional<allocate::Allocation> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
       // that have left stop.
-      if (!layout && IsOutdated(*plan, now)) layout = *plan;
+      if (!layout && (renewal || IsOutdated(*plan, now))) layout = *plan;
       return layout;
     };
-    context_.Compute(work, [this, finish](std::optional<allocate::Allocation> layout) {
-      layout ? scheduler_.Relayout(*std::move(layout), finish) : finish(false);
+    context_.Compute(work, [this, finish, renewal](std::optional<allocate::Allocation> layout) {
+      layout ? scheduler_.Relayout(*std::move(layout), finish, renewal) : finish(false);
     });
   });
 }

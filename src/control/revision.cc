@@ -5,6 +5,7 @@
 #include <set>
 
 #include "allocate/admission.h"
+#include "allocate/long_tables.h"
 #include "base/wire.h"
 #include "control/conflict.h"
 #include "control/membership.h"
@@ -312,7 +313,9 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
   for (const auto& [id, query] : wanted) {
     const auto found = kept.find(id);
     if (found == kept.end() || (found->second->IsCoarse() && !query->IsCoarse()) ||
-        wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps)) {
+        wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps) ||
+        (wire::Encode(found->second->long_tables) != wire::Encode(query->long_tables) &&
+         !allocate::CanChangeTables(*query, from))) {
       return {};
     }
   }

@@ -70,11 +70,13 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
   });
 }
 
-void Scheduler::Relayout(allocate::Allocation layout, std::function<void(bool published)> done) {
+void Scheduler::Relayout(allocate::Allocation layout, std::function<void(bool published)> done,
+                         std::optional<Window> from) {
   rehearsals_.CatchUp(
-      std::move(layout), [this, done](std::shared_ptr<const allocate::Allocation> plan) {
+      std::move(layout), [this, done, from](std::shared_ptr<const allocate::Allocation> plan) {
         if (!plan) return done(false);
-        Enqueue({.layout = std::move(plan),
+        Enqueue({.request = {.window = from},
+                 .layout = std::move(plan),
                  .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
       });
 }

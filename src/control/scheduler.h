@@ -27,7 +27,8 @@ class Scheduler {
   void Submit(Request request, Callback<Answer> done);
 
   // Publishes a new layout of a recent plan's queries, unless later changes make it useless.
-  void Relayout(allocate::Allocation layout, std::function<void(bool published)> done);
+  void Relayout(allocate::Allocation layout, std::function<void(bool published)> done,
+                std::optional<Window> from = std::nullopt);  // If it is not too late for that.
 
   void WarmUp() { pricer_.WarmUp(); }
 

@@ -94,9 +94,9 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
   stored_settled_ = DecodeSettled(read.entries[2]);
   awaited_.clear();
   for (const auto& [query, alerts] : open_) {
-    Window had = stored_settled_ - 1;
+    Window had = std::max(stored_settled_ - 1, alerts.period_since);
     for (const auto& [key, alert] : alerts.by_key) had = std::max(had, alert.ValuesWindow());
-    awaited_[query] = WindowAfter(had);
+    awaited_[query] = WindowAfter(query, had);
   }
   std::optional<Position> position;
   cursor_revision_ = 0;
@@ -185,7 +185,8 @@ void Alerter::TakePending(Batch& batch) {
                                 SkippedBefore(context_.cluster.timeline, record.window));
     if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
       return;
-    if (open_.contains(record.query)) awaited_[record.query] = WindowAfter(record.window);
+    if (open_.contains(record.query))
+      awaited_[record.query] = WindowAfter(record.query, record.window);
     position_ = pending_.front().after;
     unstored_ = true;
   }
@@ -219,8 +220,9 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
   return true;
 }
 
-Window Alerter::WindowAfter(Window window) const {
-  return context_.cluster.timeline.AtOrAfter(window + 1);
+Window Alerter::WindowAfter(const std::string& query, Window window) const {
+  const Period period = Period::Of(open_.at(query).own_window, context_.WindowLength());
+  return period.NextIn(context_.cluster.timeline, window + 1);
 }
 
 Window Alerter::OldestAwaited() const {
@@ -266,14 +268,14 @@ void Alerter::AskResults(const std::vector<std::string>& queries) {
     for (size_t i = 0; i < queries.size(); ++i) {
       Window& window = awaited_.at(queries[i]);
       if (window < floor) {
-        window = context_.cluster.timeline.AtOrAfter(floor);
+        window = WindowAfter(queries[i], floor - 1);
       } else if (const auto last =
                      store::FindRepeated(read->entries[queries.size()], queries[i], window)) {
-        window = WindowAfter(*last);
+        window = WindowAfter(queries[i], *last);
       } else if (read->entries[i].empty()) {
         ended.push_back(queries[i]);
       } else {
-        window = WindowAfter(window);
+        window = WindowAfter(queries[i], window);
       }
     }
     End(ended);

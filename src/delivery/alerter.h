@@ -59,7 +59,7 @@ class Alerter {
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
            std::vector<std::string> events);
-  Window WindowAfter(Window window) const;
+  Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;
   Window Settled() const;
   std::vector<std::string> Passed() const;

@@ -310,7 +310,10 @@ class Step {
   }
 
   // From the start of `first` to the close of this window.
-  Nanos Span(Window first) const { return (window_ - first + 1) * config_.window_length; }
+  Nanos Span(Window first) const {
+    return (window_ - first) * config_.window_length +
+           std::max(alerts_.own_window, config_.window_length);
+  }
 
   void Emit(std::string_view type, const std::string& key, Alert& alert,
             std::string_view reason = {}) {
@@ -374,7 +377,8 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   }
   alerts.version = result.json().value("version", 0);
   alerts.labels = labels.dump();
-  alerts.own_window = std::llround(result.json().value("seconds", 0.0) * kSecond);
+  if (std::exchange(alerts.own_window, result.Length()) != result.Length())
+    alerts.period_since = window;
   if (!RaisesAlerts(result)) {
     step.EndAll("turned_off");
   } else {

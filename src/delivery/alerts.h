@@ -56,6 +56,7 @@ struct QueryAlerts {
   Outages outages;
   // By key, with their reasons: earlier alerts whose `end` was discarded, and is the next event.
   std::map<std::string, std::pair<Alert, std::string>> owed_ends;
+  Window period_since = 0;  // The results from this one on have had `own_window`.
   bool operator==(const QueryAlerts&) const = default;
 };
 
@@ -64,7 +65,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
                                                 unseen_since, quiet_since, values, exact, suspected,
                                                 awaits_row, course)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
-                                                outages, owed_ends)
+                                                outages, owed_ends, period_since)
 
 // False if a label turns them off.
 bool RaisesAlerts(const ResultView& result);

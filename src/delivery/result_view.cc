@@ -139,6 +139,12 @@ const Json& ResultView::Suspects() const {
   return json_.contains("suspects") ? json_["suspects"] : kNoRows;
 }
 
+Nanos ResultView::Length() const {
+  const Json seconds = json_.value("seconds", Json());
+  const double length = seconds.is_number() ? seconds.get<double>() * kSecond : 0;
+  return std::llround(std::clamp<double>(length, 0, kLongestQueryWindow));
+}
+
 std::set<std::string> ResultView::MissingSwitches() const {
   std::set<std::string> names;
   for (const Json& entry : json_["affected"]) {

@@ -33,6 +33,7 @@ class ResultView {
   const Json& Suspects() const;
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
   std::set<std::string> MissingSwitches() const;
+  Nanos Length() const;  // Of a window of the query's own, or else 0.
   bool exact() const { return json_["affected"].empty(); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;

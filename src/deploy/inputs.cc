@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "capture/captures.h"
 #include "packet/sample.h"
+#include "packet/timeline.h"
 #include "query/compile.h"
 
 namespace needlepoint::deploy {
@@ -31,6 +32,18 @@ void AssignToSwitches(TrafficSample& sample, const Topology& trained, const Topo
     batch->switch_index = index_of[batch->switch_index];
     batch->site_index = topology.switches[batch->switch_index].site;
   }
+}
+
+// LoadQueries reports what is wrong with them.
+std::vector<Period> PeriodsOfQueries(const InputOptions& options, Nanos window_length) {
+  if (options.queries.empty()) return {};
+  const auto sources = query::ReadSources(options.queries);
+  if (!sources.ok()) return {};
+  std::vector<Period> periods;
+  for (const Nanos length : query::WindowLengthsIn(*sources)) {
+    if (length % window_length == 0) periods.push_back({length / window_length});
+  }
+  return periods;
 }
 
 }  // namespace
@@ -109,8 +122,9 @@ absl::StatusOr<Inputs> LoadInputs(const InputOptions& options) {
   } else {
     NP_ASSIGN_OR_RETURN(inputs.traffic, OpenCaptures(options.traces, inputs.config,
                                                      CaptureUse::kReplay, &inputs.captures));
+    const std::vector<Period> periods = PeriodsOfQueries(options, inputs.config.window_length);
     inputs.traffic.timeline =
-        FirstWindows(inputs.traffic.timeline, options.windows.value_or(kNever));
+        FirstWindows(ToEndsOf(periods, inputs.traffic.timeline), options.windows.value_or(kNever));
   }
   NP_RETURN_IF_ERROR(CheckNamesOfSwitches(inputs.config, NamesOf(inputs.traffic.topology)));
   return inputs;

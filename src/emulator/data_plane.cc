@@ -6,8 +6,10 @@
 
 #include "emulator/cut_packets.h"
 #include "emulator/kernel.h"
+#include "emulator/long_tables.h"
 #include "emulator/mirror_rate.h"
 #include "emulator/sharing_plane.h"
+#include "program/periods.h"
 #include "program/resources.h"
 
 namespace needlepoint::emulator {
@@ -19,19 +21,26 @@ constexpr size_t kMostFocusWaiting = 1 << 16;
 class Emulator final : public SharingPlane {
  public:
   Emulator(const SwitchLimits& limits, Nanos window_length, Topology topology,
-           uint32_t switch_index, int workers)
+           uint32_t switch_index, int workers, Period period = {})
       : limits_(limits),
-        window_length_(window_length),
+        period_(period),
+        window_length_(window_length * period.windows),
         topology_(std::move(topology)),
         switch_index_(switch_index),
-        mirror_rate_(limits.mirrors_per_second, window_length),
+        mirror_rate_(limits.mirrors_per_second, window_length_),
         workers_(workers),
         staged_(LayOut(std::make_shared<program::Program>())) {}
 
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
     NP_RETURN_IF_ERROR(program::Check(*program, limits_, window_length_));
     usage_ = program::UsageOf(*program, limits_);
-    staged_ = LayOut(std::move(program));
+    others_mirrors_ = others_writes_ = 0;
+    for (const program::Table& table : program->tables) {
+      if (table.period == period_) continue;
+      others_mirrors_ += program::MirrorsPerSecond(table, window_length_);
+      others_writes_ += program::PinWritesPerWindow(table);
+    }
+    staged_ = LayOut(program::TablesOf(period_, std::move(program)));
     return absl::OkStatus();
   }
 
@@ -52,6 +61,7 @@ class Emulator final : public SharingPlane {
     if (!writes_left_) {
       writes_left_ =
           running ? program::PerWindow(limits_.entry_writes_per_second, window_length_) : kNever;
+      *writes_left_ -= others_writes_;
     }
     if (staged_ != nullptr) {
       *writes_left_ -= usage_.fixed_entries;
@@ -152,7 +162,7 @@ class Emulator final : public SharingPlane {
   }
 
   void Open(Window window, const auto& refinement_of) {
-    window_ = window;
+    window_ = window / period_.windows;
     spill_pool_ = layout_->program->spill_pool;
     sample_pool_.Fill(layout_->program->sample_pool);
     for (TableState& state : states_) state.samples.Begin(sample_pool_);
@@ -174,6 +184,8 @@ class Emulator final : public SharingPlane {
 
   void Load(std::shared_ptr<const ProgramLayout> layout) {
     running_bank_bytes_ = usage_.bank_bytes;
+    mirror_rate_ = {std::max<int64_t>(limits_.mirrors_per_second - others_mirrors_, 0),
+                    window_length_};
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     last_.pins.clear();
@@ -200,21 +212,24 @@ class Emulator final : public SharingPlane {
   }
 
   const SwitchLimits limits_;
+  const Period period_;  // It runs only the tables that have this one.
   const Nanos window_length_;
   const Topology topology_;
   const uint32_t switch_index_;
-  const MirrorRate mirror_rate_;
+  MirrorRate mirror_rate_;
   std::vector<Worker> workers_;
 
   std::shared_ptr<const ProgramLayout> staged_;
   program::ProgramUsage usage_;  // Of the program that was installed last.
+  int64_t others_mirrors_ = 0;   // What its tables of other periods take: a second, and a window.
+  int64_t others_writes_ = 0;
   std::deque<program::Focus> focus_;
   Taps taps_;
   std::shared_ptr<const ProgramLayout> prepared_;  // The taps have it, but it does not run yet.
   std::optional<int64_t> writes_left_;             // For the next Begin, once any are prepared.
 
   std::shared_ptr<const ProgramLayout> layout_;
-  Window window_ = 0;
+  Window window_ = 0;  // In periods.
   int64_t running_bank_bytes_ = 0;
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
@@ -231,7 +246,13 @@ std::unique_ptr<DataPlane> DataPlane::Create(const SwitchLimits& limits, Nanos w
                                              const Topology& topology, uint32_t switch_index,
                                              int workers) {
   NP_CHECK(workers > 0 && switch_index < topology.switches.size());
-  return std::make_unique<Emulator>(limits, window_length, topology, switch_index, workers);
+  const PlaneSetup setup{limits, window_length, topology, switch_index, workers};
+  return WithLongTables(MakePlane(setup, {}), setup);
+}
+
+std::unique_ptr<DataPlane> MakePlane(const PlaneSetup& setup, Period period) {
+  return std::make_unique<Emulator>(setup.limits, setup.window_length, setup.topology,
+                                    setup.switch_index, setup.workers, period);
 }
 
 std::unique_ptr<SharingPlane> SharingPlane::Create(const SwitchLimits& limits, Nanos window_length,

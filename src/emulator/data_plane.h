@@ -1,6 +1,7 @@
 // The emulated pipeline: runs one program over one window's packets.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <vector>
@@ -15,6 +16,19 @@ namespace needlepoint::emulator {
 struct RegisterRun {
   uint64_t id = 0;  // Unique in its snapshot.
   Nanos read_time = 0;
+};
+
+class Snapshot;
+
+// What a long table has counted in a period.
+struct LongSnapshot {
+  bool Has(uint64_t view) const { return std::ranges::count(views, view) > 0; }
+
+  std::shared_ptr<Snapshot> snapshot;
+  std::vector<uint64_t> views;
+  Window first = 0;         // Of the period.
+  Window counted_from = 0;  // The first window that had the table. It may be an earlier period's.
+  Window kept_for = 0;      // The last window whose result reads it.
 };
 
 // A sealed window: its registers and its spills. Not thread-safe.
@@ -37,6 +51,10 @@ class Snapshot {
   virtual void DropLargestTable() {}  // Asks about it then get kUnknown.
 
   virtual int64_t Bytes() const = 0;
+
+  // Those whose periods end with the window. It answers for them, but the caller marks them, and
+  // counts their bytes.
+  virtual std::span<const LongSnapshot> LongSnapshots() const { return {}; }
 };
 
 // Call Begin, Process and Seal in turn for each window. Only Process may run on several threads at

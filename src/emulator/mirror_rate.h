@@ -29,8 +29,8 @@ class MirrorRate {
   // A window's last second may be a short one.
   int64_t RoomIn(uint32_t second) const;
 
-  const int64_t per_second_;
-  const Nanos window_length_;
+  int64_t per_second_;
+  Nanos window_length_;
 };
 
 }  // namespace needlepoint::emulator

@@ -186,7 +186,7 @@ ReaderHints KeyedReader::Lessons() const {
         static_cast<double>(std::min(KthWeight(), quiet_.value_or(bounds::kHighest))));
   hints.enough = enough_;
   hints.window = window();
-  const bool read_again = setup_.run->window - window() + 1 < std::ssize(setup_.run->layouts);
+  const bool read_again = setup_.run->LagOf(window()) + 1 < std::ssize(setup_.run->layouts);
   for (const KeyRecord& key : ledger_.keys()) {
     if (read_again && key.fewest > 0) hints.fewest[key.key] = key.fewest;
   }

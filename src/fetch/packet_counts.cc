@@ -10,7 +10,8 @@ namespace {
 // Whether `counts` counts each packet that reaches `distinct`, if it has a region for its key.
 bool CountsAllPacketsOf(const program::Table& counts, const program::Table& distinct) {
   if (counts.kind != program::TableKind::kReduce || counts.keys != distinct.keys ||
-      !counts.zoom_levels.empty() || (counts.route_field && !program::RoutedKey(counts))) {
+      counts.period != distinct.period || !counts.zoom_levels.empty() ||
+      (counts.route_field && !program::RoutedKey(counts))) {
     return false;
   }
   const std::vector<Field> present = program::NeededFields(distinct);

@@ -45,6 +45,11 @@ struct RunSetup {
   int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
   bool scattered = false;  // Of a band: its prefixes may be too many to name.
 
+  // The query's window that lies so many of its own back, and the reverse.
+  Window WindowAt(int lag) const { return window - lag * layouts[0].query->period.windows; }
+  int64_t LagOf(Window earlier) const {
+    return (window - earlier) / layouts[0].query->period.windows;
+  }
   bool HasLocalBounds() const { return strategy == Strategy::kNeedlepoint && levers.local_bounds; }
 };
 

@@ -54,7 +54,7 @@ bool Reader::IsLeftOut(uint32_t s) const {
   };
   const RunSetup& run = *setup_.run;
   return (run.window == setup_.window && lists(run.drained)) ||
-         lists(run.layouts[run.window - setup_.window].outsiders);
+         lists(run.layouts[run.LagOf(setup_.window)].outsiders);
 }
 
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {

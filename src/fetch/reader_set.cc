@@ -148,7 +148,7 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
   unplanned_[leaf] = view == views.end();
   if (unplanned_[leaf]) return;
   for (const auto& reader : readers_) {
-    if (!reader->Reads({.view = view->id, .window = setup_.window - lag})) continue;
+    if (!reader->Reads({.view = view->id, .window = setup_.WindowAt(lag)})) continue;
     unplanned_[leaf] = query_.leaves[LeafOf(*reader)].origins != query_.leaves[leaf].origins;
     if (!unplanned_[leaf]) readers_of_[leaf] = readers_of_[LeafOf(*reader)];
     return;
@@ -160,7 +160,7 @@ void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
                 .view = &*view,
                 .switches = std::move(switches),
                 .index = static_cast<uint32_t>(readers_.size()),
-                .window = setup_.window - lag},
+                .window = setup_.WindowAt(lag)},
                style, follows);
   }
 }

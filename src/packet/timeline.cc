@@ -16,6 +16,17 @@ Timeline ReplayTimeline(const std::set<Window>& occupied) {
   return timeline;
 }
 
+Timeline ToEndsOf(const std::vector<Period>& periods, const Timeline& timeline) {
+  Timeline longer;
+  for (const auto [first, last] : timeline.stretches) {
+    if (longer.stretches.empty() || longer.stretches.back().last + 1 < first)
+      longer.stretches.push_back({first, last});
+    Window& end = longer.stretches.back().last;
+    for (const Period period : periods) end = std::max(end, period.LastOf(last));
+  }
+  return longer;
+}
+
 void LogSkippedWindows(const Timeline& timeline) {
   for (size_t i = 1; i < timeline.stretches.size(); ++i) {
     spdlog::info("skipping windows {} to {}, of which no capture has a packet",

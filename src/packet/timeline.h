@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "base/period.h"
 #include "packet/source.h"
 
 namespace needlepoint {
@@ -17,6 +18,9 @@ constexpr Window WindowOf(Nanos time, Nanos window_length) {
 
 // The timeline of a replay that has packets in these windows.
 Timeline ReplayTimeline(const std::set<Window>& occupied);
+
+// With each stretch lengthened to the end of the periods that it ends in.
+Timeline ToEndsOf(const std::vector<Period>& periods, const Timeline& timeline);
 
 // Logs a notice for each stretch of windows that the timeline skips.
 void LogSkippedWindows(const Timeline& timeline);

@@ -15,9 +15,9 @@ std::vector<uint32_t> Serving(const std::vector<Member>& members, Window window)
 
 }  // namespace
 
-bool Member::Serves(Window window) const {
+bool Member::ServesIn(Window first, Window last) const {
   return std::ranges::any_of(
-      terms, [window](const Term& term) { return term.first <= window && window <= term.last; });
+      terms, [&](const Term& term) { return term.first <= last && first <= term.last; });
 }
 
 std::vector<uint32_t> Members::SwitchesIn(Window window) const { return Serving(switches, window); }

@@ -20,7 +20,8 @@ struct Member {
   // For a switch: a request gave it its site, and its own cluster file has never named that.
   bool site_by_request = false;
 
-  bool Serves(Window window) const;
+  bool Serves(Window window) const { return ServesIn(window, window); }
+  bool ServesIn(Window first, Window last) const;  // In any of them.
   // Whether it serves in that window or a later one.
   bool ServesFrom(Window window) const { return !terms.empty() && terms.back().last >= window; }
   bool IsRemoved() const { return terms.empty() || terms.back().last != kNever; }

@@ -76,6 +76,7 @@ absl::Status RewindAlerts(const Dated& dated, Window present, Operations& writes
   for (const store::Entry& entry : dated.read.entries[kAlertStates]) {
     NP_ASSIGN_OR_RETURN(const auto old, control::UnpackRecord<delivery::QueryAlerts>(entry.value));
     delivery::QueryAlerts alerts = old;
+    alerts.period_since = std::min(alerts.period_since, present - 1);
     for (auto& [key, alert] : alerts.by_key) {
       if (!alert.started) alert.since = std::min(alert.since, present - 1);
       alert.announced = std::min(alert.announced, present);

@@ -96,6 +96,12 @@ std::map<std::pair<uint16_t, uint16_t>, Unit> UnitsOf(const Program& program,
   return units;
 }
 
+int64_t SnapshotBytes(const Table& table, const std::vector<Array>& arrays) {
+  int64_t bits = 0;
+  for (const Array& array : arrays) bits += array.cell_bits * array.cells;
+  return bits / 8 + MostSpills(table) * SpillBytes(table);
+}
+
 ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
   ProgramUsage usage{needs.field_stages};
   const auto stage = [&](size_t index) -> StageUsage& {
@@ -120,6 +126,8 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     usage.fixed_entries += own.fixed_entries;
     const int64_t spills = MostSpills(table);
     usage.spills += spills;
+    if (table.periods_kept > 0)
+      usage.kept_bytes += table.periods_kept * SnapshotBytes(table, own.arrays);
     if (KeepsPayloads(table)) usage.payload_bytes += spills * kTypicalPayloadBytes;
   }
   usage.spills += int64_t{program.spill_pool} + program.sample_pool;
@@ -219,7 +227,7 @@ absl::Status Check(const Program& program, const SwitchLimits& limits, Nanos win
                             "register bytes read a window", "register_read_bytes_per_second"));
   NP_RETURN_IF_ERROR(Within(usage.spills, SpillsPerWindow(limits, window_length), "spills a window",
                             "mirrors_per_second"));
-  return Within(kSnapshotsHeld * usage.snapshot_bytes, limits.agent_memory_bytes,
+  return Within(kSnapshotsHeld * usage.snapshot_bytes + usage.kept_bytes, limits.agent_memory_bytes,
                 "bytes for its snapshots", "agent_memory_bytes");
 }
 

@@ -91,6 +91,8 @@ absl::Status CheckOperands(const Table& table) {
 }
 
 absl::Status CheckRegions(const Table& table) {
+  if (table.period.windows < 1 || table.period.windows > kLongestQueryWindow / kMillisecond)
+    return BadInput("its period is out of range");
   if (table.regions.empty()) return BadInput("it has no region");
   if (table.regions.size() >= 1U << kRegionBits) return BadInput("it has too many regions");
   int64_t slots = table.spill_pool;

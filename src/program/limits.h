@@ -107,6 +107,7 @@ struct ProgramUsage {
   int64_t spills = 0;              // A window, at most.
   int64_t snapshot_bytes = 0;      // A bank, and spills up to their quotas.
   int64_t payload_bytes = 0;       // The part of that which is set aside for mirrored payloads.
+  int64_t kept_bytes = 0;          // Long tables' snapshots that `previous` needs.
 };
 
 // Needs a well-formed program with seats.

@@ -19,6 +19,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/period.h"
 #include "packet/field.h"
 #include "query/query.h"
 
@@ -161,6 +162,12 @@ struct Table {
   // together. Each has a counter of the sampled packets that hit it.
   uint32_t skip_entries = 0;
   uint32_t shared_slots = 0;  // In kSharedWays equal ways. The last has no leases.
+
+  // A long table is sealed once a period, and counts on under any program that has it unchanged. It
+  // draws on none of the program's pools.
+  Period period;
+  uint8_t periods_kept =
+      0;  // Of a long table: its snapshot is held so much longer, for `previous`.
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
 };

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/time_format.h"
 #include "query/compile.h"
 #include "query/format.h"
 #include "query/limits.h"
@@ -21,6 +22,7 @@ std::string Outcome(const std::string& source) {
   std::string text;
   for (const Query& query : *queries) {
     text += query.name;
+    if (query.every > 0) text += " every " + FormatDuration(query.every);
     for (const auto& [name, value] : query.labels) text += fmt::format(" {}={}", name, value);
     for (size_t i = 0; i < query.steps.size(); ++i) {
       const Step& step = query.steps[i];
@@ -55,7 +57,8 @@ TEST_P(Cases, GiveTheRecordedOutput) {
 
 INSTANTIATE_TEST_SUITE_P(Files, Cases,
                          testing::Values("accepted.txt", "token_errors.txt", "syntax_errors.txt",
-                                         "name_errors.txt", "type_errors.txt", "tables.txt"));
+                                         "name_errors.txt", "type_errors.txt", "tables.txt",
+                                         "windows.txt"));
 
 }  // namespace
 }  // namespace needlepoint::query

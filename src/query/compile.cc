@@ -82,8 +82,7 @@ absl::StatusOr<std::map<std::string, std::string>> CheckLabels(const syntax::Que
         LooksLikeWindowSetting(label.name.Text(),
                                FormatValue(value.expr.literals[0], value.expr.type))) {
       return ErrorAt(label.name, "a label only describes a query, and cannot set its window",
-                     "all queries share the `window` of the config file; remove this label, or "
-                     "give it another name");
+                     "write `query NAME every 1m`, or give the label another name");
     }
     if (value.is_set || value.expr.type != Type::kText) {
       return ErrorAt(label.term.span, "a label's value is text", "put it in \"quotes\"");
@@ -229,7 +228,7 @@ absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
 
 absl::StatusOr<Query> CheckQuery(const syntax::Query& written, Definitions& definitions) {
   Scope scope{definitions};
-  Query query{std::string(written.name.Text())};
+  Query query{.name = std::string(written.name.Text()), .every = written.every};
   NP_ASSIGN_OR_RETURN(query.labels, CheckLabels(written, scope));
   const syntax::Template* pattern = nullptr;
   if (const std::optional<Span>& name = written.template_name) {
@@ -308,6 +307,17 @@ absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files)
 
 absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file) {
   return CompileFiles({file}, /*typed=*/false);
+}
+
+std::set<Nanos> WindowLengthsIn(const std::vector<SourceFile>& files) {
+  std::set<Nanos> lengths;
+  for (const SourceFile& file : files) {
+    const SourceFile clean = Cleaned(file);
+    const syntax::File parsed = Parse(clean).value_or(syntax::File{});
+    for (const syntax::Query& query : parsed.queries) lengths.insert(query.every);
+  }
+  lengths.erase(0);
+  return lengths;
 }
 
 int Lookback(const Query& query) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,10 @@ absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files)
 // Compile would refuse how a number in it is typed.
 absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file);
 
-// How many windows back the query reads through `previous`.
+// What the files' queries give as `every`. It is quicker than compiling, and skips a bad file.
+std::set<Nanos> WindowLengthsIn(const std::vector<SourceFile>& files);
+
+// How many of its own windows back the query reads through `previous`.
 int Lookback(const Query& query);
 
 }  // namespace needlepoint::query

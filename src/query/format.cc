@@ -133,6 +133,11 @@ std::string FormatStep(const Step& step) {
       return fmt::format("rows({})", Listed(step.items, FormatValues));
     case StepKind::kLookup:
       return "lookup " + Listed(step.items, FormatItem);
+    case StepKind::kEarlier:
+      return fmt::format("rows kept as {}, from {} to {} windows back", step.limit,
+                         step.reach.furthest, step.reach.nearest);
+    case StepKind::kKeep:
+      return fmt::format("and keep the rows of #{} as {}", step.inputs[1], step.limit);
     case StepKind::kLeaf:
       break;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/time_format.h"
 #include "query/limits.h"
 #include "query/rates.h"
 
@@ -43,6 +44,17 @@ absl::StatusOr<Token> ReadNumber(const Span& span) {
     return ErrorAt(span, "this is not a number", "write it out in full, as 10_000 or 0x12");
   }
   return Token{TokenKind::kLiteral, span, number, Type::kNumber};
+}
+
+bool IsDuration(std::string_view word) {
+  const std::string_view unit = word.substr(SkipWhile(word, 0, IsDigit));
+  return unit == "ms" || unit == "s" || unit == "m" || unit == "h" || unit == "d";
+}
+
+absl::StatusOr<Token> ReadDuration(const Span& span) {
+  // One that is too long to read is refused by whatever takes it.
+  const Nanos duration = ParseDuration(std::string(span.Text())).value_or(kNever);
+  return Token{TokenKind::kDuration, span, duration};
 }
 
 absl::Status BadAddress(const Span& span) {
@@ -98,7 +110,7 @@ absl::StatusOr<Token> ReadWord(const SourceFile& file, size_t begin) {
   }
   const bool numeric = IsDigit(word.front()) || word.front() == '.';
   if (colons > 1 || (numeric && word.find('.') != std::string::npos)) return ReadAddress(span);
-  if (numeric) return ReadNumber(span);
+  if (numeric) return IsDuration(word) ? ReadDuration(span) : ReadNumber(span);
   return Token{TokenKind::kName, span};
 }
 

@@ -9,12 +9,12 @@
 namespace needlepoint::query {
 
 // Keywords are names: the parser tells them apart by where they stand.
-enum class TokenKind : uint8_t { kName, kSymbol, kLiteral, kEnd };
+enum class TokenKind : uint8_t { kName, kSymbol, kLiteral, kDuration, kEnd };
 
 struct Token {
   TokenKind kind = TokenKind::kEnd;
   Span span;
-  Value value;  // Of a literal.
+  Value value;  // Of a literal, or of a duration in nanoseconds.
   Type type = Type::kNumber;
 };
 

@@ -118,6 +118,8 @@ Result ReadResult(const Json& json, const Columns& columns) {
   Require(absl::ParseTime(absl::RFC3339_full, json.at("start").get<std::string>(), &start, nullptr),
           "`start` is not a time");
   result.start = absl::ToUnixNanos(start);
+  result.length =
+      absl::ToInt64Milliseconds(absl::Seconds(json.value("seconds", 0.0))) * kMillisecond;
   if (json.contains("labels")) {
     for (const auto& [name, text] : ReadObject(json["labels"])) result.labels[name] = TextOf(text);
   }

@@ -1,5 +1,6 @@
 #include "query/parser.h"
 
+#include "base/time_format.h"
 #include "query/limits.h"
 #include "query/operators.h"
 #include "query/term_parser.h"
@@ -143,15 +144,35 @@ class Parser {
     return argument;
   }
 
+  absl::StatusOr<Nanos> Duration(Nanos longest, std::string_view fix) {
+    if (tokens_.Peek().kind != TokenKind::kDuration) return tokens_.Unexpected("a duration", fix);
+    const Token& token = tokens_.Take();
+    const Nanos duration = std::get<int64_t>(token.value);
+    if (duration > 0 && duration <= longest) return duration;
+    return ErrorAt(token.span,
+                   fmt::format("this must be more than 0, and at most {}", FormatDuration(longest)),
+                   fix);
+  }
+
+  // It may stand before the labels or after them.
+  absl::Status Every(syntax::Query& query) {
+    if (query.every > 0 || !tokens_.Accept("every")) return absl::OkStatus();
+    NP_ASSIGN_OR_RETURN(
+        query.every, Duration(kLongestQueryWindow, "write `every 30s`, `every 5m` or `every 1h`"));
+    return absl::OkStatus();
+  }
+
   absl::StatusOr<syntax::Query> Query() {
     syntax::Query query{tokens_.LastTaken()};
     NP_ASSIGN_OR_RETURN(query.name, NewName());
+    NP_RETURN_IF_ERROR(Every(query));
     if (tokens_.Accept("[")) {
       if (!tokens_.At("]")) {
         NP_ASSIGN_OR_RETURN(query.labels, List(&Parser::Label));
       }
       NP_RETURN_IF_ERROR(tokens_.Expect("]", "separate labels with `,` and end them with `]`"));
     }
+    NP_RETURN_IF_ERROR(Every(query));
     if (tokens_.Accept("=")) {
       NP_ASSIGN_OR_RETURN(query.template_name,
                           tokens_.ExpectName("a template", "remove the `=` before a query's body"));

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/period.h"
 #include "packet/value.h"
 #include "query/table_ref.h"
 
@@ -98,6 +99,17 @@ enum class StepKind : uint8_t {
   // Keeps every row. Each column is the item of its name, which may be absent, or else the input's.
   // A `lookup` that drops rows has a filter before it.
   kLookup,
+  // The rows of inputs[0] in all the windows of `reach`. After splitting it has no input, and
+  // stands for the rows that the kKeep step with the same `limit` kept in those windows.
+  kEarlier,
+  // Only after splitting, and only at the end: the rows of both inputs. See bounds/keep.h.
+  kKeep,
+};
+
+// How long before a window the earlier ones began. In nanoseconds, and after ForWindow in windows.
+struct Reach {
+  int64_t furthest = 0;
+  int64_t nearest = 0;
 };
 
 struct Step {
@@ -109,6 +121,7 @@ struct Step {
   std::vector<Aggregate> aggregates;
   std::vector<std::string> on;
   int64_t limit = 0;
+  Reach reach;
 };
 
 // The items, then each aggregate's argument under its name.
@@ -124,12 +137,13 @@ struct Query {
   std::string name;
   std::map<std::string, std::string> labels;
   // The last is the output, and every other leads to it. Steps carry no source positions, so two
-  // queries mean the same if their steps and labels encode to the same bytes.
+  // queries mean the same if their steps, labels and `every` encode to the same bytes.
   std::vector<Step> steps;
   // The query's source with the constants and templates that it uses; compiles alone to this query.
   // It names its tables by their ids.
   std::string text;
   std::vector<TableRef> tables;
+  Nanos every = 0;  // The length of its windows, or 0 for the cluster's.
 };
 
 }  // namespace needlepoint::query

@@ -46,7 +46,8 @@ const RateUnit* FindRateUnit(std::string_view word) {
   return unit == kRateUnits.end() ? nullptr : unit;
 }
 
-Query ForWindow(Query query, Nanos length) {
+Query ForWindow(Query query, Nanos window_length) {
+  const Nanos length = query.every > 0 ? query.every : window_length;
   for (Step& step : query.steps) {
     ReplaceRates(step.condition, length);
     for (Item& item : step.items) ReplaceRates(item.expr, length);

@@ -19,7 +19,7 @@ struct RateUnit {
 // Null if the word is none.
 const RateUnit* FindRateUnit(std::string_view word);
 
-// Without kRate: each is what its rate comes to in a window of that length, rounded toward zero.
-Query ForWindow(Query query, Nanos length);
+// Without kRate: each is what its rate comes to in one of the query's windows, rounded toward zero.
+Query ForWindow(Query query, Nanos window_length);
 
 }  // namespace needlepoint::query

@@ -105,6 +105,11 @@ std::string FormatResult(const Result& result) {
   json["version"] = result.version;
   json["window"] = result.window;
   json["start"] = FormatInstant(result.start);
+  if (result.length % kSecond != 0) {
+    json["seconds"] = static_cast<double>(result.length) / kSecond;
+  } else if (result.length > 0) {
+    json["seconds"] = result.length / kSecond;
+  }
   json["status"] = result.affected.empty() ? "exact" : "degraded";
   json["labels"] = Json::object();
   for (const auto& [name, text] : result.labels) json["labels"][name] = EscapeText(text);

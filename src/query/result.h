@@ -58,6 +58,8 @@ struct Result {
   bool suspects_complete = false;        // Nothing is in doubt on those switches.
   std::vector<std::string> partial;      // Missing switches that reported some of their packets.
   std::vector<std::string> drained;
+  Nanos length = 0;                          // Only with `every`.
+  std::vector<std::string> missing_earlier;  // Missing switches that only `earlier` lacks.
 };
 
 std::string_view ReasonName(Reason reason);

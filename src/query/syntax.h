@@ -33,6 +33,7 @@ struct Aggregate {
 struct Source {
   Span name;
   bool previous = false;
+  std::optional<Reach> earlier;
   std::vector<Item> listed;  // Of `rows(...)`.
 };
 
@@ -91,6 +92,7 @@ struct Query {
   Span whole;
   Span name;
   std::vector<Item> labels;
+  Nanos every = 0;
   std::optional<Span> template_name;  // With `arguments`, in place of `body`.
   std::vector<Argument> arguments;
   Body body;

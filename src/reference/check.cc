@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "query/compile.h"
+#include "query/windows.h"
 #include "reference/judge.h"
 
 namespace needlepoint::reference {
@@ -163,7 +163,7 @@ class Scorer {
       for (const auto& [window, entry] : account.entries) {
         bool names_healthy = false;
         for (const std::string& missing : MissingSwitches(entry)) {
-          if (outages_.Explain(missing, window, query::Lookback(query))) {
+          if (outages_.Explain(missing, window, query::WindowsReached(query, length_))) {
             apart_.insert(window);
           } else {
             names_healthy = true;

@@ -8,6 +8,7 @@
 #include "packet/timeline.h"
 #include "query/compile.h"
 #include "query/rates.h"
+#include "query/windows.h"
 #include "reference/graph.h"
 #include "reference/packet_scan.h"
 
@@ -146,14 +147,17 @@ class MemoryGuard {
   std::vector<Groups*> tables_;
 };
 
+// For queries of one period. Its windows are theirs, and are numbered without gaps.
 class Evaluator {
  public:
   Evaluator(const Traffic& traffic, const std::vector<Assignment>& assignments,
-            const EvaluationOptions& options)
+            const EvaluationOptions& options, Period period)
       : traffic_(traffic),
+        period_(period),
         assignments_(assignments),
         options_(options),
-        graph_(options.sieve, traffic.timeline.AtOrAfter(kAllWindows.first)),
+        graph_(options.sieve,
+               WindowOf(traffic.timeline.AtOrAfter(kAllWindows.first), period.windows)),
         lanes_(traffic.topology.switches.size()) {}
 
   absl::Status Run(const std::function<absl::Status(query::Result)>& deliver) {
@@ -161,7 +165,7 @@ class Evaluator {
     for (const Assignment& each : assignments_) {
       lookback = std::max(lookback, query::Lookback(each.query));
     }
-    Window unplanned = NextWindow(options_.windows.first);
+    Window unplanned = FirstToEndFrom(options_.windows.first);
     for (Window window = unplanned; window != kNever; window = NextWindow(window + 1)) {
       // Later windows are planned early, so that this one's pass also serves their `previous`.
       for (; unplanned <= window + lookback; unplanned = NextWindow(unplanned + 1)) Plan(unplanned);
@@ -180,14 +184,23 @@ class Evaluator {
     NodePtr node;
   };
 
-  Window NextWindow(Window from) const {
-    const Window window = traffic_.timeline.AtOrAfter(from);
-    return window <= options_.windows.last ? window : kNever;
+  // The cluster's windows that one of its own covers.
+  Timeline::Stretch Covered(Window window) const {
+    return {window * period_.windows, (window + 1) * period_.windows - 1};
   }
+
+  // Takes one of the cluster's windows.
+  Window FirstToEndFrom(Window from) const {
+    const Window last = period_.NextIn(traffic_.timeline, from);
+    return last != kNever && last <= options_.windows.last ? WindowOf(last, period_.windows)
+                                                           : kNever;
+  }
+
+  Window NextWindow(Window from) const { return FirstToEndFrom(Covered(from).first); }
 
   void Plan(Window window) {
     for (const Assignment& each : assignments_) {
-      if (each.Answers(window))
+      if (each.Answers(Covered(window).last))
         outputs_[window].push_back({&each, graph_.AddOutput(each.query, window)});
     }
   }
@@ -266,7 +279,8 @@ class Evaluator {
   absl::Status ScanPackets(Graph::Pass pass) {
     const Window window = pass.source->window;
     std::erase_if(pass.targets, [](const NodePtr& target) { return IsBehindShutGate(*target); });
-    if (pass.targets.empty() || !traffic_.timeline.Contains(window)) return absl::OkStatus();
+    if (pass.targets.empty() || !traffic_.timeline.Contains(Covered(window).last))
+      return absl::OkStatus();
     if (window <= last_read_) {
       for (Lanes& lanes : lanes_) lanes.clear();
     }
@@ -292,8 +306,11 @@ class Evaluator {
     if (lanes.empty()) {
       NP_ASSIGN_OR_RETURN(lanes, traffic_.open(index));
     }
-    for (const auto& lane : lanes) {
-      NP_RETURN_IF_ERROR(ReadWindows(*lane, {window, window}, traffic_.window_length, visit));
+    const Timeline& timeline = traffic_.timeline;
+    const auto [first, last] = Covered(window);
+    for (Window at = timeline.AtOrAfter(first); at <= last; at = timeline.AtOrAfter(at + 1)) {
+      for (const auto& lane : lanes)
+        NP_RETURN_IF_ERROR(ReadWindows(*lane, {at, at}, traffic_.window_length, visit));
     }
     if (index >= kMaxOpenSwitches) lanes.clear();
     return absl::OkStatus();
@@ -303,16 +320,18 @@ class Evaluator {
     const query::Query& query = output.assignment->query;
     query::Result result = {.query = query.name,
                             .version = output.assignment->version,
-                            .window = window,
-                            .start = window * traffic_.window_length,
+                            .window = Covered(window).last,
+                            .start = Covered(window).first * traffic_.window_length,
                             .labels = query.labels,
                             .columns = query.steps.back().columns,
-                            .rows = dynamic_cast<const RowList&>(*output.node->table).rows()};
+                            .rows = dynamic_cast<const RowList&>(*output.node->table).rows(),
+                            .length = query.every};
     std::sort(result.rows.begin(), result.rows.end());
     return result;
   }
 
   const Traffic& traffic_;
+  const Period period_;
   const std::vector<Assignment>& assignments_;
   const EvaluationOptions options_;
   Graph graph_;
@@ -328,10 +347,31 @@ size_t DefaultGroupBytes() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESI
 absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
                       const EvaluationOptions& options,
                       const std::function<absl::Status(query::Result)>& deliver) {
-  std::vector<Assignment> timed = assignments;
-  for (Assignment& one : timed)
+  std::map<int64_t, std::vector<Assignment>> by_period;
+  for (Assignment one : assignments) {
+    NP_RETURN_IF_ERROR(query::CheckWindows(one.query, traffic.window_length));
     one.query = query::ForWindow(std::move(one.query), traffic.window_length);
-  return Evaluator(traffic, timed, options).Run(deliver);
+    by_period[query::PeriodOf(one.query, traffic.window_length).windows].push_back(one);
+  }
+  std::multimap<Window, query::Result> waiting;  // The long queries'.
+  const auto hold = [&](query::Result result) {
+    waiting.emplace(Window{result.window}, std::move(result));
+    return absl::OkStatus();
+  };
+  for (const auto& [windows, timed] : by_period) {
+    if (windows > 1) NP_RETURN_IF_ERROR(Evaluator(traffic, timed, options, {windows}).Run(hold));
+  }
+  const auto catch_up = [&](Window through) -> absl::Status {
+    while (!waiting.empty() && waiting.begin()->first <= through)
+      NP_RETURN_IF_ERROR(deliver(std::move(waiting.extract(waiting.begin()).mapped())));
+    return absl::OkStatus();
+  };
+  NP_RETURN_IF_ERROR(
+      Evaluator(traffic, by_period[1], options, {}).Run([&](query::Result result) -> absl::Status {
+        NP_RETURN_IF_ERROR(catch_up(result.window));
+        return deliver(std::move(result));
+      }));
+  return catch_up(kNever);
 }
 
 absl::StatusOr<std::vector<query::Result>> EvaluateAll(const Traffic& traffic,

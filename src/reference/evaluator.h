@@ -36,7 +36,8 @@ struct EvaluationOptions {
   bool sieve = false;
 };
 
-// Delivers results window by window, in the order of `assignments`, with their rows sorted.
+// Delivers results window by window, with their rows sorted. Those of long queries come first, and
+// the others in the order of `assignments`.
 // Stops at the first error, whether from reading packets or from `deliver`.
 absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& assignments,
                       const EvaluationOptions& options,

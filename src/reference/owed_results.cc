@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "query/windows.h"
 #include "reference/judge.h"
 
 namespace needlepoint::reference {
@@ -10,6 +11,10 @@ namespace {
 
 const std::vector<query::Column>& ColumnsOf(const OwedResults::Account& account) {
   return account.assignment.query.steps.back().columns;
+}
+
+Nanos StartOf(const OwedResults::Account& account, Window window, Nanos window_length) {
+  return query::PeriodOf(account.assignment.query, window_length).FirstOf(window) * window_length;
 }
 
 std::string Describe(const ResultId& id) {
@@ -38,8 +43,10 @@ OwedResults::OwedResults(std::vector<Assignment> assignments, const Timeline& ti
     : window_length_(window_length) {
   for (Assignment& assignment : assignments) {
     Account account;
-    for (Window window = timeline.AtOrAfter(assignment.windows.first);
-         window != kNever && assignment.Answers(window); window = timeline.AtOrAfter(window + 1)) {
+    const Period period = query::PeriodOf(assignment.query, window_length);
+    for (Window window = period.NextIn(timeline, assignment.windows.first);
+         window != kNever && assignment.Answers(window);
+         window = period.NextIn(timeline, window + 1)) {
       account.entries[window] = {};
     }
     if (account.entries.empty()) continue;
@@ -89,7 +96,7 @@ absl::Status OwedResults::AddTruthLine(std::string_view line,
   NP_ASSIGN_OR_RETURN(query::Result truth, query::ParseResult(line, ColumnsOf(*account)));
   if (!truth.affected.empty()) return BadInput("a true result cannot be degraded");
   truth.window = id->window;
-  truth.start = id->window * window_length_;
+  truth.start = StartOf(*account, id->window, window_length_);
   AddTruth(std::move(truth));
   return absl::OkStatus();
 }
@@ -122,7 +129,9 @@ std::optional<std::string> OwedResults::Judge(std::string_view line, const Accou
   absl::StatusOr<query::Result> parsed = query::ParseResult(line, ColumnsOf(account));
   if (!parsed.ok()) return std::string(parsed.status().message());
   const query::Result& result = entry.result.emplace(*std::move(parsed));
-  if (result.start != result.window * window_length_) return "`start` is not its window's";
+  if (result.start != StartOf(account, result.window, window_length_))
+    return "`start` is not its window's";
+  if (result.length != account.assignment.query.every) return "`seconds` is not the query's";
   if (result.labels != account.assignment.query.labels) return "`labels` are not the query's";
   return entry.truth ? FindFault(result, *entry.truth) : std::nullopt;
 }

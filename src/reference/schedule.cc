@@ -9,7 +9,7 @@ namespace needlepoint::reference {
 namespace {
 
 bool MeanTheSame(const query::Query& a, const query::Query& b) {
-  return wire::Encode(a.steps, a.labels) == wire::Encode(b.steps, b.labels);
+  return wire::Encode(a.steps, a.labels, a.every) == wire::Encode(b.steps, b.labels, b.every);
 }
 
 // The last window before a submission with another meaning takes the place of `current`.

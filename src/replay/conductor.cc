@@ -287,7 +287,7 @@ absl::Status Conductor::AwaitLastResults() {
   if (deleted()) return absl::OkStatus();
   std::map<std::string, Window> owed;
   for (const plan::PlannedQuery& query : last_plans_.At(last_)->queries) {
-    const Window last = std::min(query.last_window, last_);
+    const Window last = query.split.period.LastThrough(std::min(query.last_window, last_));
     if (query.first_window <= last) owed[query.name] = std::max(owed[query.name], last);
   }
   for (const auto& [query, last] : owed) {

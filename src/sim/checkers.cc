@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/windows.h"
 #include "reference/evaluator.h"
 #include "reference/judge.h"
 #include "stream/timing.h"
@@ -36,11 +37,11 @@ std::vector<reference::Assignment> Promised(const History& history) {
 class Checker {
  public:
   Checker(const Workload& workload, Severity severity, const History& history)
-      : workload_(workload), severity_(severity), history_(history) {
+      : workload_(workload), severity_(severity), history_(history), promised_(Promised(history)) {
     Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, workload.packets);
     traffic.timeline.stretches = {{kFirstWindow, kLastWindow}};
     const absl::Status evaluated =
-        reference::Evaluate(traffic, Promised(history), {.threads = 1}, [&](query::Result truth) {
+        reference::Evaluate(traffic, promised_, {.threads = 1}, [&](query::Result truth) {
           const Slot slot{truth.query, truth.window};
           truths_.emplace(slot, std::move(truth));
           return absl::OkStatus();
@@ -92,7 +93,12 @@ class Checker {
       if (const auto fault = reference::FindFault(*result, truth)) {
         Fail(Promise::kExactOrMarked, slot, *fault);
       }
-      if (!Undisturbed(slot.second)) continue;
+      const query::Query& query = QueryOf(truth);
+      if (query.every > 0) Count("every", *result, counters);
+      const bool spans_time = query.every > 0;
+      if (!Undisturbed(slot.second -
+                       (spans_time ? query::WindowsReached(query, kWindowLength) : 0)))
+        continue;
       // A result that is needlessly degraded is honest, but hides an attack just as well.
       for (const query::Affected& entry : result->affected) {
         const bool blames_a_fault = entry.reason == query::Reason::kSwitchMissing ||
@@ -154,7 +160,9 @@ class Checker {
     if (history_.unanswered_requests > 0) Fail(promise, "a request was never answered");
     std::map<std::string, int64_t> versions;
     for (const auto& [query, verdict, time] : history_.changes) {
-      if (verdict.first_window > time / kWindowLength + kMaxStartDelayWindows) {
+      Window latest = time / kWindowLength + kMaxStartDelayWindows;
+      if (query && query->every > 0) latest = query::FirstResult(*query, latest, kWindowLength);
+      if (verdict.first_window > latest) {
         Fail(promise, {verdict.name, verdict.first_window}, "the change is put off until then");
       }
       if (Installs(verdict) && verdict.version != ++versions[verdict.name]) {
@@ -169,13 +177,30 @@ class Checker {
   std::vector<Violation> violations() && { return std::move(violations_); }
 
  private:
+  static void Count(std::string_view kind, const query::Result& result, Counters& counters) {
+    const char* exact = result.rows.empty() ? "exact, empty" : "exact, with rows";
+    ++counters[fmt::format(
+        "{}: {}", kind, result.affected.empty() ? exact : ReasonName(result.affected[0].reason))];
+  }
+
+  const query::Query& QueryOf(const query::Result& truth) const {
+    return std::ranges::find_if(promised_,
+                                [&](const reference::Assignment& one) {
+                                  return one.query.name == truth.query &&
+                                         one.version == truth.version;
+                                })
+        ->query;
+  }
+
   // None unless a result of the promised version was committed.
   std::optional<query::Result> ResultFor(const Slot& slot) const {
     const auto commit = commits_.find(slot);
     const auto truth = truths_.find(slot);
     if (commit == commits_.end() || truth == truths_.end()) return std::nullopt;
     auto result = query::ParseResult(commit->second->result.line, truth->second.columns);
-    if (!result.ok() || result->version != truth->second.version) return std::nullopt;
+    if (!result.ok() || result->version != truth->second.version ||
+        result->start != truth->second.start || result->length != truth->second.length)
+      return std::nullopt;
     return *std::move(result);
   }
 
@@ -199,6 +224,7 @@ class Checker {
   const Workload& workload_;
   const Severity severity_;
   const History& history_;
+  const std::vector<reference::Assignment> promised_;
   std::map<Slot, query::Result> truths_;
   std::map<Slot, const History::Commit*> commits_;
   std::vector<Violation> violations_;

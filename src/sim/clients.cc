@@ -31,7 +31,8 @@ void Operator::Compose() {
   for (uint32_t i = 0, count = dice_.Percent(20) ? kNamesPerOperator : 1; i < count; ++i) {
     allocate::Change& change = request_->changes.emplace_back();
     change.name = fmt::format("{}_{}", name_, (first + i) % kNamesPerOperator);
-    if (dice_.Percent(75)) change.query = RandomQuery(change.name, dice_);
+    if (dice_.Percent(75))
+      change.query = RandomQuery(change.name, dice_, world_.workload().spans_time);
   }
   ++world_.history().unanswered_requests;
   Attempt();

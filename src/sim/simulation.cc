@@ -38,7 +38,7 @@ std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule
 
 Run Simulate(uint64_t seed, const Tamper& tamper) {
   Dice dice(seed);
-  const Workload workload = MakeWorkload(dice.Fork());
+  const Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
   World world(workload, dice.Fork(), tamper);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
   Operator first(world, "north", dice.Fork());
@@ -49,7 +49,7 @@ Run Simulate(uint64_t seed, const Tamper& tamper) {
   const History& history = world.history();
   Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
   run.violations = Check(workload, schedule.severity, history, run.counters);
-  if (workload.tight && !tamper) {
+  if (workload.tight && !tamper && !workload.spans_time) {
     std::ranges::move(CheckPeak(workload, dice.Fork(), run.counters),
                       std::back_inserter(run.violations));
   }

@@ -12,6 +12,9 @@ struct Run {
   std::vector<std::string> story;  // The cluster, the faults, the changes and the results.
 };
 
+// From this seed on, queries have windows of their own and look far back.
+inline constexpr uint64_t kFirstSeedToSpanTime = 1'000'000;
+
 Run Simulate(uint64_t seed, const Tamper& tamper = nullptr);
 
 struct Campaign {

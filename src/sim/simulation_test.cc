@@ -58,6 +58,15 @@ TEST_F(Simulation, EveryPromiseHolds) {
   }
 }
 
+TEST_F(Simulation, EveryPromiseHoldsForQueriesThatSpanTime) {
+  Campaign campaign = SimulateMany(kFirstSeedToSpanTime, kSeeds / 2, CoreCount());
+  for (const auto& [seed, violations] : campaign.failures) {
+    ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
+  }
+  for (const char* rare : {"every: exact, with rows", "every: switch_missing"})
+    EXPECT_GT(campaign.counters[rare], 0) << rare;
+}
+
 TEST_F(Simulation, SeedsWhoseFailoverIsHardOnLightResultsKeepEveryPromise) {
   for (const uint64_t seed : {2'604, 3'622, 7'251, 8'067}) {
     for (const Violation& violation : Simulate(seed).violations) {

@@ -127,9 +127,7 @@ Config MakeConfig(bool tight, Dice& dice) {
   return config;
 }
 
-}  // namespace
-
-query::Query RandomQuery(const std::string& name, Dice& dice) {
+query::Query QueryOfOneWindow(const std::string& name, Dice& dice) {
   const char* body = dice.Pick(kQueryBodies);
   const int64_t threshold = dice.Between(2, 30);
   const std::string text = fmt::format(fmt::runtime(body), threshold);
@@ -142,8 +140,19 @@ query::Query RandomQuery(const std::string& name, Dice& dice) {
       own, fmt::format(kLimits, threshold, 2 * threshold, 20 * threshold), name);
 }
 
-Workload MakeWorkload(Dice dice) {
-  Workload workload{.tight = dice.Percent(50)};
+}  // namespace
+
+query::Query RandomQuery(const std::string& name, Dice& dice, bool spans_time) {
+  const query::Query query = QueryOfOneWindow(name, dice);
+  if (!spans_time || dice.Percent(40)) return query;
+  std::string text = query.text;
+  text.insert(text.find('{'),
+              fmt::format("every {}s ", dice.Between(2, 4) * kWindowLength / kSecond));
+  return query::CompileText(text).front();
+}
+
+Workload MakeWorkload(Dice dice, bool spans_time) {
+  Workload workload{.tight = dice.Percent(50), .spans_time = spans_time};
   runtime::Cluster& cluster = workload.cluster;
   cluster.config = MakeConfig(workload.tight, dice);
   std::vector<std::string> names(dice.Between(3, 5));
@@ -165,7 +174,7 @@ Workload MakeWorkload(Dice dice) {
   workload.first_queries = {
       query::CompileBody("packets | reduce pkts = count() by ip.proto", kCanary)};
   for (int i = 0; i < 3; ++i) {
-    workload.first_queries.push_back(RandomQuery(fmt::format("standing_{}", i), dice));
+    workload.first_queries.push_back(RandomQuery(fmt::format("standing_{}", i), dice, spans_time));
   }
   AddBystanders(dice, workload.first_queries);
   if (workload.tight) AddDivisibleQueries(dice, workload.first_queries);

@@ -45,19 +45,20 @@ inline constexpr int kSurgeWindows = 2;
 struct Workload {
   runtime::Cluster cluster;
   std::optional<runtime::Cluster>
-      founders;        // If only the first of its nodes are members at the start.
-  bool tight = false;  // Registers and budget are so small that the surge overruns them.
-  Window surge = 0;    // Its first.
+      founders;             // If only the first of its nodes are members at the start.
+  bool tight = false;       // Registers and budget are so small that the surge overruns them.
+  bool spans_time = false;  // Its queries use `every` and `earlier`.
+  Window surge = 0;         // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;
   std::vector<store::Entry> stored;  // What an earlier cluster left, in place of a first plan.
 };
 
-Workload MakeWorkload(Dice dice);
+Workload MakeWorkload(Dice dice, bool spans_time = false);
 
 bool IsOfSurge(const MemoryPacket& sent);
 
-query::Query RandomQuery(const std::string& name, Dice& dice);
+query::Query RandomQuery(const std::string& name, Dice& dice, bool spans_time = false);
 
 }  // namespace needlepoint::sim

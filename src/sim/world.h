@@ -31,6 +31,7 @@ class World {
   History& history() { return history_; }
   store::MemoryDatabase& database() { return database_; }
 
+  const Workload& workload() const { return workload_; }
   std::vector<NodeId> Nodes(Role role) const { return NodesOf(workload_.cluster, role); }
 
   Process* Find(NodeId node) { return hosts_.at(node).process.get(); }  // Null if it is down.

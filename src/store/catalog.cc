@@ -33,7 +33,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
 
 namespace needlepoint::store {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Query, name, version, text, first_window, last_window)
+void to_json(nlohmann::json& json, const Catalog::Query& query) {
+  json = {{"name", query.name},
+          {"version", query.version},
+          {"text", query.text},
+          {"first_window", query.first_window},
+          {"last_window", query.last_window}};
+  if (query.period.IsLong()) json["period"] = query.period.windows;
+}
+
+void from_json(const nlohmann::json& json, Catalog::Query& query) {
+  query = {json.at("name"),         json.at("version"),     json.at("text"),
+           json.at("first_window"), json.at("last_window"), {std::max(json.value("period", 1), 1)}};
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Failed, version, text, why)
 
 void to_json(nlohmann::json& json, const Catalog& catalog) {

@@ -20,6 +20,7 @@ struct Catalog {
     std::string text;
     Window first_window = 0;
     Window last_window = kNever;
+    Period period;
     bool operator==(const Query&) const = default;
   };
   // A standing query that this release could not compile or fit. It stays until it is replaced

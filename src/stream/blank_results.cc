@@ -30,7 +30,8 @@ bool BlankResults::IsDropped(const plan::Plan& plan, Window window) const {
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {
-  if (last - pending.window < kLeastRepeats) return MakeOne(pending);
+  if (last - pending.window < kLeastRepeats || pending.query->split.period.IsLong())
+    return MakeOne(pending);
   Pending end = pending;
   // Switches drop windows in order.
   for (Window held = std::min(last, LastSetUpAlike(context_, plans_, pending)) + 1;

@@ -74,7 +74,11 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
     absl::StatusOr<store::PackedLine> line = store::PackLine(format(result));
     if (!line.ok() && max_rows == 1) {
       // Even one row is too large: say only that nothing is known.
-      result = {result.query, result.version, result.window, result.start};
+      result = {.query = result.query,
+                .version = result.version,
+                .window = result.window,
+                .start = result.start,
+                .length = result.length};
       result.affected = {{.reason = query::Reason::kOverflow}};
       line = store::PackLine(format(result));
       NP_CHECK(line.ok());
@@ -97,7 +101,8 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
     result.query = pending.query->name;
     result.version = pending.query->version;
     result.window = pending.window;
-    result.start = pending.window * window_length;
+    result.start = pending.query->split.period.FirstOf(pending.window) * window_length;
+    result.length = pending.query->split.every;
     result.labels = pending.query->labels;
     return result;
   };

@@ -100,8 +100,10 @@ Window PendingResults::ListUnderOnePlan(Window first, Window last, Timeline::Str
   for (const plan::PlannedQuery& query : plan->queries) {
     longest_lookback_ = std::max(longest_lookback_, Lookback(query));
     const Window end = std::min(last, query.last_window);
-    Window window = timeline.AtOrAfter(std::max({first, query.first_window, NextOf(query.name)}));
-    for (; window <= end; window = timeline.AtOrAfter(window + 1)) {
+    const Period period = query.split.period;
+    Window window =
+        period.NextIn(timeline, std::max({first, query.first_window, NextOf(query.name)}));
+    for (; window <= end; window = period.NextIn(timeline, window + 1)) {
       Succession::Nodes& nodes = members[window];
       if (!nodes) nodes = std::make_shared<std::vector<uint32_t>>(plan->members.StreamsIn(window));
       if (nodes->empty()) continue;

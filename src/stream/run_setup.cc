@@ -10,11 +10,12 @@ constexpr int64_t kPartTuplesPerSwitch = 16;
 constexpr int64_t kLightParts = 5;
 constexpr int64_t kSurprisingGrowth = 3;
 
-// The result's own plan stands in for one that is no longer kept. Null while it is being loaded.
+// The result's own plan stands in for one that is no longer kept, and for all of a long query's, as
+// its tables stay the same. Null while it is being loaded.
 std::shared_ptr<const plan::Plan> PlanIn(Window window, const Context& context,
                                          store::PlanFollower& plans, const Pending& pending) {
   const bool own = !context.cluster.timeline.Contains(window) || window >= pending.plan->from ||
-                   window < plans.FirstFrom();
+                   window < plans.FirstFrom() || pending.query->split.period.IsLong();
   return own ? pending.plan : plans.At(window);
 }
 
@@ -33,7 +34,8 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   if (!timeline.Contains(window)) layout.program = nullptr;
   layout.before_start = window < timeline.stretches.front().first;
   for (const plan::Member& member : pending.plan->members.switches) {
-    layout.outsiders.push_back(!member.Serves(window));
+    layout.outsiders.push_back(
+        !member.ServesIn(pending.query->split.period.FirstOf(window), window));
   }
   for (const uint32_t index : plan->DrainedIn(window)) {
     if (index < layout.outsiders.size()) layout.outsiders[index] = true;
@@ -55,7 +57,7 @@ std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollo
                         .coarse = pending.query->coarse || fallback,
                         .sparing = own_queries * context.switches() > context.budget.share() / 2};
   for (int lag = 0; lag <= Lookback(*pending.query); ++lag) {
-    const Window window = pending.window - lag;
+    const Window window = pending.window - lag * pending.query->split.period.windows;
     const auto plan = PlanIn(window, context, plans, pending);
     if (!plan) return std::nullopt;
     setup.layouts.push_back(LayoutIn(window, context.cluster.timeline, plan, pending));

@@ -21,10 +21,12 @@ constexpr Nanos kClockTrust = 30 * kSecond;
 }  // namespace
 
 void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) {
+  for (const emulator::LongSnapshot& table : sealed.snapshot->LongSnapshots())
+    bytes_ += long_.emplace(window, HeldLong{table, table.snapshot->Bytes()})->second.bytes;
   const int64_t bytes = sealed.snapshot->Bytes();
   NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
   bytes_ += bytes;
-  if (snapshots_.size() > kMaxSnapshots) Erase(snapshots_.begin(), std::next(snapshots_.begin()));
+  if (snapshots_.size() > kMaxSnapshots) ReleaseBefore(snapshots_.begin()->first + 1);
   // The program was checked to leave memory for kSnapshotsHeld.
   while (bytes_ > memory_bytes_ && std::ssize(snapshots_) > program::kSnapshotsHeld) FreeMemory();
   const Nanos left = read_time - std::max<Nanos>(environment_.Now() - swapped, 0);
@@ -56,7 +58,7 @@ void Archive::FreeMemory() {
     }
   }
   spdlog::debug("dropping window {} unreleased, for lack of memory", snapshots_.begin()->first);
-  Erase(snapshots_.begin(), std::next(snapshots_.begin()));
+  ReleaseBefore(snapshots_.begin()->first + 1);
 }
 
 void Archive::ExpectFrom(Window window) {
@@ -187,10 +189,18 @@ std::optional<program::Section> Archive::SectionFor(const program::Ask& ask) {
     const auto& [window, preview] = preview_;
     return preview && window == ask.window ? preview->Answer(ask) : std::nullopt;
   }
-  const auto held = snapshots_.find(ask.window);
-  if (held == snapshots_.end()) return program::Section{.state = program::Section::State::kUnknown};
+  emulator::Snapshot* const snapshot = SnapshotFor(ask);
+  if (snapshot == nullptr) return program::Section{.state = program::Section::State::kUnknown};
   last_read_ = std::max(last_read_, ask.window);
-  return held->second.sealed.snapshot->Answer(ask);
+  return snapshot->Answer(ask);
+}
+
+emulator::Snapshot* Archive::SnapshotFor(const program::Ask& ask) const {
+  for (auto [held, end] = long_.equal_range(ask.window); held != end; ++held) {
+    if (held->second.table.Has(ask.view)) return held->second.table.snapshot.get();
+  }
+  const auto held = snapshots_.find(ask.window);
+  return held == snapshots_.end() ? nullptr : held->second.sealed.snapshot.get();
 }
 
 void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
@@ -230,16 +240,31 @@ void Archive::ReplaceBefore(Window window, Holdings holdings) {
   keys_ = std::move(holdings.keys);
 }
 
-void Archive::ReleaseBefore(Window window) {
-  Erase(snapshots_.begin(), snapshots_.lower_bound(window));
+void Archive::EraseLong(Window needed_from, Window dropped_from) {
+  std::erase_if(long_, [&](const auto& entry) {
+    const auto& [window, held] = entry;
+    const bool goes = held.table.kept_for < needed_from || window >= dropped_from;
+    if (goes) bytes_ -= held.bytes;
+    return goes;
+  });
 }
 
-void Archive::DropFrom(Window window) { Erase(snapshots_.lower_bound(window), snapshots_.end()); }
+void Archive::ReleaseBefore(Window window) {
+  Erase(snapshots_.begin(), snapshots_.lower_bound(window));
+  EraseLong(window, kNever);
+}
+
+void Archive::DropFrom(Window window) {
+  Erase(snapshots_.lower_bound(window), snapshots_.end());
+  EraseLong(0, window);
+}
 
 void Archive::MarkPartialFrom(Window window) {
   for (auto held = snapshots_.lower_bound(window); held != snapshots_.end(); ++held) {
     held->second.sealed.snapshot->MarkPartial();
   }
+  for (auto held = long_.lower_bound(window); held != long_.end(); ++held)
+    held->second.table.snapshot->MarkPartial();
 }
 
 }  // namespace needlepoint::switches

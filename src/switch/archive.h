@@ -74,6 +74,10 @@ class Archive {
     Sealed sealed;
     int64_t bytes = 0;
   };
+  struct HeldLong {
+    emulator::LongSnapshot table;
+    int64_t bytes = 0;
+  };
   struct Waiting {
     protocol::NodeId from;
     protocol::Pull pull;
@@ -83,6 +87,8 @@ class Archive {
   using Snapshots = std::map<Window, Held>;
 
   void FreeMemory();
+  void EraseLong(Window needed_from, Window dropped_from);
+  emulator::Snapshot* SnapshotFor(const program::Ask& ask) const;
   bool IsReady(Window window) const;
   bool IsRepeat(protocol::NodeId from, const protocol::Pull& pull);
   void AnswerUntimely(protocol::NodeId to, protocol::Pull pull);
@@ -100,6 +106,8 @@ class Archive {
   const int64_t memory_bytes_;
   timekeeping::CarriedTime carried_time_{environment_};
   Snapshots snapshots_;
+  // By their windows. They outlive those windows' snapshots, for `previous`.
+  std::multimap<Window, HeldLong> long_;
   std::pair<Window, std::unique_ptr<emulator::Preview>> preview_;
   int64_t bytes_ = 0;
   std::map<Window, RegisterReader> being_read_;

@@ -65,7 +65,13 @@ struct Pump::Shared {
   std::unique_ptr<emulator::Snapshot> Seal() {
     std::unique_ptr<emulator::Snapshot> sealed = plane->Seal();
     const auto lacks = [&](const auto& lane) { return lane->Lacks(window); };
-    if (std::ranges::any_of(lanes, lacks)) sealed->MarkPartial();
+    if (std::ranges::any_of(lanes, lacks)) {
+      sealed->MarkPartial();
+      last_lacking = window;
+    }
+    for (const emulator::LongSnapshot& table : sealed->LongSnapshots()) {
+      if (last_lacking >= table.first) table.snapshot->MarkPartial();
+    }
     return sealed;
   }
 
@@ -74,7 +80,8 @@ struct Pump::Shared {
   OpenLanes reopen;
   std::vector<PacketBatch> batches;  // By worker.
   std::unique_ptr<emulator::DataPlane> plane;
-  Window window = 0;  // The open one.
+  Window window = 0;                   // The open one.
+  std::optional<Window> last_lacking;  // The latest that a lane lacked packets of.
   uint64_t lost = 0;
   uint64_t dropped = 0;
   size_t working = 0;

@@ -105,13 +105,26 @@ void SwitchNode::NoteDrops(uint64_t packets) {
   if (packets == 0) return;
   plans_.AddDropped(packets);
   dropped_through_[WindowAt(clock_)] += packets;
+  const Window oldest = std::min(window_, WindowAt(clock_)) - WindowAt(kLongestQueryWindow);
+  dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(oldest));
 }
 
-uint64_t SwitchNode::MostDropped() {
-  dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(window_));
+uint64_t SwitchNode::MostDropped(Window first) const {
   uint64_t most = 0;
-  for (const auto& [last_window, packets] : dropped_through_) most += packets;
+  for (const auto& [last_window, packets] : dropped_through_)
+    most += last_window >= first ? packets : 0;
   return most;
+}
+
+void SwitchNode::MarkLongTables(const emulator::Snapshot& sealed, bool whole) const {
+  for (const emulator::LongSnapshot& table : sealed.LongSnapshots()) {
+    // An interface had packets before the cluster's first window, but a replay has none.
+    const Window first = clock_watch_ ? table.first : cluster_.timeline.AtOrAfter(table.first);
+    emulator::Snapshot& snapshot = *table.snapshot;
+    if (!whole || first <= gap_through_ || first < table.counted_from) snapshot.MarkPartial();
+    if (const uint64_t dropped = MostDropped(first)) snapshot.MarkDropped(dropped);
+    if (first <= spoiled_through_) snapshot.DropLargestTable();  // It has only one.
+  }
 }
 
 void SwitchNode::Step() { cluster_.unpaced ? StepUnderConductor() : StepOnClock(); }
@@ -309,7 +322,8 @@ void SwitchNode::Seal(Window next) {
       [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
         const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
         if (!whole) sealed->MarkPartial();
-        if (const uint64_t dropped = MostDropped()) sealed->MarkDropped(dropped);
+        if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
+        MarkLongTables(*sealed, whole);
         const Nanos now = environment_.Now();
         if (!cluster_.unpaced) {
           spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,

@@ -96,7 +96,8 @@ class SwitchNode : public runtime::Node {
   void MoveTo(Window window);
   void MarkGap(Window through);
   void NoteDrops(uint64_t packets);
-  uint64_t MostDropped();  // In the open window.
+  uint64_t MostDropped(Window first) const;  // From that window up to the open one.
+  void MarkLongTables(const emulator::Snapshot& sealed, bool whole) const;
   std::vector<program::Focus> TakeFocus(Window window);
   std::optional<Offer> DescribeOpenWindow() const;
 

@@ -161,6 +161,70 @@ class SwitchNodeTest : public testing::Test {
   SwitchNode* answering_ = nullptr;  // In its place.
 };
 
+// View 0 counts for four windows at a time, and is kept for another four.
+class LongTableSwitchTest : public SwitchNodeTest {
+ protected:
+  void PublishLong(Window from, uint32_t short_cells = 4, uint32_t long_cells = 4) {
+    program::Program program =
+        emulator::ProgramOf({emulator::CountBy({{Field::kIpDst}}, {.cells = long_cells}),
+                             emulator::CountBy({{Field::kIpDst}}, {.cells = short_cells})});
+    program.tables[0].period = {4};
+    program.tables[0].periods_kept = 1;
+    Publish(from, program);
+  }
+
+  // The state's letter, and the packets in windows' worths.
+  std::string Counted(Window window) {
+    const program::Section section = Read(window);
+    return fmt::format("{}{}", "CPU"[static_cast<int>(section.state)],
+                       section.summary ? section.summary->packets / kPacketsPerWindow : 0);
+  }
+};
+
+TEST_F(LongTableSwitchTest, CountsOnUnderAnyProgramThatHasItUnchanged) {
+  PublishLong(0);
+  PublishLong(2, /*short_cells=*/8);
+  PublishLong(5, 8, /*long_cells=*/8);
+  Start();
+  RunTo(12.01);
+  EXPECT_EQ(Counted(2) + Counted(3) + Counted(7) + Counted(11), "U0C4P3C4");
+  EXPECT_EQ(Read(3, 1).summary.value().packets, kPacketsPerWindow);
+}
+
+TEST_F(LongTableSwitchTest, IsPartialAfterARestartOrALoss) {
+  PublishLong(0);
+  RunTo(2);
+  Start();
+  RunTo(4.5);
+  faults_.lost = 1;
+  RunTo(8.5);
+  faults_.dropped = 5;
+  RunTo(16.01);
+  EXPECT_EQ(Counted(3) + Counted(7) + Counted(11) + Counted(15), "P2P4P4C4");
+  EXPECT_EQ(Read(7).dropped, std::nullopt);
+  EXPECT_EQ(Read(11).dropped, 5);
+}
+
+TEST_F(LongTableSwitchTest, AnInterfaceHadPacketsBeforeTheFirstWindow) {
+  cluster_.timeline = {{{kFirst + 1}}};
+  live_ = true;
+  PublishLong(1);
+  Start();
+  RunTo(8.01);
+  EXPECT_EQ(Counted(3) + Counted(7), "P3C4");
+}
+
+TEST_F(LongTableSwitchTest, OutlivesItsWindowsSnapshotForPrevious) {
+  PublishLong(0);
+  Start();
+  RunTo(8.01);
+  Tell(protocol::Committed{.oldest_needed = kFirst + 7});
+  EXPECT_EQ(Counted(3), "C4");
+  EXPECT_EQ(Read(3, 1).state, State::kUnknown);
+  Tell(protocol::Committed{.oldest_needed = kFirst + 8});
+  EXPECT_EQ(Counted(3) + Counted(7), "U0C4");
+}
+
 class RunningSwitchTest : public SwitchNodeTest {
  protected:
   RunningSwitchTest() {

@@ -156,7 +156,11 @@ std::string QuerySet::LookupQueries() const {
                     Describe(limit.kind).name,
                     fmt::format(fmt::runtime(LookupQueryOf(limit.kind)), limit.name + "_limit"));
   }
-  return text;
+  return text + R"(
+query usage every 1m [role = "report", alerts = "off"] {
+  packets | lookup customers on net.dst | reduce bytes = sum(net.len) by customer
+}
+)";
 }
 
 std::vector<DrawnQuery> QuerySet::Initial() const {

@@ -105,7 +105,8 @@ class Runner {
       NP_RETURN_IF_ERROR(ChoosePlan(window));
       for (uint32_t i = 0; i < planes_.size(); ++i) NP_RETURN_IF_ERROR(Count(i, window));
       for (const AllocatedQuery& planned : plans_[window]->queries) {
-        if (window >= planned.first_window) NP_RETURN_IF_ERROR(Answer(planned, window));
+        if (window >= planned.first_window && window == planned.split.period.LastOf(window))
+          NP_RETURN_IF_ERROR(Answer(planned, window));
       }
     }
     return absl::OkStatus();
@@ -216,12 +217,27 @@ class Runner {
       } while (batch->size > 0);
     }
     std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
+    if (drops) dropped_[{index, window}] = std::max<uint64_t>(dropped, 1);
+    for (const emulator::LongSnapshot& table : snapshot->LongSnapshots())
+      Mark(table, index, window);
     if (drops) snapshot->MarkDropped(std::max<uint64_t>(dropped, 1));
     if (failed && !drops) snapshot->MarkPartial();
     if (failed && outage->second == Outage::kSilent) snapshot = nullptr;
     if (failed && outage->second == Outage::kForgotten)
       snapshot = std::make_unique<ForgottenSnapshot>();
     return absl::OkStatus();
+  }
+
+  void Mark(const emulator::LongSnapshot& table, uint32_t index, Window last) {
+    uint64_t dropped = 0;
+    bool partial = table.counted_from > std::max(table.first, trial_.windows.first);
+    for (Window window = table.first; window <= last; ++window) {
+      const auto outage = trial_.outages.find({index, window});
+      partial |= outage != trial_.outages.end() && outage->second != Outage::kDropped;
+      dropped += dropped_[{index, window}];
+    }
+    if (partial) table.snapshot->MarkPartial();
+    if (dropped > 0) table.snapshot->MarkDropped(dropped);
   }
 
   fetch::RunSetup SetUp(const AllocatedQuery& planned, Window window) {
@@ -235,8 +251,9 @@ class Runner {
     const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
     for (int lag = 0; lag <= query::Lookback(query); ++lag) {
       fetch::Layout& layout = setup.layouts.emplace_back();
-      const std::shared_ptr<const Allocation>& plan = plans_[window - lag];
-      layout.before_start = window - lag < trial_.windows.first;
+      const Window earlier = window - lag * planned.split.period.windows;
+      const std::shared_ptr<const Allocation>& plan = plans_[earlier];
+      layout.before_start = earlier < trial_.windows.first;
       if (plan == nullptr) continue;
       const auto then = std::ranges::find(plan->queries, planned.name, &AllocatedQuery::name);
       NP_CHECK(then != plan->queries.end());
@@ -285,7 +302,8 @@ class Runner {
     absl::Status verdict = outcome.usage.tuples > budget
                                ? Broken("it took {} tuples", outcome.usage.tuples)
                                : Judge(outcome.result, truth);
-    if (verdict.ok()) verdict = JudgeSuspects(planned, outcome.result);
+    if (verdict.ok() && !planned.split.period.IsLong())
+      verdict = JudgeSuspects(planned, outcome.result);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
@@ -304,6 +322,7 @@ class Runner {
         ++tally_["follows other keys"];
       }
     }
+    if (planned.split.period.IsLong()) ++tally_["long window"];
     for (const allocate::Tap& tap : planned.taps) {
       if (tap.source.shape.measures[tap.measure].floor > 0) ++tally_["one counter for two"];
     }
@@ -350,6 +369,7 @@ class Runner {
   std::map<Window, std::shared_ptr<const Allocation>> plans_;
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
+  std::map<std::pair<uint32_t, Window>, uint64_t> dropped_;
   std::map<Window, std::vector<program::Focus>> focus_;
   std::map<std::string, std::shared_ptr<const fetch::Hints>> hints_;
 };

@@ -56,6 +56,11 @@ TEST(Results, HoldTheTruthWhenThresholdsAreLookedUp) {
       {"bands", "lookup", "parts", "exact, with rows", "degraded, with rows", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthInLongWindows) {
+  RunSeeds(LongWindowTrial, 140,
+           {"long window", "exact, with rows", "degraded, with rows", "switch_missing"});
+}
+
 TEST(Results, HaveNoListedRowsBeforeTheFirstWindow) {
   RunSeeds(ListedPastTrial, 20, {"listed rows", "exact, with rows"});
 }

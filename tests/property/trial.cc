@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "program/key.h"
 #include "property/random_query.h"
 #include "property/random_tables.h"
@@ -309,6 +311,21 @@ Trial DroppingTrial(uint64_t seed) {
   for (Window window = trial.windows.first; window <= trial.windows.last; ++window) {
     for (int64_t n = dice.Between(0, 2); n > 0; --n)
       trial.outages[{dice.Below(trial.topology.switches.size()), window}] = Outage::kDropped;
+  }
+  return trial;
+}
+
+Trial LongWindowTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial,  HarshTrial,   CrowdedTrial, DividedTrial,
+                                 BandedTrial, DrawingTrial, DroppingTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 11));
+  trial.thresholds.clear();
+  for (size_t i = 0; i < trial.queries.size(); ++i) {
+    const std::string head = fmt::format("query q{} ", i);
+    if (dice.Percent(75))
+      boost::replace_first(trial.queries[i], head,
+                           fmt::format("{}every {}s ", head, dice.Between(2, 3)));
   }
   return trial;
 }

@@ -90,6 +90,9 @@ Trial OutageTrial(uint64_t seed);
 // One of the other kinds, with switches that drop a few packets. So the bounds have little slack.
 Trial DroppingTrial(uint64_t seed);
 
+// One of the other kinds, in which most queries have windows of their own.
+Trial LongWindowTrial(uint64_t seed);
+
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);
 

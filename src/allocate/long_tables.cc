@@ -1,0 +1,160 @@
+#include "allocate/long_tables.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "allocate/lending.h"
+#include "base/wire.h"
+#include "program/periods.h"
+#include "query/compile.h"
+#include "query/windows.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+// A count of 32 bits lasts this long at 71 million packets a second, and one of 40 over four hours.
+constexpr Nanos kLongestNarrowCount = 60 * kSecond;
+constexpr uint8_t kWideCountBits = 40;
+
+// Spills cannot be taken back from a long table. So beyond their needs they all get at most the
+// first part of a switch's, and a new one the second part of what is left of that.
+constexpr int64_t kLongSpillsDivisor = 2;
+constexpr int64_t kNewLongTableDivisor = 8;
+
+// Of one snapshot's part of the agent's memory.
+int64_t BytesPerSpill(const program::Table& table) {
+  return program::SpillBytes(table) * (program::kSnapshotsHeld + table.periods_kept) /
+             program::kSnapshotsHeld +
+         1;
+}
+
+program::Table WithSpills(program::Table table, const std::vector<SpillClaim>& claims,
+                          int64_t spare) {
+  for (const SpillClaim& claim : claims) spare += claim.need;
+  program::Program alone{.tables = {std::move(table)}};
+  DivideSpills({claims}, spare, alone);
+  table = std::move(alone.tables[0]);
+  if (std::exchange(table.switch_pool_draw, 0) > 0) table.spill_pool += alone.spill_pool;
+  for (program::Region& region : table.regions) {
+    region.pool_floor = region.dense_draw = 0;
+    if (region.spill_reserve > 0) region.spill_reserve += alone.sample_pool / table.regions.size();
+  }
+  return table;
+}
+
+}  // namespace
+
+void SetWindows(const query::Query& query, Nanos window_length, split::Split& split) {
+  const Period period = query::PeriodOf(query, window_length);
+  split.query.period = period;
+  split.query.every = query.every;
+  split.query.ceilings = bounds::Ceilings::For(period.windows * window_length);
+  if (!period.IsLong()) return;
+  for (split::Source& source : split.sources) {
+    source.shape.period = period;
+    source.shape.periods_kept = query::Lookback(query);
+    if (query.every > kLongestNarrowCount) source.shape.measures[0].bits = kWideCountBits;
+  }
+}
+
+void KeepApart(AllocatedQuery& query) {
+  if (!query.split.period.IsLong()) return;
+  uint64_t form = query.meaning;
+  for (const Tap& tap : query.taps) form = Mix(form, tap.id);
+  for (Tap& tap : query.taps) {
+    tap.id = Mix(tap.id, form);
+    tap.long_form = form;
+  }
+  for (bounds::Leaf& leaf : query.split.leaves) leaf.tap = Mix(leaf.tap, form);
+}
+
+void FindLongTables(const std::vector<AllocatedQuery>& queries, std::vector<SharedTable>& shared) {
+  absl::flat_hash_map<uint64_t, const program::Program*> by_tap;
+  for (const AllocatedQuery& query : queries) {
+    for (const program::Program& fixed : query.long_tables) {
+      for (const program::View& view : fixed.views) by_tap[view.tap] = &fixed;
+    }
+  }
+  for (SharedTable& table :
+       std::ranges::stable_partition(shared, std::not_fn(&SharedTable::IsLong))) {
+    table.fixed = by_tap[table.taps.front()->id];
+    if (table.fixed != nullptr) table.atoms.clear();
+  }
+}
+
+void AddFixedViews(const std::vector<SharedTable>& shared, program::Program& program) {
+  for (uint32_t t = 0; t < shared.size(); ++t) {
+    if (shared[t].fixed == nullptr) continue;
+    for (const program::View& view : shared[t].fixed->views)
+      program.views.emplace_back(view).table = t;
+  }
+}
+
+std::vector<program::Table> TakeLongTables(const std::vector<SharedTable>& shared, int64_t& budget,
+                                           int64_t& memory,
+                                           std::vector<std::vector<SpillClaim>>& claims,
+                                           program::Program& program) {
+  const size_t first = std::ranges::find_if(shared, &SharedTable::IsLong) - shared.begin();
+  const int64_t others_budget = budget - budget / kLongSpillsDivisor;
+  const int64_t others_memory = memory - memory / kLongSpillsDivisor;
+  std::vector<program::Table> taken(shared.size() - first);
+  for (const bool fixed : {true, false}) {
+    for (size_t t = first; t < shared.size(); ++t) {
+      if ((shared[t].fixed != nullptr) != fixed) continue;
+      const int64_t bytes = BytesPerSpill(program.tables[t]);
+      const int64_t spare = std::min(budget - others_budget, (memory - others_memory) / bytes);
+      program::Table& table = taken[t - first];
+      table = fixed ? shared[t].fixed->tables[0]
+                    : WithSpills(std::move(program.tables[t]), claims[t],
+                                 std::max<int64_t>(spare, 0) / kNewLongTableDivisor);
+      budget = std::max<int64_t>(budget - program::MostSpills(table), 0);
+      memory -= program::MostSpills(table) * bytes;
+    }
+  }
+  program.tables.resize(first);
+  claims.resize(first);
+  return taken;
+}
+
+void FixLongTables(Allocation& plan) {
+  const std::vector<program::Program> tables = program::LongTablesOf(plan.program);
+  for (AllocatedQuery& query : plan.queries) {
+    const auto is_read = [&](const program::View& view) {
+      return std::ranges::count(query.taps, view.tap, &Tap::id) > 0;
+    };
+    query.long_tables.clear();
+    for (const program::Program& table : tables) {
+      if (std::ranges::any_of(table.views, is_read)) query.long_tables.push_back(table);
+    }
+  }
+}
+
+bool CanBeResized(const AllocatedQuery& query) {
+  return std::ranges::all_of(query.taps,
+                             [](const Tap& tap) { return tap.source.shape.periods_kept == 0; });
+}
+
+bool CanChangeTables(const AllocatedQuery& query, Window from) {
+  return query.split.period.FirstOf(from) == from && CanBeResized(query);
+}
+
+void RenewLongTables(Allocation& plan, const Training& training, const Network& network) {
+  const auto is_due = [&](const AllocatedQuery& query) {
+    return query.outgrown && CanChangeTables(query, plan.from);
+  };
+  if (std::ranges::none_of(plan.queries, is_due)) return;
+  Allocation renewed = plan;
+  for (size_t i = 0; i < plan.queries.size(); ++i) {
+    if (!is_due(plan.queries[i])) continue;
+    plan.queries[i].outgrown = false;
+    plan.queries[i].revised_for = plan.from;
+    AllocatedQuery& query = renewed.queries[i] = plan.queries[i];
+    query.long_tables.clear();
+    while (KeepLess(query)) continue;  // It has never had that room.
+  }
+  if (Lender(Claim::kGrowth, plan, training, network).LayOut(renewed).ok())
+    plan = std::move(renewed);
+}
+
+}  // namespace needlepoint::allocate

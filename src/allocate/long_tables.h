@@ -1,0 +1,44 @@
+// The tables of queries with windows of their own.
+//
+// A table that is laid out anew in mid-period has lost its counts. So a long query shares no table,
+// and each later program gets a copy of those that it has. Only a plan that starts with one of its
+// periods can give it others.
+#pragma once
+
+#include "allocate/sharing.h"
+#include "allocate/spill_quotas.h"
+#include "split/split.h"
+
+namespace needlepoint::allocate {
+
+// Makes the split count in the query's own windows.
+void SetWindows(const query::Query& query, Nanos window_length, split::Split& split);
+
+// Gives a long query's taps ids that only the same form of the same query has.
+void KeepApart(AllocatedQuery& query);
+
+// Puts the long tables last, and sets `fixed` in those that one of the queries has.
+void FindLongTables(const std::vector<AllocatedQuery>& queries, std::vector<SharedTable>& shared);
+
+void AddFixedViews(const std::vector<SharedTable>& shared, program::Program& program);
+
+// Moves the long tables out of `claims` and `program`, and gives the new ones their spills. It
+// lowers a switch's `budget` of spills, and the `memory` for them, by what they all take.
+std::vector<program::Table> TakeLongTables(const std::vector<SharedTable>& shared, int64_t& budget,
+                                           int64_t& memory,
+                                           std::vector<std::vector<SpillClaim>>& claims,
+                                           program::Program& program);
+
+// Gives each long query its tables of the plan's program.
+void FixLongTables(Allocation& plan);
+
+// A long query that uses `previous` reads several periods by one layout, so it keeps that for good.
+bool CanBeResized(const AllocatedQuery& query);
+
+// Whether a plan from that window on can give the query other long tables.
+bool CanChangeTables(const AllocatedQuery& query, Window from);
+
+// Lays out anew the outgrown queries whose tables the plan can change, if there is room for that.
+void RenewLongTables(Allocation& plan, const Training& training, const Network& network);
+
+}  // namespace needlepoint::allocate

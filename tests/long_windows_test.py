@@ -1,0 +1,98 @@
+"""Queries with windows of their own, on real processes."""
+
+import json
+import struct
+from ipaddress import IPv4Address
+from itertools import pairwise
+
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+
+START = 1_800_000_000  # The start of an hour.
+SERVER = "203.0.113.80"
+
+CUSTOMERS = """
+table customers from "customers.csv" by prefix;
+query usage every 12s {
+  packets | lookup customers on net.dst | reduce bytes = sum(net.len) by customer
+}
+query short { packets | reduce n = count() }
+"""
+
+
+def segment(source, destination, port):
+    ip = struct.pack("!BBHIBBHII", 0x45, 0, 50, 0, 64, 6, 0, source, int(IPv4Address(destination)))
+    tcp = struct.pack("!HHIIBBHI", port, 80, 1, 1, 0x50, 0x18, 1000, 0)
+    return bytes(12) + b"\x08\x00" + ip + tcp + b"X-a: bcd\r\n"
+
+
+class LongWindowsTest(ClusterTestCase):
+    def write_traces(self, packets):
+        """Takes each packet's second, source, destination and port. Two switches share them."""
+        folder = self.folder / "traces"
+        folder.mkdir()
+        files = [[struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1)] for _ in range(2)]
+        for second, source, destination, port in sorted(packets):
+            frame = segment(0x0A000000 + source, destination, port)
+            time = (START + int(second), int(second % 1 * 1e6))
+            files[source % 2].append(struct.pack("<IIII", *time, len(frame), len(frame)) + frame)
+        for name, parts in zip("ab", files, strict=True):
+            (folder / f"{name}.pcap").write_bytes(b"".join(parts))
+        return folder
+
+    def lines(self, *arguments):
+        return [json.loads(line) for line in self.succeed(*arguments, "--json").splitlines()]
+
+    def result(self, query, window):
+        return self.lines("watch", query, "--from", window, "--count=1")[0]
+
+    def test_a_replay_runs_on_to_the_end_of_the_long_window(self):
+        drips = [(4 + i / 400 + 15 * k, i, SERVER, 999) for i in range(6000) for k in range(2)]
+        queries = "query brief = slow_connections(); query held every 1m = slow_connections();"
+        inputs = ["--traces", self.write_traces(drips), "--queries", self.write("q.npq", queries)]
+        results = self.lines("run", *inputs)
+        self.assertEqual([r["rows"] for r in results if r["query"] == "brief"], [[]] * 19)
+        (held,) = (r for r in results if r["query"] == "held")
+        self.assertEqual(
+            [held[name] for name in ("window", "start", "seconds", "status", "rows")],
+            [START // 3 + 19, "2027-01-15T08:00:00Z", 60, "exact", [{"ip.dst": SERVER}]],
+        )
+        self.assertIn(held, map(json.loads, needlepoint("reference", *inputs).stdout.splitlines()))
+
+    def write_table(self, name):
+        self.write("customers.csv", f"prefix,customer\n0.0.0.0/0,{name}\n::/0,six\n")
+        return self.write("customers.npq", CUSTOMERS)
+
+    def test_a_window_outlasts_an_edit_of_its_table_and_its_stream_node(self):
+        self.succeed("up", "--scenario", DEMO, "--queries", self.write_table("first"))
+        odd = self.write("odd.npq", "query odd every 10s { packets | reduce n = count() }")
+        refused = needlepoint("query", "add", odd, "--dir", self.dir)
+        self.assertEqual(refused.returncode, 3)
+        self.assertIn("not a multiple of the cluster's window of 3s", refused.stdout)
+
+        # The edit then takes effect in the middle of a long window.
+        self.succeed("watch", "short", "--count=1")
+        eventually(lambda: self.status()["window"] % 4 == 0)
+        answer = self.lines("query", "add", self.write_table("second"))[0]
+        first = next(v["first_window"] for v in answer["verdicts"] if v["name"] == "usage")
+        queries = self.lines("query", "ls")[0]["queries"]
+        self.kill("stream", next(q["owner"] for q in queries if q["name"] == "usage"))
+
+        for window, version, name in (first - 4, 1, "first"), (first, 2, "second"):
+            result = self.result("usage", window - 3)
+            self.assertEqual((result["window"], result["version"]), (window, version))
+            self.assertEqual(sorted(row["customer"] for row in result["rows"]), [name, "six"])
+        why = self.lines("query", "why", "usage", "six", "--window", first - 2)[0]
+        self.assertEqual((why["answer"], why["window"]), ("present", first))
+        self.assertIn("every    12s", self.succeed("query", "explain", "usage"))
+
+        self.result("short", first + 2)
+        eventually(lambda: self.status()["overdue_queries"] == 0)
+        stored = self.lines("history", "usage", "--from", "1h")
+        self.assertEqual({b["window"] - a["window"] for a, b in pairwise(stored)}, {4})
+
+        def events():
+            return self.lines("history", "usage", "--events", "--from", "1h")
+
+        eventually(lambda: any(e["key"] == {"customer": "second"} for e in events()))
+        ends = [e for e in events() if e["event"] == "end" and e["key"] == {"customer": "six"}]
+        self.assertEqual(ends, [])

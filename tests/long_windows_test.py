@@ -1,4 +1,4 @@
-"""Queries with windows of their own, on real processes."""
+"""Queries with windows of their own or a long past, on real processes."""
 
 import json
 import struct
@@ -9,11 +9,22 @@ from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
 
 START = 1_800_000_000  # The start of an hour.
 SERVER = "203.0.113.80"
+HELD = {"ip.dst": SERVER, "conns": 6000}
+STOCK = """
+query brief = slow_connections();
+query held every 1m = held_connections();
+query sudden = suddenly_popular();
+query new = newly_popular_counted();
+"""
 
 CUSTOMERS = """
 table customers from "customers.csv" by prefix;
 query usage every 12s {
   packets | lookup customers on net.dst | reduce bytes = sum(net.len) by customer
+}
+query past {
+  let busy = packets | reduce n = count() | filter n > 0;
+  earlier(busy, 1h, 3s) | reduce total = sum(n)
 }
 query short { packets | reduce n = count() }
 """
@@ -47,23 +58,33 @@ class LongWindowsTest(ClusterTestCase):
 
     def test_a_replay_runs_on_to_the_end_of_the_long_window(self):
         drips = [(4 + i / 400 + 15 * k, i, SERVER, 999) for i in range(6000) for k in range(2)]
-        queries = "query brief = slow_connections(); query held every 1m = slow_connections();"
+        queries = STOCK
         inputs = ["--traces", self.write_traces(drips), "--queries", self.write("q.npq", queries)]
         results = self.lines("run", *inputs)
         self.assertEqual([r["rows"] for r in results if r["query"] == "brief"], [[]] * 19)
         (held,) = (r for r in results if r["query"] == "held")
         self.assertEqual(
             [held[name] for name in ("window", "start", "seconds", "status", "rows")],
-            [START // 3 + 19, "2027-01-15T08:00:00Z", 60, "exact", [{"ip.dst": SERVER}]],
+            [START // 3 + 19, "2027-01-15T08:00:00Z", 60, "exact", [HELD]],
         )
         self.assertIn(held, map(json.loads, needlepoint("reference", *inputs).stdout.splitlines()))
+
+    def test_a_ramp_is_new_and_a_steady_host_is_not(self):
+        ramp = [(66 + 3 * k, i, SERVER, 999) for k in range(8) for i in range(100 << k)]
+        steady = [(second, i, "192.0.2.1", 999) for second in (0, 87) for i in range(12_800)]
+        traces = self.write_traces(ramp + steady)
+        results = self.lines("run", "--traces", traces, "--queries", self.write("q.npq", STOCK))
+        rows = {r["query"]: r["rows"] for r in results if r["window"] == (START + 87) // 3}
+        self.assertEqual(rows["new"], [{"ip.dst": SERVER, "sources": 12_800}])
+        self.assertEqual(rows["sudden"], [{"ip.dst": "192.0.2.1"}])
 
     def write_table(self, name):
         self.write("customers.csv", f"prefix,customer\n0.0.0.0/0,{name}\n::/0,six\n")
         return self.write("customers.npq", CUSTOMERS)
 
     def test_a_window_outlasts_an_edit_of_its_table_and_its_stream_node(self):
-        self.succeed("up", "--scenario", DEMO, "--queries", self.write_table("first"))
+        config = self.write("config.toml", "[stream]\nnodes = 3\n")
+        self.succeed("up", "--scenario", DEMO, "--config", config, "--queries", self.write_table("first"))
         odd = self.write("odd.npq", "query odd every 10s { packets | reduce n = count() }")
         refused = needlepoint("query", "add", odd, "--dir", self.dir)
         self.assertEqual(refused.returncode, 3)
@@ -75,7 +96,7 @@ class LongWindowsTest(ClusterTestCase):
         answer = self.lines("query", "add", self.write_table("second"))[0]
         first = next(v["first_window"] for v in answer["verdicts"] if v["name"] == "usage")
         queries = self.lines("query", "ls")[0]["queries"]
-        self.kill("stream", next(q["owner"] for q in queries if q["name"] == "usage"))
+        self.kill("stream", *{q["owner"] for q in queries if q["name"] in ("usage", "past")})
 
         for window, version, name in (first - 4, 1, "first"), (first, 2, "second"):
             result = self.result("usage", window - 3)
@@ -85,8 +106,15 @@ class LongWindowsTest(ClusterTestCase):
         self.assertEqual((why["answer"], why["window"]), ("present", first))
         self.assertIn("every    12s", self.succeed("query", "explain", "usage"))
 
-        self.result("short", first + 2)
-        eventually(lambda: self.status()["overdue_queries"] == 0)
+        # Its new owner has read what the dead one kept. A busy host can leave a window in doubt.
+        past = self.result("past", first + 2)
+        self.result("short", first + 1)
+        counted = [r for r in self.lines("history", "short", "--from", "1h") if r["window"] < first + 2]
+        if all(r["status"] == "exact" for r in [past, *counted]):
+            self.assertEqual(past["rows"], [{"total": sum(r["rows"][0]["n"] for r in counted)}])
+        self.assertGreater(past["rows"][0]["total"], 0)
+
+        eventually(lambda: "overdue" not in str(self.status()["problems"]))
         stored = self.lines("history", "usage", "--from", "1h")
         self.assertEqual({b["window"] - a["window"] for a, b in pairwise(stored)}, {4})
 

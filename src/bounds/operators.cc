@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "bounds/expression.h"
+#include "bounds/keep.h"
 
 namespace needlepoint::bounds {
 namespace {
@@ -91,9 +92,11 @@ int64_t WorkPerRow(const query::Step& step, size_t input_columns) {
 
 class Evaluator {
  public:
-  Evaluator(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work)
+  Evaluator(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work,
+            std::span<const Relation> earlier)
       : steps_(steps),
         leaves_(std::move(leaves)),
+        earlier_(earlier),
         work_(work),
         readers_(steps.size()),
         outputs_(steps.size()) {
@@ -133,6 +136,11 @@ class Evaluator {
       work_.Spend(WorkOfNewRows(listed.rows.size(), listed.columns.size()));
       return listed;
     }
+    if (step.kind == StepKind::kEarlier) {
+      if (earlier_.empty()) return {step.columns, {AnyRow(step.columns)}};
+      work_.AllowFor(earlier_[step.limit].rows.size(), step.columns.size());
+      return earlier_[step.limit];
+    }
     Relation& stored = outputs_[step.inputs[0]];
     const bool is_last_reader = readers_[step.inputs[0]] == 1;
     const size_t columns = stored.columns.size();
@@ -159,6 +167,8 @@ class Evaluator {
         return Reduce(step, std::move(input), bundles_, work_);
       case StepKind::kTop:
         return Top(step, std::move(input), bundles_);
+      case StepKind::kKeep:
+        return Keep(step, std::move(input), outputs_[step.inputs[1]]);
       default:
         NP_CHECK(step.inputs.size() == 2);
         return Join(step, std::move(input), outputs_[step.inputs[1]], work_);
@@ -177,6 +187,7 @@ class Evaluator {
 
   const std::vector<query::Step>& steps_;
   std::vector<Relation> leaves_;
+  const std::span<const Relation> earlier_;
   Work& work_;
   std::vector<int> readers_;  // By step: how many have yet to read its output.
   std::vector<Relation> outputs_;
@@ -237,8 +248,9 @@ Relation LookUp(const query::Step& step, Relation input, Work& work) {
           std::move(key)};
 }
 
-Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work) {
-  return Evaluator(steps, std::move(leaves), work).Run();
+Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work,
+                  std::span<const Relation> earlier) {
+  return Evaluator(steps, std::move(leaves), work, earlier).Run();
 }
 
 Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves) {

@@ -22,7 +22,8 @@ Relation LookUp(const query::Step& step, Relation input, Work& work);
 
 // Runs the steps over their leaves. No row of the output is certainly absent. If the work runs out,
 // the output is one row for anything, which has the doubts of all the leaves' inexact rows.
-Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work);
+Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves, Work& work,
+                  std::span<const Relation> earlier = {});  // By number. Without it, any rows.
 Relation Evaluate(const std::vector<query::Step>& steps, std::vector<Relation> leaves);
 
 }  // namespace needlepoint::bounds

@@ -49,6 +49,17 @@ Row Hull(std::span<const Row* const> rows) {
   return hull;
 }
 
+void MergeExcess(std::vector<Row>& rows, size_t most) {
+  if (rows.size() <= most) return;
+  std::stable_partition(rows.begin(), rows.end(), [](const Row& row) { return row.fewest > 0; });
+  std::vector<const Row*> excess;
+  for (const Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
+  Row hull = Hull(excess);
+  hull.doubts = {hull.doubts.begin(), hull.doubts.begin() + (hull.doubts.empty() ? 0 : 1)};
+  rows.resize(most - 1);
+  rows.push_back(std::move(hull));
+}
+
 Row AnyRow(const std::vector<query::Column>& columns) {
   Row row{.fewest = 0, .most = kUncounted};
   for (const query::Column& column : columns)

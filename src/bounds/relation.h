@@ -66,6 +66,9 @@ bool MayAgree(const Row& a, const ColumnSet& in_a, const Row& b, const ColumnSet
 // One row that stands for all that the rows stand for.
 Row Hull(std::span<const Row* const> rows);
 
+// Leaves `most` rows, the last of them the hull of the rest. Certain rows are kept first.
+void MergeExcess(std::vector<Row>& rows, size_t most);
+
 // A row that stands for any rows at all.
 Row AnyRow(const std::vector<query::Column>& columns);
 

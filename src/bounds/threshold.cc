@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "bounds/keep.h"
 #include "bounds/operators.h"
 #include "query/table.h"
 
@@ -111,7 +112,7 @@ Growth GrowthOfJoin(const query::Step& step, Growth left, const Growth& right) {
 
 // `earlier` is by step.
 Growth GrowthOfStep(const query::Step& step, const std::vector<Growth>& earlier) {
-  if (step.kind == StepKind::kRows) {
+  if (step.kind == StepKind::kRows || step.kind == StepKind::kEarlier) {
     Growth listed{.constant = true, .keeps_rows = true};
     for (const query::Column& column : step.columns) listed.columns[column.name] = {.fixed = true};
     return listed;
@@ -145,7 +146,7 @@ void MakeCountsSmall(const Growth& growth, Relation& relation) {
 }  // namespace
 
 bool HasThreshold(const SplitQuery& query, const program::Program& program) {
-  std::vector<query::Step> steps = query.steps;
+  std::vector<query::Step> steps = query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps);
   std::vector<Relation> leaves = UnknownLeaves(query);
   std::vector<Growth> growths;
   for (uint32_t i = 0; i < steps.size(); ++i) {

@@ -16,7 +16,7 @@ std::string WrapExpression(const std::string& name, const std::string& expressio
     return expression.substr(0, second.span.begin) + name + expression.substr(second.span.end);
   }
   const bool calls = (*tokens)[0].kind == query::TokenKind::kName && second.span.Text() == "(";
-  if (!calls || first == "previous" || first == "rows") return as_body;
+  if (!calls || first == "previous" || first == "earlier" || first == "rows") return as_body;
   const bool ended = (*tokens)[tokens->size() - 2].span.Text() == ";";
   return head + " =\n" + expression + (ended ? "\n" : "\n;\n");
 }

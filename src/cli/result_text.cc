@@ -79,10 +79,12 @@ std::string Pairs(const Json& object) {
 
 std::string ResultText(const Json& result) {
   const Json& rows = result.at("rows");
-  std::string text = fmt::format("{}  window {}  {} v{}  {}, {} row{}\n", Plain(result.at("start")),
-                                 Plain(result.at("window")), Plain(result.at("query")),
-                                 Plain(result.at("version")), Plain(result.at("status")),
-                                 rows.size(), rows.size() == 1 ? "" : "s");
+  const std::string length =
+      result.contains("seconds") ? " +" + Plain(result["seconds"]) + "s" : "";
+  std::string text = fmt::format(
+      "{}{}  window {}  {} v{}  {}, {} row{}\n", Plain(result.at("start")), length,
+      Plain(result.at("window")), Plain(result.at("query")), Plain(result.at("version")),
+      Plain(result.at("status")), rows.size(), rows.size() == 1 ? "" : "s");
   text += RowsText(LargestFirst(rows, result.at("keys")));
   const Json& affected = result.at("affected");
   for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {

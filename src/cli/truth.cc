@@ -177,10 +177,8 @@ std::vector<reference::Assignment> SampleAssignments(
       sampled.push_back(each);
       continue;
     }
-    for (const auto [first, last] : TouchedWindows(each.query, workload)) {
-      sampled.emplace_back(each).windows = {std::max(first, each.windows.first),
-                                            std::min(last, each.windows.last)};
-    }
+    for (const Timeline::Stretch touched : TouchedWindows(each.query, workload))
+      sampled.push_back(each.Within(touched));
   }
   return sampled;
 }

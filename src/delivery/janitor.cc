@@ -102,6 +102,7 @@ void Janitor::DeletePlans() {
   txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
   // This takes the bodies of lost races too: none of them can be published any more.
   txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
+  txn.then.push_back(store::Delete(store::kKeptRows.Before(survey_->cursors.settled)));
   if (survey_->crowded) txn.then.push_back(store::kSwept.Put(survey_->cursors.settled));
   Run(std::move(txn),
       [this, kept] { DeleteTables(store::DeleteTablesBefore(kept->sequence, kept->tables)); });

@@ -153,6 +153,9 @@ std::set<std::string> ResultView::MissingSwitches() const {
       if (name.is_string()) names.insert(name.get_ref<const std::string&>());
     }
   }
+  for (const Json& name : json_.value("missing_earlier", Json::array())) {
+    if (name.is_string()) names.erase(name.get<std::string>());
+  }
   return names;
 }
 

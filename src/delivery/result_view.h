@@ -32,8 +32,8 @@ class ResultView {
   // With a switch missing, the answer on the others; and whether none of that is in doubt.
   const Json& Suspects() const;
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
-  std::set<std::string> MissingSwitches() const;
-  Nanos Length() const;  // Of a window of the query's own, or else 0.
+  std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
+  Nanos Length() const;                           // Of a window of the query's own, or else 0.
   bool exact() const { return json_["affected"].empty(); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "bounds/keep.h"
 #include "bounds/operators.h"
 #include "bounds/render.h"
 #include "fetch/parts.h"
@@ -14,19 +16,6 @@ namespace needlepoint::fetch {
 namespace {
 
 using query::Reason;
-
-// Certain rows are kept first.
-void MergeExcess(std::vector<bounds::Row>& rows, size_t most) {
-  if (rows.size() <= most) return;
-  std::stable_partition(rows.begin(), rows.end(),
-                        [](const bounds::Row& row) { return row.fewest > 0; });
-  std::vector<const bounds::Row*> excess;
-  for (const bounds::Row& row : std::span(rows).subspan(most - 1)) excess.push_back(&row);
-  bounds::Row hull = bounds::Hull(excess);
-  hull.doubts = {hull.doubts.begin(), hull.doubts.begin() + (hull.doubts.empty() ? 0 : 1)};
-  rows.resize(most - 1);
-  rows.push_back(std::move(hull));
-}
 
 // Takes from each list in turn, as each has its most important keys first.
 std::vector<program::Key> Interleave(const std::vector<const program::Focus*>& lists, size_t most) {
@@ -127,14 +116,17 @@ class Assembly {
   }
 
   Outcome Conclude(size_t max_rows) const {
-    const bounds::Relation seen = Answer(false);
-    Outcome outcome{.result = Describe(seen, max_rows),
-                    .usage = MergeUsage(parts_, !query_.bands.empty())};
+    bounds::Relation seen = Answer(false);
+    std::optional<bounds::Relation> bounded;
+    if (std::ranges::any_of(parts_, &Findings::HasBounded)) bounded = Answer(true);
+    Outcome outcome{.usage = MergeUsage(parts_, !query_.bands.empty())};
     if (const auto& program = setup_.layouts[0].program) {
       outcome.focus = MergeFocus(parts_, *program);
     }
     outcome.usage.exact = std::ranges::all_of(seen.rows, &bounds::Row::IsExact);
     outcome.usage.throttled = !outcome.usage.exact && stopped_ == Reason::kThrottled;
+    outcome.kept = TakeKept(seen, bounded);
+    outcome.result = Describe(seen, bounded, max_rows);
     outcome.result.window = setup_.window;
     for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
       if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
@@ -149,7 +141,7 @@ class Assembly {
                          .key = parts_[0]->key};
     for (const Findings* part : parts_) {
       const std::vector<bounds::Row>& rows =
-          bounded && !part->missing.empty() ? part->bounded : part->seen;
+          bounded && part->HasBounded() ? part->bounded : part->seen;
       all.rows.insert(all.rows.end(), rows.begin(), rows.end());
       if (all.key != part->key) all.key.reset();
     }
@@ -164,10 +156,21 @@ class Assembly {
   Reason Why(bool too_costly, const bounds::Row& row) const {
     if (stopped_) return *stopped_;
     if (setup_.coarse) return Reason::kCoarse;
-    return too_costly || ReaderSet::HasOverflow(row) ? Reason::kOverflow : Reason::kRefining;
+    if (too_costly || ReaderSet::HasOverflow(row)) return Reason::kOverflow;
+    return setup_.earlier ? setup_.earlier->reason.value_or(Reason::kRefining) : Reason::kRefining;
   }
 
-  query::Result Describe(const bounds::Relation& answer, size_t max_rows) const {
+  KeptWindow TakeKept(bounds::Relation& seen, std::optional<bounds::Relation>& bounded) const {
+    KeptWindow kept{bounds::TakeKept(query_.steps, seen), {missing_.begin(), missing_.end()}};
+    if (!std::ranges::all_of(kept.rows | std::views::join, &bounds::Row::IsExact))
+      kept.reason = stopped_.value_or(setup_.coarse ? Reason::kCoarse : Reason::kRefining);
+    if (!missing_.empty()) kept.reported = kept.rows;
+    if (bounded) kept.rows = bounds::TakeKept(query_.steps, *bounded);
+    return kept;
+  }
+
+  query::Result Describe(const bounds::Relation& answer,
+                         const std::optional<bounds::Relation>& bounded, size_t max_rows) const {
     query::Result seen =
         bounds::Render(answer, std::bind_front(&Assembly::Why, this, answer.too_costly), max_rows);
     if (setup_.strategy == Strategy::kSampling) {
@@ -175,20 +178,28 @@ class Assembly {
               .affected = {{.reason = Reason::kCoarse}},
               .suspects = std::move(seen.rows)};
     }
-    if (missing_.empty()) return seen;
+    if (!bounded) return seen;
+    std::set<uint32_t> missing = missing_;
+    for (const Findings* part : parts_)
+      missing.insert(part->missing_earlier.begin(), part->missing_earlier.end());
     // Each entry names them all.
     query::Result result = bounds::Render(
-        Answer(true), [](const bounds::Row&) { return Reason::kSwitchMissing; },
-        std::min(max_rows, bounds::kMaxRenderedCells / missing_.size()));
+        *bounded, [](const bounds::Row&) { return Reason::kSwitchMissing; },
+        std::min(max_rows, bounds::kMaxRenderedCells / missing.size()));
     std::vector<std::string> names;
-    for (const uint32_t s : missing_) names.push_back(setup_.topology->switches[s].name);
+    for (const uint32_t s : missing) names.push_back(setup_.topology->switches[s].name);
     for (query::Affected& entry : result.affected) entry.switches = names;
     if (result.affected.empty()) return result;
     result.suspects_over_threshold = !seen.rows.empty() && setup_.layouts[0].HasThreshold();
     result.suspects = std::move(seen.rows);
     result.suspects_complete = seen.affected.empty();
-    for (const uint32_t s : missing_) {
-      if (ReportedSome(s)) result.partial.push_back(setup_.topology->switches[s].name);
+    for (const uint32_t s : missing) {
+      const std::string& name = setup_.topology->switches[s].name;
+      if (!missing_.contains(s)) {
+        result.missing_earlier.push_back(name);
+      } else if (ReportedSome(s)) {
+        result.partial.push_back(name);
+      }
     }
     return result;
   }
@@ -292,6 +303,7 @@ bool Fits(const Findings& part, const RunSetup& setup) {
   return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
          std::ranges::all_of(part.bounded, fits) &&
          std::ranges::all_of(part.key.value_or(bounds::ColumnSet{}), under(columns)) &&
+         std::ranges::all_of(part.missing_earlier, under(setup.topology->switches.size())) &&
          std::ranges::all_of(part.missing, under(setup.topology->switches.size()));
 }
 

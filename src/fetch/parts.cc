@@ -91,7 +91,8 @@ const Step* Division::Top() const {
 
 std::optional<Division> DivideSteps(const bounds::SplitQuery& query, uint32_t leaf) {
   const std::optional<uint32_t> last = LastStepOfParts(query, leaf);
-  if (!last) return std::nullopt;
+  // Only the owner has the rows of earlier windows.
+  if (!last || query::UsesEarlier(query.steps)) return std::nullopt;
   Division division{.part = {query.steps.begin(), query.steps.begin() + *last + 1},
                     .owner = {{.kind = StepKind::kLeaf, .columns = query.steps[*last].columns}}};
   for (Step step : std::span(query.steps).subspan(*last + 1)) {

@@ -192,11 +192,13 @@ class Run : public QueryRun {
       findings.divided_leaf = *divided_leaf_;
       findings.top_floor = top_floor_;
     }
+    if (setup_.earlier)
+      std::ranges::copy(setup_.earlier->missing, std::back_inserter(findings.missing_earlier));
     readers_.MarkFullPins(findings.seen);
     if (setup_.strategy == Strategy::kSampling) {
       findings.seen = bounds::Evaluate(query_.steps, readers_.Extrapolated()).rows;
       findings.key.reset();
-    } else if (!findings.missing.empty()) {
+    } else if (findings.HasBounded()) {
       bounds::Relation bounded = Answer(Assume::kNothing);
       if (bounded.key != findings.key) findings.key.reset();
       findings.bounded = std::move(bounded.rows);
@@ -207,7 +209,12 @@ class Run : public QueryRun {
  private:
   bounds::Relation Answer(Assume assume) {
     bounds::Work work;
-    bounds::Relation answer = bounds::Evaluate(query_.steps, readers_.Leaves(assume), work);
+    std::span<const bounds::Relation> earlier;
+    if (setup_.earlier) earlier = setup_.earlier->rows;
+    if (setup_.earlier && !setup_.earlier->missing.empty() && assume == Assume::kOnlyPresent)
+      earlier = setup_.earlier->reported;
+    bounds::Relation answer =
+        bounds::Evaluate(query_.steps, readers_.Leaves(assume), work, earlier);
     extra_work_ += work.extra();
     return answer;
   }

@@ -8,6 +8,7 @@
 #include "bounds/relation.h"
 #include "bounds/split_query.h"
 #include "config/config.h"
+#include "fetch/kept_rows.h"
 #include "fetch/usage.h"
 #include "program/readout.h"
 #include "query/result.h"
@@ -44,6 +45,7 @@ struct RunSetup {
   program::Slices slices = program::kAllSlices;  // Fewer make the run a part: see parts.h.
   int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
   bool scattered = false;  // Of a band: its prefixes may be too many to name.
+  std::shared_ptr<const Earlier> earlier;  // Without it, `earlier` may give any rows.
 
   // The query's window that lies so many of its own back, and the reverse.
   Window WindowAt(int lag) const { return window - lag * layouts[0].query->period.windows; }
@@ -63,6 +65,7 @@ struct Outcome {
   std::vector<program::Focus> focus;  // For every switch, from window + 2, once committed.
   Usage usage;
   std::shared_ptr<const Hints> hints;
+  KeptWindow kept;
 };
 
 // What a run found: the rows of its last step, within bounds. See assemble.h.
@@ -74,12 +77,14 @@ struct Findings {
   std::vector<bounds::Row> seen;         // As if the missing switches had no traffic.
   std::vector<uint32_t> missing;         // Switches.
   std::vector<uint32_t> partial;         // Those of them that reported some packets.
-  std::vector<bounds::Row> bounded;      // If any are missing: what holds whatever they saw.
+  std::vector<bounds::Row> bounded;      // If any are, or were earlier: whatever they saw.
   std::optional<bounds::ColumnSet> key;  // See Relation.
   std::optional<query::Reason> stopped;
   std::vector<program::Focus> focus;
   Usage usage;
+  std::vector<uint32_t> missing_earlier;  // From the windows that `earlier` reads.
 
+  bool HasBounded() const { return !missing.empty() || !missing_earlier.empty(); }
   int64_t Tuples() const;                       // When it is sent to another node.
   bool HasSomeOf(uint32_t switch_index) const;  // Whether any of its packets went into the rows.
 };

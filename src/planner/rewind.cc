@@ -258,6 +258,8 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kWeights}) {
     txn.then.push_back(store::Delete(keys.From(present)));
   }
+  // Their keys do not tell which are of discarded windows.
+  txn.then.push_back(store::Delete(store::kKeptRows.From(0)));
   txn.then.insert(txn.then.end(), {store::kFloor.Put(std::min(cursors.floor, present)),
                                    store::kSettled.Put(owed), store::Delete({store::kSwept.key})});
   return step;

@@ -4,6 +4,7 @@
 
 #include <limits>
 
+#include "base/time_format.h"
 #include "query/operators.h"
 #include "query/result.h"
 
@@ -134,6 +135,10 @@ std::string FormatStep(const Step& step) {
     case StepKind::kLookup:
       return "lookup " + Listed(step.items, FormatItem);
     case StepKind::kEarlier:
+      if (!step.inputs.empty()) {
+        return fmt::format("earlier(#{}, {}, {})", step.inputs[0],
+                           FormatDuration(step.reach.furthest), FormatDuration(step.reach.nearest));
+      }
       return fmt::format("rows kept as {}, from {} to {} windows back", step.limit,
                          step.reach.furthest, step.reach.nearest);
     case StepKind::kKeep:

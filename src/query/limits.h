@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
 #include "base/wire.h"
 
 namespace needlepoint::query {
@@ -21,6 +22,8 @@ inline constexpr size_t kMaxListedRows = 10'000;
 inline constexpr int kMaxExpressionDepth = 100;
 inline constexpr int kMaxConstantDepth = 8;  // Constants defined by other constants.
 inline constexpr int kMaxLookbackWindows = 8;
+inline constexpr Nanos kFurthestEarlier = 86'400 * kSecond;
+inline constexpr int64_t kMaxEarlierWindows = 100'000;
 inline constexpr int64_t kMaxTopRows = 10'000;
 inline constexpr size_t kMaxTables = 256;  // Of a cluster.
 inline constexpr size_t kMaxTableRows = 1'000'000;

@@ -227,7 +227,8 @@ class Parser {
       return source;
     }
     source.previous = tokens_.At("previous") && tokens_.At("(", 1);
-    if (source.previous) {
+    const bool earlier = tokens_.At("earlier") && tokens_.At("(", 1);
+    if (source.previous || earlier) {
       tokens_.Take();
       tokens_.Take();
     }
@@ -235,7 +236,23 @@ class Parser {
                         tokens_.ExpectName("`packets` or the name of a `let`",
                                            "a query ends with the pipeline that it outputs"));
     if (source.previous) NP_RETURN_IF_ERROR(tokens_.Expect(")", "write `previous(NAME)`"));
+    if (earlier) {
+      NP_ASSIGN_OR_RETURN(source.earlier, RestOfEarlier());
+    }
     return source;
+  }
+
+  absl::StatusOr<Reach> RestOfEarlier() {
+    constexpr std::string_view kFix = "write `earlier(NAME, 1h, 1m)`";
+    Reach reach;
+    for (int64_t* end : {&reach.furthest, &reach.nearest}) {
+      NP_RETURN_IF_ERROR(tokens_.Expect(",", kFix));
+      NP_ASSIGN_OR_RETURN(*end, Duration(kFurthestEarlier, kFix));
+    }
+    if (reach.nearest > reach.furthest)
+      return ErrorAt(tokens_.LastTaken(), "the longer time comes first", kFix);
+    NP_RETURN_IF_ERROR(tokens_.Expect(")", kFix));
+    return reach;
   }
 
   static const std::vector<std::string>& StepWords() {

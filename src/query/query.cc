@@ -1,5 +1,7 @@
 #include "query/query.h"
 
+#include <algorithm>
+
 namespace needlepoint::query {
 
 std::vector<Item> ColumnsComputed(const Step& step) {
@@ -18,6 +20,10 @@ std::vector<std::vector<Value>> ListedRows(const Step& step) {
     rows = std::move(longer);
   }
   return rows;
+}
+
+bool UsesEarlier(const std::vector<Step>& steps) {
+  return std::ranges::count(steps, StepKind::kEarlier, &Step::kind) > 0;
 }
 
 std::vector<Step> StepsLeadingTo(uint32_t output, std::vector<Step> steps) {

@@ -130,6 +130,8 @@ std::vector<Item> ColumnsComputed(const Step& step);
 // Of a kRows step.
 std::vector<std::vector<Value>> ListedRows(const Step& step);
 
+bool UsesEarlier(const std::vector<Step>& steps);
+
 // Without the steps that `output` does not depend on.
 std::vector<Step> StepsLeadingTo(uint32_t output, std::vector<Step> steps);
 

@@ -49,6 +49,7 @@ const RateUnit* FindRateUnit(std::string_view word) {
 Query ForWindow(Query query, Nanos window_length) {
   const Nanos length = query.every > 0 ? query.every : window_length;
   for (Step& step : query.steps) {
+    step.reach = {step.reach.furthest / length, (step.reach.nearest + length - 1) / length};
     ReplaceRates(step.condition, length);
     for (Item& item : step.items) ReplaceRates(item.expr, length);
     for (Aggregate& aggregate : step.aggregates) ReplaceRates(aggregate.argument, length);

@@ -20,6 +20,7 @@ struct RateUnit {
 const RateUnit* FindRateUnit(std::string_view word);
 
 // Without kRate: each is what its rate comes to in one of the query's windows, rounded toward zero.
+// Each Reach is in those windows too.
 Query ForWindow(Query query, Nanos window_length);
 
 }  // namespace needlepoint::query

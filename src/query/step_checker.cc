@@ -43,6 +43,16 @@ absl::Status AddColumn(const Span& name, Type type, bool is_value, Columns& colu
   return absl::OkStatus();
 }
 
+bool TestsValue(const Expr& expr, const Columns& columns) {
+  const auto is_read = [&](const Column& one) { return one.is_value && one.name == expr.column; };
+  return std::ranges::any_of(columns, is_read) ||
+         std::ranges::any_of(expr.args, [&](const Expr& arg) { return TestsValue(arg, columns); });
+}
+
+bool IsThreshold(const Step& step) {
+  return step.kind == StepKind::kTop || TestsValue(step.condition, step.columns);
+}
+
 class StepChecker {
  public:
   explicit StepChecker(Scope& scope) : scope_(scope) { query_.steps = {PacketsStep()}; }
@@ -91,6 +101,18 @@ class StepChecker {
     return Add(source.name, std::move(step));
   }
 
+  absl::StatusOr<uint32_t> Earlier(const Span& name, uint32_t input, Reach reach) {
+    if (std::ranges::none_of(StepsLeadingTo(input, query_.steps), IsThreshold)) {
+      return ErrorAt(
+          name, fmt::format("`{}` has no threshold, so it has too many rows to keep", name.Text()),
+          "end it with a filter on a count or a sum, or with `top`");
+    }
+    return Add(name, {.kind = StepKind::kEarlier,
+                      .inputs = {input},
+                      .columns = query_.steps[input].columns,
+                      .reach = reach});
+  }
+
   absl::StatusOr<uint32_t> Source(const syntax::Source& source) {
     if (!source.listed.empty()) return Listed(source);
     const auto found = sources_.find(source.name.Text());
@@ -100,6 +122,7 @@ class StepChecker {
                              "start from `packets`, or from a `let` further up"));
     }
     const uint32_t input = found->second;
+    if (source.earlier) return Earlier(source.name, input, *source.earlier);
     if (!source.previous) return input;
     NP_ASSIGN_OR_RETURN(
         const uint32_t index,

@@ -157,13 +157,15 @@ class Evaluator {
         assignments_(assignments),
         options_(options),
         graph_(options.sieve,
-               WindowOf(traffic.timeline.AtOrAfter(kAllWindows.first), period.windows)),
+               WindowOf(traffic.timeline.AtOrAfter(kAllWindows.first), period.windows),
+               std::bind_front(&Evaluator::EarlierRows, this)),
         lanes_(traffic.topology.switches.size()) {}
 
   absl::Status Run(const std::function<absl::Status(query::Result)>& deliver) {
     int lookback = 0;
     for (const Assignment& each : assignments_) {
       lookback = std::max(lookback, query::Lookback(each.query));
+      NP_RETURN_IF_ERROR(KeepRows(each));
     }
     Window unplanned = FirstToEndFrom(options_.windows.first);
     for (Window window = unplanned; window != kNever; window = NextWindow(window + 1)) {
@@ -197,6 +199,36 @@ class Evaluator {
   }
 
   Window NextWindow(Window from) const { return FirstToEndFrom(Covered(from).first); }
+
+  // Evaluates the input of each `earlier` as a query of its own.
+  absl::Status KeepRows(const Assignment& assignment) {
+    for (const query::Step& step : assignment.query.steps) {
+      if (step.kind != query::StepKind::kEarlier) continue;
+      Assignment input = assignment.Within(options_.windows);
+      const Window first = traffic_.timeline.AtOrAfter(input.windows.first);
+      const int64_t reach = step.reach.furthest + query::Lookback(input.query);
+      input.windows.first = std::max(input.Since(), first - reach * period_.windows);
+      input.query.steps = query::StepsLeadingTo(step.inputs[0], std::move(input.query.steps));
+      EvaluationOptions options = options_;
+      options.windows = input.windows;
+      const auto keep = [&](query::Result result) {
+        kept_[&step][result.window] = std::move(result.rows);
+        return absl::OkStatus();
+      };
+      NP_RETURN_IF_ERROR(Evaluator(traffic_, {input}, options, period_).Run(keep));
+    }
+    return absl::OkStatus();
+  }
+
+  std::vector<query::Row> EarlierRows(const query::Step& step, Window window) {
+    const auto& by_window = kept_[&step];
+    const auto end = by_window.upper_bound(Covered(window - step.reach.nearest).last);
+    std::vector<query::Row> rows;
+    for (auto kept = by_window.lower_bound(Covered(window - step.reach.furthest).last); kept != end;
+         ++kept)
+      rows.insert(rows.end(), kept->second.begin(), kept->second.end());
+    return rows;
+  }
 
   void Plan(Window window) {
     for (const Assignment& each : assignments_) {
@@ -335,6 +367,7 @@ class Evaluator {
   const std::vector<Assignment>& assignments_;
   const EvaluationOptions options_;
   Graph graph_;
+  std::map<const query::Step*, std::map<Window, std::vector<query::Row>>> kept_;
   std::map<Window, std::vector<Output>> outputs_;
   std::vector<Lanes> lanes_;  // By switch; empty until opened.
   Window last_read_ = kAllWindows.first;

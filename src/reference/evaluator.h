@@ -13,13 +13,24 @@ namespace needlepoint::reference {
 
 inline constexpr Timeline::Stretch kAllWindows = {std::numeric_limits<Window>::min(), kNever};
 
-// One version of a query, and the windows that it answers. Its `previous` reaches before them.
+// One version of a query, and the windows that it answers. Its `previous` reaches before them,
+// and its `earlier` does not.
 struct Assignment {
   query::Query query;
   int64_t version = 1;
   Timeline::Stretch windows = kAllWindows;
-  bool refused = false;  // By the cluster. It has a true answer all the same.
+  bool refused = false;         // By the cluster. It has a true answer all the same.
+  std::optional<Window> since;  // The version's first window, if it answers only later ones here.
 
+  // The same version, for only those of its windows.
+  Assignment Within(Timeline::Stretch some) const {
+    return {query,
+            version,
+            {std::max(some.first, windows.first), std::min(some.last, windows.last)},
+            refused,
+            Since()};
+  }
+  Window Since() const { return since.value_or(windows.first); }
   bool Answers(Window window) const { return windows.first <= window && window <= windows.last; }
 };
 

@@ -1,5 +1,7 @@
 #include "reference/graph.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 
@@ -66,6 +68,14 @@ NodePtr Graph::Resolve(const query::Query& query, uint32_t index, Window window)
     return Intern("listed", step, window, {}, [&](Node& node) {
       auto rows = std::make_unique<RowList>(step.columns, nullptr);
       if (window >= first_) rows->Append(query::ListedRows(step));
+      node.table = std::move(rows);
+    });
+  }
+  if (step.kind == StepKind::kEarlier) {
+    // It depends on when its version began, so no two share it.
+    return Intern(fmt::format("earlier {}", fmt::ptr(&step)), step, window, {}, [&](Node& node) {
+      auto rows = std::make_unique<RowList>(step.columns, nullptr);
+      rows->Append(earlier_(step, window));
       node.table = std::move(rows);
     });
   }

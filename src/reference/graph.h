@@ -51,8 +51,12 @@ using NodePtr = std::shared_ptr<Node>;
 
 class Graph {
  public:
+  // What a kEarlier step gives in a window.
+  using EarlierRows = std::function<std::vector<query::Row>(const query::Step&, Window)>;
+
   // Nothing has rows before window `first`.
-  Graph(bool sieves, Window first) : sieves_(sieves), first_(first) {}
+  Graph(bool sieves, Window first, EarlierRows earlier)
+      : sieves_(sieves), first_(first), earlier_(std::move(earlier)) {}
 
   // A node whose table is a RowList of the query's answer. The query must outlive the graph.
   NodePtr AddOutput(const query::Query& query, Window window);
@@ -90,6 +94,7 @@ class Graph {
 
   const bool sieves_;
   const Window first_;
+  const EarlierRows earlier_;
   absl::flat_hash_map<std::string, std::weak_ptr<Node>> nodes_;         // By content.
   absl::flat_hash_map<std::pair<uint32_t, Window>, NodePtr> resolved_;  // In the query being added.
   std::vector<NodePtr> unfilled_;

@@ -143,7 +143,7 @@ std::vector<Assignment> OwedResults::Undecided() const {
     for (const auto& [window, entry] : account.entries) {
       const bool continues = std::exchange(open, entry.Undecided());
       if (!open) continue;
-      if (!continues) stretches.emplace_back(account.assignment).windows.first = window;
+      if (!continues) stretches.push_back(account.assignment.Within({window}));
       stretches.back().windows.last = window;
     }
   }

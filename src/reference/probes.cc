@@ -127,10 +127,11 @@ std::vector<bool> AreReached(const std::vector<const Query*>& queries,
     for (const uint32_t feed : PacketFeeds(*queries[i])) {
       Query& count = counts.emplace_back(*queries[i]);
       for (Step& step : count.steps) {
-        if (step.kind != StepKind::kPrevious) continue;
+        if (step.kind != StepKind::kPrevious && step.kind != StepKind::kEarlier) continue;
         step.kind = StepKind::kFilter;
         step.condition = {.literals = {int64_t{1}}};
       }
+      count.every = 0;
       AppendCount(count, feed);
       owners.push_back(i);
     }

@@ -95,7 +95,8 @@ class Checker {
       }
       const query::Query& query = QueryOf(truth);
       if (query.every > 0) Count("every", *result, counters);
-      const bool spans_time = query.every > 0;
+      if (query::UsesEarlier(query.steps)) Count("earlier", *result, counters);
+      const bool spans_time = query.every > 0 || query::UsesEarlier(query.steps);
       if (!Undisturbed(slot.second -
                        (spans_time ? query::WindowsReached(query, kWindowLength) : 0)))
         continue;

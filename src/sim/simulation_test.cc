@@ -63,7 +63,8 @@ TEST_F(Simulation, EveryPromiseHoldsForQueriesThatSpanTime) {
   for (const auto& [seed, violations] : campaign.failures) {
     ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
   }
-  for (const char* rare : {"every: exact, with rows", "every: switch_missing"})
+  for (const char* rare : {"every: exact, with rows", "every: switch_missing",
+                           "earlier: exact, with rows", "earlier: switch_missing"})
     EXPECT_GT(campaign.counters[rare], 0) << rare;
 }
 

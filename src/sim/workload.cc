@@ -36,6 +36,14 @@ constexpr std::array kQueryBodies = {
     " | reduce asks = count() by ip.dst | filter asks * 8 > {}",
 };
 
+// Each follows a `let busy`, and takes the two times of an `earlier`.
+constexpr std::array kEarlierBodies = {
+    "busy | anti join earlier(busy, {}s, {}s) on ip.dst",
+    "let usual = earlier(busy, {}s, {}s) | reduce most = max(pkts), times = count() by ip.dst;"
+    " busy | left join usual on ip.dst | filter pkts > most",
+    "earlier(busy, {}s, {}s) | reduce all = sum(pkts) by ip.dst",
+};
+
 constexpr const char* kLimits =
     "prefix,owner,most\n10.1.0.0/16,a,{1}\n10.1.1.0/24,b,{0}\n10.2.0.0/23,c,{2}\n";
 
@@ -140,14 +148,28 @@ query::Query QueryOfOneWindow(const std::string& name, Dice& dice) {
       own, fmt::format(kLimits, threshold, 2 * threshold, 20 * threshold), name);
 }
 
+query::Query QueryWithEarlier(const std::string& name, int64_t seconds, Dice& dice) {
+  const int64_t threshold = dice.Between(4, 30);
+  const int64_t nearest = dice.Between(1, 2) * seconds;
+  const int64_t furthest = nearest + dice.Between(0, 5) * seconds;
+  return query::CompileBody(
+      fmt::format("let busy = packets | reduce pkts = count() by ip.dst | filter pkts > {}; ",
+                  threshold) +
+          fmt::format(fmt::runtime(dice.Pick(kEarlierBodies)), furthest, nearest),
+      name);
+}
+
 }  // namespace
 
 query::Query RandomQuery(const std::string& name, Dice& dice, bool spans_time) {
-  const query::Query query = QueryOfOneWindow(name, dice);
-  if (!spans_time || dice.Percent(40)) return query;
+  if (!spans_time) return QueryOfOneWindow(name, dice);
+  const bool is_long = dice.Percent(50);
+  const int64_t seconds = (is_long ? dice.Between(2, 4) : 1) * kWindowLength / kSecond;
+  query::Query query =
+      dice.Percent(35) ? QueryWithEarlier(name, seconds, dice) : QueryOfOneWindow(name, dice);
+  if (!is_long) return query;
   std::string text = query.text;
-  text.insert(text.find('{'),
-              fmt::format("every {}s ", dice.Between(2, 4) * kWindowLength / kSecond));
+  text.insert(text.find('{'), fmt::format("every {}s ", seconds));
   return query::CompileText(text).front();
 }
 

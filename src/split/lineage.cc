@@ -109,10 +109,14 @@ MeasureUse TraceMeasure(const bounds::SplitQuery& query, uint32_t leaf, uint8_t 
     Names names;
     for (const uint32_t input : step.inputs) {
       names.insert(derived[input].begin(), derived[input].end());
-      if (step.kind == StepKind::kAntiJoin) break;
+      if (step.kind == StepKind::kAntiJoin || step.kind == StepKind::kKeep) break;
     }
     if (step.kind == StepKind::kLeaf && step.limit == leaf) {
       derived.push_back({step.columns[query.leaves[leaf].key_count + measure].name});
+    } else if (step.kind == StepKind::kKeep) {
+      for (const query::Item& item : step.items)
+        use.exact |= Reads(item.expr, derived[step.inputs[1]]);
+      derived.push_back(std::move(names));
     } else {
       derived.push_back(Follow(step, std::move(names), use));
     }

@@ -57,7 +57,9 @@ class Pusher {
       return list.Filter(index, std::move(test));
     }
     Step step = list[index];
-    if (step.kind == StepKind::kTop || step.kind == StepKind::kRows) return std::nullopt;
+    if (step.kind == StepKind::kTop || step.kind == StepKind::kRows ||
+        step.kind == StepKind::kEarlier)
+      return std::nullopt;
     if (DefinesColumns(step)) {
       if (!ReadsOnly(test, ItemNames(step.items))) return std::nullopt;
       test = Substitute(test, BindingsOf(step.items));

@@ -130,7 +130,8 @@ std::optional<RowBounds> FindRowBounds(const Split& split) {
   const bounds::SplitQuery& query = split.query;
   const bounds::Leaf& leaf = query.leaves[0];
   const program::Table& shape = split.sources[0].shape;
-  if (query.leaves.size() > 1 || leaf.bag || leaf.lag > 0 || !leaf.origins.empty())
+  if (query.leaves.size() > 1 || leaf.bag || leaf.lag > 0 || !leaf.origins.empty() ||
+      query::UsesEarlier(query.steps))
     return std::nullopt;
   const std::vector<Expr> tests = TestsOfLeaf(query.steps);
   std::vector<const Expr*> lookups;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "bounds/keep.h"
 #include "split/chain.h"
 #include "split/either_threshold.h"
 #include "split/lineage.h"
@@ -48,6 +49,8 @@ class Splitter {
   Split Run() && {
     Build(steps_.size() - 1, 0, needed_.back());
     split_.query.steps.back().columns = steps_.back().columns;
+    for (int64_t i = 0; i < std::ssize(kept_); ++i)
+      bounds::AddKeepStep(kept_[i].first, kept_[i].second, i, split_.query.steps);
     return std::move(split_);
   }
 
@@ -77,8 +80,21 @@ class Splitter {
     }
     if (step.kind == StepKind::kPrevious) return Build(step.inputs[0], lag + 1, needed);
     if (const auto known = built_.find({index, lag}); known != built_.end()) return known->second;
+    if (step.kind == StepKind::kEarlier) return built_[{index, lag}] = AddEarlier(index, lag);
     const std::optional<uint32_t> pushed = PushDown(step, lag);
     return built_[{index, lag}] = pushed ? *pushed : KeepOnStream(index, lag);
+  }
+
+  // Only the columns that are read are kept, so a count that is not need not be exact.
+  uint32_t AddEarlier(uint32_t index, int lag) {
+    Step step = steps_[index];
+    const uint32_t rows = Build(std::exchange(step.inputs, {})[0], 0, needed_[index]);
+    std::erase_if(step.columns,
+                  [&](const Column& one) { return !needed_[index].contains(one.name); });
+    step.reach = {step.reach.furthest + lag, step.reach.nearest + lag};
+    step.limit = std::ssize(kept_);
+    kept_.emplace_back(rows, step.columns);
+    return Add(std::move(step));
   }
 
   uint32_t KeepOnStream(uint32_t index, int lag) {
@@ -226,6 +242,7 @@ class Splitter {
   std::vector<Names> needed_;                 // By step: the columns that later steps read.
   std::map<std::pair<uint32_t, int>, uint32_t> built_;
   std::map<std::string, uint32_t> leaf_steps_;
+  std::vector<std::pair<uint32_t, std::vector<Column>>> kept_;  // For each `earlier`.
   Split split_;
 };
 
@@ -245,8 +262,8 @@ bool HasLeader(Split split) {
   return false;
 }
 
-Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
-  const std::vector<Step> steps = SeparateAggregates(PushFilters(query.steps, topology), topology);
+Split SplitAtAggregates(const std::vector<Step>& written, const Topology& topology) {
+  const std::vector<Step> steps = SeparateAggregates(written, topology);
   const std::vector<Step> merged = MergeGroups(steps, Merge::kWhole);
   Split plain = Splitter(Depth::kAggregates, merged, topology, {}).Run();
   if (HasLeader(plain)) return plain;
@@ -259,7 +276,12 @@ Split SplitAtAggregates(const query::Query& query, const Topology& topology) {
 
 Split SplitSteps(Depth depth, const query::Query& query, const Topology& topology) {
   if (depth == Depth::kAggregates) {
-    Split split = SplitAtAggregates(query, topology);
+    Split split = SplitAtAggregates(PushFilters(query.steps, topology), topology);
+    // A filter that is pushed down can give the answer another table than the kept rows have.
+    if (query::UsesEarlier(query.steps) && !HasLeader(split)) {
+      Split unpushed = SplitAtAggregates(query.steps, topology);
+      if (HasLeader(unpushed)) split = std::move(unpushed);
+    }
     LeaveOriginsToReaders(split);
     return split;
   }

@@ -315,6 +315,8 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
     // Or else the cursor may have come and gone since it was read.
     txn.conditions.push_back(FloorUnchanged(known));
   }
+  for (const NewResult& result : results)
+    std::ranges::copy(result.kept, std::back_inserter(txn.then));
   while (!results.empty()) {
     const size_t count = CountBundled(results);
     const bool bundles = count >= kLeastBundledResults;

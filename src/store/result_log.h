@@ -2,6 +2,7 @@
 //
 //   results/<window, 20 digits>/<query>   a result; written once
 //   repeats/<window, 20 digits>/<query>   the first window, if that key also holds earlier ones
+//   kept/<window, 20 digits>/<query>      rows for `earlier`, under the last window that reads them
 //   cursors/<query>                       the first and the last window committed under that name
 //   floor                                 results before this window are deleted, and not owed
 //   settled                               every result before this window is committed
@@ -102,6 +103,7 @@ struct WindowKeys {
 };
 inline constexpr WindowKeys kResults{"results/"};
 inline constexpr WindowKeys kRepeats{"repeats/"};
+inline constexpr WindowKeys kKeptRows{"kept/"};
 
 // An entry of kRepeats. None if it is damaged.
 struct RepeatedWindows {
@@ -152,8 +154,9 @@ struct NewResult {
   const PackedLine* line = nullptr;
   Repeats repeats;
   std::optional<Experience> experience;
+  std::span<const Operation> kept;  // A put in kKeptRows, or none. Never with repeats.
 
-  size_t Operations() const { return repeats.count > 0 ? 2 : 1; }
+  size_t Operations() const { return (repeats.count > 0 ? 2 : 1) + kept.size(); }
 };
 
 // Makes `txn` put a query's next results, which ascend, provided that its cursor is still as in

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "stream/keeper.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -16,7 +17,7 @@ constexpr size_t kSpareOperations = 4;    // For a cursor, its conditions, and t
 // No query of a backlog runs far ahead of the others, as only windows that are whole can be
 // deleted.
 constexpr size_t kBytesPerTurn = 32'000;
-static_assert(store::kMaxResultBytes + 2 * kBytesPerTurn +
+static_assert(store::kMaxResultBytes + kMaxKeptBytes + 2 * kBytesPerTurn +
                   store::kMaxTxnOperations * kOverheadBytes <
               store::kMaxTxnBytes);
 // A crowded store still takes the results of so many of its oldest windows, for the same reason.
@@ -32,7 +33,7 @@ std::vector<std::string> NamesOf(const std::map<std::string, store::Cursor>& mov
 }  // namespace
 
 void Committer::Add(Finished finished) {
-  held_bytes_ += finished.line.bytes.size();
+  held_bytes_ += finished.Bytes();
   Queue& queue = held_[finished.pending.query->name];
   const Window window = finished.pending.window;
   queue.results.emplace(window, Held{std::move(finished)});
@@ -131,7 +132,7 @@ void Committer::DropSpent() {
       const bool committed =
           held.maybe_committed && cursor != cursors.end() && cursor->second.last >= entry->first;
       if (committed) NoteNews(held.finished);
-      held_bytes_ -= held.finished.line.bytes.size();
+      held_bytes_ -= held.finished.Bytes();
       queue.results.erase(entry);
     }
   }
@@ -150,8 +151,9 @@ std::vector<store::NewResult> Committer::TurnOf(const QueryState& state, const Q
     if (held == queue.results.end() || pending.window >= end || bytes >= kBytesPerTurn) break;
     const Finished& finished = held->second.finished;
     if (!Stands(finished) || operations > store::kMaxTxnOperations) break;
-    bytes += finished.line.bytes.size();
-    turn.push_back({finished.Last(), &finished.line, finished.repeats, finished.experience});
+    bytes += finished.Bytes();
+    turn.push_back(
+        {finished.Last(), &finished.line, finished.repeats, finished.experience, finished.puts});
     operations += turn.back().Operations();
   }
   return turn;

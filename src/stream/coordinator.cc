@@ -269,7 +269,7 @@ protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
                         parts_.size() < program::kSlices && pending_.succession.size() > 1,
           .may_move =
-              !part.piece.fixed && part.restarts == 0 && !pending_.query->late &&
+              !part.piece.fixed && part.restarts == 0 && !pending_.query->late && !stays_ &&
               tools_.placer.ClusterHasRoom(pending_.window, IsLight(context_, priority_, Price())),
           .max_tuples = part.holder->grant,
           .expires = context_.environment.Now() + context_.timing.pull_life};

@@ -110,7 +110,8 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   const size_t rows = result.rows.size();
   auto kept =
       pending.query->fallback ? std::make_shared<query::Result>(std::move(result)) : nullptr;
-  return {pending, std::move(line), std::move(outcome.usage), rows, std::move(kept)};
+  return {pending, std::move(line),        std::move(outcome.usage), rows, std::move(kept),
+          {},      std::move(outcome.kept)};
 }
 
 Finished MergeResults(Finished whole, Finished fallback) {

@@ -12,6 +12,7 @@ inline constexpr size_t kMaxRows = 100'000;
 
 struct Finished {
   Window Last() const { return pending.window + repeats.count; }
+  size_t Bytes() const { return line.bytes.size() + (puts.empty() ? 0 : puts[0].value.size()); }
 
   Pending pending;
   store::PackedLine line;
@@ -21,6 +22,8 @@ struct Finished {
   std::shared_ptr<const query::Result> result;
   store::Repeats
       repeats;  // With these, `line` is that of the last window, and not the pending one.
+  fetch::KeptWindow kept;
+  std::vector<store::Operation> puts;  // In place of that, once the Keeper has had it.
   std::optional<store::Experience> experience;
 };
 

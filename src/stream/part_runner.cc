@@ -25,14 +25,16 @@ constexpr int64_t kOutgrownParts = 3;
 }  // namespace
 
 PartRunner::PartRunner(const Context& context, RunFactory make_run, PendingResults& results,
-                       Puller& puller, Standby& standby, Committer& committer, WorkQueue& queue)
+                       Puller& puller, Standby& standby, Committer& committer, WorkQueue& queue,
+                       Keeper& keeper)
     : context_(context),
       make_run_(std::move(make_run)),
       results_(results),
       puller_(puller),
       standby_(standby),
       committer_(committer),
-      queue_(queue) {}
+      queue_(queue),
+      keeper_(keeper) {}
 
 void PartRunner::Receive(uint32_t owner, protocol::Assign assign) {
   const auto [entry, is_new] = by_id_.try_emplace(assign.id);
@@ -106,6 +108,7 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
   }
   if (LoadBefore(terms) + std::min(terms.expected, 2 * PartSize(context_)) > terms.max_load)
     return Return(part, true);
+  if (query::UsesEarlier(pending->query->split.steps)) setup->earlier = keeper_.Recall(*pending);
   setup->slices = terms.slices;
   setup->last_place = terms.last_place;
   Effort effort = Effort::kUnknown;

@@ -9,6 +9,7 @@
 
 #include "stream/committer.h"
 #include "stream/job.h"
+#include "stream/keeper.h"
 #include "stream/run_setup.h"
 #include "stream/standby.h"
 
@@ -21,7 +22,7 @@ inline constexpr int64_t kPartMessagesPerSecond = 7;
 class PartRunner {
  public:
   PartRunner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
-             Standby& standby, Committer& committer, WorkQueue& queue);
+             Standby& standby, Committer& committer, WorkQueue& queue, Keeper& keeper);
 
   void Receive(uint32_t owner, protocol::Assign assign);
   void Receive(uint32_t owner, const protocol::Collect& collect);
@@ -96,6 +97,7 @@ class PartRunner {
   Standby& standby_;
   Committer& committer_;
   WorkQueue& queue_;
+  Keeper& keeper_;
   std::list<Part> parts_;
   absl::flat_hash_map<uint64_t, Part*> by_id_;
   std::map<Window, protocol::Load> loads_;  // Of the parts that have a job and are not gone.

@@ -36,7 +36,8 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       fallback_partitions_(context, true),
       placer_(context),
       queue_(context),
-      parts_(context, make_run_, results, puller, standby_, committer, queue_) {}
+      keeper_(context, results),
+      parts_(context, make_run_, results, puller, standby_, committer, queue_, keeper_) {}
 
 void Runner::Begin(Window closed, bool able) {
   std::erase_if(slots_, [&](const auto& entry) {
@@ -49,6 +50,7 @@ void Runner::Begin(Window closed, bool able) {
   standby_.NoteOwnBacklog(closed);
   late_runs_ = std::distance(slots_.begin(), slots_.lower_bound({closed - kWindowsUntilLate + 1}));
   for (const QueryState* state : results_.Watched()) BeginFor(*state, closed, able);
+  keeper_.Advance(closed);
 }
 
 void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
@@ -141,6 +143,8 @@ void Runner::Inherit(const QueryState& state, const Pending& pending) {
 
 void Runner::Open(const Pending& pending) {
   const plan::PlannedQuery& query = *pending.query;
+  const bool recalls = query::UsesEarlier(query.split.steps);
+  if (recalls && !keeper_.Recall(pending)) return;
   // Its parts would take other results' offers, grants and messages, and then get no tuples.
   const bool stays = query.late && short_in_ && pending.window <= *short_in_ + kShortWindows;
   for (const bool fallback : {true, false}) {
@@ -153,11 +157,13 @@ void Runner::Open(const Pending& pending) {
     }
     auto setup = SetUpRun(context_, results_.plans(), pending, fallback);
     if (!setup) return;
+    if (recalls) setup->earlier = keeper_.Recall(pending);
     const Coordinator::Tools tools{make_run_, fallback ? fallback_partitions_ : partitions_,
                                    placer_,   puller_,
                                    queue_,    directory_};
-    slots_[{pending.window, query.name, fallback}] = {std::make_unique<Coordinator>(
-        context_, tools, pending, *std::move(setup), priorities_.Of(query, fallback), stays)};
+    slots_[{pending.window, query.name, fallback}] = {
+        std::make_unique<Coordinator>(context_, tools, pending, *std::move(setup),
+                                      priorities_.Of(query, fallback), stays || recalls)};
   }
 }
 
@@ -219,6 +225,7 @@ void Runner::Commit(Finished finished) {
     finished.experience = {query.version, partitions_.Price(query), static_cast<uint8_t>(record),
                            priorities_.Of(query, false).worth > 1};
   }
+  keeper_.Keep(finished);
   committer_.Add(std::move(finished));
   context_.wake();
 }
@@ -307,7 +314,7 @@ void Runner::AbandonAll() {
 }
 
 std::set<Window> Runner::Windows() const {
-  std::set<Window> windows;
+  std::set<Window> windows = keeper_.Windows();
   for (const auto& [key, slot] : slots_) windows.insert(key.window);
   for (const Job* job : parts_.Jobs()) windows.insert(job->pending().window);
   return windows;

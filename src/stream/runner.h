@@ -69,6 +69,7 @@ class Runner {
   Priorities priorities_;
   Placer placer_;
   WorkQueue queue_;
+  Keeper keeper_;
   PartRunner parts_;
   Coordinator::Directory directory_;
   std::map<SlotKey, Slot> slots_;

@@ -240,6 +240,12 @@ class Runner {
     if (dropped > 0) table.snapshot->MarkDropped(dropped);
   }
 
+  fetch::KeptRows& KeptBy(const AllocatedQuery& planned) {
+    return kept_
+        .try_emplace(planned.name, planned.split, Timeline{{trial_.windows}}, planned.first_window)
+        .first->second;
+  }
+
   fetch::RunSetup SetUp(const AllocatedQuery& planned, Window window) {
     fetch::RunSetup setup{.topology = &trial_.topology,
                           .strategy = trial_.config.strategy,
@@ -259,6 +265,8 @@ class Runner {
       NP_CHECK(then != plan->queries.end());
       layout = {{plan, &plan->program}, {plan, &then->split}};
     }
+    if (query::UsesEarlier(query.steps))
+      setup.earlier = std::make_shared<fetch::Earlier>(KeptBy(planned).Recall(window));
     return setup;
   }
 
@@ -291,6 +299,7 @@ class Runner {
       ++tally_["priced"];
     }
     hints_[planned.name] = outcome.hints;
+    KeptBy(planned).Add(window, &outcome.kept);
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (program::Focus& focus : outcome.focus) {
       tally_["pins"] += std::ssize(focus.pins);
@@ -302,8 +311,7 @@ class Runner {
     absl::Status verdict = outcome.usage.tuples > budget
                                ? Broken("it took {} tuples", outcome.usage.tuples)
                                : Judge(outcome.result, truth);
-    if (verdict.ok() && !planned.split.period.IsLong())
-      verdict = JudgeSuspects(planned, outcome.result);
+    if (verdict.ok() && planned.split.every == 0) verdict = JudgeSuspects(planned, outcome.result);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
@@ -370,6 +378,7 @@ class Runner {
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
   std::map<std::pair<uint32_t, Window>, uint64_t> dropped_;
+  std::map<std::string, fetch::KeptRows> kept_;
   std::map<Window, std::vector<program::Focus>> focus_;
   std::map<std::string, std::shared_ptr<const fetch::Hints>> hints_;
 };

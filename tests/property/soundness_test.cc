@@ -61,6 +61,10 @@ TEST(Results, HoldTheTruthInLongWindows) {
            {"long window", "exact, with rows", "degraded, with rows", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthWhenQueriesReadEarlierRows) {
+  RunSeeds(EarlierTrial, 160, {"exact, with rows", "degraded, with rows", "switch_missing"});
+}
+
 TEST(Results, HaveNoListedRowsBeforeTheFirstWindow) {
   RunSeeds(ListedPastTrial, 20, {"listed rows", "exact, with rows"});
 }

@@ -113,6 +113,35 @@ std::string BandedQuery(size_t number, Dice& dice) {
                      table.declaration, number, scope, hosts, kind, table.name, test);
 }
 
+std::string QueryWithEarlier(size_t number, Dice& dice) {
+  const int64_t seconds = dice.Pick({1, 1, 2});
+  const auto earlier = [&](const char* let) {
+    const int64_t nearest = dice.Between(1, 2) * seconds;
+    return fmt::format("earlier({}, {}s, {}s)", let, nearest + dice.Between(0, 3), nearest);
+  };
+  const char* hosts =
+      dice.Pick({"reduce n = count() by net.dst", "reduce n = sum(tcp.len) by net.dst",
+                 "reduce n = count(), low = min(udp.length) by net.dst",
+                 "distinct net.dst, net.src | reduce n = count() by net.dst",
+                 "distinct net.dst, payload | reduce n = count() by net.dst"});
+  const std::string threshold =
+      dice.Percent(85) ? fmt::format("filter n > {}", dice.Between(1, 8)) : "top 3 by n";
+  const std::string past = earlier("warm");
+  const std::string past_news = earlier("news");
+  const char* tail = dice.Pick(
+      {"news", "news | map net.dst", "past", "past | reduce all = count()", "usual | top 2 by most",
+       "warm | filter net.dst in 10.0.0.0/24 | anti join past on net.dst",
+       "hosts | left join usual on net.dst | filter n > 9 and n > most",
+       "warm | join usual on net.dst", "warm | anti join previous(past) on net.dst",
+       "news | anti join past_news on net.dst",
+       "packets | filter udp.length > 0 | reduce m = count() by net.dst | join usual on net.dst"});
+  return fmt::format(
+      "query q{} every {}s {{ let hosts = packets | {};\nlet warm = hosts | {};\nlet past = {};\n"
+      "let usual = past | reduce most = max(n), times = count() by net.dst;\n"
+      "let news = warm | filter n > 3 | anti join past on net.dst;\nlet past_news = {};\n{} }}",
+      number, seconds, hosts, threshold, past, past_news, tail);
+}
+
 // All are keyed by host.
 void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
   const std::string hosts = dice.Pick<std::string>(
@@ -327,6 +356,16 @@ Trial LongWindowTrial(uint64_t seed) {
       boost::replace_first(trial.queries[i], head,
                            fmt::format("{}every {}s ", head, dice.Between(2, 3)));
   }
+  return trial;
+}
+
+Trial EarlierTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial, HarshTrial, CrowdedTrial, OutageTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 12));
+  trial.thresholds.clear();
+  trial.late_queries = 0;
+  for (size_t i = 0; i < trial.queries.size(); ++i) trial.queries[i] = QueryWithEarlier(i, dice);
   return trial;
 }
 

@@ -93,6 +93,9 @@ Trial DroppingTrial(uint64_t seed);
 // One of the other kinds, in which most queries have windows of their own.
 Trial LongWindowTrial(uint64_t seed);
 
+// One of the other kinds, whose queries read their own earlier rows.
+Trial EarlierTrial(uint64_t seed);
+
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);
 

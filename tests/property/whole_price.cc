@@ -11,7 +11,7 @@ int64_t FairPrice(const fetch::RunSetup& setup, const fetch::SnapshotAt& snapsho
     const fetch::Layout& layout = setup.layouts[leaves[i].lag];
     if (layout.query == nullptr) continue;
     for (uint32_t s = 0; s < setup.topology->switches.size(); ++s) {
-      emulator::Snapshot* snapshot = snapshot_at(s, setup.window - leaves[i].lag);
+      emulator::Snapshot* snapshot = snapshot_at(s, setup.WindowAt(leaves[i].lag));
       if (snapshot == nullptr) continue;
       headers += kHeaders;
       const program::Ask all{.view = layout.query->leaves[i].view,

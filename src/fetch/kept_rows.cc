@@ -1,0 +1,166 @@
+#include "fetch/kept_rows.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/wire.h"
+
+namespace needlepoint::fetch {
+namespace {
+
+constexpr int64_t kMostRowsOfAllWindows = 4'000'000;
+constexpr int64_t kMostRowsOfWindow = 5'000;
+
+}  // namespace
+
+int64_t KeptWindow::Tuples() const {
+  return 1 + std::ranges::distance(rows | std::views::join) +
+         std::ranges::distance(reported | std::views::join);
+}
+
+void KeptWindow::Abridge(size_t most_rows) {
+  for (auto* lists : {&rows, &reported}) {
+    for (std::vector<bounds::Row>& list : *lists) {
+      if (list.size() > most_rows) reason = query::Reason::kOverflow;
+      bounds::MergeExcess(list, most_rows);
+    }
+  }
+}
+
+int64_t WindowsKept(const bounds::SplitQuery& query) {
+  int64_t furthest = 0;
+  for (const query::Step& step : query.steps) furthest = std::max(furthest, step.reach.furthest);
+  return furthest * query.period.windows;
+}
+
+size_t MostKeptRows(const bounds::SplitQuery& query) {
+  const int64_t lists = std::ranges::count(query.steps, query::StepKind::kKeep, &query::Step::kind);
+  const int64_t windows = WindowsKept(query) / query.period.windows;
+  return std::max<int64_t>(std::min(kMostRowsOfAllWindows / windows, kMostRowsOfWindow) / lists, 1);
+}
+
+KeptRows::KeptRows(const bounds::SplitQuery& query, Timeline timeline, Window first)
+    : period_(query.period), timeline_(std::move(timeline)), first_(first) {
+  std::ranges::copy_if(query.steps, std::back_inserter(steps_), [](const query::Step& step) {
+    return step.kind == query::StepKind::kEarlier;
+  });
+  std::ranges::sort(steps_, {}, &query::Step::limit);
+}
+
+bool KeptRows::Fits(const std::vector<std::vector<bounds::Row>>& lists) const {
+  return std::ranges::equal(lists, steps_, [](const auto& list, const query::Step& step) {
+    return std::ranges::all_of(
+        list, [&](const bounds::Row& row) { return row.cells.size() == step.columns.size(); });
+  });
+}
+
+void KeptRows::Add(Window window, const KeptWindow* kept) {
+  Held held{.reason = query::Reason::kDeadline};
+  if (kept != nullptr && Fits(kept->rows) && (kept->missing.empty() || Fits(kept->reported))) {
+    held = {.missing = kept->missing, .reason = kept->reason};
+    held.rows = Share(kept->rows, held);
+    if (!held.missing.empty()) held.reported = Share(kept->reported, held);
+  }
+  Release(std::exchange(windows_[window], std::move(held)));
+}
+
+auto KeptRows::Share(const std::vector<std::vector<bounds::Row>>& lists, Held& held) -> Lists {
+  Lists shared(lists.size());
+  for (size_t i = 0; i < lists.size(); ++i) {
+    const auto add = [&](const bounds::Row& row, std::string encoded) {
+      const auto entry = shared_.try_emplace(std::move(encoded), Shared{row.cells}).first;
+      ++entry->second.uses;
+      shared[i].push_back({&*entry, row.fewest, row.most});
+    };
+    for (const bounds::Row& row : lists[i]) {
+      std::string encoded = wire::Encode(row.cells);
+      if (shared_.size() < kMostDifferentRows || shared_.contains(encoded))
+        add(row, std::move(encoded));
+    }
+    if (shared[i].size() == lists[i].size()) continue;
+    const bounds::Row any = bounds::AnyRow(steps_[i].columns);
+    add(any, wire::Encode(any.cells));
+    held.reason = query::Reason::kOverflow;
+  }
+  return shared;
+}
+
+void KeptRows::Release(const Held& held) {
+  for (const Lists* lists : {&held.rows, &held.reported}) {
+    for (const Use& use : *lists | std::views::join) {
+      if (--use.row->second.uses == 0) shared_.erase(shared_.find(use.row->first));
+    }
+  }
+}
+
+void KeptRows::ForgetBefore(Window window) {
+  while (!windows_.empty() && windows_.begin()->first < window)
+    Release(windows_.extract(windows_.begin()).mapped());
+}
+
+std::vector<Window> KeptRows::WindowsOf(const query::Step& step, Window result) const {
+  std::vector<Window> windows;
+  for (int64_t back = step.reach.nearest; back <= step.reach.furthest; ++back) {
+    const Window window = result - back * period_.windows;
+    if (window < first_) break;
+    if (timeline_.Contains(window)) windows.push_back(window);
+  }
+  return windows;
+}
+
+std::set<Window> KeptRows::Lacking(Window result) const {
+  std::set<Window> lacking;
+  for (const query::Step& step : steps_) {
+    for (const Window window : WindowsOf(step, result)) {
+      if (!windows_.contains(window)) lacking.insert(window);
+    }
+  }
+  return lacking;
+}
+
+// Equal rows become one, with the sum of their counts.
+bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool reported) const {
+  bounds::Relation all{.columns = step.columns};
+  absl::flat_hash_map<const void*, size_t> places;
+  bool any = false;
+  for (const Window window : WindowsOf(step, result)) {
+    const auto held = windows_.find(window);
+    if (held == windows_.end() || held->second.rows.empty()) {
+      any = true;
+      continue;
+    }
+    const bool differs = reported && !held->second.missing.empty();
+    for (const Use& use : (differs ? held->second.reported : held->second.rows)[step.limit]) {
+      const auto [place, is_new] = places.try_emplace(use.row, all.rows.size());
+      if (is_new) all.rows.push_back({use.row->second.cells, 0, 0});
+      bounds::Row& row = all.rows[place->second];
+      row.fewest = bounds::AddCounts(row.fewest, use.fewest);
+      row.most = bounds::AddCounts(row.most, use.most);
+    }
+  }
+  if (any) all.rows.push_back(bounds::AnyRow(step.columns));
+  return all;
+}
+
+Earlier KeptRows::Recall(Window result) const {
+  Earlier earlier;
+  for (const query::Step& step : steps_) {
+    earlier.rows.push_back(Gather(step, result, false));
+    for (const Window window : WindowsOf(step, result)) {
+      const auto held = windows_.find(window);
+      if (held == windows_.end()) {
+        earlier.reason = query::Reason::kThrottled;
+        continue;
+      }
+      earlier.missing.insert(held->second.missing.begin(), held->second.missing.end());
+      if (!earlier.reason) earlier.reason = held->second.reason;
+    }
+  }
+  if (earlier.missing.empty()) return earlier;
+  for (const query::Step& step : steps_) earlier.reported.push_back(Gather(step, result, true));
+  return earlier;
+}
+
+}  // namespace needlepoint::fetch

@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "packet/make_packet.h"
+#include "packet/memory_source.h"
+#include "query/test_queries.h"
+#include "reference/evaluator.h"
+
+namespace needlepoint::reference {
+namespace {
+
+// Window w, from 1 to 8, has w packets. Gives each result's window, and its rows' numbers.
+std::string NumbersOf(const Assignment& assignment) {
+  std::vector<MemoryPacket> packets;
+  for (Window window = 1; window <= 8; ++window)
+    packets.insert(packets.end(), window,
+                   {0, window * kSecond, MakeTcp({Prefix::V4(1), Prefix::V4(2), 3, 4}, 0)});
+  std::string text;
+  const auto add = [&](const query::Result& result) {
+    text += fmt::format(" {}:", result.window);
+    for (const query::Row& row : result.rows) text += fmt::format("{},", std::get<int64_t>(row[0]));
+    return absl::OkStatus();
+  };
+  EXPECT_TRUE(Evaluate(MemoryTraffic({{{}}, {""}}, kSecond, packets), {assignment}, {}, add).ok());
+  return text;
+}
+
+Assignment OfCounts(const std::string& head, const std::string& output) {
+  return {query::CompileText(
+      fmt::format("query q {} {{ let x = packets | reduce n = count() | filter n > 1 pps; {} }}",
+                  head, output))[0]};
+}
+
+TEST(QueryWindows, AreAlignedToUnixTimeAndNumberedByTheirLast) {
+  EXPECT_EQ(NumbersOf(OfCounts("every 3s", "x")), " 2: 5:12, 8:21,");
+  EXPECT_EQ(NumbersOf(OfCounts("every 4s", "previous(x)")), " 3: 7:6,");
+}
+
+TEST(QueryWindows, EarlierIncludesBothEnds) {
+  EXPECT_EQ(NumbersOf(OfCounts("", "earlier(x, 3s, 2s)")),
+            " 1: 2: 3: 4:2, 5:2,3, 6:3,4, 7:4,5, 8:5,6,");
+  EXPECT_EQ(NumbersOf(OfCounts("every 2s", "earlier(x, 5s, 3s)")), " 1: 3: 5: 7:5,");
+}
+
+TEST(QueryWindows, EarlierReachesNoFurtherBackThanItsVersion) {
+  Assignment version = OfCounts("", "earlier(x, 1h, 1s)");
+  version.windows.first = 5;
+  EXPECT_EQ(NumbersOf(version), " 5: 6:5, 7:5,6, 8:5,6,7,");
+  EXPECT_EQ(NumbersOf(version.Within({7, 7})), " 7:5,6,");
+}
+
+}  // namespace
+}  // namespace needlepoint::reference

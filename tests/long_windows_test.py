@@ -84,7 +84,9 @@ class LongWindowsTest(ClusterTestCase):
 
     def test_a_window_outlasts_an_edit_of_its_table_and_its_stream_node(self):
         config = self.write("config.toml", "[stream]\nnodes = 3\n")
-        self.succeed("up", "--scenario", DEMO, "--config", config, "--queries", self.write_table("first"))
+        self.succeed(
+            "up", "--scenario", DEMO, "--config", config, "--queries", self.write_table("first")
+        )
         odd = self.write("odd.npq", "query odd every 10s { packets | reduce n = count() }")
         refused = needlepoint("query", "add", odd, "--dir", self.dir)
         self.assertEqual(refused.returncode, 3)
@@ -109,7 +111,9 @@ class LongWindowsTest(ClusterTestCase):
         # Its new owner has read what the dead one kept. A busy host can leave a window in doubt.
         past = self.result("past", first + 2)
         self.result("short", first + 1)
-        counted = [r for r in self.lines("history", "short", "--from", "1h") if r["window"] < first + 2]
+        counted = [
+            r for r in self.lines("history", "short", "--from", "1h") if r["window"] < first + 2
+        ]
         if all(r["status"] == "exact" for r in [past, *counted]):
             self.assertEqual(past["rows"], [{"total": sum(r["rows"][0]["n"] for r in counted)}])
         self.assertGreater(past["rows"][0]["total"], 0)

@@ -15,6 +15,7 @@
 #include "program/key.h"
 #include "query/rates.h"
 #include "split/bands.h"
+#include "split/by_route.h"
 #include "split/lineage.h"
 #include "split/split.h"
 
@@ -41,19 +42,20 @@ constexpr double kDistinctHandicap = 2;
 // while the query would take this share of the cluster, and only if they save a good part of that.
 // With the last, a default switch can still write three such queries' entries in a window.
 constexpr std::array<size_t, 3> kRoutesForBands = {256, 4'096, 35'000};
+constexpr size_t kMostRoutesToCountBy = 65'536;
 constexpr double kCostWorthRoutes = 1.0 / 4;
 constexpr double kSavingWorthRoutes = 1.0 / 3;
 
 struct Method {
   split::Depth depth = split::Depth::kAggregates;
   int zoom_step_bits = 0;  // 0 counts whole keys.
-  bool bands = false;      // If it looks its threshold up.
+  bool routes = false;     // If it looks up its threshold or its groups.
 };
 
 std::vector<Method> MethodsOf(Strategy strategy) {
   switch (strategy) {
     case Strategy::kNeedlepoint:
-      return {{.bands = true}, {split::Depth::kFilters}};
+      return {{.routes = true}, {split::Depth::kFilters}};
     case Strategy::kAllStream:
       return {{split::Depth::kNothing}};
     case Strategy::kFilterOnly:
@@ -145,6 +147,10 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
             .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
             .hot = profile->table_share > kHotShare,
             .small = IsSmallFor(tap, training, network)};
+  if (CountsByRoute(tap)) {
+    const auto regions = static_cast<double>(tap.source.shape.region_keys.size());
+    load.key_sightings = std::min(load.key_sightings, regions * network.Switches());
+  }
   if (tap.role != Role::kLeader) return load;
   const auto threshold = static_cast<double>(tap.threshold);
   const double packets_per_flow = PacketsPerSighting(tap.source.shape);
@@ -300,6 +306,17 @@ AllocatedQuery ProposeBands(AllocatedQuery planned, split::Split split, const Tr
   return planned;
 }
 
+AllocatedQuery OrByRoute(AllocatedQuery plain, const split::Split& split, const Training& training,
+                         const Network& network) {
+  const bool dear = CostOf(plain, network) * WorthOf(plain) >= kCostWorthRoutes;
+  std::optional<split::Split> routed =
+      split::CountedByRoute(split, dear ? kMostRoutesToCountBy : kRoutesForBands[1]);
+  if (!routed) return plain;
+  AllocatedQuery form = ProposeSplit(std::move(plain), *std::move(routed), {}, training, network);
+  KeepApart(form);
+  return form;
+}
+
 AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query, Method method,
                        const Training& training, const Network& network) {
   const Config& config = network.config;
@@ -309,8 +326,8 @@ AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query,
   AllocatedQuery best = ProposeSplit(planned, split, method, training, network);
   KeepApart(best);
   const auto rows =
-      method.bands && config.levers.local_bounds ? split::FindRowBounds(split) : std::nullopt;
-  if (!rows) return best;
+      method.routes && config.levers.local_bounds ? split::FindRowBounds(split) : std::nullopt;
+  if (!rows) return method.routes ? OrByRoute(std::move(best), split, training, network) : best;
   const program::Table& shape = split.sources[0].shape;
   const SampleIndex::Selection sample = training.index().Select(shape, shape.keys[rows->key].field);
   const auto sampled_in = [&](const Prefix& prefix) { return sample.CountAllIn(prefix); };
@@ -356,7 +373,8 @@ std::vector<AllocatedQuery> AllCandidates(const query::Query& query, const Alloc
     std::vector<AllocatedQuery> coarser = CoarserForms(best, network);
     std::move(coarser.begin() + 1, coarser.end(), std::back_inserter(candidates));
   }
-  if (HasBands(best)) {  // The switches may have no room for its routes.
+  if (HasBands(best) ||
+      CountsByRoute(best.taps[0])) {  // The switches may have no room for its routes.
     std::vector<AllocatedQuery> plain =
         CoarserForms(Propose(best, query, {}, training, network), network);
     candidates.insert(std::ranges::find(candidates, true, &AllocatedQuery::coarse), plain[0]);

@@ -81,6 +81,10 @@ std::string FormatRole(const bounds::Leaf& leaf, const Tap& tap) {
 
 std::string FormatLevels(const Table& table, const program::View& view) {
   if (table.keys.empty()) return "none";
+  if (!table.region_keys.empty()) {
+    return fmt::format("{} routes to {} counters, one for each outcome of the lookups",
+                       table.routes.size(), table.regions.size());
+  }
   if (!table.zoom_levels.empty()) {
     return fmt::format("/{}, with room to zoom into {} prefixes",
                        fmt::join(table.zoom_levels, ", /"), view.pin_quota);

@@ -119,6 +119,7 @@ void ForEachReader(const SharedTable& shared, const Atom& atom, const Network& n
 // The most demanding reader decides everything but pins, of which each has its own. A late
 // reader makes do with the sample and the spills of earlier ones.
 Region RegionFor(const SharedTable& shared, const Atom& atom, const Network& network) {
+  if (CountsByRoute(*shared.taps.front())) return {};
   const Table& shape = shared.taps.front()->source.shape;
   Region region{.sample_shift = program::kMaxSampleShift, .thinning = ~0U};
   const bool late = IsLate(shared, atom);

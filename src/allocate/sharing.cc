@@ -271,7 +271,11 @@ std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const
   }
   std::vector<SharedTable> tables;
   for (const auto& [key, taps] : groups) {
-    if (SpansRegions(taps.front()->source)) {
+    if (CountsByRoute(*taps.front())) {
+      Atom atom;
+      for (uint32_t tap = 0; tap < taps.size(); ++tap) atom.readers.push_back({tap, 0, 0});
+      tables.push_back({taps, {taps.front()->source.shape.region_keys.size(), atom}});
+    } else if (SpansRegions(taps.front()->source)) {
       tables.push_back({taps, Cutter(taps, training, network).Run()});
     } else {
       AddLayers(taps, tables);

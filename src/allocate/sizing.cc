@@ -322,6 +322,10 @@ void SizeRooms(AllocatedQuery& query, const Network& network) {
     for (Tap& tap : query.taps) {
       if ((&tap == leader) != leading) continue;
       tap.need = tap.want = {};
+      if (CountsByRoute(tap)) {
+        tap.need.cells = tap.want.cells = std::ssize(tap.source.shape.region_keys);
+        continue;
+      }
       if (!tap.source.shape.zoom_levels.empty()) {
         SizeZooms(tap);
       } else if (tap.role == Role::kWhole || network.IsBaseline()) {

@@ -42,7 +42,7 @@ struct SlotWish {
 bool SuitsSlots(const Tap* tap) {
   const program::Table& shape = tap->source.shape;
   return (shape.kind == program::TableKind::kReduce || HasPinBitmaps(*tap)) &&
-         program::BitsOf(shape.keys) > 0 && shape.zoom_levels.empty();
+         program::BitsOf(shape.keys) > 0 && shape.zoom_levels.empty() && !CountsByRoute(*tap);
 }
 
 // Where a count cannot be whole, slots still name the victims that share a cell. But a hot table's

@@ -89,6 +89,9 @@ struct Tap {
   std::vector<Prefix> crowded;
 };
 
+// Its table has a counter for each of its keys, and needs nothing else: see split/by_route.h.
+inline bool CountsByRoute(const Tap& tap) { return !tap.source.shape.region_keys.empty(); }
+
 // Only taps of one class share a table: a region samples and thins no more than any of its readers
 // allows, so one reader that allows none would swamp the others.
 inline int SharingClass(const Tap& tap) {

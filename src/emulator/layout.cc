@@ -54,6 +54,8 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
       incumbent_votes(voting_measure == 0 ? kIncumbentVotes : 1),
       most_votes((uint64_t{1} << program::VoteBits(table, limits)) - 1) {
   for (const program::Operand& operand : table.keys) AddSources(operand, origin, sources);
+  // Such a table's cells see one key, which is named when they are read.
+  if (!table.region_keys.empty()) std::ranges::fill(sources, WordSource{});
   for (const program::Operand& operand : table.elements) AddSources(operand, origin, sources);
   for (const program::Measure& measure : std::span(table.measures).subspan(1)) {
     if (measure.fold == query::Fold::kCount) {

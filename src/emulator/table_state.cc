@@ -215,7 +215,9 @@ void TableState::ReadSlot(uint32_t index, EntryRows& rows) const {
     rows.totals.push_back(ReadCounter(layout, m, slot.totals[m]));
     rows.counted.push_back(ReadCounter(layout, m, slot.counted[m]));
   }
-  rows.keys.insert(rows.keys.end(), slot.key, slot.key + layout.key_words);
+  const std::vector<program::Key>& named = layout.table.region_keys;
+  const uint32_t* key = named.empty() ? slot.key : named[index].data();
+  rows.keys.insert(rows.keys.end(), key, key + layout.key_words);
 }
 
 void TableState::MoveSlot(uint32_t index, EntryRows& rows) const {

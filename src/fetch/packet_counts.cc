@@ -11,7 +11,7 @@ namespace {
 bool CountsAllPacketsOf(const program::Table& counts, const program::Table& distinct) {
   if (counts.kind != program::TableKind::kReduce || counts.keys != distinct.keys ||
       counts.period != distinct.period || !counts.zoom_levels.empty() ||
-      (counts.route_field && !program::RoutedKey(counts))) {
+      !counts.region_keys.empty() || (counts.route_field && !program::RoutedKey(counts))) {
     return false;
   }
   const std::vector<Field> present = program::NeededFields(distinct);

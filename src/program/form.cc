@@ -146,6 +146,16 @@ absl::Status CheckRoutes(const Table& table) {
   return absl::OkStatus();
 }
 
+absl::Status CheckRegionKeys(const Table& table) {
+  const auto fits = [words = WordsOf(table.keys)](const Key& key, const Region& region) {
+    return key.size() == words && region == Region{};
+  };
+  if (table.region_keys.empty() || (table.kind == TableKind::kReduce && table.zoom_levels.empty() &&
+                                    std::ranges::equal(table.region_keys, table.regions, fits)))
+    return absl::OkStatus();
+  return BadInput("its regions cannot have one key each");
+}
+
 absl::Status CheckZoom(const Table& table) {
   if (table.zoom_levels.empty()) return absl::OkStatus();
   if (table.regions.size() != 1) return BadInput("a table with zoom levels must have one region");
@@ -171,8 +181,8 @@ absl::Status CheckZoom(const Table& table) {
 absl::Status CheckTable(const Table& table) {
   if (table.kind > TableKind::kMirror) return BadInput("it is of an unknown kind");
   NP_RETURN_IF_ERROR(CheckMatch(table.match));
-  for (const auto check :
-       {CheckMeasures, CheckOperands, CheckRegions, CheckSlots, CheckRoutes, CheckZoom}) {
+  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckSlots, CheckRoutes,
+                           CheckRegionKeys, CheckZoom}) {
     NP_RETURN_IF_ERROR(check(table));
   }
   return absl::OkStatus();

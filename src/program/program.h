@@ -163,6 +163,10 @@ struct Table {
   uint32_t skip_entries = 0;
   uint32_t shared_slots = 0;  // In kSharedWays equal ways. The last has no leases.
 
+  // If set, by region: the one key that all its packets count under, so that it needs only a bare
+  // counter. That is an address which is routed to the region. Only in a kReduce table.
+  std::vector<Key> region_keys;
+
   // A long table is sealed once a period, and counts on under any program that has it unchanged. It
   // draws on none of the program's pools.
   Period period;

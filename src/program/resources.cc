@@ -152,7 +152,7 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
     is_new = list.AddSlots(table, slots, {1}, is_new);
 
   const FieldWidths counters = CounterWidths(table);
-  if (key_bits == 0 || table.anonymous) {
+  if (key_bits == 0 || table.anonymous || !table.region_keys.empty()) {
     list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
     return list.Take();
   }

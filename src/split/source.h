@@ -9,7 +9,7 @@
 namespace needlepoint::split {
 
 struct Source {
-  program::Table shape;  // Without routes, regions or seats.
+  program::Table shape;  // Without regions or seats. It has routes only if it has region keys.
   // Only packets whose `scope_field` lies in `scope` count. The scope is kept out of the match, so
   // that sources which differ only in scope can share a table. It is sorted and disjoint. Without
   // an address to route by there is neither.

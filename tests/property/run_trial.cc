@@ -294,8 +294,11 @@ class Runner {
     NoteShapes(planned);
     if (std::min(budget, trial_.grant) >= kAmpleTuples && trial_.outages.empty()) {
       const int64_t fair = FairPrice(SetUp(planned, window), snapshot_at);
-      if (outcome.usage.tuples > fair)
-        return Broken("{} took {} tuples, not {}", planned.name, outcome.usage.tuples, fair);
+      if (outcome.usage.tuples > fair) {
+        return Broken("{} took {} tuples in {} parts, not {}\n{}", planned.name,
+                      outcome.usage.tuples, local.parts, fair,
+                      planner_->Explain(*plans_[window], planned));
+      }
       ++tally_["priced"];
     }
     hints_[planned.name] = outcome.hints;
@@ -332,6 +335,7 @@ class Runner {
     }
     if (planned.split.period.IsLong()) ++tally_["long window"];
     for (const allocate::Tap& tap : planned.taps) {
+      if (CountsByRoute(tap)) ++tally_["by route"];
       if (tap.source.shape.measures[tap.measure].floor > 0) ++tally_["one counter for two"];
     }
     for (const query::Step& step : planned.split.steps) {

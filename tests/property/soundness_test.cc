@@ -65,6 +65,10 @@ TEST(Results, HoldTheTruthWhenQueriesReadEarlierRows) {
   RunSeeds(EarlierTrial, 160, {"exact, with rows", "degraded, with rows", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthWhenSwitchesCountByRoute) {
+  RunSeeds(RoutedTrial, 100, {"by route", "parts", "exact, with rows", "switch_missing"});
+}
+
 TEST(Results, HaveNoListedRowsBeforeTheFirstWindow) {
   RunSeeds(ListedPastTrial, 20, {"listed rows", "exact, with rows"});
 }

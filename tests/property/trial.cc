@@ -142,6 +142,22 @@ std::string QueryWithEarlier(size_t number, Dice& dice) {
       number, seconds, hosts, threshold, past, past_news, tail);
 }
 
+std::string RoutedQuery(size_t number, Dice& dice) {
+  const RandomTable& table = PickTable(TableKey::kPrefix, dice);
+  const char* every = dice.Pick({"", "", "every 2s"});
+  const char* scope = dice.Pick({"", "", "| filter net.dst in {10.0.0.0/23, 10.1.0.0/16, ::/0}"});
+  const char* address =
+      dice.Pick({"net.dst", "ip.dst", "ipv6.dst", "net.src", "prefix(net.dst, 23, 48)"});
+  const char* kind = dice.Pick({"lookup", "left lookup"});
+  const char* groups =
+      dice.Pick({"reduce bytes = sum(net.len) by owner", "distinct owner, n_limit",
+                 "reduce n = count(), low = min(net.len) by b_limit | filter n > 3",
+                 "reduce n = sum(n_limit) by owner", "reduce n = count() by owner, a",
+                 "distinct a, owner | reduce hosts = count() by owner"});
+  return fmt::format("{}query q{} {} {{ packets {} | map a = {}, net.len | {} {} on a | {} }}",
+                     table.declaration, number, every, scope, address, kind, table.name, groups);
+}
+
 // All are keyed by host.
 void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
   const std::string hosts = dice.Pick<std::string>(
@@ -369,11 +385,20 @@ Trial EarlierTrial(uint64_t seed) {
   return trial;
 }
 
+Trial RoutedTrial(uint64_t seed) {
+  Trial trial = seed % 2 == 0 ? AmpleTrial(seed) : HarshTrial(seed);
+  Dice dice(Mix(seed, 13));
+  if (trial.budget.value_or(0) < 1'000) trial.helpers = 3;
+  for (size_t i = 0; i < trial.queries.size(); ++i) trial.queries[i] = RoutedQuery(i, dice);
+  return trial;
+}
+
 void Subdivide(program::Program& program, Dice& dice) {
   for (uint32_t t = 0; t < program.tables.size(); ++t) {
     program::Table& table = program.tables[t];
     const std::optional<uint32_t> key = program::RoutedKey(table);
-    for (int cut = 0; cut < 6 && key && table.zoom_levels.empty(); ++cut) {
+    for (int cut = 0; cut < 6 && key && table.zoom_levels.empty() && table.region_keys.empty();
+         ++cut) {
       const Prefix host = Host(dice.Magnitude(100), dice.Percent(25));
       const program::Operand& operand = table.keys[*key];
       const Prefix inner = host.Truncated(

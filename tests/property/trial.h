@@ -96,6 +96,9 @@ Trial LongWindowTrial(uint64_t seed);
 // One of the other kinds, whose queries read their own earlier rows.
 Trial EarlierTrial(uint64_t seed);
 
+// One of the other kinds, whose queries group by what they look up for an address.
+Trial RoutedTrial(uint64_t seed);
+
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);
 

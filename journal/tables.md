@@ -65,5 +65,4 @@ Registers now count too. And that one query for each band would model the design
 ## Left open
 
 - A query with a join, a `top` or a second `reduce` gets no bands.
-- A sum by customer counts by the table's longest prefixes. At full size it needs a region for each customer.
 - Three queries with 35,000 routes leave no entries for other network-wide queries.

@@ -1,0 +1,45 @@
+# Windows of a query's own
+
+**Problem.** 6,000 slow connections that each speak every 15 s gave "absent; this is certain": a window of 3 s holds 1,200 of them. Operators also bill and report by the minute or the hour.
+
+A review named the traps beforehand. Short results cannot be added, as a key may stay under every cutoff. The sample's seed changes each window, and only four snapshots are guaranteed.
+So the table needs its own period, with its layout, pins and seed frozen across plans. Counters must be wider. A restart makes the whole period partial. `settled` and the release of snapshots must allow for windows without results.
+
+## Choices
+
+| question | choice | set aside |
+|---|---|---|
+| How do registers outlast a program? | Each long table runs in an emulator of its own, found again by a hash of its layout. | Carrying state across `Load`: kernels, classes and pools all point into the old program. The price is a second classification of each packet. |
+| How does the layout stay the same? | The query holds a copy of its built tables, and each program gets that. | Freezing the inputs of the layout. Slots, pools and cuts each depend on the other queries, and any later one would silently restart a period. |
+| Who holds a change back, the planner or the switch? | The planner. | A switch that keeps the old layout to the period's end runs a program that nobody checked, and stream nodes need plans of an hour ago. |
+| How does a table grow? | Live usage marks the query as outgrown, and a plan is published for the start of its next period. | Never: a cluster without training would keep 1,024 cells for good. |
+| A new version in mid-period | It counts beside the old one, and starts with the next whole period. | Taking the running table over works only if the threshold, and so the sample, is the same. |
+| `previous` | The agent keeps a long table's snapshot apart, for as many periods as the table says. | Holding back `oldest_needed` keeps 1,200 short snapshots for one hour. |
+| Spills | Fixed quotas, which count in full against every window's limit. A new table gets an eighth of what is left of half the switch's. | Drawing on the switch's pool, which is refilled each window. |
+
+A switch decides by itself whether a period is whole, from when it got the table and from its gaps. So a mistake of the planner makes a result partial, and never wrong.
+
+One thing would have given wrong answers, and was found by reading: a distinct count may be bounded by another query's count of the same packets, which must have the same period.
+
+## Counting by route
+
+The fourth query of `small-customers` sums bytes by customer every minute. It counted by the table's longest prefixes, was priced at 332,000 tuples where the cluster has 120,000, and was admitted coarse.
+A switch already routes each packet to a region by its address. So each outcome of the lookups now has a region of one bare counter, which is read under one address of that region.
+The stream side looks that address up as before, and is unchanged.
+
+| `small-customers`, seed 601, 60 windows, real processes, unpaced | the sum: exact | the three: exact | tuples in all |
+|---|---|---|---|
+| by the longest prefixes | 0 of 3 | 180 of 180 | 841,000 |
+| by route | 3 of 3, with 2,000 rows each | 180 of 180 | 887,000 |
+
+## On a running cluster
+
+Two switches replayed three minutes at twice the speed. The table was edited in window 27, and the owners of two queries were killed in window 32, in the middle of the second minute.
+All 186 results of the five queries were there, exact, and equal to the reference's. `held_connections` named the server with 6,000 connections in each minute. The second minute was summed by the old table, and the third by the new one.
+
+## Left open
+
+- `node restart` hands a switch's short windows over, but not its long tables, so that period names the switch.
+- Pins that a result asks for arrive two windows into the next period, so they serve the one after. A preview in a period's last window would save one.
+- A long table's room is not lent, so an older query cannot take it back. Its tuples are reserved in every window, though it needs them in one.
+- A table may lie in other units under the next program, and the model does not charge for moving its registers.

@@ -39,6 +39,8 @@ class Job {
   int64_t Price() const;
   // What the switches' answers have shown that it still needs.
   int64_t Shown() const;
+  // The switches have counted nothing of what it needs.
+  bool NeedIsGuessed() const { return demand_.withheld == 0 && demand_.held == 0; }
   bool divisible() const { return demand_.divisible; }
 
   // Gives up on stragglers for the time being if that ends the round, and prices the next one.

@@ -175,7 +175,9 @@ bool PartRunner::ShouldReturn(const Part& part) const {
     return false;
   }
   const int64_t need = job.Need();
-  if (part.terms.may_divide && part.slices > 1 && job.divisible() &&
+  // Beginning again loses what it has spent, and a guess is often several times too high.
+  const bool may_be_light = job.NeedIsGuessed() && IsLight(context_, part.terms.priority, need);
+  if (part.terms.may_divide && part.slices > 1 && !may_be_light && job.divisible() &&
       need > kOutgrownParts * PartSize(context_) &&
       need > kPartOutgrowth * std::max(job.spent(), part.terms.expected)) {
     return true;

@@ -106,7 +106,7 @@ std::vector<program::Table> TakeLongTables(const std::vector<SharedTable>& share
       const int64_t spare = std::min(budget - others_budget, (memory - others_memory) / bytes);
       program::Table& table = taken[t - first];
       table = fixed ? shared[t].fixed->tables[0]
-                    : WithSpills(std::move(program.tables[t]), claims[t],
+                    : WithSpills(program.tables[t], claims[t],
                                  std::max<int64_t>(spare, 0) / kNewLongTableDivisor);
       budget = std::max<int64_t>(budget - program::MostSpills(table), 0);
       memory -= program::MostSpills(table) * bytes;

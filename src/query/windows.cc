@@ -2,6 +2,7 @@
 
 #include "base/time_format.h"
 #include "query/compile.h"
+#include "query/limits.h"
 #include "query/rates.h"
 
 namespace needlepoint::query {

@@ -388,7 +388,8 @@ absl::Status Evaluate(const Traffic& traffic, const std::vector<Assignment>& ass
   }
   std::multimap<Window, query::Result> waiting;  // The long queries'.
   const auto hold = [&](query::Result result) {
-    waiting.emplace(Window{result.window}, std::move(result));
+    const Window window = result.window;
+    waiting.emplace(window, std::move(result));
     return absl::OkStatus();
   };
   for (const auto& [windows, timed] : by_period) {

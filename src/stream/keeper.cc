@@ -4,6 +4,7 @@
 
 #include "base/compress.h"
 #include "base/wire.h"
+#include "store/keys.h"
 
 namespace needlepoint::stream {
 namespace {

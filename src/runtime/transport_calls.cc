@@ -43,15 +43,22 @@ void Transport::Seek(const net::Address& address, std::function<void(protocol::S
   net::Dial(loop_.io(), address, options_.tls, kDialTimeout, on_dialed);
 }
 
-// A handshake cannot end before its server has accepted the connection.
+// A handshake cannot end before its server has accepted the connection. But it takes milliseconds
+// at both ends, so it is made only if a bare call has not reached this listener.
 void Transport::CheckOwnAddress(const std::function<void(absl::Status)>& done) {
   const net::Address& address = listening_as_;
   const uint64_t accepted = listener_->accepted();
-  net::Dial(loop_.io(), address, options_.tls, kDialTimeout, [=, this](const auto& socket) {
+  const auto judge = [=, this](const auto& socket) {
     if (!socket.ok() || listener_->accepted() != accepted) return done(absl::OkStatus());
     done(absl::UnavailableError(
         fmt::format("another node already answers at {}: stop it, or give this one its own address",
                     address.ToString())));
+  };
+  net::Dial(loop_.io(), address, nullptr, kDialTimeout, [=, this](const auto& socket) {
+    loop_.AfterWall(kMillisecond, [=, this] {
+      if (!socket.ok() || listener_->accepted() != accepted) return done(absl::OkStatus());
+      net::Dial(loop_.io(), address, options_.tls, kDialTimeout, judge);
+    });
   });
 }
 

@@ -75,12 +75,17 @@ Cluster::Cluster(Setup setup)
       now_(setup_.start / setup_.hardware.step * setup_.hardware.step),
       store_(setup_.hardware, 0, now_) {
   std::vector<std::vector<Host*>> groups = {{}, {&store_}};
+  // A real cluster starts once its nodes have the first plan.
+  const runtime::Cluster& cluster = setup_.cluster;
+  const Nanos start = cluster.timeline.AtOrAfter(0) * cluster.config.window_length;
+  store_.LimitLinkFrom(kNever);
   for (const Role role : {Role::kPlanner, Role::kStream, Role::kSwitch}) {
     for (const NodeId node : sim::NodesOf(setup_.cluster, role)) {
       NodeHost* const host =
           hosts_.emplace_back(std::make_unique<NodeHost>(*this, node, hosts_.size() + 1)).get();
       by_role_[role].push_back(host);
       (role == Role::kPlanner ? groups[0] : groups.emplace_back()).push_back(host);
+      host->LimitLinkFrom(role == Role::kSwitch ? start : kNever);
       host->StartAt(now_);
     }
   }

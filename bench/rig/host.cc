@@ -86,7 +86,7 @@ void Host::OffloadApart(size_t lane, std::function<void()> work, std::function<v
 uint64_t Host::Random() { return Mix(id_, ++draws_); }
 
 Nanos Host::TimeOnLink(size_t bytes) const {
-  if (hardware_.link_bits_per_second == 0) return 0;
+  if (hardware_.link_bits_per_second == 0 || clock_ < limited_from_) return 0;
   const size_t payload = bytes + kMessageHeaderBytes;
   const size_t packets = (payload + kPacketPayloadBytes - 1) / kPacketPayloadBytes;
   const auto bits = static_cast<double>(8 * (payload + packets * kPacketHeaderBytes));

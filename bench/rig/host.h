@@ -17,7 +17,7 @@ namespace needlepoint::rig {
 
 struct Hardware {
   Nanos step = 5 * kMillisecond;    // Also the delay between any two hosts that are not switches.
-  double link_bits_per_second = 0;  // Of each host, each way. 0 is without limit.
+  double link_bits_per_second = 0;  // Each way. 0 is without limit.
   // A callback takes the CPU time that it really took, and a message that of a socket besides.
   // Off, as runs then differ from each other. Turn it on for delivery times. See journal/rig.md.
   bool charges_cpu = false;
@@ -49,6 +49,7 @@ class Host : public runtime::Environment {
   // These are for between steps.
   void At(Nanos time, std::function<void()> callback);
   void DropCallbacks() { events_.clear(); }
+  void LimitLinkFrom(Nanos time) { limited_from_ = time; }
   void PauseUntil(Nanos time) { clock_ = std::max(clock_, time); }
   void CutOffUntil(Nanos time) { cut_until_ = std::max(cut_until_, time); }
 
@@ -86,6 +87,7 @@ class Host : public runtime::Environment {
   bool running_ = false;
   Nanos cpu_ = 0;
   Nanos cut_until_ = 0;
+  Nanos limited_from_ = 0;
   uint64_t serial_ = 0;
   uint64_t draws_ = 0;
   std::vector<Event> events_;  // A heap.

@@ -73,7 +73,7 @@ void AddRunOptions(CLI::App& command, RunOptions& options) {
                   "Count a cached window again if over this percentage of its pins differ")
       ->check(CLI::Range(0.0, 100.0));
   command.add_flag("--charge-cpu", experiment.hardware.charges_cpu, "Computing takes time");
-  command.add_option("--link-mbit", options.link_mbit, "Each host's link; no limit by default")
+  command.add_option("--link-mbit", options.link_mbit, "Each switch's link; no limit by default")
       ->check(CLI::Range(0.001, 1e6));
   command.add_option("--step", options.step_milliseconds, "In ms; also the delay in the cluster")
       ->check(CLI::Range(1, 40));

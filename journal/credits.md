@@ -58,7 +58,7 @@ With 16 nodes and 50 switches, a round that takes each link 1.2 s is now exact a
 A node that is cut off just after its links were slow is replaced up to 1.5 s later.
 
 One more rule was undone: that a node with slow links does not outrank a live owner. In the simulator, an owner that had lost the store then made a result late.
-The rig's `--link-mbit` gave no figures: at 1 to 50 Mbit/s its runs gave no results, before the change or after, probably as the first plan came too late.
+The rig's `--link-mbit` gave no figures: at 1 to 50 Mbit/s its runs gave no results, before the change or after, as the first plan came too late. [Later work](bugs/clogged-links.md) mended that, and moved the edge to 1.5 s.
 
 ## The grid, on paper
 

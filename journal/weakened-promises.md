@@ -9,7 +9,7 @@ This is where each stands. **Inherent** means that no program could keep the str
 | | 0.5.0 said | now |
 |---|---|---|
 | W1, W17 | Results are committed, not delivered, within two windows; a second fault can make them late at a client. | **Restored** for `watch`, and for any client that reads two planners: [the fix](bugs/late-at-the-client.md). That a store needs a quorum, and that nodes need CPU and near clocks, is **inherent**: no result may be shown before its commit. Distance and clogged links are below. |
-| L6 | With 1,000 switches and 320 stream nodes, results were late and named healthy switches. | **Open:** [clogged links](bugs/clogged-links.md), `CongestionTest.KnownBugResultsAreExactWhileARoundTakesHalfAWindow`. |
+| L6 | With 1,000 switches and 320 stream nodes, results were late and named healthy switches. | **Open:** [clogged links](bugs/clogged-links.md), `CongestionTest.KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow`. |
 | L7, L3's second half | A healthy switch can be named. | **Restored** where [a peer reaches it](bugs/one-switch-out-of-reach.md), or a run began late. **Inherent** where it answers nobody: by the deadline, slow cannot be told from dead. The 0.6 s is a choice, and part of L6. |
 | L15 | Only switches may be far away. | **Open:** [far nodes](bugs/far-nodes.md), `TimingTest.KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds`. |
 | L15 | A result can be late at a client; pins and changes can start later. | The first is W1, and the last W26. A key that turns heavy at a window's end cannot be pinned before the next begins, which is **inherent**. |

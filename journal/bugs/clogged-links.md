@@ -39,11 +39,42 @@ The rest needs a node to tell a slow link from a cut one, which would slow every
 With 50 switches, even the last row collapses at 1.1 s. Nodes at the front of the queues see no expiry, so they still take over from those at the back.
 Five changes to how a node detects failures, for 0.3 s more, were not kept. One finding stands: all nodes probe the same first switches, whose links clog first.
 
-**A third attempt** was [kept](../credits.md#slow-links). With 50 switches, results are now exact at 1.2 s, with no takeovers. At 1.5 s the test still fails.
+**A third attempt** was [kept](../credits.md#slow-links). With 50 switches, results are now exact at 1.2 s, with no takeovers. At 1.5 s the test still failed.
+
+**A fourth attempt** began with a trace of one link. From the first slow window on, every pull was late: a late pull is followed by another at once, so the queue never gets shorter than a credit's life.
+Probes were a third of the load, but not the cause.
+
+| tried at 1.5 s; exact of 176 in the slow windows | 50 switches | 400 |
+|---|---|---|
+| nothing | 8 | 8 |
+| no probe for a link that has just answered | 8 | 8 |
+| one pull at a time on a slow link | 8 | 8 |
+| after a late pull, rest for its lateness | 8 | 8 |
+| rest for 0.4 s more | 12 | 174 |
+| all four | 140 | 176 |
+| **credits live 1.5 s longer on a link that is known to be slow** | 176 | 176 |
+
+A longer life had been tried first of all, and had failed only because nodes then took themselves for cut off. Its cost to restarts is avoided by capping such credits at half of the share.
+A restarted node leaves that half free until every switch has answered it, as a link delivers the old process's pulls before the new one's.
+
+The real roles were then run on the rig: the storm with 40 switches, 40 nodes and 240 queries, at 5 million packets a second, seed 601, ten windows, answers not checked. Their requests need about 0.15 Mbit/s at each switch.
+
+| each switch's link, Mbit/s | exact of 2,400: before | longer credits | and one pull at a time (kept) |
+|---|---|---|---|
+| 0.25 | 2,399 | 2,399 | 2,399 |
+| 0.19 | 2,006 | 2,317 | 2,367 |
+| 0.16 | 1,266 | 2,042 | 2,225 |
+| 0.13 | 566 | 620 | 1,275 |
+
+No result was late. At 0.13, where the links cannot carry the requests, 51 results named a switch, against 52 before.
+
+`--link-mbit` had given no results because it also slowed the links by which plans travel, before the first window too. A stream node's was clogged for 28 s at 0.4 Mbit/s. It now limits only the switches' links.
 
 **What this does not show.** No result was late here: the late ones probably came from stream nodes that were short of CPU, two to a host.
 One machine cannot run 1,320 processes in real time, nor saturate separate hosts' networks.
 
 A switch that is short of CPU is another matter. Once it is over a window behind it skips packets, and results must name it.
 
-**Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesHalfAWindow`, expected to fail.
+**Still open.** In the first slow window a node at the back hears nothing, so it cannot know that it is not cut off. From 1.7 s a round, the probes and takeovers of that window fill the links for good.
+
+**Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow`, expected to fail.

@@ -25,12 +25,47 @@ TEST_F(CongestionTest, ResultsAreExactWhilePullsQueueForLessThanTheirLife) {
   ExpectExactWhenARoundTakes(700 * kMillisecond);
 }
 
-TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesHalfAWindow) {
+TEST_F(CongestionTest, ResultsAreExactWhileARoundTakesHalfAWindow) {
   ExpectExactWhenARoundTakes(kWindow / 2);
 }
 
+TEST_F(CongestionTest, ARestartedNodeLeavesRoomForOldCreditUntilEverySwitchHasAnswered) {
+  constexpr int64_t kShare = 1'000;
+  cluster_.config.budget = kShare;
+  Publish(kFirst, {Query("q", 0, 300)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst + 2) - kSecond / 2);
+  switches_[0].deaf_until = kNever;
+  hosts_[0].intake.clear();
+  Boot(0);
+  const Timing timing(kWindow);
+  time_.RunFor(timing.grant_life + timing.slow_link_grace);
+  EXPECT_LE(PeakIntake(0), kShare / 2);
+  time_.RunFor(3 * kWindow);
+  EXPECT_GT(PeakIntake(0), kShare * 3 / 4);
+}
+
+TEST_F(CongestionTest, ASlowLinkGetsNoPullWhileItOwesAnAnswer) {
+  plan::PlannedQuery later = Query("later", 0, 1);
+  later.late = true;  // It asks while the other's pull is under way.
+  Publish(kFirst, {Query("first", 0, 1), later});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  switches_[0].slowness = kSecond;
+  time_.RunUntil(Close(kFirst + 2));
+  for (FakeSwitch& fake : switches_) fake.pulls = 0;
+  time_.RunFor(kSecond);
+  EXPECT_EQ(switches_[0].pulls, 0);
+  EXPECT_GT(switches_[1].pulls, 0);
+  ExpectExact("later", 4, kWindow);
+}
+
+TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow) {
+  ExpectExactWhenARoundTakes(2 * kWindow / 3);
+}
+
 TEST_F(CongestionTest, LinksThatAreKnownToBeSlowSetOffNoTakeovers) {
-  ExpectExactWhenARoundTakes(1'200 * kMillisecond);
+  ExpectExactWhenARoundTakes(kWindow / 2);
   for (Host& host : hosts_) host.runs = 0;
   time_.RunFor(5 * kWindow);
   for (const Host& host : hosts_) EXPECT_EQ(host.runs, 5);

@@ -12,7 +12,8 @@ namespace {
 
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
-constexpr int kLagWindows = 4;  // For so long after a slow answer, others are expected.
+constexpr int kSlowLagFraction = 3;  // Of a pull's life.
+constexpr int kLagWindows = 4;       // For so long after a slow answer, others are expected.
 // A report must fit in one message. The first does with ordinary packets, the second with any.
 constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
@@ -60,8 +61,15 @@ void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& re
   has_new_ = true;
 }
 
+bool Puller::IsSlow(const Link& link) const {
+  return link.lag > context_.timing.pull_life / kSlowLagFraction;
+}
+
 int64_t Puller::MostTuples(const Link& link) const {
-  if (link.silent) return 0;
+  // What waits for a slow link here goes in one pull, and does not lengthen the link's queue.
+  const bool is_busy =
+      IsSlow(link) && link.unanswered_since.value_or(kNever) <= context_.clock.Awake();
+  if (link.silent || is_busy) return 0;
   const bool recent = context_.clock.Awake() - link.limited < context_.timing.window;
   return link.most_tuples > 0 && recent ? link.most_tuples : kMaxPullTuples;
 }
@@ -228,10 +236,16 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
   context_.budget.Grant(sent.credit);
+  // A pull that outlives its credit in a queue has to be followed by another, through the same
+  // queue.
+  if (IsSlow(link) && slow_credit_ + sent.credit <= MostSlowCredit()) {
+    sent.grace = context_.timing.slow_link_grace;
+    slow_credit_ += sent.credit;
+  }
   pull.id = next_id_;
   pull.window = sent.window;
   pull.sent = sent.clock;
-  pull.expires = sent.clock + context_.timing.pull_life;
+  pull.expires = sent.clock + context_.timing.pull_life + sent.grace;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
   context_.budget.NoteRequest(
@@ -240,12 +254,23 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent_.emplace(next_id_++, std::move(sent));
 }
 
+void Puller::Release(Sent& sent) {
+  if (sent.grace > 0) slow_credit_ -= sent.credit;
+  context_.budget.Release(std::exchange(sent.credit, 0));
+}
+
+bool Puller::HasHeardAll() const {
+  return std::ranges::all_of(context_.roster.switches, [&](uint32_t index) {
+    return index < links_.size() && links_[index].heard;
+  });
+}
+
 void Puller::Tick() {
   ticked_ = true;
   const Nanos awake = context_.clock.Awake();
   const Nanos life = context_.timing.grant_life;
   for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
-    context_.budget.Release(std::exchange(pull->second.credit, 0));
+    if (awake - pull->second.awake > life + pull->second.grace) Release(pull->second);
     const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
     pull = forgotten ? sent_.erase(pull) : std::next(pull);
   }
@@ -297,8 +322,8 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
 
   const auto found = sent_.find(report.id);
   if (found == sent_.end() || found->second.switch_index != switch_index) return;
-  const Sent sent = std::move(sent_.extract(found).mapped());
-  context_.budget.Release(sent.credit);
+  Sent sent = std::move(sent_.extract(found).mapped());
+  Release(sent);
   if (sent.sweep == sweep_ && !sent.parts.empty()) {
     sweep_due_ = context_.clock.Awake() + context_.timing.answer_gap;
     if (--sweep_pulls_ == 0) context_.wake();

@@ -56,6 +56,11 @@ class Puller {
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
 
+  // The most credit that it lets live longer for slow links. An earlier process's may still be
+  // used, until it lapses or each switch has answered this one.
+  int64_t MostSlowCredit() const { return context_.budget.share() / 2; }
+  bool HasHeardAll() const;
+
   // It has said that it no longer has the window.
   bool HasDropped(uint32_t switch_index, Window window) const {
     return switch_index < links_.size() && window < links_[switch_index].holds_from;
@@ -100,10 +105,12 @@ class Puller {
     Nanos awake = 0;
     Nanos answerable = 0;  // In awake time.
     int64_t credit = 1;    // With the report itself. 0 once it has lapsed.
+    Nanos grace = 0;       // By which that lives longer.
     std::vector<Part> parts;
     uint64_t sweep = 0;  // If it is one of those that began it.
   };
 
+  bool IsSlow(const Link& link) const;
   int64_t MostTuples(const Link& link) const;
   void NoteLoss(Link& link, SwitchRequest& request);
   void NoteLag(Link& link, const Sent& sent) const;
@@ -114,6 +121,7 @@ class Puller {
   bool ReachesMostSwitches() const;
   void CompareWithPeers();
   void ForgiveSilence();
+  void Release(Sent& sent);
   void SendRequests();
   void Send(const Draft& draft, bool begins_sweep);
   void SendProbes();
@@ -134,6 +142,7 @@ class Puller {
   bool peers_reach_more_ = false;
   uint64_t next_id_;
   Credits credits_;
+  int64_t slow_credit_ = 0;
   // New requests wait until the last ones' pulls are answered, or their answers have stopped
   // coming. They then go together, in a sweep, and share their reports.
   uint64_t sweep_ = 0;

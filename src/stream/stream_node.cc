@@ -56,6 +56,8 @@ void StreamNode::HoldForEarlierProcess() {
   const int64_t probes = (timing_.grant_life / timing_.probe_interval + 1) * context_.switches();
   held_for_earlier_process_ = early ? std::min(probes, budget_.share()) : budget_.share();
   budget_.Grant(held_for_earlier_process_);
+  held_for_slow_links_ = early ? 0 : puller_.MostSlowCredit();
+  held_for_earlier_process_ -= held_for_slow_links_;
 }
 
 void StreamNode::Tick() {
@@ -67,6 +69,10 @@ void StreamNode::Tick() {
   }
   if (clock_.Awake() > timing_.grant_life) {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
+  }
+  if (held_for_slow_links_ > 0 && held_for_earlier_process_ == 0 &&
+      (clock_.Awake() > timing_.grant_life + timing_.slow_link_grace || puller_.HasHeardAll())) {
+    budget_.Release(std::exchange(held_for_slow_links_, 0));
   }
   puller_.Tick();
   if (time_.NotAhead()) {

@@ -59,6 +59,7 @@ class StreamNode : public runtime::Node {
   Nanos relays_until_ = 0;
   bool waking_ = false;
   bool resting_ = false;
+  int64_t held_for_slow_links_ = 0;       // Of the budget, for longer than the next.
   int64_t held_for_earlier_process_ = 0;  // Tuples.
   std::optional<Window> last_closed_;     // Of the timeline.
 };

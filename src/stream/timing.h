@@ -62,7 +62,8 @@ struct Timing {
   Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
 
   Nanos pull_life = 800 * kMillisecond;
-  Nanos transit = 250 * kMillisecond;  // The longest that the budget assumes for one way.
+  Nanos transit = 250 * kMillisecond;            // The longest that the budget assumes for one way.
+  Nanos slow_link_grace = 1'500 * kMillisecond;  // By which a credit on a slow link lives longer.
   Nanos grant_life = pull_life + clock_tolerance + transit;
 
  private:

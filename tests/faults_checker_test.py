@@ -243,6 +243,7 @@ class CheckerTest(unittest.TestCase):
         }
         self.control = copy.deepcopy(self.results)
         self.deliveries = {"one": list(self.results), "two": list(self.results)}
+        self.zones = []
         self.delays = {}
         self.more_events = []
         self.greedy = False
@@ -258,6 +259,7 @@ class CheckerTest(unittest.TestCase):
             "begin",
             watchers=list(self.deliveries),
             hosts={node: "host-" + node.partition("/")[0] for node in NODES},
+            zones=self.zones,
             window_seconds=WINDOW_SECONDS,
             budget=1_000,
             first_window=FIRST,
@@ -315,6 +317,13 @@ class CheckerTest(unittest.TestCase):
         self.expect("late", faults=[fault("kill", ["etcd/0", "stream/0", "stream/1"], *span)])
         self.expect(faults=[fault("kill", ["etcd/0"], *span), fault("cut", ["etcd/1"], *span)])
         self.expect(faults=[fault("pause", ["host-stream"], *span)])
+
+    def test_the_loss_of_one_zone_is_no_outage(self):
+        self.delays["changed", 110] = 6.1
+        lost = ["etcd/0", "stream/0", "stream/1", "stream/2"]
+        self.expect(faults=[fault("cut", lost, close(110), close(111))])
+        self.zones = [lost]
+        self.expect("late", faults=[fault("cut", lost, close(110), close(111))])
 
     def test_slow_recovery_is_late(self):
         self.delays["changed", 110] = 18.1

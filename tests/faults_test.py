@@ -43,3 +43,9 @@ class FaultsTest(unittest.TestCase):
     @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
     def test_restarts_on_live_interfaces(self):
         self.assert_promises_hold("interfaces", "--restarts")
+
+    @needs(cores=4, seconds=80)
+    @unittest.skipUnless(has_network_namespaces(), "needs root, nft and ip")
+    @unittest.skipUnless(Path("/dev/net/tun").exists(), "needs a tunnel for the distance")
+    def test_the_loss_of_a_zone_in_a_surge(self):
+        self.assert_promises_hold("run", "zones")

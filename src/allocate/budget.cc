@@ -47,7 +47,7 @@ Capacity CapacityOf(const Config& config) {
   const double seconds = static_cast<double>(config.window_length) / kSecond;
   const auto nodes = static_cast<double>(config.stream_nodes);
   const double node = static_cast<double>(config.budget) / nodes * seconds;
-  const double all = node * std::max(1.0, nodes - 1);
+  const double all = node * std::max(1.0, nodes - static_cast<double>(config.spare_stream_nodes));
   const auto share = [&](double own, double baseline) {
     return static_cast<int64_t>((config.strategy == Strategy::kNeedlepoint ? own : baseline) * all);
   };

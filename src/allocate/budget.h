@@ -14,7 +14,7 @@ namespace needlepoint::allocate {
 // Tuples a window.
 struct Capacity {
   int64_t node = 0;      // For what one node must read alone.
-  int64_t served = 0;    // That the nodes can surely take in, with one lost.
+  int64_t served = 0;    // That the nodes can surely take in, with the spare ones lost.
   int64_t reserved = 0;  // That, less room for surges.
   int64_t admitted = 0;  // For the demands of all standing queries, and again of all that expire.
   int64_t margin = 0;    // What a large newcomer leaves of either.

@@ -17,8 +17,8 @@ void Archive::Survey(Done done, bool for_client, bool with_repeats) {
       Inventory::Reads(for_client, with_repeats),
       [=, this](const absl::StatusOr<store::TxnResult>& read) {
         if (!read.ok() || read->revision < inventory_.revision) return done(read.status());
-        absl::StatusOr<Inventory> next =
-            Inventory::Decode(*read, context_.cluster.config.planner_nodes);
+        absl::StatusOr<Inventory> next = Inventory::Decode(
+            *read, context_.cluster.config.planner_nodes, context_.cluster.planner_zones);
         if (!next.ok()) return done(next.status());
         if (disk_ && next->lineage.id == 0 && !with_repeats) return Survey(done, for_client, true);
         if (!disk_) next->lineage.start = next->floor;

@@ -83,6 +83,17 @@ TEST_F(ArchivesTest, TheStoreKeepsWhatOnlyOnePlannerHasArchived) {
   ExpectWholeAt(1);
 }
 
+TEST_F(ArchivesTest, TheStoreKeepsWhatOnlyOneZoneHasArchived) {
+  cluster_.planner_zones = {"a", "a", "b"};
+  DiskOf(2).full = true;
+  Start();
+  Play(60);
+  EXPECT_EQ(Floor(), 0);
+  DiskOf(2).full = false;
+  Play(10);
+  EXPECT_GT(Floor(), kFirst + 40);
+}
+
 TEST_F(ArchivesTest, AnOnlyPlannersCopyIsEnough) {
   cluster_.config.planner_nodes = 1;
   control::PutFirstPlan(database_, cluster_);

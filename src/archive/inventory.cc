@@ -86,7 +86,9 @@ store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
   return txn;
 }
 
-absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t planners) {
+absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t planners,
+                                            const std::vector<std::string>& zones) {
+  const bool spread = std::ranges::adjacent_find(zones, std::not_equal_to()) != zones.end();
   Inventory inventory{.revision = read.revision,
                       .closed = std::min(delivery::DecodeSettled(read.entries[kResultsSettled]),
                                          delivery::DecodeSettled(read.entries[kEventsSettled]))};
@@ -96,7 +98,10 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
     const Holding holding = HoldingOf(read.entries[kHeld], planner);
     inventory.keeps.push_back(holding.keep);
     const Windows& held = inventory.held.emplace_back(ValidWindows(holding, inventory.lineage));
-    inventory.safe += planners == 1 ? held : held & inventory.anywhere;
+    if (planners == 1) inventory.safe = held;
+    for (size_t other = 0; other < planner; ++other) {
+      if (!spread || zones[other] != zones[planner]) inventory.safe += held & inventory.held[other];
+    }
     inventory.anywhere += held;
   }
   return inventory;

@@ -35,7 +35,9 @@ struct Lineage {
 struct Inventory {
   // See store::Txn. Only a lineage that has no id yet needs the store's stretches and bundles.
   static store::Txn Reads(bool for_client, bool with_repeats);
-  static absl::StatusOr<Inventory> Decode(const store::TxnResult& read, size_t planners);
+  // `zones` are by planner, or empty.
+  static absl::StatusOr<Inventory> Decode(const store::TxnResult& read, size_t planners,
+                                          const std::vector<std::string>& zones = {});
 
   // Each fails if what it replaces has changed since this was read.
   store::Txn PutLineage(Lineage next) const;
@@ -54,7 +56,7 @@ struct Inventory {
   std::vector<Windows> held;  // By planner.
   std::vector<Nanos> keeps;   // Likewise.
   Windows anywhere;
-  Windows safe;  // On two disks, or on the only planner's.
+  Windows safe;  // On two disks, in two zones if planners are; or on the only planner's.
 };
 
 }  // namespace needlepoint::archive

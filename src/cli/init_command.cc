@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <cmath>
 #include <set>
 
@@ -6,6 +8,7 @@
 #include "deploy/layout.h"
 #include "deploy/node_name.h"
 #include "deploy/packing.h"
+#include "deploy/zones.h"
 #include "net/credentials.h"
 
 namespace needlepoint::cli {
@@ -14,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kCredentialsFolder[] = "credentials";
+constexpr Nanos kElectionTimeoutOfZones = 300 * kMillisecond;  // Ten round trips of 30 ms.
 
 struct InitOptions {
   ClusterOptions cluster{.speed = 1, .threads = 1};
@@ -22,7 +26,8 @@ struct InitOptions {
   std::vector<std::string> live;  // NAME=HOST/INTERFACE
   double packets_per_thread = 0;  // A second. Given only to pack switches by load.
   uint16_t base_port = 7'400;
-  int64_t election_milliseconds = 250;
+  std::optional<int64_t> election_milliseconds;
+  std::vector<std::string> zones;  // NAME=HOST,...
   std::string start;
 };
 
@@ -57,6 +62,30 @@ absl::Status PackSwitches(InitOptions& options, deploy::ClusterFile& cluster) {
   return absl::OkStatus();
 }
 
+absl::Status AddZones(const InitOptions& options, deploy::ClusterFile& cluster) {
+  for (const std::string& text : options.zones) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    const auto& [name, hosts] = parts;
+    if (hosts.empty()) return BadInput("'{}' is not NAME=HOST,...", text);
+    cluster.zones.push_back({name, absl::StrSplit(hosts, ',', absl::SkipEmpty())});
+    cluster.election_timeout = kElectionTimeoutOfZones;
+  }
+  if (cluster.config.spare_zone && cluster.zones.empty())
+    return BadInput("`spare_zone` needs --zone");
+  return absl::OkStatus();
+}
+
+absl::Status CheckSurvivesEachZone(const deploy::ClusterFile& cluster) {
+  const auto all_up = [](const deploy::NodeName&) { return true; };
+  for (const deploy::ZoneLoss& loss : JudgeZones(cluster, cluster.MakeMembers(), 0, all_up)) {
+    if (loss.harms.empty()) continue;
+    return BadInput(
+        "{} Give etcd hosts in three zones, and planners and stream nodes in two or more.",
+        loss.ToString());
+  }
+  return absl::OkStatus();
+}
+
 // Inputs under the cluster file's folder move with it.
 void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   const auto shorten = [&](std::string& path) {
@@ -82,11 +111,14 @@ absl::Status Init(InitOptions options) {
   if (!cluster.start && !options.start.empty()) {
     return BadInput("--start must be a time such as 2030-01-31T12:00:00Z");
   }
-  cluster.election_timeout = options.election_milliseconds * kMillisecond;
+  NP_RETURN_IF_ERROR(AddZones(options, cluster));
+  if (options.election_milliseconds)
+    cluster.election_timeout = *options.election_milliseconds * kMillisecond;
   cluster.credentials = kCredentialsFolder;
   NP_RETURN_IF_ERROR(
       deploy::PlaceNodes(cluster, options.hosts, deploy::PortsFrom(options.base_port)));
   NP_RETURN_IF_ERROR(cluster.Validate());
+  NP_RETURN_IF_ERROR(CheckSurvivesEachZone(cluster));
   std::set<std::string> hosts;
   for (const net::Address& address : cluster.AllAddresses()) hosts.insert(address.host);
   const fs::path folder = fs::absolute(options.out).lexically_normal().parent_path();
@@ -131,6 +163,8 @@ void AddInitCommand(CLI::App& program) {
   hosts("stream", options->hosts.streams)->required();
   hosts("planner", options->hosts.planners)->required();
   hosts("etcd", options->hosts.etcd)->required();
+  command.add_option("--zone", options->zones, "Hosts that can fail together, as in a data centre")
+      ->type_name("NAME=HOST,...");
   auto* live = command.add_option("--switch", options->live, "A switch that reads live interfaces")
                    ->type_name("NAME=HOST/INTERFACE[:IN_PORT],...")
                    ->excludes("--traces", "--scenario", "--speed");
@@ -146,9 +180,8 @@ void AddInitCommand(CLI::App& program) {
       ->capture_default_str();
   command
       .add_option("--election-timeout", options->election_milliseconds,
-                  "etcd's; at least ten round trips between its members")
-      ->type_name("MS")
-      ->capture_default_str();
+                  "etcd's; at least ten round trips between its members. 250, or 300 with zones")
+      ->type_name("MS");
   command.add_option("--start", options->start, "The first window does not begin before this")
       ->type_name("TIME");
 }

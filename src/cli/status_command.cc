@@ -1,5 +1,6 @@
 #include <absl/strings/str_join.h>
 
+#include "allocate/budget.h"
 #include "api/health.h"
 #include "api/result_board.h"
 #include "cli/inputs.h"
@@ -7,6 +8,7 @@
 #include "cli/terminal.h"
 #include "cli/text_table.h"
 #include "deploy/supervisor.h"
+#include "deploy/zones.h"
 #include "etcd/etcd_store.h"
 #include "node/fixed_settings.h"
 #include "node/participant.h"
@@ -68,6 +70,7 @@ struct Progress {
   std::map<std::string, Window> latest_results;
   std::vector<std::string> missing_switches;
   Nanos alert_lag = 0;
+  int64_t reserved = 0;  // Tuples a window. Read only if there are zones.
 };
 
 // A switch that misses a window is named by nearly all of its results, so a few tell.
@@ -97,6 +100,22 @@ absl::StatusOr<store::Catalog> ReadCatalog(node::Participant& self, const store:
       [&](auto done) { store::LoadCatalog(self.store(), head, done); });
 }
 
+absl::Status ReadReservations(node::Participant& self, const store::Entry& entry,
+                              Progress& progress) {
+  NP_ASSIGN_OR_RETURN(const store::PlanHead head, store::ParsePlanHead(entry));
+  if (self.cluster().zones.empty() || head.layout != store::PlanLayout()) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(const store::StoredPlan stored,
+                      self.loop().Await<absl::StatusOr<store::StoredPlan>>([&](auto done) {
+                        store::LoadPlan(self.store(), self.loop(), head, store::PlanParts::kWhole,
+                                        done);
+                      }));
+  allocate::Ledger ledger(0, 0);
+  for (const plan::PlannedQuery& query : stored.plan->queries)
+    ledger.Hold(query.name, query.reservation);
+  progress.reserved = -ledger.left();
+  return absl::OkStatus();
+}
+
 absl::Status ReadProgress(node::Participant& self, Progress& progress) {
   const deploy::ClusterFile& cluster = self.cluster();
   runtime::EventLoop& loop = self.loop();
@@ -116,7 +135,8 @@ absl::Status ReadProgress(node::Participant& self, Progress& progress) {
     NP_ASSIGN_OR_RETURN(cursors, store::DecodeCursors(result));
     for (const auto& [name, cursor] : cursors.by_query) progress.latest_results[name] = cursor.last;
     absl::StatusOr<store::Catalog> catalog = ReadCatalog(self, result.entries.back()[0]);
-    read = catalog.status();
+    read = catalog.ok() ? ReadReservations(self, result.entries.back()[0], progress)
+                        : catalog.status();
     if (!absl::IsNotFound(read)) NP_RETURN_IF_ERROR(read);
     if (read.ok()) progress.catalog = *std::move(catalog);
   }
@@ -137,12 +157,28 @@ api::Health Judge(const ordered_json& processes, const Progress& progress) {
                           progress.alert_lag);
 }
 
-std::string Describe(const ordered_json& status) {
+std::vector<deploy::ZoneLoss> JudgeZonesNow(const deploy::ClusterFile& cluster,
+                                            const ordered_json& processes,
+                                            const Progress& progress) {
+  std::set<std::pair<std::string, std::string>> up;
+  for (const ordered_json& process : processes) {
+    if (process["state"] == "up")
+      up.emplace(process["role"].get<std::string>(), process["id"].get<std::string>());
+  }
+  return JudgeZones(cluster, progress.catalog.members.value_or(cluster.MakeMembers()),
+                    progress.reserved, [&](const deploy::NodeName& node) {
+                      return up.contains({node.role, node.id});
+                    });
+}
+
+std::string Describe(const ordered_json& status, const std::vector<deploy::ZoneLoss>& losses) {
   std::vector<std::vector<std::string>> rows = {{"ROLE", "ID", "PID", "ADDRESS", "STATE", "API"}};
   for (const ordered_json& process : status["processes"]) {
     std::ranges::transform(process, std::back_inserter(rows.emplace_back()), Plain);
   }
-  return fmt::format("Window {}\n\n{}", Plain(status["window"]), FormatTable(rows));
+  std::string zones = losses.empty() ? "" : "\n";
+  for (const deploy::ZoneLoss& loss : losses) zones += loss.ToString() + '\n';
+  return fmt::format("Window {}\n\n{}{}", Plain(status["window"]), FormatTable(rows), zones);
 }
 
 absl::Status Status(const StatusOptions& options) {
@@ -176,12 +212,20 @@ absl::Status Status(const StatusOptions& options) {
   if (!read.ok()) {
     health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
   }
-  const ordered_json status = {
+  const auto losses = JudgeZonesNow(self->cluster(), processes, progress);
+  for (const deploy::ZoneLoss& loss : losses) {
+    if (cluster.config.spare_zone && !loss.harms.empty())
+      health.problems.push_back(loss.ToString());
+  }
+  ordered_json status = {
       {"window", progress.window ? ordered_json(*progress.window) : ordered_json()},
       {"processes", processes},
       {"results_stopped", health.results_stopped},
       {"problems", health.problems}};
-  NP_RETURN_IF_ERROR(Print(options.json ? status.dump() + "\n" : Describe(status)));
+  for (const auto& [zone, harms] : losses)
+    status["zones"].push_back(
+        {{"name", zone}, {"survives_loss", harms.empty()}, {"why_not", harms}});
+  NP_RETURN_IF_ERROR(Print(options.json ? status.dump() + "\n" : Describe(status, losses)));
   if (health.problems.empty()) return absl::OkStatus();
   return absl::UnavailableError(absl::StrJoin(health.problems, "\n"));
 }

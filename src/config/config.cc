@@ -62,6 +62,7 @@ std::vector<Setting> Settings(Config& c) {
       {"switch", "meter_takes_unit", &s.meter_takes_unit},
       {"stream", "nodes", Count{&c.stream_nodes, 1, 1'024}},
       {"stream", "budget", Count{&c.budget, 1, 1'000 * kBillion}},
+      {"stream", "spare_zone", &c.spare_zone},
       {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
       {"store", "nodes", Count{&c.store_nodes, 0, 7}},
       {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
@@ -82,6 +83,8 @@ std::vector<Setting> Settings(Config& c) {
       {"alerts", "start_hold", Duration{{&c.alert_start_hold, 0, 24 * kHour}}},
       {"alerts", "end_hold", Duration{{&c.alert_end_hold, 0, 24 * kHour}}},
       {"alerts", "suspected", &c.suspected_alerts},
+      {"drain", "after", Duration{{&c.drain_after, 0, kHour * 24 * 365}}},
+      {"drain", "most_percent", Count{&c.drain_most_percent, 1, 50}},
   };
 }
 

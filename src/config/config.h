@@ -60,7 +60,9 @@ struct Config {
   Nanos window_length = 3 * kSecond;
   SwitchLimits limits;
   int64_t stream_nodes = 4;
-  int64_t budget = 2'000'000;  // Tuples a second, whole cluster.
+  int64_t budget = 2'000'000;      // Tuples a second, whole cluster.
+  bool spare_zone = false;         // Admission leaves room for the loss of a zone's stream nodes.
+  int64_t spare_stream_nodes = 1;  // How many it leaves room for. No setting: see plan::ConfigFor.
   int64_t planner_nodes = 3;
   int64_t store_nodes = 0;  // etcd members; 0 leaves their number to the command.
   Nanos retention = 3'600 * kSecond;
@@ -77,6 +79,11 @@ struct Config {
   Nanos alert_start_hold = 0;
   Nanos alert_end_hold = 6 * kSecond;
   bool suspected_alerts = true;
+  // Draining a switch after this silence makes results exact again with nobody at hand. It is off
+  // at 0, as those results leave out whatever the switch still forwards. Set it where a silent
+  // switch carries no traffic. See journal/drain-policy.md.
+  Nanos drain_after = 0;
+  int64_t drain_most_percent = 10;
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

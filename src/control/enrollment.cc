@@ -9,6 +9,7 @@ namespace needlepoint::control {
 void Enrollment::Receive(const protocol::Enroll& enroll) {
   NodeChange change{enroll.role, enroll.id,       enroll.address, enroll.site,
                     false,       !enroll.returns, enroll.replaces};
+  if (change.role == protocol::Role::kStream) change.zone = enroll.zone;
   if (!Validate(change).ok()) return;
   if (change.role != protocol::Role::kSwitch) return Queue(change);
   change.vacated.emplace();

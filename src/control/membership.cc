@@ -244,6 +244,7 @@ class Editor {
     const Member* current = id < all.size() ? &all[id] : nullptr;
     const bool known = current != nullptr && !current->address.empty();
     const bool here = known && current->address == change.address;
+    if (here && change.zone) all[id].zone = *change.zone;
     if (change.only_if_new ? here || (known && current->IsRemoved())
                            : here && IsOpen(*current, from_)) {
       return Keep(std::to_string(id), *current);
@@ -258,6 +259,7 @@ class Editor {
     }
     all.resize(std::max(all.size(), id + 1), {.terms = {}});
     all[id].address = change.address;
+    if (!here) all[id].zone = change.zone.value_or("");
     Open(all[id], from_);
     return Decide(std::to_string(id), Kind::kAdmitted);
   }
@@ -287,8 +289,10 @@ absl::Status Validate(const NodeChange& change) {
   if (change.role != Role::kSwitch && change.role != Role::kStream) {
     return BadInput("only a switch or a stream node can be added or removed");
   }
-  if (std::max({change.id.size(), change.address.size(), change.site.size()}) > kMaxTextBytes) {
-    return BadInput("a node's name, address and site have at most {} bytes each", kMaxTextBytes);
+  if (std::max({change.id.size(), change.address.size(), change.site.size(),
+                change.zone.value_or("").size()}) > kMaxTextBytes) {
+    return BadInput("a node's name, address, site and zone have at most {} bytes each",
+                    kMaxTextBytes);
   }
   if (change.role == Role::kSwitch && change.id.empty()) return BadInput("a switch needs a name");
   if (change.role == Role::kStream) {
@@ -334,7 +338,8 @@ Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
   } else {
     members = untraded;
   }
-  if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches) {
+  if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches &&
+      members.streams == base.plan->members.streams) {
     return revision;
   }
   absl::StatusOr<allocate::Allocation> plan =
@@ -352,6 +357,10 @@ Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
     if (Changes(verdicts[i])) InheritDrains(*base.plan, changes[i], *plan);
   }
   revision.catalog = NextCatalog(*plan, base, {});
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (Changes(verdicts[i]) && base.catalog.drained_by_policy.contains(changes[i].replaces))
+      revision.catalog.drained_by_policy.insert(changes[i].id);
+  }
   revision.plan = *std::move(plan);
   return revision;
 }

@@ -233,6 +233,17 @@ TEST_F(MembershipTest, ANodeThatStartsJoinsOnlyIfItWasNeverRemovedOrReplaced) {
   EXPECT_THAT(Members().StreamsIn(kNever), ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(MembershipTest, AStreamNodeHasTheZoneThatItLastGaveFromItsAddress) {
+  Enroll({.role = Role::kStream, .id = "4", .address = "h:1", .zone = "ams"});
+  EXPECT_EQ(Members().streams.at(4).zone, "ams");
+  Enroll({.role = Role::kStream, .id = "4", .address = "h:1", .zone = "fra"});
+  Apply({Role::kStream, "4", "h:1"});
+  EXPECT_EQ(store::ParseCatalog(FormatCatalog(Latest()->catalog))->members.value().streams[4].zone,
+            "fra");
+  Apply({Role::kStream, "4", "h:2"});
+  EXPECT_EQ(Members().streams.at(4).zone, "");
+}
+
 TEST_F(MembershipTest, StreamNodesThatAskForTheSameIdAllJoin) {
   for (int repeat = 0; repeat < 2; ++repeat) {
     for (const char* address : {"a:1", "b:1", "c:1"}) {

@@ -44,6 +44,7 @@ struct NodeChange {
   // For a switch that asks by itself: where its name was found to answer no more. It can take the
   // name from no other address.
   std::optional<std::set<std::string>> vacated;
+  std::optional<std::string> zone;  // Only a stream node itself gives it.
 };
 
 struct Request {
@@ -64,6 +65,8 @@ struct Request {
   bool may_start_late =
       false;  // Past `window`, in place of being refused. For a scenario's changes.
   std::stop_token client_left;  // Ends a dry run or a rehearsal, but not a change that is queued.
+  // Only from the policy for silent switches: the most of them all that may then be drained.
+  std::optional<int64_t> policy_percent;
 };
 
 struct Answer {

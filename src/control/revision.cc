@@ -93,6 +93,14 @@ std::vector<plan::Drain> NextDrains(const Allocation& plan, const std::vector<Re
   return DrainsFrom(std::move(drains), plan.members, from);
 }
 
+// A switch that an operator names is the operator's from then on.
+void NoteWhoDrained(const Request& request, std::set<std::string>& by_policy) {
+  for (const auto* names : {&request.drain, &request.undrain}) {
+    for (const std::string& name : *names) by_policy.erase(name);
+  }
+  if (request.policy_percent) by_policy.insert(request.drain.begin(), request.drain.end());
+}
+
 // A query that is to start later takes its room at once, while one that is to end later keeps its
 // own. If only that refuses a query, none changes: the old ones would end with no successor.
 void RefuseAllIfCrowded(allocate::Planner& planner, const Snapshot& base,
@@ -191,6 +199,9 @@ void PutPrunedLast(const Request& request, std::vector<T>& all) {
 store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
                            const std::vector<Change>& changes) {
   store::Catalog catalog = MakeCatalog(plan, base.catalog.last_versions);
+  for (const std::string& name : base.catalog.drained_by_policy) {
+    if (HasDrain(plan.drains, name, plan.from)) catalog.drained_by_policy.insert(name);
+  }
   std::set<std::string> standing;
   for (const Change& change : changes) {
     if (change.query && change.windows == 0) standing.insert(change.name);
@@ -203,8 +214,23 @@ store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
   return catalog;
 }
 
+void LimitPolicy(const Snapshot& base, Window from, Request& request) {
+  if (!request.policy_percent) return;
+  const Allocation& plan = *base.plan;
+  const auto has_drain = [&](const std::string& name) { return HasDrain(plan.drains, name, from); };
+  std::erase_if(request.undrain, [&](const std::string& name) {
+    return !base.catalog.drained_by_policy.contains(name);
+  });
+  std::erase_if(request.drain, has_drain);
+  const std::vector<uint32_t> switches = plan.members.SwitchesIn(from);
+  int64_t drained = std::ssize(request.drain) - std::ssize(request.undrain);
+  for (const uint32_t id : switches)
+    drained += has_drain(plan.members.topology.switches[id].name) ? 1 : 0;
+  if (100 * drained > *request.policy_percent * std::ssize(switches)) request.drain.clear();
+}
+
 bool GoesAlone(const Request& request) {
-  return request.prune || request.window || !request.nodes.empty();
+  return request.prune || request.window || !request.nodes.empty() || request.policy_percent;
 }
 
 int Lookback(const Request& request) {
@@ -243,6 +269,9 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
   allocate::Decision decision = Decide(planner, base, changes, from);
   decision.plan.from = from;
   RefuseAllIfCrowded(planner, base, changes, start, decision);
+  LimitPolicy(base, from, requests[0]);
+  std::set<std::string> by_policy = base.catalog.drained_by_policy;
+  for (const Request& request : requests) NoteWhoDrained(request, by_policy);
   decision.plan.drains = NextDrains(*base.plan, requests, from);
   if (opening && requests[0].window) SkipWarmUp(decision, start);
 
@@ -250,7 +279,8 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
                     .drafted_for = wire::Fingerprint(base.plan->members)};
   revision.drafts.resize(requests.size());
   if (!requests[0].drain.empty() || !requests[0].undrain.empty()) revision.answers[0].from = start;
-  bool changed = decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from);
+  bool changed = decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from) ||
+                 by_policy != base.catalog.drained_by_policy;
   for (size_t i = 0, request = 0; i < changes.size(); ++i) {
     while (i >= ends[request]) ++request;
     const Verdict& verdict = decision.verdicts[i];
@@ -268,6 +298,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
   PutPrunedLast(requests[0], revision.drafts[0]);
   if (changed && !requests[0].dry_run) {
     revision.catalog = NextCatalog(decision.plan, base, changes);
+    revision.catalog.drained_by_policy = std::move(by_policy);
     for (const Verdict& verdict : decision.verdicts) {
       if (verdict.kind != Verdict::Kind::kRefused) revision.catalog.failed.erase(verdict.name);
     }

@@ -20,6 +20,10 @@ struct Revision {
 store::Catalog NextCatalog(const allocate::Allocation& plan, const Snapshot& base,
                            const std::vector<allocate::Change>& changes);
 
+// Takes out of the policy's request what is not the policy's to do. It leaves an operator's drains
+// alone, and drains none if it may not drain all, as results would stay degraded.
+void LimitPolicy(const Snapshot& base, Window from, Request& request);
+
 // Whether the request must be the only one in its revision.
 bool GoesAlone(const Request& request);
 

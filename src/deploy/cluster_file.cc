@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int64_t kMaxThreadsPerSwitch = 256;
+constexpr size_t kMaxZoneNameBytes = 64;
 constexpr Nanos kMinElectionTimeout = 10 * kMillisecond;
 constexpr Nanos kMaxElectionTimeout = 50 * kSecond;        // etcd's own limit.
 constexpr int64_t kMinStoreQuotaBytes = 64 << 20;          // A quarter of it is for results.
@@ -73,6 +74,10 @@ void Fields(auto& field, etcd::EtcdMember& node) {
   field("peer", node.peer);
   field("guard", node.guard);
 }
+void Fields(auto& field, Zone& zone) {
+  field("name", zone.name);
+  field("hosts", zone.hosts);
+}
 void Fields(auto& field, Timeline::Stretch& stretch) {
   field("first", stretch.first);
   field("last", stretch.last);
@@ -103,6 +108,7 @@ void Fields(auto& field, ClusterFile& cluster) {
   field("timeline", cluster.timeline.stretches);
   field("inputs", cluster.inputs);
   field("nodes", NodeLists{cluster});
+  field("zone", cluster.zones);
 }
 
 struct Writer {
@@ -130,7 +136,9 @@ struct Writer {
   void operator()(std::string_view key, std::string& text) {
     if (!text.empty()) table.insert(key, text);
   }
-  void operator()(std::string_view key, std::vector<LiveInterface>& list) {
+  template <typename T>
+  requires std::same_as<T, LiveInterface> || std::same_as<T, Zone>
+  void operator()(std::string_view key, std::vector<T>& list) {
     if (!list.empty()) table.insert(key, ToToml(list));
   }
   void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
@@ -267,6 +275,30 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
   return absl::OkStatus();
 }
 
+absl::Status ValidateZones(const ClusterFile& cluster) {
+  std::set<std::string> names;
+  std::set<std::string> hosts;
+  for (const Zone& zone : cluster.zones) {
+    if (zone.name.empty() || zone.name.size() > kMaxZoneNameBytes ||
+        !names.insert(zone.name).second) {
+      return BadInput("each zone needs a name of its own, of at most {} bytes, which '{}' is not",
+                      kMaxZoneNameBytes, zone.name);
+    }
+    for (const std::string& host : zone.hosts) {
+      if (!hosts.insert(net::WithoutFinalDot(host)).second)
+        return BadInput("{} is listed twice in the zones", host);
+    }
+  }
+  if (names.empty()) return absl::OkStatus();
+  ClusterFile core = cluster;
+  core.switches.clear();
+  for (const net::Address& address : core.AllAddresses()) {
+    if (cluster.ZoneOf(address.host).empty())
+      return BadInput("{} is in no zone, and runs more than switches", address.host);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status ClusterFile::Validate() const {
@@ -307,6 +339,7 @@ absl::Status ClusterFile::Validate() const {
           address.ToString());
     }
   }
+  NP_RETURN_IF_ERROR(ValidateZones(*this));
   return ValidateSwitches(*this);
 }
 
@@ -328,6 +361,14 @@ std::string ClusterFile::SiteOf(const SwitchEntry& node) const {
   if (!node.site.empty()) return node.site;
   for (const auto& [site, names] : config.sites) {
     if (std::ranges::count(names, node.name) > 0) return site;
+  }
+  return "";
+}
+
+std::string ClusterFile::ZoneOf(const std::string& host) const {
+  for (const Zone& zone : zones) {
+    if (std::ranges::count(zone.hosts, net::WithoutFinalDot(host), net::WithoutFinalDot) > 0)
+      return zone.name;
   }
   return "";
 }
@@ -377,7 +418,8 @@ void ClusterFile::Follow(const plan::Members& members, Window present, Moves mov
 plan::Members ClusterFile::MakeMembers() const {
   plan::Members members{MakeTopology()};
   for (const SwitchEntry& node : switches) members.switches.push_back({node.address.ToString()});
-  for (const net::Address& address : streams) members.streams.push_back({address.ToString()});
+  for (const net::Address& address : streams)
+    members.streams.push_back({.address = address.ToString(), .zone = ZoneOf(address.host)});
   return members;
 }
 

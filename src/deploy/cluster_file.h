@@ -40,6 +40,12 @@ struct PlannerEntry {
   net::Address api;
 };
 
+// Hosts that can fail together, such as those of a data centre.
+struct Zone {
+  std::string name;
+  std::vector<std::string> hosts;
+};
+
 struct ClusterFile {
   std::string id;       // Nodes of different clusters refuse each other.
   Config config;        // Its node counts are those of the lists below.
@@ -63,6 +69,7 @@ struct ClusterFile {
   std::vector<net::Address> streams;
   std::vector<PlannerEntry> planners;
   std::vector<etcd::EtcdMember> etcd;
+  std::vector<Zone> zones;
 
   // These are not in the file; Follow sets them.
   std::set<protocol::NodeId> removed;
@@ -82,6 +89,7 @@ struct ClusterFile {
 
   absl::Status Validate() const;
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.
+  std::string ZoneOf(const std::string& host) const;  // Likewise.
   std::filesystem::path IndexFileOf(const SwitchEntry& node) const;  // Only in a local cluster.
   Topology MakeTopology() const;
   plan::Members MakeMembers() const;

@@ -43,6 +43,20 @@ void SaveIndexes(const ClusterFile& cluster) {
   }
 }
 
+// A host for each node, if there are zones.
+std::vector<std::string> ZoneByZone(const ClusterFile& cluster,
+                                    const std::vector<std::string>& hosts, size_t nodes) {
+  if (cluster.zones.empty()) return hosts;
+  std::map<std::string, std::vector<std::string>> by_zone;
+  for (const std::string& host : hosts) by_zone[cluster.ZoneOf(host)].push_back(host);
+  std::vector<std::string> dealt;
+  for (size_t round = 0; dealt.size() < nodes; ++round) {
+    for (const auto& [zone, own] : by_zone) dealt.push_back(own[round % own.size()]);
+  }
+  dealt.resize(nodes);
+  return dealt;
+}
+
 }  // namespace
 
 PortPicker PortsFrom(uint16_t base) {
@@ -102,13 +116,16 @@ absl::Status PlaceNodes(ClusterFile& cluster, const Hosts& hosts, const PortPick
   cluster.etcd.resize(cluster.config.store_nodes);
   cluster.planners.resize(cluster.config.planner_nodes);
   cluster.streams.resize(cluster.config.stream_nodes);
-  place(cluster.etcd, hosts.etcd, [](etcd::EtcdMember& node) {
-    return std::array{&node.address, &node.peer, &node.guard};
-  });
-  place(cluster.planners, hosts.planners, [](PlannerEntry& node) {
-    return std::array{&node.api, &node.address};
-  });
-  place(cluster.streams, hosts.streams, [](net::Address& node) { return std::array{&node}; });
+  place(cluster.etcd, ZoneByZone(cluster, hosts.etcd, cluster.etcd.size()),
+        [](etcd::EtcdMember& node) {
+          return std::array{&node.address, &node.peer, &node.guard};
+        });
+  place(cluster.planners, ZoneByZone(cluster, hosts.planners, cluster.planners.size()),
+        [](PlannerEntry& node) {
+          return std::array{&node.api, &node.address};
+        });
+  place(cluster.streams, ZoneByZone(cluster, hosts.streams, cluster.streams.size()),
+        [](net::Address& node) { return std::array{&node}; });
   place(cluster.switches, hosts.switches,
         [](SwitchEntry& node) { return std::array{&node.address}; });
   return status;

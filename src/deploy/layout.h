@@ -10,7 +10,8 @@
 
 namespace needlepoint::deploy {
 
-// A role's nodes are dealt to its hosts in runs, so the switches of a site stay together.
+// A role's nodes are dealt to its hosts in runs, so the switches of a site stay together. With
+// zones, the other roles are dealt to those in turn.
 struct Hosts {
   std::vector<std::string> switches;
   std::vector<std::string> streams;

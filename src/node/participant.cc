@@ -284,8 +284,12 @@ absl::StatusOr<runtime::Cluster> Participant::AwaitCluster() {
 runtime::Cluster Participant::TakeStart(StartRecord start) {
   start_ = std::move(start);
   loop_.SetClock(start_.ClockOf(cluster_));
-  return runtime::Cluster{cluster_.config,     cluster_.MakeTopology(), start_.TimelineOf(cluster_),
-                          cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
+  runtime::Cluster cluster{
+      cluster_.config,     cluster_.MakeTopology(), start_.TimelineOf(cluster_),
+      cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
+  for (const deploy::PlannerEntry& planner : cluster_.planners)
+    cluster.planner_zones.push_back(cluster_.ZoneOf(planner.address.host));
+  return cluster;
 }
 
 }  // namespace needlepoint::node

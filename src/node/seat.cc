@@ -161,7 +161,10 @@ class Homecoming {
 class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
  public:
   StreamSeat(Participant& self, uint32_t& id)
-      : self_(self), id_(id), address_(self.cluster().streams[id].ToString()) {}
+      : self_(self),
+        id_(id),
+        address_(self.cluster().streams[id].ToString()),
+        zone_(self.cluster().ZoneOf(self.cluster().streams[id].host)) {}
 
   void Check() {
     const store::PlanRelay& relay = self_.relay();
@@ -180,10 +183,13 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
     if (id_ < streams.size() && streams[id_].address == address_) {
       seated_ = true;
       retirement_.Check(self_.loop(), streams[id_], relay.FirstFrom());
-    } else {
-      const std::string replaces = may_move ? streams[id_].address : "";
-      SendToAnyPlanner(self_, {Role::kStream, std::to_string(id_), address_, "", replaces});
+      if (streams[id_].zone == zone_ || streams[id_].IsRemoved()) return;
     }
+    SendToAnyPlanner(self_, {.role = Role::kStream,
+                             .id = std::to_string(id_),
+                             .address = address_,
+                             .replaces = may_move ? streams[id_].address : "",
+                             .zone = zone_});
   }
 
  private:
@@ -205,6 +211,7 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
   Participant& self_;
   uint32_t& id_;
   const std::string address_;
+  const std::string zone_;
   bool seated_ = false;  // A plan has listed it under this id.
   std::map<std::string, std::optional<bool>> gone_;
   Retirement retirement_;

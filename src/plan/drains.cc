@@ -10,6 +10,11 @@ bool IsDrained(const std::vector<Drain>& drains, std::string_view name, Window w
       [window](const Drain& drain) { return drain.first <= window && window <= drain.last; });
 }
 
+bool HasDrain(const std::vector<Drain>& drains, std::string_view name, Window from) {
+  return std::ranges::any_of(
+      drains, [&](const Drain& drain) { return drain.name == name && drain.last >= from; });
+}
+
 void SetDrained(std::vector<Drain>& drains, const std::string& name, bool drained, Window from) {
   std::erase_if(drains, [&](const Drain& old) { return old.name == name && old.first >= from; });
   bool extended = false;

@@ -17,6 +17,7 @@ struct Drain {
 };
 
 bool IsDrained(const std::vector<Drain>& drains, std::string_view name, Window window);
+bool HasDrain(const std::vector<Drain>& drains, std::string_view name, Window from);  // Or later.
 
 // From that window on, in place of what was scheduled for the switch then or later.
 void SetDrained(std::vector<Drain>& drains, const std::string& name, bool drained, Window from);

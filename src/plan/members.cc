@@ -1,6 +1,7 @@
 #include "plan/members.h"
 
 #include <algorithm>
+#include <map>
 
 namespace needlepoint::plan {
 namespace {
@@ -11,6 +12,16 @@ std::vector<uint32_t> Serving(const std::vector<Member>& members, Window window)
     if (members[id].Serves(window)) ids.push_back(id);
   }
   return ids;
+}
+
+// A node without a zone may be in any.
+int64_t MostStreamsInAZone(const Members& members) {
+  std::map<std::string_view, int64_t> sizes;
+  int64_t most = 0;
+  for (const uint32_t id : members.StreamsIn(kNever)) ++sizes[members.streams[id].zone];
+  const int64_t anywhere = sizes[""];
+  for (const auto& [zone, size] : sizes) most = std::max(most, zone.empty() ? 1 : size + anywhere);
+  return most;
 }
 
 }  // namespace
@@ -70,6 +81,7 @@ Config ConfigFor(Config config, const Members& members) {
   const int64_t nodes = std::ssize(members.StreamsIn(kNever));
   config.budget += config.budget / config.stream_nodes * (nodes - config.stream_nodes);
   config.stream_nodes = nodes;
+  if (config.spare_zone) config.spare_stream_nodes = MostStreamsInAZone(members);
   return config;
 }
 

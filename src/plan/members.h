@@ -19,6 +19,7 @@ struct Member {
   std::vector<Term> terms = {Term{}};  // The windows in which it belongs to the cluster, in order.
   // For a switch: a request gave it its site, and its own cluster file has never named that.
   bool site_by_request = false;
+  std::string zone;  // A stream node's, as its own cluster file gives it. It may have none.
 
   bool Serves(Window window) const { return ServesIn(window, window); }
   bool ServesIn(Window first, Window last) const;  // In any of them.
@@ -43,6 +44,10 @@ struct Members {
     return topology.sites[topology.switches[id].site];
   }
 
+  std::string_view ZoneOf(uint32_t stream) const {
+    return stream < streams.size() ? streams[stream].zone : std::string_view();
+  }
+
   // The ids under which a switch serves in that window or later. It has several if it is to move.
   std::vector<uint32_t> SwitchesNamed(std::string_view name, Window from) const;
 
@@ -63,6 +68,7 @@ std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view na
 bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site);
 
 // Each stream node keeps its share of the configured budget, so the budget follows the nodes.
+// With `spare_zone`, so does the number that may be lost.
 Config ConfigFor(Config config, const Members& members);
 
 // With no addresses.

@@ -17,6 +17,7 @@ void PlannerNode::Start() {
       [this](const delivery::SharedRecord& record) { janitor_.scales().WeighResult(*record); });
   events_.Observe(
       [this](const delivery::SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
+  results_.Observe(std::bind_front(&DrainPolicy::NoteResult, &drain_policy_));
   clock_.Start();
   time_keeper_.Start();
   results_.Start();
@@ -45,6 +46,7 @@ void PlannerNode::Beat() {
     if (latest.ok()) {
       const allocate::Allocation& plan = *(*latest)->plan;
       clock_.Follow(plan.members, plan.drains, plan.from);
+      drain_policy_.Beat(**latest, leadership_.Leading() && clock_.Sure());
     }
     scheduler_.WarmUp();
     alerter_.SetActive(leadership_.Leading());
@@ -65,7 +67,9 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
   } else if (const auto* sighting = std::get_if<protocol::Sighting>(&message)) {
     enrollment_.Receive(from, *sighting);
   } else if (const auto* reading = std::get_if<protocol::Report>(&message)) {
-    if (from.role == protocol::Role::kSwitch) time_keeper_.Receive(from.index, *reading);
+    if (from.role != protocol::Role::kSwitch) return;
+    time_keeper_.Receive(from.index, *reading);
+    drain_policy_.Hear(from.index, *reading);
   } else if (const auto* order = std::get_if<protocol::SetTime>(&message)) {
     if (from.role == protocol::Role::kConductor) clock_.Hear(*order);
   } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {

@@ -10,6 +10,7 @@
 #include "delivery/alerter.h"
 #include "delivery/feed.h"
 #include "delivery/janitor.h"
+#include "planner/drain_policy.h"
 #include "planner/leadership.h"
 #include "planner/time_keeper.h"
 #include "planner/usage_board.h"
@@ -65,6 +66,7 @@ class PlannerNode : public runtime::Node {
   control::Rebuilder rebuilder_{context_};
   control::Scheduler scheduler_{context_, latest_, calendar_, clock_};
   control::Enrollment enrollment_{context_, latest_, scheduler_};
+  DrainPolicy drain_policy_{context_, scheduler_, time_keeper_};
   control::ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   delivery::Feed results_{context_.environment, context_.store, delivery::kResultLog};
   delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};

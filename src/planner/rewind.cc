@@ -163,6 +163,7 @@ store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& lat
   plan.from = dated.heads.front().from <= present ? present + 1 : owed;
   store::Catalog catalog = control::MakeCatalog(plan, latest.catalog.last_versions);
   catalog.failed = latest.catalog.failed;
+  catalog.drained_by_policy = latest.catalog.drained_by_policy;
   control::Snapshot base = latest;
   base.head.from = plan.from - 1;
   store::Publication publication = control::PrepareAllocation(plan, catalog, &base, id);

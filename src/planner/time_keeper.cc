@@ -14,22 +14,25 @@ constexpr Nanos kLeastLeap = 30 * kSecond;  // Longer than a restart of all plan
 
 void TimeKeeper::Start() {
   if (context_.cluster.unpaced) return;
-  Ask();
+  AskWitnesses();
   Store();
 }
 
-void TimeKeeper::Ask() {
+void TimeKeeper::Ask(uint32_t switch_index) {
+  clock_.Send({protocol::Role::kSwitch, switch_index},
+              protocol::Pull{.id = first_id_ + clock_.Steady(),
+                             .sent = clock_.Now(),
+                             .expires = kNever,
+                             .time_agreed = clock_.Agreed()});
+}
+
+void TimeKeeper::AskWitnesses() {
   const std::vector<uint32_t>& witnesses = clock_.witnesses();
-  for (const uint32_t index : witnesses) {
-    clock_.Send({protocol::Role::kSwitch, index}, protocol::Pull{.id = first_id_ + clock_.Steady(),
-                                                                 .sent = clock_.Now(),
-                                                                 .expires = kNever,
-                                                                 .time_agreed = clock_.Agreed()});
-  }
+  for (const uint32_t index : witnesses) Ask(index);
   const Nanos gap = clock_.Agreed()     ? kAskingGap
                     : witnesses.empty() ? control::kRetryDelay
                                         : kAskingGapInDoubt;
-  clock_.After(clock_.Real(gap), [this] { Ask(); });
+  clock_.After(clock_.Real(gap), [this] { AskWitnesses(); });
 }
 
 void TimeKeeper::Receive(uint32_t switch_index, const protocol::Report& report) {

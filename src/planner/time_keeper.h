@@ -12,10 +12,11 @@ class TimeKeeper {
       : context_(context), clock_(clock), first_id_(clock.Random() / 4) {}
 
   void Start();
+  void Ask(uint32_t switch_index);
   void Receive(uint32_t switch_index, const protocol::Report& report);
 
  private:
-  void Ask();
+  void AskWitnesses();
   void Store();
 
   const control::Context& context_;

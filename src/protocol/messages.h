@@ -249,6 +249,7 @@ struct Enroll {
   // Its old self: a switch's former name at this address, or a stream node's address that is gone.
   std::string replaces;
   bool returns = false;  // It was a member until a restore undid that.
+  std::string zone;      // A stream node's.
 };
 
 // A planner asks its own process, or a stream node's, which switch answers at a member's address.

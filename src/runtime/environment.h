@@ -18,7 +18,8 @@ struct Cluster {
   bool unpaced = false;
   // Those of the cluster file, for plans from before plans named their members.
   std::optional<plan::Members> listed;
-  double speed = 1;  // Trace time for each unit of real time, if it is paced.
+  double speed = 1;                        // Trace time for each unit of real time, if it is paced.
+  std::vector<std::string> planner_zones;  // By planner, or empty.
 };
 
 // Callbacks run one at a time on the role's thread, never from inside the call that set them up,

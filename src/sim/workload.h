@@ -52,7 +52,8 @@ struct Workload {
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;
-  std::vector<store::Entry> stored;  // What an earlier cluster left, in place of a first plan.
+  std::vector<store::Entry> stored;       // What an earlier cluster left, in place of a first plan.
+  std::vector<std::string> stream_zones;  // By node, or empty.
 };
 
 Workload MakeWorkload(Dice dice, bool spans_time = false);

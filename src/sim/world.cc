@@ -48,9 +48,11 @@ std::shared_ptr<allocate::Planner> World::MakePlanner() const {
 }
 
 void World::PublishFirstPlan() {
+  plan::Members members = MembersOf(workload_.founders.value_or(workload_.cluster));
+  for (size_t id = 0; id < workload_.stream_zones.size(); ++id)
+    members.streams[id].zone = workload_.stream_zones[id];
   const allocate::Decision decision =
-      MakePlanner()->StartWith(MembersOf(workload_.founders.value_or(workload_.cluster)),
-                               workload_.first_queries, kFirstWindow, dice_.Next());
+      MakePlanner()->StartWith(members, workload_.first_queries, kFirstWindow, dice_.Next());
   for (const store::Txn& txn : WritesOfFirst(decision.plan)) NP_CHECK(database_.Apply(txn).ok());
   for (size_t i = 0; i < decision.verdicts.size(); ++i) {
     history_.changes.push_back({workload_.first_queries[i], decision.verdicts[i], time_.Now()});

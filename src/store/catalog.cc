@@ -18,6 +18,7 @@ void to_json(nlohmann::json& json, const Member& member) {
   json = {{"address", member.address},
           {"terms", member.terms},
           {"site_by_request", member.site_by_request}};
+  if (!member.zone.empty()) json["zone"] = member.zone;
 }
 
 // Earlier releases did not say where a site came from, but the first plan's are the file's.
@@ -25,6 +26,7 @@ void from_json(const nlohmann::json& json, Member& member) {
   json.at("address").get_to(member.address);
   json.at("terms").get_to(member.terms);
   member.site_by_request = json.value("site_by_request", !member.Serves(0));
+  member.zone = json.value("zone", "");
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
@@ -61,6 +63,7 @@ void to_json(nlohmann::json& json, const Catalog& catalog) {
     }
   }
   if (!catalog.failed.empty()) json["failed"] = catalog.failed;
+  if (!catalog.drained_by_policy.empty()) json["drained_by_policy"] = catalog.drained_by_policy;
   if (catalog.members) json["members"] = *catalog.members;
 }
 
@@ -73,6 +76,7 @@ void from_json(const nlohmann::json& json, Catalog& catalog) {
   }
   std::ranges::sort(catalog.drains);
   if (json.contains("failed")) json.at("failed").get_to(catalog.failed);
+  catalog.drained_by_policy = json.value("drained_by_policy", std::set<std::string>());
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,8 +35,9 @@ struct Catalog {
   std::vector<Query> queries;
   std::map<std::string, int64_t> last_versions;  // The highest ever, also of removed queries.
   std::vector<plan::Drain> drains;
-  std::optional<plan::Members> members;  // None if an old release wrote it.
-  std::map<std::string, Failed> failed;  // By name.
+  std::optional<plan::Members> members;     // None if an old release wrote it.
+  std::map<std::string, Failed> failed;     // By name.
+  std::set<std::string> drained_by_policy;  // The switches that no operator has to undrain.
 };
 
 std::string FormatCatalog(const Catalog& catalog);

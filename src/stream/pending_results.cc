@@ -114,7 +114,7 @@ Window PendingResults::ListUnderOnePlan(Window first, Window last, Timeline::Str
         unlisted = std::min(unlisted, window);
         break;
       }
-      state.open.push_back({window, plan, &query, guard, Succession(query, nodes)});
+      state.open.push_back({window, plan, &query, guard, Succession(query, nodes, plan->members)});
       TakePlaceInLine(state.open.back());
     }
   }
@@ -141,7 +141,7 @@ void PendingResults::HandOverLate(Window closed) {
   for (auto& [name, state] : queries_) {
     for (Pending& pending : state.open) {
       if (pending.window > late) break;
-      pending.succession = Succession(*pending.query, nodes);
+      pending.succession = Succession(*pending.query, nodes, plan->members);
       TakePlaceInLine(pending);
     }
   }

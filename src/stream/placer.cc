@@ -41,6 +41,24 @@ bool Placer::MayOffer(uint32_t index) {
          !(node.failed && awake - *node.failed < kShunnedWindows * context_.timing.window);
 }
 
+// Each offer to a lost node costs a wait. So once two of another zone have failed, and none there
+// has been heard since, all of that zone count as failed.
+void Placer::SuspectZones(const Pending& pending) {
+  const plan::Members& members = pending.plan->members;
+  std::map<std::string_view, std::vector<Node*>> zones;
+  for (const uint32_t id : pending.succession.nodes()) {
+    const std::string_view zone = members.ZoneOf(id);
+    if (!zone.empty() && zone != members.ZoneOf(context_.index)) zones[zone].push_back(&nodes_[id]);
+  }
+  for (const auto& [zone, nodes] : zones) {
+    const std::optional<Nanos> heard = std::ranges::max(nodes, {}, &Node::heard)->heard;
+    const std::optional<Nanos> failed = std::ranges::max(nodes, {}, &Node::failed)->failed;
+    const auto has_failed = [&](const Node* node) { return node->failed > heard; };
+    if (std::ranges::count_if(nodes, has_failed) < 2) continue;
+    for (Node* node : nodes) node->failed = failed;
+  }
+}
+
 // A node that has said nothing lately is worth a try.
 int64_t Placer::LoadOf(uint32_t index, Window window, bool light) const {
   const auto node = nodes_.find(index);
@@ -88,6 +106,7 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
     return Make(self, piece, kAnyLoad);
   }
 
+  SuspectZones(pending);
   if (tried.empty() && piece.fixed && MayOffer(*piece.node))
     return Make(*piece.node, piece, kAnyLoad);
 
@@ -128,6 +147,7 @@ Placer::Offer Placer::Make(uint32_t node, const Piece& piece, int64_t max_load) 
 void Placer::NoteLoad(uint32_t index, Window window, protocol::Load load) {
   std::map<Window, protocol::Load>& loads = nodes_[index].loads;
   nodes_[index].offered = 0;
+  nodes_[index].heard = context_.clock.Awake();
   loads[window] = load;
   std::erase_if(loads, [&](const auto& entry) { return std::abs(entry.first - window) > 1; });
 }

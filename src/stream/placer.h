@@ -40,8 +40,10 @@ class Placer {
     int64_t offered = 0;                     // Since it last did.
     std::deque<Nanos> offers;                // In the last second, in awake time like the next.
     std::optional<Nanos> failed;
+    std::optional<Nanos> heard;
   };
 
+  void SuspectZones(const Pending& pending);
   bool MayOffer(uint32_t index);
   int64_t MeanLoad(Window window, bool light) const;
   int64_t LoadOf(uint32_t index, Window window, bool light) const;

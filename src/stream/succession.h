@@ -16,17 +16,17 @@ inline constexpr uint32_t kNearRank = 3;
 inline constexpr uint32_t kNoRank = ~uint32_t{0};  // Of a node that is not in line.
 
 // The owner has rank 0. The others follow in a ring from a place that the query's name picks, so
-// one node's queries go to many.
+// one node's queries go to many. That place is outside the owner's zone, if any is.
 class Succession {
  public:
   using Nodes = std::shared_ptr<const std::vector<uint32_t>>;
 
   // `nodes` are in order, and there is at least one. If the owner has left, the name picks another.
-  Succession(const plan::PlannedQuery& query, Nodes nodes)
+  Succession(const plan::PlannedQuery& query, Nodes nodes, const plan::Members& members = {})
       : nodes_(std::move(nodes)),
         owner_(std::ranges::binary_search(*nodes_, query.owner) ? PlaceOf(query.owner)
                                                                 : HashBytes(query.name) % size()),
-        skip_(size() > 1 ? HashBytes(query.name) % (size() - 1) : 0) {}
+        skip_(ChooseSkip(HashBytes(query.name), members)) {}
 
   const std::vector<uint32_t>& nodes() const { return *nodes_; }
   uint32_t size() const { return nodes_->size(); }
@@ -53,6 +53,16 @@ class Succession {
   }
 
  private:
+  uint32_t ChooseSkip(uint64_t hash, const plan::Members& members) const {
+    const auto zone_at = [&](uint32_t place) { return members.ZoneOf(nodes()[place % size()]); };
+    std::vector<uint32_t> outside;
+    for (uint32_t skip = 0; skip + 1 < size() && !zone_at(owner_).empty(); ++skip) {
+      if (zone_at(owner_ + 1 + skip) != zone_at(owner_)) outside.push_back(skip);
+    }
+    if (!outside.empty()) return outside[hash % outside.size()];
+    return size() > 1 ? hash % (size() - 1) : 0;
+  }
+
   uint32_t PlaceOf(uint32_t node) const {
     return std::ranges::lower_bound(nodes(), node) - nodes().begin();
   }

@@ -20,6 +20,7 @@ from .record import Record, read_lines
 from .recorder import Recorder
 
 HERE = Path(__file__).resolve().parent
+ROUND_TRIP_OF_ZONES_MS = 30
 
 
 class Form(NamedTuple):
@@ -27,26 +28,36 @@ class Form(NamedTuple):
     burst_gap_seconds: int = 100
     switch_threads: int = 1
     greedy: bool = False
+    zones: bool = False  # Then the rounds are of their losses.
+    hold_seconds: tuple = nemesis.HOLD_SECONDS
 
 
 FORMS = {
     "short": Form(rounds=0, burst_gap_seconds=30),
     "full": Form(rounds=2),
     "crowded": Form(rounds=1, switch_threads=3, greedy=True),
+    "zones": Form(rounds=1, burst_gap_seconds=30, zones=True),
+    "zones-full": Form(rounds=2, zones=True, hold_seconds=(10, 30)),
 }
 
 
 def run(options):
     own_network = network.enter()
+    form = FORMS[options.form]
     distance = None
+    if form.zones:
+        options.round_trip, options.everywhere = options.round_trip or ROUND_TRIP_OF_ZONES_MS, True
     if options.round_trip or options.loss:
         if not own_network:
-            sys.exit("--round-trip and --loss need root, nft and ip.")
-        distance = Distance(options.round_trip / 1000, options.loss / 100, options.everywhere)
+            sys.exit("Zones, --round-trip and --loss need root, nft and ip.")
+        distance = Distance(
+            options.round_trip / 1000, options.loss / 100, options.everywhere, form.zones
+        )
     if not own_network:
         print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
-    form = FORMS[options.form]
     plan = nemesis.full_plan(options.seed, form.rounds) or nemesis.SHORT_PLAN
+    if form.zones:
+        plan = nemesis.ZONES_PLAN * form.rounds
     if options.restarts:
         plan = nemesis.RESTARTS_PLAN
     options.out.mkdir(parents=True, exist_ok=True)
@@ -63,7 +74,9 @@ def run(options):
         clients = options.seed, form.burst_gap_seconds, form.greedy
         members = Members(cluster, events, options.seed) if options.members else None
         with Recorder(options.program, cluster.deployment, events, *clients):
-            nemesis.Nemesis(cluster, events, options.faults, options.seed, members).run(plan)
+            nemesis.Nemesis(cluster, events, options.faults, options.seed, members).run(
+                plan, form.hold_seconds
+            )
         cluster.await_ready()
     return check(options)
 

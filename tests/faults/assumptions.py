@@ -11,7 +11,8 @@ MARGIN_SECONDS = 0.25  # Clocks may differ by this much.
 
 
 class Assumptions:
-    def __init__(self, faults, nodes, window_seconds):
+    def __init__(self, faults, nodes, window_seconds, zones=()):
+        self._zones = zones
         self._faults = faults
         self._nodes = nodes
         self._window_seconds = window_seconds
@@ -39,6 +40,8 @@ class Assumptions:
         return 2 * failed >= members
 
     def _is_outage(self, down):
+        if any(down <= set(zone) for zone in self._zones):
+            return False
         failed_streams, streams = self._count(down, "stream")
         failed_planners, planners = self._count(down, "planner")
         return (

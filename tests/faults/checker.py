@@ -60,7 +60,8 @@ class _Checker:
             self._events[event["event"]].append(event)
         hosts = {node: None for *_, node in self._history.member_changes} | self._begin["hosts"]
         faults = [Fault.parse(line, hosts) for line in fault_lines]
-        self._assumed = Assumptions(faults, hosts, self._begin["window_seconds"])
+        zones = self._begin.get("zones", ())
+        self._assumed = Assumptions(faults, hosts, self._begin["window_seconds"], zones)
         self._figures["faults"] = dict(Counter(fault.kind for fault in faults))
         self._figures["changes_of_members"] = len(self._history.member_changes)
         self._results = {}  # By name and window, as first delivered.

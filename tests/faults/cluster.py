@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import random
@@ -14,7 +15,7 @@ import time
 from pathlib import Path
 
 from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS, SILENCE_SECONDS, Deployment
-from .distance import FAR, NEAR
+from .distance import FAR, NEAR, ZONE_HOSTS
 from .record import of_role
 
 LOOPBACK = "127.0.0.1"
@@ -39,13 +40,23 @@ def scenario_inputs(scenario, threads=1, distance=None):
 
 
 def _placement(distance):
-    options = []
+    options, hosts = [], FAR if distance else LOOPBACK
+    if distance and distance.zones:
+        options = [f"--zone={zone}={host}" for zone, host in ZONE_HOSTS.items()]
+        hosts = ",".join(ZONE_HOSTS.values())
     for role in "stream", "planner", "etcd":
-        options += [f"--{role}-hosts", FAR if distance else LOOPBACK]
+        options += [f"--{role}-hosts", hosts]
     if distance and distance.everywhere:
         election_ms = round(ELECTION_ROUND_TRIPS * distance.round_trip_seconds * 1000)
         options += ["--election-timeout", str(election_ms)]
     return options
+
+
+def _number_ports(file, base):
+    """All of its hosts are this machine, so no two may use the same port."""
+    ports = itertools.count(base)
+    address = r"(\d+\.\d+\.\d+\.\d+):\d+"
+    file.write_text(re.sub(address, lambda found: f"{found[1]}:{next(ports)}", file.read_text()))
 
 
 class Cluster:
@@ -57,8 +68,11 @@ class Cluster:
         self.network = network
         self.clocks = clocks
         command = [program, "init", "--out", folder / "cluster.toml", *inputs]
-        command += [*_placement(distance), "--base-port", str(_free_base_port())]
+        base_port = _free_base_port()
+        command += [*_placement(distance), "--base-port", str(base_port)]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        if distance and distance.zones:
+            _number_ports(folder / "cluster.toml", base_port)
         if distance:
             distance.open_tunnel()
         self._switches_file = folder / "switches.toml"
@@ -133,6 +147,10 @@ class Cluster:
             for pid in {self._processes[node].pid, self._pids[node]}:
                 os.kill(pid, number)
 
+    def status(self):
+        command = [self._program, "status", "--json", *self._place]
+        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+
     def await_ready(self):
         give_up = time.monotonic() + READY_SECONDS
         while True:
@@ -140,9 +158,7 @@ class Cluster:
                 retired = process.poll() == 0 and node not in self.nodes
                 if process.returncode is not None and not retired:
                     raise RuntimeError(f"{node} ended by itself, with status {process.returncode}")
-            command = [self._program, "status", "--json", *self._place]
-            status = subprocess.run(command, capture_output=True, check=False).stdout
-            listed = {f"{p['role']}/{p['id']}": p for p in json.loads(status)["processes"]}
+            listed = {f"{p['role']}/{p['id']}": p for p in self.status()["processes"]}
             behind = [node for node, process in listed.items() if process["state"] != "up"]
             if not behind:
                 self._pids = {node: process["pid"] for node, process in listed.items()}

@@ -51,6 +51,12 @@ class Deployment:
         return {node: ours[0].rpartition(":")[0] for node, ours in self.addresses.items()}
 
     @property
+    def zones(self):
+        """The nodes of each."""
+        zones = self._cluster.get("zone", [])
+        return [[node for node, host in self.hosts.items() if host in z["hosts"]] for z in zones]
+
+    @property
     def switch_threads(self):
         return max(node.get("threads", 1) for node in self._cluster["nodes"]["switch"])
 

@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from .deployment import DIE_WITH_PARENT
 
 NEAR, FAR = "192.0.2.1", "192.0.2.2"
+ZONE_HOSTS = {"a": "192.0.2.11", "b": "192.0.2.12", "c": "192.0.2.13"}  # Each is as far as FAR.
 TUNSETIFF = 0x4004_54CA
 BARE_IP_TUNNEL = 0x1001  # IFF_TUN and IFF_NO_PI.
 MTU_BYTES = 1500
@@ -30,6 +31,7 @@ class Distance:
     round_trip_seconds: float
     loss: float  # The share of packets lost, each way.
     everywhere: bool  # Between any two nodes, or only between the switches and the rest.
+    zones: bool = False  # With `everywhere`: all but the switches are dealt to ZONE_HOSTS.
 
     def open_tunnel(self):
         """A process of its own carries the packets, until this one ends."""
@@ -38,6 +40,8 @@ class Distance:
         subprocess.run(["ip", "address", "add", NEAR, "peer", FAR, "dev", "far"], check=True)
         limits = ["mtu", str(MTU_BYTES), "txqueuelen", str(QUEUE_PACKETS)]
         subprocess.run(["ip", "link", "set", "far", "up", *limits], check=True)
+        for host in ZONE_HOSTS.values():
+            subprocess.run(["ip", "route", "add", host, "dev", "far"], check=True)
         path = map(str, [tunnel, self.round_trip_seconds / 2, self.loss])
         command = [*DIE_WITH_PARENT, sys.executable, "-m", __name__, *path]
         subprocess.Popen(command, pass_fds=[tunnel], start_new_session=True)

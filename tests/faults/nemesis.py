@@ -48,6 +48,11 @@ FULL_PLAN = [
     ("kill_and_restore_old_disk", "etcd_quorum"),
     ("kill", "everything"),
 ]
+ZONES_PLAN = [
+    ("cut", "zone_of_etcd_leader"),
+    ("kill", "zone_of_etcd_leader"),
+    ("cut", "zone_of_leading_planner"),
+]
 # A restart is no fault, so it excuses nothing.
 RESTARTS_PLAN = [("restart", "switches")] * 2
 
@@ -74,7 +79,7 @@ class Nemesis:
         self._faults_path = faults_path
         self._dice = random.Random(seed)
 
-    def run(self, plan):
+    def run(self, plan, hold_seconds=HOLD_SECONDS):
         self._faults_path.touch()
         for member in of_role(self._cluster.nodes, "etcd"):
             self._copy(self._cluster.disk(member), self._old_disk(member))
@@ -86,11 +91,10 @@ class Nemesis:
             if way == "restart":
                 self._cluster.restart_switches()
             else:
-                self._inflict(way, whom)
+                self._inflict(way, whom, self._dice.uniform(*hold_seconds))
         self._record.note("memory", peaks=self._cluster.peak_memory())
 
-    def _inflict(self, way, whom):
-        hold = self._dice.uniform(*HOLD_SECONDS)
+    def _inflict(self, way, whom, hold):
         nodes = self._choose(whom)
         if not way.startswith(("kill", "clock")) and not self._cluster.network:
             way = "pause"
@@ -114,6 +118,9 @@ class Nemesis:
         cluster = self._cluster
         if whom == "everything":
             return list(cluster.nodes)
+        if whom.startswith("zone_of_"):
+            (node,) = self._choose(whom.removeprefix("zone_of_"))
+            return next(zone for zone in cluster.deployment.zones if node in zone)
         role, count, find = {
             "busiest_stream": ("stream", 1, cluster.busiest_stream_node),
             "leading_planner": ("planner", 1, cluster.leading_planner),

@@ -50,6 +50,7 @@ class Recorder:
             "begin",
             watchers=[watcher.name for watcher in self._watchers],
             hosts=deployment.hosts,
+            zones=deployment.zones,
             window_seconds=self._window_seconds,
             budget=status["budget_tuples_per_second"],
             traffic_window=min(first_windows),

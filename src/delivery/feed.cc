@@ -7,6 +7,11 @@
 #include "store/keys.h"
 
 namespace needlepoint::delivery {
+namespace {
+
+constexpr Nanos kLeastAbsence = 3 * control::kBeat;
+
+}  // namespace
 
 void Feed::Start() { ReadMark(); }
 
@@ -17,6 +22,8 @@ std::vector<store::Operation> Feed::MarkReads() const {
 void Feed::TakeMarks(const store::TxnResult& read) {
   if (read.revision < read_) return;
   read_ = read.revision;
+  const Nanos now = environment_.Steady();
+  if (now - std::exchange(read_at_, now).value_or(now) > kLeastAbsence) missed_through_ = read_;
   // A scan meets a damaged floor itself.
   floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
   if (const std::vector<store::Entry>& found = read.entries[1]; !found.empty()) {

@@ -63,8 +63,10 @@ class Feed {
   store::Revision through_ = 0;
   std::map<store::Revision, Window> settled_;  // The mark as it was read, by when it was put.
   std::string epoch_;
-  Window floor_ = 0;          // As last read, which was
-  store::Revision read_ = 0;  // at this revision.
+  Window floor_ = 0;                    // As last read, which was
+  store::Revision read_ = 0;            // at this revision.
+  std::optional<Nanos> read_at_;        // In steady time.
+  store::Revision missed_through_ = 0;  // While the store was away. The tail has to catch up to it.
 
   std::vector<std::function<void()>> sleepers_;  // Woken by new records, and every beat.
   std::deque<std::pair<store::Txn, control::Callback<store::TxnResult>>> waiting_reads_;

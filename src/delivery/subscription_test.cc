@@ -55,6 +55,25 @@ TEST_F(SubscriptionTest, StartsAtAWindowOrAtWhatComesNext) {
   EXPECT_EQ(seen_from, (Seen{{"a", {kFirst + 1, kFirst + 2}}}));
 }
 
+TEST_F(SubscriptionTest, AReaderDoesNotWaitForAPlannerThatIsBackToCatchUp) {
+  Start();
+  Play(kFirst, kFirst + 1);
+  planners_[1]->store.cut_off = true;
+  planners_[1]->store.waits_lag = 20 * kLength;
+  Play(kFirst + 1, kFirst + 9);
+  const Position live = Open({}).value()->position();
+  planners_[1]->store.cut_off = false;
+  const auto moved = Open({.position = live}, 1).value();
+  Seen seen;
+  for (const Window window : {kFirst + 9, kFirst + 10}) {
+    const Nanos committed = time_.Now();
+    control::PutResults(database_, {control::TestResult("q", window)}, window);
+    ReadAll(*moved, seen);
+    EXPECT_LT(time_.Now() - committed, kLength);
+  }
+  EXPECT_EQ(seen, (Seen{{"q", {kFirst + 9, kFirst + 10}}}));
+}
+
 TEST_F(SubscriptionTest, ARepeatedResultComesOnceForEachWindowThatIsAskedFor) {
   constexpr Window kLast = kFirst + 9'999;
   const auto line_of = [](const std::string& query, Window window) {

@@ -25,8 +25,15 @@ class FaultyStore : public store::MemoryStore {
     lose_reply_to.clear();
     MemoryStore::Run(std::move(txn), [fail](const auto&) { fail(); });
   }
+  void Wait(store::KeyRange range, store::Revision after,
+            control::Callback<store::Changes> done) override {
+    MemoryStore::Wait(std::move(range), after, [this, done](const auto& changes) {
+      waits_lag > 0 ? environment_.After(waits_lag, [=] { done(changes); }) : done(changes);
+    });
+  }
 
   bool cut_off = false;
+  Nanos waits_lag = 0;
   Nanos patience = kSecond;   // Until a call fails while cut off.
   std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.
 

@@ -40,9 +40,13 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       parts_(context, make_run_, results, puller, standby_, committer, queue_, keeper_) {}
 
 void Runner::Begin(Window closed, bool able) {
+  // A node that is cut off from everything can only make results that name every switch. If it came
+  // back in time, they could beat its successors' results. So it makes none that is still on time.
+  const bool isolated = !puller_.ReachesSwitches() && !results_.StoreWorks();
+  last_to_run_ = isolated ? closed - kWindowsUntilLate : closed;
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot& slot = entry.second;
-    return slot.ended || entry.first.window > closed ||
+    return slot.ended || entry.first.window > last_to_run_ ||
            !results_.Stands(slot.coordinator->pending());
   });
   looming_.clear();
@@ -62,7 +66,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   const auto may_be_held = [&](const Pending& one) { return standby_.MayBeHeld(state, one); };
   for (auto next = state.open.begin(); next != state.open.end();) {
     const Pending& pending = *next++;
-    if (pending.window > closed) return;
+    if (pending.window > last_to_run_) return;
     const bool dropped = is_dropped(pending);
     if (dropped && next - state.open.begin() > kBlanksAhead) {
       next = std::partition_point(next, state.open.end(), is_dropped);

@@ -73,7 +73,8 @@ class Runner {
   PartRunner parts_;
   Coordinator::Directory directory_;
   std::map<SlotKey, Slot> slots_;
-  std::vector<Claim> looming_;      // Of results that the node may be about to take over.
+  std::vector<Claim> looming_;  // Of results that the node may be about to take over.
+  Window last_to_run_ = 0;
   int late_runs_ = 0;               // Slots of windows whose results are late.
   int blanks_ = 0;                  // Made in this call of Begin.
   std::optional<Window> short_in_;  // When a run that is not late last lacked tuples here.

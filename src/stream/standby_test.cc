@@ -63,6 +63,25 @@ TEST_F(StandbyTest, AResultThatIsTakenOverGetsAsLongAsItHadWithItsOwner) {
   EXPECT_GT(Results("a")[2].delay, 3 * kSecond);
 }
 
+// The successor's result waits for the store meanwhile.
+class ReturnTest : public Rig, public testing::WithParamInterface<int> {};
+
+TEST_P(ReturnTest, ANodeThatWasCutOffFromEverythingBlamesNoSwitch) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 5);
+  time_.RunUntil(Close(kFirst + 2) - kSecond);
+  hosts_[0].cut_from_switches = hosts_[0].store_down = true;
+  time_.RunUntil(Close(kFirst + 3) - kSecond);
+  hosts_[1].store_down = true;
+  time_.RunUntil(Close(kFirst + 3) + GetParam() * kMillisecond);
+  hosts_[0].cut_from_switches = hosts_[0].store_down = false;
+  time_.RunFor(300 * kMillisecond);
+  hosts_[1].store_down = false;
+  ExpectExact("a", 6, 2 * kWindow);
+}
+
+INSTANTIATE_TEST_SUITE_P(MillisecondsAfterTheClose, ReturnTest, testing::Range(3'800, 5'500, 200));
+
 // As when they were added, and have not been started yet.
 TEST_F(StandbyTest, ResultsAreOnTimeThoughMostMembersNeverRan) {
   Publish(kFirst, {Query("a", 0)});

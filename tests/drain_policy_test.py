@@ -3,7 +3,7 @@
 import json
 import unittest
 
-from local_cluster import DEMO, ClusterTestCase, eventually
+from local_cluster import DEMO, ClusterTestCase, eventually, fetch
 
 QUERY = 'query all [alerts = "off"] { packets | reduce n = count() }'
 
@@ -22,6 +22,9 @@ class DrainPolicyTest(ClusterTestCase):
         self.kill("switch", 0)
         eventually(lambda: self.result().get("drained") == [name])
         self.assertEqual(self.result()["status"], "exact")
+        api = self.processes("planner")[0]["api"]
+        eventually(lambda: name in fetch(api, "/v1/alerts"))
+        self.assertIn("needlepoint_alerts_firing 1", fetch(api, "/metrics"))
         self.succeed("up")
         eventually(lambda: "drained" not in self.result())
         self.assertEqual(self.result()["status"], "exact")

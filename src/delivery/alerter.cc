@@ -20,7 +20,7 @@ constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked
 absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
   OpenAlerts open;
   for (const store::Entry& entry : entries) {
-    NP_ASSIGN_OR_RETURN(open[entry.key.substr(kStatePrefix.size())],
+    NP_ASSIGN_OR_RETURN(open[entry.key.substr(entry.key.rfind('/') + 1)],
                         control::UnpackRecord<QueryAlerts>(entry.value));
   }
   return open;
@@ -67,13 +67,16 @@ void ReadCatalogOf(store::Store& store, Window window,
 void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlerts> done) {
   const auto decode = [&context, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return done(read.status());
+    std::ranges::move(read->entries[1], std::back_inserter(read->entries[0]));
     size_t bytes = 0;
     for (const store::Entry& state : read->entries[0]) bytes += state.value.size();
     if (bytes <= kMaxPackedBytesOnLoop) return done(DecodeStates(read->entries[0]));
     context.Compute([states = std::move(read->entries[0])] { return DecodeStates(states); }, done);
   };
-  context.store.Run({.then = {store::Get(store::PrefixRange(kStatePrefix))}, .for_client = true},
-                    decode);
+  context.store.Run(
+      {.then = {store::Get(store::PrefixRange(kStatePrefix)), store::Get({kDrainAlertsKey})},
+       .for_client = true},
+      decode);
 }
 
 void Alerter::SetActive(bool active) {

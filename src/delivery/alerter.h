@@ -2,6 +2,7 @@
 //
 //   alerts/cursor          its position in the result log
 //   alerts/state/<query>   the query's open alerts
+//   alerts/switch-drained  those of planner::DrainPolicy, which writes them itself
 //
 // Events, states and the cursor are written in one transaction that checks the cursor, so each
 // event is stored exactly once, however planners crash or overlap.
@@ -21,6 +22,7 @@ namespace needlepoint::delivery {
 
 inline constexpr const char* kAlertCursorKey = "alerts/cursor";
 inline constexpr std::string_view kAlertStatePrefix = "alerts/state/";
+inline constexpr const char* kDrainAlertsKey = "alerts/switch-drained";
 
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 

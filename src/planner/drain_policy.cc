@@ -4,13 +4,14 @@
 #include <spdlog/spdlog.h>
 
 #include "control/packed_record.h"
-#include "delivery/alerts.h"
+#include "delivery/alerter.h"
 #include "store/keys.h"
 
 namespace needlepoint::planner {
 namespace {
 
-constexpr char kAnnouncedKey[] = "alerts/drained";
+using delivery::kDrainAlertsKey;
+
 constexpr size_t kResultsToLookAt = 8;  // Nearly all name a missing switch.
 constexpr Window kWindowsToReturn = 3;  // It has then counted whole ones, also for `previous`.
 constexpr Nanos kLongestAnswerGap = 3 * control::kBeat;
@@ -141,16 +142,16 @@ void DrainPolicy::Announce(const Names& drained, const store::PlanHead& head) {
       return;
     }
     busy_ = true;
-    context_.store.Run({.conditions = {store::UnchangedSince({kAnnouncedKey}, read->revision),
+    context_.store.Run({.conditions = {store::UnchangedSince({kDrainAlertsKey}, read->revision),
                                        store::StillLatest(&head), store::NoKeyIn({key}),
                                        store::NoKeyIn(store::kResults.From(window))},
-                        .then = {store::Put(kAnnouncedKey, control::PackRecord(open)),
+                        .then = {store::Put(kDrainAlertsKey, control::PackRecord(open)),
                                  store::Put(key, delivery::EncodeEvents(std::move(events)))}},
                        [this](const auto&) { busy_ = false; });
   };
   busy_ = true;
   announced_.reset();
-  context_.store.Run({.then = {store::Get({kAnnouncedKey})}}, write);
+  context_.store.Run({.then = {store::Get({kDrainAlertsKey})}}, write);
 }
 
 }  // namespace needlepoint::planner

@@ -1,7 +1,5 @@
 // Drains a switch that stays silent, and takes it back when it answers. See
 // journal/drain-policy.md.
-//
-//   alerts/drained   the switches for which a `start` event is stored, and no `end`
 #pragma once
 
 #include <deque>

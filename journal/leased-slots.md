@@ -37,6 +37,8 @@ Flows that have ended keep their leases, so the last way must take any key. Cloc
 
 ## Ranking the claims on spills
 
+These floors have since been replaced by [ranks that each switch measures](spill-ranks.md).
+
 Training overestimates a hot table's keys ten to sixty times. Our estimate of its spills with slots was about right at full size, and twenty times too low at a twentieth of the rate.
 So no fixed division works. Each region now has a floor in the switch's pool, which is what better claims are expected to take. Floors fall as the window passes.
 
@@ -94,7 +96,8 @@ for slots even where units are too few for them all, which cost `tofino2` two st
 
 In the study, the preview missed 2 of 4,000 victims, which degraded every network-wide SYN result in the second window. It could name only incumbents and recent spills, and a victim that
 loses its cell at every switch is neither once the meter is drained. It now names the keys in slots too. On the same seed, at full size, all four results are now exact in the second window, which has 5 inexact results with rows in place of 8.
-A network-wide result still needs every victim pinned, as its cells are never whole.
+A network-wide result still needs every victim pinned, as its cells are never whole. Seed 601 then showed one victim of 4,000 that was exact in the SYN table and unpinned in its followers.
+The preview took a key with a new pin for one that it had found already, which we believe was the cause. It now reports such keys too, where the view's packets have leapt.
 
 ## What failed, and wrong guesses
 

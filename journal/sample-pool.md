@@ -1,5 +1,7 @@
 # One pool of samples, and a cap for each key
 
+The pool and the cap have since been replaced by [one rule for all spills](spill-ranks.md).
+
 ## Problem
 
 All figures are of `kestrel-hostile`, seed 601, 200 switches at an eighth of the rate, unless they say otherwise. A threshold has 2,048 to 4,096 samples at any rate, so the spills are about those of the full rate.

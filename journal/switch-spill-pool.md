@@ -1,6 +1,6 @@
 # One pool of spills for the whole switch
 
-The rule for drawing on this pool has since been replaced by [ranks](leased-slots.md#ranking-the-claims-on-spills).
+The rule for drawing on this pool has since been replaced by [ranks](spill-ranks.md).
 
 ## Problem
 

@@ -13,9 +13,7 @@ It costs such a table the spills that it could have borrowed.
 
 **Tests.** `Simulation.AFloodLeavesATableThatItMissesItsSpills`, which is the seed, and `DivideSpills.ATableWhoseUsualSpillsAreUnknown...`.
 
-**Still open** for trained plans of large networks: what a table borrows from the switch's pool, a flood can take first. The result is marked, and pins make
-the next one exact. Without that pool, [a sixth fewer](../switch-spill-pool.md) of Kestrel's quiet counts had whole spills, and there was no time to measure
-the full surge. `SpillPool.KnownBugAFloodInOneTableCostsAnotherNoSpills` is expected to fail.
+That left trained plans of large networks open, as a flood could take first what a table borrowed from the switch's pool. The last section closes it.
 
 ## Counts, once the pool had ranks
 
@@ -27,7 +25,7 @@ So the flooded counts could empty a pool of 147 or 224, and leave nothing for th
 **Fix.** A count leaves as many spills in the pool as it has had, up to 256. That is next to nothing of a default switch's 750,000, though no large scenario was run with it.
 Leaving twice as many mended no more of the seeds that then failed.
 
-**Tests.** `SpillPool.AFloodedCountLeavesTheLastSpillsToAQuietOneOfItsRank`, and both seeds.
+**Tests.** Both seeds. The last section's ranks have replaced this fix.
 
 ## Switches with few spills
 
@@ -46,5 +44,20 @@ These are the seeds of 2,000 to 6,999 that have at most 200 mirrors a second. Th
 | before both fixes | 15 | 36,039 | 472 | 946 | 790 |
 | after | 1 | 36,504 | 230 | 637 | 1,045 |
 
-**Still open.** In that one, 5044, and in 433, a surge degrades the query on ACKs. Both passed before; 5044 did so only as its result was inexact without the surge too.
-In 5044 several flooded counts probably leave too little of a small pool. In 433 the query is now a mirror, which loses two packets, probably as a replan in the surge shrinks its quota. `Simulation.KnownBugASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills` runs both.
+**Left open.** In that one, 5044, and in 433, a surge degrades the query on ACKs. Both passed before; 5044 did so only as its result was inexact without the surge too.
+In 5044 several flooded counts probably leave too little of a small pool. In 433 the query is now a mirror, which loses two packets, probably as a replan in the surge shrinks its quota.
+
+## The cause of them all
+
+Each fix above guarded one case of the same fault: floors came from the plan's estimates, and within a floor the pool was first come, first served.
+At the full rate of `kestrel-hostile` (seed 601), a SYN flood left 27 regions of the DNS table lossy that had been whole in calm.
+
+**Fix.** [Spills now rank by what their claim is taking](../spill-ranks.md), so a flood is refused first. A switch with too few spills for ranks divides them among its tables. That mended seed 5044.
+
+Seed 433 had another cause, and the guess above was wrong: its mirror's pool grew in the surge. The limit on each second dropped spills from the longest queue, which was the mirror's, though it was within its quota.
+Regions that their meters have refused now lose first.
+
+**Tests.** `SpillPool.AFloodInOneTableCostsAnotherNoSpills`, `SpillPool.NorDoesOne...`, `MirrorRate.ARegionThatIsOverItsQuota...`, and `Simulation.ASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills`.
+
+**What remains true.** A flood on hundreds of regions lowers every region's fair share. A region that takes more than that share, and more than its quota, loses.
+

@@ -43,8 +43,12 @@ constexpr double kMostLeak = 3;
 constexpr double kTapWorthWithRows = 2;
 // A flood stands out far sooner behind a filter.
 constexpr double kWorthToHotLeader = 0.25;
-constexpr double kWorthIfOnlyBounded = 0.1;
-constexpr double kWorthIfKept = 1'000;
+constexpr double kWorthIfOnlyBounded = 1.0 / 64;
+// A distinct count that is only compared seldom needs all its spills.
+constexpr double kWorthToVerdicts = 1.0 / 8;
+// In a surge it has too many victims for their dense samples to be fetched.
+constexpr double kWorthToWideSample = 1.0 / 64;
+constexpr double kWorthIfKept = 4;
 constexpr int64_t kKeptPoolDivisor = 4;  // A tap that wants more of the switch's keeps no place.
 
 // How far a tap gets from its need towards its want, from 0 to 1.
@@ -154,8 +158,14 @@ double LeakOf(const Tap& tap) {
 }
 
 double WorthOfSpills(const Tap& tap) {
+  const bool busy = tap.load.struggled || tap.load.rows > 0;
+  if (tap.source.shape.kind == program::TableKind::kDistinct && tap.role == Role::kLeader &&
+      !tap.exact_counts) {
+    const bool wide_sample = tap.sample_shift > 0 && split::IsNetworkWide(tap.source);
+    return wide_sample ? kWorthToWideSample : kWorthToVerdicts * (busy ? kTapWorthWithRows : 1);
+  }
   if (tap.kept.spills > 0 && tap.load.rows > 0) return kWorthIfKept;
-  if (tap.load.struggled || tap.load.rows > 0) return kTapWorthWithRows;
+  if (busy) return kTapWorthWithRows;
   if (tap.role == Role::kFollower) return IsOnlyBounded(tap) ? kWorthIfOnlyBounded : 1;
   return tap.load.hot ? kWorthToHotLeader : 1;
 }
@@ -165,8 +175,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
   const bool reduces = shared.taps.front()->source.shape.kind == program::TableKind::kReduce;
   // A count of hosts needs all its spills too, to show that a flooded network has few.
   const bool needs_all = reduces || has_slots;
-  SpillClaim claim{
-      .all_or_nothing = needs_all, .worth = kRoundingError, .late = IsLate(shared, atom)};
+  SpillClaim claim{.worth = kRoundingError, .late = IsLate(shared, atom)};
   claim.inherited = true;
   // All readers of a count estimate the same collisions, and the narrowest knows them best.
   double narrowest = 0;
@@ -197,15 +206,10 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
       claim.steady = std::max<int64_t>(
           claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
-    if (!claim.late) {
+    if (!claim.late)
       claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
-      claim.sample_pool = std::max(claim.sample_pool, SurgeSamples(tap, network));
-      claim.dense |= SurgeSamples(tap, network) > 0 && !split::IsNetworkWide(tap.source);
-    }
-    // A wide query with rows has some in many of its regions.
-    claim.worth +=
-        (tap.load.rows > 0 ? std::sqrt(reader.share) : reader.share) * WorthOfSpills(tap);
-    if (takes_any) claim.all_or_nothing = false;
+    // Narrower readers pay for some of a wide count's regions.
+    claim.worth += std::min(1.0, 2 * reader.share) * WorthOfSpills(tap);
   });
   return claim;
 }

@@ -1,6 +1,7 @@
 #include "allocate/spill_quotas.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 
@@ -9,18 +10,20 @@
 namespace needlepoint::allocate {
 namespace {
 
-// The most of the room that is kept for all-or-nothing claims, if the others could use the rest.
-constexpr double kWholeClaimsShare = 0.65;
-constexpr double kWholeClaimsMargin = 1.1;
+// In a smaller pool, the floors of neighbouring ranks would lie too close to tell them apart.
+constexpr int64_t kSmallestSharedRoom = 2'048;
 
-// Claims that the pool may not hold have floors from this part of it up, so that they fail one by
-// one.
-constexpr double kDoubtfulFloor = 0.9;
-constexpr double kMostBookings = 1.25;  // Claims beyond so many times the pool would only waste it.
+// Claims that are worth more or less than these all have one rank.
+constexpr double kHighestWorth = 4;
+constexpr double kLowestWorth = 1.0 / 4'096;
 
-constexpr int64_t kReserveDivisor = 5;    // Reserves take at most this part of what is not needed.
-constexpr int64_t kDenseDrawDivisor = 8;  // Of the pool of samples, for one region.
-constexpr int64_t kShelterDivisor = 32;   // Of the spare budget.
+constexpr int64_t kReserveDivisor = 5;   // Reserves take at most this part of what is not needed.
+constexpr int64_t kShelterDivisor = 16;  // Of the spare budget.
+
+// A flood that begins can empty the switch's pool for a moment. A quota of so many spills, and this
+// part of its peak, takes a region through that.
+constexpr int64_t kBridgingSpills = 16;
+constexpr int64_t kBridgingDivisor = 128;
 
 constexpr int64_t kLargestBudget = std::numeric_limits<int32_t>::max();
 
@@ -31,7 +34,7 @@ constexpr int64_t kPeaksAtOnce = 2;
 // pool. Beyond that, an attack on it would take what the others count on.
 constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
-constexpr int64_t kSwitchPoolDivisor = 64;  // The same, for an all-or-nothing claim.
+constexpr int64_t kSwitchPoolDivisor = 16;
 
 constexpr int64_t kCountsMargin = 4;  // Mirrors leave counts this many times their claims.
 
@@ -55,11 +58,6 @@ struct Pool {
   bool shares = true;  // In the switch's pool.
   bool late = false;
 
-  // Of what it is granted, the part that stays out of the switch's pool.
-  int64_t Own() const {
-    return granted - (shares ? std::max<int64_t>(0, granted - usual) * 2 / 3 : 0);
-  }
-
   void Add(const SpillClaim& claim) {
     usual += Usual(claim);
     headroom = std::max(headroom, Headroom(claim));
@@ -82,150 +80,106 @@ int64_t ShareFairly(int64_t room, std::vector<Pool>& pools, int64_t (*wanted)(co
   return room;
 }
 
-// Ranks all claims on what the needs and the reserves leave.
-class Divider {
- public:
-  Divider(const Claims& claims, program::Program& program)
-      : claims_(claims), program_(program), pools_(claims.size()) {
-    for (uint32_t t = 0; t < claims.size(); ++t) {
-      Pool& pool = pools_[t];
-      pool.late = std::ranges::all_of(claims[t], &SpillClaim::late);
-      // A mirror's spills take far more of the agent's memory.
-      pool.shares = program.tables[t].kind != program::TableKind::kMirror && !pool.late &&
-                    std::ranges::none_of(claims[t], &SpillClaim::guessed);
-      for (uint32_t r = 0; r < claims[t].size(); ++r) {
-        const SpillClaim& claim = claims[t][r];
-        pool.enlargement = std::min(pool.enlargement, claim.most_enlargement);
-        if (claim.peak <= claim.need) continue;
-        (IsRanked(t, claim) ? whole_ : pool).Add(claim);
-        if (IsRanked(t, claim)) ranked_.emplace_back(&claim, &program.tables[t].regions[r]);
-      }
-    }
-    std::ranges::stable_sort(ranked_, {}, [](const auto& one) {
-      return static_cast<double>(one.first->usual + 1) / one.first->worth;
-    });
-  }
+uint8_t RankOfWorth(double worth) {
+  const double halvings = std::log2(kHighestWorth / std::clamp(worth, kLowestWorth, kHighestWorth));
+  return static_cast<uint8_t>(1 + std::lround(program::kRanksPerDoubling * halvings));
+}
 
-  void Run(int64_t room) {
-    Grant(room);
-    int64_t shared = whole_.granted;
-    for (const Pool& pool : pools_) shared += pool.granted - pool.Own();
-    program_.spill_pool = shared;
-    for (uint32_t t = 0; t < pools_.size(); ++t) SetDraws(t);
-    int64_t better = 0;
-    for (const auto& [claim, region] : ranked_) {
-      const double place =
-          static_cast<double>(better) / static_cast<double>(Times(kMostBookings, shared) + 1);
-      region->pool_floor =
-          std::min(Times(kWholeClaimsMargin * whole_.enlargement, better),
-                   Times(std::lerp(kDoubtfulFloor, 1.0, std::min(place, 1.0)), shared));
-      if (place > 1) region->pool_draw = 0;
-      better += Usual(*claim);
-    }
-    for (program::Table& table : program_.tables) {  // Without a draw it needs no meter.
-      if (std::ranges::none_of(table.regions, &program::Region::pool_draw))
-        table.switch_pool_draw = 0;
-    }
-  }
+int64_t Unneeded(const Claims& claims, int64_t budget) {
+  for (const SpillClaim& claim : claims | std::views::join) budget -= claim.need;
+  return std::max<int64_t>(budget, 0);
+}
 
- private:
-  bool IsRanked(uint32_t table, const SpillClaim& claim) const {
-    return claim.all_or_nothing && pools_[table].shares;
-  }
-
-  void Grant(int64_t room) {
-    const int64_t wanted = Times(kWholeClaimsMargin, whole_.usual) + whole_.headroom;
-    whole_.granted = std::min(wanted, Times(kWholeClaimsShare, room));
-    int64_t left = ShareFairly(room - whole_.granted, pools_, [](const Pool& pool) {
-      return pool.late ? 0 : pool.usual + (pool.shares ? 0 : pool.headroom);
-    });
-    const int64_t more = std::min(left, wanted - whole_.granted);
-    whole_.granted += more;
-    left = ShareFairly(left - more, pools_,
-                       [](const Pool& pool) { return pool.late ? 0 : pool.usual + pool.headroom; });
-    left = ShareFairly(left, pools_, [](const Pool& pool) { return pool.usual + pool.headroom; });
-    const double factor = static_cast<double>(room) / static_cast<double>(room - left + 1);
-    const auto enlarge = [&](Pool& pool) {
-      pool.enlargement = std::clamp(factor, 1.0, pool.enlargement);
-      pool.granted = Times(pool.enlargement, pool.granted);
-    };
-    enlarge(whole_);
-    std::ranges::for_each(pools_, enlarge);
-  }
-
-  void SetDraws(uint32_t t) const {
-    const Pool& pool = pools_[t];
-    program::Table& table = program_.tables[t];
-    const int64_t shared = program_.spill_pool;
-    table.spill_pool = pool.Own();
-    // Tables seldom peak together, so each may count on the same room for that.
-    table.switch_pool_draw = pool.shares ? std::min(pool.granted + pool.headroom, shared) : 0;
-    const int64_t most = table.spill_pool + table.switch_pool_draw;
-    for (size_t r = 0; r < claims_[t].size(); ++r) {
-      const SpillClaim& claim = claims_[t][r];
-      program::Region& region = table.regions[r];
-      region.spill_quota = claim.need;
-      region.pool_draw = region.pool_floor = 0;
-      if (claim.peak <= claim.need) continue;
-      const bool ranked = IsRanked(t, claim);
-      const int64_t peaks = Times((ranked ? whole_ : pool).enlargement, kPeaksDrawn * claim.peak);
-      region.pool_draw =
-          std::clamp(peaks, ranked ? shared / kSwitchPoolDivisor : most / kPoolDivisor,
-                     ranked ? shared : most);
-      if (pool.shares) region.pool_floor = std::min(shared, 2 * whole_.granted);
-      if (ranked) table.switch_pool_draw = shared;
-    }
-  }
-
-  const Claims& claims_;
-  program::Program& program_;
-  std::vector<Pool> pools_;  // By table: its claims that are not ranked.
-  Pool whole_;               // Those that are.
-  std::vector<std::pair<const SpillClaim*, program::Region*>> ranked_;  // The best first.
-};
-
-// Also sets the pool of samples. Returns the sum of them all.
-int64_t SetReserves(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget,
-                    program::Program& program) {
-  int64_t wanted = 0;
-  int64_t samples = 0;
-  for (const std::vector<SpillClaim>& of_table : claims) {
-    for (const SpillClaim& claim : of_table) {
-      wanted += claim.reserve;
-      samples = std::max(samples, claim.sample_pool);
-      budget -= claim.need;
-    }
-  }
-  const int64_t given = std::clamp<int64_t>(budget / kReserveDivisor, 0, wanted + samples);
-  const auto part = [&](int64_t want) {
-    return want * given / std::max<int64_t>(wanted + samples, 1);
-  };
-  program.sample_pool = part(samples);
+// By table: whether it draws on the switch's pool.
+std::vector<bool> ChooseSharers(const Claims& claims, int64_t budget,
+                                const program::Program& program) {
+  std::vector<bool> shares(claims.size());
+  if (Unneeded(claims, budget) < kSmallestSharedRoom) return shares;
   for (size_t t = 0; t < claims.size(); ++t) {
+    // A mirror's spills take far more of the agent's memory.
+    shares[t] = program.tables[t].kind != program::TableKind::kMirror &&
+                !std::ranges::all_of(claims[t], &SpillClaim::late) &&
+                std::ranges::none_of(claims[t], &SpillClaim::guessed);
+  }
+  return shares;
+}
+
+// By table.
+std::vector<Pool> GrantPools(const Claims& claims, int64_t room, const std::vector<bool>& shares) {
+  std::vector<Pool> pools(claims.size());
+  for (size_t t = 0; t < claims.size(); ++t) {
+    Pool& pool = pools[t];
+    pool.late = std::ranges::all_of(claims[t], &SpillClaim::late);
+    pool.shares = shares[t];
+    for (const SpillClaim& claim : claims[t]) {
+      pool.enlargement = std::min(pool.enlargement, claim.most_enlargement);
+      if (claim.peak > claim.need) pool.Add(claim);
+    }
+  }
+  int64_t left = ShareFairly(room, pools, [](const Pool& pool) {
+    return pool.late ? 0 : pool.usual + (pool.shares ? 0 : pool.headroom);
+  });
+  left = ShareFairly(left, pools,
+                     [](const Pool& pool) { return pool.late ? 0 : pool.usual + pool.headroom; });
+  left = ShareFairly(left, pools, [](const Pool& pool) { return pool.usual + pool.headroom; });
+  const double factor = static_cast<double>(room) / static_cast<double>(room - left + 1);
+  for (Pool& pool : pools) {
+    pool.enlargement = std::clamp(factor, 1.0, pool.enlargement);
+    pool.granted = Times(pool.enlargement, pool.granted);
+  }
+  return pools;
+}
+
+void SetDraws(const std::vector<SpillClaim>& claims, const Pool& pool, int64_t shared,
+              program::Table& table) {
+  table.spill_pool = pool.shares ? 0 : pool.granted;
+  table.switch_pool_draw = 0;  // Without a draw it needs no meter.
+  const int64_t most = pool.shares ? shared : pool.granted;
+  for (size_t r = 0; r < claims.size(); ++r) {
+    const SpillClaim& claim = claims[r];
+    program::Region& region = table.regions[r];
+    region.spill_quota = claim.need;
+    region.pool_draw = region.pool_rank = 0;
+    if (claim.peak <= claim.need) continue;
+    region.pool_draw = std::clamp(Times(pool.enlargement, kPeaksDrawn * claim.peak),
+                                  most / (pool.shares ? kSwitchPoolDivisor : kPoolDivisor), most);
+    if (!pool.shares) continue;
+    region.pool_rank = RankOfWorth(claim.worth);
+    table.switch_pool_draw = shared;
+  }
+}
+
+// Returns their sum.
+int64_t SetReserves(const Claims& claims, int64_t budget, program::Program& program) {
+  int64_t wanted = 0;
+  for (const SpillClaim& claim : claims | std::views::join) wanted += claim.reserve;
+  const int64_t given = std::min(Unneeded(claims, budget) / kReserveDivisor, wanted);
+  for (size_t t = 0; t < claims.size(); ++t) {
+    program::Table& table = program.tables[t];
+    table.counts_thin_pairs = false;
     for (size_t r = 0; r < claims[t].size(); ++r) {
-      program::Region& region = program.tables[t].regions[r];
-      region.spill_reserve = part(claims[t][r].reserve);
-      region.dense_draw = claims[t][r].dense ? program.sample_pool / kDenseDrawDivisor : 0;
+      program::Region& region = table.regions[r];
+      region.spill_reserve = claims[t][r].reserve * given / std::max<int64_t>(wanted, 1);
+      table.counts_thin_pairs |= region.spill_reserve > 0 && region.sample_shift > 0;
     }
   }
   return given;
 }
 
-// A pool is first come, first served, so its great claims can leave nothing for a small one. Those
-// that want a quota of their own get it, the smallest first.
-void Shelter(std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
-  std::vector<SpillClaim*> exposed;
-  int64_t left = budget;
-  for (auto& of_table : claims) {
-    for (SpillClaim& claim : of_table) {
-      left -= claim.need;
-      if (!claim.late && claim.steady > claim.need) exposed.push_back(&claim);
+// Adds to the needs what claims want to be guaranteed besides, the smallest first.
+void Shelter(Claims& claims, const std::vector<bool>& shares, int64_t budget) {
+  std::vector<std::pair<int64_t, SpillClaim*>> exposed;
+  for (size_t t = 0; t < claims.size(); ++t) {
+    for (SpillClaim& claim : claims[t]) {
+      const int64_t bridge =
+          kBridgingSpills + Times(std::min(claim.worth, 1.0), claim.peak) / kBridgingDivisor;
+      const int64_t wanted = std::max(claim.steady, shares[t] ? std::min(claim.peak, bridge) : 0);
+      if (!claim.late && wanted > claim.need) exposed.emplace_back(wanted - claim.need, &claim);
     }
   }
-  left /= kShelterDivisor;
-  std::ranges::stable_sort(exposed, {}, &SpillClaim::steady);
-  for (SpillClaim* claim : exposed) {
-    const int64_t more = claim->steady - claim->need;
+  int64_t left = Unneeded(claims, budget) / kShelterDivisor;
+  std::ranges::stable_sort(exposed, {}, [](const auto& one) { return one.first; });
+  for (const auto& [more, claim] : exposed) {
     if (more > left) return;
     left -= more;
     claim->need += more;
@@ -292,13 +246,14 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   program::Program& program) {
   budget = std::min(budget, kLargestBudget);
   budget -= SetReserves(claims, budget, program);
-  Shelter(claims, budget);
+  const std::vector<bool> shares = ChooseSharers(claims, budget, program);
+  Shelter(claims, shares, budget);
   KeepLateOutOfPools(claims, budget);
-  int64_t room = budget;
-  for (const std::vector<SpillClaim>& of_table : claims) {
-    for (const SpillClaim& claim : of_table) room -= claim.need;
-  }
-  Divider(claims, program).Run(std::max<int64_t>(room, 0));
+  const std::vector<Pool> pools = GrantPools(claims, Unneeded(claims, budget), shares);
+  program.spill_pool = 0;
+  for (const Pool& pool : pools) program.spill_pool += pool.shares ? pool.granted : 0;
+  for (size_t t = 0; t < pools.size(); ++t)
+    SetDraws(claims[t], pools[t], program.spill_pool, program.tables[t]);
 }
 
 }  // namespace needlepoint::allocate

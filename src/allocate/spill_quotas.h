@@ -2,9 +2,8 @@
 //
 // Every switch runs the same program, but each is home to only a few regions, and sees ten or more
 // times their usual share. Quotas that covered every region's home would mostly lie idle. So a
-// region is guaranteed only what it needs, and draws the rest from one pool for the whole
-// switch, in which each claim has a rank. A table whose usual spills are unknown cannot be ranked,
-// and has a pool of its own.
+// region is guaranteed little more than it needs, and draws the rest from one pool for the whole
+// switch, in which each claim has a rank. A table that cannot keep to that pool's pace has its own.
 #pragma once
 
 #include <cstdint>
@@ -20,17 +19,14 @@ inline constexpr double kMostEnlargement = 16;
 
 struct SpillClaim {
   int64_t need = 0;
-  int64_t usual = 0;            // At a busy switch that is not the region's home.
-  int64_t peak = 0;             // At its home, or under attack.
-  bool all_or_nothing = false;  // Part of what it wants is of no use to it.
-  double worth = 1;             // Of having all of it, against other such claims.
-  int64_t reserve = 0;          // See Region::spill_reserve.
-  int64_t steady = 0;           // Wanted in every window, though admission does not count it.
-  bool guessed = false;         // Nothing tells what it usually takes.
-  bool late = false;            // Only late queries read it. Only its need comes first.
-  bool inherited = false;       // All its readers' needs are; see Tap::inherited_spills.
-  int64_t sample_pool = 0;      // That it wants the switch to have.
-  bool dense = false;           // Its victims are so few that dense samples can be fetched.
+  int64_t usual = 0;       // At a busy switch that is not the region's home.
+  int64_t peak = 0;        // At its home, or under attack.
+  double worth = 1;        // Of having all of it, against other claims.
+  int64_t reserve = 0;     // See Region::spill_reserve.
+  int64_t steady = 0;      // Wanted in every window, though admission does not count it.
+  bool guessed = false;    // Nothing tells what it usually takes.
+  bool late = false;       // Only late queries read it. Only its need comes first.
+  bool inherited = false;  // All its readers' needs are; see Tap::inherited_spills.
   double most_enlargement = kMostEnlargement;
 };
 
@@ -40,10 +36,8 @@ struct SpillClaim {
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
                           const program::Program& program);
 
-// `claims` are by table, then region. Each gets its need. All-or-nothing claims rank next,
-// cheapest for their worth first, up to a share of the rest; then the other tables' fair shares;
-// and then the remaining all-or-nothing claims. All quotas, pools and reserves add up to at most
-// `budget`, unless the needs alone exceed it.
+// `claims` are by table, then region. Each gets its need, and the tables share the rest fairly. All
+// quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.
 void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
                   program::Program& program);
 

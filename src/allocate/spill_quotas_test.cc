@@ -20,7 +20,7 @@ program::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t
 }
 
 auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
-auto Floor(uint32_t size) { return Field(&Region::pool_floor, size); }
+auto Rank(uint8_t rank) { return Field(&Region::pool_rank, rank); }
 
 // Of tables that keep their whole pools.
 std::vector<Table> Divide(std::vector<std::vector<SpillClaim>> claims, int64_t budget) {
@@ -41,43 +41,34 @@ TEST(DivideSpills, RegionsShareTheRoomForTheirPeaks) {
 }
 
 TEST(DivideSpills, WhatNobodyClaimsEnlargesThePoolsAFewTimes) {
-  EXPECT_THAT(Divide({{{0, 100, 100}}, {{0, 300, 300, true}}}, 802),
-              ElementsAre(Pool(200), Pool(600)));
+  EXPECT_THAT(Divide({{{0, 100, 100}}, {{0, 300, 300}}}, 802), ElementsAre(Pool(200), Pool(600)));
   EXPECT_THAT(Divide({{{0, 100, 100}}}, 1'000'000), ElementsAre(Pool(1'600)));
 }
 
-TEST(DivideSpills, RanksWholeClaimsCheapestFirstAndLeavesTheOthersTheirOwnPools) {
-  const program::Program program = Lay(
-      {{{0, 900, 900, true}, {0, 160, 160, true}, {0, 40, 40, true}}, {{0, 5'000, 5'000}}}, 1'000);
-  EXPECT_THAT(program.tables, ElementsAre(Pool(0), Pool(350)));
-  EXPECT_EQ(program.spill_pool, 650);
-  EXPECT_THAT(program.tables[0].regions, ElementsAre(Floor(220), Floor(44), Floor(0)));
-  EXPECT_THAT(program.tables[1].regions, ElementsAre(Floor(650)));
+TEST(DivideSpills, TablesShareOnePoolInWhichHalfTheWorthRanksLikeTwiceTheSpills) {
+  const program::Program program =
+      Lay({{{0, 9'000, 9'000, 1}, {0, 40, 40, 0.5}}, {{0, 5'000, 5'000, 2}}}, 10'000);
+  EXPECT_THAT(program.tables, testing::Each(Pool(0)));
+  EXPECT_GT(program.spill_pool, 9'500);
+  EXPECT_THAT(program.tables[0].regions,
+              ElementsAre(Rank(9), Rank(9 + program::kRanksPerDoubling)));
+  EXPECT_THAT(program.tables[1].regions, ElementsAre(Rank(9 - program::kRanksPerDoubling)));
 }
 
-TEST(DivideSpills, ClaimsThatThePoolMayNotHoldStillHaveRanksOfTheirOwn) {
-  const auto tables = Lay({{5, {0, 400, 400, true}}}, 1'000).tables;
-  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(0), Floor(440), Floor(880), Floor(995),
-                                             Field(&Region::pool_draw, 0)));
+TEST(DivideSpills, ARegionThatSharesThePoolHasAQuotaForTheMomentWhenAFloodBegins) {
+  EXPECT_EQ(Lay({{{0, 12'800, 12'800}}}, 10'000).tables[0].regions[0].spill_quota, 116);
+}
+
+TEST(DivideSpills, OnASwitchWithFewSpillsEachTableKeepsItsOwn) {
+  const program::Program program = Lay({2, {{0, 900, 900}}}, 300);
+  EXPECT_THAT(program.tables, testing::Each(Pool(150)));
+  EXPECT_EQ(program.spill_pool, 0);
 }
 
 TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
   const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 3'200);
   EXPECT_THAT(tables[0].regions,
               ElementsAre(Field(&Region::spill_quota, 0), Field(&Region::spill_quota, 60)));
-}
-
-TEST(DivideSpills, WorthOutweighsSize) {
-  const auto tables = Lay({{{0, 100, 100, true, 1}, {0, 400, 400, true, 8}}}, 550).tables;
-  EXPECT_THAT(tables[0].regions, ElementsAre(Floor(440), Floor(0)));
-}
-
-TEST(DivideSpills, TablesKeepWhatTheyUsuallyTakeAndShareMostOfTheRoomForTheirPeaks) {
-  const program::Program program = Lay({10, {{0, 150, 900}}}, 3'000);
-  EXPECT_THAT(program.tables, testing::Each(Pool(200)));
-  EXPECT_EQ(program.spill_pool, 1'000);
-  EXPECT_EQ(program.tables[0].switch_pool_draw, 1'000);
-  EXPECT_EQ(program.tables[0].regions[0].pool_draw, 1'200);
 }
 
 TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {

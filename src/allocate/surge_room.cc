@@ -25,9 +25,7 @@ constexpr double kPinsPerVictim = 2;  // Victims come and go.
 // A table behind a narrow filter starts with room for this part, and grows if it is hit.
 constexpr double kShelteredShare = 0.2;
 
-// At each switch that sees much of it, a victim needs some samples, and a count of hosts a spill
-// for each host. Every region has a reserve for a few, and all share a pool of samples.
-constexpr double kSamplesPerVictim = 96;
+// At each switch that sees much of it, a count of hosts needs a spill for each host.
 constexpr double kHostsPerVictim = 2;
 constexpr int64_t kSampleReserve = 96;
 constexpr double kLeastHostReserve = 64;
@@ -117,13 +115,9 @@ double SurgeSkips(const Tap& tap, const Network& network) {
 int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network) {
   const double victims = net_share * Victims(network);
   if (CountsHosts(tap)) return std::llround(kLeastHostReserve + kHostsPerVictim * victims);
-  return SurgeSamples(tap, network) > 0 ? kSampleReserve : 0;
-}
-
-int64_t SurgeSamples(const Tap& tap, const Network& network) {
   const program::Table& shape = tap.source.shape;
   const bool exposed = tap.sample_shift > 0 && shape.keys.size() == 1 && !split::OnlyOpens(shape);
-  return exposed ? std::llround(kSamplesPerVictim * Victims(network)) : 0;
+  return exposed ? kSampleReserve : 0;
 }
 
 }  // namespace needlepoint::allocate

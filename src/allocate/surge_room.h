@@ -27,7 +27,4 @@ double SurgeSkips(const Tap& tap, const Network& network);
 // The spills that one region keeps in reserve, if it has that share of the live networks.
 int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network);
 
-// The size that it wants of Program::sample_pool.
-int64_t SurgeSamples(const Tap& tap, const Network& network);
-
 }  // namespace needlepoint::allocate

@@ -349,7 +349,7 @@ class Answerer {
     if (layout_.table.kind == program::TableKind::kMirror) return SendPackets(fetch, serials);
     const bool of_cell = fetch.of == program::Fetch::Of::kCell;
     const bool filters = layout_.table.kind == program::TableKind::kDistinct && !of_cell &&
-                         (!fetch.known.empty() || fetch.tell_loss);
+                         (!fetch.known.empty() || fetch.tell_loss || fetch.sample_shift > 0);
     const absl::flat_hash_set<program::Key> known(fetch.known.begin(), fetch.known.end());
     absl::flat_hash_set<std::pair<program::Key, program::Key>> sent;
     uint32_t wanted = fetch.limit;

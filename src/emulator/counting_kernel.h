@@ -208,7 +208,7 @@ class CountingKernel final : public Kernel {
 
   // Pairs that keep evicting each other would drain the region's reserve. Needs the lock.
   void MeterEviction(uint32_t& region) const {
-    if (!state_.SpillsOnlyNewcomers(region, scratch_.steps_left)) return;
+    if (!state_.SpillsOnlyNewcomers(region)) return;
     --state_.shared.spill_credit[region];  // It still counts as wanted.
     region |= kMuted;
   }
@@ -266,12 +266,11 @@ class CountingKernel final : public Kernel {
   // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
   [[gnu::noinline]] void Spill(Cursor update, bool ousts, Registers& registers) const {
     if constexpr (kDistinct) {
-      const uint32_t region = update[kUpdateRegion];
+      const SpillOrigin origin{update[kUpdateRegion], scratch_.second};
       program::Key pair;
       for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      const bool metered = state_.PassMeter(region, scratch_.steps_left);
-      if (state_.PassReserve(region, update[kUpdateSlot], pair, registers, metered))
-        HoldPair(update, {region, scratch_.second}, registers);
+      if (state_.PassPair(origin, update[kUpdateSlot], pair, registers))
+        HoldPair(update, origin, registers);
     } else {
       SpillCounts(update, ousts, registers);
     }
@@ -294,7 +293,7 @@ class CountingKernel final : public Kernel {
         return;
       --registers.spill_credit[region];
     }
-    if (!state_.PassMeter(region, scratch_.steps_left)) return;
+    if (!state_.meters.Pass(region, scratch_.second)) return;
     registers.origins.push_back({region, scratch_.second});
     registers.spills.insert(registers.spills.end(), &record[kRecordCell], counts + 2 * Measures());
   }

@@ -98,8 +98,7 @@ class Emulator final : public SharingPlane {
     if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
     if (batch.size == 0) return;
     const auto [earliest, latest] = std::ranges::minmax(std::span(batch.times).first(batch.size));
-    worker.scratch.steps_left =
-        FloorStepsLeft((window_ + 1) * window_length_ - latest, window_length_);
+    spill_pool_.Advance(latest - window_ * window_length_, batch.size);
     const uint32_t first = mirror_rate_.SecondOf(earliest, window_);
     if (first == mirror_rate_.SecondOf(latest, window_))
       return RunKernels(batch, first, PacketMask::First(batch.size), worker);
@@ -148,11 +147,12 @@ class Emulator final : public SharingPlane {
   }
 
   // For those of the batch's packets that came in one second.
-  static void RunKernels(const PacketBatch& batch, uint32_t second, const PacketMask& packets,
-                         Worker& worker) {
-    if (second != worker.scratch.second) {
+  void RunKernels(const PacketBatch& batch, uint32_t second, const PacketMask& packets,
+                  Worker& worker) const {
+    if (second != worker.scratch.second || spill_pool_.Step() != worker.scratch.pool_step) {
       for (const auto& kernel : worker.kernels) kernel->ApplyWaiting();
       worker.scratch.second = second;
+      worker.scratch.pool_step = spill_pool_.Step();
     }
     for (uint32_t t = 0; t < worker.kernels.size(); ++t) {
       PacketMask mask = worker.classified.tables[t];
@@ -163,9 +163,7 @@ class Emulator final : public SharingPlane {
 
   void Open(Window window, const auto& refinement_of) {
     window_ = window / period_.windows;
-    spill_pool_ = layout_->program->spill_pool;
-    sample_pool_.Fill(layout_->program->sample_pool);
-    for (TableState& state : states_) state.samples.Begin(sample_pool_);
+    spill_pool_.Begin(layout_->program->spill_pool, window_length_);
     for (uint32_t t = 0; t < states_.size(); ++t)
       states_[t].Begin(refinement_of(t), window, spill_pool_);
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
@@ -234,8 +232,7 @@ class Emulator final : public SharingPlane {
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
   std::atomic<int64_t> payload_room_ = 0;
-  std::atomic<int64_t> spill_pool_ = 0;
-  SamplePool sample_pool_;
+  SpillPool spill_pool_;
   std::vector<uint32_t> seal_scratch_;
   LastWindow last_;
 };

@@ -33,7 +33,7 @@ class MirrorKernel final : public Kernel {
       const SlotView slot(registers.slots, region.first_slot, 0, 1);
       slot.counted[0] = ++slot.totals[0];
       if (!region.ThinsOut(scratch_.draws) && registers.spill_credit[index]-- > 0 &&
-          state_.PassMeter(index, scratch_.steps_left)) {
+          state_.meters.Pass(index, scratch_.second)) {
         Keep(batch, i, index, registers);
       }
     }

@@ -16,10 +16,10 @@ struct KernelScratch {
   Column indexes;
   Column sets;
   std::array<uint32_t, 1 + program::kMaxKeyWords>
-      discarded;           // A way of a cache that nothing reads.
-  uint64_t draws = 0;      // For thinning.
-  uint32_t second = 0;     // Of the window, for all packets that the kernels take or have waiting.
-  int64_t steps_left = 0;  // Of the pool's floors, at the latest packet; see Program::spill_pool.
+      discarded;          // A way of a cache that nothing reads.
+  uint64_t draws = 0;     // For thinning.
+  uint32_t second = 0;    // Of the window, for all packets that the kernels take or have waiting.
+  int64_t pool_step = 0;  // Likewise; see SpillPool::Step.
 };
 
 class Kernel {

@@ -44,9 +44,10 @@ struct RegionLayout {
   uint32_t own_slots = 0;  // See KeySlots.
 
   int64_t MostSpills() const { return int64_t{spill_quota} + pool_draw; }
-  // How many of a window's spills are worth a look at the meters.
+  // How many of a window's spills are worth a look at the meters, which must see the first loss.
   int64_t Credit() const {
-    return spill_reserve > 0 || own_slots > 0 ? std::numeric_limits<int64_t>::max() : MostSpills();
+    if (spill_reserve > 0 || own_slots > 0) return std::numeric_limits<int64_t>::max();
+    return MostSpills() > 0 ? MostSpills() + 1 : 0;
   }
   bool ReservesSamples() const { return spill_reserve > 0 && sample_shift > 0; }
   uint32_t FirstPin() const { return first_slot + cells; }

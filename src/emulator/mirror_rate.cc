@@ -22,13 +22,15 @@ struct Queue {
   int64_t offered = 0;
   int64_t passed = 0;
   int64_t progress = 0;
+  bool lossy = false;
 };
 
-// Gives each an equal share, and what a short one leaves to the others. False if all fit.
-bool ShareOut(int64_t room, std::vector<Queue>& queues) {
+// Gives each of that kind an equal share, and what a short one leaves to the others. Returns the
+// rest.
+int64_t ShareOut(int64_t room, bool lossy, std::vector<Queue>& queues) {
   std::vector<Queue*> busy;
   for (Queue& queue : queues) {
-    if (queue.offered > 0) busy.push_back(&queue);
+    if (queue.offered > 0 && queue.lossy == lossy) busy.push_back(&queue);
   }
   std::ranges::stable_sort(busy, {}, &Queue::offered);
   int64_t left = std::ssize(busy);
@@ -36,7 +38,19 @@ bool ShareOut(int64_t room, std::vector<Queue>& queues) {
     queue->passed = std::min(queue->offered, room / left--);
     room -= queue->passed;
   }
-  return std::ranges::any_of(busy, [](const Queue* one) { return one->passed < one->offered; });
+  return room;
+}
+
+// False if all fit.
+bool Serve(int64_t room, uint32_t second, const std::deque<TableState>& tables,
+           std::vector<Queue>& queues) {
+  auto queue = queues.begin();
+  for (const TableState& table : tables) {
+    for (uint32_t region = 0; region < table.layout.regions.size(); ++region)
+      queue++->lossy = table.meters.HasRefused(region, second);
+  }
+  ShareOut(ShareOut(room, /*lossy=*/false, queues), /*lossy=*/true, queues);
+  return std::ranges::any_of(queues, [](const Queue& one) { return one.passed < one.offered; });
 }
 
 template <typename Keep>
@@ -86,7 +100,7 @@ void MirrorRate::DropExcess(std::deque<TableState>& tables) const {
     }
   });
   bool drops = false;
-  for (auto& [second, queues] : by_second) drops |= ShareOut(RoomIn(second), queues);
+  for (auto& [second, queues] : by_second) drops |= Serve(RoomIn(second), second, tables, queues);
   if (!drops) return;
   for_each_holder([&](Registers& registers, size_t words, size_t first) {
     KeepSpills(registers, words, [&](SpillOrigin origin) {

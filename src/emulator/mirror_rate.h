@@ -1,8 +1,9 @@
 // Holds a switch's spills to `mirrors_per_second` in each second of a window.
 //
-// Each region has its own queue to the agent, and the longest queues lose first, so a flood in one
-// region costs the quiet ones nothing. Workers read their lanes at their own pace, so the queues
-// are judged only when the agent looks, by the packets' times.
+// Each region has its own queue to the agent. Those that their meters have already refused lose
+// first, and then the longest, so a flood in one region costs the others nothing. Workers read
+// their lanes at their own pace, so the queues are judged only when the agent looks, by the
+// packets' times.
 #pragma once
 
 #include <algorithm>

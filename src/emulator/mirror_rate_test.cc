@@ -80,5 +80,10 @@ TEST(MirrorRate, TheLongestQueueLosesFirst) {
   EXPECT_EQ(Held(tables, {{0, 1, 200}, {1, 2, 80}}), "50+ 50+ ");
 }
 
+TEST(MirrorRate, ARegionThatIsOverItsQuotaLosesBeforeOneThatIsNot) {
+  const std::vector tables = {OfHost(1, Distinct(100)), OfHost(2, Mirror(100))};
+  EXPECT_EQ(Held(tables, {{0, 1, 101}, {1, 2, 80}}), "20+ 80 ");
+}
+
 }  // namespace
 }  // namespace needlepoint::emulator

@@ -28,7 +28,7 @@ class SealedTable {
     uint64_t sample_seed = 0;
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
     std::vector<uint64_t> skip_hits;      // By entry of the skip list.
-    std::vector<uint64_t> thin_pairs;     // See SampleReserve.
+    std::vector<uint64_t> thin_pairs;     // See SpillMeters.
   };
   struct Entries {
     uint32_t first = 0;

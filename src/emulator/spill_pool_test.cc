@@ -7,34 +7,47 @@ namespace needlepoint::emulator {
 namespace {
 
 constexpr uint32_t kPool = 3'200;
-constexpr int kTicks = 100;  // In a window.
+constexpr int kTurns = 100;  // In a window.
 
+// A table that wants to spill nearly all its packets. It has a region for each of its hosts.
 struct Claim {
-  uint32_t floor = 0;
-  int packets_a_tick = 0;
+  int packets_a_turn = 0;
+  uint8_t rank = 9;
+  bool reduces = false;
+  int first_turn = 0;
+  uint32_t hosts = 1;
 };
 
-// Each claim is a table that spills all the packets of one host.
-std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims) {
+uint32_t HostOf(size_t claim, uint32_t host) { return claim << 16 | host; }
+
+program::Program ProgramFor(const std::vector<Claim>& claims) {
   std::vector<program::Table> tables;
   for (const Claim& claim : claims) {
-    program::Table table = DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}},
-                                      {.pool_draw = 99'999, .pool_floor = claim.floor});
+    program::Table table = claim.reduces ? CountBy({{Field::kIpDst}, {Field::kIpSrc}})
+                                         : DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {});
+    table.regions.assign(claim.hosts, {.pool_draw = 99'999, .pool_rank = claim.rank});
     table.route_field = Field::kIpDst;
-    table.routes = {{Prefix::V4(tables.size()), 0}};
+    for (uint32_t host = 0; host < claim.hosts; ++host)
+      table.routes.push_back({Prefix::V4(HostOf(tables.size(), host)), host});
     table.switch_pool_draw = kPool;
     tables.push_back(table);
   }
   program::Program program = ProgramOf(tables);
   program.spill_pool = kPool;
+  return program;
+}
+
+std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims) {
   const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
-  EXPECT_TRUE(plane->Install(Placed(std::move(program))).ok());
+  EXPECT_EQ(plane->Install(Placed(ProgramFor(claims))), absl::OkStatus());
   plane->Begin(0);
-  for (int tick = 0; tick < kTicks; ++tick) {
+  uint32_t source = 0;
+  for (int turn = 0; turn < kTurns; ++turn) {
     const auto batch = std::make_unique<PacketBatch>();
-    for (uint32_t host = 0; host < claims.size(); ++host) {
-      for (int i = 0; i < claims[host].packets_a_tick; ++i)
-        batch->Add(tick * kTestWindow / kTicks, TcpTo(host), "");
+    for (size_t c = 0; c < claims.size(); ++c) {
+      for (int i = 0; turn >= claims[c].first_turn && i < claims[c].packets_a_turn; ++i)
+        batch->Add(turn * kTestWindow / kTurns, TcpTo(HostOf(c, i % claims[c].hosts), ++source),
+                   "");
     }
     plane->Process(*batch);
   }
@@ -48,45 +61,28 @@ std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims) {
   return held;
 }
 
-TEST(SpillPool, AFloodTakesOnlyWhatABetterClaimLeaves) {
-  const std::vector<uint32_t> held = SpillsHeld({{kPool, 400}, {0, 10}});
-  EXPECT_EQ(held[1], 10 * kTicks);
+TEST(SpillPool, AFloodInOneTableCostsAnotherNoSpills) {
+  const std::vector<uint32_t> held = SpillsHeld({{400}, {14}});
+  EXPECT_EQ(held[1], 14 * kTurns);
   EXPECT_GT(held[0], 500);
+  EXPECT_LE(held[0] + held[1], kPool);
 }
 
-TEST(SpillPool, AFloodedTableLeavesHalfToTheNext) {
-  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 7}}), (std::vector<uint32_t>{kPool / 2, 7 * kTicks}));
-}
-
-TEST(SpillPool, AFloodedCountLeavesTheLastSpillsToAQuietOneOfItsRank) {
-  std::vector<program::Table> tables;
-  std::vector<Packet> packets;
-  for (const uint32_t sources : {2 * kPool, 20U}) {
-    const uint32_t host = tables.size();
-    program::Table& table =
-        tables.emplace_back(CountBy({{Field::kIpSrc}}, {.cells = 1, .pool_draw = 99'999}));
-    table.route_field = Field::kIpDst;
-    table.routes = {{Prefix::V4(host), 0}};
-    table.switch_pool_draw = kPool;
-    for (uint32_t source = 1; source <= sources; ++source) packets.push_back(TcpTo(host, source));
+TEST(SpillPool, NorDoesOneThatBeginsLateOrIsSpreadOverManyRegions) {
+  for (const bool reduces : {false, true}) {
+    for (const uint32_t hosts : {1, 20}) {
+      const Claim flood{
+          .packets_a_turn = 400, .reduces = reduces, .first_turn = 40, .hosts = hosts};
+      EXPECT_EQ(SpillsHeld({flood, {7}})[1], 7 * kTurns) << reduces << " " << hosts;
+    }
   }
-  program::Program program = ProgramOf(tables);
-  program.spill_pool = kPool;
-  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
-  ASSERT_TRUE(plane->Install(Placed(std::move(program))).ok());
-  const auto snapshot = RunWindow(*plane, 0, packets);
-  const auto summary_of = [&](uint64_t view) {
-    const auto section = snapshot->Answer({.view = view, .summary = true});
-    return section.value_or(program::Section()).summary.value_or(program::Summary());
-  };
-  EXPECT_GT(summary_of(0).spills_held, kPool * 9 / 10);
-  EXPECT_GT(summary_of(1).spills_held, 0);
-  EXPECT_TRUE(summary_of(1).spills_whole);
 }
 
-// So a surge can degrade a distinct count that it misses, if that spills more than was expected.
-TEST(SpillPool, KnownBugAFloodInOneTableCostsAnotherNoSpills) {
-  EXPECT_EQ(SpillsHeld({{0, 400}, {0, 14}})[1], SpillsHeld({{0, 0}, {0, 14}})[1]);
+TEST(SpillPool, OfCountsThatDoNotAllFitTheLargestForItsWorthIsGivenUp) {
+  const auto count = [](int packets, uint8_t rank) { return Claim{packets, rank, true}; };
+  const auto all_of = [](int packets) { return packets * kTurns - 1; };  // One has the seat.
+  EXPECT_EQ(SpillsHeld({count(100, 9), count(15, 9)})[1], all_of(15));
+  EXPECT_EQ(SpillsHeld({count(24, 9), count(20, 49)})[0], all_of(24));
 }
 
 }  // namespace

@@ -9,10 +9,6 @@
 namespace needlepoint::emulator {
 namespace {
 
-// A floor keeps nothing for a claim that usually takes nothing, or that ranks after a flooded one.
-// So a count leaves as many spills in the switch's pool as it has had, up to this.
-constexpr int64_t kMostLeftByCounts = 256;
-
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
 size_t SlotBytes(const TableLayout& layout) {
@@ -41,8 +37,6 @@ size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
 
 TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
     : layout(layout),
-      spill_room(layout.regions.size()),
-      reserve_room(layout.regions.size()),
       shared{.slots = memory.Take(SlotBytes(layout)),
              .spill_credit = std::vector<int64_t>(layout.regions.size())},
       cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
@@ -50,20 +44,14 @@ TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t
       copies_(CopiesFor(workers)) {}
 
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
-                       std::atomic<int64_t>& switch_pool) {
+                       SpillPool& switch_pool) {
   refinement = std::move(refined);
   skip_hits.assign(refinement->skips().entries().size(), 0);
   sample_seed = program::SampleSeed(layout.secret, window);
   key_slots.Begin(sample_seed);
-  pool_room = layout.table.spill_pool;
-  switch_pool_ = &switch_pool;
-  borrowed_ = 0;
-  for (size_t region = 0; region < layout.regions.size(); ++region) {
-    const RegionLayout& limits = layout.regions[region];
-    spill_room[region].store(limits.MostSpills(), std::memory_order_relaxed);
-    reserve_room[region].store(limits.spill_reserve, std::memory_order_relaxed);
-    shared.spill_credit[region] = limits.Credit();
-  }
+  meters.Begin(switch_pool);
+  for (size_t region = 0; region < layout.regions.size(); ++region)
+    shared.spill_credit[region] = layout.regions[region].Credit();
 }
 
 std::vector<Registers*> TableState::AllRegisters() {
@@ -108,62 +96,23 @@ void TableState::ReleaseSpent(Words regions, Copy& copy) const {
   }
 }
 
-// Returns the room that there was.
-int64_t TableState::TakeOne(std::atomic<int64_t>& room) const {
-  const int64_t left = room.load(std::memory_order_relaxed);
-  // A spent meter is only read, so that workers do not fight over its line.
-  if (left <= 0) return left;
-  if (!HasOneWorker()) return room.fetch_sub(1, std::memory_order_relaxed);
-  room.store(left - 1, std::memory_order_relaxed);
-  return left;
-}
-
-bool TableState::MayBorrow(uint32_t region, int64_t steps_left) const {
-  const int64_t borrowed = borrowed_.load(std::memory_order_relaxed);
-  const int64_t floor = layout.table.regions[region].pool_floor;
-  // Distinct tables have one floor, so each leaves as many over it as it has had.
-  const int64_t for_others =
-      layout.table.kind == program::TableKind::kDistinct && layout.regions[region].own_slots == 0
-          ? borrowed
-          : std::min(borrowed, kMostLeftByCounts);
-  return borrowed < layout.table.switch_pool_draw &&
-         switch_pool_->load(std::memory_order_relaxed) >
-             floor * steps_left / kFloorSteps + for_others;
-}
-
-bool TableState::PassReserve(uint32_t region, uint32_t slot, Words pair, const Registers& registers,
-                             bool metered) {
+bool TableState::PassPair(SpillOrigin origin, uint32_t slot, Words pair,
+                          const Registers& registers) {
+  const auto [region, second] = origin;
   const RegionLayout& slots = refinement->regions()[region];
   if (!slots.ReservesSamples())
-    return metered || (slot >= slots.FirstPin() && TakeOne(reserve_room[region]) > 0);
+    return meters.Pass(region, second) || (slot >= slots.FirstPin() && meters.PassReserve(region));
   const uint64_t earlier = layout.table.anonymous
                                ? registers.Counters()[slot]
                                : SlotView(registers.slots, slot, layout.key_words, 1).totals[0];
   // A worker's copy has about an equal part of the entry.
   const uint64_t parts = &registers == &shared ? 1 : copies_.size();
-  return samples.Pass(region, HashWords(pair, sample_seed), earlier * parts + 1, metered);
+  return meters.PassSample(region, HashWords(pair, sample_seed), earlier * parts + 1);
 }
 
-bool TableState::SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const {
+bool TableState::SpillsOnlyNewcomers(uint32_t region) const {
   const RegionLayout& limits = layout.regions[region];
-  if (limits.spill_reserve == 0 || limits.sample_shift > 0) return false;
-  const int64_t room = spill_room[region].load(std::memory_order_relaxed);
-  return room <= 0 || (room <= limits.pool_draw && pool_room.load(std::memory_order_relaxed) <= 0 &&
-                       !MayBorrow(region, steps_left));
-}
-
-bool TableState::PassMeter(uint32_t region, int64_t steps_left) {
-  const int64_t room = TakeOne(spill_room[region]);
-  if (room > layout.regions[region].pool_draw) return true;
-  if (room <= 0) return false;
-  if (TakeOne(pool_room) > 0) return true;
-  if (!MayBorrow(region, steps_left) || TakeOne(*switch_pool_) <= 0) {
-    if (layout.table.kind == program::TableKind::kReduce)
-      spill_room[region].store(0, std::memory_order_relaxed);
-    return false;
-  }
-  borrowed_.fetch_add(1, std::memory_order_relaxed);
-  return true;
+  return limits.spill_reserve > 0 && limits.sample_shift == 0 && meters.HasRefused(region);
 }
 
 // Two incumbents meet as a packet meets one: votes cancel, and the loser's counts lose their name.
@@ -301,7 +250,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.rows.counted.shrink_to_fit();
   contents.rows.keys.shrink_to_fit();
   contents.sample_seed = sample_seed;
-  contents.thin_pairs = samples.ThinPairs();
+  contents.thin_pairs = meters.ThinPairs();
   contents.skip_hits = skip_hits;
   contents.payloads = payloads;
   payloads.clear();

@@ -8,7 +8,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 #include <memory>
 #include <mutex>
@@ -20,8 +19,8 @@
 #include "emulator/pin_bitmaps.h"
 #include "emulator/preview.h"
 #include "emulator/register_memory.h"
-#include "emulator/sample_reserve.h"
 #include "emulator/sealed_table.h"
+#include "emulator/spill_meters.h"
 
 namespace needlepoint::emulator {
 
@@ -128,16 +127,6 @@ struct Copy : Registers {
   uint32_t sharing_regions = 0;  // Those for which that is not 0.
 };
 
-// The floors of the switch's pool fall in steps; see Program::spill_pool. They start a step down,
-// so that the worst claim can begin, and end two up, so that it cannot take the others' last
-// spills. They fall slowly at first, as slots that are filling spill little.
-inline constexpr int64_t kFloorSteps = 32;
-inline int64_t FloorStepsLeft(Nanos left, Nanos window_length) {
-  const double part = static_cast<double>(std::clamp<Nanos>(left, 0, window_length - 1)) /
-                      static_cast<double>(window_length);
-  return 2 + static_cast<int64_t>((kFloorSteps - 2) * part * (4 - part) / 3);
-}
-
 struct TableState {
   static size_t BytesOf(const TableLayout& layout, size_t workers);
 
@@ -145,9 +134,7 @@ struct TableState {
   TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers);
 
   TablePreview::Contents Peek();
-  // `switch_pool` is what is left of Program::spill_pool.
-  void Begin(std::shared_ptr<const Refinement> refined, Window window,
-             std::atomic<int64_t>& switch_pool);
+  void Begin(std::shared_ptr<const Refinement> refined, Window window, SpillPool& switch_pool);
   SealedTable Seal(std::vector<uint32_t>& scratch);
 
   // The shared ones and the copies.
@@ -167,21 +154,15 @@ struct TableState {
   // That a kDistinct region has counted, in unsampled units, as of the last Peek.
   uint64_t Pairs(uint32_t region) const;
 
-  // Takes one spill from the region's quota, or else from a pool.
-  bool PassMeter(uint32_t region, int64_t steps_left);
-  // Whether a new key-element pair is spilled, by the meter or else by a reserve.
-  bool PassReserve(uint32_t region, uint32_t slot, Words pair, const Registers& registers,
-                   bool metered);
+  // Whether a new key-element pair is spilled.
+  bool PassPair(SpillOrigin origin, uint32_t slot, Words pair, const Registers& registers);
   // Whether only pairs that evict none from the cache can still be spilled.
-  bool SpillsOnlyNewcomers(uint32_t region, int64_t steps_left) const;
+  bool SpillsOnlyNewcomers(uint32_t region) const;
 
   const TableLayout& layout;
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
-  std::vector<std::atomic<int64_t>> spill_room;  // By region, as is the next.
-  std::vector<std::atomic<int64_t>> reserve_room;
-  std::atomic<int64_t> pool_room = 0;
-  SampleReserve samples{layout};
+  SpillMeters meters{layout};
 
   // While workers run, these need the lock.
   Registers shared;
@@ -194,8 +175,6 @@ struct TableState {
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }
-  bool MayBorrow(uint32_t region, int64_t steps_left) const;
-  int64_t TakeOne(std::atomic<int64_t>& room) const;
   bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
   int64_t FirstCreditOfCopy(size_t region) const;
   void MergeSlot(SlotView from, SlotView into) const;
@@ -208,8 +187,6 @@ struct TableState {
   alignas(kLineBytes) std::mutex mutex_;
   alignas(kLineBytes) RegisterMemory& memory_;
   std::vector<Copy> copies_;  // By worker, if there are several.
-  std::atomic<int64_t>* switch_pool_ = nullptr;
-  std::atomic<int64_t> borrowed_ = 0;  // From that.
 };
 
 }  // namespace needlepoint::emulator

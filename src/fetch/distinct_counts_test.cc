@@ -43,6 +43,11 @@ class DistinctCountsTest : public testing::Test {
                 .views = {{.id = 1, .tap = 1, .regions = {0}}}};
   }
 
+  void SharePool(uint32_t spills) {
+    program_.tables[0].switch_pool_draw = program_.spill_pool = spills;
+    program_.tables[0].counts_thin_pairs = true;
+  }
+
   void CountPacketsToo(program::Match match) {
     program_.tables.push_back({.match = std::move(match),
                                .keys = {{Field::kIpDst}},
@@ -64,7 +69,9 @@ class DistinctCountsTest : public testing::Test {
       }
       std::vector<Packet> packets;
       packets.reserve(by_time.size());
-      for (const auto& [time, packet] : by_time) packets.push_back(packet);
+      for (int pass = 0; pass < (s == 0 ? passes_at_first_ : 1); ++pass) {
+        for (const auto& [time, packet] : by_time) packets.push_back(packet);
+      }
       const auto plane = emulator::DataPlane::Create({}, 3 * kSecond, topology_, s);
       ASSERT_EQ(plane->Install(installed_), absl::OkStatus());
       snapshots.push_back(emulator::RunWindow(*plane, std::ssize(snapshots_) - 1, packets));
@@ -90,6 +97,7 @@ class DistinctCountsTest : public testing::Test {
 
   int64_t budget_ = 1'000'000;
   uint32_t switches_ = 20;
+  int passes_at_first_ = 1;  // How often the first switch sees each of its packets.
   Topology topology_;
   program::Program program_;
   std::shared_ptr<const program::Program> installed_;
@@ -128,16 +136,13 @@ TEST_F(DistinctCountsTest, ItsPacketsClearAKeyThatItsSampleCannot) {
 }
 
 TEST_F(DistinctCountsTest, AHeavyVictimLeavesALightOneTheDenseSampleThatNamesIt) {
-  for (const uint32_t dense_draw : {0, 2'000}) {
+  for (const uint32_t draw : {0, 64'000}) {
     snapshots_.clear();
-    Install("hosts | filter n > 4_000 | map ip.dst", {.cells = 1'024,
-                                                      .spill_quota = 32,
-                                                      .sample_shift = 1,
-                                                      .spill_reserve = 32,
-                                                      .dense_draw = dense_draw});
-    program_.sample_pool = 2'000;
+    Install("hosts | filter n > 4_000 | map ip.dst",
+            {.cells = 1'024, .sample_shift = 1, .pool_draw = draw, .spill_reserve = 32});
+    SharePool(64'000);  // The packets come at once, so they get a sixteenth.
     Count({{1, 400'000}, {2, 6'000}});
-    EXPECT_EQ(Answer().result.rows.size(), dense_draw > 0 ? 2 : 1);
+    EXPECT_EQ(Answer().result.rows.size(), draw > 0 ? 2 : 1);
   }
 }
 
@@ -146,10 +151,22 @@ TEST_F(DistinctCountsTest, ACellThatVictimsShareIsClearedByTheThinSampleIfThatIs
     snapshots_.clear();
     Install("hosts | filter n > 5_000 | map ip.dst",
             {.spill_quota = 32, .sample_shift = 1, .spill_reserve = 3});
-    program_.sample_pool = pool;
+    SharePool(pool);
     Count({{1, 100'000}, {2, 60'000}, {3, 50}});
     EXPECT_EQ(Answer().result.affected.empty(), pool == 2'000);
   }
+}
+
+TEST_F(DistinctCountsTest, AKeyWhoseRepeatsOverranItsDenseSampleIsClearedByItsThinOne) {
+  Install("hosts | filter n > 8_000 | map ip.dst",
+          {.cells = 64, .spill_quota = 500, .sample_shift = 1, .spill_reserve = 3});
+  SharePool(64'000);
+  passes_at_first_ = 200;
+  Count({{1, 2'000}});
+  const Outcome outcome = Answer();
+  EXPECT_THAT(outcome.result.rows, IsEmpty());
+  EXPECT_THAT(outcome.result.affected, IsEmpty());
+  EXPECT_LT(outcome.usage.tuples, 1'000);
 }
 
 TEST_F(DistinctCountsTest, ADrawDoesNotClearAKeyWhoseSpillsWereThinnedOut) {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "fetch/keyed_reader.h"
+#include "program/limits.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -48,6 +49,17 @@ const program::Summary* KeyedReader::LatestSummary(uint32_t s) const {
   return latest ? &*latest : nullptr;
 }
 
+// Summaries are not asked for in every window. They are from before a flood if the last scan found
+// over twice the entries that they say are in use.
+bool KeyedReader::HasStaleSummaries() const {
+  int64_t unexplained = 0;
+  for (uint32_t s = 0; setup_.hints != nullptr && s < switches(); ++s) {
+    if (const Summary* summary = LatestSummary(s); summary != nullptr && !summaries_[s])
+      unexplained += int64_t{setup_.hints->At(s).entries} - 2 * int64_t{summary->entries_used};
+  }
+  return unexplained > 0;
+}
+
 // What is left of a draw that was begun, if it can be finished.
 std::optional<KeyedReader::DrawPlan> KeyedReader::RestOf(const Draws::Progress& begun) const {
   DrawPlan plan{begun.draw, &begun};
@@ -68,7 +80,7 @@ std::optional<KeyedReader::DrawPlan> KeyedReader::RestOf(const Draws::Progress& 
 // None if a scan seems cheaper.
 std::optional<KeyedReader::DrawPlan> KeyedReader::PlanViewDraw() const {
   const int64_t bound = BoundForDraws();
-  if (!cell_draw_limit_ || !IsScanDue()) return std::nullopt;
+  if (!cell_draw_limit_ || !IsScanDue() || HasStaleSummaries()) return std::nullopt;
   const int shift = std::ranges::max(map_.shifts());
   const double cells = map_.CellsIn(slices());
   double lost = 0;
@@ -180,27 +192,43 @@ void KeyedReader::DrawCells(RoundBuilder& round) {
   if (!plan.draw.cells.empty()) AskToDraw(plan, round);
 }
 
+// A key that has lost spills may still have its whole thin sample. It is most likely a victim, so
+// it is drawn only once a fetch has failed to prove that.
+std::optional<uint64_t> KeyedReader::DrawLimitOf(const KeyRecord& key) const {
+  if (!key_draw_limit_ || triage_ || key.cleared) return std::nullopt;
+  if (!fetcher_.HasLoss(key)) return key.elements.empty() ? key_draw_limit_ : std::nullopt;
+  const double shown = std::ldexp(static_cast<double>(key.in_sample), key.sample_shift);
+  if (!map_.table().counts_thin_pairs || key.shift == 0 || key.sample_shift == 0 ||
+      shown > kClearableShare * static_cast<double>(BoundForDraws())) {
+    return std::nullopt;
+  }
+  const int thin = std::min<int>(key.shift + program::kReserveShift, program::kMaxSampleShift);
+  return std::min(*key_draw_limit_, uint64_t{1} << (64 - thin));
+}
+
 // The most that a draw of the key would take, if it is to clear the key. 0 if there can be none.
 double KeyedReader::PriceOfDraw(const KeyRecord& key) const {
-  if (!key_draw_limit_ || triage_ || key.cleared || !key.elements.empty() || fetcher_.HasLoss(key))
-    return 0;
+  const std::optional<uint64_t> limit = DrawLimitOf(key);
+  if (!limit) return 0;
   const Draws::Progress* begun = draws_.Of(key);
   const double most = kClearableShare * static_cast<double>(BoundForDraws());
   if (key.drawn > most || (begun != nullptr && !RestOf(*begun))) return 0;
-  return std::ldexp(key.drawn > 0 ? key.drawn : most, -key.shift) *
-         DrawnShare(*key_draw_limit_, key.shift);
+  return std::ldexp(key.drawn > 0 ? key.drawn : most, -key.shift) * DrawnShare(*limit, key.shift);
 }
 
 // For all the keys that call for it, as far as they fit.
 void KeyedReader::DrawKeys(const KeyRecord& first, RoundBuilder& round) {
-  if (!key_draw_limit_ || !round.Claim(&draws_, RoundBuilder::Use::kFetchAll)) return;
+  const std::optional<uint64_t> limit = DrawLimitOf(first);
+  if (!limit || !round.Claim(&draws_, RoundBuilder::Use::kFetchAll)) return;
   if (const Draws::Progress* begun = draws_.Of(first)) {
     if (const auto rest = RestOf(*begun)) return AskToDraw(*rest, round);
   }
-  DrawPlan plan{{.below = *key_draw_limit_, .cells = {first.key}, .of_keys = true}};
+  DrawPlan plan{{.below = *limit, .cells = {first.key}, .of_keys = true}};
   double price = PriceOfDraw(first);
   for (const KeyRecord& key : ledger_.keys()) {
-    if (&key == &first || !key.awaits_draw || draws_.Of(key) != nullptr) continue;
+    if (&key == &first || !key.awaits_draw || draws_.Of(key) != nullptr ||
+        DrawLimitOf(key) != limit)
+      continue;
     if (2 * price > static_cast<double>(round.room())) {
       round.Forgo();
       break;

@@ -179,12 +179,14 @@ class KeyedReader : public Reader {
   // keyed_draws.cc
   int64_t BoundForDraws() const;  // Below 0 if there may be none.
   const Summary* LatestSummary(uint32_t s) const;
+  bool HasStaleSummaries() const;
   std::optional<DrawPlan> RestOf(const Draws::Progress& begun) const;
   std::optional<DrawPlan> PlanViewDraw() const;
   void AskToDraw(const DrawPlan& plan, RoundBuilder& round) const;
   void ScanOrDraw(RoundBuilder& round);
   bool CallsForDraw(const CellRecord& cell) const;
   void DrawCells(RoundBuilder& round);
+  std::optional<uint64_t> DrawLimitOf(const KeyRecord& key) const;
   double PriceOfDraw(const KeyRecord& key) const;
   void DrawKeys(const KeyRecord& first, RoundBuilder& round);
   void LearnPrices(ReaderHints::Prices& prices) const;

@@ -303,7 +303,8 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   // More of a follower's count could then only rule the key out.
   if (triage_ && key.likely_under > 0 && std::cmp_greater(key.weight, key.likely_under)) return {};
   const double draw = PriceOfDraw(key);
-  if (key.drawn > 0 && draw > 0 && draw < switches()) return {Act::kDraw};
+  if (draw > 0 && (fetcher_.HasLoss(key) || (key.drawn > 0 && draw < switches())))
+    return {Act::kDraw};
   const bool unread = HasUnread(key);
   const bool tighten = unread && IsWorthTightening(key);
   const std::optional<Act> on_cell = unread ? ActOnCell(key) : std::nullopt;

@@ -308,7 +308,9 @@ std::optional<FetchStep> SpillFetcher::Next(const KeyRecord& key, const FetchGoa
     if (step && (!goal.unread || step->Expected() <= kCheapProof)) return step;
   }
   if (goal.unread) return std::nullopt;
-  if (std::optional<FetchStep> step = capped ? WholeSample(key, bound) : std::nullopt) return step;
+  // A sample that is larger than it seemed is cut off each time.
+  const bool may_retry = key.fetches < kMostPartialFetches + program::kReserveShift;
+  if (auto step = capped && may_retry ? WholeSample(key, bound) : std::nullopt) return step;
   std::optional<FetchStep> rest = Rest(key);
   if (!rest) return rest;
   const bool helps =

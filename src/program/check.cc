@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kFlagBitsPerTable = 6;  // Matched, pinned, new, seat it, same key, spill.
 constexpr int64_t kSlotFlagBits = 2;      // Has a way, same key.
+constexpr int64_t kRankBits = 8;
 constexpr int64_t kHitCounterBytes = 8;
 
 int64_t IndexBits(int64_t size) { return std::bit_width(static_cast<uint64_t>(size)); }
@@ -26,6 +27,7 @@ int64_t MetadataBits(const Table& table, const std::vector<Array>& arrays) {
   bits += IndexBits(slots) + IndexBits(cache_slots);
   if (const int64_t key_slots = SlotsOf(table); key_slots > 0)
     bits += IndexBits(key_slots) + kFingerprintBits + kSlotFlagBits;
+  if (RanksSpills(table)) bits += kRankBits;
   const auto keyed = [](const Array& array) { return array.holds == Array::Holds::kKey; };
   if (std::ranges::none_of(arrays, keyed)) return bits;
   bits += kFingerprintBits;
@@ -130,7 +132,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
       usage.kept_bytes += table.periods_kept * SnapshotBytes(table, own.arrays);
     if (KeepsPayloads(table)) usage.payload_bytes += spills * kTypicalPayloadBytes;
   }
-  usage.spills += int64_t{program.spill_pool} + program.sample_pool;
+  usage.spills += program.spill_pool;
   usage.snapshot_bytes += MostSpillBytes(program);
   CountPerPacket(program, needs, usage);
   return usage;

@@ -67,6 +67,14 @@ TEST(ArraysTest, ATableThatDrawsOnlyOnTheSwitchsPoolHasAMeterToo) {
   EXPECT_THAT(Widths(table, {.meter_takes_unit = true}), ElementsAre(72, 64, 32));
 }
 
+TEST(ArraysTest, TheCountOfThinPairsTakesAUnitOrHalfOfTheMeters) {
+  Table table = emulator::DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}},
+                                     {.sample_shift = 1, .spill_reserve = 1});
+  table.counts_thin_pairs = true;
+  EXPECT_THAT(Widths(table), ElementsAre(32, 72, 64));
+  EXPECT_THAT(Widths(table, {.meter_takes_unit = true}), ElementsAre(72, 64, 64));
+}
+
 TEST(ArraysTest, ACacheHasTwoWaysOfWholePairs) {
   const Region cached{.cache_slots = 10};
   EXPECT_THAT(Widths(emulator::DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, cached)),

@@ -73,6 +73,8 @@ inline constexpr int kThinnestReserveDivisor = 3;
 
 inline constexpr uint32_t kSharedWays = 3;
 
+inline constexpr int kRanksPerDoubling = 4;  // Of a claim on spills; see Program::spill_pool.
+
 struct Region {
   uint32_t cells = 1;
   uint32_t pins = 0;         // Counters for pinned keys. A table's regions pool them.
@@ -86,8 +88,7 @@ struct Region {
   // Above 1, the packets of keys that are not pinned bypass the cache, all count, and only one in
   // `thinning`, picked at random, is spilled.
   uint32_t thinning = 1;
-  // Once its quota is spent, it may spill this many more out of its table's pool and then the
-  // program's.
+  // Besides its quota, it may spill this many out of the program's pool and its table's.
   uint32_t pool_draw = 0;
   // kDistinct: when both are spent, it may spill this many more. If it samples, they are of a
   // sample that is 2^kReserveShift times thinner, which still proves counts far over a threshold.
@@ -95,13 +96,10 @@ struct Region {
   // need. If it does not sample, they are pinned keys' pairs that evicted none from the cache, so
   // none is a repeat.
   uint32_t spill_reserve = 0;
-  uint32_t pool_floor = 0;  // At a window's start; see Program::spill_pool.
+  uint8_t pool_rank = 0;  // From 1 up, the less its spills are worth; see Program::spill_pool.
   // That no other region can take. Without any it uses no shared ones either, and with any a
   // kDistinct region does not thin.
   uint32_t own_slots = 0;
-  // A region that samples and has a reserve first takes that thinner sample from
-  // Program::sample_pool, and up to this many spills of denser ones, capped for each cell or pin.
-  uint32_t dense_draw = 0;
   auto operator<=>(const Region&) const = default;
 };
 
@@ -151,7 +149,7 @@ struct Table {
   uint8_t zoom_key = 0;
 
   uint32_t spill_pool = 0;  // Records a window, first come first served; see Region::pool_draw.
-  uint32_t switch_pool_draw = 0;  // The most that it takes from Program::spill_pool after those.
+  uint32_t switch_pool_draw = 0;  // The most that it takes from Program::spill_pool.
   // kDistinct: a cell is a bare counter with no incumbent, as spills name the keys. It is read
   // under a name of its own; see CellName.
   bool anonymous = false;
@@ -162,6 +160,9 @@ struct Table {
   // together. Each has a counter of the sampled packets that hit it.
   uint32_t skip_entries = 0;
   uint32_t shared_slots = 0;  // In kSharedWays equal ways. The last has no leases.
+  // kDistinct: each region that samples and has a reserve counts the pairs of that thinner sample,
+  // so the agent can tell whether it holds them all.
+  bool counts_thin_pairs = false;
 
   // If set, by region: the one key that all its packets count under, so that it needs only a bare
   // counter. That is an address which is routed to the region. Only in a kReduce table.
@@ -209,13 +210,12 @@ struct Program {
   uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
   std::vector<Table> tables;
   std::vector<View> views;
-  // Records a window, for tables whose own pools are spent. A region gets one only while more are
-  // left than its floor. Floors fall step by step as the window passes, to a sixteenth. So each
-  // keeps what better claims have yet to take, and the worst claims lose first, however wrong the
-  // estimates. A kReduce region that is refused one gets no more, as a part of its spills is of
+  // Records a window, which are handed out at an even pace. A spill's rank is its region's
+  // `pool_rank` plus the logarithm of how many the region has just wanted, and the highest ranks
+  // are refused first. So a flood loses before a quiet region does, however wrong the plan's
+  // estimates. A kReduce region that loses a spill gets no more, as a part of its spills is of
   // little use.
   uint32_t spill_pool = 0;
-  uint32_t sample_pool = 0;  // Records a window; see Region::dense_draw.
 };
 
 }  // namespace needlepoint::program

@@ -57,7 +57,7 @@ struct Fetch {
   // kKey: elements not to send. If there are any, or with `tell_loss`, nor is one sent twice.
   // kCell: keys whose spills not to send.
   std::vector<Key> known;
-  uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample.
+  uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample, each once.
   uint8_t except_shift = 0;  // Above 0: and not those in this still thinner one.
   bool tell_loss = false;    // kKey: also read the key, if some of its spills may have been lost.
 };

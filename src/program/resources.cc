@@ -21,6 +21,7 @@ constexpr int64_t kWeightedVoteBits = 32;
 constexpr int64_t kFewestVoteBits = 16;
 constexpr int64_t kClassBits = 16;
 constexpr int64_t kMeterBits = 32;
+constexpr int64_t kRankEntries = kMeterBits * kRanksPerDoubling;  // Give a count's logarithm.
 constexpr int64_t kSpillHeaderBytes = 16;
 
 int64_t CeilDiv(int64_t a, int64_t b) { return (a + b - 1) / b; }
@@ -150,6 +151,8 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   // One bit says that a slot is in use.
   if (slots > 0 && table.kind == TableKind::kDistinct)
     is_new = list.AddSlots(table, slots, {1}, is_new);
+  if (table.counts_thin_pairs && !limits.meter_takes_unit)
+    list.Pack(Array::Holds::kMeter, {kMeterBits}, std::ssize(table.regions), is_new);
 
   const FieldWidths counters = CounterWidths(table);
   if (key_bits == 0 || table.anonymous || !table.region_keys.empty()) {
@@ -345,6 +348,10 @@ int64_t SlotsOf(const Table& table) {
   return table.shared_slots + SumOver(table, &Region::own_slots);
 }
 
+bool RanksSpills(const Table& table) {
+  return std::ranges::any_of(table.regions, &Region::pool_rank);
+}
+
 bool KeepsPayloads(const Table& table) {
   const auto deep = [](Field field) { return Info(field).storage == Storage::kDeep; };
   return table.kind == TableKind::kMirror && std::ranges::any_of(table.carried, deep);
@@ -362,14 +369,11 @@ int64_t SpillBytes(const Table& table) {
 int64_t MostSpillBytes(const Program& program) {
   int64_t bytes = 0;
   int64_t largest = 0;
-  int64_t largest_sample = 0;
   for (const Table& table : program.tables) {
     bytes += MostSpills(table) * SpillBytes(table);
     if (table.switch_pool_draw > 0) largest = std::max(largest, SpillBytes(table));
-    if (SumOver(table, &Region::spill_reserve) > 0)
-      largest_sample = std::max(largest_sample, SpillBytes(table));
   }
-  return bytes + program.spill_pool * largest + program.sample_pool * largest_sample;
+  return bytes + program.spill_pool * largest;
 }
 
 std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
@@ -380,8 +384,8 @@ std::vector<Array> ArraysOf(const Table& table, const SwitchLimits& limits) {
     std::vector<uint32_t> all(arrays.size());
     std::iota(all.begin(), all.end(), 0);
     // A cell for each region, and one for the pool.
-    arrays.push_back(
-        {Array::Holds::kMeter, kMeterBits, std::ssize(table.regions) + 1, std::move(all)});
+    const int64_t bits = (table.counts_thin_pairs ? 2 : 1) * kMeterBits;
+    arrays.push_back({Array::Holds::kMeter, bits, std::ssize(table.regions) + 1, std::move(all)});
   }
   return arrays;
 }
@@ -430,6 +434,7 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
       select.exact_entries += ClassEntries(table, classes[*table.route_field]);
     }
     own.fixed_entries = select.ternary_entries + select.exact_entries;
+    if (RanksSpills(table)) select.ternary_entries += kRankEntries;
     own.lookups.push_back(select);
     if (table.skip_entries > 0) own.lookups.push_back({.exact_entries = table.skip_entries});
     if (table.zoom_levels.size() > 1) own.lookups.push_back({.ternary_entries = zooms[index]});

@@ -37,6 +37,8 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits);
 // kInvalidArgument unless the program means something. Does not look at seats.
 absl::Status CheckForm(const Program& program);
 
+bool RanksSpills(const Table& table);
+
 // The table is a mirror that carries a deep field.
 bool KeepsPayloads(const Table& table);
 inline constexpr int64_t kTypicalPayloadBytes = 256;

@@ -96,7 +96,7 @@ TEST_F(Simulation, OneTablesRegionsDoNotNeedAllOfAFewSpills) {
   }
 }
 
-TEST_F(Simulation, KnownBugASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills) {
+TEST_F(Simulation, ASurgeDegradesNoOtherQueryOnSwitchesWithFewSpills) {
   for (const uint64_t seed : {433, 5'044}) {
     for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
   }

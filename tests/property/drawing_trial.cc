@@ -82,12 +82,15 @@ Trial DrawingTrial(uint64_t seed) {
 }
 
 void Crowd(program::Program& program, Dice& dice) {
-  program.sample_pool = dice.Pick({0, 100, 2'000});
+  const uint32_t shared = dice.Pick({0, 100, 2'000});
+  program.spill_pool += shared;
   for (program::Table& table : program.tables) {
     if (table.kind != program::TableKind::kDistinct) continue;
     table.anonymous = dice.Percent(40);
+    table.counts_thin_pairs = true;
     const bool loses = dice.Percent(40);
     table.spill_pool = loses ? 0 : table.spill_pool / 2;
+    if (loses) table.switch_pool_draw = shared;
     for (program::Region& region : table.regions) {
       region.cells = dice.Pick({1, 2, 4, 16, 200});
       region.cache_slots = dice.Pick({0, 16, 512});
@@ -95,9 +98,8 @@ void Crowd(program::Program& program, Dice& dice) {
       if (!loses) continue;
       region.spill_quota = std::min<uint32_t>(region.spill_quota + region.pool_draw,
                                               dice.Pick({30, 100, 300, 1'000}));
-      region.pool_draw = 0;
       region.spill_reserve = dice.Pick({0, 20, 500});
-      region.dense_draw = dice.Pick({0, 500});
+      region.pool_draw = dice.Pick({0, 500});
     }
   }
 }

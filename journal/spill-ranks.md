@@ -1,0 +1,55 @@
+# One rule for all claims on spills
+
+## Problem
+
+A switch's spills were divided four ways: tables' own pools, a pool for counts with falling floors, a pool of samples, and a cap for dense samples. All rested on the plan's estimates,
+which are 20 times too low at small sizes and up to 60 times too high at the full one. Three things showed it:
+
+- A flood [took the spills of queries that it missed](bugs/surge-takes-spills.md).
+- In the `hosting` workload, three coarse network-wide queries wanted 1.5 million spills at one switch. They could never be whole, but they took the pool, so regions that wanted a few spills lost some. 39% of the results with rows were exact.
+- At the full rate of `kestrel-hostile`, the busiest switch held 480,000 to 600,000 of its 750,000 spills, while samples near their thresholds were thinned.
+
+## Design
+
+There is one pool, a token bucket. A spill's rank is the logarithm of what its claim has just wanted at this switch, less that of its worth, and each rank has a floor in the bucket.
+So the plan supplies only worths. [The switch model](../docs/switch-model.md#spills) has the rule. For counts, which need all their spills or none, it is the greedy answer to a knapsack: the largest for its worth goes first.
+
+| other options | why not |
+|---|---|
+| Better estimates | One program serves all switches, and each is home to other regions. |
+| Each switch sets quotas from its last window | It needs a history across programs, has none at a start, and takes a lasting flood for usual. Not built. |
+| No pool, and only fair queueing in each second | It is the best use of the mirrors, but it would lift the limit on a window's quotas and pools. |
+
+## What it took
+
+At switches 185 (the busiest) and 167 (a hot one) of `kestrel-hostile`, seed 601, at the full rate, in the window where the surge begins.
+
+| version | SYN regions lost at 167, of 115 | spills of the sources' table there | what was wrong |
+|---|---|---|---|
+| A dense sample ranks by its entry's count | 43 | 278,000 | All victims start from 0 together, and emptied the bucket before any looked heavy. |
+| It ranks by the entry's rate; the bucket fills smoothly | 4 | 125,000 | A region counted for up to its whole table, so large customers ranked like claims of four times their size. |
+| A region counts for a sixteenth of its table | 11 | 201,000 | About 60,000 were network-wide dense samples, which no budget can fetch. They now rank 8 times lower. |
+
+Two faults came from the emulator, and not from the rule. Lanes are read in turns of 30 ms, so the bucket filled in lumps of a sixth of its depth, and the worst ranks took those.
+A quiet table's updates also waited for a quarter of a batch, and then asked all at once.
+
+The quota comes after the pool, and not before it. It then carries a region through the moment when a flood begins and has no high rank yet.
+
+## Results
+
+On the rig, with virtual time, live plans and every window counted. Seed 601, 12 windows. These are of the first version in the table above.
+
+| exact, of results with rows | before | after |
+|---|---|---|
+| `hosting` | 39.5% | 91.2% |
+| `scrubbing` | 81.5% | 99.0% |
+
+No result there is `refining` or `overflow` any more. What is left is `throttled` or `coarse`.
+
+In `kestrel-hostile` at an eighth of the rate, the surge's first three windows had 33, 17 and 29 degraded results with rows before, and 32, 14 and 24 after. The second run had only 180,000 mirrors a second, to stand for the counts' spills at the full rate.
+Samples near their thresholds are now nearly all whole. We had expected that to gain more, but most of those keys lie where even a whole sample cannot decide.
+
+## Costs
+
+The count of thin pairs now takes a unit for each table that has a reserve of samples, and ranks take 128 ternary entries and 8 bits of metadata for each table. Neither was charged before.
+The busiest switch holds about 610,000 spills, as it no longer leaves any idle.

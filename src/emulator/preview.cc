@@ -48,11 +48,10 @@ class Search {
       for (size_t cell = first; cell < end; ++cell)
         packets += (rows_.Repeats(cell) ? rows_.counted : rows_.totals)[cell * layout_.measures];
     }
-    const bool flooded = last_packets && packets > kLeapFactor * *last_packets;
-    cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded ? kFloodedCutoffDivisor : 1);
+    flooded_ = last_packets && packets > kLeapFactor * *last_packets;
+    cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded_ ? kFloodedCutoffDivisor : 1);
     for (const uint32_t region : view.regions) SearchCells(refinement_.regions()[region]);
     if (!contested_.empty()) SearchSpills();
-    if (last_pins_ == nullptr) return;
     for (const uint32_t region : view.regions) SearchPins(region);
   }
 
@@ -88,11 +87,20 @@ class Search {
     return std::ldexp(1, static_cast<int>(region.sample_shift)) / cutoff_;
   }
 
-  // A key that one query has long had pinned is not pinned where another would follow it. One that
-  // was pinned only for this window has been found already.
+  // None if it was not pinned then, or under another program.
+  std::optional<uint64_t> LastPackets(uint32_t region, Words key) const {
+    if (last_pins_ == nullptr) return std::nullopt;
+    const uint32_t slot =
+        last_pins_->refinement->PinOf(region, key, TagOf(program::HashKey(key, layout_.secret)));
+    if (slot == kNoSlot) return std::nullopt;
+    const auto found = std::ranges::lower_bound(last_pins_->by_slot, std::pair(slot, uint64_t{0}));
+    return found != last_pins_->by_slot.end() && found->first == slot ? found->second : 0;
+  }
+
+  // A key that one query has had pinned is not pinned where another would follow it. One that was
+  // pinned only for this window has been found already, unless the flood is as new as the pin.
   void SearchPins(uint32_t index) {
     const RegionLayout& region = refinement_.regions()[index];
-    const PinnedPackets& last = *last_pins_;
     const double unit = UnitOf(region);
     for (size_t pin = FirstFrom(region.FirstPin()), end = FirstFrom(region.EndSlot()); pin < end;
          ++pin) {
@@ -100,12 +108,8 @@ class Search {
       const double excess = unit * static_cast<double>(rows_.totals[at + look_.measure]);
       if (excess < 1) continue;
       const Words key = refinement_.KeyOfPin(rows_.slots[pin]);
-      const uint32_t slot =
-          last.refinement->PinOf(index, key, TagOf(program::HashKey(key, layout_.secret)));
-      if (slot == kNoSlot) continue;
-      const auto before = std::ranges::lower_bound(last.by_slot, std::pair(slot, uint64_t{0}));
-      const bool was_used = before != last.by_slot.end() && before->first == slot;
-      if (rows_.totals[at] > kLeapFactor * (was_used ? before->second : 0)) Add(key, excess);
+      const std::optional<uint64_t> last = LastPackets(index, key);
+      if (last ? rows_.totals[at] > kLeapFactor * *last : flooded_) Add(key, excess);
     }
   }
 
@@ -163,6 +167,7 @@ class Search {
   const program::Look& look_;
   const uint32_t index_;
   double cutoff_ = 1;
+  bool flooded_ = false;
   const TableLayout& layout_;
   const Refinement& refinement_;
   const TablePreview::Contents& table_;

@@ -48,8 +48,9 @@ class LookoutTest : public testing::Test {
       const auto plane =
           emulator::DataPlane::Create(limits_, emulator::kTestWindow, emulator::kTestTopology, 0);
       ASSERT_EQ(plane->Install(program_), absl::OkStatus());
-      plane->Apply({.tap = kOpens, .pins = pins});
+      if (!pins_are_new_) plane->Apply({.tap = kOpens, .pins = pins});
       if (!usual_.empty()) emulator::RunWindow(*plane, -1, usual_);
+      if (pins_are_new_) plane->Apply({.tap = kOpens, .pins = pins});
       plane->Begin(0);
       for (const auto& [host, count] : packets) {
         batch->size = count;
@@ -70,6 +71,7 @@ class LookoutTest : public testing::Test {
   }
 
   std::vector<Packet> usual_;  // The window before.
+  bool pins_are_new_ = false;
   SwitchLimits limits_;
   std::shared_ptr<const program::Program> program_;
   std::vector<bounds::SplitQuery> queries_;
@@ -109,6 +111,14 @@ TEST_F(LookoutTest, AVictimThatIsPinnedAlreadyIsPinnedWhereItIsFollowed) {
   usual_.assign(1, emulator::TcpTo(7));
   Count({{7, 400}}, {{7}});
   EXPECT_THAT(Pins()[kCloses], UnorderedElementsAre(Key{7}));
+}
+
+TEST_F(LookoutTest, SoIsOneThatWasPinnedJustAsTheFloodBegan) {
+  Plan(1'024);
+  usual_.assign(1, emulator::TcpTo(7));
+  pins_are_new_ = true;
+  Count({{7, 400}, {8, 400}}, {{7}});
+  EXPECT_THAT(Pins()[kCloses], UnorderedElementsAre(Key{7}, Key{8}));
 }
 
 TEST_F(LookoutTest, APinnedKeyThatStaysHeavyIsNotReportedAgain) {

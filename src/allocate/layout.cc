@@ -200,7 +200,7 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
     claim.peak =
         std::max<int64_t>(claim.peak, part(spills, leak * reader.spare_share) + tap.want.burst);
     claim.inherited &= tap.need.spills <= tap.inherited_spills;
-    claim.guessed |= tap.load.small;
+    claim.unpaced |= tap.load.small;
     // A query with rows reads spills in most windows, and a surge can empty its table's pool.
     if (tap.load.rows > 0 && tap.role == Role::kFollower && !reduces) {
       claim.steady = std::max<int64_t>(

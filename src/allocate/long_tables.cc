@@ -29,18 +29,14 @@ int64_t BytesPerSpill(const program::Table& table) {
          1;
 }
 
-program::Table WithSpills(program::Table table, const std::vector<SpillClaim>& claims,
-                          int64_t spare) {
-  for (const SpillClaim& claim : claims) spare += claim.need;
+program::Table WithSpills(program::Table table, std::vector<SpillClaim> claims, int64_t spare) {
+  for (SpillClaim& claim : claims) {
+    spare += claim.need;
+    claim.unpaced = true;
+  }
   program::Program alone{.tables = {std::move(table)}};
   DivideSpills({claims}, spare, alone);
-  table = std::move(alone.tables[0]);
-  if (std::exchange(table.switch_pool_draw, 0) > 0) table.spill_pool += alone.spill_pool;
-  for (program::Region& region : table.regions) {
-    region.pool_floor = region.dense_draw = 0;
-    if (region.spill_reserve > 0) region.spill_reserve += alone.sample_pool / table.regions.size();
-  }
-  return table;
+  return std::move(alone.tables[0]);
 }
 
 }  // namespace

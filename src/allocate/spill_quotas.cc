@@ -99,7 +99,7 @@ std::vector<bool> ChooseSharers(const Claims& claims, int64_t budget,
     // A mirror's spills take far more of the agent's memory.
     shares[t] = program.tables[t].kind != program::TableKind::kMirror &&
                 !std::ranges::all_of(claims[t], &SpillClaim::late) &&
-                std::ranges::none_of(claims[t], &SpillClaim::guessed);
+                std::ranges::none_of(claims[t], &SpillClaim::unpaced);
   }
   return shares;
 }
@@ -140,6 +140,12 @@ void SetDraws(const std::vector<SpillClaim>& claims, const Pool& pool, int64_t s
     program::Region& region = table.regions[r];
     region.spill_quota = claim.need;
     region.pool_draw = region.pool_rank = 0;
+    if (!pool.shares && region.spill_reserve > 0 && region.sample_shift > 0) {
+      // A table's own pool has no ranks, so dense samples would leave none for the thin ones.
+      const int64_t kept = pool.granted / kReserveDivisor / std::ssize(claims);
+      region.spill_reserve += kept;
+      table.spill_pool -= kept;
+    }
     if (claim.peak <= claim.need) continue;
     region.pool_draw = std::clamp(Times(pool.enlargement, kPeaksDrawn * claim.peak),
                                   most / (pool.shares ? kSwitchPoolDivisor : kPoolDivisor), most);

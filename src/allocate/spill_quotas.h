@@ -24,7 +24,7 @@ struct SpillClaim {
   double worth = 1;        // Of having all of it, against other claims.
   int64_t reserve = 0;     // See Region::spill_reserve.
   int64_t steady = 0;      // Wanted in every window, though admission does not count it.
-  bool guessed = false;    // Nothing tells what it usually takes.
+  bool unpaced = false;    // It may not keep to the pace of the switch's pool.
   bool late = false;       // Only late queries read it. Only its need comes first.
   bool inherited = false;  // All its readers' needs are; see Tap::inherited_spills.
   double most_enlargement = kMostEnlargement;

@@ -24,7 +24,7 @@ auto Rank(uint8_t rank) { return Field(&Region::pool_rank, rank); }
 
 // Of tables that keep their whole pools.
 std::vector<Table> Divide(std::vector<std::vector<SpillClaim>> claims, int64_t budget) {
-  for (auto& of_table : claims) of_table[0].guessed = true;
+  for (auto& of_table : claims) of_table[0].unpaced = true;
   return Lay(claims, budget).tables;
 }
 
@@ -72,7 +72,7 @@ TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
 }
 
 TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {
-  const program::Program program = Lay({10, {{.peak = 900, .guessed = true}}}, 3'000);
+  const program::Program program = Lay({10, {{.peak = 900, .unpaced = true}}}, 3'000);
   EXPECT_THAT(program.tables, testing::Each(Pool(300)));
   EXPECT_EQ(program.spill_pool, 0);
 }

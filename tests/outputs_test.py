@@ -187,4 +187,5 @@ class DiscardTest(PostgresTestCase, ClocksTestCase):
         self.assert_repairs("--discard")
         present = self.await_exact()
         eventually(lambda: self.has(present))
-        self.assertFalse(self.has(future))
+        later = f"SELECT count(*) FROM needlepoint_values WHERE window_number > {present + 100}"
+        self.assertEqual(self.select(later), [[0]])

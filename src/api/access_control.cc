@@ -1,13 +1,17 @@
 #include "api/access_control.h"
 
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 #include <openssl/crypto.h>
+#include <openssl/sha.h>
 
+#include <boost/interprocess/streams/bufferstream.hpp>
 #include <boost/url/parse.hpp>
 
 #include "api/limits.h"
 #include "net/address.h"
 #include "net/credentials.h"
+#include "query/result.h"
 
 namespace needlepoint::api {
 namespace {
@@ -15,6 +19,8 @@ namespace {
 constexpr Nanos kRequestCost = kSecond / kRequestsPerSecond;
 constexpr size_t kMaxPeers = 10'000;
 const std::string kBearer = "Bearer ";
+const std::string kSecretPrefix = "npt_";
+constexpr size_t kSecretBytes = 32;
 
 bool SameSecret(std::string_view a, std::string_view b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
@@ -28,6 +34,31 @@ bool NamesLoopback(const std::string& host) {
 
 }  // namespace
 
+std::string NewSecret() { return kSecretPrefix + net::RandomHex(kSecretBytes); }
+
+std::string Sha256Of(std::string_view secret) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), hash.data());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+// The labels come before all that a user names, and only they are parsed.
+bool SeesLine(const control::Caller& caller, std::string_view line) {
+  constexpr std::string_view kMember = R"("labels":)";
+  if (!caller.IsLimited()) return true;
+  const size_t found = line.find(kMember);
+  if (found == std::string_view::npos) return false;
+  line.remove_prefix(found + kMember.size());
+  boost::interprocess::ibufferstream rest(line.data(), line.size());
+  try {
+    Json labels;
+    rest >> labels;
+    return labels.value(caller.label, Json()) == query::EscapeText(caller.label_value);
+  } catch (const Json::exception&) {
+    return false;
+  }
+}
+
 absl::StatusOr<Tokens> Tokens::Load(const std::filesystem::path& folder) {
   Tokens tokens;
   NP_ASSIGN_OR_RETURN(tokens.read, net::ReadToken(folder / net::kReadTokenFile));
@@ -36,7 +67,8 @@ absl::StatusOr<Tokens> Tokens::Load(const std::filesystem::path& folder) {
   return tokens;
 }
 
-std::optional<Reply> AccessControl::Check(const Call& call, Access needed, Nanos now) {
+std::optional<Reply> AccessControl::Check(Call& call, Access needed, Nanos now,
+                                          const control::TokenBook* named) {
   // Local users share an address, and the others must not use up the owner's rate.
   if (!WithinRate(call.from_another_user ? "other users" : call.peer, now)) {
     return Reply::Error(
@@ -44,7 +76,7 @@ std::optional<Reply> AccessControl::Check(const Call& call, Access needed, Nanos
                  fmt::format("over {} requests a second from your address", kRequestsPerSecond)));
   }
   absl::Status status = CheckSite(call, needed);
-  status.Update(CheckToken(call, needed));
+  status.Update(CheckToken(call, needed, named));
   if (!status.ok()) return Reply::Error(status);
   // A page cannot send this type to another site without asking it first.
   const std::string type = call.Header("content-type");
@@ -80,23 +112,42 @@ absl::Status AccessControl::CheckSite(const Call& call, Access needed) const {
   return absl::OkStatus();
 }
 
-absl::Status AccessControl::CheckToken(const Call& call, Access needed) const {
-  const bool from_owner = !has_tls_ && !call.from_another_user;
-  if (from_owner || needed == Access::kAnyone) return absl::OkStatus();
+absl::Status AccessControl::CheckToken(Call& call, Access needed,
+                                       const control::TokenBook* named) const {
+  if (needed == Access::kAnyone) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(call.caller, Identify(call, named));
+  if (needed == Access::kManage && !call.caller.sha256.empty()) {
+    return absl::PermissionDeniedError(
+        "this needs the cluster's write.token, and not a named token");
+  }
+  return needed == Access::kRead || call.caller.writes
+             ? absl::OkStatus()
+             : absl::PermissionDeniedError(
+                   "this needs the write token, or a named one that may write");
+}
+
+absl::StatusOr<control::Caller> AccessControl::Identify(const Call& call,
+                                                        const control::TokenBook* named) const {
+  const std::string header = call.Header("authorization");
+  const bool has_token = absl::StartsWithIgnoreCase(header, kBearer);
+  const std::string token = has_token ? header.substr(kBearer.size()) : "";
+  // It limits the owner too, who may be trying it, or passing on another's request.
+  if (token.starts_with(kSecretPrefix) && token.size() == kSecretPrefix.size() + 2 * kSecretBytes) {
+    if (named == nullptr) return absl::UnavailableError("this planner has not started yet");
+    return named->Find(Sha256Of(token));
+  }
+  if (!has_tls_ && !call.from_another_user) return control::Caller{"(owner)"};
   if (!tokens_)
     return absl::PermissionDeniedError("only the user who runs this cluster may call it");
-  const std::string header = call.Header("authorization");
-  if (!absl::StartsWithIgnoreCase(header, kBearer)) {
+  if (!has_token) {
     return absl::UnauthenticatedError(
         fmt::format("{}send a token as `Authorization: Bearer TOKEN`",
                     has_tls_ ? "" : "this is another user's cluster: "));
   }
-  const std::string token = header.substr(kBearer.size());
-  if (SameSecret(token, tokens_->write)) return absl::OkStatus();
-  if (!SameSecret(token, tokens_->read))
-    return absl::UnauthenticatedError("the token is not valid");
-  return needed == Access::kRead ? absl::OkStatus()
-                                 : absl::PermissionDeniedError("this needs the write token");
+  if (SameSecret(token, tokens_->write)) return control::Caller{"(write.token)"};
+  if (SameSecret(token, tokens_->read))
+    return control::Caller{.name = "(read.token)", .writes = false};
+  return absl::UnauthenticatedError("the token is not valid");
 }
 
 }  // namespace needlepoint::api

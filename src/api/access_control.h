@@ -7,10 +7,18 @@
 #include <optional>
 
 #include "api/http.h"
+#include "control/token_book.h"
 
 namespace needlepoint::api {
 
-enum class Access : uint8_t { kAnyone, kRead, kWrite };
+enum class Access : uint8_t { kAnyone, kRead, kWrite, kManage };
+
+// Of a named token. It is random, so a plain hash hides it.
+std::string NewSecret();
+std::string Sha256Of(std::string_view secret);
+
+// By the labels of that result or alert event, which are those that its query had then.
+bool SeesLine(const control::Caller& caller, std::string_view line);
 
 struct Tokens {
   std::string read;
@@ -27,13 +35,16 @@ class AccessControl {
   AccessControl(bool has_tls, std::optional<Tokens> tokens)
       : has_tls_(has_tls), tokens_(std::move(tokens)) {}
 
-  // A refusal, if the call gets one. `now` never steps back.
-  std::optional<Reply> Check(const Call& call, Access needed, Nanos now);
+  // Sets the call's caller, or gives a refusal. `now` never steps back. A planner that has not
+  // started has no `named` tokens.
+  std::optional<Reply> Check(Call& call, Access needed, Nanos now,
+                             const control::TokenBook* named = nullptr);
 
  private:
   bool WithinRate(const std::string& peer, Nanos now);
   absl::Status CheckSite(const Call& call, Access needed) const;
-  absl::Status CheckToken(const Call& call, Access needed) const;
+  absl::Status CheckToken(Call& call, Access needed, const control::TokenBook* named) const;
+  absl::StatusOr<control::Caller> Identify(const Call& call, const control::TokenBook* named) const;
 
   const bool has_tls_;
   const std::optional<Tokens> tokens_;

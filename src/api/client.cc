@@ -69,6 +69,10 @@ absl::StatusOr<std::string> Client::GetText(const std::vector<std::string>& path
   return CallForText({.method = "GET", .target = Target(path, query)});
 }
 
+absl::StatusOr<Json> Client::Post(const std::vector<std::string>& path, const Json& body) {
+  return Call({.target = Target(path, {}), .body = Dump(body)});
+}
+
 absl::StatusOr<control::Answer> Client::Change(ChangeRequest request) {
   if (request.id.empty()) request.id = net::RandomHex(kRequestIdBytes);
   const auto json = Call({.target = "/v1/changes", .body = FormatChangeRequest(request)});

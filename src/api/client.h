@@ -31,6 +31,9 @@ class Client {
   absl::StatusOr<std::string> GetText(const std::vector<std::string>& path,
                                       const QueryString& query);
 
+  // It must be safe to repeat.
+  absl::StatusOr<Json> Post(const std::vector<std::string>& path, const Json& body);
+
   // Every retry has the same id, so the change is made once.
   absl::StatusOr<control::Answer> Change(ChangeRequest request);
   absl::StatusOr<control::Answer> DryRun(const ChangeRequest& request);

@@ -7,7 +7,7 @@
 
 namespace needlepoint::api {
 
-Reply AnswerEarly(const Call& call, AccessControl& access_control, uint32_t planner,
+Reply AnswerEarly(Call& call, AccessControl& access_control, uint32_t planner,
                   const std::vector<NodeHealth>& nodes) {
   const std::optional<Reply> file = WebFileReply(call.path);
   const Access needed = file ? Access::kAnyone : Access::kRead;

@@ -7,7 +7,7 @@
 namespace needlepoint::api {
 
 // The page, and of the status and the metrics only the health. All else is unavailable.
-Reply AnswerEarly(const Call& call, AccessControl& access_control, uint32_t planner,
+Reply AnswerEarly(Call& call, AccessControl& access_control, uint32_t planner,
                   const std::vector<NodeHealth>& nodes);
 
 }  // namespace needlepoint::api

@@ -12,11 +12,14 @@ using delivery::Subscription;
 class EventStream : public Stream {
  public:
   EventStream(const planner::Leadership& leadership, std::shared_ptr<Subscription> subscription,
-              std::string name, std::string suffix)
+              std::string name, std::string suffix, const control::TokenBook& tokens,
+              control::Caller caller)
       : leadership_(leadership),
         subscription_(std::move(subscription)),
         name_(std::move(name)),
         suffix_(std::move(suffix)),
+        tokens_(tokens),
+        caller_(std::move(caller)),
         sent_(subscription_->position()) {}
 
   void Next(std::function<void(Piece)> done) override {
@@ -24,24 +27,32 @@ class EventStream : public Stream {
       // The client then resumes at another planner, whose archive may be whole.
       if (WorthRetrying(page.status())) return done({.last = true});
       if (!page.ok()) return done(Failure(page.status()));
+      if (IsRevoked()) return done(Heartbeat());
       std::string text;
       for (const delivery::Delivery& delivery : *page) {
+        if (!SeesLine(caller_, delivery.line())) continue;
+        sent_ = delivery.after;
         fmt::format_to(std::back_inserter(text), "id: {}{}\nevent: {}\ndata: {}\n\n",
                        delivery.after.ToString(), suffix_, name_, delivery.line());
       }
-      sent_ = subscription_->position();
+      // In the midst of a pass, a position can hold the name of another's query.
+      const delivery::Position& at = subscription_->position();
+      if (!caller_.IsLimited() || at.query.empty()) sent_ = at;
       done({std::move(text)});
     });
   }
 
   // A bare id keeps a quiet client's position inside the retention.
   Piece Heartbeat() override {
+    if (IsRevoked()) return Failure(absl::UnauthenticatedError("the token has been revoked"));
     // Another planner may still reach the store.
     const bool cut_off = std::exchange(begun_, true) && !leadership_.StoreReachable();
     return {fmt::format("id: {}{}\n\n", sent_.ToString(), suffix_), cut_off};
   }
 
  private:
+  bool IsRevoked() const { return !caller_.sha256.empty() && !tokens_.Find(caller_.sha256).ok(); }
+
   static Piece Failure(const absl::Status& status) {
     const Json error = {{"error", std::string(status.message())}, {"status", HttpStatusOf(status)}};
     return {fmt::format("event: failure\ndata: {}\n\n", Dump(error)), true};
@@ -51,6 +62,8 @@ class EventStream : public Stream {
   const std::shared_ptr<Subscription> subscription_;
   const std::string name_;
   const std::string suffix_;  // Of each id.
+  const control::TokenBook& tokens_;
+  const control::Caller caller_;
   delivery::Position sent_;
   bool begun_ = false;
 };
@@ -88,13 +101,13 @@ absl::StatusOr<Subscription::Options> ReadOptions(const Call& call) {
 }  // namespace
 
 void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std::string& name,
-                     const Call& call, const Respond& respond) {
+                     const control::TokenBook& tokens, const Call& call, const Respond& respond) {
   absl::StatusOr<Subscription::Options> options = ReadOptions(call);
   if (!options.ok()) return respond(Reply::Error(options.status()));
   options->older = &node.archive();
   Subscription::Open(
       feed, *std::move(options),
-      [&node, &feed, name, respond,
+      [&node, &feed, &tokens, caller = call.caller, name, respond,
        id = LastId(call)](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
         if (!subscription.ok()) return respond(Reply::Error(subscription.status()));
         const std::string suffix = SuffixOf(node, feed);
@@ -107,7 +120,7 @@ void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std
         }
         respond({.content_type = kEventStreamType,
                  .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name,
-                                                         suffix)});
+                                                         suffix, tokens, caller)});
       });
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
+#include "api/access_control.h"
 #include "archive/history.h"
 #include "archive/key_filter.h"
 #include "base/time_format.h"
@@ -30,7 +31,8 @@ absl::StatusOr<HistoryCursor> CursorOf(const control::Context& context, const Ca
 }
 
 Reply PageReply(HistoryPage page, bool events, const std::optional<std::string>& key,
-                Nanos window_length) {
+                Nanos window_length, const control::Caller& caller) {
+  std::erase_if(page.lines, [&](const std::string& line) { return !SeesLine(caller, line); });
   absl::StatusOr<std::vector<std::string>> lines = std::move(page.lines);
   if (key) {
     lines = events ? archive::EventsForKey(*std::move(lines), *key)
@@ -74,10 +76,11 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
   archive::ReadHistory(context, node.archive(), {feed, queries, *cursor},
                        [=, &context](absl::StatusOr<HistoryPage> page) {
                          if (!page.ok()) return respond(Reply::Error(page.status()));
-                         context.ComputeApart(archive::kReadingLane,
-                                              std::bind_front(PageReply, *std::move(page), events,
-                                                              key, context.WindowLength()),
-                                              respond);
+                         context.ComputeApart(
+                             archive::kReadingLane,
+                             std::bind_front(PageReply, *std::move(page), events, key,
+                                             context.WindowLength(), call.caller),
+                             respond);
                        });
 }
 

@@ -28,6 +28,7 @@ struct Call {
   bool opens_stream = false;
   bool writes = false;
   bool is_public = true;  // It needs no token.
+  control::Caller caller;
 
   // Empty if it is not there.
   std::string Header(const std::string& name) const;
@@ -67,5 +68,13 @@ struct Reply {
 };
 
 using Respond = std::function<void(Reply)>;
+
+// A callback that answers with the error, if it gets one.
+template <typename T>
+std::function<void(absl::StatusOr<T>)> OrFail(const Respond& respond, std::function<void(T)> then) {
+  return [respond, then = std::move(then)](absl::StatusOr<T> value) {
+    value.ok() ? then(*std::move(value)) : respond(Reply::Error(value.status()));
+  };
+}
 
 }  // namespace needlepoint::api

@@ -164,8 +164,8 @@ void AddResult(Families& out, const std::string& name, const ResultBoard::Query&
 }
 
 void AddQueries(Families& out, const planner::PlannerNode& node, const ResultBoard& results,
-                const allocate::Allocation& plan) {
-  const auto live = LiveQueries(plan, node.calendar().Current());
+                const allocate::Allocation& plan, const control::Caller& caller) {
+  const auto live = LiveQueries(plan, node.calendar().Current(), caller);
   out.Add("queries", "Queries running.", live.size());
   for (const auto& [name, query] : live) {
     if (query->expires) continue;  // Each has a new name, and so new series.
@@ -197,16 +197,18 @@ std::string FormatEarlyMetrics(const Health& health) {
 
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const control::Snapshot* snapshot,
-                          const delivery::OpenAlerts* alerts) {
+                          const delivery::OpenAlerts* alerts, const control::Caller& caller) {
   Families out;
   AddHealth(out, health);
-  AddPlanner(out, node, results);
-  AddHistory(out, node.archiver().standing());
-  if (snapshot != nullptr) {
+  if (!caller.IsLimited()) {
+    AddPlanner(out, node, results);
+    AddHistory(out, node.archiver().standing());
+  }
+  if (snapshot != nullptr) AddQueries(out, node, results, *snapshot->plan, caller);
+  if (snapshot != nullptr && !caller.IsLimited()) {
     AddBudget(out, plan::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());
     AddDrops(out, node, snapshot->plan->members.topology);
-    AddQueries(out, node, results, *snapshot->plan);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",
             snapshot->catalog.failed.size());
   }

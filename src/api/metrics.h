@@ -17,6 +17,6 @@ std::string FormatEarlyMetrics(const Health& health);
 // `snapshot` and `alerts` are null if the store could not give them.
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const control::Snapshot* snapshot,
-                          const delivery::OpenAlerts* alerts);
+                          const delivery::OpenAlerts* alerts, const control::Caller& caller);
 
 }  // namespace needlepoint::api

@@ -1,6 +1,8 @@
 // Takes the input as each kind of text that the API's server or client reads.
+#include "api/access_control.h"
 #include "api/protocol.h"
 #include "api/sse_parser.h"
+#include "api/token_routes.h"
 #include "api/webhook_client.h"
 #include "base/time_format.h"
 #include "delivery/log.h"
@@ -12,6 +14,7 @@ namespace needlepoint::api {
 namespace {
 
 void AsChange(const std::string& text) {
+  ParseTokenRequest(text).IgnoreError();
   const auto change = ParseChangeRequest(text);
   if (!change.ok()) return;
   CompileChangeRequest(*change).IgnoreError();
@@ -28,6 +31,7 @@ void AsReply(const std::string& text) {
 
 void AsRecord(const std::string& text) {
   delivery::ResultView::Parse(text).IgnoreError();
+  SeesLine({.label = "a", .label_value = "b"}, text);
   store::ParseCatalog(text).IgnoreError();
 }
 

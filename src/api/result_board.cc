@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/access_control.h"
 #include "api/limits.h"
 #include "delivery/alerts.h"
 #include "planner/usage_board.h"
@@ -102,6 +103,14 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
     last_missed[name] = std::max(last_missed[name], record.window);
   query.latest = std::move(digest);
   return summary;
+}
+
+ResultBoard ResultBoard::SeenBy(const control::Caller& caller) const {
+  ResultBoard seen{.last_missed = last_missed, .window = window};
+  for (const auto& [name, query] : queries) {
+    if (SeesLine(caller, query.latest.record->lines[0])) seen.queries.emplace(name, query);
+  }
+  return seen;
 }
 
 std::map<std::string, Window> ResultBoard::LatestWindows() const {

@@ -49,6 +49,9 @@ struct ResultBoard {
   // Fills in history from the store, in any order. The totals leave it out.
   Summary NoteEarlier(Digest digest, Nanos window_length);
 
+  // With only the queries whose latest result the caller may see, and no totals.
+  ResultBoard SeenBy(const control::Caller& caller) const;
+
   std::map<std::string, Window> LatestWindows() const;
 
   // The switches that results of the last two windows lack.

@@ -10,6 +10,7 @@
 #include "api/history_routes.h"
 #include "api/limits.h"
 #include "api/metrics.h"
+#include "api/token_routes.h"
 #include "api/views.h"
 #include "api/web_files.h"
 #include "base/suggest.h"
@@ -55,14 +56,6 @@ const Routes::Route* FindRoute(const std::string& path) {
 
 Reply NotFound(const std::string& message) { return Reply::Error(absl::NotFoundError(message)); }
 
-// A callback that answers with the error, if it gets one.
-template <typename T>
-control::Callback<T> OrFail(const Respond& respond, std::function<void(T)> then) {
-  return [respond, then = std::move(then)](absl::StatusOr<T> value) {
-    value.ok() ? then(*std::move(value)) : respond(Reply::Error(value.status()));
-  };
-}
-
 Reply WhyReply(const std::string& line, const std::string& text,
                const control::Snapshot& snapshot) {
   absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(line);
@@ -80,24 +73,29 @@ Reply WhyReply(const std::string& line, const std::string& text,
 
 const std::vector<Routes::Route>& Routes::All() {
   using enum Access;
+  constexpr bool kHeedsLabel = true;
   static const std::vector<std::string> kHistoryParameters = {"query", "from", "to", "key",
                                                               "after"};
   static const std::vector<Route> kRoutes = {
-      {"GET", "/v1/status", kRead, {}, &Routes::Status},
+      {"GET", "/v1/status", kRead, {}, &Routes::Status, kHeedsLabel},
       {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
-      {"GET", "/v1/timeline", kRead, {}, &Routes::Timeline},
-      {"GET", "/v1/queries", kRead, {}, &Routes::Queries},
-      {"GET", "/v1/queries/{name}", kRead, {}, &Routes::Query},
-      {"GET", "/v1/queries/{name}/result", kRead, {"window"}, &Routes::Result},
-      {"GET", "/v1/queries/{name}/why", kRead, {"key", "window"}, &Routes::Why},
-      {"POST", "/v1/changes", kWrite, {}, &Routes::Changes},
-      {"POST", "/v1/plans", kRead, {}, &Routes::Plans},
-      {"GET", "/v1/results", kRead, {"query", "from", "after"}, &Routes::Results},
-      {"GET", "/v1/events", kRead, {"query", "from", "after"}, &Routes::Events},
-      {"GET", "/v1/history/results", kRead, kHistoryParameters, &Routes::PastResults},
-      {"GET", "/v1/history/events", kRead, kHistoryParameters, &Routes::PastEvents},
-      {"GET", "/v1/alerts", kRead, {}, &Routes::Alerts},
-      {"GET", "/metrics", kRead, {}, &Routes::Metrics},
+      {"GET", "/v1/timeline", kRead, {}, &Routes::Timeline, kHeedsLabel},
+      {"GET", "/v1/queries", kRead, {}, &Routes::Queries, kHeedsLabel},
+      {"GET", "/v1/queries/{name}", kRead, {}, &Routes::Query, kHeedsLabel},
+      {"GET", "/v1/queries/{name}/result", kRead, {"window"}, &Routes::Result, kHeedsLabel},
+      {"GET", "/v1/queries/{name}/why", kRead, {"key", "window"}, &Routes::Why, kHeedsLabel},
+      {"POST", "/v1/changes", kWrite, {}, &Routes::Changes, kHeedsLabel},
+      {"POST", "/v1/plans", kRead, {}, &Routes::Plans, kHeedsLabel},
+      {"GET", "/v1/results", kRead, {"query", "from", "after"}, &Routes::Results, kHeedsLabel},
+      {"GET", "/v1/events", kRead, {"query", "from", "after"}, &Routes::Events, kHeedsLabel},
+      {"GET", "/v1/history/results", kRead, kHistoryParameters, &Routes::PastResults, kHeedsLabel},
+      {"GET", "/v1/history/events", kRead, kHistoryParameters, &Routes::PastEvents, kHeedsLabel},
+      {"GET", "/v1/alerts", kRead, {}, &Routes::Alerts, kHeedsLabel},
+      {"GET", "/v1/tokens", kManage, {}, &Routes::ListTokens},
+      {"POST", "/v1/tokens/{name}", kManage, {}, &Routes::AddToken},
+      {"POST", "/v1/tokens/{name}/revoke", kManage, {}, &Routes::RevokeToken},
+      {"GET", "/v1/change-log", kRead, {"name", "by", "after"}, &Routes::LoggedChanges},
+      {"GET", "/metrics", kRead, {}, &Routes::Metrics, kHeedsLabel},
       {"GET", "/{file}", kAnyone, {}, &Routes::File}};
   return kRoutes;
 }
@@ -117,13 +115,18 @@ std::optional<Reply> Routes::Screen(Call& call) {
   if (route != nullptr) {
     call.opens_stream = route->handler == &Routes::Results || route->handler == &Routes::Events;
     call.is_public = route->access == Access::kAnyone;
-    call.writes = route->access == Access::kWrite;
+    call.writes = route->access >= Access::kWrite;
   }
   const Nanos now =
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
-  if (auto refusal = access_control_.Check(call, route ? route->access : Access::kRead, now))
+  if (auto refusal =
+          access_control_.Check(call, route ? route->access : Access::kRead, now, &tokens_))
     return refusal;
   if (route == nullptr) return NotFound("there is no such route; /openapi.json lists them");
+  if (call.caller.IsLimited() && !route->heeds_label) {
+    return Reply::Error(
+        absl::PermissionDeniedError("this needs a token that is not limited to a label"));
+  }
   if (route->method != call.method) {
     return Reply::Error(405, BadInput("{} takes only {}", route->path, route->method));
   }
@@ -137,8 +140,36 @@ std::optional<Reply> Routes::Screen(Call& call) {
   return std::nullopt;
 }
 
+// The screen went by this planner's copy of the tokens, which may lag. Without the store, that
+// must do for the cluster's health, which is then most wanted.
 void Routes::Answer(Call call, const Respond& respond) {
-  (this->*FindRoute(call.path)->handler)(call, respond);
+  const auto handler = FindRoute(call.path)->handler;
+  if (call.caller.sha256.empty() || (!node_.leadership().StoreReachable() &&
+                                     (handler == &Routes::Status || handler == &Routes::Metrics))) {
+    return (this->*handler)(call, respond);
+  }
+  const auto held = std::make_shared<const Call>(std::move(call));
+  tokens_.Confirm(held->caller, [=, this](const absl::Status& admitted) {
+    admitted.ok() ? (this->*handler)(*held, respond) : respond(Reply::Error(admitted));
+  });
+}
+
+const ResultBoard& Routes::ResultsFor(const control::Caller& caller) {
+  if (!caller.IsLimited()) return results_;
+  limited_results_ = results_.SeenBy(caller);
+  return limited_results_;
+}
+
+Views Routes::ViewsFor(const control::Caller& caller, const control::Snapshot& snapshot) {
+  return {node_, ResultsFor(caller), snapshot, caller};
+}
+
+// Problems name queries and hosts.
+Health Routes::HealthFor(const control::Caller& caller, const control::Snapshot* snapshot) const {
+  Health health = JudgeCluster(snapshot);
+  if (!caller.IsLimited()) return health;
+  if (!health.results_stopped) return {};
+  return {.results_stopped = true, .problems = {"Results have stopped."}};
 }
 
 Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
@@ -215,38 +246,45 @@ void Routes::AnswerWithHistorySoFar() {
 }
 
 // From memory, so that it answers when the store does not.
-void Routes::Status(const Call& /*call*/, const Respond& respond) {
-  const auto answer = OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
-    Json status = Views(node_, results_, *snapshot).Status();
-    status["planner"]["started_window"] = started_;
-    status["health"] = HealthJson(JudgeCluster(snapshot.get()));
-    respond(Reply::Of(status));
-  });
+void Routes::Status(const Call& call, const Respond& respond) {
+  const auto answer = OrFail<SharedSnapshot>(
+      respond, [this, respond, caller = call.caller](SharedSnapshot snapshot) {
+        Json status = ViewsFor(caller, *snapshot).Status();
+        status["planner"]["started_window"] = started_;
+        status["health"] = HealthJson(HealthFor(caller, snapshot.get()));
+        respond(Reply::Of(status));
+      });
   node_.latest().Cached() ? answer(node_.latest().Cached()) : node_.latest().Read(answer);
 }
 
-void Routes::Switches(const Call& /*call*/, const Respond& respond) {
-  node_.latest().Read(OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
-    respond(Reply::Of(Views(node_, results_, *snapshot).Switches()));
-  }));
+void Routes::Switches(const Call& call, const Respond& respond) {
+  node_.latest().Read(OrFail<SharedSnapshot>(
+      respond, [this, respond, caller = call.caller](SharedSnapshot snapshot) {
+        respond(Reply::Of(ViewsFor(caller, *snapshot).Switches()));
+      }));
 }
 
-void Routes::Timeline(const Call& /*call*/, const Respond& respond) {
-  WithHistory([this, respond] { respond(Reply::Of(TimelineJson(results_))); });
+void Routes::Timeline(const Call& call, const Respond& respond) {
+  WithHistory([this, respond, caller = call.caller] {
+    respond(Reply::Of(TimelineJson(ResultsFor(caller))));
+  });
 }
 
-void Routes::Queries(const Call& /*call*/, const Respond& respond) {
-  node_.latest().Read(OrFail<SharedSnapshot>(respond, [this, respond](SharedSnapshot snapshot) {
-    respond(Reply::Of(Views(node_, results_, *snapshot).Queries()));
-  }));
+void Routes::Queries(const Call& call, const Respond& respond) {
+  node_.latest().Read(OrFail<SharedSnapshot>(
+      respond, [this, respond, caller = call.caller](SharedSnapshot snapshot) {
+        respond(Reply::Of(ViewsFor(caller, *snapshot).Queries()));
+      }));
 }
 
 void Routes::Query(const Call& call, const Respond& respond) {
-  const auto answer = [this, respond, name = call.Parameter("name")](SharedSnapshot snapshot) {
-    if (const auto& failed = snapshot->catalog.failed; failed.contains(name)) {
+  const auto answer = [this, respond, caller = call.caller,
+                       name = call.Parameter("name")](SharedSnapshot snapshot) {
+    if (const auto& failed = snapshot->catalog.failed;
+        failed.contains(name) && !caller.IsLimited()) {
       return respond(Reply::Of(FailedJson(name, failed.at(name))));
     }
-    const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current());
+    const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current(), caller);
     if (!live.contains(name)) {
       std::vector<std::string> names;
       for (const auto& entry : live) names.push_back(entry.first);
@@ -256,7 +294,7 @@ void Routes::Query(const Call& call, const Respond& respond) {
     const allocate::AllocatedQuery* query = live.at(name);
     node_.context().Compute(
         [planner = node_.context().planner, snapshot, query,
-         json = Views(node_, results_, *snapshot).Query(*query)] {
+         json = ViewsFor(caller, *snapshot).Query(*query)] {
           Json explained = json;
           explained["explanation"] = planner->Explain(*snapshot->plan, *query);
           return Reply::Of(explained);
@@ -271,7 +309,15 @@ void Routes::WithResult(const Call& call, const Respond& respond,
                         std::function<void(const std::string& line)> then) {
   const absl::StatusOr<std::optional<Window>> window = call.WindowParameter("window");
   if (!window.ok()) return respond(Reply::Error(window.status()));
-  FindResult(node_, call.Parameter("name"), *window, OrFail<std::string>(respond, std::move(then)));
+  FindResult(node_, call.Parameter("name"), *window,
+             [=, caller = call.caller](const absl::StatusOr<std::string>& line) {
+               // The reason would tell whether there is such a query.
+               if (line.ok() ? !SeesLine(caller, *line)
+                             : caller.IsLimited() && absl::IsNotFound(line.status())) {
+                 return respond(NotFound("there is no such result with this token's label"));
+               }
+               line.ok() ? then(*line) : respond(Reply::Error(line.status()));
+             });
 }
 
 void Routes::Result(const Call& call, const Respond& respond) {
@@ -291,9 +337,10 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
     return CompileChangeRequest(change);
   };
-  const auto submit = [this, dry_run, respond, left = call.client_left,
+  const auto submit = [this, dry_run, respond, left = call.client_left, by = call.caller,
                        arrived = node_.latest().revision()](control::Request request) {
     request.arrived = arrived;
+    request.by = by;
     request.dry_run = dry_run;
     request.client_left = left;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
@@ -320,11 +367,11 @@ void Routes::Plans(const Call& call, const Respond& respond) {
 }
 
 void Routes::Results(const Call& call, const Respond& respond) {
-  OpenEventStream(node_, node_.results(), "result", call, respond);
+  OpenEventStream(node_, node_.results(), "result", tokens_, call, respond);
 }
 
 void Routes::Events(const Call& call, const Respond& respond) {
-  OpenEventStream(node_, node_.events(), "alert", call, respond);
+  OpenEventStream(node_, node_.events(), "alert", tokens_, call, respond);
 }
 
 void Routes::PastResults(const Call& call, const Respond& respond) {
@@ -335,9 +382,24 @@ void Routes::PastEvents(const Call& call, const Respond& respond) {
   AnswerHistory(node_, node_.events(), call, respond);
 }
 
-void Routes::Alerts(const Call& /*call*/, const Respond& respond) { alerts_.Get(respond); }
+void Routes::Alerts(const Call& call, const Respond& respond) {
+  const auto list = std::bind_front(&Routes::ListAlerts, this, call.caller);
+  alerts_.try_emplace({call.caller.label, call.caller.label_value}, list)
+      .first->second.Get(respond);
+}
 
-void Routes::ListAlerts(const Respond& respond) {
+void Routes::ReadAlerts(const control::Caller& caller,
+                        control::Callback<delivery::OpenAlerts> done) {
+  delivery::ReadOpenAlerts(node_.context(), [=](absl::StatusOr<delivery::OpenAlerts> open) {
+    const auto is_hidden = [&](const auto& query) {
+      return !SeesLine(caller, R"("labels":)" + query.second.labels);
+    };
+    if (open.ok()) std::erase_if(*open, is_hidden);
+    done(std::move(open));
+  });
+}
+
+void Routes::ListAlerts(const control::Caller& caller, const Respond& respond) {
   const auto answer = [this, respond](delivery::OpenAlerts open) {
     std::map<std::string, ResultBoard::Digest> latest;
     for (const auto& [query, alerts] : open) {
@@ -349,18 +411,35 @@ void Routes::ListAlerts(const Respond& respond) {
          latest = std::move(latest)] { return Reply{.body = FormatFiring(config, open, latest)}; },
         respond);
   };
-  delivery::ReadOpenAlerts(node_.context(), OrFail<delivery::OpenAlerts>(respond, answer));
+  ReadAlerts(caller, OrFail<delivery::OpenAlerts>(respond, answer));
 }
 
-void Routes::Metrics(const Call& /*call*/, const Respond& respond) {
-  const auto answer = [this, respond](const absl::StatusOr<delivery::OpenAlerts>& alerts) {
+void Routes::Metrics(const Call& call, const Respond& respond) {
+  const auto answer = [this, respond,
+                       caller = call.caller](const absl::StatusOr<delivery::OpenAlerts>& alerts) {
     const control::Snapshot* snapshot = node_.latest().Cached().get();
     respond({.content_type = kMetricsType,
-             .body = FormatMetrics(node_, results_, JudgeCluster(snapshot), snapshot,
-                                   alerts.ok() ? &*alerts : nullptr)});
+             .body = FormatMetrics(node_, ResultsFor(caller), HealthFor(caller, snapshot), snapshot,
+                                   alerts.ok() ? &*alerts : nullptr, caller)});
   };
   if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));
-  delivery::ReadOpenAlerts(node_.context(), answer);
+  ReadAlerts(call.caller, answer);
+}
+
+void Routes::ListTokens(const Call& /*call*/, const Respond& respond) {
+  AnswerTokens(tokens_, respond);
+}
+
+void Routes::AddToken(const Call& call, const Respond& respond) {
+  AnswerAddToken(tokens_, call, respond);
+}
+
+void Routes::RevokeToken(const Call& call, const Respond& respond) {
+  AnswerRevokeToken(tokens_, call, respond);
+}
+
+void Routes::LoggedChanges(const Call& call, const Respond& respond) {
+  AnswerChangeLog(node_.context(), call, respond);
 }
 
 void Routes::File(const Call& call, const Respond& respond) {

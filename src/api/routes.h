@@ -9,6 +9,7 @@
 #include "api/output.h"
 #include "api/result_board.h"
 #include "api/shared_reply.h"
+#include "api/views.h"
 #include "planner/planner_node.h"
 
 namespace needlepoint::api {
@@ -22,6 +23,7 @@ class Routes {
     Access access = Access::kRead;
     std::vector<std::string> parameters;  // Of the query string.
     void (Routes::*handler)(const Call&, const Respond&) = nullptr;
+    bool heeds_label = false;  // Or else a token that is limited to one is refused.
   };
   static const std::vector<Route>& All();
 
@@ -48,10 +50,19 @@ class Routes {
   void PastEvents(const Call& call, const Respond& respond);
   void Alerts(const Call& call, const Respond& respond);
   void Metrics(const Call& call, const Respond& respond);
+  void ListTokens(const Call& call, const Respond& respond);
+  void AddToken(const Call& call, const Respond& respond);
+  void RevokeToken(const Call& call, const Respond& respond);
+  void LoggedChanges(const Call& call, const Respond& respond);
   void File(const Call& call, const Respond& respond);
 
   Health JudgeCluster(const control::Snapshot* snapshot) const;
-  void ListAlerts(const Respond& respond);
+  Health HealthFor(const control::Caller& caller, const control::Snapshot* snapshot) const;
+  // Valid until the next call.
+  const ResultBoard& ResultsFor(const control::Caller& caller);
+  Views ViewsFor(const control::Caller& caller, const control::Snapshot& snapshot);
+  void ReadAlerts(const control::Caller& caller, control::Callback<delivery::OpenAlerts> done);
+  void ListAlerts(const control::Caller& caller, const Respond& respond);
   void WithHistory(std::function<void()> then);
   void RecallPage();
   void EndRecall();
@@ -69,7 +80,9 @@ class Routes {
   int gaps_ = 0;                 // In its feed, which that allows for.
   ResultBoard results_;
   BoardFeeder feeder_{node_.context(), results_};
-  SharedReply alerts_{std::bind_front(&Routes::ListAlerts, this)};
+  ResultBoard limited_results_;
+  control::TokenBook tokens_{node_.context()};
+  std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

@@ -171,9 +171,8 @@ TEST(AccessControlTest, LimitsEachAddressOnItsOwn) {
   AccessControl access_control(/*has_tls=*/false, std::nullopt);
   const auto allowed = [&](const std::string& peer, Nanos now) {
     int64_t count = 0;
-    while (!access_control.Check({.peer = peer, .headers = {{"host", "localhost"}}}, Access::kRead,
-                                 now))
-      ++count;
+    Call call{.peer = peer, .headers = {{"host", "localhost"}}};
+    while (!access_control.Check(call, Access::kRead, now)) ++count;
     return count;
   };
   EXPECT_EQ(allowed("a", kSecond), kRequestBurst);
@@ -420,7 +419,7 @@ TEST(OpenApiTest, DescribesExactlyTheRoutes) {
   for (const Routes::Route& route : Routes::All()) {
     served[route.method + ' ' + route.path] = {
         {route.parameters.begin(), route.parameters.end()},
-        std::array{"none", "read", "write"}[static_cast<size_t>(route.access)]};
+        std::array{"none", "read", "write", "manage"}[static_cast<size_t>(route.access)]};
   }
   const Json file = Json::parse(WebFiles().at("openapi.json"));
   Operations described;

@@ -55,14 +55,16 @@ Json StageJson(const program::StageUsage& stage) {
 }  // namespace
 
 std::map<std::string, const AllocatedQuery*> LiveQueries(const allocate::Allocation& plan,
-                                                         Window now) {
+                                                         Window now,
+                                                         const control::Caller& caller) {
   std::map<std::string, const AllocatedQuery*> live;
   for (const AllocatedQuery& query : plan.queries) {
     const AllocatedQuery*& latest = live[query.name];
     if (latest == nullptr || query.version > latest->version) latest = &query;
   }
   std::erase_if(live, [&](const auto& query) {
-    return query.second->last_window < std::max(now, plan.from);
+    return query.second->last_window < std::max(now, plan.from) ||
+           !caller.Sees(query.second->labels);
   });
   return live;
 }
@@ -99,37 +101,38 @@ Json TimelineJson(const ResultBoard& results) {
 }
 
 Json Views::Status() const {
-  const auto live = LiveQueries(plan_, node_.calendar().Current());
+  const auto live = LiveQueries(plan_, node_.calendar().Current(), caller_);
   const auto coarse =
       std::ranges::count_if(live, [](const auto& q) { return q.second->IsCoarse(); });
   std::vector<std::string> drained;
   for (const uint32_t id : plan_.DrainedIn(Present())) {
     drained.push_back(plan_.members.topology.switches[id].name);
   }
-  return {
-      {"window", node_.calendar().Current()},
-      {"window_seconds", ToSeconds(config().window_length)},
-      {"retention_seconds", ToSeconds(config().retention)},
-      {"planner",
-       {{"id", node_.context().index},
-        {"leading", node_.leadership().Leading()},
-        {"store_reachable", node_.leadership().StoreReachable()}}},
-      {"plan", {{"from", plan_.from}, {"sequence", snapshot_.head.sequence}}},
-      {"queries",
-       {{"running", live.size()}, {"coarse", coarse}, {"failed", snapshot_.catalog.failed.size()}}},
-      {"results",
-       {{"window", results_.window},
-        {"exact", results_.exact},
-        {"degraded", results_.degraded},
-        {"late", results_.late},
-        {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
-        {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
-      {"switches",
-       {{"count", plan_.members.SwitchesIn(Present()).size()},
-        {"missing", results_.MissingSwitches()},
-        {"drained", drained}}},
-      {"budget_tuples_per_second", plan::ConfigFor(config(), plan_.members).budget},
-      {"stream_nodes", StreamNodes()}};
+  return {{"window", node_.calendar().Current()},
+          {"window_seconds", ToSeconds(config().window_length)},
+          {"retention_seconds", ToSeconds(config().retention)},
+          {"planner",
+           {{"id", node_.context().index},
+            {"leading", node_.leadership().Leading()},
+            {"store_reachable", node_.leadership().StoreReachable()}}},
+          {"plan", {{"from", plan_.from}, {"sequence", snapshot_.head.sequence}}},
+          {"queries",
+           {{"running", live.size()},
+            {"coarse", coarse},
+            {"failed", caller_.IsLimited() ? 0 : snapshot_.catalog.failed.size()}}},
+          {"results",
+           {{"window", results_.window},
+            {"exact", results_.exact},
+            {"degraded", results_.degraded},
+            {"late", results_.late},
+            {"delay_seconds_p50", ToSeconds(results_.DelayQuantile(0.5))},
+            {"delay_seconds_p99", ToSeconds(results_.DelayQuantile(0.99))}}},
+          {"switches",
+           {{"count", plan_.members.SwitchesIn(Present()).size()},
+            {"missing", results_.MissingSwitches()},
+            {"drained", drained}}},
+          {"budget_tuples_per_second", plan::ConfigFor(config(), plan_.members).budget},
+          {"stream_nodes", StreamNodes()}};
 }
 
 Json Views::StreamNodes() const {
@@ -192,12 +195,12 @@ Json Views::Switches() const {
 
 Json Views::Queries() const {
   Json list = Json::array();
-  for (const auto& [name, query] : LiveQueries(plan_, node_.calendar().Current())) {
+  for (const auto& [name, query] : LiveQueries(plan_, node_.calendar().Current(), caller_)) {
     list.push_back(Summary(*query));
   }
   Json failed = Json::array();
   for (const auto& [name, query] : snapshot_.catalog.failed)
-    failed.push_back(FailedJson(name, query));
+    if (!caller_.IsLimited()) failed.push_back(FailedJson(name, query));
   return {{"queries", std::move(list)}, {"failed", std::move(failed)}};
 }
 
@@ -236,6 +239,7 @@ Json Views::Query(const AllocatedQuery& query) const {
     for (const auto& summary : seen->second.recent) json["history"].push_back(SummaryJson(summary));
   }
   json["leaves"] = Json::array();
+  if (caller_.IsLimited()) return json;  // A table's regions can hold other queries' prefixes.
   for (const bounds::Leaf& leaf : query.split.leaves) json["leaves"].push_back(Leaf(query, leaf));
   return json;
 }

@@ -7,9 +7,10 @@
 
 namespace needlepoint::api {
 
-// The latest version of each query that still has results to come, by name.
+// The latest version of each of the caller's queries that still has results to come, by name.
 std::map<std::string, const allocate::AllocatedQuery*> LiveQueries(const allocate::Allocation& plan,
-                                                                   Window now);
+                                                                   Window now,
+                                                                   const control::Caller& caller);
 
 Json FailedJson(const std::string& name, const store::Catalog::Failed& query);
 
@@ -21,8 +22,12 @@ Json TimelineJson(const ResultBoard& results);
 class Views {
  public:
   Views(const planner::PlannerNode& node, const ResultBoard& results,
-        const control::Snapshot& snapshot)
-      : node_(node), results_(results), snapshot_(snapshot), plan_(*snapshot.plan) {}
+        const control::Snapshot& snapshot, const control::Caller& caller)
+      : node_(node),
+        results_(results),
+        snapshot_(snapshot),
+        plan_(*snapshot.plan),
+        caller_(caller) {}
 
   Json Status() const;
   Json Switches() const;
@@ -43,6 +48,7 @@ class Views {
   const ResultBoard& results_;
   const control::Snapshot& snapshot_;
   const allocate::Allocation& plan_;
+  const control::Caller& caller_;
 };
 
 }  // namespace needlepoint::api

@@ -41,6 +41,8 @@ void AddRestartCommand(CLI::App& node);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
 void AddHistoryCommand(CLI::App& program);
+void AddChangesCommand(CLI::App& program);
+void AddTokenCommand(CLI::App& program);
 void AddCheckCommand(CLI::App& program);
 void AddGenCommand(CLI::App& program);
 void AddReferenceCommand(CLI::App& program);

@@ -15,10 +15,11 @@ enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
 
 // In the order of --help.
 constexpr std::array kCommands = {
-    AddDemoCommand,      AddRunCommand,    AddUpCommand,      AddDownCommand,    AddStatusCommand,
-    AddReferenceCommand, AddCheckCommand,  AddGenCommand,     AddQueryCommand,   AddWatchCommand,
-    AddHistoryCommand,   AddDrainCommands, AddNodeCommand,    AddInitCommand,    AddHostCommand,
-    AddCollectCommand,   AddCertsCommand,  AddBackupCommands, AddSetTimeCommand, AddRoleCommands,
+    AddDemoCommand,      AddRunCommand,    AddUpCommand,      AddDownCommand,  AddStatusCommand,
+    AddReferenceCommand, AddCheckCommand,  AddGenCommand,     AddQueryCommand, AddWatchCommand,
+    AddHistoryCommand,   AddDrainCommands, AddNodeCommand,    AddTokenCommand, AddChangesCommand,
+    AddInitCommand,      AddHostCommand,   AddCollectCommand, AddCertsCommand, AddBackupCommands,
+    AddSetTimeCommand,   AddRoleCommands,
 };
 
 // CLI11 would read 010 as eight.

@@ -56,6 +56,13 @@ absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
   return endpoint;
 }
 
+absl::StatusOr<api::Json> BlameInput(absl::StatusOr<api::Json> answer) {
+  const absl::Status& status = answer.status();
+  const bool is_input =
+      absl::IsNotFound(status) || absl::IsOutOfRange(status) || absl::IsAlreadyExists(status);
+  return is_input ? absl::InvalidArgumentError(status.message()) : std::move(answer);
+}
+
 }  // namespace
 
 void AddRemoteOptions(CLI::App& command, Remote& remote) {
@@ -94,9 +101,13 @@ absl::StatusOr<std::unique_ptr<api::Client>> Remote::Connect() const {
 absl::StatusOr<api::Json> Remote::Get(const std::vector<std::string>& path,
                                       const api::QueryString& query) const {
   NP_ASSIGN_OR_RETURN(const auto client, Connect());
-  absl::StatusOr<api::Json> answer = client->Get(path, query);
-  const bool unknown = absl::IsNotFound(answer.status()) || absl::IsOutOfRange(answer.status());
-  return unknown ? absl::InvalidArgumentError(answer.status().message()) : std::move(answer);
+  return BlameInput(client->Get(path, query));
+}
+
+absl::StatusOr<api::Json> Remote::Post(const std::vector<std::string>& path,
+                                       const api::Json& body) const {
+  NP_ASSIGN_OR_RETURN(const auto client, Connect());
+  return BlameInput(client->Post(path, body));
 }
 
 std::string DescribeUnknownQueries(Remote remote, const std::vector<std::string>& names) {

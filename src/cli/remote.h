@@ -29,6 +29,8 @@ struct Remote {
   // A name or a window that the cluster does not know is bad input.
   absl::StatusOr<api::Json> Get(const std::vector<std::string>& path,
                                 const api::QueryString& query = {}) const;
+  // Likewise, and so is a name that is taken.
+  absl::StatusOr<api::Json> Post(const std::vector<std::string>& path, const api::Json& body) const;
 };
 
 // --dir, --cluster, --api, --credentials, --token-file, --timeout and --json.

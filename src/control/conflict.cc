@@ -36,8 +36,21 @@ bool HasTooManyTables(const Request& request, const Snapshot& base, Window from)
          (ids.size() > query::kMaxTables || bytes > query::kMaxStoredTableBytes);
 }
 
+// A failed query's labels are not known.
+bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& base, Window from) {
+  const auto is_hidden = [&](const allocate::AllocatedQuery& query) {
+    return query.name == name && query.last_window >= from && !caller.Sees(query.labels);
+  };
+  return caller.IsLimited() &&
+         (base.catalog.failed.contains(name) || std::ranges::any_of(base.plan->queries, is_hidden));
+}
+
 // Empty if there is none.
 std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
+  for (const allocate::Change& change : request.changes) {
+    if (!IsAnothers(change.name, request.by, base, from)) continue;
+    return fmt::format("{} is the name of a query that lacks this token's label", change.name);
+  }
   if (HasTooManyTables(request, base, from)) {
     return fmt::format(
         "a cluster holds at most {} tables, of {} compressed bytes in all, counting those that are "

@@ -23,6 +23,7 @@ struct Context {
   runtime::Environment& environment;
   store::Store& store;
   std::shared_ptr<allocate::Planner> planner;
+  int64_t max_change_log_bytes = 0;
 
   Nanos WindowLength() const { return cluster.config.window_length; }
   Window WindowAt(Nanos time) const { return time / WindowLength(); }

@@ -46,6 +46,22 @@ uint64_t Fingerprint(const Request& request) {
   return HashBytes(bytes);
 }
 
+absl::Status CheckCallersLimit(const Request& request) {
+  const Caller& by = request.by;
+  if (!by.IsLimited()) return absl::OkStatus();
+  if (!by.writes || !request.drain.empty() || !request.undrain.empty() || !request.nodes.empty()) {
+    return absl::PermissionDeniedError(fmt::format(
+        "this token can only {} the queries with its label", by.writes ? "change" : "read"));
+  }
+  for (const allocate::Change& change : request.changes) {
+    if (!change.query || by.Sees(change.query->labels)) continue;
+    return absl::PermissionDeniedError(
+        fmt::format(R"(with this token, {} needs the label [{} = "{}"])", change.name, by.label,
+                    by.label_value));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status Validate(const Request& request) {
@@ -56,6 +72,7 @@ absl::Status Validate(const Request& request) {
     return BadInput("{} changes in one request; the limit is {}",
                     request.changes.size() + request.nodes.size(), kMaxChangesPerRequest);
   }
+  NP_RETURN_IF_ERROR(CheckCallersLimit(request));
   absl::flat_hash_set<std::string> names;
   for (const allocate::Change& change : request.changes) {
     if (!names.insert(change.name).second) return BadInput("{} is named twice", change.name);

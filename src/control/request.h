@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "allocate/planner.h"
+#include "control/caller.h"
 #include "protocol/messages.h"
 #include "store/store.h"
 
@@ -67,6 +68,7 @@ struct Request {
   std::stop_token client_left;  // Ends a dry run or a rehearsal, but not a change that is queued.
   // Only from the policy for silent switches: the most of them all that may then be drained.
   std::optional<int64_t> policy_percent;
+  Caller by;
 };
 
 struct Answer {

@@ -36,10 +36,11 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base, Window 
     for (const Change& change : request.changes) named.insert(change.name);
     for (const AllocatedQuery& query : base.plan->queries) {
       if (query.expires || query.last_window < StartOf(request, from)) continue;
-      if (named.insert(query.name).second) changes.push_back({query.name});
+      if (request.by.Sees(query.labels) && named.insert(query.name).second)
+        changes.push_back({query.name});
     }
     for (const auto& [name, failed] : base.catalog.failed) {
-      if (named.insert(name).second) changes.push_back({name});
+      if (!request.by.IsLimited() && named.insert(name).second) changes.push_back({name});
     }
   }
   changes.insert(changes.end(), request.changes.begin(), request.changes.end());

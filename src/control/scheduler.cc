@@ -3,6 +3,7 @@
 #include <set>
 
 #include "allocate/admission.h"
+#include "control/token_book.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -10,7 +11,8 @@ namespace needlepoint::control {
 namespace {
 
 constexpr size_t kMaxBatchRequests = 100;
-static_assert(kMaxBatchRequests + 3 <= store::kMaxTxnOperations);
+constexpr size_t kMaxBatchCallers = 16;
+static_assert(kMaxBatchRequests + kMaxBatchCallers + 3 <= store::kMaxTxnOperations);
 constexpr int kMaxAttempts = 16;
 constexpr Nanos kMaxBackoff = 40 * kMillisecond;
 // A planner that has just started learns it by then, if most switches are up.
@@ -124,10 +126,12 @@ void Scheduler::TakeBatch() {
   for (Job& job : queue_) job.yielded = true;
   std::set<std::string> ids;
   std::set<std::string> names;
+  std::set<std::string> callers;
   while (!queue_.empty() && batch_.size() < kMaxBatchRequests) {
     const Request& request = queue_.front().request;
     const bool alone = queue_.front().layout || GoesAlone(request);
-    bool fits = !alone && ids.insert(request.id).second;
+    callers.insert(request.by.name);
+    bool fits = !alone && ids.insert(request.id).second && callers.size() <= kMaxBatchCallers;
     for (const allocate::Change& change : request.changes) fits &= names.insert(change.name).second;
     if (!batch_.empty() && (!fits || names.size() > kMaxChangesPerRequest)) return;
     batch_.push_back(std::move(queue_.front()));
@@ -136,13 +140,23 @@ void Scheduler::TakeBatch() {
   }
 }
 
+// A token that is revoked after this reading fails the commit, as that is logged too.
 void Scheduler::ReadReceipts(const SharedSnapshot& base) {
   store::Txn read;
   for (const Job& job : batch_) read.then.push_back(store::Get(ReceiptKey(job.request)));
   read.then.push_back(store::Get({store::kCrowdedKey}));
+  read.then.push_back(ChangeLog::Read());
+  std::map<std::string, size_t> token_reads;  // By caller.
+  for (const Job& job : batch_) {
+    if (token_reads.emplace(job.request.by.name, read.then.size()).second)
+      read.then.push_back(ReadTokenOf(job.request.by));
+  }
   read.then.push_back(store::GetLast(CutoffsFrom(0)));
-  context_.store.Run(std::move(read), [this, base](absl::StatusOr<store::TxnResult> result) {
+  context_.store.Run(std::move(read), [this, base,
+                                       token_reads](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return FailAll(result.status());
+    const absl::StatusOr<ChangeLog> log = ChangeLog::Decode(result->entries[batch_.size() + 1]);
+    if (!log.ok()) return FailAll(log.status());
     std::vector<Job> jobs = std::exchange(batch_, {});
     const std::vector<store::Entry>& cutoff = result->entries.back();
     const bool crowded = !result->entries[jobs.size()].empty();
@@ -150,8 +164,12 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
       return AddsQuery(change, *base->plan);
     };
     for (size_t i = 0; i < jobs.size(); ++i) {
+      const Caller& by = jobs[i].request.by;
+      const absl::Status admitted = CheckNotRevoked(by, result->entries[token_reads.at(by.name)]);
       if (!result->entries[i].empty()) {
         jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
+      } else if (!admitted.ok()) {
+        jobs[i].done(admitted);
       } else if (!cutoff.empty() && cutoff[0].key >= CutoffsOf(jobs[i].request).first) {
         jobs[i].done(absl::UnavailableError(fmt::format(
             "planner {} was held up for too long to know whether this change was already made",
@@ -164,7 +182,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
         batch_.push_back(std::move(jobs[i]));
       }
     }
-    batch_.empty() ? Finish({}) : Prepare(base);
+    batch_.empty() ? Finish({}) : Prepare(base, *log);
   });
 }
 
@@ -188,14 +206,16 @@ absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   return wanted > calendar_.Current() + kMaxPlanAheadWindows ? soon : std::max(open, wanted);
 }
 
-void Scheduler::Prepare(const SharedSnapshot& base) {
+void Scheduler::Prepare(const SharedSnapshot& base, const ChangeLog& log) {
   const absl::StatusOr<Window> from = ChooseFrom(*base);
   if (!from.ok()) return FailBatch(from.status());
   std::vector<Request> requests;
   for (const Job& job : batch_) requests.push_back(job.request);
+  const Nanos began = context_.environment.Now();
   const auto work = [planner = context_.planner, base, requests = std::move(requests),
                      layout = batch_[0].layout, from = *from, opening = IsOpening(*from),
-                     id = context_.environment.Random()] {
+                     id = context_.environment.Random(), began, log,
+                     max_log_bytes = context_.max_change_log_bytes] {
     auto prepared = std::make_shared<Prepared>();
     Revision& revision = prepared->revision;
     revision = layout ? Rebase(*planner, *base, *layout, from, Rehearsals::kSmallChanges)
@@ -203,9 +223,10 @@ void Scheduler::Prepare(const SharedSnapshot& base) {
     prepared->publication =
         revision.plan ? PrepareAllocation(*revision.plan, revision.catalog, base.get(), id)
                       : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
+    log.Append(ChangesOf(*base, requests, revision, began), id, max_log_bytes,
+               prepared->publication);
     return prepared;
   };
-  const Nanos began = context_.environment.Now();
   context_.Compute(work, [this, began](std::shared_ptr<Prepared> prepared) {
     const bool has_plan = prepared->revision.plan.has_value();
     if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "control/calendar.h"
+#include "control/change_log.h"
 #include "control/pricer.h"
 #include "control/rehearsals.h"
 #include "control/turn.h"
@@ -56,7 +57,7 @@ class Scheduler {
   void EndTurn();
   void TakeBatch();
   void ReadReceipts(const SharedSnapshot& base);
-  void Prepare(const SharedSnapshot& base);
+  void Prepare(const SharedSnapshot& base, const ChangeLog& log = {});
   absl::StatusOr<Window> ChooseFrom(const Snapshot& base) const;
   Nanos Lead(int percent) const { return context_.WindowLength() * percent / 100; }
   // A cluster starts too soon after its first plan for a change to that window to have any lead.

@@ -1,13 +1,23 @@
 #include "planner/planner_node.h"
 
 namespace needlepoint::planner {
+namespace {
+
+constexpr size_t kRetainedPerLoggedByte = 16;
+
+}  // namespace
 
 PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                          runtime::Environment& environment, store::Store& store,
                          std::shared_ptr<allocate::Planner> planner, size_t max_retained_bytes,
                          std::shared_ptr<archive::Disk> disk)
     : clock_(cluster, environment, store),
-      context_{std::move(cluster), index, clock_, store, std::move(planner)},
+      context_{std::move(cluster),
+               index,
+               clock_,
+               store,
+               std::move(planner),
+               static_cast<int64_t>(max_retained_bytes / kRetainedPerLoggedByte)},
       janitor_(context_, latest_, max_retained_bytes),
       archive_(context_, std::move(disk)),
       archiver_(context_, archive_, {results_, events_, janitor_.scales(), max_retained_bytes}) {}

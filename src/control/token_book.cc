@@ -1,0 +1,175 @@
+#include "control/token_book.h"
+
+#include <absl/strings/ascii.h>
+
+#include "control/change_log.h"
+#include "store/keys.h"
+#include "store/record.h"
+
+namespace needlepoint::control {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Caller, name, sha256, writes, label, label_value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Token, caller, created, revoked)
+
+namespace {
+
+constexpr const char* kTokenPrefix = "tokens/";
+
+absl::Status InvalidToken() {
+  return absl::UnauthenticatedError("the token is not valid, or has been revoked");
+}
+
+// A damaged one admits nobody, and its name can be used again.
+std::optional<Token> TokenIn(std::span<const store::Entry> found) {
+  if (found.empty()) return std::nullopt;
+  absl::StatusOr<Token> token = store::ParseRecord<Token>(found[0].value);
+  return token.ok() ? std::optional(*std::move(token)) : std::nullopt;
+}
+
+bool IsTokenName(const std::string& name) {
+  return !name.empty() && name.size() <= kMaxTokenNameBytes && absl::ascii_isalnum(name[0]) &&
+         std::ranges::all_of(name, [](char c) {
+           return absl::ascii_isalnum(c) || c == '_' || c == '-' || c == '.' || c == '@';
+         });
+}
+
+}  // namespace
+
+std::string DescribeRights(const Caller& caller) {
+  const std::string limit =
+      caller.IsLimited() ? ", " + caller.label + '=' + caller.label_value : "";
+  return (caller.writes ? "write" : "read") + limit;
+}
+
+store::Operation ReadTokenOf(const Caller& caller) {
+  return store::Get({kTokenPrefix + caller.name});
+}
+
+absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entry>& found) {
+  const std::optional<Token> token = TokenIn(found);
+  const bool admits = token && token->revoked.empty() && token->caller.sha256 == caller.sha256;
+  return admits || caller.sha256.empty() ? absl::OkStatus() : InvalidToken();
+}
+
+absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
+  if (const auto found = valid_.find(sha256); found != valid_.end()) return found->second;
+  return following_ ? InvalidToken()
+                    : absl::UnavailableError("this planner cannot read the tokens from the store");
+}
+
+void TokenBook::Take(const std::vector<store::Entry>& entries) {
+  for (const store::Entry& entry : entries) {
+    const std::optional<Token> token = TokenIn({&entry, 1});
+    if (!token) continue;
+    auto& [modified, known] = by_name_[token->caller.name];
+    if (entry.modified <= modified) continue;
+    valid_.erase(known.caller.sha256);
+    modified = entry.modified;
+    known = *token;
+    if (known.revoked.empty()) valid_[known.caller.sha256] = known.caller;
+  }
+}
+
+void TokenBook::Load() {
+  context_.store.Run({.then = {store::Get(store::PrefixRange(kTokenPrefix))}},
+                     [this](const absl::StatusOr<store::TxnResult>& read) {
+                       following_ = read.ok();
+                       if (!read.ok()) return context_.environment.After(kBeat, [this] { Load(); });
+                       Take(read->entries[0]);
+                       Follow(read->revision);
+                     });
+}
+
+void TokenBook::Follow(store::Revision after) {
+  context_.store.Wait(store::PrefixRange(kTokenPrefix), after,
+                      [this](const absl::StatusOr<store::Changes>& changes) {
+                        following_ = changes.ok();
+                        if (!changes.ok())
+                          return context_.environment.After(kRetryDelay, [this] { Load(); });
+                        Take(changes->puts);
+                        Follow(changes->through);
+                      });
+}
+
+void TokenBook::Confirm(const Caller& caller, std::function<void(absl::Status)> done) {
+  context_.store.Run(
+      {.then = {ReadTokenOf(caller)}, .for_client = true},
+      [caller, done = std::move(done)](const absl::StatusOr<store::TxnResult>& read) {
+        done(read.ok() ? CheckNotRevoked(caller, read->entries[0]) : read.status());
+      });
+}
+
+void TokenBook::List(Callback<std::vector<Token>> done) {
+  context_.store.Run({.then = {store::Get(store::PrefixRange(kTokenPrefix))}, .for_client = true},
+                     [this, done](const absl::StatusOr<store::TxnResult>& read) {
+                       if (!read.ok()) return done(read.status());
+                       Take(read->entries[0]);
+                       std::vector<Token> tokens;
+                       for (const auto& [name, known] : by_name_) tokens.push_back(known.second);
+                       done(std::move(tokens));
+                     });
+}
+
+void TokenBook::Add(Caller caller, const Caller& by, Callback<Token> done) {
+  if (!IsTokenName(caller.name)) {
+    return done(
+        BadInput("a token's name has up to {} letters, digits, `_`, `-`, `.` and `@`, and "
+                 "begins with a letter or a digit",
+                 kMaxTokenNameBytes));
+  }
+  const auto add = [this, caller](const std::optional<Token>& old) -> absl::StatusOr<Token> {
+    const bool is_repeat = old && old->caller.sha256 == caller.sha256;
+    if (old && old->revoked.empty()) {
+      if (is_repeat && DescribeRights(old->caller) == DescribeRights(caller)) return *old;
+      return absl::AlreadyExistsError(fmt::format(
+          "a token is named {} already; revoke it first, or pick another name", caller.name));
+    }
+    if (is_repeat || valid_.contains(caller.sha256)) return BadInput("that secret has been used");
+    if (!old && by_name_.size() >= kMaxTokens) {
+      return BadInput("there are {} tokens already; reuse a revoked one's name", kMaxTokens);
+    }
+    return Token{caller, LoggedTime(context_.environment.Now())};
+  };
+  Change(caller.name, by.name, add, done);
+}
+
+void TokenBook::Revoke(const std::string& name, const Caller& by, Callback<Token> done) {
+  const auto revoke = [this, name](std::optional<Token> token) -> absl::StatusOr<Token> {
+    if (!token) return absl::NotFoundError(fmt::format("no token is named `{}`", name));
+    if (token->revoked.empty()) token->revoked = LoggedTime(context_.environment.Now());
+    return *token;
+  };
+  Change(name, by.name, revoke, done);
+}
+
+void TokenBook::Change(const std::string& name, const std::string& by, const Edit& edit,
+                       const Callback<Token>& done) {
+  const std::string key = kTokenPrefix + name;
+  const auto write = [=, this](const absl::StatusOr<store::TxnResult>& read) {
+    const auto log = read.ok() ? ChangeLog::Decode(read->entries[1]) : read.status();
+    if (!log.ok()) return done(log.status());
+    const std::vector<store::Entry>& found = read->entries[0];
+    Take(found);
+    const absl::StatusOr<Token> token = edit(TokenIn(found));
+    if (!token.ok()) return done(token);
+    const std::string value = store::FormatRecord(*token);
+    if (!found.empty() && found[0].value == value) return done(token);
+    store::Publication writes{.commit = {.then = {store::Put(key, value)}}};
+    log->Append({{.time = LoggedTime(context_.environment.Now()),
+                  .by = by,
+                  .subject = "token",
+                  .name = name,
+                  .action = token->revoked.empty() ? "added" : "revoked",
+                  .text = DescribeRights(token->caller)}},
+                context_.environment.Random(), context_.max_change_log_bytes, writes);
+    context_.store.Run(writes.commit, [=, this](const absl::StatusOr<store::TxnResult>& written) {
+      if (!written.ok()) return done(written.status());
+      if (!written->succeeded) return Change(name, by, edit, done);
+      Take({{key, value, written->revision}});
+      done(token);
+    });
+  };
+  context_.store.Run({.then = {store::Get({key}), ChangeLog::Read()}, .for_client = true}, write);
+}
+
+}  // namespace needlepoint::control

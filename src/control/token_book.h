@@ -1,0 +1,60 @@
+// The named tokens, and a planner's copy of them.
+//
+//   tokens/<name>   its rights and its secret's hash. It stays when it is revoked, so that a late
+//                   copy of the request that made it cannot bring it back.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/caller.h"
+#include "control/context.h"
+
+namespace needlepoint::control {
+
+inline constexpr size_t kMaxTokens = 10'000;
+inline constexpr size_t kMaxTokenNameBytes = 64;
+
+struct Token {
+  Caller caller;
+  std::string created;  // RFC 3339.
+  std::string revoked;  // Likewise, or empty.
+};
+
+// Such as "read, customer=acme".
+std::string DescribeRights(const Caller& caller);
+
+// The reading of a caller's token, and whether what that found still admits it.
+store::Operation ReadTokenOf(const Caller& caller);
+absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entry>& found);
+
+class TokenBook {
+ public:
+  explicit TokenBook(const Context& context) : context_(context) { Load(); }
+
+  // By the copy, which follows the store while it can. kUnavailable for an unknown token while it
+  // cannot, and otherwise kUnauthenticated.
+  absl::StatusOr<Caller> Find(const std::string& sha256) const;
+
+  // These ask the store. A change is logged in its commit, and is safe to repeat.
+  void Confirm(const Caller& caller, std::function<void(absl::Status)> done);
+  void List(Callback<std::vector<Token>> done);
+  void Add(Caller caller, const Caller& by, Callback<Token> done);
+  void Revoke(const std::string& name, const Caller& by, Callback<Token> done);
+
+ private:
+  // Given the stored token of that name, if there is one.
+  using Edit = std::function<absl::StatusOr<Token>(const std::optional<Token>&)>;
+
+  void Load();
+  void Follow(store::Revision after);
+  void Take(const std::vector<store::Entry>& entries);
+  void Change(const std::string& name, const std::string& by, const Edit& edit,
+              const Callback<Token>& done);
+
+  const Context& context_;
+  bool following_ = false;
+  std::map<std::string, std::pair<store::Revision, Token>> by_name_;
+  std::map<std::string, Caller> valid_;  // By hash.
+};
+
+}  // namespace needlepoint::control

@@ -1,0 +1,127 @@
+"""Named tokens and the log of changes, through the commands and the API."""
+
+import json
+import urllib.error
+import urllib.request
+
+from local_cluster import PATIENCE_SECONDS, ClusterTestCase, eventually, fetch, needlepoint
+
+SCENARIO = """
+network = {switches = 1, packets_per_second = 300}
+stream.nodes = 1
+store.nodes = 1
+planner.nodes = 2
+queries.text = '''
+  template seen(nets) { packets | filter ip.dst in nets | reduce n = count() by ip.dst }
+  query acme_all [customer = "acme"] = seen(0.0.0.0/0);
+  query zeta_all [customer = "zeta", note = "\\"customer\\":\\"acme\\""] = seen(0.0.0.0/0);
+  query zeta_net [customer = "zeta"] = seen(240.9.8.0/24);
+'''
+"""
+
+
+class TokensTest(ClusterTestCase):
+    def setUp(self):
+        super().setUp()
+        self.succeed("up", "--scenario", self.write("s.toml", SCENARIO), "--speed", 3)
+        self.apis = [planner["api"] for planner in self.processes("planner")]
+
+    def add_token(self, name, *rights):
+        """Gives the options that use it."""
+        self.secret = self.succeed("token", "add", name, *rights).strip()
+        eventually(lambda: all(self.get("/v1/status", api)[0] == 200 for api in self.apis))
+        return "--token-file", self.write(name, self.secret)
+
+    def get(self, path, api=None):
+        """Of a stream, it reads 30 lines."""
+        headers = {"Authorization": f"Bearer {self.secret}"}
+        request = urllib.request.Request(f"http://{api or self.apis[0]}{path}", headers=headers)
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with direct.open(request, timeout=PATIENCE_SECONDS) as reply:
+                if reply.headers["Content-Type"] != "text/event-stream":
+                    return reply.status, reply.read().decode()
+                return reply.status, "".join(reply.readline().decode() for _ in range(30))
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    def assert_refused(self, words, *arguments):
+        done = needlepoint(*arguments, "--dir", self.dir)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn(words, done.stderr)
+
+    def source(self, name, labels='[customer = "acme"]', step="count()"):
+        return self.write("q.npq", f"query {name} {labels} {{ packets | reduce n = {step} }}")
+
+    def test_a_limited_reader_finds_no_trace_of_other_queries_on_any_route(self):
+        acme = self.add_token("acme", "--label", "customer=acme")
+        for name in "acme_all", "zeta_all":
+            self.succeed("watch", name, "--events", "--from=oldest", "--count=1")
+            eventually(lambda n=name: f'rows{{query="{n}"' in fetch(self.apis[0], "/metrics"))
+        asked = {
+            "/v1/results": ["from=oldest", "from=oldest&query={name}"],
+            "/v1/events": ["from=oldest", "from=oldest&query={name}"],
+            "/v1/history/results": ["from=1h&query={name}"],
+            "/v1/history/events": ["from=1h", "from=1h&query={name}"],
+            "/v1/queries/{name}/why": ["key=192.0.2.1"],
+        }
+        routes = json.loads(self.get("/openapi.json")[1])["paths"]
+        shown = set()
+        for route in (route for route, methods in routes.items() if "get" in methods):
+            for name in "acme_all", "zeta_all", "zeta_al":
+                for query in asked.get(route, [""]):
+                    path = f"{route}?{query}".rstrip("?").format(name=name, file="")
+                    status, body = self.get(path)
+                    self.assertNotRegex(body.replace(f"`{name}`", "", 1), r"zeta|240\.9\.8", path)
+                    if status == 200 and "acme_all" in body:
+                        shown.add(route)
+        lists = {"/v1/queries", "/v1/timeline", "/v1/alerts", "/metrics"}
+        self.assertLessEqual({*asked, *lists, "/v1/queries/{name}/result"}, shown)
+        self.assertIn("In the switches", self.succeed("query", "explain", "acme_all", *acme))
+        self.assert_refused("may write", "query", "rm", "acme_all", *acme)
+        self.assert_refused("only read", "query", "apply", self.source("q"), "--dry-run", *acme)
+
+    def test_a_limited_writer_changes_only_its_own_and_is_logged(self):
+        team = self.add_token("team", "--write", "--label", "customer=acme")
+        self.assert_refused("needs the label", "query", "add", self.source("q", ""), *team)
+        self.assert_refused("lacks this token's", "query", "add", self.source("zeta_all"), *team)
+        self.assert_refused("lacks this token's", "query", "rm", "zeta_all", *team)
+        self.assert_refused("only change", "drain", self.processes("switch")[0]["id"], *team)
+        self.assert_refused("write.token", "token", "add", "mine", "--write", *team)
+        self.succeed("query", "apply", self.source("q"), "--prune", *team)
+        self.assert_runs("zeta_all")
+        self.succeed("query", "add", self.source("q", step="sum(ip.len)"))
+        self.assertRegex(
+            self.succeed("changes", "q", "--text", "--count=1"),
+            r"^\S+Z  \(owner\) replaced query q v2, .*\n  - .*count\(\) }\n  \+ .*sum.*\n$",
+        )
+        logged = map(json.loads, self.succeed("changes", "--by=team", "--json").splitlines())
+        self.assertEqual(
+            [(one["action"], one["name"]) for one in logged],
+            [("removed", "acme_all"), ("added", "q")],
+        )
+
+    def test_revoking_takes_effect_at_once_and_outlasts_a_restore(self):
+        kept = self.add_token("kept")
+        gone = self.add_token("gone")
+        self.assert_refused("already", "token", "add", "gone")
+        self.assert_refused("NAME=VALUE", "token", "add", "open", "--label", "")
+        self.assert_refused("letters", "token", "add", "(owner)")
+        out = self.folder / "watched"
+        watch = self.background("watch", "--out", out, *gone, "--dir", self.dir)
+        eventually(lambda: out.exists() and out.stat().st_size)
+        self.succeed("token", "revoke", "gone")
+        self.assertEqual([self.get("/v1/queries", api)[0] for api in self.apis], [401, 401])
+        self.assertEqual(watch.wait(PATIENCE_SECONDS), 1)
+        self.assertIn(b"revoked", watch.stderr.read())
+
+        log = self.succeed("changes")
+        self.assertIn("revoked token gone", log)
+        self.succeed("backup", self.folder / "saved")
+        self.succeed("down")
+        stored = b"".join(path.read_bytes() for path in self.dir.rglob("db"))
+        self.assertTrue(b"tokens/gone" in stored and self.secret.encode() not in stored)
+        self.succeed("down", "--purge")
+        self.succeed("restore", self.folder / "saved")
+        self.assertEqual(self.succeed("changes", "kept", "gone", *kept), log)
+        self.assert_refused("revoked", "query", "ls", *gone)

@@ -50,12 +50,19 @@ std::optional<Window> DueWindow(const runtime::Cluster& cluster, Window current)
   return cluster.unpaced || !cluster.timeline.Contains(due) ? std::nullopt : std::optional(due);
 }
 
-Nanos AlertLag(const runtime::Cluster& cluster, Window results_settled, Window events_settled) {
+Nanos AlertLag(const runtime::Cluster& cluster, const store::Catalog& catalog,
+               Window results_settled, Window events_settled) {
   const Nanos length = cluster.config.window_length;
+  // The mark follows the results a step later, and they step by the queries' shortest window.
+  std::optional<Window> step;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.last_window >= events_settled)
+      step = std::min(step.value_or(kNever), query.period.windows);
+  }
+  const Window due = results_settled - step.value_or(1);
   Nanos lag = 0;
   for (const auto [first, last] : cluster.timeline.stretches) {
-    // The mark follows the results a window later.
-    const Window behind = std::min(last, results_settled - 1) - std::max(first, events_settled);
+    const Window behind = std::min(last, due) - std::max(first, events_settled);
     lag += std::max<Window>(behind, 0) * length;
   }
   return lag;

@@ -36,7 +36,8 @@ struct Health {
 std::optional<Window> DueWindow(const runtime::Cluster& cluster, Window current);
 
 // How far alerts are behind the results, given the settled marks of both logs.
-Nanos AlertLag(const runtime::Cluster& cluster, Window results_settled, Window events_settled);
+Nanos AlertLag(const runtime::Cluster& cluster, const store::Catalog& catalog,
+               Window results_settled, Window events_settled);
 
 // Whether it is known that no member of the store answers this planner.
 bool LacksStore(const std::vector<NodeHealth>& nodes);

@@ -67,6 +67,15 @@ TEST_F(HealthTest, SaysWhenAlertsLagBehindTheResults) {
               ElementsAre(testing::StartsWith("Alerts are 90 s behind")));
 }
 
+TEST(AlertLagTest, AllowsForOneStepOfTheShortestWindow) {
+  const runtime::Cluster cluster{.timeline = {{{0, 1000}}}};
+  store::Catalog catalog{.queries = {{.name = "long", .period = {30}}}};
+  EXPECT_EQ(AlertLag(cluster, catalog, 149, 119), 0);
+  EXPECT_EQ(AlertLag(cluster, catalog, 179, 119), 90 * kSecond);
+  catalog.queries.push_back({"short"});
+  EXPECT_EQ(AlertLag(cluster, catalog, 149, 119), 87 * kSecond);
+}
+
 TEST(DueWindowTest, IsOnTheTimeline) {
   const runtime::Cluster cluster{.timeline = {{{100, 200}}}};
   EXPECT_EQ(DueWindow(cluster, 102), std::nullopt);

@@ -184,10 +184,11 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
     if (!ids.empty())
       nodes.push_back({"switch", name, members.switches[ids[0]].address, "missing"});
   }
-  Health health = JudgeHealth(
-      nodes, snapshot->catalog, results_.LatestWindows(), due,
-      AlertLag(cluster, node_.results().SettledAt(INT64_MAX), node_.events().SettledAt(INT64_MAX)),
-      started_);
+  Health health =
+      JudgeHealth(nodes, snapshot->catalog, results_.LatestWindows(), due,
+                  AlertLag(cluster, snapshot->catalog, node_.results().SettledAt(INT64_MAX),
+                           node_.events().SettledAt(INT64_MAX)),
+                  started_);
   if (std::string problem = node_.TimeProblem(); !problem.empty()) {
     health.problems.insert(health.problems.begin(), std::move(problem));
   }

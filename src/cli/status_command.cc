@@ -89,8 +89,8 @@ absl::Status ReadLatestResults(node::Participant& self, const runtime::Cluster& 
     if (digest) board.NoteEarlier(*std::move(digest), cluster.config.window_length);
   }
   if (latest >= progress.due) progress.missing_switches = board.MissingSwitches();
-  progress.alert_lag =
-      api::AlertLag(cluster, cursors.settled, delivery::DecodeSettled(read.entries[1]));
+  progress.alert_lag = api::AlertLag(cluster, progress.catalog, cursors.settled,
+                                     delivery::DecodeSettled(read.entries[1]));
   return absl::OkStatus();
 }
 

@@ -21,6 +21,9 @@ A switch decides by itself whether a period is whole, from when it got the table
 
 One thing would have given wrong answers, and was found by reading: a distinct count may be bounded by another query's count of the same packets, which must have the same period.
 
+Another was found on a running cluster. A removed switch counts on while a result needs it, so it answered for the whole period, and the result was exact with packets from after its removal.
+A moved switch's two processes could have counted the same packets. A switch that is a member for only a part of a period is now not read, and is named as missing.
+
 ## Counting by route
 
 The fourth query of `small-customers` sums bytes by customer every minute. It counted by the table's longest prefixes, was priced at 332,000 tuples where the cluster has 120,000, and was admitted coarse.
@@ -31,6 +34,11 @@ The stream side looks that address up as before, and is unchanged.
 |---|---|---|---|
 | by the longest prefixes | 0 of 3 | 180 of 180 | 841,000 |
 | by route | 3 of 3, with 2,000 rows each | 180 of 180 | 887,000 |
+
+On seed 611, on the rig and checked against the reference, all 183 results were exact and in time, with a peak of 37,668 tuples a second of 40,000.
+
+At the full size of `kestrel-customers`, the planner still admits the sum coarse. Its routes need about 80,000 entries on `net.dst`, and the other three queries take about 140,000 of the 150,000 that a switch can write.
+`sources` is coarse too, at 5.5 million tuples of 3 million. Nothing was run at that size.
 
 ## On a running cluster
 

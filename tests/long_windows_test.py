@@ -1,6 +1,7 @@
 """Queries with windows of their own or a long past, on real processes."""
 
 import json
+import re
 import struct
 from ipaddress import IPv4Address
 from itertools import pairwise
@@ -128,3 +129,16 @@ class LongWindowsTest(ClusterTestCase):
         eventually(lambda: any(e["key"] == {"customer": "second"} for e in events()))
         ends = [e for e in events() if e["event"] == "end" and e["key"] == {"customer": "six"}]
         self.assertEqual(ends, [])
+
+    def test_a_switch_that_leaves_in_mid_window_is_missing_though_it_counts_on(self):
+        query = "query long every 24s { packets | reduce n = count() by switch }"
+        self.succeed("up", "--scenario", DEMO, "--queries", self.write("q.npq", query))
+        eventually(lambda: self.status()["window"] % 8 < 3)
+        answer = self.succeed("node", "rm", "switch", "switch-1")
+        gone = int(re.search(r"from window (\d+)", answer)[1])
+        result = self.result("long", gone)
+        self.assertNotIn("switch-1", [row["switch"] for row in result["rows"]])
+        self.assertEqual(
+            {name for a in result["affected"] for name in a["switches"]},
+            {"switch-1"} if gone % 8 else set(),
+        )

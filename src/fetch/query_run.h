@@ -21,6 +21,9 @@ struct Layout {
   std::shared_ptr<const bounds::SplitQuery> query;
   std::vector<bool> outsiders;  // By switch, or empty: drained, or not members, in that window.
   bool before_start = false;    // The window is earlier than the timeline's first.
+  // By switch, or empty: members for only a part of a long window. They are missing and not read,
+  // as they also count outside that part, where another may have counted the same packets.
+  std::vector<bool> transients;
 
   bool HasThreshold() const;  // See bounds/threshold.h.
 };

@@ -31,6 +31,11 @@ bool Member::ServesIn(Window first, Window last) const {
       terms, [&](const Term& term) { return term.first <= last && first <= term.last; });
 }
 
+bool Member::ServesThroughout(Window first, Window last) const {
+  return std::ranges::any_of(
+      terms, [&](const Term& term) { return term.first <= first && last <= term.last; });
+}
+
 std::vector<uint32_t> Members::SwitchesIn(Window window) const { return Serving(switches, window); }
 std::vector<uint32_t> Members::StreamsIn(Window window) const { return Serving(streams, window); }
 

@@ -23,6 +23,7 @@ struct Member {
 
   bool Serves(Window window) const { return ServesIn(window, window); }
   bool ServesIn(Window first, Window last) const;  // In any of them.
+  bool ServesThroughout(Window first, Window last) const;
   // Whether it serves in that window or a later one.
   bool ServesFrom(Window window) const { return !terms.empty() && terms.back().last >= window; }
   bool IsRemoved() const { return terms.empty() || terms.back().last != kNever; }

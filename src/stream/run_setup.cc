@@ -33,9 +33,11 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   }
   if (!timeline.Contains(window)) layout.program = nullptr;
   layout.before_start = window < timeline.stretches.front().first;
+  const Window first = pending.query->split.period.FirstOf(window);
   for (const plan::Member& member : pending.plan->members.switches) {
-    layout.outsiders.push_back(
-        !member.ServesIn(pending.query->split.period.FirstOf(window), window));
+    const bool serves = member.ServesIn(first, window);
+    layout.outsiders.push_back(!serves);
+    layout.transients.push_back(serves && !member.ServesThroughout(first, window));
   }
   for (const uint32_t index : plan->DrainedIn(window)) {
     if (index < layout.outsiders.size()) layout.outsiders[index] = true;

@@ -17,7 +17,8 @@ constexpr Window kWindowsKeptForLaggards = 1;
 absl::flat_hash_set<uint64_t> HashesOf(const Tables& tables) {
   absl::flat_hash_set<uint64_t> hashes;
   for (size_t t = 0; t < tables.entries.size(); ++t) {
-    const auto& [pins, zooms, skips] = tables.entries[t];
+    const auto& [pins, zooms, skips, loans] = tables.entries[t];
+    for (const auto& loan : loans) hashes.insert(wire::Fingerprint(t, loan));
     for (const auto& pin : pins) hashes.insert(wire::Fingerprint(t, pin));
     for (const Prefix& zoom : zooms) hashes.insert(wire::Fingerprint(t, zoom));
     for (const auto& [view, elements] : skips) {

@@ -11,6 +11,8 @@ LEVERS = (
     "standing_bounds",
     "pins",
     "slots",
+    "prefix_rows",
+    "host_rows",
     "look_ahead",
     "sampled_distinct",
     "replan",

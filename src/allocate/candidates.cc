@@ -13,6 +13,7 @@
 #include "allocate/zooms.h"
 #include "base/wire.h"
 #include "program/key.h"
+#include "program/zoom_rows.h"
 #include "query/rates.h"
 #include "split/bands.h"
 #include "split/by_route.h"
@@ -166,6 +167,11 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
     load.row_sightings += chance * Sightings(packets / packets_per_flow, network);
   }
   if (load.rows < 1) load.rows = 0;
+  // The hosts of a flooded net get counters of their own, so it must not size the cells.
+  for (const Profile::HeavyNet& net : profile->heavy_nets) {
+    if (net.volume * load.volume * kPinReach > program::kBlockCounters * threshold && threshold > 0)
+      load.cell_share = std::max(load.cell_share - net.volume, threshold / load.volume);
+  }
   return load;
 }
 

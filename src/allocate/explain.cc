@@ -9,6 +9,7 @@
 #include "base/time_format.h"
 #include "program/limits.h"
 #include "program/match.h"
+#include "program/zoom_rows.h"
 #include "query/format.h"
 #include "query/table.h"
 #include "split/expressions.h"
@@ -96,6 +97,25 @@ std::string FormatLevels(const Table& table, const program::View& view) {
       view.pin_quota - view.pooled_pins, view.pooled_pins);
 }
 
+// Empty if the table is not refined by prefix.
+std::string FormatZoom(const program::Program& program, uint32_t index) {
+  const Table& table = program.tables[index];
+  std::vector<std::string> parts;
+  if (const program::PrefixRow* row = program::PrefixRowOf(program, index)) {
+    parts.push_back(fmt::format("/{} in {} counters", fmt::join(program::LevelsOf(table), ", /"),
+                                row->counters));
+  }
+  if (const uint32_t hosts = program::LendableTo(program, index); hosts > 0) {
+    parts.push_back(program::HasIpv6Keys(table)
+                        ? fmt::format("up to {} hosts in shared counters", hosts)
+                        : fmt::format("every host of up to {} /24s in shared counters",
+                                      hosts / program::kBlockCounters));
+  }
+  if (std::ranges::count(program.zoom.hosts.claimers, index) > 0)
+    parts.emplace_back("a flooded /24 claims those at once");
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 std::string FormatSpills(const Table& table, const program::View& view, const Tap& tap) {
   const uint32_t pooled = table.spill_pool + table.switch_pool_draw;
   Region sum{.cells = 0};
@@ -159,6 +179,8 @@ std::string DescribeLeaf(const Allocation& plan, const AllocatedQuery& query, si
   }
   line("role", FormatRole(leaf, tap));
   line("levels", FormatLevels(table, *view));
+  if (const std::string zoom = FormatZoom(plan.program, view->table); !zoom.empty())
+    line("zoom", zoom);
   line("spills", FormatSpills(table, *view, tap));
   line("stages", FormatStages(table, network.config.limits));
   line("table", fmt::format("{}, shared with {} other views", view->table,

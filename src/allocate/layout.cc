@@ -13,8 +13,10 @@
 #include "allocate/slot_room.h"
 #include "allocate/spill_quotas.h"
 #include "allocate/surge_room.h"
+#include "allocate/zoom_room.h"
 #include "base/wire.h"
 #include "program/limits.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::allocate {
 namespace {
@@ -283,9 +285,9 @@ void AddViews(const std::vector<SharedTable>& shared, Program& program) {
 }
 
 absl::Status Finish(const std::vector<SharedTable>& shared, const Network& network,
-                    Program& program) {
+                    const program::HostRows& hosts, Program& program) {
   NP_RETURN_IF_ERROR(SetSpillQuotas(shared, network, program));
-  NP_RETURN_IF_ERROR(program::Place(program, network.config.limits));
+  NP_RETURN_IF_ERROR(program::PlaceAround(hosts, program, network.config.limits));
   return program::Check(program, network.config.limits, network.config.window_length);
 }
 
@@ -352,7 +354,7 @@ absl::StatusOr<Program> BuildProgram(const std::vector<SharedTable>& shared,
     return OverLimit("register_bits_per_stage is used up");
   AddViews(shared, program);
   AddFixedViews(shared, program);
-  NP_RETURN_IF_ERROR(Finish(shared, network, program));
+  NP_RETURN_IF_ERROR(Finish(shared, network, {}, program));
   return program;
 }
 
@@ -376,8 +378,10 @@ void KeepRegisters(double spare, Tap& tap) {
 
 void Adopt(const std::vector<SharedTable>& shared, Program program, const Network& network,
            Allocation& plan) {
-  const auto finish = [&](Program& with) { return Finish(shared, network, with); };
+  const program::ZoomRows zoom = MakeRoomToZoom(shared, network, program);
+  const auto finish = [&](Program& with) { return Finish(shared, network, zoom.hosts, with); };
   program = LendSlots(shared, network, finish, std::move(program));
+  program = LendZoomRows(shared, network, zoom, std::move(program));
   absl::flat_hash_map<uint64_t, const program::View*> views;
   for (const program::View& view : program.views) views[view.tap] = &view;
   for (AllocatedQuery& query : plan.queries) {

@@ -77,6 +77,11 @@ void PrintTotals(const Decision& decision, const SwitchLimits& limits) {
   fmt::print("{} whole, {} coarse, {} refused; {} tuples reserved, {} expected\n",
              verdicts[Verdict::Kind::kAdmitted], verdicts[Verdict::Kind::kCoarse],
              verdicts[Verdict::Kind::kRefused], reserved, expected);
+  const program::HostRows& hosts = plan.program.zoom.hosts;
+  fmt::print(
+      "{} prefix rows; {} host rows of {} blocks for {} tables; {} tables claim in {} rows\n",
+      plan.program.zoom.prefixes.size(), hosts.seats.size(), hosts.blocks, hosts.tables.size(),
+      hosts.claimers.size(), hosts.claim_seats.size());
   fmt::print("the switch's pool has {} spills\n", plan.program.spill_pool);
   fmt::print("cut {}, {} units, {} bank bytes, {} spills, {} metadata bits, {} plan bytes\n",
              plan.queries.empty() ? 0 : plan.queries[0].taps.at(0).cut, units, usage.bank_bytes,

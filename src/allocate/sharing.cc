@@ -34,6 +34,7 @@ class Cutter {
  public:
   Cutter(const Taps& taps, const Training& training, const Network& network)
       : taps_(taps),
+        training_(training),
         network_(network),
         source_(taps.front()->source),
         trained_(!training.empty()),
@@ -186,6 +187,14 @@ class Cutter {
     return most;
   }
 
+  // Of its packets in training. Those of a flooded net do not show where the others go.
+  double UsualShare(const Tap& tap) const {
+    const bool may_be_flooded = tap.load.cell_share < 1 &&
+                                tap.source.shape.kind == TableKind::kReduce && !tap.load.hot &&
+                                split::IsNetworkWide(tap.source);
+    return may_be_flooded ? training_.ProfileOf(tap.source, tap.measure)->elsewhere.packets : 1;
+  }
+
   // Where traffic is unknown, each atom gets more than an even share, as it may all be in a few.
   void SetShares(uint32_t tap, const std::vector<size_t>& atoms) {
     if (atoms.size() <= 1) return;
@@ -195,7 +204,8 @@ class Cutter {
         atoms, [&](size_t atom) { return IsCrowded(atoms_[atom], *taps_[tap]); }));
     const Weight& total = totals_[tap];
     const double trust = trained_ ? total.all / (total.all + kConvincingPackets) : 0;
-    const double own_trust = total.matched / (total.matched + kConvincingPackets * count);
+    const double own_trust =
+        UsualShare(*taps_[tap]) * total.matched / (total.matched + kConvincingPackets * count);
     for (const size_t atom : atoms) {
       const double seen =
           std::lerp(weights_[atom].all / std::max(total.all, 1.0),
@@ -210,6 +220,7 @@ class Cutter {
   }
 
   const Taps& taps_;
+  const Training& training_;
   const Network& network_;
   const split::Source& source_;
   const bool trained_;

@@ -164,6 +164,7 @@ Program LendSlots(const std::vector<SharedTable>& shared, const Network& network
 }
 
 Program WithoutSlots(Program program) {
+  program.zoom = {};
   for (program::Table& table : program.tables) {
     table.shared_slots = 0;
     for (program::Region& region : table.regions) region.own_slots = 0;

@@ -29,7 +29,7 @@ using Finisher = std::function<absl::Status(program::Program&)>;
 program::Program LendSlots(const std::vector<SharedTable>& shared, const Network& network,
                            const Finisher& finish, program::Program program);
 
-// It needs new seats afterwards.
+// Also drops Program::zoom. It needs new seats afterwards.
 program::Program WithoutSlots(program::Program program);
 
 }  // namespace needlepoint::allocate

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/wire.h"
 #include "program/key.h"
+#include "program/zoom_rows.h"
 #include "split/match.h"
 #include "split/pushdown.h"
 
@@ -26,6 +28,7 @@ constexpr size_t kPacketsForMean = 256;
 // to have at least this many packets, and a filter to pass fewer of each flow's the rarer it is.
 constexpr double kPacketsPerFlow = 12;
 constexpr double kRepeatsByRarity = 0.25;  // An exponent.
+constexpr double kHeavyNetShare = 1.0 / 16;
 constexpr double kCommonRestShare = 0.1;
 constexpr double kCommonElementShare = 0.0005;
 constexpr double kCommonElementsCover = 0.5;
@@ -234,10 +237,12 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
     for (const Prefix& prefix : everywhere.scope) {
       everyone += static_cast<double>(selection.CountAllIn(prefix));
     }
-    const double matched = ProfileOf(everywhere, measure)->packets / scale();
+    const std::shared_ptr<const Profile> whole = ProfileOf(everywhere, measure);
+    const double matched = whole->elsewhere.packets * whole->packets / scale();
     packets = Reconcile(packets, tally.kept * (in_scope + 1) * (matched + 1) / everyone);
     if (tally.total.packets < kPacketsForMean) {
-      mean = MeanValue(shape.measures[measure], selection);
+      mean = MeanValue(shape.measures[measure], selection) * whole->elsewhere.volume /
+             whole->elsewhere.packets;
       const split::Source unfiltered = Unfiltered(source, {});
       if (wire::Encode(source) != wire::Encode(unfiltered)) {
         profile.busiest_share = ProfileOf(unfiltered, 0)->busiest_share;
@@ -263,6 +268,7 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
                profile.packets);
   if (shape.keys.empty()) profile.keys = 1;
   profile.key_growth = shape.keys.empty() ? 0 : tally.keys.Growth();
+  FindHeavyNets(source, tally, profile);
   RankKeys(source, tally, profile);
   profile.sightings = Largest(tally.by_sighting, 1 / fraction);
   profile.sighting_weight = 1 / windows_;
@@ -305,12 +311,39 @@ absl::flat_hash_map<Key, double> Training::PriorsOf(const split::Source& source,
   return priors;
 }
 
+void Training::FindHeavyNets(const split::Source& source, const Tally& tally,
+                             Profile& profile) const {
+  const std::optional<uint32_t> operand = split::ScopedKey(source);
+  if (!IsThin() || !operand || source.shape.kind != TableKind::kReduce ||
+      !split::IsNetworkWide(source))
+    return;
+  absl::flat_hash_map<Prefix, std::pair<int64_t, Tally::OfKey>> nets;
+  for (const auto& [key, own] : tally.by_key) {
+    const Prefix host = program::AddressIn(source.shape.keys, key, *operand);
+    auto& [hosts, sum] = nets[host.Truncated(host.v6 ? kNetBitsV6 : kNetBitsV4)];
+    ++hosts;
+    sum = {sum.packets + own.packets, sum.value + own.value};
+  }
+  for (const auto& [hosts, sum] : nets | std::views::values) {
+    if (hosts >= program::kHostsOfFloodedNet && sum.value > kHeavyNetShare * tally.total.value)
+      profile.heavy_nets.push_back(
+          {sum.packets / tally.total.packets, sum.value / tally.total.value});
+  }
+  std::ranges::sort(profile.heavy_nets, {}, &Profile::HeavyNet::volume);
+  const double least = 1 / (tally.total.packets + 1);
+  for (const auto& [packets, volume] : profile.heavy_nets) {
+    profile.elsewhere = {std::max(profile.elsewhere.packets - packets, least),
+                         std::max(profile.elsewhere.volume - volume, least)};
+  }
+}
+
 void Training::RankKeys(const split::Source& source, const Tally& tally, Profile& profile) const {
   if (profile.packets == 0 || source.shape.keys.empty()) return;
   const double scale = this->scale() / tally.kept;
   const double mean = profile.volume / profile.packets;
 
-  absl::flat_hash_map<Key, double> priors = PriorsOf(source, profile.packets);
+  absl::flat_hash_map<Key, double> priors =
+      PriorsOf(source, profile.elsewhere.packets * profile.packets);
   const bool has_prior = !priors.empty();
   for (const auto& [key, sum] : tally.by_key) {
     const auto prior = priors.extract(key);

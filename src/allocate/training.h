@@ -33,6 +33,16 @@ struct Profile {
 
   // How many sightings a window are over the cutoff, if that is known.
   std::optional<double> SightingsOver(double cutoff) const;
+
+  // Shares of a network-wide count, for each net that has a good part of it over many hosts, as if
+  // it was flooded. Only of a thin sample, which shows too little of each host.
+  struct HeavyNet {
+    double packets = 0;
+    double volume = 0;
+  };
+  std::vector<HeavyNet> heavy_nets;
+  // What they leave. Only that says anything about other keys and scopes.
+  HeavyNet elsewhere = {1, 1};
 };
 
 // Thread-safe.
@@ -63,6 +73,7 @@ class Training {
   Profile Estimate(const split::Source& source, uint8_t measure) const;
   absl::flat_hash_map<program::Key, double> PriorsOf(const split::Source& source,
                                                      double packets) const;
+  void FindHeavyNets(const split::Source& source, const Tally& tally, Profile& profile) const;
   void RankKeys(const split::Source& source, const Tally& tally, Profile& profile) const;
   bool IsThin() const { return fraction_ < kThinFraction; }
 

@@ -4,6 +4,7 @@
 
 #include "base/time_format.h"
 #include "program/limits.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::api {
 namespace {
@@ -262,7 +263,9 @@ Json Views::Leaf(const AllocatedQuery& query, const bounds::Leaf& leaf) const {
   for (const program::Seat& seat : table.seats) stages.insert(seat.stage);
   json["stages"] = stages;
   json["pin_quota"] = view->pin_quota;
-  json["zoom_levels"] = table.zoom_levels;
+  const bool has_row = program::PrefixRowOf(plan_.program, view->table) != nullptr;
+  json["zoom_levels"] = has_row ? program::LevelsOf(table) : table.zoom_levels;
+  json["host_counters"] = program::LendableTo(plan_.program, view->table);
   json["first_zooms"] = PrefixesJson(view->first_zooms);
   json["region_count"] = view->regions.size();
   json["regions"] = RegionsJson(table, *view);

@@ -73,6 +73,8 @@ std::vector<Setting> Settings(Config& c) {
       {"levers", "standing_bounds", &c.levers.standing_bounds},
       {"levers", "pins", &c.levers.pins},
       {"levers", "slots", &c.levers.slots},
+      {"levers", "prefix_rows", &c.levers.prefix_rows},
+      {"levers", "host_rows", &c.levers.host_rows},
       {"levers", "look_ahead", &c.levers.look_ahead},
       {"levers", "sampled_distinct", &c.levers.sampled_distinct},
       {"levers", "solver", &c.levers.solver},

@@ -50,6 +50,8 @@ struct Levers {
   bool standing_bounds = true;
   bool pins = true;
   bool slots = true;
+  bool prefix_rows = true;
+  bool host_rows = true;
   bool look_ahead = true;
   bool sampled_distinct = true;
   bool solver = true;  // Off: always plan greedily.

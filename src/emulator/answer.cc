@@ -84,13 +84,16 @@ class Answerer {
 
   program::Section Run() {
     if (layout_.table.skip_entries > 0) TellOfSkips();
+    if (ask_.by_prefix) ListPrefixes(*ask_.by_prefix);
     if (ask_.cutoff != program::kUnbounded || !ask_.cell_cutoffs.empty()) ListEntries();
     const auto probe = std::ranges::find_if_not(ask_.probes, [&](auto& one) { return Probe(one); });
     const auto fetch = std::ranges::find_if_not(ask_.fetches, [&](auto& one) { return Send(one); });
     withheld_.probes = ask_.probes.end() - probe;
     withheld_.fetches = ask_.fetches.end() - fetch;
     if (ask_.draw) Draw(*ask_.draw);
-    if (withheld_.entries + withheld_.probes + withheld_.fetches + withheld_.drawn > 0)
+    if (withheld_.entries + withheld_.probes + withheld_.fetches + withheld_.drawn +
+            withheld_.prefixes >
+        0)
       section_.withheld = withheld_;
     if (ask_.summary || NeedsSummary()) Summarize();
     return std::move(section_);
@@ -399,6 +402,24 @@ class Answerer {
       }
     }
     section_.drawn = DrawFrom(table_, view_, runs, draw, room_, withheld_);
+  }
+
+  // A switch on another program may lack the row, and then bounds nothing.
+  void ListPrefixes(const program::ByPrefix& asked) {
+    std::vector<program::PrefixCount>& over = section_.prefixes;
+    if (layout_.prefix_row == nullptr || ask_.measure != layout_.voting_measure) {
+      withheld_.prefixes = 1;
+      return;
+    }
+    std::vector<uint32_t> regions;
+    for (size_t i = 0; i < view_.regions.size(); ++i) {
+      if (cut_.empty() || (cut_[i].All() & ask_.slices) != 0) regions.push_back(view_.regions[i]);
+    }
+    over = PrefixesOver(asked.cutoff, table_.contents().prefixes, layout_, regions);
+    const uint32_t most = std::min(asked.limit, room_);
+    if (over.size() > most) withheld_.prefixes = over.size();
+    Coarsen(over, most);
+    room_ -= over.size();
   }
 
   void TellOfSkips() {

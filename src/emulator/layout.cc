@@ -5,6 +5,7 @@
 
 #include "program/key.h"
 #include "program/resources.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::emulator {
 namespace {
@@ -45,11 +46,16 @@ void AddSources(const program::Operand& operand, const Origin& origin,
 }  // namespace
 
 TableLayout::TableLayout(const program::Table& table, const Classifier& classifier,
-                         const Origin& origin, const SwitchLimits& limits, uint64_t secret)
+                         const Origin& origin, const SwitchLimits& limits, uint64_t secret,
+                         uint32_t lendable, const program::PrefixRow* prefix_row)
     : table(table),
       secret(secret),
       key_words(program::WordsOf(table.keys)),
       measures(table.measures.size()),
+      lendable(lendable),
+      prefix_row(prefix_row),
+      prefix_word(
+          program::WordsOf(std::span(table.keys).first(program::PrefixKeyOf(table).value_or(0)))),
       voting_measure(program::VotingMeasure(table)),
       incumbent_votes(voting_measure == 0 ? kIncumbentVotes : 1),
       most_votes((uint64_t{1} << program::VoteBits(table, limits)) - 1) {
@@ -98,13 +104,18 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
   }
 }
 
-uint32_t TableLayout::RegionFor(const program::View& view, Words key) const {
-  if (view.regions.empty()) return program::kNoRegion;
-  if (!routed_word) return view.regions[0];
+uint32_t TableLayout::RegionOf(Words key) const {
+  if (!routed_word) return 0;
   const uint32_t* address = &key[*routed_word];
   const uint32_t versions = Info(*table.route_field).present;
   const bool v6 = versions == kHasIp ? *address++ != 0 : versions == kHasIpv6;
-  const uint32_t region = RegionOfClass(classes->Find(v6, address));
+  return RegionOfClass(classes->Find(v6, address));
+}
+
+uint32_t TableLayout::RegionFor(const program::View& view, Words key) const {
+  if (view.regions.empty()) return program::kNoRegion;
+  if (!routed_word) return view.regions[0];
+  const uint32_t region = RegionOf(key);
   return std::ranges::find(view.regions, region) == view.regions.end() ? program::kNoRegion
                                                                        : region;
 }
@@ -117,8 +128,9 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
              topology.switches[switch_index].core_ports},
       classifier(*program, origin) {
   tables.reserve(program->tables.size());
-  for (const program::Table& table : program->tables) {
-    tables.emplace_back(table, classifier, origin, limits, program->secret);
+  for (uint32_t t = 0; t < program->tables.size(); ++t) {
+    tables.emplace_back(program->tables[t], classifier, origin, limits, program->secret,
+                        program::LendableTo(*program, t), program::PrefixRowOf(*program, t));
   }
   for (const program::View& view : program->views) views.try_emplace(view.id, &view);
 }

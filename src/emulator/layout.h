@@ -59,7 +59,8 @@ struct RegionLayout {
 
 struct TableLayout {
   TableLayout(const program::Table& table, const Classifier& classifier, const Origin& origin,
-              const SwitchLimits& limits, uint64_t secret);
+              const SwitchLimits& limits, uint64_t secret, uint32_t lendable,
+              const program::PrefixRow* prefix_row);
 
   uint32_t RegionOfClass(uint32_t address_class) const {
     const uint32_t route = route_of_class[address_class];
@@ -67,6 +68,8 @@ struct TableLayout {
                                        : route & ((1U << program::kRegionBits) - 1);
   }
 
+  // The region that counts the key, or kNoRegion. It has one region, or its keys tell the region.
+  uint32_t RegionOf(Words key) const;
   // The region that counts the key for the view, or kNoRegion.
   uint32_t RegionFor(const program::View& view, Words key) const;
 
@@ -91,8 +94,11 @@ struct TableLayout {
   std::vector<WordSource> sources;
   std::vector<RegionLayout> regions;  // With no slots yet.
   uint32_t pins = 0;
-  uint32_t slots = 0;
-  double slot_read_time = 0;  // In nanoseconds.
+  const uint32_t lendable;  // Counters of the host rows, which are laid out as more pins.
+  const program::PrefixRow* const prefix_row;  // Or null.
+  const uint32_t prefix_word;  // Where in a key the address starts, if it has either.
+  uint32_t slots = 0;          // Without any that are lent.
+  double slot_read_time = 0;   // In nanoseconds.
   Nanos key_slots_read_time = 0;
   uint32_t sets = 0;
   uint32_t thinnest_shift = 0;

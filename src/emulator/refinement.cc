@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 
+#include "emulator/prefix_row.h"
 #include "program/key.h"
 
 namespace needlepoint::emulator {
@@ -22,10 +23,14 @@ uint32_t BitsBetween(const uint32_t* address, int from, int to) {
 }  // namespace
 
 Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
-                       std::span<const Prefix> zooms, SkipList skips)
-    : layout_(layout), regions_(layout.regions), skips_(std::move(skips)) {
+                       std::span<const Prefix> zooms, SkipList skips, std::vector<Loan> loans)
+    : layout_(layout),
+      regions_(layout.regions),
+      skips_(std::move(skips)),
+      loans_(std::move(loans)) {
   AddPins(pins);
   const program::Table& table = layout.table;
+  if (layout.prefix_row != nullptr) row_zooms_ = GrantZooms(table, *layout.prefix_row, zooms);
   if (table.zoom_levels.empty()) return;
   zoom_word_ = program::WordsOf(std::span(table.keys).first(table.zoom_key));
   cells_taken_ = 1U << table.zoom_levels[0];
@@ -33,8 +38,25 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
   for (const Prefix& prefix : zooms) Zoom(prefix);
 }
 
-void Refinement::AddPins(std::span<const Pin> pins) {
-  const size_t most = std::min<size_t>(pins.size(), layout_.pins);
+std::vector<program::Key> Refinement::KeysOnLoan() const {
+  std::vector<program::Key> keys;
+  for (const Loan& loan : loans_) {
+    for (uint32_t host = 0; host < (loan.is_net ? program::kBlockCounters : 1); ++host)
+      keys.emplace_back(loan.key)[layout_.prefix_word] += host;
+  }
+  return keys;
+}
+
+void Refinement::AddPins(std::span<const Pin> own) {
+  const std::vector<program::Key> lent = KeysOnLoan();
+  NP_CHECK(lent.size() <= layout_.lendable);
+  std::vector<Pin> pins;
+  for (const program::Key& key : lent) {
+    if (const uint32_t region = layout_.RegionOf(key); region != program::kNoRegion)
+      pins.push_back({region, key});
+  }
+  const size_t most = pins.size() + std::min<size_t>(own.size(), layout_.pins);
+  pins.insert(pins.end(), own.begin(), own.end());
   buckets_ = 1 + kBucketsPerPin * most;
   filter_.resize(std::bit_ceil(most / kPinsPerFilterWord));
   entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);

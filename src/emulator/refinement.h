@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "emulator/host_loans.h"
 #include "emulator/layout.h"
 #include "emulator/skip_list.h"
 
@@ -29,13 +30,16 @@ class Refinement {
 
   // Takes pins and zooms in order, while there is room. A prefix must come after its wider levels.
   Refinement(const TableLayout& layout, std::span<const Pin> pins, std::span<const Prefix> zooms,
-             SkipList skips);
+             SkipList skips, std::vector<Loan> loans);
 
   Refinement(const Refinement&) = delete;
   Refinement& operator=(const Refinement&) = delete;
 
   const std::vector<RegionLayout>& regions() const { return regions_; }
   const SkipList& skips() const { return skips_; }
+  const std::vector<Loan>& loans() const { return loans_; }
+  const std::vector<Prefix>& row_zooms() const { return row_zooms_; }  // Of its prefix row.
+  uint32_t slots() const { return regions_.back().EndSlot(); }
   bool Zooms() const { return !blocks_.empty(); }
 
   // Each pinned key's tag sets two bits of one word: its lowest five bits number one, the next five
@@ -79,7 +83,8 @@ class Refinement {
     }
   }
 
-  void AddPins(std::span<const Pin> pins);
+  std::vector<program::Key> KeysOnLoan() const;
+  void AddPins(std::span<const Pin> own);
   void Zoom(const Prefix& prefix);
 
   // Follows zoomed prefixes down to at most `length` bits.
@@ -88,6 +93,8 @@ class Refinement {
   const TableLayout& layout_;
   std::vector<RegionLayout> regions_;
   SkipList skips_;
+  std::vector<Loan> loans_;
+  std::vector<Prefix> row_zooms_;
   uint32_t buckets_ = 0;
   std::vector<uint32_t> filter_;
   std::vector<uint32_t> entries_;  // Linear probing, with a tail in place of wrapping round.

@@ -31,9 +31,11 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
       all_held_(contents_.rows.slots.size()) {
   const uint32_t entries = contents_.rows.slots.size();
   std::vector<uint32_t>& entry_of_slot = scratch;
-  if (entries > 0 && entry_of_slot.size() < layout.slots) entry_of_slot.resize(layout.slots);
+  if (entries > 0 && entry_of_slot.size() < refinement_->slots())
+    entry_of_slot.resize(refinement_->slots());
   for (uint32_t entry = entries; entry-- > 0;) entry_of_slot[SlotOf(entry)] = entry;
-  block_shift_ = static_cast<int>(std::bit_width(layout.slots / (entries / kEntriesInBlock + 2)));
+  block_shift_ =
+      static_cast<int>(std::bit_width(refinement_->slots() / (entries / kEntriesInBlock + 2)));
   for (uint32_t entry = 0; entry < entries; ++entry) {
     while (first_entry_.size() <= SlotOf(entry) >> block_shift_) first_entry_.push_back(entry);
   }
@@ -203,11 +205,12 @@ int64_t SealedTable::Bytes() const {
   const auto bytes = [](const auto&... lists) { return (std::span(lists).size_bytes() + ...); };
   // `by_key_` can grow to the size of `by_entry_`.
   return refinement_->Bytes() +
-         static_cast<int64_t>(sizeof(*this) + bytes(contents_.rows.slots, contents_.rows.totals,
-                                                    contents_.rows.counted, contents_.rows.keys,
-                                                    contents_.spills, contents_.payloads,
-                                                    contents_.spills_wanted, contents_.skip_hits,
-                                                    first_spill_, by_entry_, by_entry_));
+         static_cast<int64_t>(sizeof(*this) +
+                              bytes(contents_.rows.slots, contents_.rows.totals,
+                                    contents_.rows.counted, contents_.rows.keys, contents_.spills,
+                                    contents_.payloads, contents_.spills_wanted,
+                                    contents_.skip_hits, contents_.prefixes.counts,
+                                    contents_.prefixes.zooms, first_spill_, by_entry_, by_entry_));
 }
 
 }  // namespace needlepoint::emulator

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "emulator/prefix_row.h"
 #include "emulator/refinement.h"
 #include "emulator/slot_entries.h"
 #include "program/readout.h"
@@ -29,6 +30,7 @@ class SealedTable {
     std::vector<uint64_t> spills_wanted;  // By region; empty if there is no entry.
     std::vector<uint64_t> skip_hits;      // By entry of the skip list.
     std::vector<uint64_t> thin_pairs;     // See SpillMeters.
+    PrefixCounts prefixes;
   };
   struct Entries {
     uint32_t first = 0;

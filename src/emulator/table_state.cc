@@ -11,10 +11,10 @@ namespace {
 
 size_t WholeLines(size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes * kLineBytes; }
 
-size_t SlotBytes(const TableLayout& layout) {
+size_t SlotBytes(const TableLayout& layout, size_t slots) {
   const size_t each = layout.table.anonymous ? sizeof(uint64_t)
                                              : SlotView::Bytes(layout.key_words, layout.measures);
-  return WholeLines(layout.slots * each);
+  return WholeLines(slots * each);
 }
 
 size_t CacheBytes(const TableLayout& layout) {
@@ -32,20 +32,30 @@ bool TouchLog::MoveTo(std::vector<uint32_t>& all) {
 }
 
 size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
-  return SlotBytes(layout) * (1 + CopiesFor(workers)) + CacheBytes(layout);
+  return SlotBytes(layout, layout.slots) * (1 + CopiesFor(workers)) + CacheBytes(layout);
 }
 
 TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
     : layout(layout),
-      shared{.slots = memory.Take(SlotBytes(layout)),
+      shared{.slots = memory.Take(SlotBytes(layout, layout.slots)),
              .spill_credit = std::vector<int64_t>(layout.regions.size())},
       cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
       memory_(memory),
       copies_(CopiesFor(workers)) {}
 
+std::byte* TableState::TakeSlots() {
+  return with_loans_ ? with_loans_->Take(SlotBytes(layout, layout.slots + layout.lendable))
+                     : memory_.Take(SlotBytes(layout, layout.slots));
+}
+
 void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
                        SpillPool& switch_pool) {
   refinement = std::move(refined);
+  if (refinement->slots() > layout.slots && !with_loans_) {
+    with_loans_.emplace(SlotBytes(layout, layout.slots + layout.lendable) * (1 + copies_.size()));
+    shared.slots = TakeSlots();
+    for (Copy& copy : copies_) copy.slots = nullptr;
+  }
   skip_hits.assign(refinement->skips().entries().size(), 0);
   sample_seed = program::SampleSeed(layout.secret, window);
   key_slots.Begin(sample_seed);
@@ -72,7 +82,7 @@ Copy* TableState::CopyFor(int worker, uint32_t updates) {
   copy.offered += updates;
   if (!InUse(copy)) return nullptr;
 
-  if (copy.slots == nullptr) copy.slots = memory_.Take(SlotBytes(layout));
+  if (copy.slots == nullptr) copy.slots = TakeSlots();
   copy.touched.GiveUp();
   copy.spill_credit.clear();
   copy.shared_below.clear();
@@ -139,7 +149,7 @@ void TableState::MergeSlot(SlotView from, SlotView into) const {
 
 void TableState::Merge(Copy& copy) {
   shared.touched.GiveUp();
-  for (uint32_t slot = 0; slot < layout.slots; ++slot) {
+  for (uint32_t slot = 0; slot < refinement->slots(); ++slot) {
     if (layout.table.anonymous) {
       shared.Counters()[slot] += copy.Counters()[slot];
     } else if (const SlotView from(copy.slots, slot, layout.key_words, layout.measures);
@@ -147,7 +157,7 @@ void TableState::Merge(Copy& copy) {
       MergeSlot(from, {shared.slots, slot, layout.key_words, layout.measures});
     }
   }
-  std::memset(copy.slots, 0, SlotBytes(layout));
+  std::memset(copy.slots, 0, SlotBytes(layout, refinement->slots()));
   shared.spills.insert(shared.spills.end(), copy.spills.begin(), copy.spills.end());
   copy.spills.clear();
   shared.origins.insert(shared.origins.end(), copy.origins.begin(), copy.origins.end());
@@ -217,10 +227,12 @@ TablePreview::Contents TableState::Peek() {
   if (const std::vector<uint32_t>* touched = shared.touched.indexes()) {
     std::ranges::for_each(std::set<uint32_t>(touched->begin(), touched->end()), read);
   } else {
-    for (uint32_t index = 0; index < layout.slots; ++index) read(index);
+    for (uint32_t index = 0; index < refinement->slots(); ++index) read(index);
   }
   std::vector<uint32_t> light_keys;
   AddSlotEntries(layout, key_slots, preview.rows, light_keys);
+  uint32_t unmetered = 0;
+  AddClaimedHosts(layout, *refinement, claimed_hosts, preview.rows, light_keys, unmetered);
   return preview;
 }
 
@@ -241,7 +253,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
     std::ranges::sort(touched);
     for (const uint32_t slot : touched) MoveSlot(slot, contents.rows);
   } else {
-    for (uint32_t slot = 0; slot < layout.slots; ++slot) MoveSlot(slot, contents.rows);
+    for (uint32_t slot = 0; slot < refinement->slots(); ++slot) MoveSlot(slot, contents.rows);
   }
   AddSlotEntries(layout, key_slots, contents.rows, shared.spills);
   contents.slot_spills = shared.spills.size() / SpillWords(layout) - shared.origins.size();
@@ -256,6 +268,9 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   payloads.clear();
   if (!contents.rows.slots.empty()) contents.spills_wanted.resize(layout.regions.size());
   contents.spills = shared.spills;
+  AddClaimedHosts(layout, *refinement, claimed_hosts, contents.rows, contents.spills,
+                  contents.slot_spills);
+  contents.prefixes = std::move(prefix_counts);
   shared.spills.clear();
   shared.origins.clear();
   for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {

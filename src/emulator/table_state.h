@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "emulator/net_claims.h"
 #include "emulator/pin_bitmaps.h"
 #include "emulator/preview.h"
 #include "emulator/register_memory.h"
@@ -173,8 +174,13 @@ struct TableState {
   KeySlots key_slots{layout};
   std::vector<uint64_t> skip_hits;
 
+  // From the ZoomState, for the next Peek or Seal.
+  std::vector<ClaimedHost> claimed_hosts;
+  PrefixCounts prefix_counts;
+
  private:
   bool HasOneWorker() const { return copies_.empty(); }
+  std::byte* TakeSlots();
   bool InUse(const Copy& copy) const { return copy.offered > layout.slots; }
   int64_t FirstCreditOfCopy(size_t region) const;
   void MergeSlot(SlotView from, SlotView into) const;
@@ -186,7 +192,8 @@ struct TableState {
 
   alignas(kLineBytes) std::mutex mutex_;
   alignas(kLineBytes) RegisterMemory& memory_;
-  std::vector<Copy> copies_;  // By worker, if there are several.
+  std::optional<RegisterMemory> with_loans_;  // For the slots instead, from its first loan on.
+  std::vector<Copy> copies_;                  // By worker, if there are several.
 };
 
 }  // namespace needlepoint::emulator

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "emulator/prefix_row.h"
 #include "program/key.h"
 
 namespace needlepoint::emulator {
@@ -12,6 +13,8 @@ namespace {
 
 // A pooled pin outlasts a few lost or late requests.
 constexpr int64_t kPooledPinWindows = 4;
+// A zoom removes the doubt that called for it, so it lasts longer, and pins in it renew it.
+constexpr int64_t kZoomWindows = 16;
 
 // Puts `asked` in front, and cuts the list to its quota.
 template <typename Wish, typename T>
@@ -63,12 +66,15 @@ std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint
     wishes.push_back({&layout.program->views[view], elements});
   return std::make_shared<Refinement>(
       own, pins, entries.zooms,
-      own.table.skip_entries == 0 ? SkipList() : SkipList(own, std::move(wishes)));
+      own.table.skip_entries == 0 ? SkipList() : SkipList(own, std::move(wishes)), entries.loans);
 }
 
 void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
   layout_ = std::move(layout);
   refinements_.assign(layout_->tables.size(), nullptr);
+  lender_ = {};
+  requests_.assign(layout_->tables.size(), {});
+  loans_.assign(layout_->tables.size(), {});
   std::map<uint64_t, Tap> before = std::exchange(taps_, {});
   for (const program::View& view : layout_->program->views) {
     Tap& tap = taps_[view.tap];
@@ -165,7 +171,47 @@ void Taps::Age() {
     while (tap.pins.size() > tap.reserved && tap.pins.back().asked_at + kPooledPinWindows <= age_)
       tap.pins.pop_back();
     if (tap.pins.size() < before) MarkStale(tap);
+    AgeZooms(tap);
   }
+}
+
+void Taps::AgeZooms(Tap& tap) {
+  const auto is_old = [&](const auto& wish) { return wish.asked_at + kZoomWindows <= age_; };
+  if (std::ranges::none_of(tap.zooms, is_old)) return;
+  const program::Table& table = layout_->program->tables[tap.views[0]->table];
+  const std::optional<uint32_t> operand = program::PrefixKeyOf(table);
+  if (!operand) return;
+  std::vector<Prefix> hosts;
+  for (const auto& pin : tap.pins) {
+    if (!is_old(pin) && pin.what.size() == program::WordsOf(table.keys))
+      hosts.push_back(program::AddressIn(table.keys, pin.what, *operand));
+  }
+  hosts = program::Outermost(std::move(hosts));
+  for (Wish<Prefix>& zoom : tap.zooms) {
+    if (!program::Overlap(zoom.what, hosts).empty()) zoom.asked_at = age_;
+  }
+  if (std::erase_if(tap.zooms, is_old) > 0) MarkStale(tap);
+}
+
+// Returns how many entries it wrote.
+int64_t Taps::LendHosts(int64_t writes) {
+  bool stale = false;
+  for (const uint32_t table : layout_->program->zoom.hosts.tables) {
+    if (refinements_[table] != nullptr) continue;
+    stale = true;
+    const TableEntries wishes = WishesFor(table, /*written=*/false);
+    std::vector<const program::Key*> keys;
+    for (const TableEntries::Pin& pin : wishes.pins) keys.push_back(&pin.key);
+    requests_[table] = RequestFor(layout_->tables[table], keys, wishes.zooms);
+  }
+  if (!stale) return 0;
+  int64_t left = writes;
+  HostLender::ByTable loans = lender_.Lend(*layout_, requests_, left);
+  for (size_t table = 0; table < loans.size(); ++table) {
+    if (loans[table] != loans_[table]) refinements_[table] = nullptr;
+  }
+  loans_ = std::move(loans);
+  return writes - left;
 }
 
 // Drops the wishes that the table has no room for. After their reserved pins, the taps take turns.
@@ -179,9 +225,11 @@ void Taps::DividePool(uint32_t table) {
     if (view.table == table) wishes += all.emplace_back(&taps_.at(view.tap))->pins.size();
   }
   if (wishes <= room) return;
+  const LentKeys lent(layout_->tables[table], loans_[table]);
   for (Tap* tap : all) {
-    for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i)
-      pinned.insert(tap->pins[i].what);
+    for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i) {
+      if (!lent.Has(tap->pins[i].what)) pinned.insert(tap->pins[i].what);
+    }
     if (tap->pins.size() > tap->reserved) borrowers.push_back(tap);
   }
   for (size_t turn = 0; !borrowers.empty(); ++turn) {
@@ -189,6 +237,7 @@ void Taps::DividePool(uint32_t table) {
       const size_t next = tap->reserved + turn;
       if (next >= tap->pins.size()) return true;
       const program::Key& key = tap->pins[next].what;
+      if (lent.Has(key)) return false;
       if (pinned.size() < room) pinned.insert(key);
       if (!pinned.contains(key)) tap->pins.resize(next);
       return false;
@@ -223,7 +272,7 @@ int64_t Taps::Write(int64_t writes) {
   return std::ssize(unwritten);
 }
 
-TableEntries Taps::EntriesOf(uint32_t table) const {
+TableEntries Taps::WishesFor(uint32_t table, bool written) const {
   const TableLayout& layout = layout_->tables[table];
   std::vector<Ranked<TableEntries::Pin>> pins;
   std::vector<TableEntries::Skips> skips;
@@ -235,19 +284,29 @@ TableEntries Taps::EntriesOf(uint32_t table) const {
     if (layout.table.skip_entries > 0) skips.push_back({index, tap.skips});
     if (layout.key_words == 0) continue;
     for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
-      const auto& [key, asked_at, written] = tap.pins[rank];
-      if (!written || key.size() != layout.key_words) continue;
+      const program::Key& key = tap.pins[rank].what;
+      if ((written && !tap.pins[rank].written) || key.size() != layout.key_words) continue;
       const uint32_t region = layout.RegionFor(view, key);
       if (region != program::kNoRegion) pins.push_back({rank, {region, key}});
     }
     for (size_t rank = 0; rank < tap.zooms.size(); ++rank) {
-      if (tap.zooms[rank].written) zooms.push_back({rank, tap.zooms[rank].what});
+      if (!written || tap.zooms[rank].written) zooms.push_back({rank, tap.zooms[rank].what});
     }
   }
   std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
-  std::ranges::stable_sort(zooms, {},
-                           [](const auto& zoom) { return std::pair(zoom.what.length, zoom.rank); });
+  // Zoom levels need the wider prefixes first. A prefix row does not, and a finer one is worth
+  // more.
+  const int order = layout.table.zoom_levels.empty() ? -1 : 1;
+  std::ranges::stable_sort(
+      zooms, {}, [&](const auto& zoom) { return std::pair(order * zoom.what.length, zoom.rank); });
   return {Unranked(pins), Unranked(zooms), std::move(skips)};
+}
+
+TableEntries Taps::EntriesOf(uint32_t table) const {
+  TableEntries entries = WishesFor(table, /*written=*/true);
+  entries.loans = loans_[table];
+  AddStandingZooms(layout_->tables[table], entries.loans, entries.zooms);
+  return entries;
 }
 
 std::vector<TableEntries> Taps::Entries() const {
@@ -257,10 +316,11 @@ std::vector<TableEntries> Taps::Entries() const {
 }
 
 int64_t Taps::Refine(int64_t writes) {
+  int64_t written = LendHosts(writes);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr) DividePool(table);
   }
-  int64_t written = WriteSkips(writes);
+  written += WriteSkips(writes - written);
   if (has_unwritten_) written += Write(writes - written);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr)

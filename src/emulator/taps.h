@@ -24,6 +24,7 @@ struct TableEntries {
   std::vector<Pin> pins;
   std::vector<Prefix> zooms;
   std::vector<Skips> skips;  // One for each of its views, if it has skip entries.
+  std::vector<Loan> loans;
 };
 
 std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint32_t table,
@@ -42,7 +43,7 @@ class Taps {
   // Returns how many it wrote.
   int64_t Refine(int64_t writes);
 
-  // Call it once a window. Gives back the pooled pins that are no longer asked for.
+  // Call it once a window. Gives back the pooled pins and the zooms that are no longer asked for.
   void Age();
 
   // As the last Refine left it.
@@ -74,12 +75,19 @@ class Taps {
   void WantSkips(Tap& tap, std::vector<program::Key> elements) const;
   int64_t WriteSkips(int64_t writes);
   int64_t Write(int64_t writes);
+  void AgeZooms(Tap& tap);
+  int64_t LendHosts(int64_t writes);
   void DividePool(uint32_t table);
+  // With `written`, only those that have been.
+  TableEntries WishesFor(uint32_t table, bool written) const;
   TableEntries EntriesOf(uint32_t table) const;
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::map<uint64_t, Tap> taps_;
   std::vector<std::shared_ptr<const Refinement>> refinements_;  // Null where out of date.
+  HostLender lender_;
+  std::vector<LoanRequest> requests_;  // By table, like the next.
+  HostLender::ByTable loans_;
   bool has_unwritten_ = false;
   int64_t age_ = 0;  // Windows.
 };

@@ -168,7 +168,7 @@ void CountAll(const TableLayout& layout, Updates& updates, Registers& registers)
 }  // namespace
 
 void CountInVectors(const TableLayout& layout, Updates& updates, Registers& registers) {
-  if (layout.slots > ~0U / kLineBytes) return;  // Offsets have 32 bits.
+  if (layout.slots + layout.lendable > ~0U / kLineBytes) return;  // Offsets have 32 bits.
   (layout.measures == 1 ? CountAll<1> : CountAll<2>)(layout, updates, registers);
 }
 #endif

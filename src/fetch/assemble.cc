@@ -45,7 +45,11 @@ std::vector<program::Focus> MergeFocus(std::span<const Findings* const> parts,
     const auto view = std::ranges::find(program.views, tap, &program::View::tap);
     if (view == program.views.end()) continue;
     all.push_back({tap, Interleave(lists, view->pin_quota)});
-    for (const program::Focus* list : lists) all.back().TakeSkips(*list);
+    for (const program::Focus* list : lists) {
+      all.back().TakeSkips(*list);
+      std::ranges::copy(list->zooms, std::back_inserter(all.back().zooms));
+    }
+    all.back().zooms = program::Outermost(std::move(all.back().zooms));
   }
   return all;
 }
@@ -281,7 +285,12 @@ void Abridge(Findings& part, int64_t max_tuples) {
   for (program::Focus& focus : part.focus) {
     const int64_t share = std::max<int64_t>(left, 0) / std::ssize(part.focus);
     if (focus.skips && std::ssize(*focus.skips) > share) focus.skips->resize(share);
-    focus.pins.resize(std::ssize(focus.pins) - std::max<int64_t>(focus.Items() - share, 0));
+    const auto trim = [&](auto& list) {
+      list.resize(std::ssize(list) -
+                  std::clamp<int64_t>(focus.Items() - share, 0, std::ssize(list)));
+    };
+    trim(focus.pins);
+    trim(focus.zooms);
   }
 }
 

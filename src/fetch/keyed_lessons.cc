@@ -73,6 +73,7 @@ program::Focus KeyedReader::Focus() const {
   program::Focus focus{.tap = map_.view().tap,
                        .pins = Largest(PinCandidates(), map_.view().pin_quota)};
   skipper_.AddTo(focus, quiet_.value_or(0), askable_);
+  focus.zooms = ZoomsForDoubts();
   if (!map_.Zooms()) return focus;
 
   // A zoomed prefix counts nothing itself, so it lives on through what its parts count.

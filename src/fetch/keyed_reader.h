@@ -14,6 +14,7 @@
 #include "fetch/draws.h"
 #include "fetch/ledger.h"
 #include "fetch/packet_counts.h"
+#include "fetch/prefix_bounds.h"
 #include "fetch/reader.h"
 #include "fetch/shares.h"
 #include "fetch/skipper.h"
@@ -65,6 +66,9 @@ class KeyedReader : public Reader {
   void SeekHotElements(RoundBuilder& round);
   program::Focus Focus() const;
   ReaderHints Lessons() const override;
+
+  // keyed_prefixes.cc
+  void AskByPrefix(RoundBuilder& round);
 
   // keyed_watch.cc
   void Anticipate(RoundBuilder& round) override;
@@ -246,6 +250,9 @@ class KeyedReader : public Reader {
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
                                            const std::function<uint64_t(uint32_t)>& most_at);
 
+  // keyed_prefixes.cc
+  std::vector<Prefix> ZoomsForDoubts() const;
+
   // keyed_naming.cc
   void PlanNaming();
   std::optional<FetchStep> SampleToName(const KeyRecord& key) const;
@@ -265,6 +272,7 @@ class KeyedReader : public Reader {
                    setup_.hints != nullptr ? setup_.hints->skipping : Skipper::Lessons{}};
   Draws draws_{ledger_};
   PacketCounts packets_{*setup_.program, map_.table(), *setup_.run->topology, window()};
+  PrefixBounds prefixes_{*setup_.program, map_, style_.measure, switches()};
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;

@@ -54,11 +54,11 @@ class KeyedReader::RowMaker {
     for (const auto& [index, crowd] : crowds_) {
       members[index].assign(crowd.cells.begin(), crowd.cells.end());
       if (blind_) continue;
-      AddRows(map_.Patterns(crowd.cell->id, MostPatterns()),
+      AddRows(InDoubt(map_.Patterns(crowd.cell->id, MostPatterns())),
               Values({tally_.none(), crowd.most}, crowd.cell->shift),
               {reader_.About(Doubt::About::kCrowd, index).Pack()});
     }
-    AddRemainder();
+    AddRemainder(reader_.draws_.ClearedView());
     return std::move(relation_);
   }
 
@@ -105,7 +105,8 @@ class KeyedReader::RowMaker {
     Counts most = key.estimate.seen;
     tally_.Add(most, key.estimate.unseen);
     const int64_t quiet = reader_.QuietIn(key);
-    if (key.cleared || reader_.Size(most) <= quiet) return true;
+    if (key.cleared || reader_.Size(most) <= quiet || reader_.prefixes_.Clears(key.key))
+      return true;
     if (std::cmp_greater(key.weight, quiet / kBystanderDivisor) || key.sample_shift > 0)
       return false;
     if (reader_.naming_ == Naming::kSampling && reader_.SampleToName(key)) return false;
@@ -155,10 +156,17 @@ class KeyedReader::RowMaker {
     return row;
   }
 
-  void AddRemainder() {
+  PrefixBounds::Patterns InDoubt(PrefixBounds::Patterns patterns) const {
+    return reader_.prefixes_.Narrow(std::move(patterns), MostPatterns());
+  }
+
+  // `cleared`: of the keys that are known to be within the quiet bound.
+  void AddRemainder(bool cleared) {
+    const bool narrows = !cleared && reader_.prefixes_.Narrows() && !reader_.RemainderIsQuiet();
+    if (narrows) AddRemainder(true);
     bounds::Cells values;
     for (const int shift : map_.shifts()) {
-      Counts most = reader_.draws_.ClearedView() ? tally_.none() : ledger_.Unrecorded(shift);
+      Counts most = cleared ? tally_.none() : ledger_.Unrecorded(shift);
       if (const int64_t quiet = reader_.quiet_by_shift_.at(shift); quiet >= 0) {
         const int64_t size = std::max(reader_.Size(most), quiet);
         most = tally_.unknown();
@@ -172,8 +180,8 @@ class KeyedReader::RowMaker {
     if (!values.empty() && ledger_.IsDistinct() && reader_.allowance_ > 0)
       values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1) + MissedElements()));
     if (values.empty() || values[0].high() == 0) return;
-    AddRows(map_.Patterns(reader_.slices(), MostPatterns()), values,
-            {reader_.About(Doubt::About::kRemainder).Pack()});
+    const PrefixBounds::Patterns all = map_.Patterns(reader_.slices(), MostPatterns());
+    AddRows(narrows ? InDoubt(all) : all, values, {reader_.About(Doubt::About::kRemainder).Pack()});
   }
 
   void AddRows(const std::vector<std::vector<bounds::Bound>>& patterns, const bounds::Cells& values,

@@ -82,6 +82,7 @@ void KeyedReader::Take(uint32_t switch_index, const program::Ask& ask,
   });
   ledger_.Absorb(switch_index, ask, section);
   draws_.Absorb(switch_index, ask, section);
+  prefixes_.Absorb(switch_index, ask, section);
   if (skipper_.Absorb(switch_index, ask, section)) SetQuiet(quiet_);
 }
 
@@ -149,6 +150,7 @@ void KeyedReader::Refresh() {
     }
     seeks_top_ = kth > 1;
   }
+  prefixes_.Settle(absent_, quiet_);
   CountOpenKeys();
   PlanNaming();
 }

@@ -333,8 +333,10 @@ class Run : public QueryRun {
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
     KeyedReader* leader = readers_.leader();
     if (leader != nullptr &&
-        !(answer_ && std::ranges::all_of(answer_->rows, &bounds::Row::IsExact)))
+        !(answer_ && std::ranges::all_of(answer_->rows, &bounds::Row::IsExact))) {
       leader->SeekHotElements(round.Among(leader->switch_ids()));
+      leader->AskByPrefix(round);
+    }
     for (const Proposal& proposal : proposals_) {
       if (round.room() <= 0 && !(triage_ && proposal.remedy == Remedy::kTighten)) {
         round.Forgo();

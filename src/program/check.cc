@@ -5,6 +5,7 @@
 
 #include "program/match.h"
 #include "program/resources.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::program {
 namespace {
@@ -104,18 +105,12 @@ int64_t SnapshotBytes(const Table& table, const std::vector<Array>& arrays) {
   return bits / 8 + MostSpills(table) * SpillBytes(table);
 }
 
-ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
+ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs,
+                     const SwitchLimits& limits) {
   ProgramUsage usage{needs.field_stages};
-  const auto stage = [&](size_t index) -> StageUsage& {
-    if (index >= usage.stages.size()) usage.stages.resize(index + 1);
-    return usage.stages[index];
-  };
   for (const StageUsage& fields : needs.field_stages) usage.fixed_entries += fields.ternary_entries;
-  for (const auto& [seat, unit] : UnitsOf(program, needs)) {
-    ++stage(seat.first).units;
-    stage(seat.first).register_bits += kBanks * unit.cell_bits * unit.cells;
-    usage.bank_bytes += (unit.cell_bits * unit.cells + 7) / 8;
-  }
+  for (const auto& [seat, unit] : UnitsOf(program, needs))
+    usage.AddUnit(seat.first, unit.cell_bits * unit.cells);
   for (const Table& table : program.tables)
     usage.bank_bytes += kHitCounterBytes * table.skip_entries;
   usage.snapshot_bytes = usage.bank_bytes;
@@ -123,7 +118,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
     const Table& table = program.tables[t];
     const TableNeeds& own = needs.tables[t];
     for (size_t i = 0; i < own.lookups.size(); ++i) {
-      Add(own.lookups[i], stage(table.seats[own.arrays.size() + i].stage));
+      Add(own.lookups[i], usage.Stage(table.seats[own.arrays.size() + i].stage));
     }
     usage.fixed_entries += own.fixed_entries;
     const int64_t spills = MostSpills(table);
@@ -135,6 +130,7 @@ ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs) {
   usage.spills += program.spill_pool;
   usage.snapshot_bytes += MostSpillBytes(program);
   CountPerPacket(program, needs, usage);
+  AddZoomUsage(program, limits, usage);
   return usage;
 }
 
@@ -193,6 +189,8 @@ absl::Status CheckSeats(const Program& program, const ProgramNeeds& needs,
   return absl::OkStatus();
 }
 
+}  // namespace
+
 absl::Status CheckStage(const StageUsage& stage, const SwitchLimits& limits) {
   NP_RETURN_IF_ERROR(Within(stage.register_bits, limits.register_bits_per_stage,
                             "register bits in a stage", "register_bits_per_stage"));
@@ -204,17 +202,16 @@ absl::Status CheckStage(const StageUsage& stage, const SwitchLimits& limits) {
                 "exact_entries_per_stage");
 }
 
-}  // namespace
-
 ProgramUsage UsageOf(const Program& program, const SwitchLimits& limits) {
-  return UsageOf(program, NeedsOf(program, limits));
+  return UsageOf(program, NeedsOf(program, limits), limits);
 }
 
 absl::Status Check(const Program& program, const SwitchLimits& limits, Nanos window_length) {
   NP_RETURN_IF_ERROR(CheckForm(program));
   const ProgramNeeds needs = NeedsOf(program, limits);
   NP_RETURN_IF_ERROR(CheckSeats(program, needs, limits));
-  const ProgramUsage usage = UsageOf(program, needs);
+  NP_RETURN_IF_ERROR(CheckZoomRows(program, limits));
+  const ProgramUsage usage = UsageOf(program, needs, limits);
   NP_RETURN_IF_ERROR(Within(std::ssize(usage.stages), limits.stages, "stages", "stages"));
   for (const StageUsage& stage : usage.stages) NP_RETURN_IF_ERROR(CheckStage(stage, limits));
   NP_RETURN_IF_ERROR(

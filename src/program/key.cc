@@ -132,6 +132,22 @@ std::optional<uint32_t> RoutedKey(const Table& table) {
   return std::nullopt;
 }
 
+std::vector<Prefix> Outermost(std::vector<Prefix> prefixes) {
+  std::ranges::sort(prefixes);
+  std::vector<Prefix> outer;
+  for (const Prefix& prefix : prefixes) {
+    if (outer.empty() || !outer.back().Contains(prefix)) outer.push_back(prefix);
+  }
+  return outer;
+}
+
+std::vector<Prefix> Overlap(const Prefix& prefix, std::span<const Prefix> outermost) {
+  const auto after = std::ranges::upper_bound(outermost, prefix);
+  if (after != outermost.begin() && std::prev(after)->Contains(prefix)) return {prefix};
+  return {after, std::find_if_not(after, outermost.end(),
+                                  [&](const Prefix& other) { return prefix.Contains(other); })};
+}
+
 Router::Router(std::vector<Route> routes) : routes_(std::move(routes)) {
   std::ranges::sort(routes_);
   for (uint32_t i = 0; i < routes_.size(); ++i) {

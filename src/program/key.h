@@ -71,6 +71,11 @@ uint32_t BitmapMask(const Table& table);
 // Which key operand holds the table's route field, if it holds enough of it to tell the region.
 std::optional<uint32_t> RoutedKey(const Table& table);
 
+// Those that lie in no other, in order.
+std::vector<Prefix> Outermost(std::vector<Prefix> prefixes);
+// What the prefix has in common with such a list.
+std::vector<Prefix> Overlap(const Prefix& prefix, std::span<const Prefix> outermost);
+
 // Finds the longest route that contains an address. For use off the packet path.
 class Router {
  public:

@@ -82,8 +82,9 @@ int64_t SpillsPerWindow(const SwitchLimits& limits, Nanos window_length);
 // it, and in any case within the window, which Check ensures.
 Nanos ReadTime(const Program& program, const SwitchLimits& limits);
 
-// Fills in every table's seats. kResourceExhausted names the limit that stopped it, and leaves the
-// program as it was. The limits that do not depend on seats are left to Check.
+// Fills in every table's seats, and keeps as much of Program::zoom as fits beside them.
+// kResourceExhausted names the limit that stopped it, and leaves the program as it was. The limits
+// that do not depend on seats are left to Check.
 absl::Status Place(Program& program, const SwitchLimits& limits);
 
 // kInvalidArgument if the program is malformed, kResourceExhausted if it breaks a limit. The
@@ -99,6 +100,18 @@ struct StageUsage {
 };
 
 struct ProgramUsage {
+  StageUsage& Stage(size_t index) {
+    if (index >= stages.size()) stages.resize(index + 1);
+    return stages[index];
+  }
+  // Returns the bytes of one bank.
+  int64_t AddUnit(size_t stage, int64_t bank_bits) {
+    ++Stage(stage).units;
+    Stage(stage).register_bits += kBanks * bank_bits;
+    bank_bytes += (bank_bits + 7) / 8;
+    return (bank_bits + 7) / 8;
+  }
+
   std::vector<StageUsage> stages;  // Up to the last that is used.
   int64_t metadata_bits = 0;       // For the kind of packet that needs most.
   int64_t parsed_field_bits = 0;   // Likewise.

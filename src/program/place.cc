@@ -5,6 +5,7 @@
 
 #include "program/match.h"
 #include "program/resources.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::program {
 namespace {
@@ -103,7 +104,7 @@ class Placement {
   // The unit of this stage to take: an index, which is past the end for a fresh one.
   std::optional<size_t> PickUnit(uint32_t table, const Array& array) {
     const int64_t room = limits_.register_bits_per_stage - stages_[stage_].register_bits;
-    const bool has_fresh = std::ssize(units_) < limits_.stateful_per_stage;
+    const bool has_fresh = stages_[stage_].units + std::ssize(units_) < limits_.stateful_per_stage;
     if (array.Bits() > room) return Stop("register_bits_per_stage"), std::nullopt;
     const auto waste =
         static_cast<int64_t>(policy_.waste * static_cast<double>(limits_.register_bits_per_stage));
@@ -220,10 +221,17 @@ absl::Status CheckEachAlone(const ProgramNeeds& needs, const std::vector<Item>& 
 }  // namespace
 
 absl::Status Place(Program& program, const SwitchLimits& limits) {
+  NP_RETURN_IF_ERROR(PlaceAround({}, program, limits));
+  SeatZoomRows(program, limits);
+  return absl::OkStatus();
+}
+
+absl::Status PlaceAround(const HostRows& hosts, Program& program, const SwitchLimits& limits) {
   NP_RETURN_IF_ERROR(CheckForm(program));
-  const ProgramNeeds needs = NeedsOf(program, limits);
+  ProgramNeeds needs = NeedsOf(program, limits);
   const std::vector<Item> items = ItemsOf(needs);
   NP_RETURN_IF_ERROR(CheckEachAlone(needs, items, limits));
+  ReserveForHostRows(hosts, limits, needs.field_stages);
   const std::vector<Reach> reaches(program.tables.begin(), program.tables.end());
   std::string_view obstacle;
   for (const Policy policy : kPolicies) {

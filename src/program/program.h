@@ -206,6 +206,43 @@ inline uint32_t CellsOf(const Table& table, const View& view) {
   return cells;
 }
 
+// Counts a table's voting measure by prefix, beside its cells, so each counter bounds every key in
+// its prefix. It starts with the /8s. A prefix that is zoomed into gets a block of counters of the
+// next level, and a packet counts under the longest zoom that holds it. See zoom_rows.h.
+struct PrefixRow {
+  uint32_t table = 0;
+  uint32_t counters = 0;
+  uint32_t zooms = 0;
+  uint16_t lookup_stage = 0;
+  Seat seat;
+};
+
+// A net must reach a host of each of so many groups to claim a block.
+inline constexpr uint32_t kClaimHostGroups = 16;
+
+// The finest level: plain counters for destinations, which the agent lends to the tables that a
+// flood hits. A zoomed IPv4 /24 takes a block, with a counter for each host. A single host of
+// either version takes one counter and an entry. Either way the key is then pinned.
+//
+// In the pipeline, a net that is flooded across its hosts also claims a free block at once. That
+// lacks the net's first packets, so it gives only lower bounds.
+struct HostRows {
+  std::vector<uint32_t> tables;    // That may borrow, the worthiest first.
+  std::vector<uint32_t> claimers;  // Of those. A packet claims for the first that it matches.
+  uint32_t blocks = 0;             // In each row.
+  uint32_t single_hosts = 0;       // In all.
+  uint16_t lookup_stage = 0;
+  std::vector<Seat> seats;        // One for each row.
+  std::vector<Seat> claim_seats;  // For the leases of the first rows, which are tried in turn.
+};
+
+struct ZoomRows {
+  bool IsEmpty() const { return prefixes.empty() && hosts.tables.empty(); }
+
+  std::vector<PrefixRow> prefixes;
+  HostRows hosts;
+};
+
 struct Program {
   uint64_t secret = 0;  // Seeds every hash. The same in all of a cluster's programs.
   std::vector<Table> tables;
@@ -216,6 +253,7 @@ struct Program {
   // estimates. A kReduce region that loses a spill gets no more, as a part of its spills is of
   // little use.
   uint32_t spill_pool = 0;
+  ZoomRows zoom;
 };
 
 }  // namespace needlepoint::program

@@ -112,10 +112,24 @@ struct HotElements {
   std::vector<Key> known;  // Not to send.
 };
 
+// Asks a table's prefix row for the view's prefixes that are over a cutoff. If they are more than
+// the limit, they are widened until they fit.
+struct ByPrefix {
+  uint64_t cutoff = 0;
+  uint32_t limit = 0;
+};
+
+// No key has more than the cutoff, or than the largest of those in the answer that hold it.
+struct PrefixCount {
+  Prefix prefix;
+  uint64_t most = 0;
+};
+
 struct Ask {
   uint64_t view = 0;
   Window window = 0;
-  uint32_t limit = 0;  // Records in all: hot elements, then entries, keys, spills and the draw.
+  // Records in all: hot elements and prefixes, then entries, keys, spills and the draw.
+  uint32_t limit = 0;
   uint8_t measure = 0;
   bool summary = false;  // Send one if any packet reached the view. A cut-off list always has one.
   // If set, send the summary only if it is far from this one. For a kMirror table: only if the view
@@ -145,6 +159,7 @@ struct Ask {
   std::optional<Skipped> known_skips;  // Lists that the reader allows for in any case.
   std::optional<HotElements> hot;
   std::optional<Draw> draw;
+  std::optional<ByPrefix> by_prefix;
 
   // A measure of its size.
   int64_t Items() const {
@@ -202,6 +217,7 @@ struct Withheld {
   uint32_t resume_at = 0;  // The Fetch::skip with which the first of those fetches would go on.
   uint32_t drawn = 0;
   uint64_t draw_from = 0;  // The Draw::from with which those would come.
+  uint32_t prefixes = 0;   // How many they were, if they were widened or had no room at all.
 };
 
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask
@@ -231,13 +247,15 @@ struct Section {
   Mirrored mirrored;                // The spills of a kMirror table.
   std::vector<Sighting> sightings;  // Those furthest over their cutoffs first.
   std::vector<Drawn> drawn;
+  std::vector<PrefixCount> prefixes;
 
   bool HasHeader() const { return state != State::kComplete || withheld || summary || skipped; }
 
   // Each record is a tuple, and so is a header.
   int64_t Tuples() const {
     return static_cast<int64_t>(hot.size() + entries.size() + keys.size() + spills.size() +
-                                mirrored.count + sightings.size() + drawn.size()) +
+                                mirrored.count + sightings.size() + drawn.size() +
+                                prefixes.size()) +
            (HasHeader() ? 1 : 0);
   }
 };
@@ -257,7 +275,9 @@ struct Focus {
     skips = other.skips;
     adds_skips = other.adds_skips;
   }
-  int64_t Items() const { return std::ssize(pins) + (skips ? std::ssize(*skips) : 0); }
+  int64_t Items() const {
+    return std::ssize(pins) + std::ssize(zooms) + (skips ? std::ssize(*skips) : 0);
+  }
 };
 
 }  // namespace needlepoint::program

@@ -34,6 +34,14 @@ struct ProgramNeeds {
 // Needs a well-formed program.
 ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits);
 
+// The stage in which a table that has seats matches packets and finds their regions.
+inline int64_t MatchStage(const Table& table, const TableNeeds& needs) {
+  return table.seats[needs.arrays.size()].stage;
+}
+
+// Holds all but its units to the limits.
+absl::Status CheckStage(const StageUsage& stage, const SwitchLimits& limits);
+
 // kInvalidArgument unless the program means something. Does not look at seats.
 absl::Status CheckForm(const Program& program);
 

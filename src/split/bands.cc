@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "program/key.h"
 #include "program/readout.h"
 #include "query/table.h"
 #include "split/expressions.h"
@@ -171,7 +172,7 @@ std::optional<Split> InBands(const Split& split, const RowBounds& rows, size_t m
                    Apply(Op::kEqual, band_of_key, NumberExpr(std::ssize(banded.sources))));
     }
     banded.query.bands.push_back(std::move(test));
-    banded.sources.push_back(WithScope(*source, Outermost(std::move(band.routes))));
+    banded.sources.push_back(WithScope(*source, program::Outermost(std::move(band.routes))));
   }
   return banded;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "program/key.h"
 #include "program/match.h"
 #include "query/limits.h"
 #include "query/table.h"
@@ -67,7 +68,7 @@ void Tidy(Test& test) {
     }
   }
   test.ranges = std::move(ranges);
-  test.prefixes = Outermost(std::move(test.prefixes));
+  test.prefixes = program::Outermost(std::move(test.prefixes));
 }
 
 bool HasNoValues(const Test& test) { return test.ranges.empty() && test.prefixes.empty(); }
@@ -347,15 +348,6 @@ Match Assuming(Match match, const std::vector<Field>& present) {
 }
 
 bool OnlyTestsPresence(const Test& test) { return !test.negated && program::TestsPresence(test); }
-
-std::vector<Prefix> Outermost(std::vector<Prefix> prefixes) {
-  std::ranges::sort(prefixes);
-  std::vector<Prefix> outer;
-  for (const Prefix& prefix : prefixes) {
-    if (outer.empty() || !outer.back().Contains(prefix)) outer.push_back(prefix);
-  }
-  return outer;
-}
 
 std::vector<Prefix> WholeSpace(Field field) {
   std::vector<Prefix> space;

@@ -32,7 +32,4 @@ bool OnlyTestsPresence(const program::Test& test);
 // Every address that the field can hold.
 std::vector<Prefix> WholeSpace(Field field);
 
-// Sorted, and without those that lie inside others.
-std::vector<Prefix> Outermost(std::vector<Prefix> prefixes);
-
 }  // namespace needlepoint::split

@@ -57,6 +57,8 @@ class WatchedSnapshot : public emulator::Snapshot {
     if (ask.window == window_ &&
         std::ranges::count(query_.leaves, ask.view, &bounds::Leaf::view) == 0)
       ++tally_["packets counted"];
+    for (size_t i = 0; section && i < section->prefixes.size(); ++i)
+      ++tally_[section->prefixes[i].prefix.length > 8 ? "fine prefixes" : "coarse prefixes"];
     if (!ask.draw) return section;
     ++tally_[ask.draw->of_keys         ? "keys drawn"
              : ask.draw->cells.empty() ? "view drawn"
@@ -131,6 +133,7 @@ class Runner {
       for (program::Table& table : decision.plan.program.tables) {
         if (trial_.skipping && !table.elements.empty()) table.skip_entries = dice.Between(1, 12);
       }
+      if (trial_.zooming) SqueezeZoomRows(decision.plan.program, dice);
       NP_RETURN_IF_ERROR(program::Place(decision.plan.program, trial_.config.limits));
     }
     plans_[window] = std::make_shared<const Allocation>(std::move(decision.plan));
@@ -184,6 +187,19 @@ class Runner {
     }
   }
 
+  // As if the switch had missed some messages, and got others that no other did.
+  void ApplyUnevenly(uint32_t index, Window window) {
+    Dice dice(Mix(Mix(trial_.seed, window), index));
+    for (const program::Focus& focus : focus_[window]) {
+      if (dice.Percent(75)) planes_[index]->Apply(focus);
+    }
+    for (const program::View& view : plans_[window]->program.views) {
+      const Prefix host = Host(dice.Below(48), dice.Percent(20));
+      const auto length = static_cast<int>(dice.Percent(50) ? 24 : dice.Below(70));
+      planes_[index]->Apply({.tap = view.tap, .zooms = {host.Truncated(length)}});
+    }
+  }
+
   absl::Status Count(uint32_t index, Window window) {
     emulator::DataPlane& plane = *planes_[index];
     const std::shared_ptr<const Allocation>& plan = plans_[window];
@@ -191,7 +207,11 @@ class Runner {
       const absl::Status installed = plane.Install({plan, &plan->program});
       if (!installed.ok()) return Broken("a switch refused the plan: {}", installed.ToString());
     }
-    for (const program::Focus& focus : focus_[window]) plane.Apply(focus);
+    if (trial_.zooming) {
+      ApplyUnevenly(index, window);
+    } else {
+      for (const program::Focus& focus : focus_[window]) plane.Apply(focus);
+    }
     if (trial_.skipping) UpsetSkips(index, window);
 
     const auto outage = trial_.outages.find({index, window});

@@ -84,6 +84,11 @@ TEST(Results, HoldTheTruthWhenDrawsClearKeys) {
             "packets counted", "parts", "overheard", "exact, with rows"});
 }
 
+TEST(Results, HoldTheTruthWhenSwitchesZoomDifferently) {
+  RunSeeds(ZoomingTrial, 100,
+           {"coarse prefixes", "fine prefixes", "zooms", "parts", "overheard", "switch_missing"});
+}
+
 TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {
   RunSeeds(SharedTrial, 300, {"overheard", "exact, with rows", "degraded, with rows"});
 }

@@ -45,6 +45,7 @@ struct Trial {
   bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
   bool shared = false;    // Each query runs twice, and the two runs share their reads.
   bool drawn = false;     // Each plan's distinct tables are cut down by Crowd.
+  bool zooming = false;   // Plans get small rows by prefix, and switches zooms of their own.
   bool must_be_exact = false;
 
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
@@ -77,6 +78,10 @@ Trial SkippingTrial(uint64_t seed);
 // that runs draw. Some switches fail, lose spills or skip, and some runs are divided or shared.
 Trial DrawingTrial(uint64_t seed);
 
+// Floods across whole nets, under counts by address that zoom into them. Switches miss some of what
+// they are asked to pin and zoom into.
+Trial ZoomingTrial(uint64_t seed);
+
 // A crowded, divided or skipping one, or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
 
@@ -107,6 +112,9 @@ void Squeeze(program::Program& program, Dice& dice);
 
 // Leaves distinct tables few cells, and often enough spills to tell their keys apart.
 void Crowd(program::Program& program, Dice& dice);
+
+// Gives every table that can have them small rows by prefix and by host, and often few pins.
+void SqueezeZoomRows(program::Program& program, Dice& dice);
 
 // For a person who is looking into a failure.
 std::string Describe(const Trial& trial);

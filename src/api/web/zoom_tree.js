@@ -95,6 +95,7 @@ function leafItem(leaf, result) {
       leaf.threshold !== null && `quiet up to ${whole(leaf.threshold)}`,
       leaf.lag > 0 && `${counted(leaf.lag, "window")} back`,
       leaf.zoom_levels.length > 0 && `levels /${leaf.zoom_levels.join(" /")}`,
+      leaf.host_counters > 0 && `zooms to ${counted(leaf.host_counters, "host")}`,
       `stages ${leaf.stages.join(", ")}`,
       leaf.live?.keys_in_doubt > 0 && `${counted(leaf.live.keys_in_doubt, "key")} in doubt`),
   ], regionItems(leaf, marksOf(leaf, result)));

@@ -47,7 +47,7 @@ All 186 results of the five queries were there, exact, and equal to the referenc
 
 ## Left open
 
-- `node restart` hands a switch's short windows over, but not its long tables, so that period names the switch.
+- `node restart` [waits](switch-restart.md#long-windows) for the next period of each long table.
 - Pins that a result asks for arrive two windows into the next period, so they serve the one after. A preview in a period's last window would save one.
 - A long table's room is not lent, so an older query cannot take it back. Its tuples are reserved in every window, though it needs them in one.
 - A table may lie in other units under the next program, and the model does not charge for moving its registers.

@@ -38,6 +38,11 @@ A new program that fails in an orderly way stays as an idle parent, and is repla
   Each keeps a digest of the frames that it carried over, and the old one consents only if the two are equal. Otherwise they try the next window.
 - **One stamp.** Unless some socket asks for time stamps, the kernel reads the clock anew for each capture. The new process holds such a socket until it has taken over.
 
+## Long windows
+
+A table with `every` counts for up to an hour. The offer describes each open period as it does the window, so the old process consents only once the new one has all of them from their start.
+Letting the old one count on until its periods end would free the command sooner. But it would have to follow plans and pins through the new one for an hour, and the CPU is doubled either way.
+
 ## Limits
 
 AF_XDP gives each frame to one socket, so such a switch refuses. Passing on its sockets and their memory would need a design like the fourth in the first table.

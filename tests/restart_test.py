@@ -12,8 +12,9 @@ from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, proces
 
 CANARIES = """
 query counts { packets | reduce n = count() by switch }
-query earlier { let now = packets | reduce n = count() by switch; previous(now) }
+query before { let now = packets | reduce n = count() by switch; previous(now) }
 """
+LONG = CANARIES.replace(" {", " every 9s {")
 
 
 def children_of(pid):
@@ -21,7 +22,7 @@ def children_of(pid):
 
 
 class RestartTest(ClusterTestCase):
-    def start(self, switches):
+    def start(self, switches, canaries=CANARIES):
         """From a copy of the program, which the test can replace."""
         original = Path(os.environ["NEEDLEPOINT"])
         self.program = self.folder / "needlepoint"
@@ -34,9 +35,10 @@ class RestartTest(ClusterTestCase):
             check=True,
         )
         self.first = self.results("--from", "oldest", "--count", 1)[0]["window"]
-        self.queries = self.write("canaries.npq", CANARIES)
-        self.succeed("query", "add", self.queries)
-        self.watched_from = self.results("earlier", "--count", 1)[0]["window"]
+        self.queries = self.write("canaries.npq", canaries)
+        added = json.loads(self.succeed("query", "add", self.queries, "--json"))
+        self.watched_from = max(verdict["first_window"] for verdict in added["verdicts"])
+        self.results("counts", "--count", 1)
         return self.pids()
 
     def install(self, program):
@@ -51,16 +53,16 @@ class RestartTest(ClusterTestCase):
     def runs_installed_program(self, pid):
         return os.path.samefile(f"/proc/{pid}/exe", self.program)
 
-    def assert_every_packet_counted_once(self):
-        last = self.status()["window"]
+    def assert_every_packet_counted_once(self, period=1):
+        last = (self.status()["window"] // period + 1) * period - 1
         placed = ["--first-window", self.first, "--windows", last - self.first + 1]
         reference = needlepoint(
             "reference", "--scenario", self.scenario, *placed, "--queries", self.queries
         )
         truths = map(json.loads, reference.stdout.splitlines())
         rows = {(truth["query"], truth["window"]): truth["rows"] for truth in truths}
-        count = last - self.watched_from + 1
-        for name in "counts", "earlier":
+        count = (last - self.watched_from) // period + 1
+        for name in "counts", "before":
             for result in self.results(name, "--from", self.watched_from, "--count", count):
                 self.assertEqual(result["affected"], [], result)
                 self.assertCountEqual(result["rows"], rows[name, result["window"]])
@@ -80,6 +82,11 @@ class RestartTest(ClusterTestCase):
         self.assertTrue(all(map(self.runs_installed_program, pids.values())))
         self.assert_every_packet_counted_once()
         eventually(lambda: not any(map(children_of, pids.values())))
+
+    def test_longer_windows_stay_exact(self):
+        self.start(2, LONG)
+        self.succeed("node", "restart", "--all", "--together", 2)
+        self.assert_every_packet_counted_once(period=3)
 
     def test_a_failed_restart_costs_nothing_and_can_be_repeated(self):
         (name, pid), (other, _) = self.start(2).items()

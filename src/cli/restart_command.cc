@@ -15,6 +15,7 @@ struct RestartOptions {
   ClusterChoice cluster;
   std::vector<std::string> names;
   bool all = false;
+  bool now = false;
   size_t together = 1;
 };
 
@@ -27,7 +28,7 @@ class RestartWatch {
   const std::string& name() const { return self_.cluster().switches[node_.index].name; }
 
   // None while it goes on.
-  std::optional<absl::Status> Step() {
+  std::optional<absl::Status> Step(bool hurried) {
     const protocol::Vitals* vitals = nullptr;
     for (const auto& [incarnation, answer] : self_.answers()) {
       if (answer.node != node_ || answer.vitals.name != name() || answer.received <= heard_)
@@ -46,7 +47,7 @@ class RestartWatch {
                                        "has missed packets; its log says why");
       }
       if (vitals->restart != request_) {
-        self_.loop().Send(node_, protocol::Restart{request_, vitals->incarnation});
+        self_.loop().Send(node_, protocol::Restart{request_, vitals->incarnation, hurried});
       } else if (!vitals->restart_problem.empty()) {
         return absl::UnavailableError("its old process goes on, as " + vitals->restart_problem);
       }
@@ -81,20 +82,24 @@ absl::StatusOr<std::deque<uint32_t>> ChooseSwitches(const deploy::ClusterFile& c
 }
 
 // After a failure it begins no other, as that would probably fail in the same way.
-absl::Status RestartInTurn(node::Participant& self, std::deque<uint32_t> waiting, size_t together) {
+absl::Status RestartInTurn(node::Participant& self, std::deque<uint32_t> waiting,
+                           const RestartOptions& options) {
+  ProgressLine progress;
   std::list<RestartWatch> going;
   absl::Status status;
   while (!going.empty() || (status.ok() && !waiting.empty())) {
-    for (; status.ok() && !waiting.empty() && going.size() < together; waiting.pop_front())
+    for (; status.ok() && !waiting.empty() && going.size() < options.together; waiting.pop_front())
       going.emplace_back(self, waiting.front());
     going.remove_if([&](RestartWatch& watch) {
-      const std::optional<absl::Status> end = watch.Step();
+      const std::optional<absl::Status> end = watch.Step(options.now);
       if (!end) return false;
+      progress.Clear();
       status.Update(Print(fmt::format("switch {}: {}\n", watch.name(),
                                       end->ok() ? "restarted" : std::string(end->message()))));
       if (!end->ok()) status.Update(absl::UnavailableError("stopped at switch " + watch.name()));
       return true;
     });
+    if (!going.empty()) progress.Show("Waiting until each query has begun a new window; see --now");
     NP_RETURN_IF_ERROR(self.loop().Sleep(kRestartProbeGap));
   }
   for (const uint32_t index : waiting)
@@ -112,7 +117,7 @@ absl::Status Restart(const RestartOptions& options) {
                                               std::string(read.message())));
   }
   NP_ASSIGN_OR_RETURN(auto chosen, ChooseSwitches(self->cluster(), options));
-  return RestartInTurn(*self, std::move(chosen), options.together);
+  return RestartInTurn(*self, std::move(chosen), options);
 }
 
 }  // namespace
@@ -126,6 +131,8 @@ void AddRestartCommand(CLI::App& node) {
                  [options] { return Restart(*options); });
   command.add_option("names", options->names, "The switches")->type_name("NAME");
   command.add_flag("--all", options->all, "Every switch of the cluster");
+  command.add_flag("--now", options->now,
+                   "Do not wait for queries with `every`, whose open windows then miss the switch");
   command.add_option("--together", options->together, "How many at a time; 1 by default")
       ->type_name("N")
       ->check(CLI::Range(1, 16'384).description(""));

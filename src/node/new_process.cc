@@ -9,39 +9,33 @@ namespace {
 
 constexpr Nanos kLeastRestartPatience = 60 * kSecond;
 constexpr Window kWindowsToRestart = 8;
+constexpr int kPeriodsToRestart = 2;  // More, of the longest that a table has.
 // The switch reads no packet while it waits for an answer.
 constexpr Nanos kReplyPatience = kSecond;
 
 // A window that the old process holds. That ends when the last of these has gone.
 class HeldByOldProcess final : public emulator::Snapshot {
  public:
-  HeldByOldProcess(std::shared_ptr<RestartLink> link, Window window, int64_t bytes)
-      : link_(std::move(link)), window_(window), bytes_(bytes) {}
+  HeldByOldProcess(std::shared_ptr<RestartLink> link, restart::Question about, int64_t bytes)
+      : link_(std::move(link)), question_(std::move(about)), bytes_(bytes) {}
 
   std::optional<program::Section> Answer(const program::Ask& ask) override {
-    link_->Send(restart::Question{window_, ask, partial_});
+    question_.ask = ask;
+    link_->Send(question_);
     std::optional<restart::Message> message = link_->Receive(kReplyPatience);
     if (auto* reply = message ? std::get_if<restart::Reply>(&*message) : nullptr)
       return std::move(reply->section);
     link_->Close();  // A late reply would pass for the next question's.
     return program::Section{.state = program::Section::State::kUnknown};
   }
-  void MarkPartial() override { partial_ = true; }
+  void MarkPartial() override { question_.partial = true; }
   int64_t Bytes() const override { return bytes_; }
 
  private:
   const std::shared_ptr<RestartLink> link_;
-  const Window window_;
+  restart::Question question_;
   const int64_t bytes_;
-  bool partial_ = false;
 };
-
-// On the wall clock.
-Nanos RestartPatience(const deploy::ClusterFile& file) {
-  const auto windows = static_cast<double>(kWindowsToRestart * file.config.window_length);
-  return std::max(kLeastRestartPatience,
-                  static_cast<Nanos>(file.speed > 0 ? windows / file.speed : 0));
-}
 
 }  // namespace
 
@@ -67,11 +61,19 @@ absl::Status NewProcess::CheckPlace(const deploy::ClusterFile& file, uint32_t in
 }
 
 void NewProcess::LimitWait(Participant& self) {
-  self.loop().AfterWall(RestartPatience(self.cluster()), [this, &self] {
+  const auto give_up = [this, &self] {
     if (!waits()) return;
     self.loop().Stop(absl::DeadlineExceededError(
         offered_ ? "the new process did not count a window as well as the old one"
                  : "the new process got no plan, or had no window to count"));
+  };
+  const Nanos length = self.cluster().config.window_length;
+  const auto windows = static_cast<double>(kWindowsToRestart * length);
+  const auto patience =
+      static_cast<Nanos>(self.cluster().speed > 0 ? windows / self.cluster().speed : 0);
+  self.loop().AfterWall(std::max(kLeastRestartPatience, patience), [=, this, &self] {
+    self.loop().After(offered_ ? kPeriodsToRestart * offered_->spans.back().windows * length : 0,
+                      give_up);
   });
 }
 
@@ -98,8 +100,17 @@ void NewProcess::TakeOver(Participant& self, switches::SwitchNode& node, restart
   const auto link = std::make_shared<RestartLink>(std::move(link_));
   switches::Archive::Holdings held{.keys = std::move(consent.keys)};
   for (const auto& [window, about] : consent.windows) {
-    held.windows[window] = {std::make_unique<HeldByOldProcess>(link, window, about.bytes),
-                            about.plan_from, about.counting_since};
+    held.windows[window] = {
+        std::make_unique<HeldByOldProcess>(link, restart::Question{window}, about.bytes),
+        about.plan_from, about.counting_since};
+  }
+  for (uint32_t i = 0; i < consent.long_tables.size(); ++i) {
+    const auto& [window, views, kept_for, bytes] = consent.long_tables[i];
+    held.long_tables.push_back(
+        {window,
+         {.snapshot = std::make_shared<HeldByOldProcess>(link, restart::Question{window, i}, bytes),
+          .views = views,
+          .kept_for = kept_for}});
   }
   node.TakeOver(consent.from, std::move(held));
   shared_stamps_ = Descriptor();

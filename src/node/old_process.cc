@@ -21,7 +21,9 @@ void AnswerQuestions(RestartLink& link, const switches::Archive::Holdings& held)
   while (const std::optional<restart::Message> message = link.Receive(kNever)) {
     const auto* question = std::get_if<restart::Question>(&*message);
     if (question == nullptr) continue;
-    emulator::Snapshot& snapshot = *held.windows.at(question->window).snapshot;
+    emulator::Snapshot& snapshot = question->long_table
+                                       ? *held.long_tables.at(*question->long_table).second.snapshot
+                                       : *held.windows.at(question->window).snapshot;
     if (question->partial) snapshot.MarkPartial();
     link.Send(restart::Reply{snapshot.Answer(question->ask)});
   }
@@ -37,7 +39,10 @@ void OldProcess::Serve(Participant& self, uint32_t index, uint32_t seat,
   opening_.seat = seat;
   restarting_ = false;
   trial_.reset();
-  self.OnRestart([this] { return restarting_ ? absl::OkStatus() : Begin(); });
+  self.OnRestart([this](bool hurried) {
+    hurried_ = hurried;
+    return restarting_ ? absl::OkStatus() : Begin();
+  });
   // The processes that came before this one are its children.
   self.loop().Every(kSecond, [this] {
     if (!trial_) waitpid(-1, nullptr, WNOHANG);
@@ -62,7 +67,7 @@ void OldProcess::Tick() {
   } else {
     while (const std::optional<restart::Message> message = link_.Receive()) Hear(*message);
     if (!link_.is_open()) GiveUp("the new process does not answer");
-    if (offer_ && node_->Accepts(*offer_)) return HandOver(offer_->window);
+    if (offer_ && node_->Accepts(*offer_, hurried_)) return HandOver(offer_->window);
   }
   if (restarting_) self_->loop().After(restart::TickOf(self_->cluster()), [this] { Tick(); });
 }
@@ -128,6 +133,8 @@ void OldProcess::HandOver(Window from) {
   for (const auto& [window, sealed] : held.windows) {
     consent.windows[window] = {sealed.plan_from, sealed.counting_since, sealed.snapshot->Bytes()};
   }
+  for (const auto& [window, table] : held.long_tables)
+    consent.long_tables.push_back({window, table.views, table.kept_for, table.snapshot->Bytes()});
   link_.Send(consent);
   // Closing a capture takes longer than a question can wait.
   answering_ = std::jthread(AnswerQuestions, std::ref(link_), std::move(held));

@@ -47,6 +47,7 @@ class OldProcess {
   restart::Opening opening_;
 
   bool restarting_ = false;
+  bool hurried_ = false;
   std::optional<Process> trial_;  // Shows that the new program starts, and can follow this one.
   Nanos trial_began_ = 0;
   bool has_successor_ = false;

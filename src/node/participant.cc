@@ -220,7 +220,7 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
     if (from.role != Role::kConductor || restart->incarnation != vitals_.incarnation ||
         std::exchange(vitals_.restart, restart->id) == restart->id)
       return;
-    vitals_.restart_problem = std::string(begin_restart_().message());
+    vitals_.restart_problem = std::string(begin_restart_(restart->hurried).message());
   } else if (const auto* seek = std::get_if<protocol::Seek>(&message)) {
     const absl::StatusOr<net::Address> address = net::Address::Parse(seek->address);
     if (from.role != Role::kPlanner || !address.ok()) return;

@@ -40,7 +40,9 @@ class Participant {
   void Identify(protocol::NodeId self);
 
   // For a switch's restart. Probes are told what `begin` gives, and any later failure.
-  void OnRestart(std::function<absl::Status()> begin) { begin_restart_ = std::move(begin); }
+  void OnRestart(std::function<absl::Status(bool hurried)> begin) {
+    begin_restart_ = std::move(begin);
+  }
   void MarkRestartFailed(std::string_view why) { vitals_.restart_problem = why; }
   int ListeningSocket() { return transport_.ListeningSocket(); }
   void HangUp() { transport_.HangUp(); }
@@ -126,7 +128,7 @@ class Participant {
   std::map<uint64_t, Answer> answers_;
   std::function<void(protocol::NodeId, Stage)> on_stage_;
   bool checked_address_ = false;
-  std::function<absl::Status()> begin_restart_ = [] {
+  std::function<absl::Status(bool)> begin_restart_ = [](bool) {
     return absl::UnavailableError("it has not begun to count, or runs a replay or outages");
   };
 };

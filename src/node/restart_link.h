@@ -22,13 +22,21 @@ struct Consent {
     Nanos counting_since = 0;
     int64_t bytes = 0;
   };
+  struct LongTable {  // See emulator::LongSnapshot.
+    Window window = 0;
+    std::vector<uint64_t> views;
+    Window kept_for = 0;
+    int64_t bytes = 0;
+  };
   Window from = 0;
   std::map<Window, Held> windows;
   std::map<protocol::NodeId, protocol::KeyBookCopy> keys;
+  std::vector<LongTable> long_tables;
 };
 // The new process then asks it about those windows.
 struct Question {
   Window window = 0;
+  std::optional<uint32_t> long_table;  // Its place in the consent.
   program::Ask ask;
   bool partial = false;
 };

@@ -308,6 +308,7 @@ struct SegmentPart {
 struct Restart {
   uint64_t id = 0;
   uint64_t incarnation = 0;
+  bool hurried = false;  // It is not to wait for the end of a long window.
 };
 
 // Answered by a node's process, not by its role, and so also before the role has started.

@@ -22,7 +22,7 @@ constexpr Nanos kClockTrust = 30 * kSecond;
 
 void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) {
   for (const emulator::LongSnapshot& table : sealed.snapshot->LongSnapshots())
-    bytes_ += long_.emplace(window, HeldLong{table, table.snapshot->Bytes()})->second.bytes;
+    AddLong(window, table);
   const int64_t bytes = sealed.snapshot->Bytes();
   NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
   bytes_ += bytes;
@@ -227,17 +227,25 @@ void Archive::Erase(Snapshots::iterator first, Snapshots::iterator end) {
 Archive::Holdings Archive::TakeAll() {
   Holdings all{.keys = std::exchange(keys_, {})};
   for (auto& [window, held] : snapshots_) all.windows[window] = std::move(held.sealed);
-  Erase(snapshots_.begin(), snapshots_.end());
+  for (const auto& [window, held] : long_) all.long_tables.emplace_back(window, held.table);
+  DropFrom(std::numeric_limits<Window>::min());
   return all;
 }
 
 void Archive::ReplaceBefore(Window window, Holdings holdings) {
   ReleaseBefore(window);
+  for (; !long_.empty() && long_.begin()->first < window; long_.erase(long_.begin()))
+    bytes_ -= long_.begin()->second.bytes;
+  for (const auto& [earlier, table] : holdings.long_tables) AddLong(earlier, table);
   for (auto& [earlier, sealed] : holdings.windows) {
     if (earlier < window) Add(earlier, std::move(sealed), environment_.Now(), 0);
   }
   last_read_ = std::max(last_read_, window - 1);
   keys_ = std::move(holdings.keys);
+}
+
+void Archive::AddLong(Window window, const emulator::LongSnapshot& table) {
+  bytes_ += long_.emplace(window, HeldLong{table, table.snapshot->Bytes()})->second.bytes;
 }
 
 void Archive::EraseLong(Window needed_from, Window dropped_from) {

@@ -34,6 +34,7 @@ class Archive {
   struct Holdings {
     std::map<Window, Sealed> windows;
     std::map<protocol::NodeId, protocol::KeyBookCopy> keys;
+    std::vector<std::pair<Window, emulator::LongSnapshot>> long_tables;
   };
 
   Archive(runtime::Environment& environment, int64_t memory_bytes)
@@ -87,6 +88,7 @@ class Archive {
   using Snapshots = std::map<Window, Held>;
 
   void FreeMemory();
+  void AddLong(Window window, const emulator::LongSnapshot& table);
   void EraseLong(Window needed_from, Window dropped_from);
   emulator::Snapshot* SnapshotFor(const program::Ask& ask) const;
   bool IsReady(Window window) const;

@@ -25,9 +25,15 @@ void SwitchNode::ShareFocus(std::function<void(const protocol::Committed&)> shar
 std::optional<Offer> SwitchNode::DescribeOpenWindow() const {
   const Nanos hundredth = cluster_.config.window_length / 100;
   if (!open_ || open_->read_until < StartOf(window_) + kOfferFrom * hundredth) return std::nullopt;
-  const bool dropped = dropped_through_.lower_bound(window_) != dropped_through_.end();
-  return Offer{window_, running_.plan_from, open_->carried_over,
-               window_ > gap_through_ && !dropped};
+  Offer offer{window_, running_.plan_from};
+  for (const Window windows : running_.periods) {
+    const Window first = cluster_.timeline.AtOrAfter(Period{windows}.FirstOf(window_));
+    const auto carried = carried_over_.find(windows);
+    offer.spans.push_back(
+        {windows, carried == carried_over_.end() ? 0 : carried->second,
+         started_ <= StartOf(first) && first > gap_through_ && MostDropped(first) == 0});
+  }
+  return offer;
 }
 
 // A preview compares with the window before, so that must have been counted from its start too.
@@ -36,10 +42,15 @@ std::optional<Offer> SwitchNode::MakeOffer() const {
 }
 
 // The packets that this node has carried over are just those that its last window lacks.
-bool SwitchNode::Accepts(const Offer& offer) const {
+bool SwitchNode::Accepts(const Offer& offer, bool hurried) const {
+  const auto is_as_good = [hurried](const Offer::Span& offered, const Offer::Span& own) {
+    if (own.windows > 1 && (hurried || !(own.whole || offered.whole))) return true;
+    return offered.windows == own.windows && offered.carried_over == own.carried_over &&
+           (offered.whole || !own.whole);
+  };
   const std::optional<Offer> own = DescribeOpenWindow();
-  if (!own || offer.window != own->window || offer.carried_over != own->carried_over ||
-      offer.plan_from < own->plan_from || (own->whole && !offer.whole))
+  if (!own || offer.window != own->window || offer.plan_from < own->plan_from ||
+      !std::ranges::equal(offer.spans, own->spans, is_as_good))
     return false;
   const Nanos hundredth = cluster_.config.window_length / 100;
   const Nanos now = environment_.Now();

@@ -277,6 +277,8 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
                     std::string(installed.message()));
     } else if (changes) {
       installed_ = {offered_->from, program::ReadTime(offered_->program, cluster_.config.limits)};
+      for (const program::Table& table : offered_->program.tables)
+        installed_.periods.insert(table.period.windows);
     }
     if (opening) running_ = installed_;
     if (opening || std::exchange(idle_, false)) Step();
@@ -300,7 +302,9 @@ void SwitchNode::Run(Nanos until) {
     const Nanos span = until - std::exchange(open_->read_until, until);
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
     awaits_packets_ = slice.awaits_packets;
-    open_->carried_over = slice.carried_over;
+    for (const Window windows : running_.periods) {
+      if (Period{windows}.FirstOf(window_) == window_) carried_over_[windows] = slice.carried_over;
+    }
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "switch/archive.h"
 #include "switch/clock_watch.h"
@@ -16,10 +17,16 @@ namespace needlepoint::switches {
 
 // How a node has begun a window, from which it could take the place of another with its packets.
 struct Offer {
+  // Of the open window, or of a longer period that some table has.
+  struct Span {
+    Window windows = 1;
+    uint64_t carried_over = 0;  // Into it: see PacketSource.
+    bool whole = false;
+    bool operator==(const Span&) const = default;
+  };
   Window window = 0;
   Window plan_from = 0;
-  uint64_t carried_over = 0;  // See PacketSource.
-  bool whole = false;
+  std::vector<Span> spans;  // The shortest first.
   bool operator==(const Offer&) const = default;
 };
 
@@ -50,7 +57,8 @@ class SwitchNode : public runtime::Node {
   // For a node that is to be replaced. `share` gets the focus so far, and all that comes until it
   // is set to null. None of the node's offloaded work may be running when it is given.
   void ShareFocus(std::function<void(const protocol::Committed&)> share);
-  bool Accepts(const Offer& offer) const;  // Just now.
+  // Just now. If it is `hurried`, long tables may lose their open period.
+  bool Accepts(const Offer& offer, bool hurried = false) const;
   Archive::Holdings Yield() { return archive_.TakeAll(); }
 
   // For the one that replaces it.
@@ -69,12 +77,12 @@ class SwitchNode : public runtime::Node {
     Nanos packet_gap = 0;  // The mean in the last slice, or 0 if packets cannot wait.
     bool previewed = false;
     bool next_prepared = false;
-    uint64_t carried_over = 0;
   };
 
   struct Installed {
     Window plan_from = 0;
     Nanos read_time = 0;
+    std::set<Window> periods = {1};
   };
 
   // Each of these ends by calling Step, at once or later.
@@ -134,6 +142,7 @@ class SwitchNode : public runtime::Node {
 
   Nanos started_ = 0;
   Nanos last_asked_ = 0;
+  std::map<Window, uint64_t> carried_over_;  // By the length of each open period.
   std::function<void(const protocol::Committed&)> share_focus_;
 
   // Under a conductor.

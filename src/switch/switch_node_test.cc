@@ -345,9 +345,11 @@ TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
 }
 
 // A second node starts in window 2.
-class HandoverTest : public RunningSwitchTest {
+class HandoverTest : public LongTableSwitchTest {
  protected:
-  HandoverTest() {
+  explicit HandoverTest(bool with_long_table = false) {
+    with_long_table ? PublishLong(0) : Publish(0);
+    Start();
     RunTo(0.5);
     Tell(protocol::Committed{kFirst + 1, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
     RunTo(2.5);
@@ -380,6 +382,28 @@ TEST_F(HandoverTest, LeavesEveryWindowCompleteAndKeepsThePins) {
   EXPECT_TRUE(Read(4).entries.at(0).pinned);
 }
 
+class LongHandoverTest : public HandoverTest {
+ protected:
+  LongHandoverTest() : HandoverTest(true) {}
+};
+
+TEST_F(LongHandoverTest, ThePeriodBeforeIsTheOldNodes) {
+  EXPECT_EQ(HandOver(2.5), 4);
+  RunTo(8.01);
+  Tell(protocol::Committed{.oldest_needed = kFirst + 7});
+  EXPECT_EQ(Counted(3) + Counted(7), "C4C4");
+}
+
+TEST_F(LongHandoverTest, WaitsForAPeriodThatTheNewNodeHasWholeUnlessItIsHurried) {
+  RunTo(4.1);
+  next_faults_.lost = 1;
+  RunTo(5.5);
+  EXPECT_TRUE(node_->Accepts(next_->MakeOffer().value(), /*hurried=*/true));
+  EXPECT_EQ(HandOver(5.5), 8);
+  RunTo(12.01);
+  EXPECT_EQ(Counted(7) + Counted(11), "C4C4");
+}
+
 TEST_F(HandoverTest, WaitsForAWindowInWhichTheNewNodeLostNothing) {
   RunTo(4.1);
   next_faults_.lost = 1;
@@ -409,7 +433,7 @@ TEST_F(HandoverTest, RefusesAnOfferOfAnotherWindowOrAnOlderPlan) {
   RunTo(4.5);
   const Offer offer = next_->MakeOffer().value();
   EXPECT_TRUE(node_->Accepts(offer));
-  EXPECT_FALSE(node_->Accepts({offer.window, offer.plan_from - 1, 0, true}));
+  EXPECT_FALSE(node_->Accepts({offer.window, offer.plan_from - 1, offer.spans}));
   RunTo(5.5);
   EXPECT_FALSE(node_->Accepts(offer));
 }

@@ -118,6 +118,8 @@ void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std
             !(*subscription)->HasPageInMemory()) {
           return respond(Reply::Error(absl::UnavailableError("this planner has lost the store")));
         }
+        if (!id.empty() && (*subscription)->WaitsForCatchUp())
+          return respond(Reply::Error(absl::UnavailableError("this planner is catching up")));
         respond({.content_type = kEventStreamType,
                  .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name,
                                                          suffix, tokens, caller)});

@@ -121,12 +121,13 @@ bool Subscription::InRecent() const {
 
 bool Subscription::HasPageInMemory() const { return InRecent() && at_.done < feed_.through_; }
 
+bool Subscription::WaitsForCatchUp() const {
+  return feed_.through_ > 0 && feed_.through_ < std::min(at_.through, feed_.missed_through_);
+}
+
 void Subscription::Next(control::Callback<Page> done) {
   if (!InRecent() && at_.done < at_.through) return ContinueScan(done);
   if (!InRecent() && feed_.through_ > 0) return BeginScan(done);
-  // A reader that has come from another planner does not wait for this one to catch up.
-  if (feed_.through_ < std::min(at_.done, feed_.missed_through_) && at_.done < feed_.read_)
-    return BeginScan(done);
   auto resume = [weak = weak_from_this(), done = std::move(done)] {
     if (const auto self = weak.lock()) self->InRecent() ? self->FromRecent(done) : done(Page{});
   };

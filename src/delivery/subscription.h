@@ -62,6 +62,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   // Whether Next can go on without the store.
   bool HasPageInMemory() const;
+  // Whether it is ahead of a feed that has yet to fetch what it missed while the store was away.
+  bool WaitsForCatchUp() const;
 
   // Past the last page.
   const Position& position() const { return at_; }

@@ -43,6 +43,8 @@ Neither had a wrong or missing result, and neither passed. The one without the r
 - It moved to the lost planner 3.8 s after a close, waited its 2 s, and took 0.22 s to connect to the next. No run that ends at 4 s can be on time for such a client.
   So the manual now tells it to wait 1 s, and with zones the test's watchers do. Runs could end sooner instead, which would cost every heavy query tuples in every window.
 
+A third run, on another seed, was late in two ways too: by what was left of the first, and by [a stall of the store](bugs/removal-stalls-store.md) 20 s into a cut.
+
 ## Left open
 
 - [80 ms between zones](bugs/far-nodes.md).

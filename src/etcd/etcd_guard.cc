@@ -11,6 +11,7 @@
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard_rules.h"
 #include "net/connection.h"
+#include "net/full_connections.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -23,6 +24,7 @@ constexpr Nanos kRestartDelay = kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
 // A member that is removed must copy the whole store again, so a pause or a cut gets this long.
 constexpr int kElectionsBeforeRemoval = 60;
+constexpr int kElectionsBeforeForcedRemoval = 4 * kElectionsBeforeRemoval;
 // For voters that run and still form no quorum. Being slow is no reason to stop.
 constexpr int kElectionsBeforeStopping = 256;
 constexpr int kMaxStopDoublings = 5;
@@ -321,11 +323,13 @@ class Guard {
       return;
     }
     const size_t member = lost - health.begin();
+    const int64_t elections = (net::SteadyNow() - last_whole_) / options_.election_timeout;
     // One whose guard has ended has to rejoin anyway.
-    const bool due =
-        admin_.WasRefusedBy(member) ||
-        net::SteadyNow() - last_whole_ > kElectionsBeforeRemoval * options_.election_timeout;
-    if (!due) return;
+    if (!admin_.WasRefusedBy(member) && elections < kElectionsBeforeRemoval) return;
+    // A removal waits for a blocked write to the member, and the whole store with it.
+    if (elections < kElectionsBeforeForcedRemoval &&
+        net::HasFullConnection(options_.members[options_.self].peer.port))
+      return;
     // If the call fails it may still take effect, so this stays until the next round in a quorum.
     state_.removing = true;
     if (!MayRemoveVoter(admin_.AskGuards(), options_.self, member) || !may_remove()) {

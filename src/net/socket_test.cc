@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "net/full_connections.h"
 
 namespace needlepoint::net {
 namespace {
@@ -44,6 +45,24 @@ TEST(Dial, TriesTheNextAddressIfOneIsSilent) {
     EXPECT_TRUE(Reaches("127.0.0.2", "127.0.0.3"));
     EXPECT_TRUE(Reaches("127.0.0.3", "127.0.0.2"));
   }).join();
+}
+
+TEST(FullConnections, OneIsFoundWhileItsPeerDoesNotRead) {
+  asio::io_context io;
+  tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  const uint16_t port = acceptor.local_endpoint().port();
+  tcp::socket deaf(io, tcp::v4());
+  deaf.set_option(asio::socket_base::receive_buffer_size(4'096));
+  deaf.connect(acceptor.local_endpoint());
+  tcp::socket writer = acceptor.accept();
+  EXPECT_FALSE(HasFullConnection(port));
+  writer.non_blocking(true);
+  writer.set_option(asio::socket_base::send_buffer_size(200'000));
+  const std::string bytes(1 << 16, 'x');
+  ErrorCode would_block;
+  while (!would_block) writer.write_some(asio::buffer(bytes), would_block);
+  EXPECT_TRUE(HasFullConnection(port));
+  EXPECT_FALSE(HasFullConnection(deaf.local_endpoint().port()));
 }
 
 }  // namespace

@@ -44,6 +44,7 @@ Neither had a wrong or missing result, and neither passed. The one without the r
   So the manual now tells it to wait 1 s, and with zones the test's watchers do. Runs could end sooner instead, which would cost every heavy query tuples in every window.
 
 A third run, on another seed, was late in two ways too: by what was left of the first, and by [a stall of the store](bugs/removal-stalls-store.md) 20 s into a cut.
+With both mended, every promise held on that seed. In the surge, 91.1% of results were exact with all zones up and 89.9% with one down, and the latest reached a watcher after 5.49 s.
 
 ## Left open
 

@@ -319,7 +319,8 @@ uint32_t LendableTo(const Program& program, uint32_t table) {
 
 void ReserveForHostRows(const HostRows& hosts, const SwitchLimits& limits,
                         std::vector<StageUsage>& stages) {
-  if (hosts.seats.empty()) return;
+  // Meters that take units fill the last stage, so the rows would seldom get seats.
+  if (hosts.seats.empty() || limits.meter_takes_unit) return;
   stages.resize(limits.stages);
   const std::array lookups = LookupsOf(hosts, std::ssize(hosts.seats));
   if (const std::optional<uint16_t> stage = StageFor(lookups, 0, stages, limits)) {

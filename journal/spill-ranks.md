@@ -49,7 +49,39 @@ No result there is `refining` or `overflow` any more. What is left is `throttled
 In `kestrel-hostile` at an eighth of the rate, the surge's first three windows had 33, 17 and 29 degraded results with rows before, and 32, 14 and 24 after. The second run had only 180,000 mirrors a second, to stand for the counts' spills at the full rate.
 Samples near their thresholds are now nearly all whole. We had expected that to gain more, but most of those keys lie where even a whole sample cannot decide.
 
+On seeds that nothing was tuned on, with all answers checked and none wrong. The later build also has a change to how the scheduler treats light results.
+
+| exact; attack rows named, % | mode | before | after |
+|---|---|---|---|
+| `hosting`, seed 731 | real processes, unpaced | | 94.1 |
+| `scrubbing`, seed 731 | the same | | 98.6 |
+| `small-storm`, seed 711 | the rig, live plans, all counted | 99.8; 100 | 99.8; 100 |
+| `small-surge` | the same | 95.1; 66.5 | 95.1; 67.2 |
+| `small-hostile` | the same | 79.0; 39.7 | 87.3; 43.5 |
+| `small-mixed` | the same | 94.5; 64.1 | **93.3; 48.2** |
+
+The loss in `small-mixed` shows without the scheduler's change too. `udp_amplification` is throttled in the second flood, and we did not find why. On seed 712, unchecked, it named about a fifth more rows than before, with two more degraded results.
+
+`kestrel-hostile` then ran at the full rate on the rig, with live plans, for one calm window and two of the surge. That was seed 731, unchecked, and with no run from before to compare.
+
+| degraded results that name a row | calm | the surge's first window | its second |
+|---|---|---|---|
+| all | 0 of 69 | 38 of 178 | 21 of 165 |
+| network-wide | | 5 | 6 |
+| customers', throttled | | 15 | 2 |
+| customers' distinct counts, otherwise | | 11 | 9 |
+| customers' counts and `carpet_bombing`, otherwise | | 7 | 4 |
+
+That suggests about 89% over 20 windows, against the target of 94%. `kestrel-surge` at an eighth of the rate (seed 601, unchecked) had 8, 7 and 1 in its first three windows.
+
+## What did not help
+
+- **Denser samples for customers.** We doubled them for `many_source_ddos` and, by mistake, made them eight times as dense for `suddenly_popular`. The thin samples then overran the pool, and the first window had 47 degraded results for 32. Doubling alone is untried.
+- **Bounding a victim by its SYNs,** as its packets are known only once it is pinned. By the keys in doubt it would settle about one degraded result in six, since a large customer also has a victim just over the threshold. Not built.
+
 ## Costs
 
 The count of thin pairs now takes a unit for each table that has a reserve of samples, and ranks take 128 ternary entries and 8 bits of metadata for each table. Neither was charged before.
-The busiest switch holds about 610,000 spills, as it no longer leaves any idle.
+The busiest switch holds about 610,000 spills, of a pool of 600,000 and its quotas.
+`switch_bench` on `kestrel-calm` gave 13.7 million packets a CPU second both before and after, as the mean of four windows on a busy machine. Several threads were not timed.
+`tofino1` with the solver off made as many queries coarse, and refused as many, as before.

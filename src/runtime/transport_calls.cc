@@ -54,8 +54,10 @@ void Transport::CheckOwnAddress(const std::function<void(absl::Status)>& done) {
         fmt::format("another node already answers at {}: stop it, or give this one its own address",
                     address.ToString())));
   };
+  const Nanos began = net::SteadyNow();
   net::Dial(loop_.io(), address, nullptr, kDialTimeout, [=, this](const auto& socket) {
-    loop_.AfterWall(kMillisecond, [=, this] {
+    // A listener learns of a call half a round trip after the caller.
+    loop_.AfterWall(net::SteadyNow() - began + kMillisecond, [=, this] {
       if (!socket.ok() || listener_->accepted() != accepted) return done(absl::OkStatus());
       net::Dial(loop_.io(), address, options_.tls, kDialTimeout, judge);
     });

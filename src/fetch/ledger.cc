@@ -163,6 +163,7 @@ void Ledger::AbsorbBulk(uint32_t s, const program::Section& section) {
 
 void Ledger::AbsorbDeferred(uint32_t s) {
   Source& source = sources_[s];
+  if (source.deferred.empty()) return;
   source.listed.resize(source.listed.size() - source.deferred.size());
   AbsorbEntries(s, std::exchange(source.deferred, {}), false);
 }

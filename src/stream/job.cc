@@ -84,7 +84,7 @@ void Job::Overhear() {
     if (answer.member == member_) continue;
     for (const program::Section& section : answer.sections) spent_ += section.Tuples();
     worker_.Apply([this, &answer](fetch::QueryRun& run) {
-      std::vector asks = {answer.ask};
+      std::vector asks(1, answer.ask);
       asks[0].view = shared_->ViewOf(member_).view->id;
       run.Overhear(answer.switch_index, asks, answer.sections);
       priced_ = false;

@@ -269,11 +269,15 @@ void Puller::Tick() {
   ticked_ = true;
   const Nanos awake = context_.clock.Awake();
   const Nanos life = context_.timing.grant_life;
-  for (auto pull = sent_.begin(); pull != sent_.end() && awake - pull->second.awake > life;) {
-    if (awake - pull->second.awake > life + pull->second.grace) Release(pull->second);
-    const bool forgotten = awake - pull->second.awake > kRememberedLives * life;
-    pull = forgotten ? sent_.erase(pull) : std::next(pull);
+  for (auto pull = sent_.lower_bound(lapsed_before_);
+       pull != sent_.end() && awake - pull->second.awake > life; ++pull) {
+    const Nanos age = awake - pull->second.awake;
+    if (age > life + pull->second.grace) Release(pull->second);
+    if (slow_credit_ == 0 || age > life + context_.timing.slow_link_grace)
+      lapsed_before_ = pull->first;
   }
+  while (!sent_.empty() && awake - sent_.begin()->second.awake > kRememberedLives * life)
+    sent_.erase(sent_.begin());
   FindUsualLag();
   none_owes_before_ = awake;
   for (Link& link : links_) {

@@ -135,6 +135,7 @@ class Puller {
   timekeeping::ClusterClock& time_;
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
+  uint64_t lapsed_before_ = 0;  // No earlier pull has any credit.
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   Nanos none_owes_before_ = 0;  // In awake time. It spares most walks over the links.
   std::vector<uint32_t> unheard_;

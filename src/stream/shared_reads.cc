@@ -60,7 +60,7 @@ void SharedReads::Record(uint32_t member, uint32_t switch_index,
     Answer answer{member, switch_index, asks[i]};
     // The last of several counts, as it does for the asker.
     for (const program::Section& section : sections) {
-      if (section.ask == i) answer.sections = {section};
+      if (section.ask == i) answer.sections.assign(1, section);
     }
     // A switch that missed the asker's plan may well know the other members' views.
     if (std::ranges::count(answer.sections, program::Section::State::kUnknown,

@@ -1,6 +1,7 @@
 """A lab that runs scenarios on the rig, in place of a cluster that counts every packet."""
 
 import json
+import math
 import subprocess
 import sys
 import time
@@ -16,7 +17,7 @@ from harness.process import Failure, execute
 from harness.scenario import Scenario
 
 NODE_HOST = "127.0.0.1"
-SWITCH_HOST = "127.0.0.2"
+SWITCHES_IN_A_PROCESS = 100  # Each holds a connection from every stream node.
 KEPT_SECONDS = 2 * 86_400  # Longer than true results take to compute.
 
 
@@ -77,19 +78,21 @@ class RigLab(Lab):
 
     def _play(self, scenario: Scenario, results: Path) -> None:
         folder = results.parent
-        hosts = {role: NODE_HOST for role in ROLES} | {"switch": SWITCH_HOST}
+        processes = math.ceil(scenario["network.switches"] / SWITCHES_IN_A_PROCESS)
+        switch_hosts = [f"127.0.0.{2 + index}" for index in range(processes)]
+        hosts = {role: NODE_HOST for role in ROLES} | {"switch": ",".join(switch_hosts)}
         bundle = Bundle(folder / "bundle", self.options.program)
         bundle.write(scenario, self.recording(scenario), hosts, self.rig.base_port)
         (folder / "recording").symlink_to(self.recording(scenario).resolve())
         with ExitStack() as stack:
-            for host in (NODE_HOST, SWITCH_HOST):
+            for host in (NODE_HOST, *switch_hosts):
                 process = stack.enter_context(subprocess.Popen([bundle.play, "run", folder, host]))
                 stack.callback(process.terminate)
             execute([bundle.play, "collect", folder, self.rig.lead_seconds], self.options.timeout)
         (folder / "stats.json").replace(results.with_suffix(".stats"))
         stats = json.loads(results.with_suffix(".stats").read_text())
-        # Each switch tells the CPU time of the process that they all share.
-        stats["roles"]["switch"]["cpu_seconds"] /= scenario["network.switches"]
+        # Each switch tells the CPU time of the process that it shares.
+        stats["roles"]["switch"]["cpu_seconds"] *= processes / scenario["network.switches"]
         results.with_suffix(".stats").write_text(json.dumps(stats))
 
 

@@ -87,3 +87,44 @@ Five million a second is still missed for each switch's sums. No part takes more
 the table, the records of the 12% of keys that share a cell, decoding, and the kernel. A join also
 evaluates every row twice, before and after the spills. Runs with cutoffs, which are the real job, gain
 little from any of this: their time is spread over probes, and the way to save it is still to ask fewer.
+
+## With 1,000 switches
+
+`kestrel-1000-wide` took 610 CPU-seconds a window on its stream nodes in 0.5.0, with sockets. The target is 150.
+
+**The roofline.** A window has about 9 million records at 81 ns, 60 million request items at 10 ns, 10 million requests at 0.2 µs and 4.3 million pulls at 0.5 µs: under 6 s.
+Only the first cost is measured. Sockets come on top: 9.2 million messages at 9.5 to 13 µs are 90 to 120 s, of which over a third is system calls. So the number of pulls is the limit, and not the records.
+
+**Method.** A sixteenth of the scenario on the rig: 20 nodes with their queries, all 1,000 switches, the full packet rate, seed 601, three windows from cold and seven idle ones. The switches' messages were saved once and played
+to the nodes alone, which takes 20 s and 1 GB in place of 35. Every step gave the same results and the same requests, byte for byte. The machine was busy, and each figure is one run.
+
+The guess was that the ledger's records for each key and switch were the cost. They were under a tenth. Allocation took a quarter, and walks over all 1,000 links or requests, in every tick or step, another quarter.
+
+| step | stream nodes' CPU, s |
+|---|---|
+| before | 33.3 |
+| a job surveys its requests only after a change, rehearsals build no asks, and searches become look-ups | 24.9 |
+| and mimalloc | 18.1 |
+| or jemalloc (kept) | 17.7 |
+| and huge pages | 16.7 |
+| as it landed, with reserved buffers and one walk fewer | 15.2 |
+
+The changes of the second row were not measured one by one. Scaled to 320 nodes, that is from 178 s a window to 81, without sockets. **With them it is still over the target,** at 170 to 200 s on paper.
+The agents of a tenth of the switches went from 3.5 s to 2.8, mostly by huge pages: a directory of a table's slots and skipping readings under their cutoff gave at most a tenth.
+
+On a quiet machine, with 1,000 switches, 16 nodes, 100 queries, 40 million packets a second and seed 777, old and new took turns three times on virtual time. All results were checked, and exact.
+The stream nodes took 2.96 to 3.06 s a window before, and 1.75 to 1.88 after. The switches took 3.31 to 3.42, and then 2.44 to 2.54.
+
+An allocator had gained little twice before, perhaps as runs then had fewer requests. With an arena for each thread, a small switch took 17% more memory, so a role's threads share one.
+
+**What failed.** Decoding lists of numbers without branches gained nothing. Huge pages gained nothing in real stream processes, for a quarter more memory, so only the rig has them.
+
+**On the wall clock.** 200 switches and 8 nodes ran on four shared cores, with TLS and 80 ms added by a tunnel. All 510 results were `exact` and on time, also with a node killed; they were not checked.
+
+- A node took 77 ms a window, three times as much as on the rig. Sockets were 30% of that, or 13 µs a message. The rest is probably cold caches.
+- Each process shook hands with itself every 5 s, to check its address. Without that, the switches took 1.7 s a window, not 3.3.
+- A call to a switch that was down set up TLS's 68 kB of buffers before it was refused. They now come after the connection.
+- A node took about 9 s of CPU to start with 1,000 switches, much of it in handshakes. This machine's OpenSSL settings prefer P-384, which is slow; the program follows the host's settings.
+- 1,000 switches were too many for those cores: they had not all started after a minute.
+
+**What is left** is flat: no function takes over 3%. A request is still a shared object with asks of about 400 bytes, and most time goes to cache misses. Fewer pulls would save more than anything here.

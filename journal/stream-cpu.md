@@ -113,7 +113,7 @@ The changes of the second row were not measured one by one. Scaled to 320 nodes,
 The agents of a tenth of the switches went from 3.5 s to 2.8, mostly by huge pages: a directory of a table's slots and skipping readings under their cutoff gave at most a tenth.
 
 On a quiet machine, with 1,000 switches, 16 nodes, 100 queries, 40 million packets a second and seed 777, old and new took turns three times on virtual time. All results were checked, and exact.
-The stream nodes took 2.96 to 3.06 s a window before, and 1.75 to 1.88 after. The switches took 3.31 to 3.42, and then 2.44 to 2.54.
+The stream nodes took 2.96 to 3.06 s a window before, and 1.75 to 1.88 after; in a second such series, 3.26 to 3.60 and 1.73 to 1.88. In the first, the switches took 3.31 to 3.42, and then 2.44 to 2.54.
 
 An allocator had gained little twice before, perhaps as runs then had fewer requests. With an arena for each thread, a small switch took 17% more memory, so a role's threads share one.
 
@@ -126,5 +126,15 @@ An allocator had gained little twice before, perhaps as runs then had fewer requ
 - A call to a switch that was down set up TLS's 68 kB of buffers before it was refused. They now come after the connection.
 - A node took about 9 s of CPU to start with 1,000 switches, much of it in handshakes. This machine's OpenSSL settings prefer P-384, which is slow; the program follows the host's settings.
 - 1,000 switches were too many for those cores: they had not all started after a minute.
+
+The second series was also played to real processes, on 32 cores, with TLS and no added delay. In all six runs the 499 results were checked, exact and on time, and named no switch.
+
+| 1,000 switches, 16 nodes, wall clock | before | after |
+|---|---|---|
+| delivery, p50; p99, s | 0.25 to 0.26; 1.53 to 1.74 | 0.21 to 0.24; 1.50 to 1.52 |
+| the stream nodes' CPU, with their start, s | 145 to 152 | 135 to 142 |
+
+**So a whole short run gained only 8%.** At about 8 s a node, it is probably nearly all start-up, and a steady window's cost with sockets is still to be measured.
+The first series gave no figures on the wall clock: all the switches shared a process, which ran out of open files. A process now has at most 100.
 
 **What is left** is flat: no function takes over 3%. A request is still a shared object with asks of about 400 bytes, and most time goes to cache misses. Fewer pulls would save more than anything here.

@@ -121,7 +121,7 @@ An allocator had gained little twice before, perhaps as runs then had fewer requ
 
 **On the wall clock.** 200 switches and 8 nodes ran on four shared cores, with TLS and 80 ms added by a tunnel. All 510 results were `exact` and on time, also with a node killed; they were not checked.
 
-- A node took 77 ms a window, three times as much as on the rig. Sockets were 30% of that, or 13 µs a message. The rest is probably cold caches.
+- A node took 77 ms a window, three times as much as on the rig. Sockets were 30% of that, or 13 µs a message. The rest is probably cold caches: the processes of an earlier, larger run were still on those cores.
 - Each process shook hands with itself every 5 s, to check its address. Without that, the switches took 1.7 s a window, not 3.3.
 - A call to a switch that was down set up TLS's 68 kB of buffers before it was refused. They now come after the connection.
 - A node took about 9 s of CPU to start with 1,000 switches, much of it in handshakes. This machine's OpenSSL settings prefer P-384, which is slow; the program follows the host's settings.

@@ -5,12 +5,11 @@
 
 namespace needlepoint::fetch {
 
-// Only for unnamed keys that nothing else will clear.
+// Only for unnamed keys that nothing else will clear. In triage, naming needs every tuple.
 void KeyedReader::AskByPrefix(RoundBuilder& round) {
-  if (allowance_ == 0 || !prefixes_.CanAsk()) return;
+  if (triage_ || allowance_ == 0 || !prefixes_.CanAsk()) return;
   const auto is_stuck = [](const auto& crowd) { return crowd.second == Remedy::kNone; };
-  const bool abandons_scan = (flooded_ || triage_) && IsScanDue();
-  if (abandons_scan || std::ranges::any_of(crowd_remedies_, is_stuck))
+  if (flooded_ || std::ranges::any_of(crowd_remedies_, is_stuck))
     prefixes_.Ask(blank_, askable_, cutoffs_, round);
 }
 

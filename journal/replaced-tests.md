@@ -141,3 +141,12 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `CatchesSpillsThatFloodAStreamNode`, by forged pulls | the same, by forged reports | As strict. It tests the checker, and requires the same violation. |
 | tests/faults/alerts.py: the hold for `no_longer_seen` (a2465bf) | it starts again after a window in doubt | As strict. One function both requires and permits the end, so an early end and a missing one both fail. |
 | The same file: any suspected update of the alert without a key (3851ef8) | only after an end hold without an event | Stricter, and the product's rule implies it. An excused update is not remembered, so further ones are excused until the next certain event. |
+
+## Replays without etcd (6613265)
+
+| old test | replacement | verdict |
+|---|---|---|
+| `test_etcds_own_variables_change_nothing` in cli_test.py | the same, with `[store] nodes = 1` | As strict. Left alone, it would have started no etcd and proved nothing. One member is what the old default gave, and the variables and the check are the same. It does not itself require that etcd ran, but `test_a_replay_of_captures_starts_etcd_only_if_it_is_asked_for` does, for the same setting. |
+| `test_a_replay_outlasts_the_retention` | the same, with the store in memory and then with etcd | Stricter. The run with `nodes = 1` is the old case, with the same capture, retention, 202 results and check against the reference. |
+
+The other unpaced replays of captures kept their text, and so now run without etcd. They test the default, as before, but fewer cases now cover a replay through etcd.

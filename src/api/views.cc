@@ -53,6 +53,25 @@ Json StageJson(const program::StageUsage& stage) {
           {"exact_entries", stage.exact_entries}};
 }
 
+// The output's column by which a `top` chose its rows, if there is one.
+std::optional<std::string> RankedBy(const std::vector<query::Step>& steps) {
+  std::vector<std::optional<std::string>> ranked;  // By step.
+  for (const query::Step& step : steps) {
+    std::optional<std::string> name;
+    if (step.kind == query::StepKind::kTop) name = step.on[0];
+    for (const uint32_t input : step.inputs) {
+      if (!name) name = ranked[input];
+    }
+    const auto copy = std::ranges::find_if(step.items, [&](const query::Item& item) {
+      return item.expr.op == query::Op::kColumn && item.expr.column == name;
+    });
+    if (copy != step.items.end()) name = copy->name;
+    const auto has_name = [&](const query::Column& column) { return column.name == name; };
+    ranked.push_back(std::ranges::any_of(step.columns, has_name) ? name : std::nullopt);
+  }
+  return ranked.empty() ? std::nullopt : ranked.back();
+}
+
 }  // namespace
 
 std::map<std::string, const AllocatedQuery*> LiveQueries(const allocate::Allocation& plan,
@@ -235,6 +254,8 @@ Json Views::Summary(const AllocatedQuery& query) const {
 Json Views::Query(const AllocatedQuery& query) const {
   Json json = Summary(query);
   json["text"] = query.text;
+  const std::optional<std::string> ranked_by = RankedBy(query.split.steps);
+  json["ranked_by"] = ranked_by ? Json(*ranked_by) : Json();
   json["history"] = Json::array();
   if (const auto seen = results_.queries.find(query.name); seen != results_.queries.end()) {
     for (const auto& summary : seen->second.recent) json["history"].push_back(SummaryJson(summary));

@@ -4,111 +4,13 @@ With NEEDLEPOINT_SCREENSHOTS set to a folder, the tests leave pictures there.
 """
 
 import json
-import os
 import re
-import shutil
-import socket
-import tomllib
-from pathlib import Path
 
 from link import Link
-from local_cluster import DEMO, ClusterTestCase, eventually, fetch, needlepoint
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from local_cluster import DEMO, eventually, fetch
+from page import MARKUP, QUIET_SCENARIO, PageTestCase
 from selenium.webdriver.common.action_chains import ActionChains
-from selenium.webdriver.common.by import By
-from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.select import Select
-from selenium.webdriver.support.wait import WebDriverWait
-
-CHROMIUM_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--window-size=1440,1080",
-]
-QUIET_SCENARIO = """
-window = "1s"
-[network]
-switches = 2
-packets_per_second = 2_000
-[planner]
-nodes = 1
-[store]
-nodes = 1
-[stream]
-nodes = 2
-"""
-MARKUP = "<img src=x onerror=alert(1)>"
-
-
-class PageTestCase(ClusterTestCase):
-    def setUp(self):
-        super().setUp()
-        options = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium")
-        options.accept_insecure_certs = True  # The test cluster is its own authority.
-        for flag in [*CHROMIUM_FLAGS, f"--user-data-dir={self.folder / 'browser'}"]:
-            options.add_argument(flag)
-        if os.geteuid() == 0:
-            options.add_argument("--no-sandbox")
-        self.browser = webdriver.Chrome(
-            service=Service(shutil.which("chromedriver")), options=options
-        )
-        self.addCleanup(self.browser.quit)
-
-    def tearDown(self):
-        # Refusals by the API are expected; exceptions and breaches of the content policy are not.
-        log = self.browser.get_log("browser")
-        self.assertEqual([entry for entry in log if entry["source"] != "network"], [])
-
-    def start(self, scenario):
-        self.succeed("up", "--scenario", scenario, "--threads", 1)
-        self.browser.get(f"http://{self.processes('planner')[0]['api']}/")
-
-    def start_quiet(self, more=""):
-        self.start(self.write("scenario.toml", QUIET_SCENARIO + more))
-
-    def find(self, selector):
-        return self.browser.find_element(By.CSS_SELECTOR, selector)
-
-    def texts(self, selector):
-        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)"
-        return self.browser.execute_script(script, selector)
-
-    def see(self, selector, text):
-        try:
-            eventually(lambda: text in " ".join(self.texts(selector)))
-        except AssertionError:
-            self.fail(f"{text!r} never appeared in {selector}: {self.texts(selector)}")
-
-    def follow(self, link):
-        eventually(lambda: self.browser.find_elements(By.LINK_TEXT, link))
-        self.browser.find_element(By.LINK_TEXT, link).click()
-
-    def type(self, selector, text):
-        self.find(selector).clear()
-        self.find(selector).send_keys(text)
-
-    def show_result(self, result):
-        script = """
-            const [result, done] = arguments;
-            import("./query_detail.js").then(({ showDetail }) => {
-              showDetail({ name: "q", window: 1, result }, { strip: () => "" });
-              done([...document.querySelectorAll("#result :is(td, p)")].map((e) => e.textContent));
-            });"""
-        return self.browser.execute_async_script(script, result)
-
-    def question(self):
-        return WebDriverWait(self.browser, 20).until(alert_is_present())
-
-    def screenshot(self, name):
-        if folder := os.environ.get("NEEDLEPOINT_SCREENSHOTS"):
-            self.browser.save_screenshot(str(Path(folder) / name))
 
 
 class LiveViewTest(PageTestCase):
@@ -127,12 +29,15 @@ class LiveViewTest(PageTestCase):
 
         self.follow("slow_connections")
         self.see("#detail h2", "slow_connections")
-        self.browser.find_elements(By.CSS_SELECTOR, "#events a[href*=syn_flood]")[-1].click()
+        # In one step, as a new event moves the rows.
+        click_last = "[...document.querySelectorAll(arguments[0])].at(-1).click()"
+        self.browser.execute_script(click_last, "#events a[href^='#query=syn_flood']")
         self.see("#detail", "Follow live")
         self.see("#result", "198.51.100.7")
         self.follow("‹ Earlier")
         self.see("#result", "No rows.")
         self.follow("Later ›")
+        self.see("#result", "198.51.100.7")
         self.follow("Later ›")
         self.see("#result", "24,000")
         self.screenshot("web.png")
@@ -273,7 +178,7 @@ class LiveViewTest(PageTestCase):
         self.add_query("second")
         self.see("#alerts", "second")
         self.see("#events", "second")
-        self.assertEqual(self.texts("#events a"), ["second", "first"])
+        self.assertEqual(self.texts("#events td:nth-child(3)"), ["second", "first"])
 
     def test_a_removed_query_leaves_no_figures(self):
         self.start_quiet()
@@ -493,24 +398,7 @@ class EditorTest(PageTestCase):
 
 class TokenTest(PageTestCase):
     def test_reading_and_writing_need_their_tokens(self):
-        file = self.folder / "site" / "cluster.toml"
-        scenario = self.write("scenario.toml", QUIET_SCENARIO)
-        host = f"127.1.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-        hosts = [f"--{role}-hosts={host}" for role in ("switch", "stream", "planner", "etcd")]
-        needlepoint("init", "--out", file, "--scenario", scenario, *hosts).check_returncode()
-        self.background("host", "--cluster", file, "--name", host, "--dir", self.dir)
-        cluster = tomllib.loads(file.read_text())["cluster"]
-        address = cluster["nodes"]["planner"][0]["api"]
-
-        def listens():
-            with socket.socket() as probe:
-                return probe.connect_ex((host, int(address.split(":")[1]))) == 0
-
-        def token(name):
-            return (file.parent / cluster["credentials"] / name).read_text().strip()
-
-        eventually(listens)
-        self.browser.get(f"https://{address}/#view=editor")
+        token = self.start_with_credentials(QUIET_SCENARIO, "#view=editor")
         self.see("#trouble", "Enter the cluster's read or write token")
         self.type("#token", "wrong\n")
         self.see("#trouble", "not valid")

@@ -5,24 +5,54 @@ import { html } from "./dom.js";
 import {
   atLeastText, keyText, pairsText, timeOfDay, valueText, whole, windowStart,
 } from "./format.js";
-import { badge, code, note, queryLink, table } from "./widgets.js";
+import { linkTo } from "./place.js";
+import {
+  badge, code, DRAIN_ALERTS, fewOfEach, MAX_ALERTS_OF_QUERY, MAX_TABLE_ROWS, note, queryLink, table,
+  withMore,
+} from "./widgets.js";
 
-const MAX_EVENTS = 100;
-const MAX_ALERTS_OF_QUERY = 3;
+const MAX_EVENTS_OF_QUERY = 10;
 const WINDOWS_BACK = 100;
 const RESTORED = 400;
 const GONE = 410;
-const EVENT_TONES = { start: "alarm", update: "degraded", end: "exact" };
+const EVENT_TONES = { start: "alarm", update: "degraded", end: "plain" };
+const END_REASONS = {
+  cleared: "The key was certainly absent.",
+  no_longer_seen: "The switches that report no longer see it. Nothing is known of the missing one.",
+  no_longer_suspected: "It was never certain, and is no longer suspected.",
+  displaced: "It gave way to a newer alert, and may still be going on.",
+  query_removed: "The query was removed, so it may still be going on.",
+  query_failed: "The query failed, so it may still be going on.",
+  regrouped: "The query's alerts were grouped anew.",
+  turned_off: "The query's alerts were turned off.",
+};
+
+// Only `cleared` says that an attack is over.
+export const reasonView = ({ reason }) =>
+  html("span", { title: END_REASONS[reason] }, badge(reason === "cleared" ? "exact" : "degraded", reason));
+
+export function graphLink({ query, key, labels = {} }, content, more = {}) {
+  if (!key || query === DRAIN_ALERTS) return content;
+  const columns = Object.entries(key).map(([name, value]) => [`key.${name}`, keyText(value)]);
+  const group = "group_alerts_by" in labels ? "" : null;
+  const parts = { view: "history", ...more, graph: query, ...Object.fromEntries(columns), group };
+  return html("a", { href: linkTo(parts), title: "Show its graph" }, content);
+}
+
+export const keyView = ({ key }) =>
+  (key ? code(pairsText(key, keyText) || "the whole query") : "too many keys to list");
+export const moreLink = ({ query, more }, parts = { view: "history" }) =>
+  more > 0 && [" ", html("a", { class: "more", href: linkTo({ ...parts, query }) }, `and ${whole(more)} more`)];
 
 const KEY = {
   title: "Key",
-  cell: (alert) => (alert.key ? code(pairsText(alert.key, keyText)) : "too many keys to list"),
+  cell: (alert) => [graphLink(alert, keyView(alert)), moreLink(alert)],
 };
 export const isSuspected = ({ certainty }) => certainty === "suspected";
-const suspectedMark = (alert) => isSuspected(alert) && [" ", badge("degraded", "suspected")];
+export const suspectedMark = (alert) => isSuspected(alert) && [" ", badge("degraded", "suspected")];
 
 // A suspected key's values are those of the switches that reported, so they bound nothing.
-function valuesText(known) {
+export function valuesText(known) {
   const isLowerBound = known.exact === false && !isSuspected(known) && !known.suspected;
   return pairsText(known.values, isLowerBound ? atLeastText : valueText);
 }
@@ -42,37 +72,30 @@ function latestValues(alert, status) {
   ];
 }
 
-// A query with many alerts must not bury another's.
-function fewOfEach(alerts) {
-  return [...Map.groupBy(alerts, (alert) => alert.query).values()].flatMap((ofQuery) => {
-    const more = ofQuery.length - MAX_ALERTS_OF_QUERY;
-    const shown = ofQuery.slice(0, MAX_ALERTS_OF_QUERY);
-    return more > 1 ? [...shown, { query: ofQuery[0].query, more }] : ofQuery;
-  });
-}
-
 export function alertsView(alerts, status) {
   const since = (alert) => badge(isSuspected(alert) ? "degraded" : "alarm", timeOfDay(alert.since));
   const columns = [
-    { title: "Since", cell: (alert) => alert.since && [since(alert), suspectedMark(alert)] },
+    { title: "Since", cell: (alert) => [since(alert), suspectedMark(alert)] },
     { title: "Query", cell: (alert) => queryLink(alert.query) },
-    { ...KEY, cell: (alert) => (alert.more ? `and ${whole(alert.more)} more` : KEY.cell(alert)) },
-    { title: "Latest values", cell: (alert) => !alert.more && latestValues(alert, status) },
+    KEY,
+    { title: "Latest values", cell: (alert) => latestValues(alert, status) },
   ];
-  const newestFirst = alerts.toSorted((a, b) => b.since_window - a.since_window);
+  const isEnding = (alert) => alert.latest?.answer === "absent";
+  const sorted = alerts.toSorted((a, b) => isEnding(a) - isEnding(b) || b.since_window - a.since_window);
   const { results_stopped, overdue_queries } = status.health;
   const isBlind = results_stopped || overdue_queries > 0 || !status.planner.store_reachable;
   return [
     isBlind && note("Results are missing, so alerts may neither start nor end."),
-    table(columns, fewOfEach(newestFirst), { empty: !isBlind && "No alert is firing." }),
+    table(columns, fewOfEach(sorted, 1), { limit: Infinity, empty: !isBlind && "No alert is firing." }),
     alerts.some(isSuspected) &&
       note("A switch is missing, so a suspected alert and its values rest on the others."),
   ];
 }
 
 export class EventLog {
-  events = [];
+  byQuery = new Map(); // Each one's `count` and `latest` events. The query with the newest is last.
   following = false;
+  closing = new AbortController();
   start = null; // Where the next stream begins, as its parameter.
 
   // Does nothing while a stream is open; after a break, resumes where it was. A browser has only six
@@ -85,28 +108,48 @@ export class EventLog {
     this.start ??= { from: Math.max(0, window - WINDOWS_BACK) };
     try {
       const path = `events?${new URLSearchParams(this.start)}`;
-      for await (const { id, event, data } of stream(path, hiding.signal)) {
+      const signal = AbortSignal.any([hiding.signal, this.closing.signal]);
+      for await (const { id, event, data } of stream(path, signal)) {
         if (id) this.start = { after: id };
-        if (event === "alert") this.events = [data, ...this.events].slice(0, MAX_EVENTS);
+        if (event === "alert") this.add(data);
       }
     } catch (error) {
       // The status poll reports any other failure.
       if (error.status === GONE) this.start = { from: "oldest" };
-      if (error.status === RESTORED) [this.start, this.events] = [null, []];
+      if (error.status === RESTORED) [this.start, this.byQuery] = [null, new Map()];
     } finally {
       hiding.abort();
       this.following = false;
     }
   }
 
+  add(event) {
+    const { count, latest } = this.byQuery.get(event.query) ?? { count: 0, latest: [] };
+    this.byQuery.delete(event.query);
+    this.byQuery.set(event.query,
+      { count: count + 1, latest: [event, ...latest].slice(0, MAX_EVENTS_OF_QUERY) });
+    if (this.byQuery.size > MAX_TABLE_ROWS) this.byQuery.delete(this.byQuery.keys().next().value);
+  }
+
+  // A query shows the events of only its latest few alerts, so that it cannot bury another's.
+  lines() {
+    return [...this.byQuery].reverse().flatMap(([query, { count, latest }]) => {
+      const ids = [...new Set(latest.map(({ id }) => id))].slice(0, MAX_ALERTS_OF_QUERY);
+      const shown = latest.filter(({ id }) => ids.includes(id));
+      return withMore(shown, count - shown.length);
+    });
+  }
+
   view() {
+    const kind = (one) =>
+      [badge(EVENT_TONES[one.event], one.event), one.reason && reasonView(one), suspectedMark(one)];
     const columns = [
       { title: "Window", cell: (event) => timeOfDay(event.start) },
-      { title: "Event", cell: (one) => [badge(EVENT_TONES[one.event], one.event), suspectedMark(one)] },
+      { title: "Event", cell: kind },
       { title: "Query", cell: ({ query, window }) => queryLink(query, { window }) },
       KEY,
       VALUES,
     ];
-    return table(columns, this.events, { empty: "No recent events." });
+    return table(columns, this.lines(), { limit: Infinity, empty: "No recent events." });
   }
 }

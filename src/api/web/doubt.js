@@ -1,6 +1,6 @@
 // What a result's `affected` entries mean: which rows they cover, and why they are there.
 
-import { bitsOf } from "./prefix.js";
+import { bitsOf, overlap } from "./prefix.js";
 
 export const REASONS = {
   refining: "The switches did not yet count these keys on their own. That takes about two windows.",
@@ -18,8 +18,14 @@ function testOf(pattern) {
     return ({ value }) => (low === null || value >= low) && (high === null || value <= high);
   }
   const outer = bitsOf(pattern);
-  return ({ value, bits }) =>
-    outer && bits ? bits.startsWith(outer) || outer.startsWith(bits) : value === pattern;
+  return ({ value, bits }) => (outer && bits ? overlap(outer, bits) : `${value}` === `${pattern}`);
+}
+
+// Gives a test of whether a row, or an entry's keys, meets a key that may have prefixes and lack columns.
+export function testOfKey(key) {
+  const cells = Object.entries(key).map(([name, value]) => ({ name, value, bits: bitsOf(value) }));
+  return (patterns) =>
+    cells.every((cell) => !Object.hasOwn(patterns, cell.name) || testOf(patterns[cell.name])(cell));
 }
 
 // Gives a function that lists the entries that cover a row.

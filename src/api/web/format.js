@@ -13,9 +13,22 @@ export const counted = (count, one, many = `${one}s`) =>
 export const percent = (part, total) =>
   total ? `${Math.floor((1000 * part) / total) / 10}%` : "–";
 
-export const duration = (seconds) =>
-  seconds < 1 ? `${whole(1000 * seconds)} ms` : `${seconds.toFixed(1)} s`;
+const UNITS = [["d", 86_400], ["h", 3_600], ["min", 60], ["s", 1]];
 
+export function duration(seconds) {
+  if (seconds < 1) return `${whole(1000 * seconds)} ms`;
+  if (seconds < 60) return `${Number(seconds.toFixed(1))} s`;
+  const at = UNITS.findIndex(([, length]) => seconds >= length);
+  const [[unit, length], [smallUnit, smallLength]] = UNITS.slice(at);
+  const rest = Math.floor((seconds % length) / smallLength);
+  return `${Math.floor(seconds / length)} ${unit}${rest > 0 ? ` ${rest} ${smallUnit}` : ""}`;
+}
+
+export const dateAndTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
+export const windowDate = (window, status) => dateAndTime(window * status.window_seconds * 1000);
+// Reads the value of a datetime-local field as UTC.
+export const windowAt = (text, status) =>
+  Math.max(0, Math.floor(Date.parse(`${text}Z`) / (1000 * status.window_seconds)));
 export const timeOfDay = (time) => new Date(time).toISOString().slice(11, 19);
 export const windowStart = (window, status) => timeOfDay(window * status.window_seconds * 1000);
 

@@ -15,12 +15,22 @@ export function loadByWindow(status) {
   return totals;
 }
 
+const stateOf = (node, { nodes }) =>
+  nodes.find(({ role, id }) => role === "stream" && id === `${node.id}`)?.state ?? "up";
+
+// The nodes have equal shares of the budget, and only those that are up can spend theirs.
+export function usableBudget({ budget_tuples_per_second: full, stream_nodes: nodes, health }) {
+  const down = nodes.filter((node) => stateOf(node, health) !== "up").length;
+  return { budget: down > 0 ? full * (1 - down / nodes.length) : full, down };
+}
+
 // The scale is logarithmic, as a calm load is orders of magnitude below the budget.
 function chart(status, timeline) {
-  const budget = status.budget_tuples_per_second;
+  const full = status.budget_tuples_per_second; // Earlier windows may have had all of it.
+  const { budget, down } = usableBudget(status);
   const loads = [...loadByWindow(status)].filter(
     ([window]) => window >= timeline.first && window <= timeline.last);
-  const top = Math.max(10, budget, ...loads.map(([, load]) => load));
+  const top = Math.max(10, full, ...loads.map(([, load]) => load));
   const floor = PLOT.top + PLOT.height;
   const right = PLOT.left + PLOT.width;
   const step = PLOT.width / timeline.length;
@@ -32,14 +42,15 @@ function chart(status, timeline) {
   const powers = Array.from({ length: Math.floor(Math.log10(top)) + 1 }, (_, i) => 10 ** i);
   const column = ([window, load]) =>
     svg("rect", {
-      class: `fill ${toneOfUse(load, budget)}`,
+      class: `fill ${toneOfUse(load, full)}`,
       x: PLOT.left + (window - timeline.first + 0.1) * step, width: 0.8 * step,
       y: y(load), height: floor - y(load),
     }, svg("title", {}, `${windowStart(window, status)}: ${whole(load)} tuples a second`));
   return svg("svg", { class: "chart", viewBox: `0 0 ${right} ${floor + PLOT.below}` },
     powers.map((load) => [rule(load, "grid"), label(short(load), PLOT.left - 6, y(load) + 4, end)]),
     rule(budget, "limit"),
-    label(`budget ${short(budget)}`, right, y(budget) - 4, { ...end, class: "limit-label" }),
+    label(`budget ${down > 0 ? "now " : ""}${short(budget)}`, right, y(budget) - 4,
+      { ...end, class: "limit-label" }),
     timeline.last > 0 && [
       label(windowStart(timeline.first, status), PLOT.left, floor + 14),
       label(windowStart(timeline.last, status), right, floor + 14, end),
@@ -47,8 +58,8 @@ function chart(status, timeline) {
     loads.map(column));
 }
 
-function nodeBar(node, { nodes }) {
-  const state = nodes.find(({ role, id }) => role === "stream" && id === `${node.id}`)?.state ?? "up";
+function nodeBar(node, health) {
+  const state = stateOf(node, health);
   if (state !== "up") return html("div", {}, badge("alarm", `node ${node.id} ${state}`));
   const [peak, share] = [node.peak_tuples_per_second, node.budget_tuples_per_second];
   const title = `${node.queries} queries; peak ${whole(peak)} of ${whole(share)} tuples a second`;

@@ -1,11 +1,12 @@
 // Polls the planner, and shows the view that the URL names. A view has `load(status, place)`,
 // which fetches, and `show(loaded)`, which draws. Its `showStatus(status)` is called at each poll,
-// and its `enter(place)` as soon as the URL changes.
+// and its `enter(place)` or `leave()` as soon as the URL changes.
 
 import { get, hasToken, setToken } from "./api.js";
 import { byId, html, render } from "./dom.js";
 import { EditorView } from "./editor.js";
 import { windowStart } from "./format.js";
+import { HistoryView } from "./history.js";
 import { LiveView } from "./live.js";
 import { currentPlace } from "./place.js";
 import { SwitchesView } from "./switches.js";
@@ -14,7 +15,9 @@ const POLL_MS = 1_000;
 const STATUS_TIMEOUT_MS = 3_000;
 const NO_TOKEN = 401;
 
-const views = { live: new LiveView(), switches: new SwitchesView(), editor: new EditorView() };
+const views = {
+  live: new LiveView(), history: new HistoryView(), switches: new SwitchesView(), editor: new EditorView(),
+};
 let turn = 0; // A refresh that a later one has overtaken shows nothing.
 let nextPoll = null;
 let loading = null; // The view's load that is under way.
@@ -93,6 +96,7 @@ function navigate() {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.dataset.view === view ? "page" : null;
     byId(link.dataset.view).hidden = link.dataset.view !== view;
+    if (link.dataset.view !== view) views[link.dataset.view].leave?.();
   }
   refresh();
 }
@@ -102,6 +106,10 @@ byId("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(byId("token").value.trim());
   byId("token").value = "";
+  // Another token may see other queries.
+  views.live.forget();
+  views.history.leave();
+  loading = null;
   refresh();
 });
 addEventListener("hashchange", navigate);

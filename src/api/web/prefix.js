@@ -20,3 +20,5 @@ export function bitsOf(text) {
   const bits = address.includes(":") ? `6${v6Bits(address)}` : `4${v4Bits(address)}`;
   return bits.slice(0, 1 + Number(length));
 }
+
+export const overlap = (a, b) => Boolean(a && b) && (a.startsWith(b) || b.startsWith(a));

@@ -1,5 +1,6 @@
 // One query: a result, its zoom tree, its plan and its source.
 
+import { graphLink } from "./alerts.js";
 import { change, get } from "./api.js";
 import { byId, html, render } from "./dom.js";
 import { doubtOf, REASONS, widestFirst } from "./doubt.js";
@@ -11,6 +12,7 @@ import { badge, code, MAX_TABLE_ROWS, note, table } from "./widgets.js";
 import { zoomTree } from "./zoom_tree.js";
 
 const NOT_THERE = [404, 410];
+const GRAPH_WINDOWS = 140; // On each side of the result whose key was clicked.
 
 // Gives {found}, or {absent} with the planner's reason.
 async function lookUp(path) {
@@ -30,17 +32,22 @@ export async function loadDetail(name, window) {
   return { name, window, query: query.found, result: result.found, absent: result.absent };
 }
 
-// Largest first, by the first value.
-function rowsTable(rows, { keys, status }, isInDoubt = () => false) {
+// Largest first, by the column of the query's `top`, or else by the first value.
+function rowsTable(rows, { query, keys, status, window }, rankedBy, isInDoubt = () => false) {
   const names = Object.keys(rows[0] ?? {});
-  const first = names.find((name) => !keys.includes(name));
+  const first = rankedBy ?? names.find((name) => !keys.includes(name));
+  const times = { from: Math.max(0, window - GRAPH_WINDOWS), to: window + GRAPH_WINDOWS };
+  const keyCell = (row, name) => {
+    const key = Object.fromEntries(keys.map((column) => [column, row[column]]));
+    return graphLink({ query, key }, code(keyText(row[name])), times);
+  };
   const doubts = new Map();
   const doubted = (row) => doubts.get(row) ?? doubts.set(row, isInDoubt(row)).get(row);
   const value = (row, name) => (doubted(row) ? atLeastText : valueText)(row[name]);
   const columns = names.map((name) => ({
-    title: name,
+    title: name === first ? `${name} ↓` : name,
     number: !keys.includes(name) && rows.some((row) => isNumber(row[name])),
-    cell: (row) => (keys.includes(name) ? code(keyText(row[name])) : value(row, name)),
+    cell: (row) => (keys.includes(name) ? keyCell(row, name) : value(row, name)),
   }));
   const sorted = rows.toSorted((a, b) => Number(b[first]) - Number(a[first]));
   return html("div", { class: "scroll" }, table(columns, sorted, {
@@ -68,13 +75,14 @@ function affectedTable(entries, needed) {
     table(columns, shown, { limit: Infinity }), more > 0 && note(`and ${counted(more, "more row")}`));
 }
 
-function resultView(result) {
+function resultView(result, query) {
+  const rankedBy = result.version === query?.version ? query.ranked_by : null;
   const heading = (text, remark) => html("h3", {}, text, " ", html("small", {}, remark));
   const covering = doubtOf(result);
   const needed = new Set();
   const isInDoubt = (row) => covering(row).filter((entry) => needed.add(entry)).length > 0;
   return [
-    rowsTable(result.rows, result, isInDoubt),
+    rowsTable(result.rows, result, rankedBy, isInDoubt),
     result.affected.length > 0 && [
       heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
       reasonsView(result.affected),
@@ -82,7 +90,7 @@ function resultView(result) {
     ],
     result.suspects?.length > 0 && [
       heading("Suspects", "the answer on the switches that reported"),
-      rowsTable(result.suspects, result),
+      rowsTable(result.suspects, result, rankedBy),
     ],
     result.drained?.length > 0 && note(`Drained: ${result.drained.join(", ")}`),
   ];
@@ -143,8 +151,14 @@ export function showDetail(detail, timeline) {
     titleView(detail),
     timeline.strip(name, window),
     windowControls(detail),
-    html("div", { id: "result" }, result ? resultView(result) : note(absent)),
+    html("div", { id: "result" }, result ? resultView(result, query) : note(absent)),
     query && planView(query, result));
+}
+
+// Leaves the page where it is if the query's heading is well in sight.
+export function revealDetail() {
+  const { top } = byId("detail").getBoundingClientRect();
+  if (top < 0 || top > 0.6 * innerHeight) byId("detail").scrollIntoView();
 }
 
 export function showLoading(name) {

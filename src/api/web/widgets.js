@@ -5,13 +5,16 @@ import { counted } from "./format.js";
 import { linkTo } from "./place.js";
 
 export const MAX_TABLE_ROWS = 200;
+export const MAX_ALERTS_OF_QUERY = 3;
+export const DRAIN_ALERTS = "switch-drained"; // What they give as their query.
 const NEARLY_FULL = 0.85;
 
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
 export const note = (text) => html("p", { class: "quiet" }, text);
+export const warning = (text) => html("p", { class: "warning" }, text);
 export const code = (text) => html("code", {}, text);
 export const queryLink = (query, more = {}) =>
-  html("a", { href: linkTo({ query, ...more }) }, query);
+  html("a", { href: linkTo(query === DRAIN_ALERTS ? { view: "switches" } : { query, ...more }) }, query);
 
 export const tile = (title, figure, detail, tone = "") =>
   html("div", { class: `tile ${tone}` },
@@ -26,6 +29,14 @@ export const bar = (used, limit) =>
   svg("svg", { class: `bar ${toneOfUse(used, limit)}`, "aria-hidden": true },
     svg("rect", { class: "track", width: "100%", height: "100%" }),
     svg("rect", { class: "fill", width: `${(100 * used) / (limit || 1)}%`, height: "100%" }));
+
+// The last item gets the count of those left out, as `more`.
+export const withMore = (items, more) => items.with(-1, { ...items.at(-1), more });
+
+// A query with many alerts shows only `few`, so that it cannot bury another's.
+export const fewOfEach = (alerts, few = MAX_ALERTS_OF_QUERY) =>
+  [...Map.groupBy(alerts, (alert) => alert.query).values()].flatMap((all) =>
+    (all.length > MAX_ALERTS_OF_QUERY ? withMore(all.slice(0, few), all.length - few) : all));
 
 // A column is {title, cell(item), number}.
 export function table(columns, items, { empty, limit = MAX_TABLE_ROWS, rowClass } = {}) {

@@ -1,0 +1,34 @@
+# History on the page
+
+## The problem
+
+Tried as someone on call would, the page had no graph of a victim's traffic, and no trace of an attack five minutes later. The [archive](archive.md) and [alerts with a peak and a duration](one-alert-for-one-attack.md) now hold what is needed.
+
+## Choices
+
+| question | chosen | not chosen |
+|---|---|---|
+| Where are attacks made from events? | In the browser. Every event has its alert's start, peak and duration, so the latest of each id is the attack. | A route that folds and filters them. It would send less, but needs its own paging and rules for tokens. It was not built, and is the next step if months of all queries must be searched. |
+| In which order is history read? | In up to 100 slices, the newest first. | In one pass, as the API gives it. The latest attack would come last, and a cap would cut it off. |
+| What does a bar of several windows show? | The largest lower bound and the largest upper bound, which bound the peak. | A mean. It hides pulses, and a window in which the key is no row has no value to average. |
+| What does a key that is no row show? | A grey mark. | Zero, which is false under a threshold. |
+| What bounds a group? | The sum of its rows below, and nothing above while any key is in doubt. | The sum of the entries' bounds. An entry bounds each of its keys, and not their total. |
+| How does the page learn the column of a `top`? | `ranked_by`, from the query's steps, through renames and joins. | A field in each result, which would also serve old versions, but changes every stored line. Or a search of the source, which fails on templates. |
+
+## Five faults of the live view
+
+| fault | cause | mend |
+|---|---|---|
+| An `end` hid its reason. | Every end was green, even `displaced`. | It shows the reason, and only `cleared` is green. |
+| The budget counted dead nodes. | It came from the members. | It is the share of those that are up. |
+| One noisy query buried the others. | The log kept the last 100 events of all queries. | Each query has its own few. |
+| `top` was sorted by the wrong column. | Rows went by their first value. | `ranked_by`. |
+| A query's link did not scroll to it. | Nothing did. | It scrolls unless the heading is in sight, also if the URL stays the same. |
+
+A wrong guess: that the firing alerts were safe from a noisy query, as each showed only three. In a screenshot with 500 queries, one query's three filled the box, and some were already ending.
+Such a query now takes one line, and ending alerts come last.
+
+## Size
+
+One trial, with made-up replies inside headless Chromium, on a machine with four times more work than cores: 52,800 attacks and a graph of 28,800 windows took 16 s together, with the making of the replies. A change of the filter then took 0.8 to 0.9 s.
+So the cap of 50,000 should not rise. The page was not timed against a real archive of days.

@@ -1,0 +1,92 @@
+// Past attacks: one line for each alert, made from its events.
+
+import { graphLink, keyView, moreLink, reasonView, suspectedMark, valuesText } from "./alerts.js";
+import { dateAndTime, duration, keyText, pairsText } from "./format.js";
+import { bitsOf, overlap } from "./prefix.js";
+import { badge, fewOfEach, queryLink, table } from "./widgets.js";
+
+const MAX_ATTACKS = 50_000;
+
+const newestFirst = (a, b) => b.since_window - a.since_window;
+
+export class Attacks {
+  latest = new Map(); // Each alert's latest event, by id.
+
+  constructor(range) {
+    this.range = range;
+  }
+
+  add(event) {
+    const known = this.latest.get(event.id);
+    if (!known || event.window >= known.window) this.latest.set(event.id, event);
+  }
+
+  isFull() {
+    return this.latest.size >= MAX_ATTACKS;
+  }
+
+  // Those that were under way in the range, newest first. The alerts now `firing` are more up to
+  // date than their events.
+  list(firing) {
+    const all = new Map(this.latest);
+    for (const alert of firing) {
+      if (all.get(alert.id)?.event !== "end") all.set(alert.id, { ...alert, isFiring: true });
+    }
+    const { first, last } = this.range;
+    return [...all.values()]
+      .filter((one) => one.since_window <= last && (one.event !== "end" || one.last_window >= first))
+      .sort(newestFirst);
+  }
+}
+
+// An address or a prefix matches the keys that overlap it. Any other word is looked for in the text.
+function testOf(word) {
+  const bits = /^(\d+(\.\d+){3}|.*:.*:[^/]*)(\/\d+)?$/.test(word) && bitsOf(word);
+  return ({ query, labels, key, reason, certainty, isFiring }) => {
+    if (bits) return Object.values(key ?? {}).some((value) => overlap(bits, bitsOf(value)));
+    const parts = [query, pairsText(key, keyText), reason, certainty, isFiring ? "firing" : ""];
+    const text = [...parts, ...Object.entries(labels).map((label) => label.join("="))].join(" ");
+    return text.toLowerCase().includes(word);
+  };
+}
+
+// Events from before alerts had peaks, and alerts with no room for one, give a lower bound.
+const peakText = (one) =>
+  valuesText({ ...one, values: one.peak ?? one.values, exact: Boolean(one.peak && one.peak_exact) });
+
+function stateView(attack) {
+  if (attack.isFiring) return badge("alarm", "firing");
+  return attack.event === "end" ? reasonView(attack) : badge("plain", "went on");
+}
+
+function lastedText({ duration_seconds: seconds, event }) {
+  return seconds === undefined ? "unknown" : `${event === "end" ? "" : "≥ "}${duration(seconds)}`;
+}
+
+export function filterAttacks(attacks, filter) {
+  const tests = filter.toLowerCase().split(/\s+/).filter(Boolean).map(testOf);
+  return attacks.filter((attack) => tests.every((test) => test(attack)));
+}
+
+// `parts` are those of the URL that the links keep.
+export function attacksTable(attacks, parts, status, options) {
+  const graph = (one) => graphLink(one, keyView(one), { ...parts, ...timesAround(one, status) });
+  const columns = [
+    { title: "Began", cell: (one) => dateAndTime(one.since) },
+    { title: "Lasted", cell: lastedText },
+    { title: "Query", cell: (one) => queryLink(one.query, { window: one.since_window }) },
+    { title: "Key", cell: (one) => [graph(one), moreLink(one, parts)] },
+    { title: "Peak", cell: peakText },
+    { title: "End", cell: (one) => [stateView(one), suspectedMark(one)] },
+  ];
+  const isOneQuery = attacks.every(({ query }) => query === attacks[0].query);
+  const lines = isOneQuery ? attacks : fewOfEach(attacks).sort(newestFirst);
+  return { view: table(columns, lines, options), hasMore: lines.length > options.limit };
+}
+
+// The graph of an attack shows as much again before and after it.
+function timesAround({ since_window: first, last_window: last = first, event }, status) {
+  const margin = Math.max(20, last - first);
+  const end = event === "end" || !event ? last + margin : status.window;
+  return { graph_from: Math.max(0, first - margin), graph_to: end };
+}

@@ -106,6 +106,7 @@ The preview took a key with a new pin for one that it had found already, which w
 - **Sixteen times the lease for regions that can be whole** saved 5% of the SYNs' spills, and made no more of them whole.
 - **Slots for `kestrel-mixed`.** A table behind a narrow filter has about 1,600, which 13,000 victims overrun. At a twentieth of the rate its first window gained nothing,
   and its second named 13,063 rows against 2,147. Enough slots would take 2 to 3 Mbit in each of six tables. One array for tables that no packet both matches might afford that.
+  [Shared blocks for flooded nets](refining-by-prefix.md) have since taken that job.
 
 ## Ablations
 

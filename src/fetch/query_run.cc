@@ -152,6 +152,7 @@ class Run : public QueryRun {
                              ? kTuplesPerSampledEntry
                              : kTuplesPerEntry;
     demand.withheld = entries * each;
+    demand.blind = entries == 0 && std::ranges::any_of(proposals_, scans);
     if (entries > tuples_) {
       leader->SetTriage(true);
       demand.futile = leader->IsFlooded() && !leader->SeeksHotElements();

@@ -107,6 +107,7 @@ struct Demand {
   bool divisible = false;  // It is about many keys, so parts would each take less.
   int64_t held = 0;        // Of `round`: spills and packets that switches have said they hold.
   int64_t least = 0;       // Of `round`: its first sample, which proves nothing if it is cut off.
+  bool blind = false;      // It has yet to list its view, so the answers so far say little.
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that

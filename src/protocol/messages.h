@@ -124,7 +124,7 @@ struct Assign {
   int64_t price = 0;        // Of the whole result.
   int64_t max_load = 0;     // The node declines if the part would take its load over this.
   bool steady = false;      // The query's last result was not throttled.
-  bool names = false;       // Short of an exact result, its tuples are likely to buy rows.
+  int64_t rows = 0;         // That the result is expected to name, whether it is exact or not.
   bool may_divide = false;  // It hands the part back if that proves to be worth dividing.
   bool may_move = false;    // Or if it finds that it has no room.
   int64_t max_tuples = 0;   // Like a Collect's.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace needlepoint::stream {
 namespace {
@@ -14,7 +15,12 @@ constexpr int64_t kMostFindings = 100'000;  // They must fit in a message.
 // Of the share: so much may be granted to one result's parts before they have asked for it.
 constexpr int64_t kAdvanceFraction = 16;
 constexpr int64_t kMarginFraction = 4;
-constexpr int64_t kTuplesWorthARow = 4;  // For each switch.
+// For each switch: what a flood's victim is guessed to add to the price of a count or sum, and what
+// one that can be named adds to a distinct count's.
+constexpr int64_t kTuplesPerRow = 2;
+constexpr int64_t kTuplesPerDistinctRow = 64;
+// Of the rows that were expected of a throttled result, so many are still expected of the next.
+constexpr double kRowsKept = 0.75;
 // A price that falls stays within this factor of the last cost.
 constexpr int64_t kMostPriceLag = 2;
 // Findings are worth so many times a run of their size, as all that they took is lost without them.
@@ -216,9 +222,12 @@ void Coordinator::Place(Part& part) {
     part.done = true;
     return;
   }
+  // It lies idle until the part ends, which takes a whole window if that is throttled.
   const int64_t advance =
-      std::min(context_.budget.share() / kAdvanceFraction, context_.budget.Available() / 2) /
-      std::ssize(parts_);
+      record_ == Record::kThrottled || HasGrown()
+          ? 0
+          : std::min(context_.budget.share() / kAdvanceFraction, context_.budget.Available() / 2) /
+                std::ssize(parts_);
   const int64_t grant =
       std::max(kLeastFindings,
                std::min(part.piece.findings + part.piece.findings / kMarginFraction, advance));
@@ -265,7 +274,7 @@ protocol::Assign Coordinator::Terms(const Part& part, int64_t max_load) const {
           .price = Price(),
           .max_load = max_load,
           .steady = part.restarts == 0 && record_ == Record::kSteady,
-          .names = Names(record_),
+          .rows = ExpectedRows(),
           .may_divide = !part.piece.fixed && part.restarts < kMostRestarts &&
                         parts_.size() < program::kSlices && pending_.succession.size() > 1,
           .may_move =
@@ -357,9 +366,6 @@ std::vector<Claim> Coordinator::MakeClaims() const {
           {.need = more, .capacity = capacity, .worth = worth, .round = more, .least = more});
     } else if (IsUnplaced(part)) {
       coming.need += kLeastPartGrant;
-    } else if (IsRemote(part) && left < budget.span() + timing.least_run / 2) {
-      // Only what is taken in during the last second can be in their way.
-      coming.need += std::max<int64_t>(part.piece.findings - part.holder->grant, 0);
     }
   }
   coming.price = coming.need;
@@ -413,13 +419,17 @@ bool Coordinator::LookLowerForTop() {
 
 bool Coordinator::HasGrown() const { return stream::HasGrown(context_, expected_, Price()); }
 
-bool Coordinator::Names(Record record) const {
-  return HasGrown() || record == Record::kNaming ||
-         (record != Record::kFruitless && priority_.worth > 1);
+int64_t Coordinator::ExpectedRows() const {
+  const int64_t last =
+      tools_.partitions.RowsOf(*pending_.query).value_or(priority_.worth > 1 ? 1 : 0);
+  if (!HasGrown()) return last;
+  const std::optional<LeadingView> led = LeadingView::Of(setup_);
+  const int64_t each = led && !led->IsDistinct() ? kTuplesPerRow : kTuplesPerDistinctRow;
+  return std::max(last, 1 + Price() / each / context_.switches());
 }
 
 // By the parts that have ended.
-Record Coordinator::Judge() const {
+std::pair<Record, int64_t> Coordinator::Judge() const {
   bool throttled = false;
   int64_t rows = 0;
   int64_t tuples = 0;
@@ -431,14 +441,18 @@ Record Coordinator::Judge() const {
     rows += std::ranges::count_if(part.findings->seen,
                                   [](const bounds::Row& row) { return row.fewest > 0; });
   }
+  const bool done = std::ranges::all_of(parts_, &Part::done);
+  if (done && !throttled) return {Record::kSteady, rows};
   // The last window's parts may have ended since this result began.
-  const Record last = tools_.partitions.RecordOf(*pending_.query);
-  if (!throttled && std::ranges::all_of(parts_, &Part::done)) return Record::kSteady;
-  if (!throttled) return HasGrown() ? Record::kNaming : last;
+  const Record record =
+      throttled || HasGrown() ? Record::kThrottled : tools_.partitions.RecordOf(*pending_.query);
+  if (!done) return {record, std::max(rows, ExpectedRows())};
+  if (last_place_) return {record, 0};
   // One that was given next to nothing has not been tried.
-  const int64_t worth = std::max(rows * kTuplesWorthARow * context_.switches(), PartSize(context_));
-  const bool names = (rows > 0 || Names(last)) && tuples <= worth && !last_place_;
-  return names ? Record::kNaming : Record::kFruitless;
+  const auto size = static_cast<double>(PartSize(context_));
+  const double kept = rows > 0 ? kRowsKept : 1 - static_cast<double>(tuples) / (2 * size);
+  return {record,
+          std::max<int64_t>(rows, std::llround(kept * static_cast<double>(ExpectedRows())))};
 }
 
 void Coordinator::Remember() {
@@ -451,7 +465,8 @@ void Coordinator::Remember() {
   std::vector<Piece> pieces;
   for (const Part& part : parts_) pieces.push_back(part.piece);
   const size_t slices = pieces.size() > 1 ? shape().slices : 1;
-  tools_.partitions.Remember(pending_, std::move(pieces), slices, Judge(), last_place_);
+  const auto [record, rows] = Judge();
+  tools_.partitions.Remember(pending_, std::move(pieces), slices, record, last_place_, rows);
 }
 
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {

@@ -108,8 +108,9 @@ class Coordinator {
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
   bool HasGrown() const;
-  bool Names(Record record) const;
-  Record Judge() const;
+  int64_t ExpectedRows() const;
+  // With the rows that the next result is expected to name.
+  std::pair<Record, int64_t> Judge() const;
 
   const Context& context_;
   const Tools tools_;

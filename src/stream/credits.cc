@@ -6,6 +6,12 @@
 #include <cmath>
 
 namespace needlepoint::stream {
+namespace {
+
+// Most answers do not need the credit that is spare, so each may count on a part this large.
+constexpr int64_t kMostSharersOfSpare = 4;
+
+}  // namespace
 
 int64_t SwitchRequest::Cost() const {
   int64_t cost = 0;
@@ -121,14 +127,19 @@ class Credits::Division {
   void Stretch(Funded& pull) const {
     int64_t most = 0;
     int64_t funded = 0;
+    const int64_t cut = std::ranges::count_if(
+        pull.draft.turns, [](const auto& turn) { return turn.request->may_cut; });
     for (auto& [request, credit] : pull.draft.turns) {
       const int64_t room = Room(*request->account);
       const int64_t pulls = std::ssize(pulls_);
-      const int64_t more = room > 0 ? room / 2 / pulls : (room - pulls + 1) / pulls;
+      const int64_t spare =
+          std::clamp<int64_t>(terms_.available - request->account->leave_from_surprises - taken_, 0,
+                              std::max<int64_t>(room, 0));
+      const int64_t more = room > 0 ? spare / 2 / pulls : (room - pulls + 1) / pulls;
       // Or it could take all that is meant for the requests after it.
       if (request->may_cut && request->ticket == 0)
         request->CutDown(RoundUp(request->AtLeastALook(2 * request->expected)) +
-                         std::max<int64_t>(more, 0));
+                         std::max<int64_t>(more, 0) / std::min(cut, kMostSharersOfSpare));
       most = std::min(most + request->Cost(), terms_.most(pull.draft.switch_index));
       funded = std::max(funded, credit);
       credit = std::max(credit, std::min(funded + more, most));

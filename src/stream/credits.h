@@ -14,11 +14,12 @@ namespace needlepoint::stream {
 
 // How a run stands in the contest for credits. Its holder may change the terms at any time.
 struct Account {
-  int64_t rank = 0;        // The lowest goes first.
-  int64_t leave_free = 0;  // Of the budget, for the later needs of others.
-  int64_t spent = 0;       // The tuples that have come for it, those of unfinished answers too.
-  bool waited = false;     // A request has had to wait for room in the budget.
-  bool changed = false;    // A request was sent, or is to be again, since the holder cleared this.
+  int64_t rank = 0;                  // The lowest goes first.
+  int64_t leave_free = 0;            // Of the budget, for the later needs of others.
+  int64_t leave_from_surprises = 0;  // And when it gets more credit than it is expected to take.
+  int64_t spent = 0;     // The tuples that have come for it, those of unfinished answers too.
+  bool waited = false;   // A request has had to wait for room in the budget.
+  bool changed = false;  // A request was sent, or is to be again, since the holder cleared this.
 };
 
 // One round's asks of one switch. The puller keeps trying until it is answered or destroyed.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <cmath>
 
 #include "stream/run_setup.h"
 
@@ -14,34 +15,10 @@ constexpr int64_t kHeavyFraction = 8;  // Of the share.
 
 constexpr int64_t kStepsToEnd = 3;  // One more round, the run's findings, and the result.
 
-// Tuples a switch. A round is cut down to no less than the first, or the second if the share is
-// small.
-constexpr int64_t kWorthwhileGrant = 4;
-constexpr int64_t kSmallestGrant = 2;
-
 // A round's limits mostly leave room for answers that do not come, so they may exceed its grant: so
 // many times, or the second if the run cannot finish. The switches keep to the grant.
 constexpr int64_t kOverbooking = 16;
 constexpr int64_t kNamingOverbooking = 4;
-
-// Of what a run has spent, the most that its next round is expected to take.
-constexpr int64_t kRoundGrowth = 4;
-
-constexpr int64_t kMostGrowth = 2;         // Of what a run has shown that it needs.
-constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
-
-// A light run that has only to fetch what the switches have counted will be exact for its price.
-// The prices of flooded runs are guesses that mostly prove far too low.
-constexpr int64_t kWorthOfAKnownPrice = 8;
-
-// A throttled query gets one round this often, however dear it seems, as it may have turned light.
-constexpr uint64_t kWindowsBetweenLooks = 2;
-
-int64_t WorthwhileGrant(const Context& context) {
-  const int64_t switches = context.switches();
-  return std::clamp(context.budget.share() / 4, kSmallestGrant * switches,
-                    kWorthwhileGrant * switches);
-}
 
 // For the shortest run and its commit.
 bool IsTooLate(const Context& context, Window window) {
@@ -60,7 +37,8 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
       priority_(terms.priority),
       price_(terms.price),
       steady_(terms.steady),
-      names_(terms.names),
+      rows_(terms.rows),
+      has_one_slice_(worker.run->SliceCount() == 1),
       worker_(context, pending_, std::move(worker)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
@@ -70,7 +48,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
   shared_ = std::move(shared);
   member_ = shared_->Join(std::move(view));
-  if (names_ && !steady_ && !CountsDistinct()) shared_->NoteFruit();
+  if (rows_ > 0 && !steady_ && !shared_->ViewOf(member_).IsDistinct()) shared_->NoteFruit();
 }
 
 bool Job::AwaitsTurn() const {
@@ -123,41 +101,6 @@ void Job::MakeUpForPause() {
 
 bool Job::IsHeavy() const {
   return spent_ >= std::min(kHeavyTuples, context_.budget.share() / kHeavyFraction);
-}
-
-// A query that was throttled may have turned light, which its first answers show.
-int64_t Job::Expected() const {
-  if (steady_ || spent_when_priced_ == 0) return expected_;
-  return std::min(expected_, spent_when_priced_ + kMostGrowth * shown_);
-}
-
-int64_t Job::Price() const {
-  return price_ - expected_ +
-         std::max({Expected(), spent_ + in_flight_, spent_when_priced_ + shown_});
-}
-
-int64_t Job::Shown() const { return std::max<int64_t>(shown_ - (spent_ - spent_when_priced_), 0); }
-
-int64_t Job::Unmet() const {
-  return WantsNothing() ? 0 : std::max({Expected() - spent_, Shown(), in_flight_, int64_t{1}});
-}
-
-// A fetch of what the switches have counted needs no margin.
-int64_t Job::Need() const {
-  if (WantsNothing() || demand_.held > 0 || priority_.all_or_nothing) return Unmet();
-  return std::max(Expected() + Expected() / kRunMarginFraction - spent_, Unmet());
-}
-
-// Before any answer, only the query's history tells anything.
-int64_t Job::Estimate(const fetch::Demand& demand) const {
-  if (rounds_ == 0) return 0;
-  // A scan's limits say less than the switches' own counts.
-  if (demand.withheld > 0) return std::max(demand.withheld, demand.held);
-  // A fetch is booked whole, with its headers, or each round would take only half of what is left.
-  const int64_t sure =
-      std::min(demand.round, demand.held > 0 ? demand.held + context_.switches() : 0);
-  return sure + std::min(std::max(kRoundGrowth * spent_, context_.switches()),
-                         (demand.round - sure + 1) / 2);
 }
 
 void Job::Advance() {
@@ -228,24 +171,6 @@ const Job::Outstanding& Job::Survey() const {
   return outstanding_;
 }
 
-int64_t Job::Unsent() const {
-  return being_built_ + std::clamp<int64_t>(granted_until_ - account_->spent, 0,
-                                            static_cast<int64_t>(Survey().unsent));
-}
-
-// What the node's budget has to set aside for the next round.
-int64_t Job::Booking() const {
-  return std::min(
-      demand_.round,
-      std::max({Need() + (priority_.all_or_nothing ? Expected() / kRunMarginFraction : 0),
-                context_.switches() / 8 + 1, least_useful_}));
-}
-
-bool Job::CountsDistinct() const {
-  const LeadingView& led = shared_->ViewOf(member_);
-  return led.program->tables[led.view->table].kind == program::TableKind::kDistinct;
-}
-
 // A round's limits may exceed its grant, but not for what the switches are known to hold. That
 // would be cut off, and a sample that is cut off is taken for one that has failed.
 int64_t Job::LimitFor(int64_t grant) const {
@@ -262,73 +187,9 @@ bool Job::IsReady() const {
          puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
 }
 
-// A run is planned to end within a window. Only near that end may it count on the time up to the
-// deadline. It passes the time for its pins only if it then fits beside the next window's runs.
-void Job::SetCapacities(Claim& claim, int64_t next_load) const {
-  const Timing& timing = context_.timing;
-  const auto capacity_by = [&](Nanos after_close) {
-    return context_.budget.Capacity(NoSoonerThan(after_close) - context_.clock.Trace() -
-                                    timing.round_trip);
-  };
-  const Nanos late_start = std::max<Nanos>(began_ - timing.Close(pending_.window), 0);
-  claim.naming_capacity = capacity_by(timing.PinsDue());
-  claim.capacity = capacity_by(std::min(late_start + timing.window, timing.ask_deadline));
-  if (context_.SinceClose(pending_.window) <= timing.window - timing.least_run) return;
-  if (priority_.all_or_nothing && !IsOnItsWay()) return;
-  const int64_t needed_next = context_.SinceClose(pending_.window) > timing.PinsDue()
-                                  ? 0
-                                  : std::min(next_load, context_.budget.share() / 2);
-  claim.capacity = std::max(claim.capacity, capacity_by(timing.ask_deadline) - needed_next);
-}
-
-Claim Job::MakeClaim(int64_t next_load) const {
-  const bool grown = HasGrown(context_, expected_, spent_ + Shown());
-  const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
-  Claim claim{.need = (Unmet() + Sharers() - 1) / Sharers(),
-              .spent = spent_ / Sharers(),
-              .price = Price() / Sharers(),
-              .part = static_cast<double>(std::max<int64_t>(expected_, 1)) /
-                      static_cast<double>(std::max({price_, expected_, int64_t{1}})),
-              .worth = grown ? plan::kWorthWithRows : std::max<int64_t>(priority_.worth, 1),
-              .is_extra = priority_.all_or_nothing || late_,
-              .late = pending_.query->late,
-              .looks = rounds_ == 0 && !steady_ && !late_ && lot % kWindowsBetweenLooks == 0,
-              .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
-              .in_flight = static_cast<int64_t>(Survey().tuples) + being_built_};
-  const bool price_is_known = demand_.held > 0 && demand_.least == 0;
-  if (price_is_known && IsLight(context_, priority_, Price())) claim.worth *= kWorthOfAKnownPrice;
-  SetCapacities(claim, next_load);
-  if (!priority_.all_or_nothing && !Futile())
-    claim.yield = grown || Names() ? Yield::kRows : Yield::kLittle;
-  if (!claim.is_extra) {
-    // A need is partly a guess.
-    const int64_t reserved = priority_.reserved + priority_.reserved / kRunMarginFraction;
-    claim.reserved = std::max<int64_t>(reserved - spent_, 0);
-    if (steady_) claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
-  }
-  // The next window's runs do not displace it.
-  if (IsOnItsWay() && !late_ &&
-      context_.SinceClose(pending_.window) > context_.timing.PinsDue() - context_.timing.round_trip)
-    claim.usual = claim.need;
-  if (!IsReady()) return claim;
-  claim.round = Booking();
-  claim.least =
-      std::min(claim.round, std::max({WorthwhileGrant(context_), least_useful_, demand_.least}));
-  return claim;
-}
-
-// A run whose price is unknown, or that may have to settle for naming keys, does better to take
-// what its credit covers and choose again.
-bool Job::TakesWholeAnswers() const {
-  if (HasGrown(context_, expected_, spent_ + Shown())) return false;
-  const bool priced = rounds_ > 0 || expected_ > 0;
-  return finishes_ && priced && (steady_ || !Names() || spent_ + Unmet() <= priority_.reserved);
-}
-
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
   finishes_ = ration.finishes;
   throttled_ |= !finishes_;
-  if (!finishes_ && granted_until_ == kNever) granted_until_ = 0;
   if (parked_at_ &&
       (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {
     parked_at_.reset();
@@ -347,7 +208,6 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const int64_t budget =
       finishes_ ? fetch::kAmpleBudget : std::max(ration.allowance * Sharers(), ration.grant);
   being_built_ = ration.grant;
-  granted_until_ = steady_ && TakesWholeAnswers() ? kNever : account_->spent + ration.grant;
   spdlog::trace(
       "{} in window {} on node {}, after {} ms: spent {}, needs {}, {}, is granted {}; price {}, "
       "reserved {}, free {}",
@@ -375,6 +235,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
 }
 
 void Job::Ask(fetch::Round round, int64_t expected) {
+  const bool is_short = expected < Booking();
   const double fill =
       static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
@@ -386,12 +247,13 @@ void Job::Ask(fetch::Round round, int64_t expected) {
                       .on_answer = std::bind_front(&Job::Absorb, this, index),
                       .account = account_});
     request->expected = fill * static_cast<double>(request->Cost());
+    // Credits are whole tuples. Rounded up, they would leave nothing for the last switches.
+    if (is_short && request->expected > 1) request->expected = std::floor(request->expected);
     request->may_cut = !TakesWholeAnswers();
-    const int64_t spare = PartSize(context_) / context_.switches();
     // A run that has grown far beyond its history must find that out soon.
     if (rounds_ == 0 && !request->may_cut)
-      request->CutDown(std::lround(request->AtLeastALook(2 * request->expected)) + spare);
-    if (!request->may_cut) request->spare = spare;
+      request->CutDown(std::lround(request->AtLeastALook(2 * request->expected)));
+    if (!request->may_cut) request->spare = PartSize(context_) / context_.switches();
     puller_.Add(index, request);
     if (shared_) shared_->NoteRequest(request);
     questions_[index] = {std::move(request)};

@@ -27,9 +27,8 @@ class Job {
   // Among so many runs, what it spends and needs is divided.
   int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
   Account& account() { return *account_; }
-  // Of its last grant, or of all its round if it is steady and takes whole answers.
-  int64_t Unsent() const;
-  int64_t being_built() const { return being_built_; }  // Of that.
+  const SharedReads* shared() const { return shared_.get(); }
+  int64_t being_built() const { return being_built_; }
 
   // The tuples that it still takes to be exact, as far as is known.
   int64_t Unmet() const;
@@ -46,8 +45,9 @@ class Job {
   // Gives up on stragglers for the time being if that ends the round, and prices the next one.
   void Advance();
 
-  // `next_load` is what the next window's runs are expected to take at this node.
-  Claim MakeClaim(int64_t next_load) const;
+  // `next_load` is what the next window's runs are expected to take at this node. It is `crowded`
+  // if one of this window's has lacked tuples.
+  Claim MakeClaim(int64_t next_load, bool crowded) const;
   void Serve(const Ration& ration, bool claimed_a_round);
   bool throttled() const { return throttled_ || account_->waited; }
   bool finishes() const { return finishes_; }  // When it was last served.
@@ -90,6 +90,8 @@ class Job {
   void Abandon();
 
  private:
+  static constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
+
   struct Question {
     std::shared_ptr<SwitchRequest> request;  // The latest, until it is answered.
     bool given_up = false;
@@ -115,15 +117,19 @@ class Job {
   bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
   bool LacksMostSwitches() const;
   const Outstanding& Survey() const;
+  bool OnlySettlesDoubts() const;
   int64_t Estimate(const fetch::Demand& demand) const;
   int64_t Expected() const;
   // Another's reads may be all that it lacks for its rows.
-  bool Names() const { return names_ || (shared_ && shared_->bears_fruit()); }
-  bool CountsDistinct() const;  // Needs shared reads.
+  bool Names() const { return rows_ > 0 || (shared_ && shared_->bears_fruit()); }
   int64_t Booking() const;
   bool IsReady() const;
   bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
   void SetCapacities(Claim& claim, int64_t next_load) const;
+  void SetStanding(Claim& claim) const;
+  void SetEnding(Claim& claim, bool crowded) const;
+  bool HasJustGrown() const;
+  bool ExceedsPlan() const;  // Its price was far over what the plan expects when it began.
   int64_t LimitFor(int64_t grant) const;
   bool AwaitsTurn() const;
   void Overhear();
@@ -141,7 +147,8 @@ class Job {
   const protocol::Priority priority_;
   const int64_t price_;
   const bool steady_;
-  const bool names_;
+  const int64_t rows_;
+  const bool has_one_slice_;
   Worker worker_;
   std::shared_ptr<SharedReads> shared_;
   uint32_t member_ = 0;
@@ -165,9 +172,8 @@ class Job {
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int rounds_ = 0;
   int64_t spent_ = 0;
-  int64_t accounted_ = 0;      // Of that, what its account has shown.
-  int64_t granted_until_ = 0;  // Of its account's spending.
-  int64_t in_flight_ = 0;      // What the switches have queued for it.
+  int64_t accounted_ = 0;  // Of that, what its account has shown.
+  int64_t in_flight_ = 0;  // What the switches have queued for it.
   int64_t spent_when_priced_ = 0;
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.

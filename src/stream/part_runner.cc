@@ -182,8 +182,9 @@ bool PartRunner::ShouldReturn(const Part& part) const {
       need > kPartOutgrowth * std::max(job.spent(), part.terms.expected)) {
     return true;
   }
-  return part.terms.may_move && !job.finishes() && job.spent() < need &&
-         job.spent() + need <= kMostLoadSeconds * context_.budget.share();
+  // Elsewhere it has no hints, and begins with a summary from every switch.
+  return part.terms.may_move && !job.finishes() && job.spent() + PartSize(context_) / 2 < need &&
+         job.Price() <= context_.budget.share();
 }
 
 bool PartRunner::NoSuccessorHelps(Job& job) {

@@ -102,6 +102,11 @@ Record Partitions::RecordOf(const plan::PlannedQuery& query) const {
   return memory != nullptr ? memory->record : Record::kNone;
 }
 
+std::optional<int64_t> Partitions::RowsOf(const plan::PlannedQuery& query) const {
+  const Memory* memory = Recall(query);
+  return memory != nullptr ? memory->rows : std::nullopt;
+}
+
 // The planner follows the bound that whole runs end with.
 int64_t Partitions::LastPlace(const plan::PlannedQuery& query) const {
   const Memory* memory = Recall(query);
@@ -173,7 +178,7 @@ std::vector<Piece> Partitions::Subdivide(const Pending& pending, const Piece& pi
 }
 
 void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices,
-                          Record record, std::optional<int64_t> last_place) {
+                          Record record, std::optional<int64_t> last_place, int64_t rows) {
   std::erase_if(memories_, [&](const auto& entry) {
     return entry.second.window + kPartitionMemoryWindows < pending.window;
   });
@@ -197,7 +202,8 @@ void Partitions::Remember(const Pending& pending, std::vector<Piece> pieces, siz
             std::move(pieces),
             by_slice,
             record,
-            last_place};
+            last_place,
+            rows};
 }
 
 void Partitions::Inherit(const Pending& pending, Window window,

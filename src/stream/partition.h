@@ -23,9 +23,8 @@ struct Piece {
 // How a query's last result went.
 enum class Record : uint8_t {
   kNone,
-  kSteady,     // It had all the tuples that it wanted.
-  kNaming,     // It was throttled, but had rows for its tuples, or is likely to.
-  kFruitless,  // It had too few.
+  kSteady,  // It had all the tuples that it wanted.
+  kThrottled,
 };
 
 // What a query's layout allows.
@@ -46,6 +45,9 @@ class Partitions {
 
   Record RecordOf(const plan::PlannedQuery& query) const;
 
+  // That its next result is expected to name, if there was a last.
+  std::optional<int64_t> RowsOf(const plan::PlannedQuery& query) const;
+
   // The rank that the last row of the query's `top` is expected to have; 0 if that is unknown.
   int64_t LastPlace(const plan::PlannedQuery& query) const;
 
@@ -58,7 +60,7 @@ class Partitions {
 
   // `pieces` say what they took, or would have taken to be exact.
   void Remember(const Pending& pending, std::vector<Piece> pieces, size_t slices, Record record,
-                std::optional<int64_t> last_place);
+                std::optional<int64_t> last_place, int64_t rows);
 
   // Takes over what another node learnt in `window`, unless this one has run the query since.
   void Inherit(const Pending& pending, Window window, const store::Experience& experience);
@@ -73,6 +75,7 @@ class Partitions {
     SliceTuples by_slice{};
     Record record = Record::kNone;
     std::optional<int64_t> last_place;
+    std::optional<int64_t> rows;
   };
 
   int64_t SizeFor(const plan::PlannedQuery& query) const;

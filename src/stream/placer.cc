@@ -6,10 +6,14 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr int64_t kAnyLoad = std::numeric_limits<int64_t>::max();
-constexpr size_t kMostDeclines = 3;
+constexpr int64_t kMostDeclines = 10;
 constexpr size_t kChoices = 4;  // Few, so that owners who choose at once pick different nodes.
-constexpr int64_t kOverMeanFraction = 8;
-constexpr int64_t kRoomySeconds = 2;  // Of the share, in a window of three.
+// The load up to which a node takes a part rises by this fraction with each node that declines it.
+constexpr int64_t kRiseFraction = 8;
+// A part that moves loses its hints, so its last node's limit is higher by so many rises.
+constexpr int64_t kRisesToStay = 5;
+constexpr int64_t kLeastMovedFraction = 4;  // Of a part's size.
+constexpr int64_t kRoomySeconds = 2;        // Of the share, in a window of three.
 constexpr int64_t kShunnedWindows = 2;
 
 // Offers may take this fraction of a node's share, up to this limit for each peer.
@@ -100,42 +104,38 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
   const std::vector<uint32_t>& nodes = pending.succession.nodes();
   const uint32_t self = context_.index;
   const int64_t size = PartSize(context_);
-  const bool whole = piece.slices == program::kAllSlices;
-  const bool small = whole && piece.tuples <= size;
-  if (nodes.size() == 1 || (tried.empty() && small && piece.node.value_or(self) == self)) {
+  const bool small = piece.slices == program::kAllSlices && piece.tuples <= size;
+  if (nodes.size() == 1 || (tried.empty() && small && piece.tuples <= size / kLeastMovedFraction))
     return Make(self, piece, kAnyLoad);
-  }
 
   SuspectZones(pending);
   if (tried.empty() && piece.fixed && MayOffer(*piece.node))
     return Make(*piece.node, piece, kAnyLoad);
 
   // A node that can take all its parts in the first second is never too busy.
-  const int64_t mean = MeanLoad(pending.window, light);
-  const int64_t ceiling =
-      std::max(context_.budget.share() - size,
-               mean + mean / kOverMeanFraction + std::min(piece.tuples / 2, size));
-  const std::optional<uint32_t> usual = light   ? self
-                                        : whole ? piece.node.value_or(self)
-                                                : piece.node;
-  if (tried.empty() && usual && std::ranges::binary_search(nodes, *usual) && MayOffer(*usual)) {
-    return Make(*usual, piece, ceiling);
+  const int64_t mean = MeanLoad(pending.window, light) + std::min(piece.tuples / 2, size);
+  const int64_t low = std::max(context_.budget.share(), mean * 3 / 4);
+  const auto limit = [low](int64_t rises) { return low + low * rises / kRiseFraction; };
+  const uint32_t last = piece.node.value_or(self);
+  for (const uint32_t usual : {small ? self : last, last}) {
+    if (!piece.node && !light && piece.slices != program::kAllSlices) break;
+    if (std::ranges::count(tried, usual) == 0 && std::ranges::binary_search(nodes, usual) &&
+        MayOffer(usual)) {
+      return Make(usual, piece, limit(small || piece.node ? kRisesToStay : 0));
+    }
   }
 
   std::vector<uint32_t> choices;
   const size_t first = context_.environment.Random() % nodes.size();
   for (size_t i = 0; i < nodes.size() && choices.size() < kChoices; ++i) {
     const uint32_t node = nodes[(first + i) % nodes.size()];
-    if (std::ranges::count(tried, node) == 0 && MayOffer(node)) choices.push_back(node);
+    if (MayOffer(node)) choices.push_back(node);
   }
-  const bool last = choices.empty() || tried.size() >= kMostDeclines;
-  if (last) {
-    choices.push_back(self);
-    std::ranges::copy_if(tried, std::back_inserter(choices),
-                         std::bind_front(&Placer::MayOffer, this));
-  }
+  if (choices.empty()) return Make(self, piece, kAnyLoad);
   const auto load = [&](uint32_t node) { return LoadOf(node, pending.window, light); };
-  return Make(std::ranges::min(choices, {}, load), piece, last ? kAnyLoad : ceiling);
+  const int64_t declines = std::ssize(tried);
+  return Make(std::ranges::min(choices, {}, load), piece,
+              declines < kMostDeclines ? limit(std::max<int64_t>(declines - 1, 0)) : kAnyLoad);
 }
 
 Placer::Offer Placer::Make(uint32_t node, const Piece& piece, int64_t max_load) {

@@ -21,6 +21,8 @@ constexpr Window kShortWindows = 2;  // For so long after a shortage, the next i
 constexpr int64_t kPartsToPlace = 96;
 constexpr int64_t kPlacingFraction = 8;
 
+constexpr int64_t kSmallRound = 3;  // In tuples a switch.
+
 }  // namespace
 
 Runner::Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
@@ -240,18 +242,20 @@ int64_t Runner::Kept(Window closed) const {
   const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
   const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
   const int64_t light = std::max(parts_.LoadIn(closed).light, parts_.LoadIn(closed - 1).light);
-  return std::min(closes * (light + light / 4), context_.budget.share() / 3);
+  const int64_t wanted = std::min(closes * (light + light / 4), context_.budget.share() / 3);
+  const Nanos since_close = context_.SinceClose(closed);
+  const int64_t freed_anyway = context_.budget.FreedBetween(
+      timing.PinsDue() - since_close - 1, timing.window - context_.PullLead() - since_close);
+  return std::max<int64_t>(wanted - freed_anyway, 0);
 }
 
 void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
-  int64_t unsent = 0;
-  for (const Job* job : jobs) {
-    claims.push_back(job->MakeClaim(parts_.LoadIn(job->pending().window - 1).light));
-    unsent += job->Unsent();
-  }
+  for (const Job* job : jobs)
+    claims.push_back(job->MakeClaim(parts_.LoadIn(job->pending().window - 1).light,
+                                    short_in_ >= job->pending().window));
   std::vector<size_t> firsts;
   for (const auto& [key, slot] : slots_) {
     firsts.push_back(claims.size());
@@ -263,13 +267,11 @@ void Runner::Grant(Window closed) {
   const int64_t placing =
       std::min(share / kPlacingFraction,
                kLeastPartGrant * std::min(kPartsToPlace, 2 * (context_.nodes() - 1)));
-  std::vector<Ration> rations = Schedule(claims, {context_.budget.Available() - unsent - reports,
-                                                  placing, Kept(closed), PartSize(context_)});
-
-  int64_t held = placing + 2 * reports + share / 16;
+  std::vector<Ration> rations =
+      Schedule(claims, {context_.budget.Available() - reports, placing, Kept(closed),
+                        PartSize(context_), kSmallRound * reports});
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
-    if (!claim.late && (claim.usual > 0 || claim.need <= claim.reserved)) held += rations[i].held;
     if (!claim.late && claim.spent > context_.switches() && !rations[i].finishes)
       short_in_ = closed;
   }
@@ -279,34 +281,25 @@ void Runner::Grant(Window closed) {
   std::ranges::stable_sort(order, {}, [&](size_t i) { return rations[i].rank; });
   // A round that would never fit at once goes out switch by switch, in its turn.
   const auto first = std::ranges::find_if(order, [&](size_t i) { return claims[i].round > 0; });
-  if (first != order.end() && unsent == 0 && claims[*first].least + reports > share / 2 &&
+  if (first != order.end() && claims[*first].least + reports > share / 2 &&
+      std::ranges::none_of(claims, &Claim::waiting) &&
       std::ranges::all_of(rations, [](const Ration& ration) { return ration.grant == 0; })) {
     rations[*first].grant = claims[*first].least;
   }
-  int64_t granted = 0;  // To the runs after the one at hand.
-  const auto with_reports = [&](const Job* job) {
-    const int64_t tuples = job->Unsent();
-    return tuples + std::min(tuples, reports);
-  };
+  int64_t being_built = 0;  // The puller does not know of that yet.
+  std::map<const SharedReads*, const Account*> first_sharers;
   for (const size_t i : order) {
     jobs[i]->Serve(rations[i], claims[i].round > 0);
-    granted += with_reports(jobs[i]);
-  }
-  // A grant has allowed for the other runs already. Answers that exceed it must leave them room.
-  int64_t rank = 0;
-  int64_t held_before = placing + 2 * reports;
-  int64_t free = context_.budget.Available();
-  for (const size_t i : order) {
-    const int64_t own = with_reports(jobs[i]);
-    granted -= own;
-    free -= own;
-    const int64_t kept =
-        granted + std::min(std::max(held_before, rations[i].assured ? 0 : held), share / 2);
-    jobs[i]->account().rank = ++rank;
-    jobs[i]->account().leave_free = own > 0 ? std::clamp<int64_t>(free, 0, kept) : kept;
-    granted += jobs[i]->being_built();  // The puller does not know of that yet.
-    free += jobs[i]->being_built();
-    held_before += std::max(rations[i].held, std::min(claims[i].reserved, PartSize(context_)));
+    Account& account = jobs[i]->account();
+    account.rank = rations[i].rank;
+    account.leave_free = rations[i].leave_free + being_built;
+    account.leave_from_surprises = rations[i].leave_from_surprises;
+    being_built += jobs[i]->being_built();
+    if (jobs[i]->shared() == nullptr) continue;
+    // They all wait for the one whose turn it is.
+    const Account& best = *first_sharers.try_emplace(jobs[i]->shared(), &account).first->second;
+    account.rank = best.rank;
+    account.leave_free = std::min(account.leave_free, best.leave_free);
   }
   auto place = firsts.begin();
   for (auto& [key, slot] : slots_) slot.coordinator->Serve(std::span(rations).subspan(*place++));

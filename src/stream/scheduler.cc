@@ -9,62 +9,68 @@
 namespace needlepoint::stream {
 namespace {
 
-// An exact result without rows is worth 1. One that was exact last time, and takes no more now, is
-// worth this many times more, and an extra one this many times less.
-constexpr double kStandingWorth = 64;
-// Of naming keys, by what that yields.
-constexpr double kWorthOfRows = 64;
-constexpr double kWorthOfLittle = 0.5;
+// An exact result without rows is worth 1. Naming is worth the first if it yields any rows.
+// Either is worth 1 more for every so many rows, and results with fewer take turns.
+constexpr int64_t kWorthOfNaming = 8;
+constexpr int64_t kRowsPerWorth = 16;
 // In parts' sizes. Each step of naming doubles what the result has had, and is priced at so much
-// more than that, as a light result is better finished.
+// more than that, as finishing is better.
 constexpr int64_t kFirstNamingParts = 2;
-constexpr int64_t kNamingSurchargeParts = 24;
-// A run of so many parts' sizes that fits in its reservation waits for no other.
-constexpr int64_t kPromptParts = 2;
+constexpr int64_t kNamingSurchargeParts = 1;
+constexpr int64_t kPromptParts = 2;  // A result that takes no more is light.
+
+enum class Kind : uint8_t { kReserved, kUsual, kOther, kExtra, kFruitless };
 
 struct Bid {
   size_t claim = 0;
   int64_t tuples = 0;  // With those of the run's smaller steps.
-  bool reserved = false;
+  Kind kind = Kind::kOther;
   double cost = 0;  // Its price for its worth.
 };
 
-bool IsAssured(const Claim& claim) { return claim.need <= std::max(claim.reserved, claim.usual); }
+bool IsPrompt(const Claim& claim, int64_t part_size) {
+  return !claim.is_extra && claim.price <= kPromptParts * part_size;
+}
 
-double CostOf(const Claim& claim, double price, double worth) {
-  return price / worth * (claim.is_extra ? kStandingWorth : 1);
+double WithRows(int64_t worth, const Claim& claim) {
+  worth += claim.rows / kRowsPerWorth;
+  return static_cast<double>(worth);
 }
 
 // What a run has spent would be lost if it gave way, so only `tuples` more of it count.
 double FinishingCost(const Claim& claim, int64_t tuples) {
   const double left =
       static_cast<double>(tuples) / static_cast<double>(claim.spent + claim.need + 1);
-  return CostOf(claim, left * static_cast<double>(claim.price), static_cast<double>(claim.worth));
+  return left * static_cast<double>(claim.price) / WithRows(claim.worth, claim);
 }
 
-Bid BidToFinish(size_t index, const Claim& claim) {
-  const bool reserved = claim.need <= claim.reserved;
-  const double cost = FinishingCost(claim, claim.need - (reserved ? 0 : claim.reserved));
-  return {index, claim.need, reserved, claim.need <= claim.usual ? cost / kStandingWorth : cost};
+Bid BidToFinish(size_t index, const Claim& claim, int64_t part_size) {
+  const Kind kind = claim.need <= claim.reserved                              ? Kind::kReserved
+                    : claim.need <= claim.usual || IsPrompt(claim, part_size) ? Kind::kUsual
+                    : claim.is_extra                                          ? Kind::kExtra
+                                                                              : Kind::kOther;
+  const int64_t paid = kind == Kind::kReserved ? 0 : claim.reserved;
+  return {index, claim.need, kind, FinishingCost(claim, claim.need - paid)};
 }
 
 void BidToName(size_t index, const Claim& claim, int64_t reserved, int64_t part_size,
                std::vector<Bid>& bids) {
-  const auto add = [&](int64_t tuples, bool is_reserved, double price, double worth) {
+  const double worth = WithRows(kWorthOfNaming, claim);
+  const auto add = [&](int64_t tuples, Kind kind, double price) {
     if (tuples >= std::max<int64_t>(claim.least, 1) && tuples < claim.need)
-      bids.push_back({index, tuples, is_reserved, CostOf(claim, price, worth)});
+      bids.push_back({index, tuples, kind, price / worth});
   };
-  if (claim.looks)
-    add(claim.least, false, static_cast<double>(claim.least) / claim.part, kWorthOfRows);
   const auto surcharge = static_cast<double>(kNamingSurchargeParts * part_size);
-  const double worth = claim.yield == Yield::kRows ? kWorthOfRows : kWorthOfLittle;
-  if (claim.yield == Yield::kRows &&
-      surcharge / worth < FinishingCost(claim, claim.spent + claim.need))
-    add(reserved, true, surcharge, 1);
+  if (claim.looks) add(claim.least, Kind::kUsual, static_cast<double>(claim.least) / claim.part);
+  if (claim.rows > 0 && surcharge / worth < FinishingCost(claim, claim.spent + claim.need))
+    add(reserved, Kind::kReserved, surcharge);
+  const Kind kind = claim.rows == 0  ? Kind::kFruitless
+                    : claim.is_extra ? Kind::kExtra
+                                     : Kind::kOther;
   for (auto total = static_cast<double>(kFirstNamingParts * part_size);; total *= 2) {
     const int64_t tuples = std::llround(total * claim.part) - claim.spent;
     if (tuples >= claim.need) return;
-    add(tuples, false, surcharge + total, worth);
+    add(tuples, kind, surcharge + total);
   }
 }
 
@@ -76,15 +82,15 @@ std::vector<Bid> BidsInOrder(std::span<const Claim> claims, int64_t part_size) {
   std::vector<Bid> bids;
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
-    bids.push_back(BidToFinish(i, claim));
+    bids.push_back(BidToFinish(i, claim, part_size));
     const double fits = std::min(
         static_cast<double>(claim.naming_capacity) / 2 / static_cast<double>(too_small), 1.0);
-    if (claim.yield != Yield::kNothing)
+    if (claim.may_name)
       BidToName(i, claim, std::llround(fits * static_cast<double>(claim.reserved)), part_size,
                 bids);
   }
   std::ranges::stable_sort(bids, {}, [&](const Bid& bid) {
-    return std::tuple(claims[bid.claim].late, !bid.reserved, bid.cost, claims[bid.claim].turn);
+    return std::tuple(claims[bid.claim].late, bid.kind, bid.cost, claims[bid.claim].turn);
   });
   return bids;
 }
@@ -126,34 +132,25 @@ std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
       continue;
     intake.Take(capacity, bid.tuples - ration.allowance);
     if (!claim.late) unmet -= bid.tuples - ration.allowance;
-    ration = {finishes, finishes && IsAssured(claim), bid.tuples};
+    ration = {finishes, bid.tuples};
     steps.push_back(bid);
   }
   return steps;
 }
 
-// Reserved and assured steps go before any other naming. Whatever is free after the steps that fit
-// goes to naming too, beyond the allowances.
+bool IsAssured(const Bid& step) { return step.kind <= Kind::kUsual; }
+
+// A dear reservation can afford to let light results ask first, and those may need many rounds.
+// Whatever is free after the steps that fit goes to naming too, beyond the allowances.
 std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Ration> rations,
                              std::span<const Bid> bids, std::vector<Bid> steps, int64_t part_size) {
-  std::erase_if(steps, [&](const Bid& step) {
-    return rations[step.claim].assured && step.tuples < claims[step.claim].need;
-  });
-  const double before_naming =
-      static_cast<double>(kNamingSurchargeParts * part_size) / kWorthOfRows;
-  for (Bid& step : steps) {
+  std::ranges::stable_sort(steps, {}, [&](const Bid& step) {
     const Claim& claim = claims[step.claim];
-    const bool assured = rations[step.claim].assured;
-    if (assured) step.cost = FinishingCost(claim, claim.need) / kStandingWorth;
-    if (assured || step.reserved) step.cost = std::min(step.cost, before_naming);
-    if (assured && step.reserved && claim.spent + claim.need <= kPromptParts * part_size)
-      step.cost = 0;
-  }
-  // A dear reservation can afford to let light runs ask first, and those may need many rounds.
-  std::ranges::stable_sort(
-      steps, {}, [&](const Bid& step) { return std::pair(claims[step.claim].late, step.cost); });
+    const bool prompt = IsAssured(step) && IsPrompt(claim, part_size);
+    return std::tuple(claim.late, !prompt, std::max(step.kind, Kind::kUsual), step.cost);
+  });
   std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
-    return claims[bid.claim].yield != Yield::kNothing && bid.tuples > rations[bid.claim].allowance;
+    return claims[bid.claim].may_name && bid.tuples > rations[bid.claim].allowance;
   });
   return steps;
 }
@@ -163,46 +160,76 @@ std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Rati
 class Pacer {
  public:
   Pacer(std::span<const Claim> claims, const Supply& supply)
-      : supply_(supply),
-        free_(supply.available - supply.placing),
-        free_for_late_(free_ - supply.kept) {
+      : supply_(supply), free_(supply.available), takings_(claims.size()) {
     for (const Claim& claim : claims)
-      free_for_late_ -= claim.late ? 0 : std::max(claim.need - claim.in_flight, claim.round);
+      before_late_ += claim.late ? 0 : std::max(claim.need - claim.in_flight, claim.round);
   }
 
-  void Serve(const Claim& claim, int64_t tuples, Ration& ration) {
-    // A round that does not fit yet keeps its room, or smaller ones could pass it for ever.
-    const int64_t had = ration.rank == 0 ? 0 : std::max(ration.grant, claim.least);
-    if (ration.rank == 0) ration.rank = ++ranked_;
-    held_ -= ration.held;
-    const int64_t wanted = tuples == claim.need ? claim.round : std::min(tuples, claim.round);
-    const int64_t grant = std::min(wanted, had + RoomFor(claim, ration));
+  // A run's later step replaces its earlier ones.
+  void Serve(const Claim& claim, const Bid& step, Ration& ration) {
+    auto& [now, held] = takings_[step.claim];
+    free_ += now;
+    int64_t& all_held =
+        ration.finishes && IsPrompt(claim, supply_.part_size) ? held_for_light_ : held_;
+    all_held -= held;
+    const int64_t leave_free = ToLeaveFree(claim, step, ration);
+    if (ration.rank == 0) {
+      ration.rank = ++ranked_;
+      ration.leave_free = leave_free;
+    }
+    const int64_t room = std::max<int64_t>(free_ - leave_free, 0);
+    const int64_t grant = std::min({ration.finishes ? room : step.tuples, claim.round, room});
     if (grant >= claim.least) ration.grant = std::max(ration.grant, grant);
-    const int64_t takes = std::max(ration.grant, claim.least);
-    free_ -= takes - had;
-    if (claim.late) free_for_late_ -= takes - had;
-    if (!ration.finishes) return;
-    const int64_t asked = claim.in_flight + takes;
-    const int64_t with_margin = tuples + (claim.spent + tuples) / 4;
-    held_ += ration.held = std::max<int64_t>(std::min(with_margin, supply_.part_size) - asked, 0);
-    if (ration.assured) owed_ += std::max<int64_t>(with_margin - asked - ration.held, 0);
+    now = std::max(now, std::min(std::max(ration.grant, claim.waiting), room));
+    if (ration.finishes && claim.queues && !claim.late) ration.grant = claim.round;
+
+    held = std::max(ToHold(claim, step, ration), now) - now;
+    free_ -= now;
+    all_held += held;
+  }
+
+  // After all steps.
+  int64_t HeldForOtherLightRuns(size_t claim) const {
+    return supply_.placing / 2 + held_for_light_ - takings_[claim].held;
   }
 
  private:
-  int64_t RoomFor(const Claim& claim, const Ration& ration) const {
-    int64_t room = free_ + (ration.assured ? supply_.placing / 2 : 0);
-    if (!ration.finishes) room -= supply_.kept;
-    // A small run is soon over, and waiting for others would leave the room idle.
-    if (!ration.finishes || claim.spent + claim.need > supply_.part_size)
-      room -= held_ + (ration.assured ? 0 : owed_);
-    return claim.late ? std::min(room, free_for_late_) : room;
+  int64_t ToHold(const Claim& claim, const Bid& step, const Ration& ration) const {
+    int64_t later = std::min(step.tuples, ration.allowance);
+    if (ration.finishes) later += (claim.spent + later) / 4;
+    if (!IsAssured(step)) later = std::min(later, supply_.part_size);
+    if (claim.need > std::max(claim.reserved, claim.usual))
+      later = std::min(later, std::max(claim.need, supply_.part_size));
+    // A round that does not fit yet keeps its room, or smaller ones could pass it for ever.
+    const int64_t next = std::max(claim.least, claim.waiting);
+    return std::max(later - claim.in_flight, ration.finishes ? next : std::min(next, step.tuples));
   }
+
+  int64_t ToLeaveFree(const Claim& claim, const Bid& step, const Ration& ration) const {
+    int64_t tuples = supply_.placing / (IsAssured(step) ? 2 : 1);
+    if (!ration.finishes) tuples += supply_.kept;
+    // A small run or round is soon over, and waiting for others would leave the room idle.
+    if (!ration.finishes || claim.price > supply_.part_size) {
+      const bool small = std::max(claim.round, claim.waiting) <= supply_.small_round &&
+                         step.tuples > 0 && step.tuples <= ration.allowance;
+      tuples += held_for_light_ + (small ? 0 : held_);
+    }
+    if (!claim.late) return tuples;
+    return std::max(tuples,
+                    supply_.placing + supply_.kept + before_late_ - (supply_.available - free_));
+  }
+
+  struct Taking {
+    int64_t now = 0;
+    int64_t held = 0;
+  };
 
   const Supply& supply_;
   int64_t free_;
-  int64_t free_for_late_;
-  int64_t held_ = 0;
-  int64_t owed_ = 0;  // To assured runs, beyond what is held.
+  std::vector<Taking> takings_;  // By claim.
+  int64_t before_late_ = 0;      // All that the other runs may yet ask for.
+  int64_t held_for_light_ = 0;
+  int64_t held_ = 0;  // For the others.
   int64_t ranked_ = 0;
 };
 
@@ -214,8 +241,11 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   std::vector<Bid> steps = Allot(claims, bids, rations);
   Pacer pacer(claims, supply);
   for (const Bid& step : InTimeOrder(claims, rations, bids, std::move(steps), supply.part_size))
-    pacer.Serve(claims[step.claim], step.tuples, rations[step.claim]);
-  for (Ration& ration : rations) ration.rank = ration.rank > 0 ? ration.rank : std::ssize(rations);
+    pacer.Serve(claims[step.claim], step, rations[step.claim]);
+  for (size_t i = 0; i < claims.size(); ++i) {
+    if (rations[i].rank == 0) pacer.Serve(claims[i], {.claim = i}, rations[i]);
+    rations[i].leave_from_surprises = pacer.HeldForOtherLightRuns(i);
+  }
   return rations;
 }
 

@@ -7,9 +7,6 @@
 
 namespace needlepoint::stream {
 
-// What a run's tuples buy if it does not finish.
-enum class Yield : uint8_t { kNothing, kLittle, kRows };
-
 // Amounts are in tuples.
 struct Claim {
   int64_t need = 0;      // What this run still takes to be exact.
@@ -21,40 +18,45 @@ struct Claim {
 
   // These are of the whole result, so that all nodes rank its parts alike.
   int64_t price = spent + need;
-  double part = 1;    // That this run is of it.
-  int64_t worth = 1;  // If it is exact.
-  Yield yield = Yield::kNothing;
+  double part = 1;        // That this run is of it.
+  int64_t worth = 1;      // Of its being exact.
+  int64_t rows = 0;       // That it is expected to name.
+  bool may_name = false;  // It has a use for tuples even if it cannot finish.
   bool is_extra = false;  // It runs beside a fallback, or its result is late in any case.
   bool late = false;      // Its query came to a full cluster.
 
   bool looks = false;  // Its price is a guess, which one round is to check.
   uint32_t turn = 0;   // Among runs that name keys at the same price, the lowest goes first.
 
-  int64_t round = 0;  // What its next round books; 0 if it is not ready for one.
-  int64_t least = 0;  // A smaller grant is not worth a round.
+  int64_t round = 0;    // What its next round books; 0 if it is not ready for one.
+  int64_t least = 0;    // A smaller grant is not worth a round.
+  bool queues = false;  // If it finishes, its answers can wait for room at the switches.
+  // Of a round that has begun: what has credit, and what waits for it.
   int64_t in_flight = 0;
+  int64_t waiting = 0;
 };
 
 struct Supply {
   int64_t available = 0;
-  int64_t placing = 0;  // Of that, for placing parts. Assured runs may take half of it.
+  int64_t placing = 0;  // Of that, for placing parts. Light and assured runs may take half of it.
   int64_t kept = 0;     // And for the next window, from runs that do not finish.
   int64_t part_size = 1;
+  int64_t small_round = 0;  // One of this size takes even room that is held for others.
 };
 
 struct Ration {
-  bool finishes = false;  // Its whole need is met.
-  bool assured = false;   // That is within its reservation or its usual needs.
-  int64_t allowance = 0;  // All that it may still spend.
-  int64_t rank = 0;       // In time. The lowest goes first.
-  int64_t grant = 0;      // For now: 0, or from its `least` up to its `round`.
-  int64_t held = 0;       // For its later rounds.
+  bool finishes = false;             // Its whole need is met.
+  int64_t allowance = 0;             // All that it may still spend.
+  int64_t rank = 0;                  // In time. The lowest goes first.
+  int64_t grant = 0;                 // For now: 0, or from its `least` up to its `round`.
+  int64_t leave_free = 0;            // Of the budget, for the later rounds of those before it.
+  int64_t leave_from_surprises = 0;  // See Account.
 };
 
 // Each run bids for steps: to finish, or to name more of its keys. Steps within a reservation are
-// taken first, and then those that are worth most for their price, as far as they fit. Late runs
-// get only what would be left if all the others finished. journal/scheduling-rule.md weighs the
-// worths.
+// taken first, then those that finish a light or steady result, and then the others, each kind by
+// its price for its worth and as far as it fits. Late runs get only what would be left if all the
+// others finished. journal/rounds.md weighs the worths.
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply);
 
 }  // namespace needlepoint::stream

@@ -10,6 +10,8 @@ namespace {
 using testing::ElementsAre;
 
 constexpr int64_t kCapacity = 3'000;
+constexpr int64_t kVictims = 8;
+constexpr int64_t kNoRows = 0;
 constexpr Supply kSupply{.available = 1'000, .kept = 100, .part_size = 250};
 
 // A whole result that is of use only if it finishes.
@@ -22,9 +24,10 @@ Claim BetweenRounds(Claim claim) {
   return claim;
 }
 
-Claim Flooded(Yield yield = Yield::kRows, int64_t reserved = 0) {
+Claim Flooded(int64_t rows = kVictims, int64_t reserved = 0) {
   Claim claim = Ready(90'000, reserved);
-  claim.yield = yield;
+  claim.may_name = true;
+  claim.rows = rows;
   return claim;
 }
 
@@ -54,7 +57,7 @@ TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
   std::vector claims(10, Ready(400));
   claims.push_back(Ready(2'000, 2'000));
   EXPECT_TRUE(Each(&Ration::finishes, claims).back());
-  EXPECT_EQ(Each(&Ration::grant, claims).back(), kSupply.available);
+  EXPECT_EQ(std::ranges::count(Each(&Ration::grant, claims), 400), 2);
 }
 
 TEST(Schedule, AReservationGoesBeforeUsualNeedsAndThoseBeforeNaming) {
@@ -64,7 +67,7 @@ TEST(Schedule, AReservationGoesBeforeUsualNeedsAndThoseBeforeNaming) {
 }
 
 TEST(Schedule, ReservationsThatFinishNothingLeaveRoomForWholeResults) {
-  const Claim flooded = Flooded(Yield::kRows, 2'000);
+  const Claim flooded = Flooded(kVictims, 2'000);
   const std::vector claims = {flooded, flooded, With(Ready(1'500), &Claim::usual, 1'500)};
   EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(750, 750, 1'500));
 }
@@ -86,9 +89,8 @@ TEST(Schedule, NamingGoesAfterALightResultAndBeforeADearOne) {
 }
 
 TEST(Schedule, ARunThatNamesLittleGetsOnlyWhatIsLeft) {
-  EXPECT_THAT(Each(&Ration::allowance, {Flooded(Yield::kLittle), Ready(2'500)}),
-              ElementsAre(500, 2'500));
-  EXPECT_THAT(Each(&Ration::grant, {Flooded(Yield::kLittle), Ready(300)}), ElementsAre(600, 300));
+  EXPECT_THAT(Each(&Ration::allowance, {Flooded(kNoRows), Ready(2'500)}), ElementsAre(500, 2'500));
+  EXPECT_THAT(Each(&Ration::grant, {Flooded(kNoRows), Ready(300)}), ElementsAre(600, 300));
 }
 
 TEST(Schedule, FloodedRunsGetWholeStepsInTheirTurns) {
@@ -100,14 +102,14 @@ TEST(Schedule, FloodedRunsGetWholeStepsInTheirTurns) {
 
 TEST(Schedule, ARunThatSeemsTooDearAsksOnceThoughOthersWouldTakeAll) {
   const Claim heavy = With(Ready(2'900), &Claim::usual, 2'900);
-  const Claim guessed = Flooded(Yield::kLittle);
+  const Claim guessed = Flooded(kNoRows);
   EXPECT_EQ(Each(&Ration::grant, {heavy, With(guessed, &Claim::looks, true)})[1], guessed.least);
   EXPECT_EQ(Each(&Ration::grant, {heavy, guessed})[1], 0);
 }
 
 TEST(Schedule, ARunAsksOnceEvenIfLightResultsHaveBookedAllThatTheNodeCanTake) {
   std::vector claims(3, BetweenRounds(Ready(1'000)));
-  claims.push_back(With(Flooded(Yield::kLittle, 50), &Claim::looks, true));
+  claims.push_back(With(Flooded(kNoRows, 50), &Claim::looks, true));
   EXPECT_GE(Each(&Ration::grant, claims).back(), claims.back().least);
 }
 
@@ -126,7 +128,7 @@ TEST(Schedule, AnExtraRunGetsOnlyWhatNamingLeaves) {
 TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
   const Claim late = With(Ready(200, 200), &Claim::late, true);
   EXPECT_THAT(Each(&Ration::grant, {late, Ready(300)}), ElementsAre(200, 300));
-  const Claim hit = Flooded(Yield::kLittle, 100);
+  const Claim hit = Flooded(kNoRows, 100);
   EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, Each(&Ration::grant, {hit})[0]));
   EXPECT_THAT(Each(&Ration::grant, {late, BetweenRounds(hit)}), ElementsAre(0, 0));
 }
@@ -147,6 +149,29 @@ TEST(Schedule, SmallRoundsDoNotPassASampleThatWaitsForRoom) {
   const Claim light = With(Ready(600), &Claim::worth, 8);
   EXPECT_THAT(Each(&Ration::grant, {light, sampling, With(Flooded(), &Claim::turn, 1)}),
               ElementsAre(600, 0, 0));
+}
+
+TEST(Schedule, TuplesForNamingGoWhereMostRowsAreExpected) {
+  const Claim fruitful = With(Flooded(1'000), &Claim::turn, 1);
+  EXPECT_THAT(Each(&Ration::allowance, {Flooded(), fruitful}), ElementsAre(0, kCapacity));
+}
+
+TEST(Schedule, NoNumberOfRowsOutbidsALightResult) {
+  const std::vector claims = {Flooded(1'000'000), Ready(500)};
+  EXPECT_THAT(Each(&Ration::allowance, claims), ElementsAre(2'500, 500));
+  EXPECT_THAT(Each(&Ration::rank, claims), ElementsAre(2, 1));
+}
+
+TEST(Schedule, AResultOfManyRowsIsFinishedBeforeOthersNameAFew) {
+  const Claim large = With(Ready(2'900), &Claim::rows, 1'000);
+  EXPECT_THAT(Each(&Ration::finishes, {Flooded(), large}), ElementsAre(false, true));
+}
+
+TEST(Schedule, ARunWhoseAnswersCanWaitAsksAtOnceButLeavesTheRoomToOthers) {
+  const std::vector claims = {With(Ready(1'500), &Claim::queues, true),
+                              BetweenRounds(Ready(800, 800))};
+  EXPECT_EQ(Each(&Ration::grant, claims)[0], 1'500);
+  EXPECT_EQ(Each(&Ration::leave_free, claims)[0], kSupply.available);
 }
 
 using ScheduledNode = Rig;

@@ -18,6 +18,9 @@ namespace needlepoint::stream {
 struct LeadingView {
   static std::optional<LeadingView> Of(const fetch::RunSetup& setup);
 
+  bool IsDistinct() const {
+    return program->tables[view->table].kind == program::TableKind::kDistinct;
+  }
   bool ReadsLike(const LeadingView& other) const;
   bool IsAskedBy(const program::Ask& ask) const;
 

@@ -52,6 +52,10 @@ int64_t TupleBudget::Capacity(Nanos duration) {
   return std::max<int64_t>((duration / cycle + 1) * share_ - in_the_way, 0);
 }
 
+int64_t TupleBudget::FreedBetween(Nanos from, Nanos until) const {
+  return recent_.Outlasting(clock_.Steady() + from) - recent_.Outlasting(clock_.Steady() + until);
+}
+
 void TupleBudget::LetLapse(int64_t tuples) {
   Release(tuples);
   lapsing_.Add(tuples, clock_.Awake() + timing_.grant_life);
@@ -64,7 +68,7 @@ void TupleBudget::NoteRequest(int64_t items, size_t bytes) {
 
 void TupleBudget::Receive(int64_t tuples, size_t bytes) {
   const Nanos now = clock_.Steady();
-  const Nanos whole_millisecond = (now / kMillisecond + 1) * kMillisecond;
+  const Nanos whole_millisecond = (now + kMillisecond - 1) / kMillisecond * kMillisecond;
   recent_.Add(tuples, whole_millisecond + span_);
 
   usage_.tuples += tuples;

@@ -42,6 +42,9 @@ class TupleBudget {
   // The most that can arrive within `duration`, if the outstanding grants go unused.
   int64_t Capacity(Nanos duration);
 
+  // The room that comes free between these times from now.
+  int64_t FreedBetween(Nanos from, Nanos until) const;
+
   void Grant(int64_t tuples) { outstanding_ += tuples; }
   void Release(int64_t tuples) { outstanding_ -= tuples; }
   // Of a grant that was not answered: it is free once no answer can come any more.

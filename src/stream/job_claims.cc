@@ -1,0 +1,196 @@
+// What a run is expected to take, and what it claims of the scheduler.
+#include <algorithm>
+
+#include "stream/job.h"
+#include "stream/run_setup.h"
+
+namespace needlepoint::stream {
+namespace {
+
+// Tuples a switch. A round is cut down to no less than the first, or the second if the share is
+// small.
+constexpr int64_t kWorthwhileGrant = 4;
+constexpr int64_t kSmallestGrant = 2;
+
+// Questions about keys in doubt mostly get silence, so they fill only this fraction of their
+// limits.
+constexpr int64_t kFilledFraction = 4;
+
+// What a node can take in is lessened by so many marks from each switch in a second.
+constexpr int64_t kSweepsPerSecond = 4;
+
+constexpr int64_t kMostGrowth = 2;          // Of what a run has shown that it needs.
+constexpr int64_t kNearlyDoneFraction = 8;  // Of what it has spent, so much is left.
+
+// A light run that has only to fetch what the switches have counted will be exact for its price.
+// The prices of flooded runs are guesses that mostly prove far too low.
+constexpr int64_t kWorthOfAKnownPrice = 8;
+
+// A throttled query gets one round this often, however dear it seems, as it may have turned light.
+constexpr uint64_t kWindowsBetweenLooks = 2;
+
+int64_t WorthwhileGrant(const Context& context) {
+  const int64_t switches = context.switches();
+  return std::clamp(context.budget.share() / 4, kSmallestGrant * switches,
+                    kWorthwhileGrant * switches);
+}
+
+}  // namespace
+
+// A query that was throttled may have turned light, which its first answers show.
+int64_t Job::Expected() const {
+  if (steady_ || spent_when_priced_ == 0 || demand_.blind) return expected_;
+  return std::min(expected_, spent_when_priced_ + kMostGrowth * shown_);
+}
+
+int64_t Job::Price() const {
+  return price_ - expected_ +
+         std::max({Expected(), spent_ + in_flight_, spent_when_priced_ + shown_});
+}
+
+int64_t Job::Shown() const { return std::max<int64_t>(shown_ - (spent_ - spent_when_priced_), 0); }
+
+int64_t Job::Unmet() const {
+  return WantsNothing() ? 0 : std::max({Expected() - spent_, Shown(), in_flight_, int64_t{1}});
+}
+
+// A fetch of what the switches have counted needs no margin.
+int64_t Job::Need() const {
+  if (WantsNothing() || demand_.held > 0 || priority_.all_or_nothing) return Unmet();
+  return std::max(Expected() + Expected() / kRunMarginFraction - spent_, Unmet());
+}
+
+// Before any answer, only the query's history tells anything.
+int64_t Job::Estimate(const fetch::Demand& demand) const {
+  if (rounds_ == 0 && spent_ == 0) return 0;
+  // A scan's limits say less than the switches' own counts.
+  if (demand.withheld > 0) return std::max(demand.withheld, demand.held);
+  // A fetch is booked whole, with its headers, or each round would take only half of what is left.
+  const int64_t sure =
+      std::min(demand.round, demand.held > 0 ? demand.held + context_.switches() : 0);
+  return sure + std::min(std::max(spent_, context_.switches()),
+                         (demand.round - sure + kFilledFraction - 1) / kFilledFraction);
+}
+
+bool Job::OnlySettlesDoubts() const {
+  return finishes_ && rounds_ > 0 && !demand_.blind && demand_.withheld == 0;
+}
+
+// What the node's budget has to set aside for the next round.
+int64_t Job::Booking() const {
+  if (OnlySettlesDoubts()) {
+    const int64_t likely = demand_.held + (demand_.round - demand_.held) / kFilledFraction;
+    return std::min(demand_.round, std::max({likely, context_.switches(), least_useful_}));
+  }
+  return std::min(
+      demand_.round,
+      std::max({Need() + (priority_.all_or_nothing ? Expected() / kRunMarginFraction : 0),
+                context_.switches() / 8 + 1, least_useful_}));
+}
+
+// A run is planned to end within a window. Only near that end may it count on the time up to the
+// deadline. It passes the time for its pins only if it then fits beside the next window's runs.
+void Job::SetCapacities(Claim& claim, int64_t next_load) const {
+  const Timing& timing = context_.timing;
+  const auto capacity_by = [&](Nanos after_close) {
+    const int64_t all = context_.budget.Capacity(NoSoonerThan(after_close) -
+                                                 context_.clock.Trace() - timing.round_trip);
+    const int64_t marks =
+        all * kSweepsPerSecond * context_.switches() / (context_.budget.share() + 1);
+    return all - std::min(marks, all / 4);
+  };
+  const Nanos late_start = std::max<Nanos>(began_ - timing.Close(pending_.window), 0);
+  claim.naming_capacity = capacity_by(timing.PinsDue());
+  claim.capacity = capacity_by(std::min(late_start + timing.window, timing.ask_deadline));
+  if (context_.SinceClose(pending_.window) <= timing.window - timing.least_run) return;
+  if (priority_.all_or_nothing && !IsOnItsWay()) return;
+  const int64_t needed_next = context_.SinceClose(pending_.window) > timing.PinsDue()
+                                  ? 0
+                                  : std::min(next_load, context_.budget.share() / 2);
+  claim.capacity = std::max(claim.capacity, capacity_by(timing.ask_deadline) - needed_next);
+}
+
+bool Job::HasJustGrown() const { return HasGrown(context_, expected_, spent_ + Shown()); }
+
+bool Job::ExceedsPlan() const {
+  return HasGrown(context_, pending_.query->expected_tuples, price_);
+}
+
+void Job::SetStanding(Claim& claim) const {
+  // A need is partly a guess.
+  const int64_t reserved = priority_.reserved + priority_.reserved / kRunMarginFraction;
+  claim.reserved = std::max<int64_t>(reserved - spent_, 0);
+  // What a flood has made of a query's needs is not usual until the plan expects it.
+  const bool modest = claim.price <= context_.budget.share();
+  if (steady_ && (modest || pending_.query->expected_tuples == 0 || !ExceedsPlan()))
+    claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
+  // A run that cannot go key by key has little to show unless it finishes.
+  if (modest && has_one_slice_) claim.usual = claim.need;
+  // A dearer one that has a threshold names its keys for far less than its values take.
+  const bool should_finish = modest || bounds::LeafWithThreshold(pending_.query->split) == nullptr;
+  const bool price_is_known = demand_.held > 0 && demand_.least == 0;
+  if (price_is_known && should_finish && IsLight(context_, priority_, claim.price)) {
+    claim.worth *= kWorthOfAKnownPrice;
+    claim.usual = claim.need;
+  }
+}
+
+void Job::SetEnding(Claim& claim, bool crowded) const {
+  const Timing& timing = context_.timing;
+  const int64_t share = context_.budget.share();
+  // The next window's runs do not displace one that is small or half done.
+  if (IsOnItsWay() && !late_ && (claim.need <= claim.spent || claim.price <= share) &&
+      context_.SinceClose(pending_.window) > timing.PinsDue() - timing.round_trip) {
+    claim.usual = claim.need;
+    claim.capacity = std::max(claim.capacity, share / 2);
+  }
+  // While a flood overruns the node, more time for its runs would only be taken from the next.
+  const bool flooded =
+      (ExceedsPlan() || HasJustGrown()) && claim.need > claim.reserved && claim.price > share;
+  if (crowded && flooded && claim.need > claim.spent / kNearlyDoneFraction) {
+    const Nanos left = NoSoonerThan(timing.PinsDue()) - context_.clock.Trace();
+    claim.capacity = left > timing.round_trip / 2 ? claim.naming_capacity : 0;
+  }
+}
+
+Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
+  const bool grown = HasJustGrown();
+  const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
+  Claim claim{
+      .need = (Unmet() + Sharers() - 1) / Sharers(),
+      .spent = spent_ / Sharers(),
+      .price = Price(),
+      .part = static_cast<double>(std::max<int64_t>(expected_, 1)) /
+              static_cast<double>(std::max({price_, expected_, int64_t{1}})),
+      .worth = Sharers() * (grown ? plan::kWorthWithRows : std::max<int64_t>(priority_.worth, 1)),
+      .rows = Sharers() * std::max<int64_t>(rows_, grown || Names() ? 1 : 0),
+      .may_name = !priority_.all_or_nothing && !Futile(),
+      .is_extra = priority_.all_or_nothing || late_,
+      .late = pending_.query->late,
+      .looks =
+          rounds_ == 0 && !steady_ && !late_ && ExceedsPlan() && lot % kWindowsBetweenLooks == 0,
+      .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
+      .queues = TakesWholeAnswers() && Sharers() == 1,
+      .in_flight = static_cast<int64_t>(Survey().tuples - Survey().unsent),
+      .waiting = being_built_ + static_cast<int64_t>(Survey().unsent)};
+  SetCapacities(claim, next_load);
+  if (!claim.is_extra) SetStanding(claim);
+  SetEnding(claim, crowded);
+  if (!IsReady()) return claim;
+  claim.round = Booking();
+  claim.least =
+      std::min(claim.round, std::max({WorthwhileGrant(context_), least_useful_, demand_.least}));
+  return claim;
+}
+
+// A run whose price is unknown, or that may have to settle for naming keys, does better to take
+// what its credit covers and choose again.
+bool Job::TakesWholeAnswers() const {
+  if (OnlySettlesDoubts()) return true;
+  if (HasJustGrown()) return finishes_ && has_one_slice_ && Price() <= context_.budget.share();
+  const bool priced = rounds_ > 0 || expected_ > 0;
+  return finishes_ && priced &&
+         (steady_ || !Names() || !ExceedsPlan() || spent_ + Unmet() <= priority_.reserved);
+}
+
+}  // namespace needlepoint::stream

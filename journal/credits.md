@@ -35,7 +35,7 @@ for each request and one count. A count for each request would have been headers
 The exact shares stayed within one point. So asks keep the limits that their reader plans. A run that will finish gets its answers whole, and a limit is lifted where that makes an answer whole.
 
 **Why marks did not fall.** A node still pulls each switch 14 times a window. The likely cause is that the scheduler begins a round whenever four tuples a switch are free, and that every part of a query has
-its own rounds. Neither was tested. The idle share is the cluster's, so it also counts nodes that have little to do.
+its own rounds. [The first was the cause](rounds.md). The idle share is the cluster's, so it also counts nodes that have little to do.
 
 ## Requests
 

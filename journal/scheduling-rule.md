@@ -1,5 +1,7 @@
 # One scheduling rule, and a small reserve
 
+The worths, the pacing and the placing of parts have [since changed](rounds.md).
+
 **The problem.** In `kestrel-1000-wide`, half of the results with rows were degraded while half of the budget was idle. A node kept 22% of its share
 for pings that never came. The scheduler had seven ranks and a run seven deadlines, and six expected failures showed running queries that starved.
 A trial that served only the cheapest result first reached 95%, but cut the rows named in `small-hostile` from 70% to 41%, and ignored reservations.

@@ -27,11 +27,11 @@ The prefix row counts every packet, pinned or not, so its bounds rest on no othe
 All are from the rig, on virtual time with live plans and every window counted. Answers were checked, and none was wrong. Nothing was tuned on seeds 712 to 714, but for the rule on triage below.
 Runs marked * were made before that rule.
 
-| `kestrel-mixed` at a fortieth of the rate * | exact, % | rows named, % | in the first window | tuples a second |
+| `kestrel-mixed` at a fortieth of the rate | exact, % | rows named, % | in the first window | tuples a second |
 |---|---|---|---|---|
 | seed 601, before | 91.3 | 21.8 | 5.2 | 260,000 |
-| seed 601, after | 92.2 | 95.8 | 95.6 | 292,000 |
-| seed 712, after | 96.0 | 97.8 | 95.7 | 416,000 |
+| seed 601, after * | 92.2 | 95.8 | 95.6 | 292,000 |
+| seed 712, after | 96.0 | 97.8 | 95.7 | 364,000 |
 
 The network-wide query named all 13,056 victims at once, and every count and sum was exact from the second window. What is left is distinct counts.
 

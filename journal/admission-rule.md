@@ -75,3 +75,20 @@ Alert rows named went from 63.1 to 65.4% in the surge, and from 39.3 to 42.7% in
 400 seeds of the simulator passed. So did `run crowded --seed 1`, on four overloaded cores and with 1% of the queries checked. It refused only 6 queries, and requests took 6.4 s at the median.
 One run of `twins` **failed**, on four cores where it needs eight, at a load of three a core: results were up to 15 s late and healthy switches were named, and two queries named under half of their twin's rows.
 It admitted 4 greedy queries whole and 110 coarse. That run shows nothing either way.
+
+## Which queries go without registers
+
+In `kestrel-1000-wide`, all needs come to about 140 million bits, and the switch has 112. Of the 86 queries that were coarse, 26 were network-wide, and 64 counted a source's destinations.
+Half of the 86 were exact all the same, by their spills. The guess was that scarce registers should go first to the queries that spills cannot serve.
+[The trial](trials/admission-order.patch) priced the others' registers eight times as high.
+
+The rig ran the whole scenario with live plans, for two windows from cold, with a scheduler that was still being changed. Answers were not checked.
+
+| seed | exact, of all: before | trial | inexact in the second window, network-wide: before, trial | customers' `superspreader`: before, trial |
+|---|---|---|---|---|
+| 602 | 95.6% | 94.8% | 25, 18 | 35, 71 |
+| 603 | 94.8% | 93.9% | 40, 36 | 47, 76 |
+| 604 | 95.4% | 94.6% | 28, 19 | 58, 81 |
+
+**The guess was wrong, and the trial was dropped.** A query without cells must fetch all its spills, so many more were throttled, and a network-wide query that gained registers often lacked tuples.
+Cutting all needs evenly is no way out: a count has 1.75 cells for each threshold's worth of traffic, so with half of them the mean cell passes the threshold. Narrower cells are left to try.

@@ -1,0 +1,137 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the system as it was then, and [the manual](../README.md#documentation) describes it now.
+[bugs/](bugs) has one file for each bug, and [trials/](trials) the code of options that were dropped.
+
+## The switch
+
+- [What a switch keeps for a key that it was not told about](cells-with-incumbents.md)
+- [Leased slots](leased-slots.md)
+- [Refining by prefix](refining-by-prefix.md)
+- [Pinning a flood's victims one window sooner](looking-ahead.md)
+- [One rule for all claims on spills](spill-ranks.md)
+- [One pool of spills for the whole switch](switch-spill-pool.md)
+- [Whole spills for reports](whole-spills.md)
+- [What a program takes of a switch](switch-resources.md)
+- [Inside the emulator](emulator.md)
+- [Making one switch fast](data-plane-speed.md)
+- [Where a switch's CPU goes](agent-cpu.md)
+
+## Distinct counts
+
+- [The bound on a sampled distinct count](sampling-bound.md)
+- [Deciding a distinct count near its threshold](close-hosts.md)
+- [Distinct counts that a SYN surge floods](flooded-distinct-counts.md)
+- [Naming a flood's distinct counts on a short budget](naming-distinct-counts.md)
+- [One pool of samples, and a cap for each key](sample-pool.md)
+- [Draws for crowded distinct views](draws.md)
+- [Bounding a distinct count by the key's packets](packet-bound.md)
+- [What `previous` takes from the last run](previous-reuses-proofs.md)
+
+## Stream nodes
+
+- [The stream node](stream-node.md)
+- [How a stream node decides what to ask](asking-in-rounds.md)
+- [Fewer round trips and fewer tuples for each run](one-round-trip.md)
+- [One scheduling rule, and a small reserve](scheduling-rule.md)
+- [Credits, shorter requests and slow links](credits.md)
+- [Where the tuples went: placing parts, sharing pulls and the worth of rows](rounds.md)
+- [Letting any query use any node](spreading-queries.md)
+- [Reading a hot table once](shared-reads.md)
+- [Sharing a stream node in a surge](sharing-a-node.md)
+- [Where calm's tuples went](low-thresholds.md)
+- [A top list in parts](top-lists.md)
+- [Naming a surge's victims](surge.md)
+- [The stream node's CPU](stream-cpu.md)
+- [From the close to the result](delivery-time.md)
+
+## Planning and admission
+
+- [Planner: needs, wants and the solver](planner.md)
+- [Splitting a query so that it is cheap](cheap-splits.md)
+- [How the planner sizes tables](sizing-rules.md)
+- [One admission rule](admission-rule.md)
+- [What admission counts](honest-admission.md)
+- [What a query gives up when it does not fit](coarse-queries.md)
+- [Reserving a quarter of the budget, and running the rest on what is left](fallbacks.md)
+- [Pins for a surge, and room that running queries keep](shared-room.md)
+- [Recovering when traffic moves](recovery.md)
+- [Planning a large request](planning-speed.md)
+
+## The language
+
+- [Tables, bands and rates](tables.md)
+- [Windows of a query's own](long-windows.md)
+- [Rows of earlier windows](earlier.md)
+
+## Failures, members and time
+
+- [Staying exact through a failover](failover-at-peak.md)
+- [Why a failover cost results](failures-in-a-surge.md)
+- [Zones](zones.md)
+- [Members in the plan, and switches off the store](members.md)
+- [A key for each switch](switch-keys.md)
+- [Restarting a switch without a degraded window](switch-restart.md)
+- [Draining a switch that stays down](drain-policy.md)
+- [Upgrading one node at a time (built, not merged)](rolling-upgrades.md)
+- [One time for the cluster](cluster-time.md)
+- [The promises that were weakened](weakened-promises.md)
+
+## The store and the control path
+
+- [Starting a cluster, and talking to etcd](starting-a-cluster.md)
+- [The control path](control-path.md)
+- [Any planner takes changes](changes-by-any-planner.md)
+- [Changes that do not wait on each other](changes-that-do-not-wait.md)
+- [Not making a slow store slower](slow-store.md)
+- [A backlog's results share keys](bundles.md)
+- [Restarting etcd members safely](etcd-disks.md)
+- [Outlasting a lost etcd member](lost-members.md)
+- [What etcd 3.4.23's known faults do to this store](etcd-known-faults.md)
+- [What the code assumes of the software under it](assumptions.md)
+
+## Results, alerts and access
+
+- [Resuming a stream of results at any planner](resumable-streams.md)
+- [An archive behind the commit](archive.md)
+- [Suspected alerts](suspected-alerts.md)
+- [One alert for one attack](one-alert-for-one-attack.md)
+- [Outputs](outputs.md)
+- [Webhooks that keep up](webhook-rate.md)
+- [History on the page](page-history.md)
+- [Named tokens and the log of changes](named-tokens.md)
+
+## Captures and live interfaces
+
+- [What a capture counts](capture-rule.md)
+- [Reading captures](capture-reading.md)
+- [What a capture lacks, or has twice](capture-losses.md)
+- [One mode for the stream role](replay-time.md)
+- [The cost of replaying a capture](replay-speed.md)
+- [The rate of a live switch](live-rate.md)
+- [When a live switch may say `exact`](vouching-for-a-live-link.md)
+
+## Measuring
+
+- [Counting rules, and the baseline under them](counting-rules.md)
+- [The `baseline` commit](baseline.md)
+- [The model behind scenarios](traffic-model.md)
+- [Generating the Kestrel workload](traffic-generator.md)
+- [The outage, mixed and customers scenarios, and the alert scores](new-scenarios.md)
+- [Workloads that the planner was not tuned on](unseen-workloads.md)
+- [A full-size experiment on one machine](rig.md)
+- [Four billion packets a second on many hosts](real-time.md)
+- [Setting up DuckDB and Flink fairly](peer-benchmarks.md)
+- [Figures of earlier releases](earlier-figures.md)
+- [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
+
+## Checking and building
+
+- [The reference evaluator](reference-evaluator.md)
+- [Random trials of the per-window path](property-tests.md)
+- [Judging a faulty run from outside](fault-test.md)
+- [An independent check of the promises](promise-check.md)
+- [Replaced tests](replaced-tests.md)
+- [Verdicts on the leads](leads.md)
+- [The source folders, and the published plan](source-layout.md)
+- [The time of a build and of CI](ci-time.md)

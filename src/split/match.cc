@@ -187,6 +187,8 @@ Cover FieldPresence(Field field) {
 Cover Presence(const Expr& expr) {
   if (IsCondition(expr)) return {};
   if (expr.op == Op::kColumn) return FieldPresence(*FindField(expr.column));
+  // A `left lookup` gives its zeros even without a key.
+  if (expr.op == Op::kLookup && expr.literals[2] != Value()) return {.exact = false};
   Cover cover;
   for (const Expr& arg : expr.args) cover = Both(cover, Presence(arg));
   cover.exact &= !MayGiveNothing(expr);

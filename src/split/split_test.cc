@@ -186,5 +186,17 @@ TEST(Split, StopsInliningMapsThatDoubleTheirExpression) {
   EXPECT_LT(wire::Encode(SplitOf(body + " | reduce n = count() by x").query).size(), 20'000);
 }
 
+TEST(Split, ALeftLookupGivesItsZerosToPacketsThatLackItsKey) {
+  const auto takes_only_ipv4 = [](const std::string& rest) {
+    const query::Query query = query::CompileWithTable(
+        "packets | left lookup t on ip.dst | " + rest, "prefix,id,name\n10.0.0.0/8,7,a\n");
+    const Source source = SplitAt(Depth::kAggregates, query, {}).sources.at(0);
+    return source.scope_field == Field::kIpDst;
+  };
+  EXPECT_FALSE(takes_only_ipv4("reduce n = count() by id"));
+  EXPECT_FALSE(takes_only_ipv4("filter id == 0 | reduce n = count()"));
+  EXPECT_TRUE(takes_only_ipv4("reduce n = count() by name"));
+}
+
 }  // namespace
 }  // namespace needlepoint::split

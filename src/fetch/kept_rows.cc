@@ -95,9 +95,12 @@ void KeptRows::Release(const Held& held) {
   }
 }
 
+void KeptRows::Forget(Window window) {
+  if (const auto held = windows_.extract(window)) Release(held.mapped());
+}
+
 void KeptRows::ForgetBefore(Window window) {
-  while (!windows_.empty() && windows_.begin()->first < window)
-    Release(windows_.extract(windows_.begin()).mapped());
+  while (!windows_.empty() && windows_.begin()->first < window) Forget(windows_.begin()->first);
 }
 
 std::vector<Window> KeptRows::WindowsOf(const query::Step& step, Window result) const {

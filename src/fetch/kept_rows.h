@@ -55,6 +55,7 @@ class KeptRows {
   // The windows that it lacks may have had any rows.
   Earlier Recall(Window result) const;
 
+  void Forget(Window window);
   void ForgetBefore(Window window);
 
  private:

@@ -97,14 +97,15 @@ class Checker {
       if (query.every > 0) Count("every", *result, counters);
       if (query::UsesEarlier(query.steps)) Count("earlier", *result, counters);
       const bool spans_time = query.every > 0 || query::UsesEarlier(query.steps);
-      if (!Undisturbed(slot.second -
-                       (spans_time ? query::WindowsReached(query, kWindowLength) : 0)))
-        continue;
+      const Window first =
+          slot.second - (spans_time ? query::WindowsReached(query, kWindowLength) : 0);
+      if (!Undisturbed(first)) continue;
       // A result that is needlessly degraded is honest, but hides an attack just as well.
       for (const query::Affected& entry : result->affected) {
         const bool blames_a_fault = entry.reason == query::Reason::kSwitchMissing ||
                                     entry.reason == query::Reason::kDeadline;
         if (workload_.tight && !blames_a_fault) continue;
+        if (AllCameOrWent(entry.switches, {first + 1, slot.second})) continue;
         Fail(Promise::kExactOrMarked, slot,
              fmt::format("{} for no cause", ReasonName(entry.reason)));
         break;
@@ -207,6 +208,14 @@ class Checker {
 
   bool Undisturbed(Window window) const {
     return severity_ == Severity::kNodes || window >= kCalmWindow;
+  }
+
+  bool AllCameOrWent(const std::vector<std::string>& switches, Timeline::Stretch in) const {
+    return !switches.empty() && std::ranges::all_of(switches, [&](const std::string& name) {
+      return std::ranges::any_of(history_.switch_changes, [&](const auto& change) {
+        return change.first == name && in.first <= change.second && change.second <= in.last;
+      });
+    });
   }
 
   bool AtAChange(Window window) const {

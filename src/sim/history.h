@@ -35,7 +35,8 @@ struct History {
     int64_t tuples = 0;
   };
 
-  std::vector<Acknowledged> changes;  // Each name's in order.
+  std::vector<Acknowledged> changes;                  // Each name's in order.
+  std::multimap<std::string, Window> switch_changes;  // The first window in or out of the cluster.
   int unanswered_requests = 0;
   std::vector<Commit> commits;
   std::vector<store::StoredResult> watched;                  // What a client of `watch` got.

@@ -10,6 +10,7 @@ namespace needlepoint::sim {
 namespace {
 
 constexpr size_t kMembershipSeeds = 100 / kSanitizerSlowdown;
+constexpr size_t kSeedsThatSpanTime = 60 / kSanitizerSlowdown;
 constexpr uint32_t kSpares = 2;       // Of each role.
 constexpr size_t kFewestServing = 3;  // Two may fail at once.
 constexpr Nanos kRequestTimeout = 1'500 * kMillisecond;
@@ -82,6 +83,8 @@ class NodeOperator {
     auto& all = serving_[node_.role];
     if (node_.index == all.size()) all.push_back({{kFirstWindow, false}});
     all[node_.index][verdict.first_window] = adds;
+    if (node_.role == Role::kSwitch)
+      world_.history().switch_changes.emplace(verdict.name, verdict.first_window);
     ++world_.history()
           .counters[fmt::format("{} {}", RoleName(node_.role), adds ? "added" : "removed")];
     request_.reset();
@@ -99,7 +102,7 @@ class NodeOperator {
 
 Counters ExpectPromisesKept(uint64_t seed) {
   Dice dice(seed);
-  Workload workload = MakeWorkload(dice.Fork());
+  Workload workload = MakeWorkload(dice.Fork(), /*spans_time=*/seed >= kMembershipSeeds);
   workload = WithSpares(std::move(workload), dice.Fork());
   World world(workload, dice.Fork(), nullptr);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
@@ -122,12 +125,12 @@ Counters ExpectPromisesKept(uint64_t seed) {
 
 TEST(Membership, EveryPromiseHoldsWhileNodesComeAndGo) {
   spdlog::set_level(spdlog::level::off);
-  std::vector<Counters> runs(kMembershipSeeds);
+  std::vector<Counters> runs(kMembershipSeeds + kSeedsThatSpanTime);
   const auto simulate = [&](size_t seed, size_t /*thread*/) {
     runs[seed] = ExpectPromisesKept(seed);
     return absl::OkStatus();
   };
-  ASSERT_TRUE(ParallelFor(kMembershipSeeds, CoreCount(), simulate).ok());
+  ASSERT_TRUE(ParallelFor(runs.size(), CoreCount(), simulate).ok());
   for (const char* change : {"switch added", "switch removed", "stream added", "stream removed"}) {
     EXPECT_TRUE(std::ranges::any_of(runs, [&](auto& run) { return run.contains(change); }))
         << change;

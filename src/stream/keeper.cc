@@ -71,6 +71,7 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   const auto [entry, is_new] = version.results.try_emplace(pending.window, Result{pending});
   Result& result = entry->second;
   if (is_new) {
+    CheckPlans(pending.query->name, version);
     const Nanos to_close = std::max<Nanos>(-context_.SinceClose(pending.window), 0);
     result.waits_until = awake + to_close + context_.timing.least_run;
     result.lacking = version.rows.Lacking(pending.window);
@@ -81,11 +82,10 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   return result.earlier;
 }
 
-// Any run's bounds hold the truth, so its rows serve even if another's result is committed.
 void Keeper::Keep(Finished& finished) {
   const Pending& pending = finished.pending;
   KeptRecord record{pending.query->version, pending.window, std::exchange(finished.kept, {})};
-  if (record.kept.rows.empty() || finished.repeats.count > 0) return;
+  if (record.kept.rows.empty() || finished.repeats.count > 0 || !results_.Stands(pending)) return;
   Version& version = VersionOf(pending);
   std::string value;
   for (size_t most = version.most_rows; most > 0; most /= 2) {
@@ -94,9 +94,26 @@ void Keeper::Keep(Finished& finished) {
     if (value.size() <= kMaxKeptBytes) break;
   }
   version.Add(pending.window, &record.kept);
+  version.unproven[pending.window] = pending.guard;
   if (value.size() > kMaxKeptBytes) return;
   finished.puts = {store::Put(
       store::kKeptRows.Key(pending.window + version.windows_kept, pending.query->name), value)};
+}
+
+// Under the right plan any run's bounds hold the truth, so its rows serve even if another's result
+// is committed. Under a plan that had been replaced, it may have read other switches.
+void Keeper::CheckPlans(const std::string& query, Version& version) const {
+  const auto state = results_.queries().find(query);
+  const bool committed = state != results_.queries().end() && state->second.last_was_ours;
+  const auto& cursors = results_.cursors().by_query;
+  const Window proven_before =
+      committed && cursors.contains(query) ? cursors.at(query).last + 1 : 0;
+  std::erase_if(version.unproven, [&](const auto& entry) {
+    const auto& [window, plan] = entry;
+    const bool replaced = results_.plans().RevisionAt(window) != plan;
+    if (replaced) version.rows.Forget(window);
+    return replaced || window < proven_before;
+  });
 }
 
 Window Keeper::FirstUncommitted(const std::string& query) const {
@@ -112,6 +129,7 @@ void Keeper::Advance(Window closed) {
   for (const auto& [id, version] : versions_) {
     std::erase_if(version->results,
                   [&](const auto& entry) { return !results_.Stands(entry.second.pending); });
+    CheckPlans(id.first, *version);
     const Window oldest = FirstUncommitted(id.first) - version->windows_kept;
     version->rows.ForgetBefore(oldest);
     version->unread.erase(version->unread.begin(), version->unread.lower_bound(oldest));

@@ -45,11 +45,14 @@ class Keeper {
     Window idle_from = 0;
     std::map<Window, Result> results;
     std::set<Window> unread;
+    // The rows of this node's own runs, with their plans, until a commit proves those the latest.
+    std::map<Window, store::Revision> unproven;
     bool reading = false;
   };
   using Id = std::pair<std::string, int64_t>;
 
   Version& VersionOf(const Pending& pending);
+  void CheckPlans(const std::string& query, Version& version) const;
   void Read(const Id& id, const std::shared_ptr<Version>& version);
   Window FirstUncommitted(const std::string& query) const;
 

@@ -36,11 +36,13 @@ bool IsOutdated(const allocate::Allocation& plan, Window now) {
 
 // The start of a period of a long query that has outgrown its tables, if it is time to plan for
 // that.
-std::optional<Window> NextRenewal(const allocate::Allocation& plan, Window now, bool unpaced) {
+std::optional<Window> NextRenewal(const allocate::Allocation& plan, const Calendar& calendar,
+                                  bool unpaced) {
+  const Window open = calendar.FirstOpen(0);
   for (const allocate::AllocatedQuery& query : plan.queries) {
-    const Window start = query.split.period.FirstOf(now + 2);
-    // A replay's switches are a window ahead of its planners.
-    if (query.outgrown && start > now + (unpaced ? 1 : 0) && start >= plan.from) return start;
+    // A replay's switches wait for the plan, and the others need time to load it.
+    const Window start = query.split.period.FirstOf(unpaced ? open : open + 1);
+    if (query.outgrown && start >= std::max(open, plan.from)) return start;
   }
   return std::nullopt;
 }
@@ -57,7 +59,7 @@ void ReplanTrigger::Run(std::function<void()> done) {
   latest_.Read([this, finish](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return finish(false);
     const std::optional<Window> renewal =
-        NextRenewal(*(*base)->plan, calendar_.Current(), context_.cluster.unpaced);
+        NextRenewal(*(*base)->plan, calendar_, context_.cluster.unpaced);
     const auto work = [renewal, planner = context_.planner, plan = (*base)->plan,
                        now = calendar_.Current(), config = context_.cluster.config] {
       if (!Fits(*plan, config).ok()) return Refit(*planner, *plan, config);

@@ -11,7 +11,8 @@ constexpr const char* kUsesPrevious =
     "query fresh { let now = packets | reduce n = count() by ip.dst | filter n > 9; "
     "now | anti join previous(now) on ip.dst }";
 
-// Always has a new layout: the same one. Counts the queries q... that it has to price.
+// Always has a new layout, the same one, unless a long query waits for the room that the last one
+// asked for. Counts the queries q... that it has to price.
 class EagerPlanner : public allocate::Planner {
  public:
   explicit EagerPlanner(const runtime::Cluster& cluster,
@@ -41,7 +42,10 @@ class EagerPlanner : public allocate::Planner {
   }
   void Observe(const std::string&, int64_t, Window, const fetch::Usage&) override {}
   std::optional<allocate::Allocation> Replan(const allocate::Allocation& plan) override {
-    return plan;
+    if (std::ranges::any_of(plan.queries, &allocate::AllocatedQuery::outgrown)) return std::nullopt;
+    allocate::Allocation layout = plan;
+    for (auto& query : layout.queries) query.outgrown = query.split.period.IsLong();
+    return layout;
   }
   std::string Explain(const allocate::Allocation&, const allocate::AllocatedQuery&) override {
     return "";
@@ -342,6 +346,21 @@ TEST_F(SchedulerTest, AReplayReplansFourWindowsOnAndKeepsScheduledChanges) {
   ASSERT_TRUE(Submit({.changes = {TestChange(TestSource("q"))}, .window = kFirst + 20}).ok());
   proceed(kFirst + 2);
   EXPECT_EQ(FindQuery(*Latest()->plan, "q")->first_window, kFirst + 20);
+}
+
+TEST_F(SchedulerTest, AReplayRenewsNoLongTableInAWindowThatSwitchesMayHaveBegun) {
+  cluster_.unpaced = true;
+  ReplanEagerly();
+  Start();
+  Change(TestChange("query long every 24s { packets | reduce n = count() by ip.dst }"));
+  for (Window window = kFirst; window < kFirst + 20; ++window) {
+    const Window before = Latest()->head.from;
+    Node().Receive({protocol::Role::kConductor}, protocol::Proceed{window}, 0);
+    time_.RunFor(kSecond);
+    const Window from = Latest()->head.from;
+    EXPECT_TRUE(from == before || from == window + kReplayLead) << window;
+  }
+  EXPECT_GE(Latest()->head.from, kFirst + 16);
 }
 
 TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {

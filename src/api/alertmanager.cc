@@ -78,8 +78,7 @@ std::string Alertmanager::Format(const std::string& event) {
                           (labels.is_object() && labels["certainty"] == "certain");
   const Json old_labels = std::exchange(labels, AlertLabels(alert, is_certain));
   const Nanos now = net::WallNow();
-  const Nanos start =
-      std::min(alert.value("since_window", Window{0}) * context_.WindowLength(), now);
+  const Nanos start = std::min(ParseInstant(alert.value("since", "")).value_or(0), now);
   Json posted = {{"labels", old_labels},
                  {"annotations", AlertAnnotations(alert)},
                  {"startsAt", FormatInstant(start)},

@@ -26,12 +26,13 @@ absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries
   return open;
 }
 
-int64_t SkippedBefore(const Timeline& timeline, Window window) {
+// How many windows before this one a result would have come, if a replay had not skipped it; or 0.
+int64_t SkippedBefore(const Timeline& timeline, Period period, Window window) {
+  const Window first = period.FirstOf(window);
   const auto& stretches = timeline.stretches;
-  const auto begun = std::ranges::find(stretches, window, &Timeline::Stretch::first);
-  return begun == stretches.end() || begun == stretches.begin()
-             ? 0
-             : window - std::prev(begun)->last - 1;
+  const auto begun = std::ranges::lower_bound(stretches, first, {}, &Timeline::Stretch::first);
+  if (begun == stretches.end() || begun == stretches.begin() || begun->first > window) return 0;
+  return window - period.LastOf(std::prev(begun)->last + 1);
 }
 
 void SkipDeleted(Position& at, Window floor) {
@@ -169,7 +170,8 @@ Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, Q
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
   context_.Compute(
       std::bind_front(Judge, context_.cluster.config, delivery, AlertsOf(delivery.record->query),
-                      SkippedBefore(context_.cluster.timeline, delivery.record->window)),
+                      SkippedBefore(context_.cluster.timeline, PeriodOf(delivery.record->query),
+                                    delivery.record->window)),
       [this](Effect effect) {
         judged_ = std::move(effect);
         Pump();
@@ -185,7 +187,8 @@ void Alerter::TakePending(Batch& batch) {
     Effect effect = judged_
                         ? *std::exchange(judged_, std::nullopt)
                         : Judge(context_.cluster.config, pending_.front(), AlertsOf(record.query),
-                                SkippedBefore(context_.cluster.timeline, record.window));
+                                SkippedBefore(context_.cluster.timeline, PeriodOf(record.query),
+                                              record.window));
     if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
       return;
     if (open_.contains(record.query))
@@ -223,9 +226,13 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
   return true;
 }
 
+Period Alerter::PeriodOf(const std::string& query) const {
+  const auto open = open_.find(query);
+  return Period::Of(open == open_.end() ? 0 : open->second.own_window, context_.WindowLength());
+}
+
 Window Alerter::WindowAfter(const std::string& query, Window window) const {
-  const Period period = Period::Of(open_.at(query).own_window, context_.WindowLength());
-  return period.NextIn(context_.cluster.timeline, window + 1);
+  return PeriodOf(query).NextIn(context_.cluster.timeline, window + 1);
 }
 
 Window Alerter::OldestAwaited() const {

@@ -61,6 +61,7 @@ class Alerter {
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
            std::vector<std::string> events);
+  Period PeriodOf(const std::string& query) const;  // As its open alerts have it.
   Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;
   Window Settled() const;

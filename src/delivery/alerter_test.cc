@@ -35,6 +35,20 @@ class AlerterTest : public planner::PlannersTest {
   }
 };
 
+TEST_F(AlerterTest, TheLongWindowsThatAReplaySkipsCountAsAbsence) {
+  cluster_.timeline.stretches = {
+      {kFirst, kFirst + 3}, {kFirst + 7, kFirst + 7}, {kFirst + 21, kNever}};
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  for (const Window window : {kFirst + 3, kFirst + 7, kFirst + 23}) {
+    time_.RunUntil((window + 1) * kLength);
+    query::Result result = control::TestResult("q", window, kOneVictim);
+    result.length = 4 * kLength;
+    control::PutResults(database_, {result}, window);
+  }
+  EXPECT_THAT(Story(), ElementsAre("start 3", "cleared 23", "start 23"));
+}
+
 TEST_F(AlerterTest, StoresEachEventOnceThroughCrashesPausesAndLostReplies) {
   Start();
   Change(control::TestChange(control::TestSource("q")));

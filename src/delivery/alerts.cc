@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/period.h"
 #include "base/time_format.h"
 #include "base/wire.h"
 #include "delivery/groups.h"
@@ -20,10 +21,6 @@ constexpr size_t kMaxLargestBytes = 100'000;  // Of groups' rows, in one window'
 static_assert(2 * kMaxAlertBytesPerQuery + kMaxGrownBytes + kMaxCourseBytes + kMaxLargestBytes <
                   store::kMaxTxnBytes,
               "One transaction holds a query's alerts and their events");
-
-std::string StartTimeOf(const Config& config, Window window) {
-  return FormatInstant(window * config.window_length);
-}
 
 bool Doubled(const std::string& before, const Json& now) {
   const Json old = Json::parse(before, nullptr, false);
@@ -215,8 +212,8 @@ class Step {
   }
 
   void See(const std::string& key, const Sighting& sighting, bool exact) {
-    const auto [entry, added] =
-        alerts_.by_key.try_emplace(key, Alert{.since = window_, .course = {.peak_exact = true}});
+    const auto [entry, added] = alerts_.by_key.try_emplace(
+        key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
     alert.course.window = window_;
     alert.course.peak_exact &= exact;
@@ -273,7 +270,8 @@ class Step {
     Alert suspect{.since = alert.since,
                   .values = sighting.values.dump(),
                   .suspected = true,
-                  .course = alert.course};
+                  .course = alert.course,
+                  .began = alert.began};
     const size_t bytes = bytes_ + suspect.values.size() - alert.values.size();
     if (bytes <= kMaxGrownBytes) {
       bytes_ = std::max(bytes_, bytes);
@@ -309,6 +307,12 @@ class Step {
     return true;
   }
 
+  // Of the query's own window.
+  Nanos Start() const {
+    const Nanos length = config_.window_length;
+    return Period::Of(alerts_.own_window, length).FirstOf(window_) * length;
+  }
+
   // From the start of `first` to the close of this window.
   Nanos Span(Window first) const {
     return (window_ - first) * config_.window_length +
@@ -320,15 +324,14 @@ class Step {
     alert.announced = window_;
     if (type == "end") alert.TakeLastValues();
     std::string& event = events.emplace_back(
-        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_, start_,
-                    DescribeAlert(config_, query_, alerts_, key, alert)));
+        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_,
+                    FormatInstant(Start()), DescribeAlert(config_, query_, alerts_, key, alert)));
     event += reason.empty() ? LargestOf(key) + '}' : fmt::format(R"(,"reason":"{}"}})", reason);
   }
 
   const Config& config_;
   const std::string& query_;
   const Window window_;
-  const std::string start_ = StartTimeOf(config_, window_);
   // The end hold, in windows.
   const Window hold_ = std::max<Nanos>(config_.alert_end_hold - 1, 0) / config_.window_length + 1;
   QueryAlerts& alerts_;
@@ -350,15 +353,15 @@ void Alert::TakeLastValues() {
 std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
                           const std::string& key, const Alert& alert) {
   const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
-  const Nanos duration = std::max<Window>(last - alert.since, 0) * config.window_length +
-                         std::max(alerts.own_window, config.window_length);
+  const Nanos began = std::min(alert.began, alert.since * config.window_length);
+  const Nanos duration = (std::max(last, alert.since) + 1) * config.window_length - began;
   return fmt::format(
       R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
       R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
       R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{})",
       wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version, alerts.labels,
       key, alert.values, alert.exact, alert.suspected ? "suspected" : "certain", alert.since,
-      StartTimeOf(config, alert.since), last, static_cast<double>(duration) / kSecond,
+      FormatInstant(began), last, static_cast<double>(duration) / kSecond,
       alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact);
 }
 
@@ -399,7 +402,8 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
                     .exact = end.value("exact", false),
                     .suspected = end.value("certainty", "") == "suspected",
                     .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
-                               .peak = end.value("peak", Json()).dump()}};
+                               .peak = end.value("peak", Json()).dump()},
+                    .began = ParseInstant(end.value("since", "")).value_or(kNever)};
   if (alert.since >= before) return;
   if (alerts.by_key.empty()) {
     alerts.version = end.value("version", 0);

@@ -45,6 +45,7 @@ struct Alert {
   bool suspected = false;        // Its key has not yet been in the rows.
   bool awaits_row = false;       // Its key was announced as suspected again.
   Course course;
+  Nanos began = kNever;  // The start of the query's own window that ends with `since`.
   bool operator==(const Alert&) const = default;
 };
 
@@ -63,7 +64,7 @@ struct QueryAlerts {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, window, values, exact, peak, peak_exact)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
                                                 unseen_since, quiet_since, values, exact, suspected,
-                                                awaits_row, course)
+                                                awaits_row, course, began)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since)
 

@@ -429,5 +429,19 @@ TEST_F(AlertRulesTest, ValuesThatGrowStayWithinWhatTheStoreTakes) {
   EXPECT_LE(bytes, 2 * kMaxAlertBytesPerQuery);
 }
 
+TEST_F(AlertRulesTest, TheTimesOfALongQuerysEventsAreTheStartsOfItsWindows) {
+  const auto take = [this](Window window, Nanos length, int64_t count) {
+    query::Result result = control::TestResult("q", window, {{"192.0.2.7", count}});
+    result.length = length;
+    alerts_ = nlohmann::json(alerts_);
+    return Json::parse(AdvanceAlerts(config_, "q", window, View(result), alerts_).at(0));
+  };
+  EXPECT_EQ(take(39, 60 * kSecond, 1)["start"], "1970-01-01T00:01:00Z");
+  const Json update = take(49, 30 * kSecond, 2);
+  EXPECT_EQ(update["start"], "1970-01-01T00:02:00Z");
+  EXPECT_EQ(update["since"], "1970-01-01T00:01:00Z");
+  EXPECT_EQ(update["duration_seconds"], 90);
+}
+
 }  // namespace
 }  // namespace needlepoint::delivery

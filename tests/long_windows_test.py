@@ -142,3 +142,15 @@ class LongWindowsTest(ClusterTestCase):
             {name for a in result["affected"] for name in a["switches"]},
             {"switch-1"} if gone % 8 else set(),
         )
+
+    def test_a_result_that_is_past_the_retention_is_not_overdue(self):
+        queries = """
+            query hourly every 1h { packets | reduce n = count() by switch }
+            query short { packets | reduce n = count() }"""
+        config = self.write("config.toml", '[store]\nretention = "3s"\n')
+        inputs = ["--config", config, "--queries", self.write("q.npq", queries)]
+        last = START // 3 - 1
+        self.succeed("up", "--scenario", DEMO, "--first-window", last, "--windows=100", *inputs)
+        self.result("short", last + 8)  # Two sweeps have passed by then.
+        self.assertNotIn("hourly", str(self.status()["problems"]))
+        self.assertEqual(self.lines("query", "why", "hourly", "switch-1")[0]["window"], last)

@@ -33,5 +33,21 @@ TEST_F(BoardFeederTest, ALargeResultHoldsUpNeitherTheLoopNorSmallOnes) {
   EXPECT_EQ(board.queries.at("a").latest.rows, 1);
 }
 
+TEST(ResultBoard, ASwitchThatOnlyALongWindowLacksIsNotMissingNow) {
+  ResultBoard board;
+  const auto note = [&](const char* query, Window window, Nanos length, const char* missing) {
+    const delivery::Record record{.window = window, .query = query};
+    board.Note({.record = std::make_shared<delivery::Record>(record),
+                .length = length,
+                .missing = {missing}},
+               3 * kSecond);
+  };
+  note("long", 19, 60 * kSecond, "a");
+  EXPECT_EQ(board.MissingSwitches(), std::vector<std::string>{"a"});
+  note("short", 38, 0, "b");
+  note("long", 39, 60 * kSecond, "a");
+  EXPECT_EQ(board.MissingSwitches(), std::vector<std::string>{"b"});
+}
+
 }  // namespace
 }  // namespace needlepoint::api

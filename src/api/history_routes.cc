@@ -112,10 +112,13 @@ void FindResult(planner::PlannerNode& node, const std::string& query, std::optio
   FindResultOf(node, query, window, [=, &node](absl::StatusOr<std::string> line) {
     const control::SharedSnapshot& latest = node.latest().Cached();
     const auto* running = latest ? control::FindQuery(*latest->plan, query) : nullptr;
-    if (!absl::IsNotFound(line.status()) || !window || running == nullptr ||
-        !running->split.period.IsLong())
+    if (!absl::IsNotFound(line.status()) || running == nullptr || !running->split.period.IsLong())
       return done(std::move(line));
-    FindResultOf(node, query, running->split.period.LastOf(*window), done);
+    // Its latest result may be past the retention.
+    const Period period = running->split.period;
+    const Window last = period.LastThrough(node.results().SettledAt(INT64_MAX) - 1);
+    if (!window && last < running->first_window) return done(std::move(line));
+    FindResultOf(node, query, period.LastOf(window.value_or(last)), done);
   });
 }
 

@@ -99,9 +99,15 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
   }
   if (!newest) return summary;
 
-  for (const std::string& name : digest.missing)
-    last_missed[name] = std::max(last_missed[name], record.window);
   query.latest = std::move(digest);
+  // A long window also lacks a switch that came back long ago, so a shorter one knows better.
+  const auto is_shorter = [&](const auto& other) {
+    return other.second.latest.length < query.latest.length;
+  };
+  if (query.latest.length > window_length && std::ranges::any_of(queries, is_shorter))
+    return summary;
+  for (const std::string& name : query.latest.missing)
+    last_missed[name] = std::max(last_missed[name], record.window);
   return summary;
 }
 

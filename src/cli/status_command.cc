@@ -68,6 +68,7 @@ struct Progress {
   std::optional<Window> due;
   store::Catalog catalog;
   std::map<std::string, Window> latest_results;
+  Window floor = 0;  // Results before it are deleted, and so are their cursors.
   std::vector<std::string> missing_switches;
   Nanos alert_lag = 0;
   int64_t reserved = 0;  // Tuples a window. Read only if there are zones.
@@ -141,6 +142,7 @@ absl::Status ReadProgress(node::Participant& self, Progress& progress) {
     if (read.ok()) progress.catalog = *std::move(catalog);
   }
   const runtime::Cluster running{.config = cluster.config, .timeline = start->TimelineOf(cluster)};
+  progress.floor = cursors.floor;
   progress.due = api::DueWindow(running, *progress.window);
   return ReadLatestResults(self, running, cursors, progress);
 }
@@ -154,7 +156,7 @@ api::Health Judge(const ordered_json& processes, const Progress& progress) {
     if (node.role == "switch" && node.state == "up" && !counts) node.state = "missing";
   }
   return api::JudgeHealth(nodes, progress.catalog, progress.latest_results, progress.due,
-                          progress.alert_lag);
+                          progress.alert_lag, progress.floor);
 }
 
 std::vector<deploy::ZoneLoss> JudgeZonesNow(const deploy::ClusterFile& cluster,

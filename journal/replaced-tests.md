@@ -150,3 +150,15 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `test_a_replay_outlasts_the_retention` | the same, with the store in memory and then with etcd | Stricter. The run with `nodes = 1` is the old case, with the same capture, retention, 202 results and check against the reference. |
 
 The other unpaced replays of captures kept their text, and so now run without etcd. They test the default, as before, but fewer cases now cover a replay through etcd.
+
+## Tables, `every` and `earlier` (f86e019a, 8d82a8f2, cbf4e7da, aebaabe9)
+
+| old test | replacement | verdict |
+|---|---|---|
+| Golden errors, and `AcceptsTheManualsExamples` | the same, with the new words and a table's file | As strict. |
+| `UseEveryStepAndOperator` | the same, up to `lookup` and rates | As strict. `earlier` is not among the random queries, and has trials of its own. |
+| `FormattedStepsCompileToThemselves` | the same, without queries that have tables | As strict for every query that it had before. |
+| The simulator's rule against needless doubt | a long result is excused if a fault lies in any window that it reads | As strict for other queries. Where only stream nodes and planners fail, nothing is excused. |
+| The simulator's limit on a change's delay | a long query may wait for its first whole period | As strict. It takes that window from the product's own `FirstResult`, so it cannot see a mistake there. |
+| The simulator's peak check, and `JudgeSuspects` | skipped for queries with `every`, which all `earlier` trials have | As strict for the old seeds. **No property test checks those queries' `suspects`.** |
+| The membership simulation | unchanged, so it had no long queries | **A gap, as is the lack of drains in the simulator: see [the wrong answers](bugs/language-review.md).** It now has 60 such seeds, which excuse only a switch that came or went in the windows read. |

@@ -72,7 +72,11 @@ std::optional<query::Grouping> GroupingOf(const Json& labels) {
 
 std::optional<Groups> GroupRows(const ResultView& result) {
   const auto grouping = GroupingOf(result.json().value("labels", Json()));
-  if (!grouping) return std::nullopt;
+  const auto is_key = [&keys = result.json()["keys"]](const query::GroupColumn& column) {
+    return std::ranges::count(keys, Json(column.name)) > 0;
+  };
+  // A query that was stored before the label had a meaning can have any text in it.
+  if (!grouping || !std::ranges::all_of(*grouping, is_key)) return std::nullopt;
   GroupMembers rows;
   for (const Json& row : result.rows()) rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
   // A suspect that is ruled out must not count through another key's doubt.

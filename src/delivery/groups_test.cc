@@ -96,6 +96,18 @@ TEST_F(GroupsTest, ANewGroupingDoesNotSayThatTheAttackHasCleared) {
             "start {ip.dst:192.0.0.0/16} {n:10,rows_in_group:1};");
 }
 
+TEST_F(GroupsTest, AStoredLabelThatCannotWorkOnlyDescribesItsQuery) {
+  const std::string text =
+      R"(query q [group_alerts_by = "team"] { packets | reduce n = count() by ip.dst })";
+  EXPECT_EQ(query::CompileStored({"q", text}).status(), absl::OkStatus());
+  for (const char* label : {"team", "n", "ip.dst, team", "ip.dst/many"}) {
+    label_ = label;
+    alerts_ = {};
+    EXPECT_EQ(Take(Next({{"192.0.2.1", 10}, {"192.0.2.2", 30}})),
+              "start {ip.dst:192.0.2.1} {n:10};start {ip.dst:192.0.2.2} {n:30};");
+  }
+}
+
 TEST_F(GroupsTest, ALabelThatCannotWorkIsRefused) {
   for (const auto& [label, problem] :
        std::map<std::string, std::string>{{"net.dts", "did you mean `net.dst`"},

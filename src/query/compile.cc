@@ -244,7 +244,6 @@ absl::StatusOr<Query> CheckQuery(const syntax::Query& written, Definitions& defi
       pattern == nullptr ? CheckBody(written.body, scope) : Instantiate(written, *pattern, scope);
   if (!steps.ok()) return WithNotesOnTables(steps.status(), scope);
   query.steps = *std::move(steps);
-  NP_RETURN_IF_ERROR(CheckGroupingLabel(written, query));
   for (const std::string_view name : scope.used_constants) {
     const Definitions::Constant& constant = definitions.constants[name];
     if (!constant.syntax->table_keys.empty()) query.tables.push_back(constant.value->expr.table);
@@ -287,6 +286,7 @@ absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& f
   for (const syntax::File& file : parsed) {
     for (const syntax::Query& query : file.queries) {
       NP_ASSIGN_OR_RETURN(queries.emplace_back(), CheckQuery(query, definitions));
+      if (typed) NP_RETURN_IF_ERROR(CheckGroupingLabel(query, queries.back()));
     }
   }
   return queries;

@@ -48,7 +48,7 @@ SourceFile Cleaned(const SourceFile& file);
 absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files);
 
 // For a text that was accepted before, maybe by an earlier release. It keeps its meaning, though
-// Compile would refuse how a number in it is typed.
+// Compile would refuse how a number in it is typed, or its label `group_alerts_by`.
 absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file);
 
 // What the files' queries give as `every`. It is quicker than compiling, and skips a bad file.

@@ -18,6 +18,7 @@ class DrainPolicyTest(ClusterTestCase):
         query = self.write("all.npq", QUERY)
         self.succeed("up", "--scenario", scenario, "--queries", query)
         self.result()
+        self.assertEqual(self.succeed("history", "switch-drained", "--events", "--from=1h"), "")
         name = self.processes("switch")[0]["id"]
         self.kill("switch", 0)
         eventually(lambda: self.result().get("drained") == [name])

@@ -73,7 +73,7 @@ absl::Status PrintHistory(const HistoryOptions& options) {
   }
   if (outcome.printed) return absl::OkStatus();
   // A query that was removed keeps its history, so a name is in doubt only if nothing was found.
-  const std::string unknown = DescribeUnknownQueries(options.remote, options.names);
+  const std::string unknown = DescribeUnknownQueries(options.remote, options.names, options.events);
   return unknown.empty() ? absl::OkStatus()
                          : BadInput("nothing is stored for that time, and {}", unknown);
 }

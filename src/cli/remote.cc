@@ -9,6 +9,7 @@
 #include "base/suggest.h"
 #include "cli/result_text.h"
 #include "net/credentials.h"
+#include "planner/drain_policy.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -110,7 +111,8 @@ absl::StatusOr<api::Json> Remote::Post(const std::vector<std::string>& path,
   return BlameInput(client->Post(path, body));
 }
 
-std::string DescribeUnknownQueries(Remote remote, const std::vector<std::string>& names) {
+std::string DescribeUnknownQueries(Remote remote, std::vector<std::string> names, bool events) {
+  if (events) std::erase(names, planner::kDrainEventsName);
   if (names.empty()) return "";
   remote.timeout_seconds = std::min(remote.timeout_seconds, kNameCheckSeconds);
   absl::StatusOr<api::Json> listed = remote.Get({"queries"});

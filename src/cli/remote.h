@@ -37,7 +37,7 @@ struct Remote {
 void AddRemoteOptions(CLI::App& command, Remote& remote);
 
 // Says which of the names no query has now. Empty if there is none, or no planner answers soon.
-std::string DescribeUnknownQueries(Remote remote, const std::vector<std::string>& names);
+std::string DescribeUnknownQueries(Remote remote, std::vector<std::string> names, bool events);
 
 // Turns the line of a result or an event into what is printed: itself, unless standard output is a
 // terminal.

@@ -29,7 +29,7 @@ absl::Status Watch(const WatchOptions& options) {
   for (const std::string& name : options.names) query.emplace_back("query", name);
   if (!options.from.empty()) query.emplace_back("from", options.from);
   // A name may be that of a past query, or of one that is yet to come, so this is no error.
-  if (const auto unknown = DescribeUnknownQueries(options.remote, options.names);
+  if (const auto unknown = DescribeUnknownQueries(options.remote, options.names, options.events);
       !unknown.empty()) {
     fmt::print(stderr, "needlepoint: watching, though {}\n", unknown);
   }

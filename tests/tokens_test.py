@@ -125,3 +125,15 @@ class TokensTest(ClusterTestCase):
         self.succeed("restore", self.folder / "saved")
         self.assertEqual(self.succeed("changes", "kept", "gone", *kept), log)
         self.assert_refused("revoked", "query", "ls", *gone)
+
+    def test_a_restore_brings_back_no_token_that_was_revoked_since_the_backup(self):
+        kept, gone, renewed = map(self.add_token, ("kept", "gone", "renewed"))
+        self.succeed("backup", self.folder / "saved")
+        for name in "gone", "renewed":
+            self.succeed("token", "revoke", name)
+        self.add_token("renewed")
+        self.succeed("restore", self.folder / "saved")
+        for token in gone, renewed:
+            self.assert_refused("revoked", "query", "ls", *token)
+        self.succeed("query", "ls", *kept)
+        eventually(lambda: self.succeed("changes").count("(cluster) revoked token") == 2)

@@ -4,6 +4,7 @@
 
 #include "api/access_control.h"
 #include "api/limits.h"
+#include "base/hash.h"
 #include "delivery/alerts.h"
 #include "planner/usage_board.h"
 
@@ -39,6 +40,10 @@ std::vector<ResultBoard::Value> LargestValues(const delivery::ResultView& result
   return largest;
 }
 
+uint64_t HashOfLabels(const delivery::ResultView& result) {
+  return HashBytes(result.json().value("labels", Json()).dump());
+}
+
 }  // namespace
 
 std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecord& record) {
@@ -47,6 +52,7 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
   Digest digest{.record = record,
                 .rows = result->rows().size(),
                 .affected = result->json()["affected"].size(),
+                .labels_hash = HashOfLabels(*result),
                 .length = result->Length(),
                 .missing = result->MissingSwitches(),
                 .largest = LargestValues(*result)};
@@ -58,8 +64,8 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
   for (const std::string& line : record->repeats.lines) {
     const auto earlier = delivery::ResultView::Parse(line);
     if (!earlier.ok()) return std::nullopt;
-    digest.bundled.push_back(
-        {window++, earlier->json()["affected"].empty(), earlier->rows().size()});
+    digest.bundled.push_back({window++, earlier->json()["affected"].empty(), earlier->rows().size(),
+                              0, HashOfLabels(*earlier)});
   }
   return digest;
 }
@@ -85,7 +91,7 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
     });
   }
   const Summary summary{record.window, digest.affected == 0, digest.rows,
-                        record.committed - (record.window + 1) * window_length};
+                        record.committed - (record.window + 1) * window_length, digest.labels_hash};
   Query& query = queries[record.query];
   const bool newest = query.recent.empty() || query.recent.back().window < summary.window;
   for (auto back = std::min<int64_t>(record.repeats.count, planner::kUsageHistoryWindows);
@@ -114,7 +120,11 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
 ResultBoard ResultBoard::SeenBy(const control::Caller& caller) const {
   ResultBoard seen{.last_missed = last_missed, .window = window};
   for (const auto& [name, query] : queries) {
-    if (SeesLine(caller, query.latest.record->lines[0])) seen.queries.emplace(name, query);
+    if (!SeesLine(caller, query.latest.record->lines[0])) continue;
+    std::erase_if((seen.queries[name] = query).recent,
+                  [&last = query.recent.back()](const Summary& one) {
+                    return one.labels_hash != last.labels_hash;
+                  });
   }
   return seen;
 }

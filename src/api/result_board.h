@@ -17,6 +17,7 @@ struct ResultBoard {
     bool exact = false;
     size_t rows = 0;
     Nanos delay = 0;  // From the window's close to the commit.
+    uint64_t labels_hash = 0;
   };
   struct Value {
     Json key;
@@ -28,6 +29,7 @@ struct ResultBoard {
     delivery::SharedRecord record;
     size_t rows = 0;
     size_t affected = 0;
+    uint64_t labels_hash = 0;
     Nanos length = 0;  // Only with `every`.
     std::set<std::string> reasons;
     std::set<std::string> missing;  // Switches.
@@ -49,7 +51,8 @@ struct ResultBoard {
   // Fills in history from the store, in any order. The totals leave it out.
   Summary NoteEarlier(Digest digest, Nanos window_length);
 
-  // With only the queries whose latest result the caller may see, and no totals.
+  // With only the queries whose latest result the caller may see, the windows in which they had
+  // those labels, and no totals.
   ResultBoard SeenBy(const control::Caller& caller) const;
 
   std::map<std::string, Window> LatestWindows() const;

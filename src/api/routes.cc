@@ -101,12 +101,13 @@ const std::vector<Routes::Route>& Routes::All() {
 }
 
 Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
-               const Outputs& outputs)
+               const Outputs& outputs, std::filesystem::path revoked_tokens)
     : node_(node),
       access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
       outputs_(outputs),
-      started_(node.calendar().Current()) {
+      started_(node.calendar().Current()),
+      tokens_(node.context(), std::move(revoked_tokens)) {
   node.results().Observe([this](const delivery::SharedRecord& record) { feeder_.Note(record); });
 }
 
@@ -401,11 +402,12 @@ void Routes::ReadAlerts(const control::Caller& caller,
 }
 
 void Routes::ListAlerts(const control::Caller& caller, const Respond& respond) {
-  const auto answer = [this, respond](delivery::OpenAlerts open) {
+  const auto answer = [this, respond, caller](delivery::OpenAlerts open) {
+    const ResultBoard& results = ResultsFor(caller);
     std::map<std::string, ResultBoard::Digest> latest;
     for (const auto& [query, alerts] : open) {
-      const auto seen = results_.queries.find(query);
-      if (seen != results_.queries.end()) latest[query] = seen->second.latest;
+      const auto seen = results.queries.find(query);
+      if (seen != results.queries.end()) latest[query] = seen->second.latest;
     }
     node_.context().Compute(
         [config = node_.context().cluster.config, open = std::move(open),

@@ -28,7 +28,7 @@ class Routes {
   static const std::vector<Route>& All();
 
   Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
-         const Outputs& outputs);
+         const Outputs& outputs, std::filesystem::path revoked_tokens = {});
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
@@ -81,7 +81,7 @@ class Routes {
   ResultBoard results_;
   BoardFeeder feeder_{node_.context(), results_};
   ResultBoard limited_results_;
-  control::TokenBook tokens_{node_.context()};
+  control::TokenBook tokens_;
   std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
   bool recalling_ = false;
   bool recalled_ = false;

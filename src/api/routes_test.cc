@@ -25,9 +25,10 @@ class RoutesTest : public planner::PlannersTest {
   }
 
   // Empty until the reply has come.
-  const std::string& Get(const std::string& path) {
+  const std::string& Get(const std::string& path, const control::Caller& caller = {}) {
     std::string& body = bodies_.emplace_back();
-    routes_->Answer({.method = "GET", .path = path}, [&body](Reply reply) { body = reply.body; });
+    routes_->Answer({.method = "GET", .path = path, .caller = caller},
+                    [&body](Reply reply) { body = reply.body; });
     return body;
   }
 
@@ -69,6 +70,39 @@ TEST_F(RoutesTest, ASuspectedAlertIsListedAndCountedAsSuch) {
   EXPECT_EQ(alerts[1]["certainty"], "suspected");
   EXPECT_EQ(alerts[1]["latest"]["suspected"], true);
   EXPECT_EQ(alerts[1]["latest"]["values"]["n"], 800);
+}
+
+class RelabelledQueryTest : public RoutesTest {
+ protected:
+  void CommitFor(const std::string& customer, Window window, int64_t value) {
+    query::Result result = control::TestResult("q", window, {{"192.0.2.7", value}});
+    result.labels["customer"] = customer;
+    time_.RunUntil((window + 1) * kLength);
+    control::PutResults(database_, {result}, window);
+    time_.RunFor(2 * control::kBeat);
+  }
+  std::string GetAs(const std::string& customer, const std::string& path) {
+    const std::string& body = Get(path, {.label = "customer", .label_value = customer});
+    time_.RunFor(kSecond);
+    return body;
+  }
+};
+
+TEST_F(RelabelledQueryTest, HasNoneOfItsPastInTheTimeline) {
+  CommitFor("zeta", kFirst + 1, 1);
+  const auto first = Json::parse(GetAs("zeta", "/v1/timeline"))["queries"];
+  ASSERT_EQ(first.size(), 1);
+  CommitFor("acme", kFirst + 2, 1);
+  EXPECT_EQ(Json::parse(GetAs("acme", "/v1/timeline"))["queries"], first);
+}
+
+TEST_F(RelabelledQueryTest, ShowsNoNewValueThroughAnAlertThatLags) {
+  CommitFor("zeta", kFirst + 1, 1);
+  const store::Entry state = Stored({std::string(delivery::kAlertStatePrefix) + "q"}).at(0);
+  CommitFor("acme", kFirst + 2, 987'654);
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(state.key, state.value)}}).ok());
+  EXPECT_THAT(GetAs("zeta", "/v1/alerts"),
+              testing::AllOf(HasSubstr("192.0.2.7"), testing::Not(HasSubstr("987654"))));
 }
 
 TEST_F(RoutesTest, ManyReadersOfAlertsShareTheWork) {

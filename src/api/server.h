@@ -28,7 +28,8 @@ class Server {
   // For a planner that has no node yet: see AnswerEarly. Does nothing if it listens already.
   absl::Status ServeEarly(uint32_t planner);
 
-  absl::Status Serve(planner::PlannerNode& node);
+  // For that file, see control::TokenBook.
+  absl::Status Serve(planner::PlannerNode& node, const std::filesystem::path& revoked_tokens = {});
 
   uint16_t port() const { return http_->port(); }
   const Outputs& outputs() const { return outputs_; }

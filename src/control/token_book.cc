@@ -1,7 +1,11 @@
 #include "control/token_book.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
+#include "base/file.h"
 #include "control/change_log.h"
 #include "store/keys.h"
 #include "store/record.h"
@@ -14,6 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Token, caller, created, revoked)
 namespace {
 
 constexpr const char* kTokenPrefix = "tokens/";
+constexpr size_t kMaxRevokedFileBytes = 1 << 30;
 
 absl::Status InvalidToken() {
   return absl::UnauthenticatedError("the token is not valid, or has been revoked");
@@ -51,6 +56,13 @@ absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entr
   return admits || caller.sha256.empty() ? absl::OkStatus() : InvalidToken();
 }
 
+TokenBook::TokenBook(const Context& context, std::filesystem::path revoked_file)
+    : context_(context), revoked_file_(std::move(revoked_file)) {
+  const std::string listed = ReadFile(revoked_file_, kMaxRevokedFileBytes).value_or("");
+  for (const auto hash : absl::StrSplit(listed, '\n', absl::SkipEmpty())) revoked_.emplace(hash);
+  Load();
+}
+
 absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
   if (const auto found = valid_.find(sha256); found != valid_.end()) return found->second;
   return following_ ? InvalidToken()
@@ -58,6 +70,7 @@ absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
 }
 
 void TokenBook::Take(const std::vector<store::Entry>& entries) {
+  const size_t revoked_before = revoked_.size();
   for (const store::Entry& entry : entries) {
     const std::optional<Token> token = TokenIn({&entry, 1});
     if (!token) continue;
@@ -66,8 +79,35 @@ void TokenBook::Take(const std::vector<store::Entry>& entries) {
     valid_.erase(known.caller.sha256);
     modified = entry.modified;
     known = *token;
-    if (known.revoked.empty()) valid_[known.caller.sha256] = known.caller;
+    if (!known.revoked.empty()) {
+      revoked_.insert(known.caller.sha256);
+    } else if (revoked_.contains(known.caller.sha256)) {
+      RevokeAgain(known.caller);
+    } else {
+      valid_[known.caller.sha256] = known.caller;
+    }
   }
+  if (revoked_.size() > revoked_before && !revoked_file_.empty()) SaveRevoked();
+}
+
+void TokenBook::SaveRevoked() const {
+  absl::Status saved = MakeFolder(revoked_file_.parent_path());
+  if (saved.ok()) saved = ReplaceFile(revoked_file_, absl::StrJoin(revoked_, "\n"));
+  if (!saved.ok())
+    spdlog::warn("a restore could bring back a revoked token: {}", std::string(saved.message()));
+}
+
+void TokenBook::RevokeAgain(const Caller& caller) {
+  const auto revoke = [this, caller](std::optional<Token> token) -> absl::StatusOr<Token> {
+    if (!token || !token->revoked.empty() || token->caller.sha256 != caller.sha256)
+      return InvalidToken();
+    token->revoked = LoggedTime(context_.environment.Now());
+    return *token;
+  };
+  Change(caller.name, Caller().name, revoke, [this, caller](const absl::StatusOr<Token>& token) {
+    if (token.ok() || absl::IsUnauthenticated(token.status())) return;
+    context_.environment.After(kBeat, [this, caller] { RevokeAgain(caller); });
+  });
 }
 
 void TokenBook::Load() {
@@ -118,13 +158,14 @@ void TokenBook::Add(Caller caller, const Caller& by, Callback<Token> done) {
                  kMaxTokenNameBytes));
   }
   const auto add = [this, caller](const std::optional<Token>& old) -> absl::StatusOr<Token> {
-    const bool is_repeat = old && old->caller.sha256 == caller.sha256;
     if (old && old->revoked.empty()) {
+      const bool is_repeat = old->caller.sha256 == caller.sha256;
       if (is_repeat && DescribeRights(old->caller) == DescribeRights(caller)) return *old;
       return absl::AlreadyExistsError(fmt::format(
           "a token is named {} already; revoke it first, or pick another name", caller.name));
     }
-    if (is_repeat || valid_.contains(caller.sha256)) return BadInput("that secret has been used");
+    if (revoked_.contains(caller.sha256) || valid_.contains(caller.sha256))
+      return BadInput("that secret has been used");
     if (!old && by_name_.size() >= kMaxTokens) {
       return BadInput("there are {} tokens already; reuse a revoked one's name", kMaxTokens);
     }

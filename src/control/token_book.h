@@ -4,7 +4,9 @@
 //                   copy of the request that made it cannot bring it back.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "control/caller.h"
 #include "control/context.h"
@@ -29,7 +31,9 @@ absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entr
 
 class TokenBook {
  public:
-  explicit TokenBook(const Context& context) : context_(context) { Load(); }
+  // It lists the hashes of revoked tokens in `revoked_file`, if there is one. A token that a
+  // restore brings back is then refused, and revoked again.
+  explicit TokenBook(const Context& context, std::filesystem::path revoked_file = {});
 
   // By the copy, which follows the store while it can. kUnavailable for an unknown token while it
   // cannot, and otherwise kUnauthenticated.
@@ -48,10 +52,14 @@ class TokenBook {
   void Load();
   void Follow(store::Revision after);
   void Take(const std::vector<store::Entry>& entries);
+  void RevokeAgain(const Caller& caller);
+  void SaveRevoked() const;
   void Change(const std::string& name, const std::string& by, const Edit& edit,
               const Callback<Token>& done);
 
   const Context& context_;
+  const std::filesystem::path revoked_file_;
+  std::set<std::string> revoked_;  // Hashes.
   bool following_ = false;
   std::map<std::string, std::pair<store::Revision, Token>> by_name_;
   std::map<std::string, Caller> valid_;  // By hash.

@@ -230,7 +230,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
           : archive::OpenFolder(deploy::HistoryFolder(dir, index), own.store_quota_bytes));
   watch.Follow(node.latest());
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
-  NP_RETURN_IF_ERROR(server->Serve(node));
+  NP_RETURN_IF_ERROR(server->Serve(node, dir / fmt::format("revoked-tokens-{}-{}", own.id, index)));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](protocol::Vitals& vitals) {

@@ -122,6 +122,17 @@ The commit changed nothing in `tests/faults`. In `src/sim` it only added cases, 
 | `HoldTheTruthWhenDrawsClearKeys`, 120 seeds (9a6f211) | 50 seeds, which must also count packets | Fewer cases, and no assertion lost. Seeds 51 to 700 passed once in the review, before the cap on samples. |
 | `TheReserveKeepsAThinnerSampleWholeOnceTheQuotaIsSpent` (b5d6ff6) | the same, reading `Reading::thinner` | As strict. |
 
+## Outputs, tokens, zones, restarts and the capture index
+
+| old test | replacement | verdict |
+|---|---|---|
+| `KnownBugAnArchivedBundleKeepsItsEarlierWindows`, `AStoredBundleKeepsItsEarlierWindows` | the discard tests of archiver_test | Stricter. The archived case must now pass. |
+| webhook_test, server_test, routes_test, succession_test and the fixture of switch_node_test | the same, with new signatures and shared set-up | As strict. |
+| outputs_test: one future window has left PostgreSQL | no window over 100 ahead is left | Stricter. The old form also passed if `psql` failed. |
+| cli_test: etcd's variables, and a replay that outlasts the retention | the same with `[store] nodes = 1`, and the second without etcd too | Stricter. |
+| The fault checker's outages | the loss of one zone is none | Stricter, as every promise then holds. With zones its watchers leave a silent planner after 1 s, as the manual advises, so the deadline is shown only for such clients. |
+| restart_test: watched from the first result seen | from the query's first window | As strict, or stricter by a window. |
+
 ## Scheduling, admission and credits
 
 | old test | replacement | verdict |

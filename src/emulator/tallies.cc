@@ -29,6 +29,7 @@ Tallies::Tally* Tallies::Find(uint32_t key_word) {
 
 void Tallies::Take(Updates& updates) {
   const TableLayout& layout = state_.layout;
+  if (state_.refinement->regions()[0].pins > kMostPins) return;  // It has borrowed some.
   while (updates.count > 0) {
     Tally* const tally = Find(layout.key_words == 0 ? 0 : updates.words[kUpdateKey][0]);
     if (tally == nullptr) return;

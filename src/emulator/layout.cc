@@ -84,7 +84,7 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
   }
   using Holds = program::Array::Holds;
   slot_read_time = static_cast<double>(program::ReadTime(table, Holds::kTotals, limits)) / slots;
-  key_slots_read_time = program::ReadTime(table, Holds::kSlots, limits);
+  common_read_time = program::ReadTime(table, Holds::kSlots, limits);
   const auto route_to = [&](uint32_t region) {
     return region == program::kNoRegion
                ? region
@@ -126,11 +126,13 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
     : program(std::move(checked)),
       origin{switch_index, topology.switches[switch_index].site,
              topology.switches[switch_index].core_ports},
-      classifier(*program, origin) {
+      classifier(*program, origin),
+      host_rows_read_time(program::HostRowsReadTime(*program, limits)) {
   tables.reserve(program->tables.size());
   for (uint32_t t = 0; t < program->tables.size(); ++t) {
     tables.emplace_back(program->tables[t], classifier, origin, limits, program->secret,
                         program::LendableTo(*program, t), program::PrefixRowOf(*program, t));
+    tables.back().common_read_time += program::PrefixRowReadTime(*program, t, limits);
   }
   for (const program::View& view : program->views) views.try_emplace(view.id, &view);
 }

@@ -99,7 +99,7 @@ struct TableLayout {
   const uint32_t prefix_word;  // Where in a key the address starts, if it has either.
   uint32_t slots = 0;          // Without any that are lent.
   double slot_read_time = 0;   // In nanoseconds.
-  Nanos key_slots_read_time = 0;
+  Nanos common_read_time = 0;  // Of what its regions share: the key slots and the prefix row.
   uint32_t sets = 0;
   uint32_t thinnest_shift = 0;
   bool thins = false;
@@ -123,6 +123,7 @@ struct ProgramLayout {
   const std::shared_ptr<const program::Program> program;
   const Origin origin;
   const Classifier classifier;
+  const Nanos host_rows_read_time;
   std::vector<TableLayout> tables;
   absl::flat_hash_map<uint64_t, const program::View*> views;
 };

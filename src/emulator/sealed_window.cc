@@ -7,6 +7,8 @@
 namespace needlepoint::emulator {
 namespace {
 
+constexpr uint64_t kHostRowsRun = program::kNoRegion - 1;  // No table has so many regions.
+
 int64_t BytesHeld(const std::optional<SealedTable>& table) { return table ? table->Bytes() : 0; }
 
 std::shared_ptr<const PinnedPackets> PinnedPacketsOf(const SealedTable& table) {
@@ -65,14 +67,23 @@ std::vector<RegisterRun> SealedWindow::TotalsOf(uint64_t id) const {
   const program::View& view = *found->second;
   const std::optional<SealedTable>& table = tables_[view.table];
   if (!table) return {};
+  const TableLayout& layout = table->layout();
+  const Refinement& refinement = table->refinement();
+  // Pins past the table's own are counters of the host rows.
+  const double pins = refinement.slots() - (layout.slots - layout.pins);
+  const double own_share = pins > layout.pins ? layout.pins / pins : 1;
   std::vector<RegisterRun> runs;
   for (const uint32_t index : view.regions) {
-    const RegionLayout& region = table->refinement().regions()[index];
-    const double time = table->layout().slot_read_time * (region.cells + region.pins);
+    const RegionLayout& region = refinement.regions()[index];
+    const double time = layout.slot_read_time * (region.cells + own_share * region.pins);
     runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
   }
-  if (const Nanos time = table->layout().key_slots_read_time; time > 0)
-    runs.push_back({uint64_t{view.table} << 32 | program::kNoRegion, time});
+  if (layout.common_read_time > 0)
+    runs.push_back({uint64_t{view.table} << 32 | program::kNoRegion, layout.common_read_time});
+  if (!refinement.loans().empty() ||
+      std::ranges::count(layout_->program->zoom.hosts.claimers, view.table) > 0) {
+    runs.push_back({kHostRowsRun, layout_->host_rows_read_time});
+  }
   return runs;
 }
 

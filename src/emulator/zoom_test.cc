@@ -23,7 +23,8 @@ class ZoomRowsTest : public testing::Test {
     program.zoom = std::move(zoom);
     for (program::View& view : program.views) view.pin_quota = view.pooled_pins = 10'000;
     plane_ = DataPlane::Create(limits_, kTestWindow, kTestTopology, 0, workers_);
-    ASSERT_EQ(plane_->Install(Placed(std::move(program))), absl::OkStatus());
+    program_ = Placed(std::move(program));
+    ASSERT_EQ(plane_->Install(program_), absl::OkStatus());
     Count({});
   }
 
@@ -82,7 +83,16 @@ class ZoomRowsTest : public testing::Test {
     return counts;
   }
 
-  SwitchLimits limits_;
+  // At a byte each microsecond.
+  int64_t BytesAwaited() const {
+    Nanos time = 0;
+    for (const RegisterRun& run : snapshot_->TotalsOf(0)) time += run.read_time;
+    EXPECT_LE(time, program::ReadTime(*program_, limits_));
+    return (time + 500) / 1'000;
+  }
+
+  SwitchLimits limits_{.register_read_bytes_per_second = 1'000'000};
+  std::shared_ptr<const program::Program> program_;
   int workers_ = 1;
   std::unique_ptr<DataPlane> plane_;
   std::unique_ptr<Snapshot> snapshot_;
@@ -214,6 +224,21 @@ TEST_F(ZoomRowsTest, ALentBlockCannotBeClaimed) {
   WantPins(0, 0x0b000000, 40);
   Count(Flood(1));
   EXPECT_LE(HostsNamedWithHalf(), 4);
+}
+
+TEST_F(ZoomRowsTest, AnAnswerWaitsUntilTheRowsThatItUsesAreRead) {
+  constexpr int64_t kCounter = 4;
+  constexpr int64_t kCells = 4 * (kCounter + 5);  // With their electors.
+  Install({.prefixes = {{0, 1'024, 4}}});
+  EXPECT_EQ(BytesAwaited(), kCells + 1'024 * kCounter);
+  Install(Rows(1, 1, {0}, {0}));
+  Count(Flood(1));
+  EXPECT_GT(BytesAwaited(), kCells + 256 * kCounter);  // The lease too.
+  Install(Rows(1, 1, {0}));
+  EXPECT_EQ(BytesAwaited(), kCells);
+  Zoom("10.1.2.0/24");
+  Count(Flood(1));
+  EXPECT_EQ(BytesAwaited(), kCells + 256 * kCounter);
 }
 
 }  // namespace

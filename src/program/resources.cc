@@ -12,6 +12,7 @@
 
 #include "program/key.h"
 #include "program/match.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::program {
 namespace {
@@ -316,18 +317,24 @@ int64_t PerWindow(int64_t per_second, Nanos window_length) {
   return static_cast<int64_t>(std::min<absl::int128>(amount, int64_t{1} << 62));
 }
 
-Nanos ReadTime(const Table& table, Array::Holds holds, const SwitchLimits& limits) {
-  int64_t bits = 0;
-  for (const Array& array : ArraysOf(table, limits)) {
-    if (array.holds == holds) bits += array.cell_bits * array.cells;
-  }
+Nanos TimeToRead(int64_t bits, const SwitchLimits& limits) {
   const double rate =
       static_cast<double>(std::max<int64_t>(1, limits.register_read_bytes_per_second));
   return static_cast<Nanos>(static_cast<double>(bits) / 8 / rate * kSecond);
 }
 
+Nanos ReadTime(const Table& table, Array::Holds holds, const SwitchLimits& limits) {
+  int64_t bits = 0;
+  for (const Array& array : ArraysOf(table, limits)) {
+    if (array.holds == holds) bits += array.cell_bits * array.cells;
+  }
+  return TimeToRead(bits, limits);
+}
+
 Nanos ReadTime(const Program& program, const SwitchLimits& limits) {
-  Nanos time = 0;
+  Nanos time = HostRowsReadTime(program, limits);
+  for (const PrefixRow& row : program.zoom.prefixes)
+    time += PrefixRowReadTime(program, row.table, limits);
   for (const Table& table : program.tables) {
     for (const Array::Holds holds : {Array::Holds::kTotals, Array::Holds::kSlots})
       time += ReadTime(table, holds, limits);

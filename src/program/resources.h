@@ -61,6 +61,7 @@ uint32_t VotingMeasure(const Table& table);
 
 // For all its arrays of one kind.
 Nanos ReadTime(const Table& table, Array::Holds holds, const SwitchLimits& limits);
+Nanos TimeToRead(int64_t bits, const SwitchLimits& limits);
 
 // How much of something that is limited by the second fits in one window.
 int64_t PerWindow(int64_t per_second, Nanos window_length);

@@ -362,6 +362,19 @@ absl::Status CheckZoomRows(const Program& program, const SwitchLimits& limits) {
   return absl::OkStatus();
 }
 
+Nanos PrefixRowReadTime(const Program& program, uint32_t table, const SwitchLimits& limits) {
+  const PrefixRow* row = PrefixRowOf(program, table);
+  if (row == nullptr) return 0;
+  return TimeToRead(PrefixCellBits(program.tables[table], limits) * row->counters, limits);
+}
+
+Nanos HostRowsReadTime(const Program& program, const SwitchLimits& limits) {
+  const HostRows& hosts = program.zoom.hosts;
+  const int64_t counters = std::ssize(hosts.seats) * HostCellBits(program, limits) * kBlockCounters;
+  const int64_t leases = std::ssize(hosts.claim_seats) * ClaimBits(limits);
+  return TimeToRead((counters + leases) * hosts.blocks, limits);
+}
+
 void AddZoomUsage(const Program& program, const SwitchLimits& limits, ProgramUsage& usage) {
   for (const auto& [seat, unit] : RowUnitsOf(program, limits)) {
     usage.snapshot_bytes += usage.AddUnit(seat.first, unit.cell_bits * unit.cells);

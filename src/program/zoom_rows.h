@@ -48,6 +48,11 @@ void SeatZoomRows(Program& program, const SwitchLimits& limits);
 // Needs well-formed tables with seats. Leaves the stages' totals to Check.
 absl::Status CheckZoomRows(const Program& program, const SwitchLimits& limits);
 
+// What the agent takes to read the table's prefix row, if it has one.
+Nanos PrefixRowReadTime(const Program& program, uint32_t table, const SwitchLimits& limits);
+// The same for all the host rows, with their leases.
+Nanos HostRowsReadTime(const Program& program, const SwitchLimits& limits);
+
 // To the usage of the program's tables.
 void AddZoomUsage(const Program& program, const SwitchLimits& limits, ProgramUsage& usage);
 

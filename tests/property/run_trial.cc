@@ -85,10 +85,12 @@ class Runner {
         tally_(tally),
         planner_(allocate::Planner::Create(
             trial.config, trial.topology,
-            MemorySample(trial.topology, trial.config.window_length, trial.training))) {
+            MemorySample(trial.topology, trial.config.window_length, trial.training))),
+        drained_(trial.topology.switches.size()) {
+    drained_.back() = trial.last_drained;
     for (uint32_t i = 0; i < trial.topology.switches.size(); ++i) {
       planes_.push_back(emulator::DataPlane::Create(trial.config.limits, trial.config.window_length,
-                                                    trial.topology, i));
+                                                    trial.topology, i, trial.workers));
     }
   }
 
@@ -116,7 +118,9 @@ class Runner {
 
  private:
   absl::Status FindTruths() {
-    Traffic traffic = MemoryTraffic(trial_.topology, trial_.config.window_length, trial_.packets);
+    std::vector<MemoryPacket> packets = trial_.packets;
+    std::erase_if(packets, [&](const MemoryPacket& one) { return drained_[one.switch_index]; });
+    Traffic traffic = MemoryTraffic(trial_.topology, trial_.config.window_length, packets);
     traffic.timeline = {{trial_.windows}};
     NP_ASSIGN_OR_RETURN(auto truths, reference::EvaluateAll(traffic, queries_, kReferenceBytes));
     for (query::Result& truth : truths)
@@ -134,6 +138,7 @@ class Runner {
         if (trial_.skipping && !table.elements.empty()) table.skip_entries = dice.Between(1, 12);
       }
       if (trial_.zooming) SqueezeZoomRows(decision.plan.program, dice);
+      if (trial_.saturating) NarrowCounters(decision.plan.program, dice);
       NP_RETURN_IF_ERROR(program::Place(decision.plan.program, trial_.config.limits));
     }
     plans_[window] = std::make_shared<const Allocation>(std::move(decision.plan));
@@ -225,6 +230,7 @@ class Runner {
     // One that will not report still counts the second half, for what it keeps between windows.
     const Nanos lost = failed ? std::min(TimeLost(outage->second, length), length / 2) : 0;
     uint64_t dropped = 0;
+    Dice dice(Mix(Mix(trial_.seed, window), index));
     for (const std::unique_ptr<PacketSource>& lane : lanes) {
       lane->SkipTo(window * length);
       do {
@@ -233,7 +239,8 @@ class Runner {
       } while (batch->size > 0);
       do {
         NP_RETURN_IF_ERROR(lane->Read((window + 1) * length, *batch));
-        plane.Process(*batch);
+        plane.Process(*batch, static_cast<int>(dice.Below(trial_.workers)));
+        if (trial_.workers > 1 && dice.Percent(10)) plane.Peek();
       } while (batch->size > 0);
     }
     std::unique_ptr<emulator::Snapshot>& snapshot = snapshots_[{index, window}] = plane.Seal();
@@ -284,7 +291,9 @@ class Runner {
       const auto then = std::ranges::find(plan->queries, planned.name, &AllocatedQuery::name);
       NP_CHECK(then != plan->queries.end());
       layout = {{plan, &plan->program}, {plan, &then->split}};
+      if (trial_.last_drained && lag > 0) layout.outsiders = drained_;
     }
+    if (trial_.last_drained) setup.drained = drained_;
     if (query::UsesEarlier(query.steps))
       setup.earlier = std::make_shared<fetch::Earlier>(KeptBy(planned).Recall(window));
     return setup;
@@ -397,6 +406,7 @@ class Runner {
   std::vector<query::Query> queries_;
   std::map<std::pair<std::string, Window>, query::Result> truths_;
   std::unique_ptr<allocate::Planner> planner_;
+  std::vector<bool> drained_;
   Allocation current_;  // As the planner made it.
   std::map<Window, std::shared_ptr<const Allocation>> plans_;
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;

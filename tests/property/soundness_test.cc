@@ -89,6 +89,10 @@ TEST(Results, HoldTheTruthWhenSwitchesZoomDifferently) {
            {"coarse prefixes", "fine prefixes", "zooms", "parts", "overheard", "switch_missing"});
 }
 
+TEST(Results, HoldTheTruthWhenWorkersZoomIntoOddKeys) {
+  RunSeeds(OddZoomingTrial, 80, {"coarse prefixes", "fine prefixes", "zooms", "exact, with rows"});
+}
+
 TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {
   RunSeeds(SharedTrial, 300, {"overheard", "exact, with rows", "degraded, with rows"});
 }

@@ -40,12 +40,15 @@ struct Trial {
   std::optional<int64_t> budget;
   int64_t grant = 1'000'000;
   size_t max_rows = 1'000'000;
-  size_t helpers = 0;     // Nodes that may take parts of a run.
-  bool squeezed = false;  // Each plan's regions are cut down at random before switches get it.
-  bool skipping = false;  // Distinct tables get skip entries, and switches lists of their own.
-  bool shared = false;    // Each query runs twice, and the two runs share their reads.
-  bool drawn = false;     // Each plan's distinct tables are cut down by Crowd.
-  bool zooming = false;   // Plans get small rows by prefix, and switches zooms of their own.
+  size_t helpers = 0;         // Nodes that may take parts of a run.
+  bool squeezed = false;      // Each plan's regions are cut down at random before switches get it.
+  bool skipping = false;      // Distinct tables get skip entries, and switches lists of their own.
+  bool shared = false;        // Each query runs twice, and the two runs share their reads.
+  bool drawn = false;         // Each plan's distinct tables are cut down by Crowd.
+  bool zooming = false;       // Plans get small rows by prefix, and switches zooms of their own.
+  int workers = 1;            // Of each switch. Several take turns, and are previewed in between.
+  bool saturating = false;    // Counts by address get narrow counters.
+  bool last_drained = false;  // The last switch is no member.
   bool must_be_exact = false;
 
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
@@ -82,6 +85,10 @@ Trial DrawingTrial(uint64_t seed);
 // they are asked to pin and zoom into.
 Trial ZoomingTrial(uint64_t seed);
 
+// The same with rarer keys, scopes and measures. Switches often have several workers or narrow
+// counters, and one may be drained.
+Trial OddZoomingTrial(uint64_t seed);
+
 // A crowded, divided or skipping one, or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
 
@@ -115,6 +122,9 @@ void Crowd(program::Program& program, Dice& dice);
 
 // Gives every table that can have them small rows by prefix and by host, and often few pins.
 void SqueezeZoomRows(program::Program& program, Dice& dice);
+
+// Those of the tables that count by address, so that floods saturate them.
+void NarrowCounters(program::Program& program, Dice& dice);
 
 // For a person who is looking into a failure.
 std::string Describe(const Trial& trial);

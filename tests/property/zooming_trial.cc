@@ -27,6 +27,38 @@ std::string CountByAddress(size_t number, Dice& dice) {
       dice.Pick({4, 12, 40, 150}) * (sums ? 100 : 1), tail);
 }
 
+std::string OddCountByAddress(size_t number, Dice& dice) {
+  const bool v6 = dice.Percent(25);
+  const std::string address = v6 ? "ipv6.dst" : "ip.dst";
+  const auto scope = [&] {
+    const auto length = static_cast<int>(dice.Between(1, v6 ? 128 : 32));
+    return FormatPrefix(Host(dice.Below(48), v6).Truncated(length));
+  };
+  std::string filter = dice.Pick({"tcp.len >= 0", "tcp.srcport == 53"});
+  if (dice.Percent(50)) {
+    filter = address + " in {" + scope();
+    for (int64_t more = dice.Below(12); more > 0; --more) filter += ", " + scope();
+    filter = (dice.Percent(25) ? "not (" : "(") + filter + "})";
+  }
+  const std::string key =
+      dice.Percent(30) ? fmt::format("prefix({}, {})", address, dice.Between(5, v6 ? 128 : 32))
+                       : address;
+  const std::string_view before = dice.Pick<std::string_view>({"", "", "tcp.srcport, "});
+  const std::string_view after = dice.Pick<std::string_view>({"", "", "", ", tcp.len", ", switch"});
+  const bool sums = dice.Percent(50);
+  const std::string_view also = dice.Pick<std::string_view>(
+      {"", "", ", c = count()", ", c = sum(tcp.len)", ", c = max(tcp.len)"});
+  const int threshold = dice.Pick({1, 4, 12, 40, 150, 600}) * (sums ? 100 : 1);
+  const std::string_view tail = dice.Pick<std::string_view>(
+      {"", "| map a", "| map a", "| top 2 by n", "| reduce k = count()", "| reduce k = sum(n)",
+       "| join other on a", "| anti join previous(other) on a"});
+  return fmt::format(
+      "query q{} {{ let other = packets | reduce m = count() by a = {} | filter m > 9;\n"
+      "packets | filter {} | reduce n = {}{} by {}a = {}{} | filter n > {} {} }}",
+      number, key, filter, sums ? "sum(tcp.len)" : "count()", also, before, key, after, threshold,
+      tail);
+}
+
 // On some or all hosts of a net, unevenly, from some time in the window on.
 void FloodNet(Window window, const Prefix& net, Dice& dice, Trial& trial) {
   const Nanos length = trial.config.window_length;
@@ -66,6 +98,28 @@ Trial ZoomingTrial(uint64_t seed) {
     }
   }
   return trial;
+}
+
+Trial OddZoomingTrial(uint64_t seed) {
+  Trial trial = ZoomingTrial(seed);
+  Dice dice(Mix(seed, 12));
+  for (size_t i = 0; i < trial.queries.size(); ++i) trial.queries[i] = OddCountByAddress(i, dice);
+  trial.saturating = dice.Percent(30);
+  trial.last_drained = dice.Percent(20) && trial.topology.switches.size() > 1;
+  if (trial.last_drained) trial.outages.clear();
+  trial.workers = dice.Pick({1, 2, 3});
+  if (dice.Percent(30)) trial.grant = 20 + dice.Magnitude(300);
+  if (dice.Percent(20) && !trial.shared) trial.max_rows = 1 + dice.Magnitude(30);
+  return trial;
+}
+
+void NarrowCounters(program::Program& program, Dice& dice) {
+  for (program::Table& table : program.tables) {
+    if (!program::PrefixKeyOf(table)) continue;
+    for (program::Measure& measure : table.measures) {
+      if (program::Adds(measure) && dice.Percent(60)) measure.bits = dice.Pick({8, 12, 16});
+    }
+  }
 }
 
 void SqueezeZoomRows(program::Program& program, Dice& dice) {

@@ -60,6 +60,55 @@ TEST_F(CongestionTest, ASlowLinkGetsNoPullWhileItOwesAnAnswer) {
   ExpectExact("later", 4, kWindow);
 }
 
+// The second query's request is held back behind the first's pull, which is never answered.
+TEST_F(CongestionTest, ARunGoesOnWithoutASlowSwitchThatDiesBeforeItIsAsked) {
+  constexpr int64_t kRecords = 400;
+  cluster_.config.budget = 1'000;
+  plan::PlannedQuery later = Query("later", 0, kRecords);
+  later.late = true;
+  Publish(kFirst, {Query("first", 0, 1)});
+  Publish(kFirst + 3, {Query("first", 0, 1), later});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  switches_[0].slowness = 400 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 3) - kSecond / 3);
+  switches_[0].deaf_until = kNever;
+  hosts_[0].intake.clear();
+  time_.RunUntil(Close(kFirst + 4) - kSecond / 3);
+  int64_t tuples = 0;
+  for (const auto& [time, count] : hosts_[0].intake) tuples += count;
+  EXPECT_GE(tuples, 4 * kRecords);
+  time_.RunUntil(Close(kFirst + 5));
+  EXPECT_EQ(Results("later").at(0).missing, 1);
+}
+
+class ChangingLinksTest : public Rig, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ChangingLinksTest, TheBudgetHoldsInEverySecondThoughTheNodeRestarts) {
+  constexpr int64_t kShare = 1'000;
+  cluster_.config.budget = kShare;
+  Publish(kFirst, {Query("a", 0, 30), Query("b", 0, 150), Query("c", 0, 400)});
+  Launch(1, 5);
+  uint64_t state = GetParam();
+  const auto below = [&state](int64_t end) {
+    state = Mix(state + 1);
+    return static_cast<int64_t>(state % end);
+  };
+  for (int step = 0; step < 60; ++step) {
+    time_.RunFor(below(2 * kSecond));
+    // The links that stall all come free at once, which makes the largest burst.
+    const Nanos free = time_.Now() + below(kWindow);
+    for (FakeSwitch& fake : switches_) {
+      if (below(2) == 0) fake.link_free = std::max(fake.link_free, free);
+    }
+    if (below(5) == 0) Boot(0);
+  }
+  EXPECT_GT(PeakIntake(0), kShare / 2);
+  EXPECT_LE(PeakIntake(0), kShare);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinksTest, testing::Range<uint64_t>(0, 20));
+
 TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow) {
   ExpectExactWhenARoundTakes(2 * kWindow / 3);
 }

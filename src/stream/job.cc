@@ -129,7 +129,8 @@ void Job::DropStragglers() {
     if (!question.Open() || question.given_up) continue;
     if (puller_.Silent(index)) {
       GiveUp(index);
-    } else if (IsStraggler(question, awake)) {
+    } else if (IsStraggler(question, awake) ||
+               (question.request->Waits() && puller_.IsStuck(index))) {
       stragglers.push_back(index);
     } else {
       return;

@@ -56,6 +56,11 @@ class Puller {
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
 
+  // Its link is slow and its answer overdue, so what waits for it is not about to be sent.
+  bool IsStuck(uint32_t switch_index) const {
+    return Overdue(switch_index) && IsSlow(links_[switch_index]);
+  }
+
   // The most credit that it lets live longer for slow links. An earlier process's may still be
   // used, until it lapses or each switch has answered this one.
   int64_t MostSlowCredit() const { return context_.budget.share() / 2; }

@@ -114,6 +114,10 @@ TEST_F(Simulation, ALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
   for (const Violation& violation : Simulate(2'075).violations) ADD_FAILURE() << violation.what;
 }
 
+TEST_F(Simulation, KnownBugAQueryThatHasJustTurnedLightIsPromptInAFailure) {
+  for (const Violation& violation : Simulate(2'544).violations) ADD_FAILURE() << violation.what;
+}
+
 TEST_F(Simulation, ASuccessorKnowsWhatALightResultTakes) {
   for (const uint64_t seed : {1'072, 1'232}) {
     for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;

@@ -58,6 +58,15 @@ TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
   claims.push_back(Ready(2'000, 2'000));
   EXPECT_TRUE(Each(&Ration::finishes, claims).back());
   EXPECT_EQ(std::ranges::count(Each(&Ration::grant, claims), 400), 2);
+  EXPECT_EQ(Each(&Ration::allowance, claims).back(), 2'000);
+  EXPECT_EQ(std::ranges::count(Each(&Ration::allowance, claims), 0), 8);
+  EXPECT_EQ(Each(&Ration::rank, claims).back(), 3);
+}
+
+TEST(Schedule, AReservationAsksFirstIfNoLightResultFitsBesideIt) {
+  std::vector claims(10, Ready(400));
+  claims.push_back(Ready(2'700, 2'700));
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), kSupply.available);
 }
 
 TEST(Schedule, AReservationGoesBeforeUsualNeedsAndThoseBeforeNaming) {

@@ -10,6 +10,6 @@ The result was still marked and on time, but it lacked much of what the healthy 
 
 **Test.** `CongestionTest.ARunGoesOnWithoutASlowSwitchThatDiesBeforeItIsAsked`. Before, the node had taken 1,012 tuples by 2.7 s, where the healthy switches held 1,600.
 
-**Wrong guesses.** The longer credits do not break the budget: it held in every second of 300 seeds of `ChangingLinksTest`, in which stalled links come free together and the node restarts.
-Its links keep their order and delay only pulls, so it says nothing about slow answers, or a new connection that overtakes an old one.
-Nor did an election 5.2 s after the close make a result late while most switches were down, though [a node then drops its runs](returning-node-blames-switches.md). Those had ended by 3.1 s.
+**Also tried.** The budget held in every second of 600 scripted runs in which stalled links came free together and the node restarted. But 320 of them were repeated, and also passed, when the node
+released its longer credits 1.5 s too soon, so they prove little and were not kept. By reading, each credit stays booked for as long as its pull lives.
+An election 5.2 s after the close made no result late while most switches were down, though [a node then drops its runs](returning-node-blames-switches.md). Those had ended by 3.1 s.

@@ -82,33 +82,6 @@ TEST_F(CongestionTest, ARunGoesOnWithoutASlowSwitchThatDiesBeforeItIsAsked) {
   EXPECT_EQ(Results("later").at(0).missing, 1);
 }
 
-class ChangingLinksTest : public Rig, public testing::WithParamInterface<uint64_t> {};
-
-TEST_P(ChangingLinksTest, TheBudgetHoldsInEverySecondThoughTheNodeRestarts) {
-  constexpr int64_t kShare = 1'000;
-  cluster_.config.budget = kShare;
-  Publish(kFirst, {Query("a", 0, 30), Query("b", 0, 150), Query("c", 0, 400)});
-  Launch(1, 5);
-  uint64_t state = GetParam();
-  const auto below = [&state](int64_t end) {
-    state = Mix(state + 1);
-    return static_cast<int64_t>(state % end);
-  };
-  for (int step = 0; step < 60; ++step) {
-    time_.RunFor(below(2 * kSecond));
-    // The links that stall all come free at once, which makes the largest burst.
-    const Nanos free = time_.Now() + below(kWindow);
-    for (FakeSwitch& fake : switches_) {
-      if (below(2) == 0) fake.link_free = std::max(fake.link_free, free);
-    }
-    if (below(5) == 0) Boot(0);
-  }
-  EXPECT_GT(PeakIntake(0), kShare / 2);
-  EXPECT_LE(PeakIntake(0), kShare);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, ChangingLinksTest, testing::Range<uint64_t>(0, 20));
-
 TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow) {
   ExpectExactWhenARoundTakes(2 * kWindow / 3);
 }

@@ -7,11 +7,10 @@ import subprocess
 import threading
 import time
 
-from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS, SILENCE_SECONDS
+from .deployment import DIE_WITH_PARENT, NETWORK_ERRORS
 
 RECONNECT_GAP_SECONDS = 0.05
 QUIET_SECONDS = 5
-SILENCE_SECONDS_WITH_ZONES = 1  # As docs/zones.md advises.
 
 
 class Watcher:
@@ -62,9 +61,7 @@ class StreamWatcher(Watcher):
     def _read(self, planner, stop, results_wanted):
         path = f"/v1/results?from={self._first_window}"
         headers = {"Last-Event-ID": self._last_id} if self._last_id else {}
-        patience = SILENCE_SECONDS_WITH_ZONES if self._deployment.zones else SILENCE_SECONDS
-        connection = self._deployment.send(planner, path, None, headers, patience)
-        with contextlib.closing(connection):
+        with contextlib.closing(self._deployment.send(planner, path, None, headers)) as connection:
             for event in _stream(connection):
                 self._last_id = event.get("id", self._last_id)
                 if event.get("event") == "result":

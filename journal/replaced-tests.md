@@ -183,3 +183,13 @@ The other unpaced replays of captures kept their text, and so now run without et
 | `DivideSpills`: four tests of floors, and of pools kept by tables | three tests of ranks, the quota and small switches | They went with their rule. Ranks and the quota have exact figures, but the pool only a lower limit. A table is no longer guaranteed its usual spills. |
 | `AHeavyVictimLeavesALightOneTheDenseSampleThatNamesIt`, with a pool of 2,000 | the same, with 64,000 | **Weaker, with the product.** It fails with 32,000. Its packets come at once, and the paced pool gives a burst little. That is now a known issue. |
 | `DrawingTrial`, with a pool of samples | with the switch's pool, and a count of thin pairs | As strict: the judge, the seeds and the required events are the same. But neither it nor a `DistinctCountsTest` fails if a thin sample is always called whole. `ADrawTellsOfLossesUnlessItLiesInAThinSampleThatIsWhole` does. |
+
+## Shared pulls, slow links, past attacks and zones
+
+| old test | replacement | verdict |
+|---|---|---|
+| `AReservationGoesBeforeAnyNumberOfLightResults`: the reservation gets the first grant | only the two light results that fit beside it get one | Weaker, by the rule's design, and nothing required that the reservation's turn comes. It now requires its whole allowance and the next turn. A new test requires the first grant when nothing fits beside it. |
+| `LinksThatAreKnownToBeSlowSetOffNoTakeovers`, at 1.2 s | the same, at 1.5 s | Stricter. |
+| web_test.py: a click on the last event's link | a script's click on the query's link, and one more check of rows | As strict about what is shown. It no longer proves that nothing covers the link. |
+| web_test.py: the texts of the events' links | the texts of their query column | As strict, with the same list and order. |
+| tests/faults/watchers.py: a watcher moves on after 2 s of silence | 1 s, with zones | **Weaker, and undone.** The timing was changed because a run was late, and the system was not. [More](bugs/zone-test-margins.md). |

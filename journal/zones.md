@@ -41,7 +41,7 @@ Neither had a wrong or missing result, and neither passed. The one without the r
 
 - A planner that had just come back [held it up](bugs/returned-planner-holds-readers.md).
 - It moved to the lost planner 3.8 s after a close, waited its 2 s, and took 0.22 s to connect to the next. No run that ends at 4 s can be on time for such a client.
-  So the manual now tells it to wait 1 s, and with zones the test's watchers do. Runs could end sooner instead, which would cost every heavy query tuples in every window.
+  So the manual now tells it to wait 1 s. The test's watchers did too, [which was undone](bugs/zone-test-margins.md). Runs could end sooner instead, which would cost every heavy query tuples in every window.
 
 A third run, on another seed, was late in two ways too: by what was left of the first, and by [a stall of the store](bugs/removal-stalls-store.md) 20 s into a cut.
 With both mended, every promise held on that seed. In the surge, 91.1% of results were exact with all zones up and 89.9% with one down, and the latest reached a watcher after 5.49 s.

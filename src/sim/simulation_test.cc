@@ -3,12 +3,16 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+#include <set>
+
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
 namespace {
 
-constexpr size_t kSeeds = 200 / kSanitizerSlowdown;
+constexpr size_t kSeeds = 200;
+constexpr size_t kSeedsAtOnce = kSeeds / kSanitizerSlowdown;
 constexpr uint64_t kSeedsToFindABug = 60;
 
 class Simulation : public testing::Test {
@@ -26,40 +30,45 @@ class Simulation : public testing::Test {
   }
 };
 
+constexpr std::array kRareEvents = {"spills fetched",
+                                    "program swaps",
+                                    "takeovers and returns",
+                                    "failed compare-and-swaps",
+                                    "unacknowledged writes",
+                                    "requests retried",
+                                    "watches resumed",
+                                    "results: exact",
+                                    "results: throttled",
+                                    "results: switch_missing",
+                                    "fault: clock step",
+                                    "fault: overload",
+                                    "parts: answered",
+                                    "parts: declined",
+                                    "parts: handed back",
+                                    "parts: of a top list",
+                                    "parts: placed to share reads",
+                                    "keys sighted before the close",
+                                    "parts: offered before the close",
+                                    "parts: waited for a grant",
+                                    "parts: whole queries moved",
+                                    "peak: exact results that the surge misses",
+                                    "peak: light results left exact and prompt by a failure"};
+
+// A sanitizer's build runs fewer seeds, and then more until it too has met every rare event.
 TEST_F(Simulation, EveryPromiseHolds) {
-  Campaign campaign = SimulateMany(0, kSeeds, CoreCount());
-  for (const auto& [seed, violations] : campaign.failures) {
-    ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
+  std::set<std::string> unmet(kRareEvents.begin(), kRareEvents.end());
+  for (uint64_t first = 0; first < kSeeds && !unmet.empty(); first += kSeedsAtOnce) {
+    Campaign campaign = SimulateMany(first, kSeedsAtOnce, CoreCount());
+    for (const auto& [seed, violations] : campaign.failures) {
+      ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
+    }
+    std::erase_if(unmet, [&](const std::string& rare) { return campaign.counters[rare] > 0; });
   }
-  for (const char* rare : {"spills fetched",
-                           "program swaps",
-                           "takeovers and returns",
-                           "failed compare-and-swaps",
-                           "unacknowledged writes",
-                           "requests retried",
-                           "watches resumed",
-                           "results: exact",
-                           "results: throttled",
-                           "results: switch_missing",
-                           "fault: clock step",
-                           "fault: overload",
-                           "parts: answered",
-                           "parts: declined",
-                           "parts: handed back",
-                           "parts: of a top list",
-                           "parts: placed to share reads",
-                           "keys sighted before the close",
-                           "parts: offered before the close",
-                           "parts: waited for a grant",
-                           "parts: whole queries moved",
-                           "peak: exact results that the surge misses",
-                           "peak: light results left exact and prompt by a failure"}) {
-    EXPECT_GT(campaign.counters[rare], 0) << rare;
-  }
+  EXPECT_EQ(unmet, std::set<std::string>{});
 }
 
 TEST_F(Simulation, EveryPromiseHoldsForQueriesThatSpanTime) {
-  Campaign campaign = SimulateMany(kFirstSeedToSpanTime, kSeeds / 2, CoreCount());
+  Campaign campaign = SimulateMany(kFirstSeedToSpanTime, kSeedsAtOnce / 2, CoreCount());
   for (const auto& [seed, violations] : campaign.failures) {
     ADD_FAILURE() << "simulate --replay " << seed << ": " << violations[0].what;
   }

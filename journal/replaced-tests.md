@@ -193,3 +193,11 @@ The other unpaced replays of captures kept their text, and so now run without et
 | web_test.py: a click on the last event's link | a script's click on the query's link, and one more check of rows | As strict about what is shown. It no longer proves that nothing covers the link. |
 | web_test.py: the texts of the events' links | the texts of their query column | As strict, with the same list and order. |
 | tests/faults/watchers.py: a watcher moves on after 2 s of silence | 1 s, with zones | **Weaker, and undone.** The timing was changed because a run was late, and the system was not. [More](bugs/zone-test-margins.md). |
+
+## Rare events under sanitizers, and members in long windows
+
+Judged from the diffs, by a model that did not write them.
+
+- `Simulation.EveryPromiseHolds` is as strict. A plain build runs the same 200 seeds. A sanitizer's runs the same 40, and then more until it has met every rare event.
+- The membership simulation's checker is as strict on its old seeds. **It is loose on the new ones:** it also excuses a missing switch for a query that has only `earlier`, and for a change exactly between two long windows.
+- `EagerPlanner` differs only for long queries, and the fault checker's report only in the order of its lines.

@@ -345,24 +345,34 @@ TEST(Answers, FloodedNetworksAreNamedByTheirOtherHostsOncePinned) {
   EXPECT_EQ(named, all);
 }
 
-TEST(Answers, APinnedKeyWhoseSpillsAreLostOverflowsAndIsNoLongerRefining) {
+// Of three windows of a distinct count whose spills are lost.
+std::vector<std::set<query::Reason>> ReasonsWithFewSpills(bool pins) {
   const auto scenario = split::SmallScenario(20'000, 3);
   Config config;
   config.limits.mirrors_per_second = 300;
   config.levers.replan = false;
+  config.levers.pins = pins;
   TestCluster cluster(config, scenario->traffic(),
                       split::SmallScenario(100, 1)->SampleTraining(100'000),
                       query::CompileText(R"(query a { packets | distinct ip.proto, ip.src
                         | reduce n = count() by ip.proto | filter n > 100 })"));
-  const auto reasons = [&] {
-    std::set<query::Reason> all;
+  std::vector<std::set<query::Reason>> reasons(3);
+  for (std::set<query::Reason>& all : reasons) {
     const query::Result result = cluster.RunWindow().at(0).outcome.result;
     for (const query::Affected& entry : result.affected) all.insert(entry.reason);
-    return all;
-  };
-  EXPECT_THAT(reasons(), testing::Contains(query::Reason::kRefining));
-  reasons();
-  EXPECT_THAT(reasons(), testing::ElementsAre(query::Reason::kOverflow));
+  }
+  return reasons;
+}
+
+TEST(Answers, APinnedKeyWhoseSpillsAreLostOverflowsAndIsNoLongerRefining) {
+  const auto reasons = ReasonsWithFewSpills(true);
+  EXPECT_THAT(reasons[0], testing::Contains(query::Reason::kRefining));
+  EXPECT_THAT(reasons[2], testing::ElementsAre(query::Reason::kOverflow));
+}
+
+TEST(Answers, AKeyThatWillGetNoPinIsNeverRefining) {
+  EXPECT_THAT(ReasonsWithFewSpills(false),
+              testing::Each(testing::ElementsAre(query::Reason::kOverflow)));
 }
 
 TEST(Answers, ACoarseQueryIsCheapAndNamesEveryKeyOverItsBound) {

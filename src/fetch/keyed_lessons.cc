@@ -1,5 +1,6 @@
 // What one window teaches the next: keys to pin, prefixes to zoom into, and standing bounds.
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/hash.h"
@@ -63,6 +64,18 @@ std::vector<std::pair<double, program::Key>> KeyedReader::PinCandidates() const 
     }
   }
   return candidates;
+}
+
+void KeyedReader::KeepSoonPinned(program::Slices slices, std::set<uint32_t>& keys) const {
+  // A result's parts share the view's pins.
+  const size_t room = size_t{map_.view().pin_quota} * std::popcount(slices) / program::kSlices;
+  if (keys.size() > room) return keys.clear();
+  std::vector<program::Key> largest = Largest(PinCandidates(), room);
+  std::ranges::sort(largest);
+  std::erase_if(keys, [&](uint32_t index) {
+    const KeyRecord& key = ledger_.keys()[index];
+    return key.IsPinned() || (quiet_ > 0 && !std::ranges::binary_search(largest, key.key));
+  });
 }
 
 void KeyedReader::SeekHotElements(RoundBuilder& round) {

@@ -97,7 +97,8 @@ class KeyedReader : public Reader {
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
   void NoteRow(const Doubt& key) { ledger_.keys()[key.index].has_row = true; }
 
-  bool IsPinned(uint32_t key) const { return ledger_.keys()[key].IsPinned(); }
+  // Of the keys in doubt, keeps those that have no pin yet, and that there is one for.
+  void KeepSoonPinned(program::Slices slices, std::set<uint32_t>& keys) const;
 
  private:
   class RowMaker;

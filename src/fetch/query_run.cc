@@ -195,7 +195,7 @@ class Run : public QueryRun {
     }
     if (setup_.earlier)
       std::ranges::copy(setup_.earlier->missing, std::back_inserter(findings.missing_earlier));
-    readers_.MarkFullPins(findings.seen);
+    readers_.MarkFullPins(setup_.slices, findings.seen);
     if (setup_.strategy == Strategy::kSampling) {
       findings.seen = bounds::Evaluate(query_.steps, readers_.Extrapolated()).rows;
       findings.key.reset();

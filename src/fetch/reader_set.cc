@@ -310,12 +310,25 @@ bool ReaderSet::HasCrowd(const bounds::Row& row) const {
   });
 }
 
-void ReaderSet::MarkFullPins(std::vector<bounds::Row>& rows) const {
+void ReaderSet::MarkFullPins(program::Slices slices, std::vector<bounds::Row>& rows) const {
+  std::vector<std::set<uint32_t>> keys(readers_.size());
+  for (const bounds::Row& row : rows) {
+    if (row.IsExact()) continue;
+    for (const uint64_t packed : row.doubts) {
+      const Doubt doubt = Doubt::Unpack(packed);
+      if (doubt.about == Doubt::About::kKey && Keyed(doubt.reader) != nullptr)
+        keys[doubt.reader].insert(doubt.index);
+    }
+  }
+  for (uint32_t i = 0; i < keys.size(); ++i) {
+    if (!keys[i].empty()) Keyed(i)->KeepSoonPinned(slices, keys[i]);
+  }
   for (bounds::Row& row : rows) {
     for (uint64_t& packed : row.doubts) {
       Doubt doubt = Doubt::Unpack(packed);
       const KeyedReader* reader = Keyed(doubt.reader);
-      if (doubt.about != Doubt::About::kKey || !reader || !reader->IsPinned(doubt.index)) continue;
+      if (doubt.about != Doubt::About::kKey || !reader || keys[doubt.reader].contains(doubt.index))
+        continue;
       doubt.about = Doubt::About::kFullPin;
       packed = doubt.Pack();
     }

@@ -49,8 +49,8 @@ class ReaderSet {
   // Whether the row stems from a leader's crowded cell, which no other reader can clear up.
   bool HasCrowd(const bounds::Row& row) const;
 
-  // Turns the doubts about pinned keys into kFullPin, which also a part's owner can read.
-  void MarkFullPins(std::vector<bounds::Row>& rows) const;
+  // Turns the doubts that no new pin will settle into kFullPin, which also a part's owner can read.
+  void MarkFullPins(program::Slices slices, std::vector<bounds::Row>& rows) const;
 
   // Whether the row stems from packets that no switch could name, or that a pin had no room for.
   static bool HasOverflow(const bounds::Row& row);

@@ -120,6 +120,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The outage, mixed and customers scenarios, and the alert scores](new-scenarios.md)
 - [Workloads that the planner was not tuned on](unseen-workloads.md)
 - [A full-size experiment on one machine](rig.md)
+- [The new build at full size](full-size.md)
 - [Four billion packets a second on many hosts](real-time.md)
 - [Setting up DuckDB and Flink fairly](peer-benchmarks.md)
 - [Figures of earlier releases](earlier-figures.md)

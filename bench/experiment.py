@@ -20,7 +20,7 @@ LONGEST_TRUTH_SECONDS = 48 * 3_600
 
 
 def mode(run: Run) -> str:
-    """What was real in the run; docs/rig.md explains each part."""
+    """What was real in the run; docs/internals/rig.md explains each part."""
     rig = run.stats.get("rig")
     if rig is None:
         return "wall clock, recorded plans, cached windows"

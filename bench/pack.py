@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Packs a recording of bench/experiment.py, to be played on many hosts. See docs/rig.md."""
+"""Packs a recording of bench/experiment.py, to play on many hosts. See docs/internals/rig.md."""
 
 import sys
 from pathlib import Path

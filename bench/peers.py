@@ -1,6 +1,6 @@
 """Compares the switch emulator with DuckDB, and a stream node with Apache Flink, for each core.
 
-It runs in a conda environment that has both; docs/benchmarks.md has the commands.
+It runs in a conda environment that has both; docs/internals/benchmarks.md has the commands.
 """
 
 import argparse

@@ -13,7 +13,7 @@ A study of 0.6.0 found 26 queries of `kestrel-1000-wide` coarse only for lack of
 
 ## The rule
 
-[The manual](../docs/planner.md#admission) states it. In the code:
+[The manual](../docs/internals/planner.md#admission) states it. In the code:
 
 - Each tap has its own cut, in place of one for the plan. `Lender` lists the steps that take loans back, late queries' first and then the youngest's, and bisects for the fewest that make room.
 - A first plan is a request to an empty plan. The solver now serves only the baselines: otherwise it ran only where tuples alone were short, which is a knapsack that sorting solves about as well.

@@ -21,7 +21,7 @@ No rule on content can be right.
 | Count every frame, as tshark and Zeek do | Silently doubles every router's capture. |
 | Drop equal headers within some time, as Arkime and `editcap -d` do | Erases a flood of equal packets, which is what users look for. |
 | Count all incoming frames | Silently counts a VXLAN or VPN end twice: 700 for 500. |
-| Count at stated ports, as IPFIX's observation points do, and degrade until they are stated | Chosen. [The manual](../docs/captures.md#what-a-capture-counts) has its five lines. |
+| Count at stated ports, as IPFIX's observation points do, and degrade until they are stated | Chosen. [The manual](../docs/operations/captures.md#what-a-capture-counts) has its five lines. |
 
 A Python model of the rule came first. Its counts equalled those of `tshark -Y` with a filter on the interface for 22 of 23 real captures of a Linux router and a server; the check below withheld the other.
 

@@ -10,7 +10,7 @@ tables only at W+2.
 
 | option | first window | state in the data plane | outcome |
 |---|---|---|---|
-| Prefix cells, zoomed by fixed steps | a /8 | blocks of cells for each zoomed prefix | Built; it is `--strategy sonata` and `fixed-refinement`. docs/performance.md has its tuples. |
+| Prefix cells, zoomed by fixed steps | a /8 | blocks of cells for each zoomed prefix | Built; it is `--strategy sonata` and `fixed-refinement`. docs/reference/performance.md has its tuples. |
 | Hashed cells; once a cell passes a gate, later packets claim exact slots | the key, if a slot is still free | a gate for each region, set from the threshold | Not built. On paper, every small key in a passed cell claims a slot too, and a home switch passes its gate in a few percent of cells all the time, so an attack that starts late in a window finds the slots full. |
 | Hashed cells, each with one incumbent key chosen by majority vote | the key | no threshold at all | Chosen. |
 

@@ -11,7 +11,7 @@ reply until 80 ms of trace time after its pull, and moves its clock only when al
 reply would have been less code, but a slow reply would then have paid for the rounds that overtook it.
 
 The rules cost it little. On ten windows of `small-surge`, 910 results of 997 were exact, against 912. At full size it is in the range
-that f68aea8 had on other seeds; [performance](../docs/performance.md) has the figures.
+that f68aea8 had on other seeds; [performance](../docs/reference/performance.md) has the figures.
 
 ## Whether a degraded result is empty
 

@@ -2,7 +2,7 @@
 
 These comparisons were not repeated after the stream node was rebuilt. They are from commit 839cabd unless they say
 otherwise, on virtual machines with AMD EPYC CPUs, and each run was made once. The unpaced clock then charged nothing
-for a round trip, and cursors were not counted. Missed targets are bold. [Performance](../docs/performance.md) has today's figures.
+for a round trip, and cursors were not counted. Missed targets are bold. [Performance](../docs/reference/performance.md) has today's figures.
 
 ## Release 0.4.0
 

@@ -1,6 +1,6 @@
 # Inside the emulator
 
-How a [program](../docs/switch-model.md) is laid out in stages, and how it is run. [switch-resources.md](switch-resources.md) and
+How a [program](../docs/internals/switch-model.md) is laid out in stages, and how it is run. [switch-resources.md](switch-resources.md) and
 [data-plane-speed.md](data-plane-speed.md) have the reasons and the measurements.
 
 ## What a table takes

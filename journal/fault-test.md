@@ -383,7 +383,7 @@ reordered or late result, a lost query or a node over its share.
   as the new results were degraded: up to 35 windows too long. A fault-free record showed it too. It is fixed.
 - **Keys stayed `refining`** for up to five windows, on 4dfd70f, and past two in both fault-free records. A pinned key that is still in doubt now
   gives `overflow`. That corrects the reason, and makes no result exact sooner. The manual also gained
-  [exceptions](../docs/results.md#pins). The check had already failed, so it was left without them, and no run of 839cabd needed them.
+  [exceptions](../docs/reference/results.md#pins). The check had already failed, so it was left without them, and no run of 839cabd needed them.
 - **`crowded` failed on 839cabd**, with 8 losses near stream faults where 2.8 were usual (p = 0.008). All were `throttled`, and lay in six
   windows. Three came at 3.3 s with a stream node down or cut off, and were exact again in the next window. The manual allows that for a
   heavy query, but the record does not show which were heavy. There is no fault-free record of `crowded`, so a false alarm is

@@ -5,7 +5,7 @@ A run learns of a victim after the close, when the next window's tables are alre
 so the pins never caught up.
 
 Figures are single runs of real processes on `kestrel-surge` and `kestrel-hostile`, at a fortieth of the packet rate, on seed 501, which was tuned on.
-The checked figures are in docs/performance.md.
+The checked figures are in docs/reference/performance.md.
 
 ## Who looks
 

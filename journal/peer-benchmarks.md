@@ -1,7 +1,7 @@
 # Setting up DuckDB and Flink fairly
 
 **Problem.** A rival can be made as slow as one likes. The figures below are from the trial runs that
-settled the set-up, in millions a CPU-second on a busy machine; docs/performance.md has the current ones.
+settled the set-up, in millions a CPU-second on a busy machine; docs/reference/performance.md has the current ones.
 
 ## DuckDB, 500 queries on 12 million packets
 

@@ -30,7 +30,7 @@ No run with real processes had a wrong, missing, doubled, reordered or late resu
 | 3 | Beside greedy newcomers, queries that the surge hits are `throttled` more. `carpet_bombing_24` lost 5 and 7 of its 12 windows, and some `many_source_ddos` queries named almost no rows. All running queries together kept 94% and 97% of their rows. Those that the surge misses stayed exact. | Open. See [fallbacks](fallbacks.md#the-twins-still-differ). |
 | 4 | All three losses were in the one burst that was judged, in the surge, while etcd's leader was cut off. The control has one of them in the same window, and the other two queries' in half of the windows around it. So the record does not show whether the burst cost anything. | Open. |
 | 5 | A planner's clock stood 5 h ahead for 0.09 s. A change was put off by 100 windows, and so were all after it. The likely cause is that `Scheduler::InTime` times planning by the wall clock. | Open. |
-| 6 | A stream node's death in a surge degraded a light result. | Open, and [not promised](../docs/results.md#4-the-budget-holds-and-running-queries-are-not-starved). |
+| 6 | A stream node's death in a surge degraded a light result. | Open, and [not promised](../docs/reference/results.md#4-the-budget-holds-and-running-queries-are-not-starved). |
 | 7 | A surge degraded one result of a query that it misses. | Open; the cause is not known. |
 | 8 | A switch that missed a plan does not know a newcomer's view. Parts that share the newcomer's reads take in that answer, and name the switch as missing, though it has their tables. Found by reading, and not reproduced. | Open. It degrades, and is never wrong. |
 

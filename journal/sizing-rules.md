@@ -1,12 +1,12 @@
 # How the planner sizes tables
 
-The rules behind the manual's [summary](../docs/planner.md#room). [planner.md](planner.md) has the reasons for the design.
+The rules behind the manual's [summary](../docs/internals/planner.md#room). [planner.md](planner.md) has the reasons for the design.
 
 ## Room
 
 Each leaf has a *need*, which is reserved, and a *want*, which it gets as far as registers are spare.
 When they are short, the largest wants are cut first. Once a query runs, it keeps most of the spare room
-that it has: see [admission](../docs/planner.md#admission).
+that it has: see [admission](../docs/internals/planner.md#admission).
 
 | Room | Grows with |
 |---|---|
@@ -16,18 +16,18 @@ that it has: see [admission](../docs/planner.md#admission).
 | spills | those pairs, or the keys at that switch, plus an attack's |
 
 A table keyed by destination also has room for a surge, spread by live networks and not by traffic: a
-[pool of pins](../docs/switch-model.md#pins), and cells if a query reads all of it. Default switches plan for about 4,000
+[pool of pins](../docs/internals/switch-model.md#pins), and cells if a query reads all of it. Default switches plan for about 4,000
 victims, and others in proportion to their registers. A table behind a narrow filter starts with a fifth of the pins.
 
 A leading distinct count that is only compared with a threshold is made cheaper in up to three ways.
 
 | Way | When |
 |---|---|
-| Its pairs are [sampled](../docs/architecture.md#distinct-counts), so that 2,048 to 4,096 stand for the threshold; as few as 256 if a node's budget is small. | The threshold is at least twice that many. |
+| Its pairs are [sampled](../docs/internals/architecture.md#distinct-counts), so that 2,048 to 4,096 stand for the threshold; as few as 256 if a node's budget is small. | The threshold is at least twice that many. |
 | Up to 32 values of its element are skipped, and added to every upper bound. | A few values carry most packets, such as the usual ports in `port_scan`, and the threshold is 96 or more. |
-| Its cells are [anonymous](../docs/switch-model.md#tables) 16-bit counters, many more of them, behind a small cache. A cell in doubt is settled by fetching its spills, which name its keys. | The threshold is under 4,096 and under 20 a switch, no value is skipped, and the filter passes neither ACKs nor UDP, as in a customer's `superspreader`. |
+| Its cells are [anonymous](../docs/internals/switch-model.md#tables) 16-bit counters, many more of them, behind a small cache. A cell in doubt is settled by fetching its spills, which name its keys. | The threshold is under 4,096 and under 20 a switch, no value is skipped, and the filter passes neither ACKs nor UDP, as in a customer's `superspreader`. |
 
-If it counts destinations by something else, its table also gets [skip entries](../docs/switch-model.md#skips) for a flood's victims.
+If it counts destinations by something else, its table also gets [skip entries](../docs/internals/switch-model.md#skips) for a flood's victims.
 
 A host is *close* if it shows 0.35 to 1.25 times a sampled threshold, two windows running. The next plan samples up to four
 such hosts of a leaf more densely, as far as 60% of a node's capacity allows and unless registers are very short. At the default budget

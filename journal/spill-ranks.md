@@ -12,7 +12,7 @@ which are 20 times too low at small sizes and up to 60 times too high at the ful
 ## Design
 
 There is one pool, a token bucket. A spill's rank is the logarithm of what its claim has just wanted at this switch, less that of its worth, and each rank has a floor in the bucket.
-So the plan supplies only worths. [The switch model](../docs/switch-model.md#spills) has the rule. For counts, which need all their spills or none, it is the greedy answer to a knapsack: the largest for its worth goes first.
+So the plan supplies only worths. [The switch model](../docs/internals/switch-model.md#spills) has the rule. For counts, which need all their spills or none, it is the greedy answer to a knapsack: the largest for its worth goes first.
 
 | other options | why not |
 |---|---|

@@ -7,7 +7,7 @@ and in a surge 57% was idle while results were throttled.
 Figures here are single runs on seed 101, which was tuned on, with answers unchecked. "Surge" is `kestrel-surge` at a
 fortieth of the packet rate, in its third surge window. "Tight" is `kestrel-storm` on 16 nodes with 100,000 tuples a
 second, which gives each node the queries and the share for each switch that it has in `kestrel-1000`. The readers and the
-planner changed between some rows, so those rows do not isolate one change. The checked figures are in docs/performance.md.
+planner changed between some rows, so those rows do not isolate one change. The checked figures are in docs/reference/performance.md.
 
 ## The roofline
 

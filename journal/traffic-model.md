@@ -1,6 +1,6 @@
 # The model behind scenarios
 
-What the generator draws for each key of a [scenario](../docs/scenarios.md), and where that departs from real traffic.
+What the generator draws for each key of a [scenario](../docs/reference/scenarios.md), and where that departs from real traffic.
 [traffic-generator.md](traffic-generator.md) has the reasons for its design.
 
 ## Benign traffic

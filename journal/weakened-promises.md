@@ -45,7 +45,7 @@ This is where each stands. **Inherent** means that no program could keep the str
 | W19 | A drained switch's packets are not counted. | A changed meaning, kept: the answer no longer depends on whether that switch happened to report. |
 | W10 | The emulator is not strict about mirrors. | **Restored:** [the fix](bugs/mirror-rate.md). |
 | W11 | Refinement pins keys, and zooms only some tables. | Another design, and no weaker a promise. |
-| W27 | Four statements were dropped from the manual. | **Restored** in docs/alerts.md and docs/api.md. |
+| W27 | Four statements were dropped from the manual. | **Restored** in docs/operations/alerts.md and docs/reference/api.md. |
 
 ## Figures
 

@@ -2,8 +2,8 @@
 """Replays each capture of a folder alone, and requires every result to be true.
 
 Each capture runs under three sets of queries, with default limits and no training. One that the
-rule of docs/captures.md refuses or degrades runs again with every frame taken for a packet. Results
-must then be exact, unless a warning says that the capture lacks packets.
+rule of docs/operations/captures.md refuses or degrades runs again with every frame taken for a
+packet. Results must then be exact, unless a warning says that the capture lacks packets.
 """
 
 import argparse

@@ -3,7 +3,7 @@
 
 Both sides are reduced to bags of (window, value) per field, with windows of a second. The
 frames that count are chosen here from what tshark says of their ports, by the rule in
-docs/captures.md. Where that leaves some out, all are then compared under `--ports all`.
+docs/operations/captures.md. Where that leaves some out, all are then compared under `--ports all`.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-// Runs a scenario on the rig. docs/rig.md says what is real there, and what is not.
+// Runs a scenario on the rig. docs/internals/rig.md says what is real there, and what is not.
 #pragma once
 
 #include <ostream>

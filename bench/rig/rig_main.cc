@@ -108,7 +108,8 @@ int Main(int count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("rig"));
   spdlog::set_pattern("%T %^%l%$: %v");
   spdlog::cfg::load_env_levels();
-  CLI::App app("Runs Needlepoint's real roles against cached snapshots. See docs/rig.md.");
+  CLI::App app(
+      "Runs Needlepoint's real roles against cached snapshots. See docs/internals/rig.md.");
   app.require_subcommand(1);
   RunOptions run;
   AddRunOptions(*app.add_subcommand("run", "A whole cluster, on virtual time"), run);

@@ -1,5 +1,5 @@
 // A recording, played to a real cluster on the wall clock. Its etcd members, planners and stream
-// nodes are the product's own processes. docs/rig.md says what its cluster file needs.
+// nodes are the product's own processes. docs/internals/rig.md says what its cluster file needs.
 #pragma once
 
 #include "deploy/cluster_file.h"

@@ -1,6 +1,6 @@
 # Review of the archive and of bundles
 
-A model that wrote neither read them against [the manual](../../docs/history.md), and wrote a test for each doubt. Each test below failed before its fix.
+A model that wrote neither read them against [the manual](../../docs/operations/history.md), and wrote a test for each doubt. Each test below failed before its fix.
 
 ## A planner that had never run expired all history
 

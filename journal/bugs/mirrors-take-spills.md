@@ -7,7 +7,7 @@ A replan that fed a running payload query did the same.
 
 **Cause.** Spills must fit in the agent's memory, and a mirrored payload takes the room of dozens of a count's. The planner cut all pools alike until they fitted: from 370,000 to under 6,000.
 
-**Fix.** [Mirrors are cut first](../../docs/planner.md#room), and their needs may take half of the memory at most.
+**Fix.** [Mirrors are cut first](../../docs/internals/planner.md#room), and their needs may take half of the memory at most.
 
 **What failed.** Leaving the counts just their claims changed nothing in the first script: the budget is cut in steps of a quarter, and the counts had lived on pools that were larger than they claimed.
 The first version of the test passed without the fix.

@@ -18,7 +18,7 @@ Only repeats that get through the cache do that. We infer that the smaller cache
 
 ## First fix
 
-A newcomer that cannot be admitted whole is *late* ([the rule](../../docs/planner.md#a-full-cluster)). It has tables of its own, must fit without a deeper cut,
+A newcomer that cannot be admitted whole is *late* ([the rule](../../docs/internals/planner.md#a-full-cluster)). It has tables of its own, must fit without a deeper cut,
 gets unclaimed spills, and is scheduled in a second pass over what the others would leave. The first plan's queries give up one step of cut at most.
 A run that has not begun always gets a first round.
 
@@ -76,7 +76,7 @@ We ran the twins' traffic and newcomers through `TestCluster`, which is determin
    on every node, as the gap closed to about 2% once they stayed on their owners.
 3. **Late runs took 9,000 tuples in a surge's first window,** before the others' first answers had shown it. Now only whole newcomers' 1,200 are left.
 
-**Fix.** A plan leaves a [margin](../../docs/planner.md#what-a-running-query-keeps) free, and no arrival cuts what a query keeps. A trained first plan's queries keep all.
+**Fix.** A plan leaves a [margin](../../docs/internals/planner.md#what-a-running-query-keeps) free, and no arrival cuts what a query keeps. A trained first plan's queries keep all.
 A query grows at its own share, not at the plan's cut, and 1/32 of the registers is kept for that. Late runs begin 0.4 s after the close, and stay on their owner while it is short of tuples.
 
 **Tests.** `Newcomers.TheyTakeNoCellsFromRunningQueries`, `PlannerTest.ARunningQueryGrowsAsMuchBeside...`, and two `StreamNodeTest.ALateQuery...`.
@@ -137,7 +137,7 @@ and gave every ordered pair to `twin.check`. With ten times the budget, `many_so
 4. **Guesses kept a price high.** Parts that never ran kept their guessed prices, so a query of 800 tuples could wait among the dear ones for six windows.
 
 **Fix.** Samples count as tuples that will come, so they are not overbooked, and a round waits for a grant that covers one. Each whole result has a
-[fair part](../../docs/architecture.md#the-budget), right after the light results. A round that does not fit holds its room. A result that has had under half of its fair part is priced
+[fair part](../../docs/internals/architecture.md#the-budget), right after the light results. A round that does not fit holds its room. A result that has had under half of its fair part is priced
 as the dearest of the light ones.
 
 | build, each on top of the last | pairs that fail | `_87`: degraded of 12 | `_55`: rows of 480 | `syn_flood_11`: thousands of rows, of 9.6 |

@@ -1,4 +1,4 @@
-// The API's limits. docs/api.md states them.
+// The API's limits. docs/reference/api.md states them.
 #pragma once
 
 #include "base/time.h"

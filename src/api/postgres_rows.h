@@ -1,4 +1,4 @@
-// Results as rows of PostgreSQL's tables, which docs/outputs.md describes.
+// Results as rows of PostgreSQL's tables, which docs/operations/outputs.md describes.
 #pragma once
 
 #include <span>

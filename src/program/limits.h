@@ -1,5 +1,5 @@
 // What a program takes of a switch, where it is placed, and whether it fits.
-// docs/switch-model.md describes the model.
+// docs/internals/switch-model.md describes the model.
 #pragma once
 
 #include <string_view>

@@ -37,7 +37,8 @@ TEST(Compile, AcceptsTheStockLibrary) {
 
 TEST(Compile, AcceptsTheManualsExamples) {
   const std::vector<std::string> parts = absl::StrSplit(
-      ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/language.md", kMaxSourceBytes).value(), "```");
+      ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/reference/language.md", kMaxSourceBytes).value(),
+      "```");
   ASSERT_GT(parts.size(), 1);
   for (size_t i = 1; i < parts.size(); i += 2) {
     if (parts[i].starts_with("text")) continue;

@@ -1,4 +1,4 @@
-// A type-checked query: a graph of steps over bags of rows. docs/language.md gives the meaning.
+// A type-checked query: a graph of steps over bags of rows. docs/reference/language.md defines it.
 #pragma once
 
 #include <cstdint>

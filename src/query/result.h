@@ -1,4 +1,4 @@
-// One query's answer for one window. docs/results.md gives the meaning.
+// One query's answer for one window. docs/reference/results.md gives the meaning.
 #pragma once
 
 #include <array>

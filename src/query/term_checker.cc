@@ -324,9 +324,10 @@ absl::Status UnknownColumn(const Span& name, const std::vector<Column>& columns,
   std::vector<std::string> names;
   names.reserve(columns.size());
   for (const Column& column : columns) names.push_back(column.name);
-  const std::string listing = names.size() > kMaxListed
-                                  ? "see the fields in docs/language.md; text goes in \"quotes\""
-                                  : fmt::format("the columns here are {}", fmt::join(names, ", "));
+  const std::string listing =
+      names.size() > kMaxListed
+          ? "see the fields in docs/reference/language.md; text goes in \"quotes\""
+          : fmt::format("the columns here are {}", fmt::join(names, ", "));
   if (FindField(name.Text())) {
     return ErrorAt(name, fmt::format("an earlier step dropped `{}`", name.Text()),
                    fmt::format("keep it in each `map`, `distinct` and `by`; {}", listing));

@@ -1,4 +1,4 @@
-// The score of a run. docs/checking.md defines each figure.
+// The score of a run. docs/internals/checking.md defines each figure.
 #pragma once
 
 #include <map>

@@ -29,7 +29,7 @@ class Statistics {
   int64_t results() const { return results_; }
   int64_t Packets() const;
 
-  // The keys are listed in docs/checking.md.
+  // The keys are listed in docs/internals/checking.md.
   nlohmann::ordered_json ToJson(Nanos wall_duration) const;
 
  private:

@@ -1,4 +1,4 @@
-// One checker for each promise of docs/results.md. They see only what clients could see.
+// One checker for each promise of docs/reference/results.md. They see only what clients could see.
 #pragma once
 
 #include <string>

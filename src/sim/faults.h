@@ -8,7 +8,7 @@
 
 namespace needlepoint::sim {
 
-// Each includes the faults of those before it. docs/results.md says what is promised under each.
+// Each includes the faults of those before it. docs/reference/results.md has the promises for each.
 enum class Severity : uint8_t {
   kNodes,     // Two stream nodes and one planner at a time, and elections in the store.
   kSwitches,  // Any switches, and a network that loses, repeats, reorders and delays.

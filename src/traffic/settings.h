@@ -1,4 +1,4 @@
-// What a scenario file says. docs/scenarios.md describes each key.
+// What a scenario file says. docs/reference/scenarios.md describes each key.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-"""Judges a query's alert events against its results, by the rules of docs/alerts.md."""
+"""Judges a query's alert events against its results, by the rules of docs/operations/alerts.md."""
 
 import functools
 from collections import Counter, defaultdict

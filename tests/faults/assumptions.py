@@ -1,4 +1,4 @@
-"""What the faults of a run excuse, by the assumptions of docs/results.md."""
+"""What the faults of a run excuse, by the assumptions of docs/reference/results.md."""
 
 from .record import of_role
 

@@ -22,7 +22,7 @@ LOOPBACK = "127.0.0.1"
 PORTS_NEEDED = 100
 PORT_BASES = range(10_000, 16_000, PORTS_NEEDED)  # Below those that `up` and the kernel pick.
 READY_SECONDS = 90
-ELECTION_ROUND_TRIPS = 10  # As docs/deployment.md advises.
+ELECTION_ROUND_TRIPS = 10  # As docs/operations/deployment.md advises.
 
 
 def _free_base_port():

@@ -1,4 +1,4 @@
-"""Judges one result against the true one, by the rules of docs/results.md."""
+"""Judges one result against the true one, by the rules of docs/reference/results.md."""
 
 import functools
 import ipaddress

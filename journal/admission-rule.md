@@ -92,3 +92,10 @@ The rig ran the whole scenario with live plans, for two windows from cold, with 
 
 **The guess was wrong, and the trial was dropped.** A query without cells must fetch all its spills, so many more were throttled, and a network-wide query that gained registers often lacked tuples.
 Cutting all needs evenly is no way out: a count has 1.75 cells for each threshold's worth of traffic, so with half of them the mean cell passes the threshold. Narrower cells are left to try.
+
+## Details as built in c54366f8
+
+### Upgrading
+
+From 0.5.0, each query keeps its form, its room and its reservation. From an earlier release, or if the switches' limits no longer hold
+them, all are planned afresh, and the planner's log says why. On full switches some may then turn coarse, or fail.

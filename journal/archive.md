@@ -26,7 +26,7 @@ By window, a day of one query means inflating every query's: 2.6 s for that alon
 The product takes 10.1 bytes a result, as it adds the alert events, an index with checksums, and each record's revision. Revisions let a stream's id resume inside the archive.
 
 SQLite would have met the size. Plain files won because nothing is ever updated: a peer's copy and a backup are the file itself, expiry is `unlink`, and a full disk fails one atomic write.
-The tests' disk is a map of strings. SQLite was tried for size only. [The manual](../docs/operations/history.md#measured) has the product's sizes and read times.
+The tests' disk is a map of strings. SQLite was tried for size only. [The manual](#measured) has the product's sizes and read times.
 
 ## The rules
 
@@ -76,3 +76,31 @@ The fuzzer found an [older crash](bugs/zero-byte-in-an-address.md).
   The oldest day then read in 0.22 s. Its first 200 windows had expired meanwhile, as they should, which stopped the benchmark: give it fewer than 90 days.
 - The 40 GB hold up to 31 bytes a result. Five windows of `kestrel-1000-wide`, 35% degraded, took 124, in blocks too short to compress well. `keep` has no limit in bytes.
 - Webhooks and `collect` read only the store.
+
+## Details as built in c54366f8
+
+### How it works
+
+A window is closed once all its results and events are committed, and then it never changes. So each planner archives by itself, without agreeing on anything.
+Every 100 windows, it reads the closed ones from the store and writes one **segment**: a file with a compressed block for each query, and an index. It does so sooner if the retention is shorter, or the results are large.
+It then records in the store which windows it holds. The leader deletes by those records, and planners find in them what to copy from whom.
+
+### Measured
+
+The results are those of a real run of 200 windows: `small-storm` with Kestrel's 500 queries and 200 customers, on 20 switches. They average 284 bytes, one in eight has rows, and nearly all are exact.
+`bench/history.py RESULTS --days N` repeats them to fill a cluster's archive, and checks the results that `history` prints. It needs the target `archive_bench`.
+The whole cluster and the client shared one core of a busy Xeon, and the files were in the page cache. Each time is the worst of three.
+
+| | 1 day | 10 days |
+|---|---|---|
+| results; alert events | 14.4 million; 236,000 | 144 million; 2.4 million |
+| size on each planner | 146 MB | 1,458 MB |
+| a day of the median query (7 MB), by command; by API | 0.28 s; 0.20 s | 0.20 s; 0.17 s |
+| a day of the largest query (30 MB) | 0.46 s; 0.33 s | 0.27 s; 0.30 s |
+| all ten days of the median query | | 1.7 s; 1.7 s |
+| all ten days of the largest | | 3.8 s; 4.1 s |
+| a day of the largest, with `--key` | 2.1 s | 2.0 s |
+| a day of all queries' events; with `--key` | 1.9 s; 2.3 s | 1.7 s; 2.6 s |
+| two empty disks catch up | 7 s | 41 s |
+
+Ninety days take 13.1 GB at that rate, which is 10 bytes a result. Degraded results take more: five windows of `kestrel-1000-wide`, of which 35% were degraded, took 124 bytes each.

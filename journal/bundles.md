@@ -32,3 +32,11 @@ The results there are empty. A bundle holds at most 64 kB, so results of over 21
 - The alerter and the archive shared one option to skip a stretch's earlier windows. The alerter must see each window of a bundle, and the archive must not, or it stores them twice.
 
 Tests found both faults before the change landed.
+
+## Details as built in c54366f8
+
+### Backup and restore
+
+A stretch of more than 32 such windows is stored as one record for each query, so live results return within seconds, however old the backup is.
+The same holds after a long stop. Over half of today's switches must be up, or half if they have kept running. Clients still get a result for each window, one query's stretch after another. Alerts judge only the last of them.
+The stretch uses up none of the retention, so a client that waited it out has that long to read it.

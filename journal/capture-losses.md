@@ -44,3 +44,37 @@ second for both passes, medians of three on an idle machine:
 | 0 | 19.1 | 19.4 |
 | 64 | 13.5 | 14.1 |
 | 700 | 3.6 | 3.7 |
+
+## Details as built in c54366f8
+
+### Missing packets
+
+In these cases a result is `degraded`, with the reason `switch_missing`.
+
+| the capture | degrades |
+|---|---|
+| records that it dropped packets | the windows since its previous count of drops, and all later ones if the count has no usable time, as with `dumpcap` |
+| ends inside a packet or a compressed stream | the windows from its last whole packet on, up to its next piece if it has one |
+| lacks a numbered piece, or has one that is cut before its first packet | the windows between the pieces on either side; for the first piece, all earlier ones |
+| is written by `tcpdump -G` with `-C`, and the last piece of one time is as large as those that have a next one | the windows from there to the next time's first packet |
+| starts at `_00001_`, and is named and cut as by `editcap`, which counts from 0: each name has the second of its first packet, and all pieces are equally long | the windows up to its first packet |
+| is a ring that has wrapped around | the windows up to its oldest packet |
+| is one later piece, in a folder with other switches | the windows before it, and with logrotate's names those after it too |
+| pauses unusually long where a ring may wrap around, or between dated pieces, other than logrotate's of one day and the next | the windows of the pause |
+| grows, or gets a new piece, during the replay | the windows from a second before its last packet on |
+| loses or replaces a file during the replay | the windows of the packets that have gone; an unpaced `run` fails |
+| has lost headers, DNS records or payloads to its snap length, or to a mirror that leaves frames shorter than their IP length | the windows of those packets, for the queries that could read what was cut |
+| has a capture filter with `inbound`, `outbound` or `ifindex`, under which libpcap loses each interface's first packets unless the link is Linux cooked | the windows up to the first packet of each such interface, and all if it has none |
+| has an IP packet over its `mtu`, other than on InfiniBand, a loopback, or Ethernet whose addresses are 0: offload may have merged it from several | its window, in which it counts as one |
+| has a frame with an unknown wrapper or a broken IP header | its window, for the queries that read IP fields |
+
+Turn offload off before you capture: `ethtool -K NAME gro off lro off tso off gso off`.
+
+Otherwise a capture is taken to be whole: before its first packet and after its last, its switch had no traffic.
+A last piece that was lost before the cluster was made leaves no trace, nor does a drop that the capture does not record.
+`dumpcap` records drops only in a single pcapng file. With `-b` or `-P` it records none, nor does `tcpdump`, and `editcap` removes the count.
+
+### Captures
+
+Packets need not be in time order. A replay skips any stretch of over 1,000 windows with no packet at all, and says so.
+Windows that are known to lack packets are replayed; of over 10,000 in a row, the first and last 100.

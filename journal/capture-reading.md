@@ -60,3 +60,11 @@ cause. Frames made to be odd then showed these guesses to be wrong:
 
 tshark also gives the leading fields of an IP header that is cut short. That would take a presence
 bit for each field, which the switch's tables would have to match on, so it was left.
+
+## Details as built in c54366f8
+
+### Rotated captures
+
+A date begins with the year, and may end in a time zone. It must go down to the second, unless it is the name's last part. With a year of two digits it must be like `231114-221400`.
+Pieces whose names are only a time are the switch `capture`. Names that differ in any other way are different switches, so `ams-1.pcap` and `ams-2.pcap` are two. In a cluster file, `capture = "FOLDER/edge*"` names
+all the pieces. A piece or section that begins with packets which an earlier one has, with the same times, is an error, as when a capture is kept beside the pieces that were cut from it.

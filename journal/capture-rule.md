@@ -73,3 +73,15 @@ Of 22 public captures, the rule leaves 18 as they were. Two hold real duplicates
 - A host's own packets do not count if it has several ports, as on a live switch.
 - Copies within one port that the check misses count as packets: those under a twentieth of the frames, over 1 ms late or without a number, and a tunnel's two sides. So do merged frames under the MTU, as files record no `gso_size`.
   The bytes are the same as those of real packets, so the manual defines them as such.
+
+## Details as built in c54366f8
+
+### Doubled mirrors
+
+A mirror of both sides of a device shows each packet twice in one port. To notice that, the first 1,000 IP frames that count in each window are compared by what routing and translation leave alone.
+A *twin* is a packet that comes two to four times among them, within 1 ms, and has an IPv4 identification above 1, a sequence number or a payload.
+
+If a capture has at least 8 different twins and one for every 20 frames compared, or 50 in one window, its switch reports nothing for each window with a twin. Such a result is degraded, since a doubled count is not even a lower bound.
+Capture one side, or each side as a port of its own. `reference` warns too, but evaluates the frames as they are.
+
+The same check compares core ports with the others, where frames have no direction. If it finds that many twins, what a core port brought may count again as it leaves, so the switch reports nothing until `ports` is set.

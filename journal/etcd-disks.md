@@ -61,3 +61,25 @@ What remains:
 The guard used to stop a member after 4 s without a quorum, and tried the other disks in turn. Under load that stopped members
 that had only just started, again and again. It now counts: a member stops when too few voters run to form a quorum and a
 comparison can follow. The log says which identities can vote, so none is tried blindly. Time matters only as a last resort, after 64 s.
+
+## Details as built in c54366f8
+
+### What a guard does
+
+A member with an old disk could form a quorum with one that lags, and lose writes. So a guard never just starts on the disk that it finds.
+
+| it finds | it does |
+|---|---|
+| The others have a quorum. | Wipes its disk, and copies the store from them. |
+| Too few members run. | Compares logs with the other guards. The furthest [start first](etcd-disks.md). |
+| Enough run, but they are slow. | Waits. If another guard is waiting too, it starts over after 256 election timeouts. |
+| Another member has a later store: one that was restored, started alone or begun on three empty disks. | Stops if it serves, moves its data to `etcd-N/replaced`, and copies that store. |
+| Its disk cannot be read, or its `cluster-id` file is missing or another cluster's. | Ends with an error, and changes nothing. |
+| Less than 192 MB is free. | Waits for space. The others go on, unless this disk is ahead of both. |
+| etcd fails to start on its disk. | Lets the other two start, and copies the store from them, unless this disk is ahead of both. |
+| The data takes 90% of the quota. | Has results wait until the planners have deleted enough to bring it under 80%. Only those that complete the oldest windows are still taken. Queries can be removed, but not added or changed. |
+| The file is 1 GiB past the quota, where etcd refuses all writes. | Compacts and defragments, and lifts the alarm if that makes room. If the member was sent a copy of the store meanwhile, it starts over. |
+| Its member uses half the quota, and twice as much as the others, as a stalled `backup` makes it do. Or it is the only member, uses half the quota, and a `backup` has not read for 10 s. | Starts over. If that `backup` goes on, it begins again at the next member, or fails if there is none. |
+
+Stores are ordered by the clocks of the hosts that made them. Of two that 0.5.0 or an earlier release restored and began anew, the one with two disks counts as the later.
+`replaced` holds only the last data that was moved there, and you may delete it.

@@ -81,3 +81,25 @@ A full ring's drops are counted exactly, so a partial answer now carries their n
 The count does not say when they came, so it holds for every window from the one being read to the present. The property tests give the true number in half of their trials, and fail if the reader uses an eighth of it.
 
 A link's own counters still leave the bounds open, because some drivers count a burst as one. A veth counts AF_XDP's drops there too.
+
+## Details as built in c54366f8
+
+### Speed
+
+The kernel puts frames into rings of 64 MB, by the core that received them. An interface gets a ring for each of its receive queues up to eight, rounded up to a multiple of the switch's `threads`.
+A ring holds 400,000 short frames, or four seconds of light traffic. When one is full, frames go to another.
+
+These figures are from `bench/live_rate.py`, of which `make bench ARGS=live` runs a selection. It uses the stock queries and a veth pair, here on a busy virtual Xeon at 2.27 GHz. **A veth cannot show a real card's speed.**
+Short frames have up to 80 bytes, and whole ones are a backbone's mix. CPU time is the reader's, at 500,000 packets a second, and leaves out the kernel's receiving.
+
+| on one core | short frames, ns each | whole frames, ns each | million a second with no loss: short, whole |
+|---|---|---|---|
+| a reader that only looks at each frame | 30 to 47 | 105 to 133 | |
+| the switch | 235 to 299 | 352 to 408 | 3, 3 |
+| the switch with AF_XDP | 323 to 438 | 510 to 528 | 3, not measured |
+| FastNetMon 1.2.4 | 607 to 632 | 682 to 692 | 2, 1.5 |
+| the same, without connection tracking | 378 to 423 | 498 to 527 | |
+
+The times are of a first three floods of 4 s. Over further ones, the switch's time for a short frame rose to about 375 ns.
+The last column is the highest rate tried that lost nothing in one flood of 8 s. At 4.8 million short frames a second, the switch lost 1.3%.
+One, two and four threads read 0.7, 1.4 and 2.8 million a second from as many senders, at about the same CPU time a packet. That was the senders' limit.

@@ -46,3 +46,18 @@ It is now never counted, which the plan alone decides. The price: a drained swit
 Fields with tags, or a reader for each old layout, would need care for every field. The layout's hash already
 changes with any type, and a planner then compiles the stored texts again, so only the JSON catalog had to learn the members.
 Its price is that switches count nothing from their upgrade until a new planner leads.
+
+## Details as built in c54366f8
+
+### On many hosts
+
+| if a node's own file | then |
+|---|---|
+| lacks other nodes, or lists them in another order | Nothing changes. Deleting an entry removes no node. `stream --id N` takes the file's entry N if that is this host's, or else stream node N's address, or else this host's only entry. So where one host has several units, renumber them. |
+| gives it a name that no member has, gives a stream node a new address, or gives a switch a site that it never had | It joins with those, and its old self leaves at the same boundary. A drained switch stays drained. |
+| gives a member switch another address | It stays out until `node add` moves it. |
+| no longer gives a switch a site | The switch becomes its own site, unless `node add` gave it one that the file never named. |
+| renames a switch | The old name leaves once the new one has answered at its address. The file must no longer list the old name, and the host needs a key for the new one. |
+| puts a stream node with a new address in the place of one that still answers, or that the file also lists | It joins under a new id, and the other stays. |
+| gives a switch the site that it had before `node add` gave it another | It runs at the new site. |
+| lists it, though it was removed | It stays out until `node add`. |

@@ -42,3 +42,17 @@ So the leader would fall behind at about 150,000 alerts that are all rows in eve
 
 A transaction used to hold one result of each query. A backlog of 100 windows of one attack would then have taken 100 commits, so a later state now replaces an earlier one in the same transaction.
 A transaction ends after 1,000 alerts, so that the event loop gets a turn.
+
+## Details as built in c54366f8
+
+### Alerts
+
+- `start` and `since` are the `start` of the results for `window` and `since_window`, also with `every`.
+- `last_window` is the last in which the key was a row or suspected, and `duration_seconds` runs to its close. An `end` has the key's last `values`.
+- `peak` has each value's largest so far, over all windows. If `peak_exact` is false, the key was in doubt in some window, so the true peak may be higher. A certain alert's peak comes only from rows.
+- An alert keeps its `id` across a new version of the query, unless the key columns change.
+- The windows that a replay skips count as absence.
+- `query_removed` comes in the first of the query's windows that has no result. If the query is added again later, its alerts are new ones.
+- If `exact` is false, the key was in doubt, and a certain alert's values are lower bounds.
+- `certainty` is `certain` or `suspected`. Events that release 0.6.0 or an earlier one stored lack it, and are certain.
+- Each event is stored once, and kept in the history as long as results are. If the leading planner fails, events wait about 5 s.

@@ -42,3 +42,10 @@ A stretch is one row. Expanded, a clock that leapt by a year would be five billi
 
 A restore and a discard both give some windows a second result, and want opposite things. After a restore the database has the true results, and the new ones are blank. After a discard it has the false ones.
 So rows are never overwritten, and a discard leaves a key in the store. The planner deletes the rows in its windows that have an earlier revision, which is safe to repeat at each connection.
+
+## Details as built in c54366f8
+
+### Webhooks
+
+Each post has `Content-Type: application/json`, `Accept: */*` and `User-Agent: Needlepoint/VERSION`. `https` uses the system's authorities. No proxy is used, whatever the environment says.
+`user:password@` or `token@` in the URL is sent as basic authentication. Percent-encode any space, `#`, `/`, `?`, `%` or `@` in it, as in `%40`.

@@ -32,3 +32,21 @@ Such a query now takes one line, and ending alerts come last.
 
 One trial, with made-up replies inside headless Chromium, on a machine with four times more work than cores: 52,800 attacks and a graph of 28,800 windows took 16 s together, with the making of the replies. A change of the filter then took 0.8 to 0.9 s.
 So the cap of 50,000 should not rise. The page was not timed against a real archive of days.
+
+## Details as built in c54366f8
+
+### The web page
+
+- A red bar means that results have stopped, or that a node needs repair.
+- Only results tell which switches are missing, so that is unknown while no query runs.
+- A value with ≥ is a lower bound.
+- An alert that is marked `suspected` rests on the switches that reported, as one is missing.
+- A browser has six connections to a planner, and each visible page keeps one. For more than five windows, use another planner's address too.
+- Tables show 200 rows, with the widest affected keys first, and the entries of every row on show. `needlepoint watch` gives all.
+- Rows are sorted by the column marked ↓. That is the one of the query's `top`. Without one, and for an earlier version's result, it is the first value.
+- A query with over three alerts firing takes one line. Events are grouped by query, and each shows those of its latest three alerts. **and N more** leads to the rest.
+- An `end` gives its reason. Only `cleared` is green, as only that says that the attack is over.
+- The budget is that of the stream nodes that are up.
+- The zoom tree shows how finely the switches count a query: each aggregate's levels, its regions, and their crowded prefixes. It follows the
+  current plan, even beside an earlier result.
+- Only a query's running version has a plan and a source. The load chart starts when that planner did.

@@ -58,3 +58,16 @@ One machine shows the same, with 1,000 switches waiting and one core for each me
 Commit 134811b spreads those tries over 5 ms for each node, once an outage outlasts an election. In its one trial, on that busy
 machine, etcd had a leader after 13 s and lost it 3 s later, probably as the switches opened their watches. It was taken back, since
 it also delays recovery and was not shown to work. This is not fixed.
+
+## Details as built in c54366f8
+
+### Where to put nodes
+
+- **Switches may be far away.** They are tested at a round trip of 80 ms, with 1% loss. They must reach the stream nodes and planners, but not etcd.
+- **Keep stream nodes, planners and etcd within 30 ms of each other.** That allows three data centres, of which any one may be lost. At 80 ms,
+  results can be late when etcd's leader fails.
+- **Spread the stream nodes over hosts.** Those that are left after a failure have only their own shares of the budget.
+- **Give each stream node a core,** two with 1,000 switches, or four with costly queries. All nodes work in the second after a window's close.
+- **Give etcd 8 cores a member for 2,000 queries.** With 2, on 0.5.0, a commit took 0.3 s longer, and results were late for over 50 s after a 30 s outage.
+- **Count packets, not bytes.** Each round is a question from every stream node to every switch, at about four packets each. On 0.5.0 a window had 2 rounds
+  with 200 switches, and 8 to 11 with 1,000.

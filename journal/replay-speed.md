@@ -75,3 +75,26 @@ In the same runs, the 22 captures took 12.5, 12.8 and 13.2 s and 56 to 58 CPU se
 So a tenth of nfdump's time needs a quicker pipeline: the rest alone is under it. On the EPYC, headers gained only about a tenth, against a half on the busy Xeon. The cause was not found.
 
 ISA-L unpacked 280 MB of gzip in 0.83 s, and zlib in 1.51 s. That would save a fifth of such a replay, but the rules for cut and damaged streams rest on zlib's errors, so it was left.
+
+## Details as built in c54366f8
+
+### Speed
+
+A replay reads a capture twice: once to check and index it, and once to count its packets. With `--windows`, the second pass reads only those windows.
+A capture of several ports takes one more pass unless `ports` is set. `run` and `up` pass the index to the switch in `indexes/`, under `--dir`. A switch whose files have changed since makes a new one.
+
+A compressed file is unpacked once, into a file without a name in `TMPDIR`, which goes when the command ends. If such copies would take over half of the free space there, the file is unpacked
+again for each pass. Up to 16 captures that were joined end to end cost no more than a sorted one. A shuffled capture is read again for about every 16 MB of packets, or once a window at most.
+
+These are CPU seconds of all processes for the stock queries on a two-way capture, on two cores of an AMD EPYC. They are the medians of three runs, or of the one or two that [finished](bugs/leftover-regions.md) where marked \*.
+`make bench ARGS="captures --seeds 777"` measures the same captures. nfpcapd builds flows, which nfdump sums by destination, so their job is similar but not equal.
+
+| capture | reading it once | `reference` | `run` | nfpcapd and nfdump |
+|---|---|---|---|---|
+| 1,000 whole frames (one run) | 0 | 0.04 | 0.48 | 0.15 |
+| 2 million whole frames, 1.4 GB | 0.15 | 1.05 | 1.63 | 2.83 |
+| the same as pcapng | 0.14 | 0.99 | 1.86 | 2.49 |
+| 15 million whole frames, 10.9 GB | 0.98 | 5.85 | 7.4\* | 33.8 |
+| 15 million headers, 1.1 GB | 0.10 | 3.59 | 5.9\* | 29.9 |
+| the same, one direction after the other | 0.10 | 3.92 | 5.2\* | |
+| 4 million headers, with gzip | 1.80 | 2.32 | 3.40 | |

@@ -32,3 +32,11 @@ Every node read every cursor once a window: 32,000 tuples for Kestrel, and 640,0
 reads those of the queries for which it is among the first four in line. One node, in turn, reads all and stores how far
 everything is committed. That is about four tuples a query, whatever the number of nodes. If four nodes in a query's line are all
 dead, the others notice after six windows, where they used to after two.
+
+## Details as built in c54366f8
+
+### Replays
+
+By default a replay is **unpaced**: it runs as fast as it can, on a virtual clock. The budget and the deadlines are the real
+ones. A round trip to a switch takes 80 ms, and computing and the store take no time. An empty window of 22 captures takes about 8 ms on 32 cores.
+One whose results wait for tuples takes up to a hundredth of its length.

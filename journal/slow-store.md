@@ -42,3 +42,11 @@ key before it lets any client in, every transaction is conditional on that key, 
 A backup is etcd's snapshot, not a list of keys, because webhooks' stored positions are revisions. The first restore looked
 right and was not: the other members replayed the new log, which does not hold the database's earlier keys, and then
 answered with an empty store. The restored member now takes a Raft snapshot first, and a test reads from the other two alone.
+
+## Details as built in c54366f8
+
+### Space
+
+The leading planner deletes what is past the retention and archived, and then compacts the store, which frees the space.
+A compaction walks every key, and takes about 2 s for an hour of 500 queries' results. The planner starts one only when the last has ended, and rests
+twice as long as it took. So the space in use levels off once the retention is reached, at a little more than the results that are kept.

@@ -36,3 +36,30 @@ etcd was the largest user of CPU in a small unpaced run, 6.0 s over 400 windows.
 etcd's gateway takes JSON in a plain POST and allows any origin, so a web page in the operator's browser
 could write to a local cluster's store. Its host and CORS lists do not stop a blind POST. Local clusters
 therefore make certificates for etcd alone.
+
+## Details as built in c54366f8
+
+### A standing local cluster
+
+The cluster lives in `--dir`, by default `.needlepoint`. A scenario runs on the wall clock until `down`.
+Captures play on their own timestamps, and empty windows follow them.
+`up`, `run` and `restore` refuse a folder that holds another cluster or its store. `down` stops and deletes only what is the folder's
+own cluster's, and first waits for any `up` that is under way. All four refuse a folder whose `cluster.toml` is from `init`.
+
+Other users of the machine, except root, cannot reach the nodes or read their logs. They need a token for the API.
+Only the user who started a cluster can run `up`, `restore` or a local `node add` on it. Root can stop it.
+This relies on the kernel option `CONFIG_INET_DIAG`. Without it, a new cluster gets credentials, and
+an existing one does not start until you rename `store_credentials` to `credentials` in its file.
+etcd always uses TLS, as any web page could otherwise post to it.
+
+### Limits
+
+| | |
+|---|---|
+| open files, where etcd runs | at least 192, plus 3 for each planner and stream node |
+| largest message | 64 MiB |
+| queues | 16 MiB for one peer, and 128 MiB for all. Further messages are dropped and sent again. From 64 MiB, a peer that reads nothing for a second is disconnected. |
+| connections | two with each node, and 96 to each etcd member. Observers and unidentified callers may each have as many as there are nodes, plus 256. |
+| a host's name | is looked up for each connection. If that takes over 50 ms, or gets no answer, its last addresses are used |
+| a lost path | is given up after two TCP timeouts, and then dialed about once a second |
+| a silent etcd member | is left after about 0.2 s, if another answers. A slow one is waited for. |

@@ -75,3 +75,27 @@ The false alert was for a real victim, which had 636 sources a window earlier, w
 
 - The second run begins only once the first is done. In a surge that leaves no tuples for it, a query that compares windows suspects nothing
   in the one or two windows after a switch comes back.
+
+## Details as built in c54366f8
+
+### Suspected alerts
+
+- A suspected alert can be false, as when a busy host's data all enters at the missing switch. Its values are those of the switches that reported.
+- If the key of an open, certain alert is back only as a suspect, that one `update` is `suspected`. The alert stays certain, and its next row gets another `update`.
+- A switch that lost some packets has reported those that it counted.
+- `previous` is compared on the switches that reported both windows in full. When a switch has reported only one of them, the query
+  is run a second time without it, which takes as many tuples again. A run that has no tuples left for that suspects no key.
+- A receiver that acts by itself, such as one that blocks traffic, should check `certainty`. With `suspected = false`, only rows raise alerts.
+
+### While a switch is missing
+
+No key is certainly absent then, unless you drain the switch or the bounds rule the key out. So an alert is not `cleared`.
+It ends as `no_longer_seen` once the switches that report have lacked its key for `end_hold` without a break. The traffic that raised the alert has then stopped,
+but nothing is known of any other at the missing switch. A later attack on the key gets a new alert.
+
+| the switch went missing | the alert |
+|---|---|
+| before the key was last seen, or after the end hold | Ends as `no_longer_seen`. |
+| in between, so the key may have gone with it | Stays open until that switch is back or drained. If the key is seen again meanwhile, it gets an `update`. |
+
+A switch that was losing some packets goes missing anew when it reports none. With `suspected = false`, no alert ends as `no_longer_seen`.

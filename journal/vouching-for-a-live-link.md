@@ -55,3 +55,30 @@ The switch process with no traffic and 1 s windows, in percent of a core. Each f
 What is lost before the host, and a driver that hides its drops or counts them late.
 Forcing a driver's counters up to date with `ETHTOOL_GSTATS` might mend the last, but needs a real card to try.
 [The host's own filters](bugs/filters-below-an-interface.md) below a tunnel or a bridge were on this list, until the switch compared the frames at each link with those below it.
+
+## Details as built in c54366f8
+
+### What a link must get
+
+The host's filters act after a capture on a card, but before one on a link that lies on that card. So the switch counts the frames that come for such a link on the links below, and compares that with what it got.
+A firewall that drops only other traffic costs nothing.
+
+| link | the frames that come for it |
+|---|---|
+| a bridge, bond or team | all at its ports, except at a bond's backup, and except those to the link's own protocols, such as LLDP |
+| a VLAN | those with its tag |
+| a macvlan | those to its address, or to a group |
+| VXLAN | those with its UDP port and its network identifier |
+| GRE, ERSPAN or IP-in-IP | those of its IP protocol, from its `remote` address if it has one |
+| any other, such as an ipvlan or a VRF | unknown, so no window is exact until `lower_links` is set |
+
+Frames that fit but are for someone else degrade the window too, as with two ERSPAN sessions from one router. `lower_links = []` turns the comparison off.
+
+### Other protocols
+
+Linux also adds to `rx_dropped` each frame that it has no use for, such as MPLS on a host that does not route it, though the capture has seen that frame.
+To stop this, the switch *claims* each such protocol: it binds a socket to it that takes nothing. While the switch runs, those frames
+are not counted as dropped on any link of its namespace.
+
+MPLS, PPPoE, stacked VLAN tags, LLC, LLDP, LACP and keepalives are claimed from the start. Any other protocol is claimed when it is first heard, which may cost one degraded window.
+After 64 claims, the frames of further protocols count as losses.

@@ -99,3 +99,47 @@ Cutting all needs evenly is no way out: a count has 1.75 cells for each threshol
 
 From 0.5.0, each query keeps its form, its room and its reservation. From an earlier release, or if the switches' limits no longer hold
 them, all are planned afresh, and the planner's log says why. On full switches some may then turn coarse, or fail.
+
+### What a running query keeps
+
+Beyond its needs, a query's guarantee holds the spare cells, pins and cache that it was given, up to a sixteenth of what it wants.
+A request that finds under an eighth of the registers in use keeps all that it is given, or a quarter of its wants on a small network or without training.
+The queries of one request give up what they keep beyond a sixteenth for each other, when one has grown for good. A count that has rows also keeps the highest worth in the pool of spills.
+
+| Of each stage's registers | is left free by |
+|---|---|
+| the margin: a sixteenth, or what slots want if that is more | a first request, large newcomers, and room that is lent later |
+| up to a third | a request that keeps all that it wants |
+| three quarters of the margin | a late newcomer that needs a new table, until running queries have grown into that. A whole one counts as large until then. |
+| 1/64 | the growth of running queries |
+
+Needs may take the room of slots, down to that sixteenth.
+
+### A full cluster
+
+A late query gets only what the others leave, in a surge too. The coarse queries of a request that finds the cluster empty are not late: their fallbacks are guaranteed.
+
+| Of | it gets |
+|---|---|
+| tuples | What a stream node would have left if all its other runs finished. In a surge it may get nothing, and its result is `throttled`. |
+| cells, pins and cache | Registers that are free, or lent to other late queries. It gives back all but a sixteenth of its needs when another query wants them. |
+| spills | What no other query claims. Where it reads the same region as an earlier query, it makes do with that query's sample and spills. All late queries' fixed quotas come to at most 2% of the spills. |
+
+### Admission
+
+| A coarse query that lacks | has | and is exact |
+|---|---|---|
+| only a reservation | whole tables, and a fallback at about an eighth of the cost or less | in the windows that have tuples to spare |
+| registers | small tables, a fallback, and its own threshold | in those windows too, if its spills make up for its cells |
+| registers and a threshold, or more tuples than the cluster could spare | small tables | as a rule never, while its tables are small |
+
+The queries of one request are sized together. If registers are short, their needs are cut evenly, unless that costs so many tuples that fewer could be served.
+If no cut is enough, they are tried cheapest first, and a query that usually has rows counts eight times as much as one that has none.
+
+### The budget
+
+- If the first request reserves more than a quarter, the margin lies above what it holds.
+- A whole new version of a whole query has its predecessor's admission number and reservation, and is a newcomer for what training says it needs beyond that.
+  If only its labels change, it keeps its room and measurements too.
+- One query may take the share of up to 32 nodes. One that cannot be divided, such as a mirror, gets one node's.
+- A whole query can still be `throttled` beyond its reservation, in an attack or if the estimate was low.

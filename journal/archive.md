@@ -26,7 +26,7 @@ By window, a day of one query means inflating every query's: 2.6 s for that alon
 The product takes 10.1 bytes a result, as it adds the alert events, an index with checksums, and each record's revision. Revisions let a stream's id resume inside the archive.
 
 SQLite would have met the size. Plain files won because nothing is ever updated: a peer's copy and a backup are the file itself, expiry is `unlink`, and a full disk fails one atomic write.
-The tests' disk is a map of strings. SQLite was tried for size only. [The manual](#measured) has the product's sizes and read times.
+The tests' disk is a map of strings. SQLite was tried for size only. [The table below](#measured) has the product's sizes and read times.
 
 ## The rules
 

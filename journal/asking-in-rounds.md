@@ -54,3 +54,11 @@ In the fault test a report on bytes was often throttled, though it needed only 7
 packet, so the scan listed everything. The run could not know that, and priced a round of 1,900 to tighten 300 keys, which
 found ten tuples. A busy node cut that round into five to ten. A list now comes with the size of the largest entry that it
 left out, which replaces the cutoff, and that run takes two or three rounds where it took three or four.
+
+## Details as built in c54366f8
+
+### A window
+
+- Cutoffs are split by where the traffic entered. A table that they hardly thin out is listed whole.
+- A cell that is steadily over one switch's cutoff, but far from the quiet bound, gets a higher cutoff there: a *standing bound*.
+- Keys that were near or over the bound twice running are asked about at once.

@@ -40,3 +40,9 @@ Tests found both faults before the change landed.
 A stretch of more than 32 such windows is stored as one record for each query, so live results return within seconds, however old the backup is.
 The same holds after a long stop. Over half of today's switches must be up, or half if they have kept running. Clients still get a result for each window, one query's stretch after another. Alerts judge only the last of them.
 The stretch uses up none of the retention, so a client that waited it out has that long to read it.
+
+### A failure
+
+Each query catches up by itself, so one that is far behind holds up none that is on time. A window that no switch holds any more gets its
+result without a question. A long stretch of them with no change of plan, members or drains is stored once, under its last window, and planners expand it.
+Results that have waited for the store share keys in the same way: a *bundle* holds 3 to 100 consecutive results of one query, in at most 64 kB. So the further the store falls behind, the less each result costs it.

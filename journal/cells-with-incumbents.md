@@ -38,3 +38,12 @@ so a cutoff is one packet and any two sources in a cell break it. Those 30 queri
 1,370,000 tuples a window. Only more cells help, so their tables now have anonymous 16-bit cells, eight
 to an ordinary one, and spills name the keys. We expected 130,000 tuples and got about 300,000: a heavy
 source really does show twice at many switches, and no number of cells hides that.
+
+## Details as built in c54366f8
+
+### Tables
+
+A cell also holds one whole key, the **incumbent**, and what that key has added since it was chosen. An **elector** chooses it
+by majority vote over 16-bit fingerprints. Votes are weighted by the table's last sum. Without a sum, the incumbent's packets
+get four votes each, so that it outlasts equal rivals. Counts go under a key's name only if the whole key matches, so two keys
+with one fingerprint cost only precision. A distinct table can be **anonymous**: its cells are bare counters, and only spills name its keys.

@@ -38,3 +38,13 @@ coarseness. A query that is refused in such a batch may fit when it is sent alon
 
 **Wrong guesses.** Rehearsing small requests one by one stopped them from sharing a plan. Passing over
 any planner that held its turn for 0.6 s starved the slow ones: the holder now shows that it is alive.
+
+## Details as built in c54366f8
+
+### Changes
+
+Removed and pruned queries free their room first, and earlier queries in a request get it first. A refused one leaves its old version running, and does not stop the others.
+Dry runs, and requests of over 8 queries, do not hold up small changes. A planner stops planning one when its client closes the connection, unless the client sent `Connection: close`.
+
+Without `window`, a request takes effect all at once, at window `from`. That is usually the first boundary at least two thirds of a window away.
+It is later if the planner is slow, or if another plan is due within two windows.

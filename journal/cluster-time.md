@@ -57,3 +57,10 @@ A [review](bugs/cluster-time-review.md) found seven more faults.
 ## Tests
 
 `ClockErrors` in `src/sim/recovery_test.cc`, `src/planner/time_keeper_test.cc`, `src/planner/rewind_test.cc`, `JanitorTest.ABootWithEveryClockAheadAgesNoResult` and `tests/clocks_test.py`.
+
+## Details as built in c54366f8
+
+### A failure
+
+Stream nodes and planners act by the cluster's time, and not by their hosts' clocks. Each of a switch's answers tells its clock and the time that it carries,
+even when the question came too early or too late. An answer counts only if that clock agrees with the cluster's time.

@@ -72,3 +72,21 @@ A node has 31,250 tuples a second, and pulls each switch 14 times a window. A pu
 
 Links of 1 Gbit/s do not call for the grid at any of these sizes. Marks and headers do: together they would take half of a share at 2,000 switches, and more than all of it at 5,000.
 So 2,000 switches need half as many pulls or larger nodes, and 5,000 need the grid.
+
+## Details as built in c54366f8
+
+### The budget
+
+A node sends its questions to a switch in a *pull*, in order of rank, with a *credit* of tuples. A credit serves once and expires after 0.8 s.
+A node gives credit only while the last second's tuples and its open credits fit in its share. One that restarts waits 1.3 s, as
+it cannot know what it had given.
+
+The switch sends answers as far as the credit goes, and queues the rest for a later pull. Its report says which answers are finished, and how many tuples are queued.
+Only a finished answer proves anything. The queue holds 64 MB for 4 s, and a node asks again for what it has dropped. A run whose price is unknown, or that may have to settle
+for naming keys, has its answers end at the credit instead, with the largest value withheld.
+
+A node numbers the keys in its questions and pins, and spells each out to a switch once. A digest shows a switch that has missed one, and the node then spells them out again.
+
+A pull that comes up to 2 s after its credit expired has its answers queued. For four windows after slow answers, a node waits up to 1.5 s longer for
+its switches before it takes itself for cut off. A link that has taken about half a second then gets one pull at a time from the node, and its credit lives 1.5 s longer.
+Such credits are at most half of the share, so a node that restarts leaves that half free for up to 1.5 s more, until every switch has answered it.

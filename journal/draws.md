@@ -54,3 +54,11 @@ It takes no registers, spills or work in the pipeline.
   But the silence would tell a bound on a sum of mirrored packets, which is too near to what the agent must not do.
 
 So the tuples of a calm window at 200 switches are as they were. A threshold under the number of switches cannot be cheap: a key with one pair at each switch shows at none.
+
+## Details as built in c54366f8
+
+### Distinct counts
+
+The same hash clears crowded cells. In a *draw*, every switch sends the pairs whose hash is under a limit, about 100 for each threshold's worth.
+A key with few of them is under the threshold, by the same bound, and the others are drawn more densely or read. A cell that lost a spill counts in full for each of its keys.
+A run draws from the cells that no reading can clear, or from the whole table if that is cheaper than a scan, as it often is with 1,000 switches.

@@ -49,3 +49,54 @@ the window. The agent sees one set of registers.
 
 Which packets spill, and which light key is a cell's incumbent, can differ from run to run. One thread is the
 exact model.
+
+## Details as built in c54366f8
+
+### Tables
+
+- **Sample.** Only pairs whose secret hash falls in a share of 2^-n go on. The hash is the same on
+  every switch and new in every window.
+- **Drop repeats.** A cache of whole pairs has two ways. The first keeps the first pair that it gets,
+  and the second the latest other one. The cache can forget a pair, which then counts again. It never
+  drops a new one.
+
+A reduce table can **count by route**: each region is one bare counter, such as a customer's, which is read under an address of that region.
+
+A baseline's table can have **zoom levels** in place of hashing. Its cells are then prefixes, and a prefix that is
+zoomed into gets a block of finer cells.
+
+### Skips
+
+A distinct table can have **skip entries**. A sampled pair whose element is listed there goes no further, and adds one to the entry's
+hit counter. Each query has a list, and a region follows the lists of the narrowest queries that read it. A list changes at a window
+boundary, and only if all of it can be written.
+
+A switch with a list says in a header how long it is, with a hash of it, unless the question names that list. So switches may
+have different lists: a reader adds the length of each different one to its upper bounds.
+
+### Windows
+
+At 70% of a window the agent reads the open bank for a preview, if `register_read_bytes_per_second` allows two
+readings a window. A preview gives only names of keys.
+
+The program, the pins and the register bank are fixed when a window begins. At its end the bank and the
+spills become a **snapshot**. The agent keeps a snapshot until the stream nodes release it. When memory is full it drops the oldest,
+but the twelve that `previous` can need lose only their largest tables, and the newest four nothing.
+A question that comes early waits for the window's close, and none is
+answered after it expires. A switch that gets no plans goes on counting under its last program.
+
+| The switch | Answers |
+|---|---|
+| saw the whole window | complete |
+| started in mid-window | partial; it does not read earlier packets |
+| lost packets in its interface, had no link, or could not read | partial, up to the window in which it noticed; with their number, if they were dropped for lack of room |
+| replays a capture that lacks packets | partial, for the windows and tables concerned |
+| fell more than a window behind, or its clock stepped that far ahead | partial for the window that it left and the one that it skipped to, unknown between them |
+| fell less far behind | complete, once it has caught up |
+| saw its clock step back | partial for every window that the step passed over |
+| reads interfaces, and saw its clock set by over 0.1 s, in a step or a fast slew | unknown for every window until then |
+| had no plan yet, or runs a program without what was asked for | unknown |
+
+Partial readings are read like any others, but are only lower bounds. A switch never counts a window again once a stream node has read
+it, unless an operator sets the time back. After a clock that was over a window ahead is put right, the switch forgets the future windows that nobody
+read, and is complete again from the next boundary.

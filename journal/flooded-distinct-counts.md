@@ -77,3 +77,10 @@ Wrong guesses:
   We cut the leap that the lookout needs to a quarter, but have no whole run from before, so that gain is unproved.
 - The network-wide query of `small-surge.toml` has a threshold of 268 against 800 victims, so no list can help it.
 - The network-wide `carpet_bombing` takes about 2 s, and is still throttled in the second window, with 170 of 178 rows.
+
+## Details as built in c54366f8
+
+### Distinct counts
+
+A flood overruns the spills of the switches where it enters. They then keep a sample 16 times thinner, which names a victim at twice its threshold and
+clears the cells that victims share. For scoped queries they also keep the whole sample of each key that is not far over its threshold, if the flood enters at about 20 switches or more.

@@ -119,3 +119,33 @@ In `kestrel-hostile` at a twentieth of the rate, seed 601.
 | The preview's search among recent spills | No count or sum changed. Kept, as tables without slots have nothing else, and the network-wide `many_source_ddos` named none of its 18 rows. |
 | That, and three of the five cells for each victim in the SYN table | A tenth fewer network-wide rows named, and all four of those results inexact in the second window. Kept. |
 | The elector, pins, bitmaps and skips | Not tried. Network-wide counts and switches that are short of units depend on them. |
+
+## Details as built in c54366f8
+
+### Slots
+
+A region can have **slots**, each of which holds one whole key. In a reduce table, what a cell would spill goes to a slot and is added up there. Only what
+it ousts from that slot goes on to the meter, under the ousted key's own cell and region. So victims that share a cell are all counted by name from their first packet.
+
+A key tries four ways in turn: its region's own slots, and then three ways that the table's regions share. The first three have **leases**, which see only 16-bit fingerprints:
+
+| The slot's lease | Then |
+|---|---|
+| has the key's fingerprint | The key takes the slot, and the lease grows by 4, up to 127. |
+| has run out | The key takes the slot, with a lease of 1. |
+| is another's | The lease falls by 1, and the key tries the next way. |
+
+The last way takes any key. So a key keeps its slot while it has over a fifth of the packets that come to it, whatever its rate and its gaps. Keys that fill the
+shared ways cannot take another region's own slots, its incumbents or its pins.
+
+A cell's totals include all that its keys have in slots. The agent adds up a key's slots, and compares their sum plus the rest of the cell with a cutoff.
+A key with under about a quarter of that rest stays a part of it, and is read as a spill that passed no meter.
+
+In a distinct table, slots hold pairs and come before the cells. They drop the repeats that a flood would push through the cache, so such a region is not thinned.
+
+### What a table takes
+
+A count by IPv4 address takes two units, and by IPv6 address three. On the Tofino profiles they take three and four. Slots take four more for IPv4 and five for IPv6, each in a stage of its own, and one more
+where a key and its counts do not fit a cell. A leased slot of an IPv4 count has about 95 bits. Two tables share a unit
+only if no packet can match both. In a typical program the first stage holds only lookups and the last only meters, which leaves 112 of the default 128 units.
+[Inside the emulator](emulator.md) lists every step.

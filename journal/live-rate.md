@@ -12,7 +12,7 @@ The target was no loss at any rate that FastNetMon holds, at half its CPU a pack
 `bench/live_rate.py` floods a veth pair with `kestrel-calm`'s frames: `short` ones of up to 80 bytes, or the `whole` mix. The switch runs the stock queries and a total, which is checked against what was sent.
 CPU time is the reader's whole process. On a veth the kernel's receiving runs on the sender's core, so it shows in the rate that the senders reach, and not in the reader's time.
 The machine was a busy 2.27 GHz virtual Xeon. Figures in one table ran side by side or in turn; between tables they can differ by a third.
-**A veth cannot show a real card's speed.** The final figures are in [the manual](../docs/operations/live-interfaces.md#speed).
+**A veth cannot show a real card's speed.** The final figures are [below](#speed).
 
 ## Steps
 

@@ -51,3 +51,12 @@ All 186 results of the five queries were there, exact, and equal to the referenc
 - Pins that a result asks for arrive two windows into the next period, so they serve the one after. A preview in a period's last window would save one.
 - A long table's room is not lent, so an older query cannot take it back. Its tuples are reserved in every window, though it needs them in one.
 - A table may lie in other units under the next program, and the model does not charge for moving its registers.
+
+## Details as built in c54366f8
+
+### Long tables
+
+A table can have a **period** of several windows. Its banks swap, and its pins and its sample change, only when the period ends. It counts on under any program that has it unchanged,
+though it may lie in other units then. A real switch would have to keep it in place, or carry its registers over.
+Its spill quotas last for the whole period, but count in full against every window's limits, and it draws on none of the switch's pools. Counts have 40 bits if the period is over a minute.
+It is partial if the switch was in any window of the period, or got the table late.

@@ -51,3 +51,14 @@ Joined counts, which are 32, would still lack the packets from before the claim.
 
 A cheaper form needs no new register: an incumbent's votes tell how many packets its cell had before it was seated, and if those were all spilled, its count is exact.
 It fails for any customer with two victims in one cell, so we put it at 10 results of 1,955, and left it.
+
+## Details as built in c54366f8
+
+### Looking ahead
+
+What a run learns after the close is too late for the next window's tables. So each switch also reads its registers at 70% of a window:
+the *preview*. Up to eight stream nodes, other ones each window, ask for the keys in it that are heavy, and either not pinned or far heavier than in the last window. A flood shows at many switches,
+so they take its keys from one switch, and ask others only for what is new.
+
+Those keys are pinned from the very next window: in the table where they showed, in the tables joined to it, and in those that count all its packets.
+No result rests on a preview, so a lost one only delays the pins by a window.

@@ -89,3 +89,30 @@ Now a net that has a sixteenth of a network-wide count, over 32 hosts, is left o
 - `carpet_bombing` already counts by /24, and a pinned /24 has a bitmap. Its count of hosts is a distinct table, and gained nothing.
 - A coarse query's table gets the same rows as any other, but admission does not count on them. The one query that stayed coarse in our runs was a distinct count.
 - Hot tables have no prefix row and do not claim. That is a judgement, not a measurement.
+
+## Details as built in c54366f8
+
+### A surge
+
+Where unnamed keys stay in doubt, a run with tuples to spare asks the switches for their counts by prefix. It clears each prefix whose sum is within the quiet bound, so `affected` names only the others,
+and the switches zoom into those. They also zoom into the /24s of heavy keys in doubt, if a result is degraded twice running. A flood that moves inside a /24 is exact from then on.
+
+### Zooming
+
+A count by address is also refined by prefix. Its rows lie mostly in the last stage, which other arrays cannot use, as their meters must follow them.
+On the Tofino profiles they get only the units that are left, and a full program leaves none.
+
+| Level | Counted in | Gives |
+|---|---|---|
+| /8, /16 and /24, and for IPv6 on to /64 | the table's **prefix row**, beside its cells | An upper bound on every key in the prefix. |
+| Every host of an IPv4 /24 | a **block** of 256 plain counters, in one of the switch's **host rows** | Exact counts, with one table entry and no spills. |
+| One host of either version | one counter of a host row | The same, with an entry for each host. |
+
+A prefix row starts with the /8s, and with as many of its customers' prefixes as it has room for. A prefix that is *zoomed into* gets counters of the next level, and a packet
+counts under the longest zoom that holds it. An answer names its prefixes, so switches need not have the same zooms. A zoom ends 16 to 32 windows after it, or a pin in it, was last asked for.
+
+The agent lends the host rows to the tables that count by destination, and reads a lent counter as a pin. A /24 gets a block if 32 of its hosts are wanted as pins, or if it is zoomed into.
+Pins that a table has no room for get single counters. A packet touches each row once, so in each row a /24 belongs to one table, and to one value of the rest of its key.
+
+Behind a narrow filter, a flooded /24 also **claims** a free block in the pipeline. It tries one block of each row, whose lease works as a slot's does. Once its packets have reached each of 16 groups
+of hosts, it keeps the block until the window ends. That takes about 50 packets. The block lacks those, so it gives only lower bounds, but they name the victims in the first window.

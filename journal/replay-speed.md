@@ -61,7 +61,7 @@ It would be a second source of results, which must know about `previous`, longer
 
 ## The result
 
-[Captures](../docs/operations/captures.md#speed) has the figures, from a seed that was not used above. Whole frames meet their target in a large capture, but not with 2 million packets. Headers miss theirs by a factor of two.
+[The table below](#speed) has the figures, from a seed that was not used above. Whole frames meet their target in a large capture, but not with 2 million packets. Headers miss theirs by a factor of two.
 In the same runs, the 22 captures took 12.5, 12.8 and 13.2 s and 56 to 58 CPU seconds. 1e80968 took 34.4 s and 164, once. The runs also found [a crash](bugs/leftover-regions.md).
 
 | what is left of the 4.9 s for headers | seconds |

@@ -20,3 +20,11 @@ tells a gap from a quiet stretch. Alert events use the same code, under another 
 **Wrong guesses.** The planner first worked out that mark itself, by loading old plans. The stream
 nodes already knew it, so that code went. Their mark moves only with commits, which left the alerts of
 a cluster's last query open for ever once it was removed; the clock now ends those.
+
+## Details as built in c54366f8
+
+### Streams
+
+Finding that a planner has failed takes up to 1.75 s. So `watch` opens a second stream at another planner once it has caught up, and
+prints each line from whichever gives it first. If neither is quiet for 3 s, it spares the link by keeping to one for 30 s.
+After a stall in the middle of a line, it waits up to 8 s for a silent planner, until lines have come whole for 5 s. Your own client can do the same, and drop the second result of each query and window.

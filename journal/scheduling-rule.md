@@ -82,3 +82,21 @@ Five points of exactness were gained, and far fewer rows are named. Nearly all t
 The likely cause is that slots let more customers' results finish, and finishing outbids naming. The worth was tuned before slots.
 A higher worth wins most of the first window's rows back for about a point. It has not been tried at 1,000 switches, on bench/shapes or in the simulator, so it is unchanged.
 The 99th percentile of delivery rose from 2.9 s to 3.7 or 3.8 s, and the idle budget fell from 38 to 40% to 28 to 30%. `small-storm` went from 100% to 99.7% exact, with 9% more tuples.
+
+## Details as built in c54366f8
+
+### The budget
+
+One rule (`stream/scheduler.h`) shares a node's tuples. Each run bids for steps: to finish, or to name more of its keys. Steps are taken in the order below,
+and within a line by their price for their worth, as far as they fit before the run has to end. Late queries get only what would be left if all the others finished.
+A price is what the whole result took in the last window, corrected by the switches' answers, less what is spent. A step is worth 1, or 8 if the result has rows, and 1 more for every 16 rows that it is expected to name.
+
+1. Steps within a reservation.
+2. Finishing a result that is light, or that takes at most half as much again as its usual needs.
+3. Finishing any other result, and naming keys.
+4. Finishing a result beside its fallback.
+5. Naming keys where that has lately yielded no rows.
+
+Light results ask first. A run that is to finish asks at once, and its answers wait at the switches, so the runs of a node share their pulls.
+Each step of naming doubles what the result has had, and flooded queries with few rows take turns that change with the window.
+A throttled query that takes far more than the plan expects gets one small round in every other window, in case it has turned light.

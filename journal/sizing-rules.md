@@ -79,3 +79,21 @@ query's cells, cache and spills at most double in one plan.
 
 When the traffic of eight or more queries grows fourfold at once, and that of most does not, the planner
 takes it for a surge. For 16 windows, queries then grow only into free room.
+
+## Details as built in c54366f8
+
+### Room
+
+- **A low threshold is dear.** Cells grow with the traffic divided by the threshold. Without a threshold, they grow with the keys.
+- **There is room for a surge** in tables that are keyed by destination. Default switches plan for about 4,000 victims.
+- **A large distinct count is sampled** if it is only compared with a threshold. A host that stays close to
+  the threshold gets a denser sample.
+- **Spills are pooled.** Each switch sees much traffic for only a few regions, so large fixed quotas would mostly lie idle. The plan says only
+  what each region's spills are worth, and each switch ranks the regions by what they are taking there. A count with rows is worth most, and a distinct count that is only compared least.
+- **Rows for zooming** take what an admitted program leaves free, before slots do. Leading counts behind a filter get prefix rows, and all counts by destination share the host rows.
+  A net that was flooded in training does not size a network-wide table's cells.
+- **Slots are lent last,** to the counts whose spills a switch could hold and to the leaders behind a filter. Spare room leaves them up to 30% of the registers.
+  If units are short, the tables with the most readers get them. They never cost a query its admission.
+- **Mirrors leave counts their spills.** A mirrored packet takes far more of the agent's memory, above all with its payload. So mirrors' needs take at most half of that,
+  and their pools only what leaves the counts four times their claims, or the other half. Mirrors that ran before an upgrade from 0.5.0 keep the needs that they had.
+- **Small captures are exact from the first window.** On a small network, or without training, every leaf simply gets a fair share.

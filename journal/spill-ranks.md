@@ -85,3 +85,36 @@ The count of thin pairs now takes a unit for each table that has a reserve of sa
 The busiest switch holds about 610,000 spills, of a pool of 600,000 and its quotas.
 `switch_bench` on `kestrel-calm` gave 13.7 million packets a CPU second both before and after, as the mean of four windows on a busy machine. Several threads were not timed.
 `tofino1` with the solver off made as many queries coarse, and refused as many, as before.
+
+## Details as built in c54366f8
+
+### Spills
+
+A spill tries the switch's **pool** first. If that refuses it, it uses its region's **quota**, which nothing else can take.
+
+The pool is a token bucket that holds a sixteenth of a window's spills, and fills at an even pace. Each spill has a **rank**, and the higher that is, the fuller the bucket must be to pass it.
+The rank is the logarithm of the spills that its claim has just wanted, divided by what the plan says the claim is worth. So a flood is refused before a quiet region is, in its own table or in another.
+
+| A spill of | Belongs to the claim of |
+|---|---|
+| a region with no reserve of samples | the region. That counts for at least a sixteenth of its table, up to eight times its own rate. |
+| a sampled region's *thin sample*, which is 16 times thinner than its own | that thin sample, at the highest worth |
+| the rest of its sample | the cell or pin, at the thinnest of four nested samples that the pair is in. Heavy victims therefore lose their dense samples first. |
+
+A reduce region that loses a spill gets no more in that window, and a distinct one is then worth a quarter.
+
+Some tables have a pool of their own in place of the switch's, which they use after their quotas and at any pace. They are mirrors, the tables of a plan without training or of a small network,
+those that only late queries read, and all tables of a switch that has under 2,048 spills a window to spare.
+
+Further spills are dropped, except that a distinct region can have a **reserve**:
+
+| The region | Its reserve takes |
+|---|---|
+| samples | the pairs of its thin sample; for the last third, 16 times thinner than the table's thinnest |
+| does not | pinned keys' pairs that evicted none from the cache |
+
+A register counts each region's thin sample, so the agent knows when it holds all of that. It takes a unit, or half of the meter's cell on the Tofino profiles.
+
+A reading is **whole** if none of its cell's spills was dropped or thinned
+out and no counter saturated. The agent finds that out by comparing the cell's packet count with the
+packets that its spills stand for. It sends spills as they are and never sends a sum of them.

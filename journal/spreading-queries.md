@@ -98,3 +98,13 @@ So eight nodes gain no exactness from spreading: `small-surge` needs over twice 
 So the start is worse, and later the losses have moved from queries that are mostly empty to ones with rows. We guessed that fixed placement had made some nodes hot.
 It had not: the load is even, and in both releases every node stops at half of its budget. What holds it there is not known. A fifth of the size
 (1,000 switches, 64 nodes, 400 queries) had 1,998 of 1,999 results exact, so it does not show the problem.
+
+## Details as built in c54366f8
+
+### Spreading a query
+
+- A part stays on its last node, which has its hints, unless that is crowded. A busy node declines a part, and each refusal raises the load up to which the next one accepts it. A node that finds a part far dearer than expected hands it back, to be divided further.
+- Each part runs the steps that treat each row by itself. The owner merges the parts' rows, runs what is left, such as `top`
+  or a second `reduce`, and commits one result.
+- The parts of a `top` leave out rows under a floor, a little below the last window's k-th value. If too few are left, they run again with a lower one.
+- A part whose node falls silent is placed again. If it is still missing at the deadline, its keys are affected.

@@ -138,3 +138,23 @@ The second series was also played to real processes, on 32 cores, with TLS and n
 The first series gave no figures on the wall clock: all the switches shared a process, which ran out of open files. A process now has at most 100.
 
 **What is left** is flat: no function takes over 3%. A request is still a shared object with asks of about 400 bytes, and most time goes to cache misses. Fewer pulls would save more than anything here.
+
+## Details as built in c54366f8
+
+### Work
+
+A stream node counts the rows that a query makes, the terms that it computes and the text that it reads in each window. A query may take
+several times the work of copying the rows that the switches gave it, and about 0.2 s and 100 MB more.
+That is enough for a join that makes 400,000 pairs of three columns, and a few steps after it. Past that, the window's result
+has no rows and one `overflow` entry, `{}`. To stay within it, filter or `reduce` before a join, and join on columns with few equal values.
+
+A join near the limit takes a core for a second or two in every window, most of it to write the result. Admission does not price that.
+Each stream node has one thread for such queries and for results of 10,000 rows or 30,000 values. It serves the oldest query first, also one that it has taken over from another node.
+One that it cannot reach in time has no rows and one `deadline` entry, `{}`. A step that has begun runs to its end, so an older query on that thread can wait for one step of a newer one.
+
+Other queries do not wait for that thread. A node finds out that a query is costly by running it, so new ones can hold it up for three short steps in a window.
+Give a stream node with costly queries four cores: it has three threads for heavy work beside its own.
+
+### The budget
+
+Heavy computing goes to other threads, the oldest query's first. A step that finds only newer queries' costly steps running starts beside them, up to four at once.

@@ -46,3 +46,15 @@ headroom. Every ping now counts against grants, and the headroom is only for tho
 A wrong guess: thinning out pings seemed free. It made a successor keep a query for two more windows,
 since a node that wakes doubts its clock and dropped the pings that were waiting. It now answers them once
 its clock is confirmed.
+
+## Details as built in c54366f8
+
+### A failure
+
+The first in line after an owner is in another zone. Once a window, each node pings those just before it in line until three answer. So it moves up past any number that are down or not yet started.
+A node that cannot hear a switch asks up to 15 fixed others about it. Nobody else pings, so the part of its share that a node keeps free for pings
+follows the number of its queries, and not the size of the cluster.
+A node whose own results are late takes over only from nodes that have been silent for 2 s.
+
+A node that cannot reach most switches, or one that a peer reaches, counts as cut off. After a long outage of the store, a node that answers
+is given time to commit the results that it holds, as the switches may have dropped their windows.

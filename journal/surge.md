@@ -149,3 +149,12 @@ Each result had the same entry twice, and now has it once. That halves the count
 | Skip known victims from the third window, as `port_scan` skips common ports. | Sound, and the most promising. Every answer must then say what its switch skipped, and the first two windows still cover all keys. |
 
 The last was [built later](flooded-distinct-counts.md).
+
+## Details as built in c54366f8
+
+### A surge
+
+A surge makes thousands of keys true at once, and reading each at every switch can exceed the whole budget. A run that cannot
+afford that names keys first. It starts with the switches that see most of the surge, and stops asking about a row once the row is
+certain. A distinct count at twice its threshold is proved from 200 to 400 samples. So its run lists three hot switches, guesses each key's count from their part of the surge, and samples the largest keys. A sample that is cut off proves nothing, so a round
+asks for as many whole samples as its grant covers. If tuples are left, the run goes on to exact values.

@@ -66,3 +66,11 @@ Registers now count too. And that one query for each band would model the design
 
 - A query with a join, a `top` or a second `reduce` gets no bands.
 - Three queries with 35,000 routes leave no entries for other network-wide queries.
+
+## Details as built in c54366f8
+
+### Bands
+
+Each prefix in a switch takes an entry in every network-wide table. A query therefore gets 256 of them, and 4,096 or 35,000 only if it would otherwise take a quarter of the cluster.
+If the table has more, like neighbours share a prefix. If that is not enough, only the lowest and highest thresholds get their own, and all other addresses share a band.
+Default switches can write 35,000 prefixes for three tables, and then have no entries left for other network-wide queries. Where its prefixes do not fit, a query runs without bands.

@@ -35,3 +35,11 @@ Another 35 to 50 MB was free memory in the allocator's arenas, one for each thre
   sources. The sieve then rules out nothing, and one window did not finish in 3 core-hours. Those two were left out.
 - **That an unpaced run minds no overload.** With etcd on a host full of busy switches, results were delivered minutes late. With 200 switches
   on a host, its network queue overflowed at every step of the replay's clock, and a window took 95 s in place of 37.
+
+## Details as built in c54366f8
+
+### The score
+
+An **attack row** is a true row with the addresses of a running attack. It is in the attack's own query, or in one that is not known to have had
+that row just before the attack. Its size is its value over the threshold. If the query does not output that value, it is the largest that is known of
+the attack's own size in that window, a surge's SYNs for each victim, and a higher test that the row passed.

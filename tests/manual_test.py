@@ -1,13 +1,16 @@
-"""Checks the links of all Markdown files, in the checkout and as the packages carry them."""
+"""Checks the manual's commands, and all Markdown links, in the checkout and in the packages."""
 
+import os
 import re
 import subprocess
 import tempfile
 import unittest
 from collections import Counter
+from functools import cache
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
+from local_cluster import needlepoint
 from schedule import needs
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -52,6 +55,22 @@ def dead_links(root):
     )
 
 
+@cache
+def usage(*command):
+    return needlepoint(*command, "--help").stdout
+
+
+def unknown_words(arguments):
+    """The subcommand or the options in a command line that the program's help lacks."""
+    words, command = arguments.split(), []
+    while words and (listed := usage(*command).partition("Subcommands:")[2]):
+        if words[0] not in re.findall(r"(?m)^  (\S+)", listed):
+            return words[:1]
+        command.append(words.pop(0))
+    known = re.findall(r"--[\w-]+", usage(*command))
+    return [word for word in words if word.startswith("--") and word.split("=")[0] not in known]
+
+
 @needs(cores=1)
 class ManualTest(unittest.TestCase):
     maxDiff = None
@@ -79,6 +98,20 @@ class ManualTest(unittest.TestCase):
             index = ROOT / folder / "README.md"
             listed = {index} | {target for _, target, _ in links(index)}
             self.assertEqual(set(index.parent.glob(pattern)) - listed, set(), f"not in {index}")
+
+
+@needs(cores=1)
+@unittest.skipUnless("NEEDLEPOINT" in os.environ, "needs the program")
+class CommandsTest(unittest.TestCase):
+    def test_unknown_commands_and_options_are_found(self):
+        self.assertEqual(unknown_words("query list"), ["list"])
+        self.assertEqual(unknown_words("query add a.npq --dry-run --purge"), ["--purge"])
+
+    def test_the_manuals_commands_and_options_exist(self):
+        for page in (ROOT / "README.md", *(ROOT / "docs").rglob("*.md")):
+            text = page.read_text().replace("\\\n", " ")
+            for line in re.findall(r"(?m)(?:^ *|`|sudo )needlepoint +([a-z][^`#|;&\n]*)", text):
+                self.assertEqual(unknown_words(line), [], f"{page}: {line}")
 
 
 if __name__ == "__main__":

@@ -137,3 +137,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Verdicts on the leads](leads.md)
 - [The source folders, and the published plan](source-layout.md)
 - [The time of a build and of CI](ci-time.md)
+- [A manual for operators](manual.md)

@@ -64,3 +64,9 @@ is up to twice as loose and can overflow.
   each window, which no pin holds, so it needs all its spills.
 - A key such as `frame.len / 100` beside an address has no threshold, as 25 of the table's keys make one.
 - A finer table that must give a `max` is read whole once a coarse total passes.
+
+## Details as built in c54366f8
+
+Before the split, tests of keys move back to the packets, and a `reduce` that only regroups a finer one is counted by its own keys.
+Leaves that share a table may have nested scopes if the tested field is a key. If it is not, scopes that overlap take separate tables.
+A query's owner is the least busy of the stream nodes that have the fewest queries over the same packets.

@@ -73,7 +73,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A key for each switch](switch-keys.md)
 - [Restarting a switch without a degraded window](switch-restart.md)
 - [Draining a switch that stays down](drain-policy.md)
-- [Upgrading one node at a time (built, not merged)](rolling-upgrades.md)
+- [Upgrading one node at a time](rolling-upgrades.md)
 - [One time for the cluster](cluster-time.md)
 - [The promises that were weakened](weakened-promises.md)
 

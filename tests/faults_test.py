@@ -20,15 +20,30 @@ def has_network_namespaces():
 @needs(cores=8, seconds=120)
 class FaultsTest(unittest.TestCase):
     def assert_promises_hold(self, *arguments):
+        """Returns the nodes' logs."""
         folder = tempfile.mkdtemp(prefix="needlepoint-faults-")
         # In a process of its own, since it moves to a new network namespace.
         command = [sys.executable, "-m", "faults", *arguments, "--out", folder]
         run = subprocess.run(command, cwd=Path(__file__).parent, check=False)
         self.assertEqual(run.returncode, 0, f"the record and the logs are in {folder}")
+        logs = {
+            log.stem: log.read_text(errors="replace") for log in Path(folder).glob("logs/*.log")
+        }
         shutil.rmtree(folder)
+        return logs
 
     def test_promises_hold(self):
         self.assert_promises_hold("run", "short")
+
+    @needs(cores=4, seconds=130)
+    def test_an_upgrade_that_is_rolled_back_halfway_and_then_completed(self):
+        later = os.environ["NEEDLEPOINT"] + "_next"
+        logs = self.assert_promises_hold("run", "ample", "--upgrade-to", later)
+        for role, grown in ("switch", "Program"), ("switch", "Pull"), ("stream", "Report"):
+            own = [log for node, log in logs.items() if node.startswith(role)]
+            self.assertEqual(len(own), 4)
+            for log in own:
+                self.assertRegex(log, f"read the new field of .*{grown}")
 
     @needs(cores=16, seconds=500)
     @unittest.skipIf(len(os.sched_getaffinity(0)) < 8, "needs 8 cores")

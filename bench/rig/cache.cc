@@ -52,8 +52,10 @@ std::optional<T> ReadValue(const fs::path& path, uint32_t revision = 0) {
   return value.ok() ? std::optional(*std::move(value)) : std::nullopt;
 }
 
-// To the store they are only bytes.
-uint32_t LayoutOfPlans() { return Mix(store::PlanLayout(), control::AllocationLayout()); }
+// To the store they are only bytes. Between releases their types may change in any way.
+uint32_t LayoutOfPlans() {
+  return wire::LayoutOf<std::pair<plan::Plan, allocate::Allocation>>(store::PlanLayout());
+}
 
 }  // namespace
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/time_format.h"
-#include "base/wire.h"
+#include "protocol/codec.h"
 #include "stream/timing.h"
 
 namespace needlepoint::rig {
@@ -29,7 +29,7 @@ class Cluster::NodeHost final : public Host {
     }
     NodeHost* const peer = cluster_.Find(to);
     if (peer == nullptr) return;
-    std::string bytes = wire::Encode(message);
+    std::string bytes = protocol::EncodeMessage(message);
     const size_t size = bytes.size();
     meter_.NoteSent(message, size);
     const bool far = node_.role == Role::kSwitch || to.role == Role::kSwitch;
@@ -56,7 +56,7 @@ class Cluster::NodeHost final : public Host {
  private:
   void Receive(NodeId from, std::string_view bytes) {
     if (!process_) return;
-    absl::StatusOr<protocol::Message> message = wire::Decode<protocol::Message>(bytes);
+    absl::StatusOr<protocol::Message> message = protocol::DecodeMessage(bytes);
     NP_CHECK(message.ok());
     if (node_.role == Role::kStream) meter_.NoteTakenIn(*message);
     process_->roles.Receive(from, *std::move(message), bytes.size());

@@ -11,6 +11,7 @@
 #include "allocate/long_tables.h"
 #include "allocate/tuple_prices.h"
 #include "allocate/zooms.h"
+#include "base/proto.h"
 #include "base/wire.h"
 #include "program/key.h"
 #include "program/zoom_rows.h"
@@ -282,7 +283,7 @@ AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method m
     if (method.zoom_step_bits > 0 && tap.role != Role::kWhole && has_leaders_keys()) {
       AddZoomLevels(tap.source, method.zoom_step_bits);
     }
-    tap.id = wire::Fingerprint(planned.name, tap.source, SharingClass(tap));
+    tap.id = proto::Fingerprint(planned.name, tap.source, SharingClass(tap));
     // A running tap keeps its id as switches join, when the same source may mean other packets.
     if (TestsOrigin(tap.source)) tap.id = Mix(tap.id, network.topology.switches.size());
   }
@@ -446,7 +447,7 @@ bool TestsOrigin(const split::Source& source) {
 }
 
 uint64_t MeaningOf(const query::Query& query) {
-  return wire::Fingerprint(query.steps, query.tables, query.every);
+  return proto::Fingerprint(query.steps, query.tables, query.every);
 }
 
 }  // namespace needlepoint::allocate

@@ -14,7 +14,7 @@
 #include "allocate/spill_quotas.h"
 #include "allocate/surge_room.h"
 #include "allocate/zoom_room.h"
-#include "base/wire.h"
+#include "base/proto.h"
 #include "program/limits.h"
 #include "program/zoom_rows.h"
 
@@ -244,7 +244,7 @@ absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, const Networ
 
 // A tap keeps its id when a switch joins that its match must take in.
 uint64_t IdOfCounts(const Tap& tap) {
-  return TestsOrigin(tap.source) ? wire::Fingerprint(tap.id, tap.source) : tap.id;
+  return TestsOrigin(tap.source) ? proto::Fingerprint(tap.id, tap.source) : tap.id;
 }
 
 // Two versions of a query can have the same tap, and then read one view.
@@ -253,8 +253,8 @@ void AddViews(const std::vector<SharedTable>& shared, Program& program) {
   for (uint32_t t = 0; t < shared.size(); ++t) {
     for (uint32_t r = 0; r < shared[t].atoms.size(); ++r) {
       const Region& region = program.tables[t].regions[r];
-      const uint64_t content = wire::Fingerprint(shared[t].atoms[r].routes, region.cells,
-                                                 region.sample_shift, region.thinning);
+      const uint64_t content = proto::Fingerprint(shared[t].atoms[r].routes, region.cells,
+                                                  region.sample_shift, region.thinning);
       for (const Atom::Reader& reader : shared[t].atoms[r].readers) {
         const Tap& tap = *shared[t].taps[reader.tap];
         const auto [entry, added] = by_tap.try_emplace(tap.id, program.views.size());

@@ -30,6 +30,7 @@ void AddUpCommand(CLI::App& program);
 void AddDownCommand(CLI::App& program);
 void AddStatusCommand(CLI::App& program);
 void AddSetTimeCommand(CLI::App& program);
+void AddSchemaCommand(CLI::App& program);
 void AddInitCommand(CLI::App& program);
 void AddHostCommand(CLI::App& program);
 void AddCollectCommand(CLI::App& program);

@@ -19,7 +19,7 @@ constexpr std::array kCommands = {
     AddReferenceCommand, AddCheckCommand,  AddGenCommand,     AddQueryCommand, AddWatchCommand,
     AddHistoryCommand,   AddDrainCommands, AddNodeCommand,    AddTokenCommand, AddChangesCommand,
     AddInitCommand,      AddHostCommand,   AddCollectCommand, AddCertsCommand, AddBackupCommands,
-    AddSetTimeCommand,   AddRoleCommands,
+    AddSetTimeCommand,   AddRoleCommands,  AddSchemaCommand,
 };
 
 // CLI11 would read 010 as eight.

@@ -9,6 +9,7 @@
 #include "etcd/etcd_store.h"
 #include "node/roles.h"
 #include "node/seat.h"
+#include "protocol/level.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -38,7 +39,7 @@ absl::Status RunOnce(const std::string& role, const RoleOptions& options, const 
 
 absl::Status RunRole(const std::string& role, RoleOptions& options, const Runner& run) {
   if (options.follows) {
-    return options.follows == node::restart::Version()
+    return protocol::TalksWith(*options.follows)
                ? absl::OkStatus()
                : BadInput("the new program speaks another protocol than the one that runs");
   }

@@ -178,9 +178,9 @@ std::string Describe(const ordered_json& status, const std::vector<deploy::ZoneL
   for (const ordered_json& process : status["processes"]) {
     std::ranges::transform(process, std::back_inserter(rows.emplace_back()), Plain);
   }
-  std::string zones = losses.empty() ? "" : "\n";
-  for (const deploy::ZoneLoss& loss : losses) zones += loss.ToString() + '\n';
-  return fmt::format("Window {}\n\n{}{}", Plain(status["window"]), FormatTable(rows), zones);
+  std::string notes = fmt::format("\nProtocol level {}\n", Plain(status["protocol_level"]));
+  for (const deploy::ZoneLoss& loss : losses) notes += loss.ToString() + '\n';
+  return fmt::format("Window {}\n\n{}{}", Plain(status["window"]), FormatTable(rows), notes);
 }
 
 absl::Status Status(const StatusOptions& options) {
@@ -221,6 +221,8 @@ absl::Status Status(const StatusOptions& options) {
   }
   ordered_json status = {
       {"window", progress.window ? ordered_json(*progress.window) : ordered_json()},
+      {"protocol_level",
+       progress.catalog.members ? ordered_json(progress.catalog.members->level) : ordered_json()},
       {"processes", processes},
       {"results_stopped", health.results_stopped},
       {"problems", health.problems}};

@@ -1,6 +1,6 @@
 #include "control/allocation_log.h"
 
-#include "base/wire_layout.h"
+#include "base/proto.h"
 
 namespace needlepoint::control {
 namespace {
@@ -11,7 +11,7 @@ absl::StatusOr<Snapshot> DecodeSnapshot(const store::PlanHead& head,
   store::PlannerParts own;
   NP_RETURN_IF_ERROR(read(shared, own));
   NP_ASSIGN_OR_RETURN(allocate::Allocation allocation,
-                      wire::Decode<allocate::Allocation>(own.state));
+                      proto::Decode<allocate::Allocation>(own.state));
   allocation.from = head.from;
   allocation.program = std::move(shared.program);
   allocation.members = std::move(shared.members);
@@ -29,10 +29,7 @@ std::vector<uint32_t> Snapshot::StreamNodes(Window now) const {
   return ids;
 }
 
-uint32_t AllocationLayout() {
-  static const uint32_t kLayout = wire::LayoutOf<allocate::Allocation>(store::kPlanRevision);
-  return kLayout;
-}
+uint32_t AllocationLayout() { return store::PlanLayout(); }
 
 bool IsOfThisRelease(const store::PlanHead& head) {
   return head.layout == store::PlanLayout() && head.state_layout == AllocationLayout();
@@ -56,7 +53,7 @@ store::PlannerParts PlannerPartsOf(allocate::Allocation allocation, store::Catal
   // These two are in the plan's own parts.
   allocation.program = {};
   allocation.members = {};
-  return {std::move(catalog), wire::Encode(allocation), AllocationLayout()};
+  return {std::move(catalog), proto::Encode(allocation), AllocationLayout()};
 }
 
 store::Publication PrepareAllocation(const allocate::Allocation& allocation,

@@ -1,6 +1,6 @@
 #include "control/former_plan.h"
 
-#include "base/wire.h"
+#include "base/proto.h"
 #include "control/allocation_log.h"
 
 namespace needlepoint::control {
@@ -33,7 +33,7 @@ absl::StatusOr<allocate::Allocation> DecodeFormerPlan(uint32_t layout,
                                                       std::string_view queries_part) {
   if (layout == former::kLayoutOf050) return DecodeReleased<false>(queries_part);
   if (layout == former::kLayoutOf060) return DecodeReleased<true>(queries_part);
-  if (layout == AllocationLayout()) return wire::Decode<allocate::Allocation>(queries_part);
+  if (layout == AllocationLayout()) return proto::Decode<allocate::Allocation>(queries_part);
   return BadInput("this release cannot read its layout");
 }
 

@@ -304,9 +304,11 @@ absl::Status Validate(const NodeChange& change) {
   return change.remove ? absl::OkStatus() : net::Address::Parse(change.address).status();
 }
 
-Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
-                       const std::vector<NodeChange>& changes, Window from, Window start) {
+Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base, const Request& request,
+                       Window from, Window start) {
+  const std::vector<NodeChange>& changes = request.nodes;
   Members members = base.plan->members;
+  members.level = std::max(members.level, request.level);
   Revision revision{.answers = {{start}}};
   std::vector<Verdict>& verdicts = revision.answers[0].verdicts;
   std::set<std::string> moving;
@@ -339,7 +341,7 @@ Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
     members = untraded;
   }
   if (std::ranges::none_of(verdicts, Changes) && members.switches == base.plan->members.switches &&
-      members.streams == base.plan->members.streams) {
+      members.streams == base.plan->members.streams && members.level == base.plan->members.level) {
     return revision;
   }
   absl::StatusOr<allocate::Allocation> plan =

@@ -13,8 +13,8 @@ absl::Status Validate(const NodeChange& change);
 
 // The revision for a request that changes nodes. Each change gets a verdict, named by the switch's
 // name or the stream node's id. The plan starts at `from`, and the changes at `start`.
-Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base,
-                       const std::vector<NodeChange>& changes, Window from, Window start);
+Revision ReviseMembers(allocate::Planner& planner, const Snapshot& base, const Request& request,
+                       Window from, Window start);
 
 // An address at which a switch that asks by itself may still run, and so keeps it from moving.
 std::optional<std::string> HeldElsewhere(const plan::Members& members, const NodeChange& change,

@@ -69,6 +69,7 @@ struct Request {
   // Only from the policy for silent switches: the most of them all that may then be drained.
   std::optional<int64_t> policy_percent;
   Caller by;
+  uint32_t level = 0;  // To raise the protocol level to. Like `nodes`, it goes alone.
 };
 
 struct Answer {

@@ -231,7 +231,8 @@ void LimitPolicy(const Snapshot& base, Window from, Request& request) {
 }
 
 bool GoesAlone(const Request& request) {
-  return request.prune || request.window || !request.nodes.empty() || request.policy_percent;
+  return request.prune || request.window || !request.nodes.empty() || request.policy_percent ||
+         request.level > 0;
 }
 
 int Lookback(const Request& request) {
@@ -258,8 +259,8 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
                 Window from, bool opening) {
   std::vector<Answer> answers = RefuseConflicts(requests, base, from, opening);
   const Window start = StartOf(requests[0], from);  // One that is scheduled goes alone.
-  if (!requests[0].nodes.empty()) {
-    return ReviseMembers(planner, base, requests[0].nodes, from, start);
+  if (!requests[0].nodes.empty() || requests[0].level > 0) {
+    return ReviseMembers(planner, base, requests[0], from, start);
   }
   std::vector<Change> changes;
   std::vector<size_t> ends;

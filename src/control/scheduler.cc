@@ -189,7 +189,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {
   const Job& job = batch_[0];
   const Window earliest = std::max(base.head.from, earliest_);
-  const bool slow = job.layout || !job.request.nodes.empty();
+  const bool slow = job.layout || !job.request.nodes.empty() || job.request.level > 0;
   const Nanos usual_lead = Lead(slow ? kLeadToLayOutPercent : kLeadToPlanPercent);
   const Window soon = std::max(earliest, calendar_.FirstOpen(std::max(usual_lead, least_lead_)));
   if (!job.request.window) return soon;

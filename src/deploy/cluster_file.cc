@@ -7,6 +7,7 @@
 #include "base/process.h"
 #include "base/time_format.h"
 #include "config/toml_values.h"
+#include "protocol/level.h"
 
 namespace needlepoint::deploy {
 namespace {
@@ -416,7 +417,7 @@ void ClusterFile::Follow(const plan::Members& members, Window present, Moves mov
 }
 
 plan::Members ClusterFile::MakeMembers() const {
-  plan::Members members{MakeTopology()};
+  plan::Members members{.topology = MakeTopology(), .level = protocol::BuildLevel()};
   for (const SwitchEntry& node : switches) members.switches.push_back({node.address.ToString()});
   for (const net::Address& address : streams)
     members.streams.push_back({.address = address.ToString(), .zone = ZoneOf(address.host)});

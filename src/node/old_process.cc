@@ -8,6 +8,8 @@
 
 #include <csignal>
 
+#include "protocol/level.h"
+
 namespace needlepoint::node {
 namespace {
 
@@ -53,7 +55,7 @@ absl::Status OldProcess::Begin() {
   NP_ASSIGN_OR_RETURN(opening_.place, restart::DescribePlace(self_->cluster(), index_));
   NP_ASSIGN_OR_RETURN(trial_,
                       Process::Start({{Relaunch::Program(), "switch", "--id=any", kFollowsOption,
-                                       std::to_string(restart::Version())}}));
+                                       std::to_string(protocol::BuildLevel())}}));
   trial_began_ = net::SteadyNow();
   restarting_ = true;
   self_->loop().After(0, [this] { Tick(); });

@@ -14,7 +14,7 @@
 
 namespace needlepoint::node {
 
-// Makes the `switch` command end at once: with status 0 if its value is restart::Version().
+// Makes the `switch` command end at once: with status 0 if it talks with that protocol level.
 inline constexpr char kFollowsOption[] = "--follows";
 
 class OldProcess {

@@ -5,6 +5,7 @@
 #include "base/process.h"
 #include "net/local_peer.h"
 #include "node/fixed_settings.h"
+#include "protocol/level.h"
 #include "store/served_store.h"
 
 namespace needlepoint::node {
@@ -143,6 +144,10 @@ void Participant::Identify(NodeId self) {
 }
 
 void Participant::Learn(const plan::Members& members) {
+  if (members.level > protocol::BuildLevel()) {
+    return loop_.Stop(BadInput("the cluster is at protocol level {}, and this release has level {}",
+                               members.level, protocol::BuildLevel()));
+  }
   const auto before = nodes_;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     transport_.SetSwitchName(id, members.topology.switches[id].name);
@@ -209,6 +214,7 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   if (std::holds_alternative<protocol::Probe>(message)) {
     const ResourceUse use = ResourceUseOf(getpid());
     vitals_.clock = loop_.Now();
+    vitals_.level = protocol::BuildLevel();
     vitals_.cpu = use.cpu;
     vitals_.peak_memory_bytes = use.peak_memory_bytes;
     if (before_answering_) before_answering_(vitals_);
@@ -232,6 +238,17 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
 
 void Participant::SendToAll(const protocol::Message& message) {
   for (const auto& [node, address] : nodes_) transport_.Send(node, message);
+}
+
+uint32_t Participant::LowestLevelSince(Nanos asked) const {
+  auto silent = nodes_;
+  uint32_t lowest = protocol::BuildLevel();
+  for (const auto& [incarnation, answer] : answers_) {
+    if (answer.received < asked) continue;
+    silent.erase(answer.node);
+    lowest = std::min(lowest, answer.vitals.level);
+  }
+  return silent.empty() ? lowest : 0;
 }
 
 Nanos Participant::LeadOf(const Answer& answer) {

@@ -86,6 +86,9 @@ class Participant {
   void SendToAll(const protocol::Message& message);
   void ProbeAll() { SendToAll(protocol::Probe{}); }
 
+  // By the nodes' answers since that time on the steady clock. 0 unless all have answered.
+  uint32_t LowestLevelSince(Nanos asked) const;
+
   // What that node's clock is ahead of this host's.
   Nanos LeadOf(const Answer& answer);
   // The median switch's. If no switch has answered, the median node's.

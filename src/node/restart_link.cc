@@ -5,14 +5,11 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "base/proto.h"
+#include "net/connection.h"
 #include "net/trace_clock.h"
-#include "runtime/hello.h"
 
 namespace needlepoint::node {
-
-uint32_t restart::Version() {
-  return wire::LayoutOf<Message>(static_cast<int>(runtime::ProtocolVersion()));
-}
 
 absl::StatusOr<std::string> restart::DescribePlace(const deploy::ClusterFile& file,
                                                    uint32_t index) {
@@ -26,7 +23,7 @@ absl::StatusOr<std::string> restart::DescribePlace(const deploy::ClusterFile& fi
 
 void RestartLink::Send(const restart::Message& message) {
   if (!is_open() || unsent_.size() > net::kMaxMessageBytes) return Close();
-  net::AppendFrame(unsent_, wire::Encode(message));
+  net::AppendFrame(unsent_, proto::Encode(message));
   Flush();
 }
 
@@ -57,7 +54,7 @@ std::optional<restart::Message> RestartLink::Receive(Nanos patience) {
   for (const Nanos began = net::SteadyNow(); is_open();) {
     Flush();
     if (ReadUpTo(kHeader) && ReadUpTo(kHeader + length())) {
-      auto message = wire::Decode<restart::Message>(std::string_view(frame_).substr(kHeader));
+      auto message = proto::Decode<restart::Message>(std::string_view(frame_).substr(kHeader));
       frame_.clear();
       if (message.ok()) return *std::move(message);
       Close();

@@ -53,9 +53,6 @@ struct Retry {};
 using Message = std::variant<Opening, protocol::Committed, switches::Offer, Consent, Question,
                              Reply, Failure, Retry>;
 
-// Of these messages, and of those between nodes.
-uint32_t Version();
-
 // What both processes' cluster files must agree on, for a person. An error if two processes cannot
 // read the switch's packets at once.
 absl::StatusOr<std::string> DescribePlace(const deploy::ClusterFile& file, uint32_t index);

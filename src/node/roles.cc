@@ -13,6 +13,7 @@
 #include "node/change_player.h"
 #include "node/failing_switch.h"
 #include "node/first_plan.h"
+#include "node/level_raiser.h"
 #include "node/node_watch.h"
 #include "node/participant.h"
 #include "node/seat.h"
@@ -229,6 +230,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
           ? nullptr
           : archive::OpenFolder(deploy::HistoryFolder(dir, index), own.store_quota_bytes));
   watch.Follow(node.latest());
+  RaiseLevelWhenAllHaveIt(*self, node);
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
   NP_RETURN_IF_ERROR(server->Serve(node, dir / fmt::format("revoked-tokens-{}-{}", own.id, index)));
   const Window first = self->start().first_window;

@@ -36,6 +36,7 @@ struct Members {
   Topology topology;  // The switches' names and sites.
   std::vector<Member> switches;
   std::vector<Member> streams;
+  uint32_t level = 1;  // Of the protocol that they all speak.
 
   // The ids of those that serve in the window, in order.
   std::vector<uint32_t> SwitchesIn(Window window) const;

@@ -188,7 +188,9 @@ class KeyBookCopy::Unpacker {
     } else if constexpr (kIsOptional<T>) {
       Get(value.emplace());
     } else if constexpr (std::is_class_v<T>) {
-      ForEachField<T>([&, present = in_.Varint()](auto field) {
+      const uint64_t present = in_.Varint();
+      Require(present >> boost::pfr::tuple_size_v<T> == 0);  // Or a later release asks more.
+      ForEachField<T>([&](auto field) {
         if ((present >> field & 1) != 0) this->Get(boost::pfr::get<field>(value));
       });
     } else if (const uint64_t code = in_.Varint(); code > 0) {

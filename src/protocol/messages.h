@@ -1,4 +1,5 @@
 // What nodes say to each other. Any message may be lost, delayed, reordered or repeated.
+// docs/upgrading.md says how these types may change.
 #pragma once
 
 #include <array>
@@ -9,14 +10,11 @@
 #include <variant>
 #include <vector>
 
+#include "base/proto_bulk.h"
 #include "fetch/query_run.h"
 #include "program/readout.h"
 
 namespace needlepoint::protocol {
-
-// The protocol's version follows the types inside Message by itself. Raise this when only their
-// meaning changes.
-inline constexpr int kProtocolRevision = 3;
 
 enum class Role : uint8_t { kSwitch, kStream, kPlanner, kConductor };
 
@@ -333,6 +331,7 @@ struct Vitals {
   uint64_t restart = 0;         // The last that it was asked for.
   std::string restart_problem;  // Why that was called off.
   bool took_over = false;       // It began with a restart, and so missed nothing.
+  uint32_t level = 0;           // Its release has this protocol level.
 };
 
 using Message =
@@ -341,3 +340,14 @@ using Message =
                  Sighting, SetTime, FetchSegment, SegmentPart, Restart>;
 
 }  // namespace needlepoint::protocol
+
+namespace needlepoint::proto {
+
+template <>
+inline constexpr bool kIsBulk<protocol::Turn> = true;
+template <>
+inline constexpr bool kIsBulk<program::Section> = true;
+template <>
+inline constexpr bool kIsBulk<fetch::Findings> = true;
+
+}  // namespace needlepoint::proto

@@ -1,18 +1,35 @@
-#include "base/wire.h"
+#include "allocate/allocation.h"
+#include "base/proto.h"
+#include "protocol/codec.h"
 #include "protocol/key_book.h"
-#include "protocol/messages.h"
+
+namespace needlepoint {
+namespace {
 
 // Any bytes decode or give an error, and what decodes survives another round trip.
+template <typename T>
+void TryAs(std::string_view input) {
+  const absl::StatusOr<T> value = proto::Decode<T>(input);
+  if (!value.ok()) return;
+  const std::string bytes = proto::Encode(*value);
+  const absl::StatusOr<T> again = proto::Decode<T>(bytes);
+  NP_CHECK(again.ok() && proto::Encode(*again) == bytes);
+}
+
+}  // namespace
+}  // namespace needlepoint
+
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
-  namespace wire = needlepoint::wire;
-  using needlepoint::protocol::Message;
-  needlepoint::protocol::KeyBookCopy keys;
+  namespace np = needlepoint;
+  np::protocol::KeyBookCopy keys;
   keys.UnpackFocus({data, size / 2});
   keys.UnpackAsks({data + size / 2, size - size / 2});
-  const auto message = wire::Decode<Message>({data, size});
-  if (!message.ok()) return 0;
-  const std::string bytes = wire::Encode(*message);
-  const auto again = wire::Decode<Message>(bytes);
-  NP_CHECK(again.ok() && wire::Encode(*again) == bytes);
+  np::TryAs<np::protocol::Message>({data, size});
+  np::TryAs<np::plan::Plan>({data, size});
+  np::TryAs<np::allocate::Allocation>({data, size});
+  // Bulk records, without the lengths around them that a fuzzer would have to guess.
+  const std::string field = np::proto::Encode(std::optional(std::string(data, size)));
+  np::TryAs<std::vector<np::program::Section>>(field);
+  np::TryAs<std::optional<np::fetch::Findings>>(field);
   return 0;
 }

@@ -5,24 +5,20 @@
 
 #include <string>
 
-#include "base/wire_layout.h"
+#include "base/wire.h"
 #include "net/connection.h"
 #include "net/local_peer.h"
-#include "protocol/messages.h"
+#include "protocol/codec.h"
+#include "protocol/level.h"
 
 namespace needlepoint::runtime {
 
 inline constexpr Nanos kDialTimeout = 900 * kMillisecond;  // Just before TCP would repeat its SYN.
 
-inline uint32_t ProtocolVersion() {
-  static const uint32_t kVersion = wire::LayoutOf<protocol::Message>(protocol::kProtocolRevision);
-  return kVersion;
-}
-
 // The dialer's first frame. Its layout never changes, so that any two releases can tell why they
 // cannot talk.
 struct Hello {
-  uint32_t version = ProtocolVersion();
+  uint32_t version = protocol::BuildLevel();
   std::string cluster_id;
   protocol::NodeId from;
   protocol::NodeId to;

@@ -137,7 +137,7 @@ size_t Transport::QueuedBytes() const {
 }
 
 void Transport::Send(NodeId to, protocol::Message message) {
-  const std::string payload = wire::Encode(message);
+  const std::string payload = protocol::EncodeMessage(message);
   if (payload.size() > net::kMaxMessageBytes) {
     return spdlog::error("dropped a message of {} bytes: the limit is {}", payload.size(),
                          net::kMaxMessageBytes);
@@ -255,9 +255,9 @@ bool Transport::Adopt(NodeId from, net::Connection& connection) {
 
 absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload, const net::Connection& via) {
   NP_ASSIGN_OR_RETURN(const Hello hello, wire::Decode<Hello>(payload));
-  if (hello.version != ProtocolVersion()) {
+  if (!protocol::TalksWith(hello.version)) {
     return BadInput("it speaks protocol version {}, and this node {}", hello.version,
-                    ProtocolVersion());
+                    protocol::BuildLevel());
   }
   if (hello.cluster_id != options_.cluster_id) return BadInput("it belongs to another cluster");
   if (options_.alias && hello.from.role != protocol::Role::kConductor && !via.switch_key()) {
@@ -277,7 +277,7 @@ absl::StatusOr<NodeId> Transport::ReadHello(std::string_view payload, const net:
 
 void Transport::Deliver(NodeId from, net::Connection& connection, std::string_view payload,
                         bool listed) {
-  absl::StatusOr<protocol::Message> message = wire::Decode<protocol::Message>(payload);
+  absl::StatusOr<protocol::Message> message = protocol::DecodeMessage(payload);
   const std::optional<net::SwitchKey>& key = connection.switch_key();
   const absl::Status allowed =
       message.ok() && key ? CheckSwitchMaySay(*key, *message) : message.status();

@@ -15,7 +15,7 @@ void Transport::Seek(const net::Address& address, std::function<void(protocol::S
   };
   // A switch listens on every interface, so one that has moved may answer at its old address too.
   const auto on_frame = [=](net::Connection& via, std::string_view payload) {
-    const auto message = wire::Decode<protocol::Message>(payload).value_or(protocol::Probe{});
+    const auto message = protocol::DecodeMessage(payload).value_or(protocol::Probe{});
     const auto* vitals = std::get_if<protocol::Vitals>(&message);
     if (vitals == nullptr || vitals->address != address.ToString()) return finish(kVacant);
     finish(kFound, via.switch_key() ? via.switch_key()->name : vitals->name);
@@ -37,7 +37,7 @@ void Transport::Seek(const net::Address& address, std::function<void(protocol::S
     const Hello hello{
         .cluster_id = options_.cluster_id, .from = NewObserver(), .to = {protocol::Role::kSwitch}};
     connection->Write(Frame(wire::Encode(hello)) +
-                      Frame(wire::Encode(protocol::Message(protocol::Probe{}))));
+                      Frame(protocol::EncodeMessage(protocol::Probe{})));
   };
   loop_.AfterWall(protocol::kSeekTimeout, [finish] { finish(kHangs); });
   net::Dial(loop_.io(), address, options_.tls, kDialTimeout, on_dialed);

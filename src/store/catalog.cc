@@ -29,7 +29,19 @@ void from_json(const nlohmann::json& json, Member& member) {
   member.zone = json.value("zone", "");
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Members, topology, switches, streams)
+void to_json(nlohmann::json& json, const Members& members) {
+  json = {{"topology", members.topology},
+          {"switches", members.switches},
+          {"streams", members.streams},
+          {"level", members.level}};
+}
+
+void from_json(const nlohmann::json& json, Members& members) {
+  json.at("topology").get_to(members.topology);
+  json.at("switches").get_to(members.switches);
+  json.at("streams").get_to(members.streams);
+  members.level = json.value("level", Members().level);
+}
 
 }  // namespace needlepoint::plan
 

@@ -1,7 +1,8 @@
 #include "store/plan_log.h"
 
 #include "base/compress.h"
-#include "base/wire_layout.h"
+#include "base/proto.h"
+#include "protocol/codec.h"
 #include "store/keys.h"
 #include "store/record.h"
 #include "store/result_log.h"
@@ -111,8 +112,8 @@ void ReadPlan(std::shared_ptr<const PlanBytes> base, const Tables& tables, Store
 
 PlanBytes EncodePlan(plan::Plan plan) {
   std::string program =
-      wire::Encode(std::exchange(plan.program, {}), std::exchange(plan.members, {}));
-  return {std::move(program), wire::Encode(plan), TablesOf(plan)};
+      protocol::EncodeProgram({std::exchange(plan.program, {}), std::exchange(plan.members, {})});
+  return {std::move(program), proto::Encode(plan), TablesOf(plan)};
 }
 
 Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64_t sequence,
@@ -147,11 +148,6 @@ Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64
 
 }  // namespace
 
-uint32_t PlanLayout() {
-  static const uint32_t kLayout = wire::LayoutOf<plan::Plan>(kPlanRevision);
-  return kLayout;
-}
-
 absl::Status OfAnotherRelease(const PlanHead& head) {
   return absl::FailedPreconditionError(
       fmt::format("another release wrote the plan for window {}; it can be read once a planner of "
@@ -160,8 +156,7 @@ absl::Status OfAnotherRelease(const PlanHead& head) {
 }
 
 absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan) {
-  using Part = std::pair<program::Program, plan::Members>;
-  NP_ASSIGN_OR_RETURN(Part part, wire::Decode<Part>(bytes));
+  NP_ASSIGN_OR_RETURN(protocol::ProgramPart part, protocol::DecodeProgram(bytes));
   std::tie(plan.program, plan.members) = std::move(part);
   return absl::OkStatus();
 }

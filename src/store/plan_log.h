@@ -26,10 +26,8 @@
 
 namespace needlepoint::store {
 
-// Of `program` and `runs`. It follows the types inside plan::Plan by itself; raise the revision
-// when only their meaning changes. A planner rebuilds plans of another layout from their catalogs.
-inline constexpr int kPlanRevision = 3;
-uint32_t PlanLayout();
+// Of all the parts that are Protocol Buffers. Earlier releases have a hash of their types.
+constexpr uint32_t PlanLayout() { return 1; }
 
 inline constexpr size_t kPlanChunkBytes = 512 * 1024;
 static_assert(2 * kPlanChunkBytes < kMaxTxnBytes);

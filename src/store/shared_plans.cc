@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "base/wire.h"
+#include "base/proto.h"
 
 namespace needlepoint::store {
 namespace {
@@ -40,7 +40,7 @@ absl::StatusOr<StoredPlan> DecodeShared(Window from, PlanBytes bytes) {
   if (StoredPlan found = shared.FindOrKeep(from, bytes); found.plan) return found;
   plan::Plan plan;
   if (!bytes.runs.empty()) {
-    NP_ASSIGN_OR_RETURN(plan, wire::Decode<plan::Plan>(bytes.runs));
+    NP_ASSIGN_OR_RETURN(plan, proto::Decode<plan::Plan>(bytes.runs));
   }
   NP_RETURN_IF_ERROR(DecodeProgramPart(bytes.program, plan));
   plan.from = from;

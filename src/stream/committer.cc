@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/wire.h"
+#include "protocol/codec.h"
 #include "stream/keeper.h"
 
 namespace needlepoint::stream {
@@ -264,7 +264,7 @@ void Committer::TellSwitches(Window from, const std::vector<program::Focus>& foc
   protocol::Committed committed{.focus_from = from, .oldest_needed = results_.OldestNeeded()};
   int64_t items = 1;
   for (const program::Focus& one : focus) items += one.Items();
-  const size_t bare_bytes = wire::Encode(committed).size();
+  const size_t bare_bytes = protocol::EncodeMessage(committed).size();
   for (const uint32_t index : context_.roster.switches) {
     committed.packed_focus = context_.keys->Pack(index, focus);
     context_.budget.NoteRequest(items, bare_bytes + committed.packed_focus.size());

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <span>
 
-#include "base/wire.h"
 #include "packet/timeline.h"
+#include "protocol/codec.h"
 #include "protocol/pieces.h"
 
 namespace needlepoint::stream {
@@ -248,8 +248,9 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.expires = sent.clock + context_.timing.pull_life + sent.grace;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
-  context_.budget.NoteRequest(
-      1, pull.id % kPullsPerSizeSample == 0 ? kPullsPerSizeSample * wire::Encode(pull).size() : 0);
+  context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
+                                     ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
+                                     : 0);
   context_.environment.Send({protocol::Role::kSwitch, sent.switch_index}, std::move(pull));
   sent_.emplace(next_id_++, std::move(sent));
 }

@@ -1,6 +1,6 @@
 #include "stream/replay_host.h"
 
-#include "base/wire.h"
+#include "protocol/codec.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -175,7 +175,7 @@ void ReplayHost::Take(protocol::NodeId conductor, protocol::Step step) {
   const Nanos margin = kWindowsAroundSkip * std::max(timing_.window, kSecond);
   idle_until_ = step.until - Now() > 3 * margin ? elapsed_ + margin : 0;
   for (protocol::Letter& letter : step.mail) {
-    const size_t bytes = wire::Encode(letter.message).size();
+    const size_t bytes = protocol::EncodeMessage(letter.message).size();
     After(0, [this, bytes, letter = std::move(letter)]() mutable {
       node_.Receive({protocol::Role::kStream, letter.node}, std::move(letter.message), bytes);
     });

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import checker, churn, live, nemesis, network, steadiness, truth, twin, witness
+from . import checker, churn, live, nemesis, network, steadiness, truth, twin, upgrade, witness
 from .clocks import Clocks
 from .cluster import Cluster, scenario_inputs
 from .deployment import Deployment
@@ -36,6 +36,7 @@ FORMS = {
     "short": Form(rounds=0, burst_gap_seconds=30),
     "full": Form(rounds=2),
     "crowded": Form(rounds=1, switch_threads=3, greedy=True),
+    "ample": Form(rounds=0, burst_gap_seconds=30),
     "zones": Form(rounds=1, burst_gap_seconds=30, zones=True),
     "zones-full": Form(rounds=2, zones=True, hold_seconds=(10, 30)),
 }
@@ -68,12 +69,19 @@ def run(options):
     options.faults = options.out / "faults.jsonl"
     events = Record(options.out / "record.jsonl")
     inputs = scenario_inputs(HERE / f"{options.form}.toml", form.switch_threads, distance)
-    with Cluster(options.program, inputs, options.out, own_network, distance, clocks) as cluster:
+    link = options.program
+    if options.upgrade_to:
+        link = options.out.resolve() / "needlepoint"
+        upgrade.install(options.program, link)
+    with Cluster(link, inputs, options.out, own_network, distance, clocks) as cluster:
         cluster.start(cluster.nodes)
         cluster.await_ready()
         clients = options.seed, form.burst_gap_seconds, form.greedy
         members = Members(cluster, events, options.seed) if options.members else None
         with Recorder(options.program, cluster.deployment, events, *clients):
+            if options.upgrade_to:
+                plan = []
+                upgrade.run(cluster, link, options.program, options.upgrade_to, options.faults)
             nemesis.Nemesis(cluster, events, options.faults, options.seed, members).run(
                 plan, form.hold_seconds
             )
@@ -192,6 +200,7 @@ def parse_options():
     running.add_argument("form", choices=FORMS)
     running.add_argument("--members", action="store_true", help="add and remove nodes in faults")
     running.add_argument("--clocks", action="store_true", help="step nodes' clocks too")
+    running.add_argument("--upgrade-to", metavar="PROGRAM", help="in place of the faults")
     path = running.add_argument_group("the path between the switches and the other nodes")
     path.add_argument("--round-trip", type=float, default=0, metavar="MS")
     path.add_argument("--loss", type=float, default=0, metavar="PERCENT", help="each way")

@@ -139,8 +139,8 @@ class Cluster:
             self._processes.pop(node).wait()
             self._pids.pop(node, None)
 
-    def restart_switches(self):
-        subprocess.run([self._program, "node", "restart", "--all", *self._place], check=True)
+    def restart_switches(self, which="--all"):
+        subprocess.run([self._program, "node", "restart", which, *self._place], check=True)
 
     def signal(self, nodes, number):
         for node in nodes:

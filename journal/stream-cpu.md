@@ -105,7 +105,7 @@ The guess was that the ledger's records for each key and switch were the cost. T
 | before | 33.3 |
 | a job surveys its requests only after a change, rehearsals build no asks, and searches become look-ups | 24.9 |
 | and mimalloc | 18.1 |
-| or jemalloc (kept) | 17.7 |
+| or jemalloc (kept, until it [hung under libfaketime](bugs/allocator-hangs-under-faketime.md)) | 17.7 |
 | and huge pages | 16.7 |
 | as it landed, with reserved buffers and one walk fewer | 15.2 |
 

@@ -34,6 +34,14 @@ def window_now(error=0):
     return int((time.time() + error) // WINDOW_SECONDS)
 
 
+class FaketimeTest(unittest.TestCase):
+    def test_the_program_starts_under_libfaketime(self):
+        (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+        faked = {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": "-20h"}
+        said = subprocess.check_output(command("--version"), env=faked, text=True, timeout=30)
+        self.assertEqual(said, needlepoint("--version").stdout)
+
+
 class ClocksTestCase(unittest.TestCase):
     settings = ""
 

@@ -11,9 +11,6 @@
 #include "rig/experiment.h"
 #include "rig/wall_clock.h"
 
-// jemalloc's options. All the nodes' memory is far more than the TLB covers with small pages.
-const char* malloc_conf = "thp:always";  // NOLINT(misc-use-internal-linkage)
-
 namespace needlepoint::rig {
 namespace {
 

@@ -8,7 +8,6 @@ needlepoint_module(base
 # It saves a stream node over a quarter of its CPU: see journal/stream-cpu.md. Sanitizers bring their
 # own allocators.
 if(NOT NEEDLEPOINT_SANITIZE)
-  find_library(JEMALLOC jemalloc REQUIRED)
-  target_link_libraries(np_base PUBLIC ${JEMALLOC})
-  target_compile_definitions(np_base PRIVATE NEEDLEPOINT_JEMALLOC)
+  find_library(MIMALLOC mimalloc REQUIRED)
+  target_link_libraries(np_base PUBLIC ${MIMALLOC})
 endif()

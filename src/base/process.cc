@@ -15,10 +15,6 @@
 
 #include "base/file.h"
 
-#ifdef NEEDLEPOINT_JEMALLOC
-#include <jemalloc/jemalloc.h>
-#endif
-
 namespace needlepoint {
 namespace {
 
@@ -168,14 +164,6 @@ void AskForTurnsOf(Nanos length) {
     return;
   attributes.runtime = length;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-void UseFirstArena() {
-#ifdef NEEDLEPOINT_JEMALLOC
-  unsigned first = 0;
-  [[maybe_unused]] thread_local const int kOnce =
-      mallctl("thread.arena", nullptr, nullptr, &first, sizeof first);
-#endif
 }
 
 ResourceUse ResourceUseOf(pid_t pid) {

@@ -68,11 +68,6 @@ uint64_t RaiseOpenFileLimit();
 // correspondingly fewer. Linux before 6.12 ignores that.
 void AskForTurnsOf(Nanos length);
 
-// From now on this thread allocates from the same arena as the first. A role's work goes to
-// whichever thread is free, and with an arena each, all would grow to hold it: a fifth more memory
-// in a switch.
-void UseFirstArena();
-
 struct ResourceUse {
   Nanos cpu = 0;
   int64_t peak_memory_bytes = 0;

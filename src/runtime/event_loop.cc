@@ -4,8 +4,6 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
-#include "base/process.h"
-
 namespace needlepoint::runtime {
 
 void EventLoop::After(Nanos delay, std::function<void()> callback) {
@@ -43,7 +41,6 @@ void EventLoop::OffloadApart(size_t lane, std::function<void()> work, std::funct
 void EventLoop::Post(net::asio::thread_pool& pool, std::function<void()> work,
                      std::function<void()> done) {
   net::asio::post(pool, [this, work = std::move(work), done = std::move(done)]() mutable {
-    UseFirstArena();
     work();
     // `work` goes back too, so that what it holds is released on the role's thread.
     net::asio::post(io_, [work = std::move(work), done = std::move(done)] { done(); });

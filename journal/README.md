@@ -97,6 +97,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Suspected alerts](suspected-alerts.md)
 - [One alert for one attack](one-alert-for-one-attack.md)
 - [Outputs](outputs.md)
+- [Inspecting a victim](inspect.md)
 - [Webhooks that keep up](webhook-rate.md)
 - [History on the page](page-history.md)
 - [Named tokens and the log of changes](named-tokens.md)

@@ -9,6 +9,7 @@
 #include "allocate/candidates.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/for_each.h"
+#include "allocate/inspection.h"
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
 #include "query/compile.h"
@@ -150,6 +151,8 @@ class Admission {
       return;
     }
     Relabel();
+    Admit(Claim::kInspections, InspectionLedger(plan_.queries, network_),
+          [](const Change& change) { return IsInspection(change); });
     Admit(Claim::kNewcomers, Ledger::OfReservations(plan_.queries, config), any);
     if (network_.IsBaseline()) return;
     for (const bool expiring : {true, false}) {
@@ -217,7 +220,7 @@ class Admission {
     Ledger& tuples = vacancy.tuples;
     const auto belongs = [&](const Draft& draft) {
       return draft.form &&
-             (vacancy.claim != Claim::kNewcomers || !(draft.form->IsLate() || draft.form->coarse));
+             (!TakesOnlyWhole(vacancy.claim) || !(draft.form->IsLate() || draft.form->coarse));
     };
     std::vector<AllocatedQuery> forms;
     Ledger left = tuples;

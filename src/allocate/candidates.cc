@@ -8,6 +8,7 @@
 #include "allocate/bands.h"
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
+#include "allocate/inspection.h"
 #include "allocate/long_tables.h"
 #include "allocate/tuple_prices.h"
 #include "allocate/zooms.h"
@@ -277,6 +278,7 @@ AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method m
   for (Tap& tap : planned.taps) {
     TrimForVerdicts(tap, training, network);
     tap.load = LoadOf(tap, training, network);
+    SizeAsSample(planned, tap);
     const auto has_leaders_keys = [&] {
       return tap.source.shape.keys == split.sources[leader->leaf].shape.keys;
     };

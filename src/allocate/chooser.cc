@@ -41,10 +41,10 @@ class Chooser {
       candidates_[i] = AllCandidates(*applicants_[i].query, DraftOf(i).best, training, network_);
     });
     if (network_.IsBaseline()) return RunBaseline();
-    if (claim != Claim::kNewcomers) KeepRoomForAll();
+    if (!TakesOnlyWhole(claim)) KeepRoomForAll();
     AddWhole();
     AddOtherMethods(1);
-    if (claim != Claim::kNewcomers) AddCoarse(claim == Claim::kFirstQueries ? 0 : kNewcomersToCome);
+    if (!TakesOnlyWhole(claim)) AddCoarse(claim == Claim::kFirstQueries ? 0 : kNewcomersToCome);
   }
 
  private:

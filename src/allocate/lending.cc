@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "allocate/inspection.h"
 #include "allocate/search.h"
 #include "allocate/slot_room.h"
 #include "program/limits.h"
@@ -85,7 +86,7 @@ Lender::Lender(Claim claim, const Allocation& plan, const Training& training,
       tables_(plan.program.tables.size()) {
   if (claim == Claim::kFirstQueries || claim == Claim::kGrowth || network.IsBaseline()) return;
   std::vector<AllocatedQuery> queries = plan.queries;
-  StepsBack(queries);
+  StepsBack(queries, claim);
   const std::vector<SharedTable> shared = Share(queries, training, network);
   const program::Program kept = BuildTables(shared, network);
   program::Program trial = WithoutSlots(plan.program);
@@ -94,13 +95,16 @@ Lender::Lender(Claim claim, const Allocation& plan, const Training& training,
   const double margin = MarginFor(shared, kept, network);
   if (program::Place(trial, Leaving(kLateMarginShare * margin, network.config.limits)).ok())
     left_by_new_tables_ = claim == Claim::kNewcomers ? margin : kLateMarginShare * margin;
-  if (claim != Claim::kNewcomers) return;
+  if (claim != Claim::kInspections) inspection_ = ModelInspection(training, network);
   newcomer_cut_ = FairCut(plan);
+  if (!CheckRoomToInspect(queries, shared).ok()) inspection_.clear();
+  if (!TakesOnlyWhole(claim)) return;
   used_ = UsedShare(kept, network);
 }
 
 // Takes back all that the claim may, and returns the steps in their order.
-std::vector<Lender::Step> Lender::StepsBack(std::vector<AllocatedQuery>& queries) const {
+std::vector<Lender::Step> Lender::StepsBack(std::vector<AllocatedQuery>& queries,
+                                            Claim claim) const {
   std::vector<std::vector<Tap*>> groups = TapsBySeniority(queries);
   std::ranges::reverse(groups);
   std::vector<Step> steps;
@@ -117,7 +121,7 @@ std::vector<Lender::Step> Lender::StepsBack(std::vector<AllocatedQuery>& queries
     }
   };
   cut_to([](const Tap& tap) { return tap.late ? kDeepestCut : 0; });
-  if (claim_ == Claim::kLateNewcomers) return steps;
+  if (claim == Claim::kLateNewcomers) return steps;
   // A newcomer keeps nothing yet, but the others' loans go before what it is to keep.
   cut_to([](const Tap& tap) {
     return tap.late ? kDeepestLateCut : tap.kept_spare > 0 ? kDeepestCut : kKeptCut;
@@ -147,9 +151,19 @@ double Lender::ShareToLeave(const std::vector<SharedTable>& shared, const progra
   return share;
 }
 
+absl::Status Lender::CheckRoomToInspect(std::vector<AllocatedQuery>& queries,
+                                        const std::vector<SharedTable>& shared) const {
+  if (inspection_.empty()) return absl::OkStatus();
+  StepsBack(queries, Claim::kInspections);
+  std::vector<SharedTable> all = Share(inspection_, training_, network_);
+  all.insert(all.begin(), shared.begin(), shared.end());
+  return BuildProgram(all, network_).status();
+}
+
 absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>& shared,
                                                  bool lends) const {
   NP_ASSIGN_OR_RETURN(program::Program program, BuildProgram(shared, network_));
+  if (claim_ == Claim::kInspections) return program;
   double share = ShareToLeave(shared, program, lends);
   if (program.tables.size() > tables_) share = std::max(share, left_by_new_tables_);
   if (claim_ == Claim::kLateNewcomers) NP_RETURN_IF_ERROR(CheckLateSpills(shared, network_));
@@ -160,12 +174,14 @@ absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>&
 }
 
 absl::Status Lender::CheckRoom(std::vector<AllocatedQuery> queries) const {
-  StepsBack(queries);
-  return Attempt(Share(queries, training_, network_), /*lends=*/false).status();
+  StepsBack(queries, claim_);
+  const std::vector<SharedTable> shared = Share(queries, training_, network_);
+  NP_RETURN_IF_ERROR(Attempt(shared, /*lends=*/false).status());
+  return shared.size() > tables_ ? CheckRoomToInspect(queries, shared) : absl::OkStatus();
 }
 
 absl::Status Lender::LayOut(Allocation& plan) const {
-  const std::vector<Step> steps = StepsBack(plan.queries);
+  const std::vector<Step> steps = StepsBack(plan.queries, claim_);
   size_t taken = steps.size();
   const auto spare_last = [&](size_t count) {
     while (taken > steps.size() - count) steps[--taken].Undo();

@@ -16,7 +16,13 @@ enum class Claim : uint8_t {
   kNewcomers,
   kLateNewcomers,  // They take only what is lent to other late queries.
   kGrowth,
+  kInspections,  // Newcomers that may use the margins, and the units that others leave for them.
 };
+
+// A coarse newcomer is late.
+inline bool TakesOnlyWhole(Claim claim) {
+  return claim == Claim::kNewcomers || claim == Claim::kInspections;
+}
 
 class Lender {
  public:
@@ -32,11 +38,14 @@ class Lender {
 
  private:
   struct Step;
-  std::vector<Step> StepsBack(std::vector<AllocatedQuery>& queries) const;
+  std::vector<Step> StepsBack(std::vector<AllocatedQuery>& queries, Claim claim) const;
   absl::StatusOr<program::Program> Attempt(const std::vector<SharedTable>& shared,
                                            bool lends) const;
   double ShareToLeave(const std::vector<SharedTable>& shared, const program::Program& program,
                       bool lends) const;
+  // Takes back what an inspection may. `shared` is of those queries.
+  absl::Status CheckRoomToInspect(std::vector<AllocatedQuery>& queries,
+                                  const std::vector<SharedTable>& shared) const;
   double ShareToKeep(const Tap& tap) const;
 
   const Claim claim_;
@@ -45,6 +54,8 @@ class Lender {
   double used_;  // Of the registers, before the change. For newcomers, without the loans.
   const bool nearly_empty_;
   const size_t tables_;
+  // What a new table must leave room for. Empty if there was no such room before.
+  std::vector<AllocatedQuery> inspection_;
   double left_by_new_tables_ = 0;       // Of the registers.
   uint8_t newcomer_cut_ = kDeepestCut;  // The deepest.
 };

@@ -6,6 +6,7 @@
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/for_each.h"
+#include "allocate/inspection.h"
 #include "allocate/tuple_prices.h"
 
 namespace needlepoint::allocate {
@@ -101,7 +102,9 @@ bool DropFallbacks(Allocation& plan, bool calm, const Network& network) {
 
 void WithholdExcess(std::vector<AllocatedQuery>& queries, const Config& config) {
   std::map<Seniority, std::vector<AllocatedQuery*>> ranked;
-  for (AllocatedQuery& query : queries) ranked[query.Rank()].push_back(&query);
+  for (AllocatedQuery& query : queries) {
+    if (!IsInspection(query)) ranked[query.Rank()].push_back(&query);
+  }
   Ledger ledger(CapacityOf(config).served, 0);
   for (const auto& [rank, group] : ranked) {
     const int64_t left = ledger.left();

@@ -7,6 +7,7 @@
 #include "allocate/bands.h"
 #include "allocate/budget.h"
 #include "allocate/coarse_forms.h"
+#include "allocate/inspection.h"
 #include "allocate/tuple_prices.h"
 #include "program/limits.h"
 
@@ -173,7 +174,8 @@ uint8_t SampleShiftFor(const Tap& leader, const AllocatedQuery& query, const Net
 void ChooseSampling(Tap& tap, const AllocatedQuery& query, const Network& network) {
   const Tap* leader = LeaderOf(query);
   tap.sample_shift = 0;
-  tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling : 1;
+  tap.thinning = network.config.strategy == Strategy::kSampling ? kBaselineSampling
+                                                                : SampleThinning(query, tap);
   if (tap.source.shape.kind != TableKind::kDistinct || tap.load.small || network.IsBaseline())
     return;
   if (tap.role == Role::kLeader && !tap.exact_counts && !tap.source.shape.anonymous &&

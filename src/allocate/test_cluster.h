@@ -42,9 +42,9 @@ class TestCluster {
   size_t plan_count() const { return plans_.size(); }
 
   // They run from the first window that no plan is made for yet.
-  std::vector<Verdict> Add(const std::vector<query::Query>& queries) {
+  std::vector<Verdict> Add(const std::vector<query::Query>& queries, int64_t windows = 0) {
     std::vector<Change> changes;
-    for (const query::Query& query : queries) changes.push_back({query.name, query});
+    for (const query::Query& query : queries) changes.push_back({query.name, query, windows});
     const Window from = std::max(window_, plans_.rbegin()->first + 1);
     Decision decision = planner_->Admit(latest_plan(), changes, from);
     plans_[from] = std::make_shared<const Allocation>(std::move(decision.plan));

@@ -41,6 +41,7 @@ void AddRevokeCommand(CLI::App& node);
 void AddRestartCommand(CLI::App& node);
 void AddQueryCommand(CLI::App& program);
 void AddWatchCommand(CLI::App& program);
+void AddInspectCommand(CLI::App& program);
 void AddHistoryCommand(CLI::App& program);
 void AddChangesCommand(CLI::App& program);
 void AddTokenCommand(CLI::App& program);

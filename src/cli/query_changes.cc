@@ -167,9 +167,41 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
   return StatusOf(*answer);
 }
 
+std::string NewRunName() {
+  return std::string(control::kRunNamePrefix) + net::RandomHex(control::kRunNameBytes);
+}
+
+absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
+                                                           const std::string& text) {
+  const api::ChangeRequest request{.sources = {{"-", text}}, .windows = 1};
+  NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(request.sources));
+  NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
+  NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
+  for (const Verdict& verdict : answer.verdicts) {
+    if (verdict.kind == Verdict::Kind::kRefused) return OverLimit("{}", OutcomeText(verdict));
+  }
+  std::vector<query::Result> results;
+  for (const query::Query& query : queries) {
+    const auto verdict = std::ranges::find(answer.verdicts, query.name, &Verdict::name);
+    if (verdict == answer.verdicts.end()) return absl::InternalError("a query got no verdict");
+    Owed owed{query.name, verdict->first_window, request.windows,
+              static_cast<Nanos>(remote.timeout_seconds * kSecond)};
+    absl::StatusOr<query::Result> result;
+    const auto take = [&](const std::string& line) {
+      result = query::ParseResult(line, query.steps.back().columns);
+      return false;
+    };
+    NP_RETURN_IF_ERROR(client->Watch("results",
+                                     {{"query", query.name}, {"from", std::to_string(owed.first)}},
+                                     take, nullptr, [&] { return owed.Check(*client); }));
+    NP_RETURN_IF_ERROR(result.status());
+    results.push_back(*std::move(result));
+  }
+  return results;
+}
+
 absl::Status RunQuery(const ChangeOptions& options) {
-  const std::string name =
-      std::string(control::kRunNamePrefix) + net::RandomHex(control::kRunNameBytes);
+  const std::string name = NewRunName();
   NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(options.paths));
   sources.push_back({"-e", WrapExpression(name, options.expression)});
   NP_RETURN_IF_ERROR(query::ReadTables(sources));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/remote.h"
+#include "query/result.h"
 
 namespace needlepoint::cli {
 
@@ -25,6 +26,13 @@ absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& pat
 
 // `add`, `apply` and `rm`. Fails if a query was refused or not found; the others take effect.
 absl::Status ChangeQueries(const ChangeOptions& options);
+
+// A name for a query that expires.
+std::string NewRunName();
+
+// Adds the queries in `text` for one window, and gives their results, in any order.
+absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
+                                                           const std::string& text);
 
 // Adds a query that expires, and prints its results.
 absl::Status RunQuery(const ChangeOptions& options);

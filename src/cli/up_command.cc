@@ -11,7 +11,8 @@ namespace fs = std::filesystem;
 constexpr char kLiveSwitchName[] = "local";
 // So that a live cluster shows something at once.
 constexpr char kFirstLiveQuery[] =
-    "query traffic { packets | reduce frames = count(), bytes = sum(frame.len) by in_port }\n";
+    "query traffic [alerts = \"off\"] { packets | reduce frames = count(), bytes = sum(frame.len) "
+    "by in_port }\n";
 
 struct UpOptions {
   ClusterOptions wanted{.speed = 1};

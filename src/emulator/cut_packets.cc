@@ -5,6 +5,7 @@
 
 #include "packet/cut_fields.h"
 #include "program/match.h"
+#include "program/packet_sample.h"
 
 namespace needlepoint::emulator {
 namespace {
@@ -42,7 +43,10 @@ CutPackets::CutPackets(const program::Program& program, const Origin& origin)
   for (const program::Table& table : program.tables) {
     Reads& reads = reads_.emplace_back(Reads{.needed = program::NeededFields(table)});
     for (const Field field : reads.needed) reads.cut_bits |= CutBitsOf(field);
-    for (const Field field : table.carried) reads.cut_bits |= CutBitsOf(field);
+    // A sample shows packets as they were captured.
+    if (!program::IsPacketSample(table)) {
+      for (const Field field : table.carried) reads.cut_bits |= CutBitsOf(field);
+    }
     for (const program::Rule& rule : table.match) {
       for (const program::Test& test : rule) reads.cut_bits |= CutBitsOf(test.field);
     }
@@ -79,8 +83,9 @@ bool CutPackets::IsInDoubt(uint32_t t, const PacketBatch& batch, uint32_t i) con
   const std::vector<Field>& needed = reads_[t].needed;
   const Outcome outcome = Try(table.match, packet, origin_);
   if (outcome == Outcome::kFails || std::ranges::any_of(needed, is_absent)) return false;
-  const bool doubted = outcome == Outcome::kInDoubt || std::ranges::any_of(needed, is_cut) ||
-                       std::ranges::any_of(table.carried, is_cut);
+  const bool doubted =
+      outcome == Outcome::kInDoubt || std::ranges::any_of(needed, is_cut) ||
+      (!program::IsPacketSample(table) && std::ranges::any_of(table.carried, is_cut));
   return doubted && MayBeRouted(table, packet);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "program/packet_sample.h"
+
 namespace needlepoint::fetch {
 namespace {
 
@@ -11,7 +13,10 @@ constexpr int64_t kFirstRoundPackets = 2'000;
 }  // namespace
 
 MirrorReader::MirrorReader(const ReaderSetup& setup, bool follows)
-    : Reader(setup), follows_(follows), fetched_(switches()) {}
+    : Reader(setup),
+      follows_(follows),
+      fetched_(switches()),
+      allowed_(program::IsPacketSample(map_.table()) ? program::kMostSampledPackets : INT64_MAX) {}
 
 void MirrorReader::Take(uint32_t switch_index, const program::Ask& ask,
                         const program::Section& section) {
@@ -24,6 +29,7 @@ void MirrorReader::Take(uint32_t switch_index, const program::Ask& ask,
   const std::vector<std::string_view> all = section.mirrored.Rows();
   const auto rows =
       std::span(all).subspan(std::min<size_t>(fetched - ask.fetches[0].skip, all.size()));
+  allowed_ -= std::ssize(rows);
   bounds::ForEachHashed(
       index_, rows.size(), [&](size_t i) { return HashBytes(rows[i], map_.secret()); },
       [&](uint32_t known) { Prefetch(alike_[known]); },
@@ -94,7 +100,7 @@ bounds::Relation MirrorReader::Rows(const bounds::Leaf& /*leaf*/, Assume assume)
 
 bool MirrorReader::HasMore(uint32_t s) const {
   const std::optional<Summary>& summary = summaries_[s];
-  return !summary || fetched_[s] < summary->spills_held;
+  return !summary || (fetched_[s] < summary->spills_held && allowed_ > 0);
 }
 
 int64_t MirrorReader::Expected(uint32_t s) const {
@@ -113,11 +119,15 @@ Proposal MirrorReader::Propose(const Doubt& doubt) {
 
 void MirrorReader::Pursue(const Proposal& /*proposal*/, RoundBuilder& round) {
   const int64_t first_share = std::min(round.room() / 2, kFirstRoundPackets) / switches();
+  int64_t allowed = allowed_;
   for (const uint32_t s : askable_) {
     if (!HasMore(s)) continue;
     const std::optional<Summary>& summary = summaries_[s];
     const int64_t wanted = summary ? summary->spills_held - fetched_[s] : first_share + Expected(s);
-    const int64_t limit = std::min(wanted, std::max<int64_t>(round.room() - 1, 1));
+    if (summary && allowed <= 0) continue;
+    const int64_t limit =
+        std::min({wanted, std::max<int64_t>(round.room() - 1, 1), std::max<int64_t>(allowed, 0)});
+    allowed -= limit;
     program::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
     if (summary) round.NoteHeld(limit);

@@ -32,6 +32,7 @@ class MirrorReader : public Reader {
 
   const bool follows_;
   std::vector<uint32_t> fetched_;  // By switch.
+  int64_t allowed_;                // Further packets. Only a sample has a limit.
 
   // Like packets are kept once, with their number.
   struct Alike {

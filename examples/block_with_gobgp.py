@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Drops attacks with Flowspec rules in GoBGP, for as long as their alerts last.
+
+    needlepoint watch --events | block_with_gobgp.py --never-block never.txt
+
+It acts only on certain alerts of queries with a label such as `block = "TCP SYN"`. It inspects
+the victim, and announces a rule for each kind of traffic whose name begins with those words.
+When it stops, it withdraws its rules. `inspect` finds the cluster by the environment.
+"""
+
+import argparse
+import json
+import logging
+import signal
+import subprocess
+import sys
+import threading
+import time
+from dataclasses import dataclass, field
+from ipaddress import IPv4Network, IPv6Network, ip_network
+from pathlib import Path
+from typing import Any
+
+Network = IPv4Network | IPv6Network
+Rule = tuple[str, ...]  # The address family, and the words of the match.
+
+VICTIM_COLUMNS = ("ip.dst", "ipv6.dst", "net.dst")
+SHORTEST_PREFIX = {4: 24, 6: 48}
+LEAST_SHARE = 0.1  # Of the victim's packets, for a kind to be blocked.
+RETRY_SECONDS = 30
+
+
+@dataclass
+class Attack:
+    victim: Network
+    kind: str
+    rules: list[Rule] = field(default_factory=list)
+    next_try: float = 0
+
+
+def output_of(*command: str) -> str | None:
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    if done.returncode != 0:
+        logging.error("%s failed: %s", command[0], (done.stderr + done.stdout).strip())
+    return done.stdout if done.returncode == 0 else None
+
+
+def find_rules(attack: Attack) -> list[Rule]:
+    output = output_of("needlepoint", "inspect", str(attack.victim), "--json")
+    report = json.loads(output or '{"kinds": []}')
+    return [
+        (report["flowspec_family"], *kind["flowspec"])
+        for kind in report["kinds"]
+        if kind["flowspec"]
+        and kind["share"] >= LEAST_SHARE
+        and f"{kind['name']} ".startswith(f"{attack.kind} ")
+    ]
+
+
+class Blocker:
+    def __init__(self, never: list[Network], max_rules: int, gobgp: str) -> None:
+        self.never = never
+        self.max_rules = max_rules
+        self.gobgp = gobgp
+        self.attacks: dict[str, Attack] = {}  # By the alert's id, the oldest first.
+        self.announced: set[Rule] = set()
+        self.over_cap: set[Rule] = set()
+
+    def read_events(self) -> None:
+        with open(0, closefd=False) as lines:
+            for line in lines:
+                self.take(json.loads(line))
+
+    def take(self, event: dict[str, Any]) -> None:
+        kind = event.get("labels", {}).get("block")
+        if event["event"] == "end" or not kind:
+            self.attacks.pop(event["id"], None)
+            return
+        key = event["key"] or {}
+        victim = next((ip_network(key[name]) for name in VICTIM_COLUMNS if name in key), None)
+        if event.get("certainty", "certain") != "certain":
+            logging.info("sparing %s: its alert is only suspected", victim)
+        elif victim is None or victim.prefixlen < SHORTEST_PREFIX[victim.version]:
+            logging.info("sparing %s: it is no single victim or net", key)
+        elif any(net.version == victim.version and net.overlaps(victim) for net in self.never):
+            logging.info("sparing %s: it is on the never-block list", victim)
+        else:
+            self.attacks.setdefault(event["id"], Attack(victim, kind))
+
+    def change(self, verb: str, rule: Rule) -> bool:
+        family, *match = rule
+        rib = ("gobgp", "--target", self.gobgp, "global", "rib", "-a", family)
+        done = output_of(*rib, verb, "match", *match, "then", "discard") is not None
+        if done:
+            logging.info("%s %s", "blocked" if verb == "add" else "unblocked", " ".join(match))
+        return done
+
+    def announce_only(self, wanted: list[Rule]) -> None:
+        for rule in self.announced - set(wanted):
+            if self.change("del", rule):
+                self.announced.remove(rule)
+        for rule in wanted:
+            if rule in self.announced:
+                continue
+            if len(self.announced) < self.max_rules:
+                self.announced.add(rule)  # First, so that a stop in between withdraws it.
+                if not self.change("add", rule):
+                    self.announced.remove(rule)
+            elif rule not in self.over_cap:
+                logging.warning("over the cap: %s", " ".join(rule[1:]))
+        self.over_cap = set(wanted) - self.announced
+
+    def step(self) -> None:
+        attacks = list(self.attacks.values())
+        self.announce_only([rule for attack in attacks for rule in attack.rules])
+        due = [one for one in attacks if not one.rules and one.next_try <= time.monotonic()]
+        if not due or self.over_cap:
+            time.sleep(0.5)
+            return
+        attack = min(due, key=lambda one: one.next_try)
+        attack.rules = find_rules(attack)
+        attack.next_try = time.monotonic() + RETRY_SECONDS
+        if not attack.rules:
+            logging.info("sparing %s for now: no flood of %s was found", attack.victim, attack.kind)
+
+
+def read_networks(path: str) -> list[Network]:
+    try:
+        lines = (line.partition("#")[0].strip() for line in Path(path).read_text().splitlines())
+        return [ip_network(line) for line in lines if line]
+    except (OSError, ValueError) as error:
+        raise argparse.ArgumentTypeError(error) from error
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--never-block", type=read_networks, required=True, help="a file with a prefix a line")
+    add("--max-rules", type=int, default=10, help="the most rules at once (%(default)s)")
+    add("--gobgp", default="127.0.0.1:50051", help="the API of gobgpd (%(default)s)")
+    options = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(message)s")
+    for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(stop, lambda *_: sys.exit())
+
+    blocker = Blocker(options.never_block, options.max_rules, options.gobgp)
+    # Events are read during an inspection too, so an alert that ends meanwhile gets no rule.
+    reader = threading.Thread(target=blocker.read_events, daemon=True)
+    reader.start()
+    try:
+        while reader.is_alive():
+            blocker.step()
+    finally:
+        blocker.announce_only([])
+
+
+if __name__ == "__main__":
+    main()

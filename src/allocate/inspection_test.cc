@@ -1,0 +1,85 @@
+#include "allocate/inspection.h"
+
+#include <gtest/gtest.h>
+
+#include "allocate/test_cluster.h"
+#include "program/packet_sample.h"
+#include "split/test_inputs.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+constexpr int64_t kFloodPackets = 64'000;  // A window.
+
+class InspectionTest : public testing::Test {
+ protected:
+  struct Findings {
+    int64_t packets = 0;
+    int64_t sampled = 0;
+    int64_t tuples = 0;
+  };
+
+  // Asks as the command does, and expects a guarantee.
+  Findings Inspect(int one_in) {
+    std::vector<query::Query> queries;
+    const std::string victim = "198.51.100.7/32";
+    for (const std::string& body : {InspectionCount(victim), InspectionSample(victim)}) {
+      queries.push_back(query::CompileBody(body, fmt::format("inspection_{}", queries.size())));
+      queries.back().labels[kInspectionLabel] = std::to_string(one_in);
+    }
+    for (const Verdict& verdict : cluster_.Add(queries, /*windows=*/1))
+      EXPECT_EQ(verdict.kind, Verdict::Kind::kAdmitted) << verdict.why;
+    Findings found;
+    for (size_t left = cluster_.plan_count(); left > 0; --left) {
+      for (const auto& [query, outcome] : cluster_.RunWindow()) {
+        if (query->name == "inspection_0") {
+          EXPECT_TRUE(outcome.usage.exact);
+          for (const auto& row : outcome.result.rows) found.packets += std::get<int64_t>(row[2]);
+        } else if (query->name == "inspection_1") {
+          found.sampled = std::ssize(outcome.result.rows);
+          found.tuples = outcome.usage.tuples;
+          EXPECT_LE(found.tuples, query->reservation);
+        }
+      }
+    }
+    return found;
+  }
+
+  // Offers many queries that each need a table, of which some must be refused or late.
+  void Crowd(const std::string& name, int count, std::string_view steps) {
+    std::vector<query::Query> queries;
+    for (int i = 0; i < count; ++i) {
+      queries.push_back(
+          query::CompileBody(fmt::format("packets | filter frame.len > {} | {}", 900 + i, steps),
+                             fmt::format("{}_{}", name, i)));
+    }
+    EXPECT_LT(std::ranges::count(cluster_.Add(queries), Verdict::Kind::kAdmitted, &Verdict::kind),
+              count);
+  }
+
+  const std::shared_ptr<const traffic::Scenario> flood_ = Must(traffic::Scenario::Parse(R"(
+    windows = 6
+    training_windows = 1
+    network = {switches = 8, packets_per_second = 10_000}
+    stream = {nodes = 8, budget = 24_000}
+    query = [{kind = "syn_flood", threshold = 8_000}]
+    attack = [{query = "syn_flood", victim = "198.51.100.7", multiple = 8, spread = true}])",
+                                                                                        "f.toml"));
+  TestCluster cluster_{flood_->config(), flood_->traffic(), flood_->SampleTraining(100'000),
+                       Must(query::Compile({flood_->Queries()}))};
+};
+
+TEST_F(InspectionTest, HasRoomWhenOthersHaveTakenAllThatTheyCan) {
+  Crowd("dear", 30, "reduce n = count() by ip.dst, ip.src");
+  Crowd("tiny", 200, "reduce n = count()");
+  const Findings found = Inspect(64);
+  EXPECT_NEAR(found.packets, kFloodPackets, 1'000);
+  EXPECT_NEAR(found.sampled, 1'000, 150);
+}
+
+TEST_F(InspectionTest, ASampleThatIsFarTooDenseKeepsToItsReservation) {
+  EXPECT_EQ(Inspect(2).sampled, program::kMostSampledPackets);
+}
+
+}  // namespace
+}  // namespace needlepoint::allocate

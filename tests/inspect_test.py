@@ -1,0 +1,154 @@
+"""One attack, from its alert through `inspect` and a rule in GoBGP to its history."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+from local_cluster import ClusterTestCase, eventually, needlepoint
+from tutorial import ROOT, TutorialTestCase
+
+EXAMPLES = ROOT / "examples"
+FIELDS = """frame.len ip.src ip.dst ip.len ip.ttl ip.frag_offset ipv6.src ipv6.dst ipv6.plen
+    tcp.srcport tcp.dstport tcp.flags udp.srcport udp.dstport udp.payload icmp.type""".split()
+
+
+def output_of(*command):
+    return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+
+def packets_in(capture, *more_fields):
+    fields = [word for field in (*more_fields, *FIELDS) for word in ("-e", field)]
+    return output_of("tshark", "-r", capture, "-T", "fields", *fields).splitlines()
+
+
+def attack(query, victim):
+    return f'[[attack]]\nquery = "{query}"\nvictim = "{victim}"\nseconds = 3_600\n'
+
+
+def alert(victim, event="start", certainty="certain", block="TCP SYN"):
+    labels = {"block": block} if block else {}
+    fields = {"id": victim, "key": {"net.dst": victim}, "labels": labels, "certainty": certainty}
+    return json.dumps({"event": event, **fields}) + "\n"
+
+
+class AttackTutorialTest(TutorialTestCase):
+    def stop_what_the_page_started(self):
+        for file in self.folder.glob("*.pid"):
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(int(file.read_text()), signal.SIGTERM)
+
+    def test_the_page_works_as_written(self):
+        (self.folder / "examples").symlink_to(EXAMPLES)
+        self.addCleanup(self.stop_what_the_page_started)
+        outputs = self.follow("attack.md")
+
+        def lines_of(words):
+            (output,) = (output for block, output in outputs.items() if words in block)
+            return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
+
+        (start,) = lines_of("--count 1")
+        self.assertEqual(lines_of("history --events")[0], start)
+        windows = [result["window"] for result in lines_of("history syn_flood")]
+        self.assertEqual(windows, list(range(windows[0], windows[-1] + 1)))
+        self.assertIn(start["window"], windows)
+
+
+class InspectTest(ClusterTestCase):
+    def start(self, more=""):
+        self.scenario = self.write("s.toml", (EXAMPLES / "attack.toml").read_text() + more)
+        self.succeed("up", "--scenario", self.scenario)
+
+    def exact_report(self, *arguments):
+        def attempt():
+            report = json.loads(self.succeed("inspect", *arguments, "--json"))
+            return report["exact"] and report["sample"]["whole"] and report
+
+        return eventually(attempt)
+
+    def test_the_counts_and_the_sample_are_those_of_the_traffic(self):
+        self.start()
+        first = json.loads(self.succeed("watch", "--from=oldest", "--count=1"))["window"]
+        secret = self.succeed("token", "add", "noc", "--write", "--label", "team=noc")
+        token = ("--token-file", self.write("token", secret))
+        pcap = self.folder / "sample.pcapng"
+        report = self.exact_report("0.0.0.0/0", "--pcap", pcap, "--label", "team=noc", *token)
+        for bad in (["192.0.2.1/24"], ["victim"], ["::1", "--label", "team"]):
+            self.assertEqual(needlepoint("inspect", *bad, "--dir", self.dir).returncode, 2)
+        unlabelled = needlepoint("inspect", "::1", *token, "--dir", self.dir)
+        self.assertIn("team", unlabelled.stderr)
+        self.succeed("down")
+
+        # The same traffic, as files.
+        span = ("--first-window", first, "--windows", report["window"] - first + 1)
+        made = needlepoint("gen", "--scenario", self.scenario, *span, "--out", self.folder / "gen")
+        self.assertEqual(made.returncode, 0, made.stderr)
+        truth, counts = Counter(), {}
+        for capture in (self.folder / "gen" / "traces").iterdir():
+            last = self.folder / "last.pcap"
+            output_of("editcap", "-A", report["start"], capture, last)
+            name = capture.name.split(".")[0]
+            packets = [f"{name}:0\t{line}" for line in packets_in(last) if line.split("\t")[1]]
+            truth.update(packets)
+            counts[name] = len(packets)
+        self.assertEqual({one["switch"]: one["packets"] for one in report["switches"]}, counts)
+        sample = Counter(packets_in(pcap, "frame.interface_name"))
+        self.assertEqual(sample - truth, Counter())
+        self.assertEqual(sample.total(), report["sample"]["packets"])
+        self.assertGreater(sample.total(), 100)
+
+    def test_the_blocker_keeps_to_its_list_its_cap_and_certain_alerts(self):
+        never, suspected, unlabelled, other, first, third = (f"198.51.100.{i}" for i in range(1, 7))
+        second = "2001:db8::7"
+        self.start(
+            "".join(attack("syn_flood", f"198.51.100.{i}") for i in range(1, 7))
+            + '[[query]]\nname = "dns"\nkind = "dns_reflection"\nipv6 = true\nthreshold = 500_000\n'
+            + attack("dns", second)
+        )
+        target = f"unix://{self.folder}/gobgp"
+        programs = Path(os.environ["NEEDLEPOINT"]).absolute().parent
+        environment = {"PATH": f"{programs}:{os.environ['PATH']}", "NEEDLEPOINT_DIR": str(self.dir)}
+        log = self.folder / "log"
+
+        def start(*command):
+            with log.open("a") as out:
+                process = subprocess.Popen(
+                    command, stdin=subprocess.PIPE, stdout=out, stderr=out, env=environment
+                )
+            self.addCleanup(process.communicate)
+            self.addCleanup(process.kill)
+            return process
+
+        def rules():
+            rib = ("gobgp", "--target", target, "--json", "global", "rib", "-a")
+            return [rule for v in "46" for rule in json.loads(output_of(*rib, f"ipv{v}-flowspec"))]
+
+        def send(event, until):
+            blocker.stdin.write(event.encode())
+            blocker.stdin.flush()
+            with contextlib.suppress(AssertionError):
+                eventually(lambda: until in log.read_text())
+            self.assertIn(until, log.read_text())
+
+        start("gobgpd", "-f", EXAMPLES / "gobgpd.toml", "--api-hosts", target, "--pprof-disable")
+        options = ("--never-block", self.write("never", f"{never}  # ours\n"), "--max-rules=2")
+        blocker = start(EXAMPLES / "block_with_gobgp.py", "--gobgp", target, *options)
+        send(alert(unlabelled, block=None) + alert(never), f"{never}/32: it is on the never")
+        send(alert("198.51.100.0/24"), "/24: it is on the never")
+        send(alert("10.0.0.0/8"), "no single victim")
+        send(alert(suspected, certainty="suspected"), "only suspected")
+        send(alert(other, block="UDP"), "no flood of UDP")
+        send(alert(second, block="UDP from port 53"), f"blocked destination {second}")
+        send(alert(first) + alert(third), f"over the cap: destination {first}")
+        syn, dns = rules()
+        self.assertRegex(syn, rf"{first}/32..protocol: ==tcp.*tcp-flags: =S&!FRPAU")
+        self.assertRegex(dns, rf"{second}/128.*protocol: ==udp..source-port: ==53")
+
+        send(alert(first, "end"), f"blocked destination {third}")
+        self.assertEqual(rules(), [syn.replace(first, third), dns])
+        blocker.terminate()
+        blocker.wait()
+        self.assertEqual(rules(), [])

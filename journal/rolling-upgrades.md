@@ -45,3 +45,23 @@ The plan of `kestrel-1000`'s 2,000 queries, from an eighth of the usual training
 | the planners' | 2,286 to 2,338 | 648 to 694 | 6.7 to 10.2 | 11.9 to 17.7 |
 
 Leaving defaults out has one more cost: a byte or two can stand for a struct of hundreds. So a decoder counts the memory of its lists, and stops at 128 MB plus 32 times its input.
+
+Compiled one by one, the sources that encode these types took 140 CPU seconds, and now take 168. Messages are compiled once, which saves 24, but the `schema` command takes 32 and the test's later release 20.
+
+## What was shown
+
+Each run moves half of each role to the later build, waits two windows, rolls that back and then moves every node, while clients change queries. The level rose only after the last node.
+
+| later build | form | runs | results | latest, of 6 s |
+|---|---|---|---|---|
+| `needlepoint_next` | `ample` | 6 | all 13,855 exact | 1.1 s |
+| a second compile, with a field appended to `Program`, `Table`, `Ask`, `Reading` and `Tap` | `ample` | 1 | all 2,050 exact | 0.2 s |
+| `needlepoint_next` | `short` | 1 | 93 of 2,143 throttled | 4.2 s |
+| the second compile | `short` | 1 | 133 of 2,024 throttled | 5.0 s |
+
+Every promise held in all of them. `short` has a 50-fold surge, in which its control, with no upgrade, has 5% of its results degraded. Near a restart of a stream node, 0 of 295 untouched results lost exactness.
+A first run restarted all four stream nodes within 1.1 s, and 2 of 88 did. So the manual and the test wait for the next window after each.
+
+A build that filled its new field before the level rose failed the test, as it should: every old node refused the plans. That run also found [a bug in restarts](bugs/restart-without-a-plan.md).
+
+A store that 0.6.0 had just written opened with all its results unchanged, and its queries were exact again three windows after the stop.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -9,7 +10,9 @@ import unittest
 from pathlib import Path
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
+from schedule import needs
 
+MOST_LOG_BYTES = 1 << 20
 CANARIES = """
 query counts { packets | reduce n = count() by switch }
 query before { let now = packets | reduce n = count() by switch; previous(now) }
@@ -113,6 +116,14 @@ class RestartTest(ClusterTestCase):
         for _ in range(2):  # The second begins while the first old process still holds windows.
             self.succeed("node", "restart", name)
         self.assert_every_packet_counted_once()
+
+    @needs(seconds=70)
+    def test_a_new_process_that_gets_no_plan_gives_up(self):
+        (name, pid), _ = self.start(2).items()
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (MOST_LOG_BYTES, MOST_LOG_BYTES))
+        for process in self.processes("planner") + self.processes("stream"):
+            os.kill(process["pid"], signal.SIGKILL)
+        self.assertIn("its old process goes on, as the new process got no plan", self.refusal(name))
 
     def test_no_process_outlives_a_switch_that_is_killed_in_a_restart(self):
         (name, pid), _ = self.start(2).items()

@@ -63,7 +63,8 @@ absl::Status NewProcess::CheckPlace(const deploy::ClusterFile& file, uint32_t in
 void NewProcess::LimitWait(Participant& self) {
   const auto give_up = [this, &self] {
     if (!waits()) return;
-    self.loop().Stop(absl::DeadlineExceededError(
+    // Not kDeadlineExceeded, which a wait would take for its own timeout, and go round for ever.
+    self.loop().Stop(absl::UnavailableError(
         offered_ ? "the new process did not count a window as well as the old one"
                  : "the new process got no plan, or had no window to count"));
   };

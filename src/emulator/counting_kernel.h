@@ -33,8 +33,12 @@ class CountingKernel final : public Kernel {
                const Classified& classified) override {
     Updates& prepared = scratch_.prepared;
     ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
+    if (layout_.prefix_row != nullptr) state_.prefixes.Open(worker_);
     if (kDistinct && !state_.skip_hits.empty()) DropSkipped(prepared);
-    if (tallies_ && prepared.count >= kFewestToApply) tallies_->Take(prepared);
+    if (tallies_) {
+      CountPrefixes(prepared);  // Apply will not see them all.
+      if (prepared.count >= kFewestToApply) tallies_->Take(prepared);
+    }
     if (prepared.count >= kFewestToApply) {
       Apply(waiting_);
       Apply(prepared);
@@ -110,9 +114,14 @@ class CountingKernel final : public Kernel {
     for (const uint32_t entry : Words(scratch_.indexes).first(hits)) ++state_.skip_hits[entry];
   }
 
+  void CountPrefixes(const Updates& updates) {
+    if (layout_.prefix_row != nullptr) state_.prefixes.Add(updates, worker_);
+  }
+
   // Uses up the updates.
   void Apply(Updates& updates) {
     if (updates.count == 0) return;
+    if (!tallies_) CountPrefixes(updates);
     if constexpr (kDistinct)
       std::copy_n(updates.words[kUpdateTag].begin(), updates.count, scratch_.sets.begin());
     const Words maybe_pinned = Locate(updates);

@@ -9,7 +9,7 @@
 #include "emulator/long_tables.h"
 #include "emulator/mirror_rate.h"
 #include "emulator/sharing_plane.h"
-#include "emulator/zoom_state.h"
+#include "program/key.h"
 #include "program/periods.h"
 #include "program/resources.h"
 
@@ -98,7 +98,7 @@ class Emulator final : public SharingPlane {
     layout_->classifier.Run(batch, classified);
     if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
     if (batch.size == 0) return;
-    zoom_->Process(batch, classified, worker.scratch.prepared, worker_index);
+    claims_->Process(batch, classified, worker.scratch.prepared, worker_index);
     const auto [earliest, latest] = std::ranges::minmax(std::span(batch.times).first(batch.size));
     spill_pool_.Advance(latest - window_ * window_length_, batch.size);
     const uint32_t first = mirror_rate_.SecondOf(earliest, window_);
@@ -166,9 +166,12 @@ class Emulator final : public SharingPlane {
   void Open(Window window, const auto& refinement_of) {
     window_ = window / period_.windows;
     spill_pool_.Begin(layout_->program->spill_pool, window_length_);
-    for (uint32_t t = 0; t < states_.size(); ++t)
+    std::vector<std::span<const Loan>> loans;
+    for (uint32_t t = 0; t < states_.size(); ++t) {
       states_[t].Begin(refinement_of(t), window, spill_pool_);
-    zoom_->Begin(states_, window);
+      loans.emplace_back(states_[t].refinement->loans());
+    }
+    claims_->Begin(program::SampleSeed(layout_->program->secret, window), loans);
     uint64_t draws = Mix(layout_->program->secret, Mix(window, switch_index_));
     for (Worker& worker : workers_) worker.scratch.draws = draws = Mix(draws);
     const int64_t spare_bytes =
@@ -181,7 +184,8 @@ class Emulator final : public SharingPlane {
       for (const auto& kernel : worker.kernels) kernel->Flush();
     }
     mirror_rate_.DropExcess(states_);
-    zoom_->Flush(states_);
+    for (const uint32_t table : layout_->program->zoom.hosts.claimers)
+      states_[table].claimed_hosts = claims_->HostsOf(table);
   }
 
   void Load(std::shared_ptr<const ProgramLayout> layout) {
@@ -191,7 +195,7 @@ class Emulator final : public SharingPlane {
     for (Worker& worker : workers_) worker.kernels.clear();
     states_.clear();
     last_.pins.clear();
-    zoom_ = std::make_unique<ZoomState>(*layout, workers_.size());
+    claims_ = std::make_unique<NetClaims>(*layout, workers_.size());
     layout_ = std::move(layout);
     size_t bytes = 0;
     size_t update_words = 0;
@@ -236,7 +240,7 @@ class Emulator final : public SharingPlane {
   int64_t running_bank_bytes_ = 0;
   std::optional<RegisterMemory> memory_;
   std::deque<TableState> states_;
-  std::unique_ptr<ZoomState> zoom_;
+  std::unique_ptr<NetClaims> claims_;
   std::atomic<int64_t> payload_room_ = 0;
   SpillPool spill_pool_;
   std::vector<uint32_t> seal_scratch_;

@@ -137,6 +137,21 @@ void NetClaims::Count(uint32_t table, const Updates& updates, int worker) {
   }
 }
 
+void NetClaims::Process(const PacketBatch& batch, const Classified& classified, Updates& updates,
+                        int worker) {
+  PacketMask unclaimed = PacketMask::First(batch.size);  // A packet passes the leases once.
+  for (const uint32_t table : rows_.claimers) {
+    PacketMask own = classified.tables[table];
+    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
+      own.words[w] &= unclaimed.words[w];
+      unclaimed.words[w] &= ~own.words[w];
+    }
+    if (!own.Any()) continue;
+    ReadUpdates(layout_.tables[table], 0, batch, own, classified, updates);
+    Count(table, updates, worker);
+  }
+}
+
 std::vector<ClaimedHost> NetClaims::HostsOf(uint32_t table) const {
   const TableLayout& layout = layout_.tables[table];
   std::map<program::Key, Sums> sums;  // A net can have come to hold a block in an earlier row too.

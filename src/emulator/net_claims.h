@@ -28,8 +28,9 @@ class NetClaims {
   // `loans` has each table's.
   void Begin(uint64_t seed, std::span<const std::span<const Loan>> loans);
 
-  // The updates are a claimer's, and have no slots yet.
-  void Count(uint32_t table, const Updates& updates, int worker);
+  // `updates` is scratch space.
+  void Process(const PacketBatch& batch, const Classified& classified, Updates& updates,
+               int worker);
 
   // In the order of their keys. No worker may be running.
   std::vector<ClaimedHost> HostsOf(uint32_t table) const;
@@ -47,6 +48,9 @@ class NetClaims {
     absl::flat_hash_map<Net, uint32_t> settled;  // Its block, or none if the agent has lent it one.
     std::vector<Sums> counters;
   };
+
+  // The updates are a claimer's, and have no slots yet.
+  void Count(uint32_t table, const Updates& updates, int worker);
 
   // The block that counts the packet, if any. Notes it if the net's later packets must all get it.
   uint32_t Vote(const Net& net, uint32_t address, Worker& worker);

@@ -70,12 +70,12 @@ PrefixIndex::PrefixIndex(std::vector<Prefix> granted, int finest_level)
     size_t at = address >> (64 - kLevelBits);
     for (int level = kLevelBits; level < program::LevelUnder(zoom.length, finest_level);
          level += kLevelBits) {
-      if (const uint32_t wider = entries_[at]; wider < kNode) {
-        entries_[at] = kNode + entries_.size();
+      if (const uint32_t wider = entries_[at]; wider < kTrieNode) {
+        entries_[at] = kTrieNode + entries_.size();
         entries_.insert(entries_.end(), program::kBlockCounters, wider);
       }
       address <<= kLevelBits;
-      at = entries_[at] - kNode + (address >> (64 - kLevelBits));
+      at = entries_[at] - kTrieNode + (address >> (64 - kLevelBits));
     }
     const auto block = std::span(entries_).subspan(at, CountersUnder(zoom, finest_level));
     std::iota(block.begin(), block.end(), counters_);

@@ -28,20 +28,14 @@ class PrefixIndex {
   const std::vector<Prefix>& zooms() const { return zooms_; }
   uint32_t counters() const { return counters_; }
 
-  // The address is left-aligned.
-  uint32_t CounterOf(uint64_t address) const {
-    uint32_t entry = kNode;
-    for (; entry >= kNode; address <<= program::kLevelBits)
-      entry = entries_[entry - kNode + (address >> (64 - program::kLevelBits))];
-    return entry;
-  }
+  // Nodes that each take a level's bits of the address, the root first. An entry is a counter, or
+  // kTrieNode plus where a node starts.
+  Words trie() const { return entries_; }
 
  private:
-  static constexpr uint32_t kNode = 1U << 31;
-
   std::vector<Prefix> zooms_;
   uint32_t counters_ = 0;
-  std::vector<uint32_t> entries_;  // Each a counter, or kNode plus where a node's entries start.
+  std::vector<uint32_t> entries_;
 };
 
 struct PrefixCounts {

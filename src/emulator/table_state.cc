@@ -37,6 +37,7 @@ size_t TableState::BytesOf(const TableLayout& layout, size_t workers) {
 
 TableState::TableState(const TableLayout& layout, RegisterMemory& memory, size_t workers)
     : layout(layout),
+      prefixes(layout, workers),
       shared{.slots = memory.Take(SlotBytes(layout, layout.slots)),
              .spill_credit = std::vector<int64_t>(layout.regions.size())},
       cache(reinterpret_cast<uint32_t*>(memory.Take(CacheBytes(layout)))),
@@ -60,6 +61,7 @@ void TableState::Begin(std::shared_ptr<const Refinement> refined, Window window,
   sample_seed = program::SampleSeed(layout.secret, window);
   key_slots.Begin(sample_seed);
   meters.Begin(switch_pool);
+  prefixes.Begin(refinement->row_zooms());
   for (size_t region = 0; region < layout.regions.size(); ++region)
     shared.spill_credit[region] = layout.regions[region].Credit();
 }
@@ -270,7 +272,7 @@ SealedTable TableState::Seal(std::vector<uint32_t>& scratch) {
   contents.spills = shared.spills;
   AddClaimedHosts(layout, *refinement, claimed_hosts, contents.rows, contents.spills,
                   contents.slot_spills);
-  contents.prefixes = std::move(prefix_counts);
+  contents.prefixes = prefixes.Read();
   shared.spills.clear();
   shared.origins.clear();
   for (size_t region = 0; region < contents.spills_wanted.size(); ++region) {

@@ -18,6 +18,7 @@
 #include "base/parallel.h"
 #include "emulator/net_claims.h"
 #include "emulator/pin_bitmaps.h"
+#include "emulator/prefix_counters.h"
 #include "emulator/preview.h"
 #include "emulator/register_memory.h"
 #include "emulator/sealed_table.h"
@@ -164,6 +165,7 @@ struct TableState {
   std::shared_ptr<const Refinement> refinement;
   uint64_t sample_seed = 0;
   SpillMeters meters{layout};
+  PrefixCounters prefixes;
 
   // While workers run, these need the lock.
   Registers shared;
@@ -174,9 +176,8 @@ struct TableState {
   KeySlots key_slots{layout};
   std::vector<uint64_t> skip_hits;
 
-  // From the ZoomState, for the next Peek or Seal.
+  // From the NetClaims, for the next Peek or Seal.
   std::vector<ClaimedHost> claimed_hosts;
-  PrefixCounts prefix_counts;
 
  private:
   bool HasOneWorker() const { return copies_.empty(); }

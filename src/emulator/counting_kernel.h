@@ -94,6 +94,10 @@ class CountingKernel final : public Kernel {
     return std::span<const uint32_t, kKeyWords>(buffer.data(), KeyWords());
   }
 
+  Words Listed(const PacketMask& mask) const {
+    return Words(scratch_.indexes).first(Select(mask, scratch_.indexes));
+  }
+
   void DropSkipped(Updates& updates) {
     const SkipList& skips = state_.refinement->skips();
     PacketMask kept = PacketMask::First(updates.count);
@@ -124,7 +128,7 @@ class CountingKernel final : public Kernel {
     if (!tallies_) CountPrefixes(updates);
     if constexpr (kDistinct)
       std::copy_n(updates.words[kUpdateTag].begin(), updates.count, scratch_.sets.begin());
-    const Words maybe_pinned = Locate(updates);
+    const PacketMask maybe_pinned = Locate(updates);
     if constexpr (kMayThin) {
       PacketMask kept = PacketMask::First(updates.count);
       if (kDistinct && layout_.table.pin_bitmaps) CountInBitmaps(maybe_pinned, updates, kept);
@@ -153,20 +157,20 @@ class CountingKernel final : public Kernel {
     state_.ReleaseSpent(regions, *copy);
   }
 
-  // Gives each update its slot and its key's tag. Lists those that may be pinned.
-  Words Locate(Updates& updates) {
+  // Gives each update its slot and its key's tag. Returns those that may be pinned.
+  PacketMask Locate(Updates& updates) {
     const Refinement& refinement = *state_.refinement;
-    const uint32_t doubtful = HashUpdates(layout_, refinement, updates, scratch_.indexes);
+    const PacketMask maybe_pinned = HashUpdates(layout_, refinement, updates);
     const Cursor first(updates);
     Column& slots = updates.words[kUpdateSlot];
     KeyBuffer key;
     for (uint32_t i = 0; refinement.Zooms() && i < updates.count; ++i) {
       slots[i] = refinement.ZoomedCellOf(KeyOf(first + i, key)).slot;
     }
-    const Words maybe_pinned = Words(scratch_.indexes).first(doubtful);
-    for (const uint32_t i : maybe_pinned)
-      refinement.PrefetchPin((first + i)[kUpdateTag], KeyWords());
-    for (const uint32_t i : maybe_pinned) {
+    const Words doubtful =
+        Listed(KeyWords() == 1 ? TryFirstBuckets(refinement, maybe_pinned, updates) : maybe_pinned);
+    for (const uint32_t i : doubtful) refinement.PrefetchPin((first + i)[kUpdateTag], KeyWords());
+    for (const uint32_t i : doubtful) {
       const Cursor update = first + i;
       const uint32_t pin =
           refinement.PinOf(update[kUpdateRegion], KeyOf(update, key), update[kUpdateTag]);
@@ -175,9 +179,10 @@ class CountingKernel final : public Kernel {
     return maybe_pinned;
   }
 
-  // Counts the listed updates that are pinned, and takes them out of `kept`. Each bit that is set
+  // Counts the updates that are pinned, and takes them out of `kept`. Each bit that is set
   // goes among the spills at once, which gives what reading the bitmaps after the window would.
-  void CountInBitmaps(Words listed, Updates& all, PacketMask& kept) {
+  void CountInBitmaps(const PacketMask& maybe_pinned, Updates& all, PacketMask& kept) {
+    const Words listed = Listed(maybe_pinned);
     const std::vector<RegionLayout>& regions = state_.refinement->regions();
     const std::unique_lock lock = state_.Lock();
     for (const uint32_t i : listed) {

@@ -47,6 +47,11 @@ class Refinement {
   Words pin_filter() const { return filter_; }
   static constexpr int kFilterWordShift = 10;
 
+  // A key's search starts at the bucket to which its tag spreads. An empty one's slot is kNoSlot.
+  Words pin_entries() const { return entries_; }
+  uint32_t pin_buckets() const { return buckets_; }
+  static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
+
   // The slot of a pinned key, or kNoSlot.
   template <size_t kExtent>
   uint32_t PinOf(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {
@@ -70,8 +75,6 @@ class Refinement {
   int64_t Bytes() const;
 
  private:
-  static constexpr size_t kEntryHeader = 2;  // The slot and the region come before the key.
-
   // Where the key's entry is, or would go.
   template <size_t kExtent>
   size_t Probe(uint32_t region, std::span<const uint32_t, kExtent> key, uint32_t tag) const {

@@ -212,8 +212,7 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
   if (layout.table.kind == program::TableKind::kDistinct) Sample(operands, sample_seed, updates);
 }
 
-uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
-                     Column& maybe_pinned) {
+PacketMask HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates) {
   Column* words = updates.words.data();
   const uint32_t count = updates.count;
   Column& slots = words[kUpdateSlot];
@@ -232,16 +231,36 @@ uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Up
   }
   EndIndexes(&filter_words[count]);
   LookUp(filter.data(), filter_words.data(), count, filter_words.data());
-  uint32_t* out = maybe_pinned.data();
-  for (uint32_t i = 0; i < count; i += kLanes) {
+  return Where(count, [&](uint32_t i) HWY_ATTR {
     const Vector tag = Load(&words[kUpdateTag][i]);
     const Vector bits = Load(&filter_words[i]);
     const Vector first = hn::Shr(bits, hn::And(tag, Broadcast(31)));
     const Vector second = hn::Shr(bits, hn::And(hn::ShiftRight<5>(tag), Broadcast(31)));
-    const Mask listed = hn::TestBit(hn::And(first, second), Broadcast(1));
-    out = ListLanes(listed, i, count, out);
-  }
-  return out - maybe_pinned.data();
+    return hn::TestBit(hn::And(first, second), Broadcast(1));
+  });
+}
+
+PacketMask TryFirstBuckets(const Refinement& refinement, const PacketMask& maybe_pinned,
+                           Updates& updates) {
+  if (!maybe_pinned.Any()) return {};  // So there is a pin, and a whole block at each bucket.
+  Column* words = updates.words.data();
+  const uint32_t count = updates.count;
+  const Vector bucket_count = Broadcast(refinement.pin_buckets());
+  const Vector bucket_bytes = Broadcast((Refinement::kEntryHeader + 1) * sizeof(uint32_t));
+  Column offsets;
+  for (uint32_t i = 0; i < count; i += kLanes)
+    Store(hn::Mul(SpreadEach(Load(&words[kUpdateTag][i]), bucket_count), bucket_bytes),
+          &offsets[i]);
+  const std::byte* const entries = std::as_bytes(refinement.pin_entries()).data();
+  PacketMask later = Where(count, [&](uint32_t i) HWY_ATTR {
+    const auto [slot, region, key, unused] = LoadWords(entries, &offsets[i]);
+    const Mask found = hn::And(hn::Eq(region, Load(&words[kUpdateRegion][i])),
+                               hn::Eq(key, Load(&words[kUpdateKey][i])));
+    Store(hn::IfThenElse(found, slot, Load(&words[kUpdateSlot][i])), &words[kUpdateSlot][i]);
+    return hn::AndNot(found, hn::Ne(slot, Broadcast(kNoSlot)));
+  });
+  for (uint32_t w = 0; w < PacketMask::kWords; ++w) later.words[w] &= maybe_pinned.words[w];
+  return later;
 }
 
 uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
@@ -332,6 +351,7 @@ namespace needlepoint::emulator {
 
 HWY_EXPORT(ReadUpdates);
 HWY_EXPORT(HashUpdates);
+HWY_EXPORT(TryFirstBuckets);
 HWY_EXPORT(Sift);
 HWY_EXPORT(KeepUpdates);
 HWY_EXPORT(SetAside);
@@ -343,9 +363,13 @@ void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBa
   HWY_DYNAMIC_DISPATCH(ReadUpdates)(layout, sample_seed, batch, mask, classified, updates);
 }
 
-uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
-                     Column& maybe_pinned) {
-  return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates, maybe_pinned);
+PacketMask HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates) {
+  return HWY_DYNAMIC_DISPATCH(HashUpdates)(layout, refinement, updates);
+}
+
+PacketMask TryFirstBuckets(const Refinement& refinement, const PacketMask& maybe_pinned,
+                           Updates& updates) {
+  return HWY_DYNAMIC_DISPATCH(TryFirstBuckets)(refinement, maybe_pinned, updates);
 }
 
 uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,

@@ -23,10 +23,14 @@ struct Updates {
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
                  const PacketMask& mask, const Classified& classified, Updates& updates);
 
-// Gives each update the cell that its key hashes to, and its key's tag. Lists those whose key may
-// be pinned, and returns how many they are.
-uint32_t HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates,
-                     Column& maybe_pinned);
+// Gives each update the cell that its key hashes to, and its key's tag. Returns those whose key may
+// be pinned.
+PacketMask HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates);
+
+// For keys of one word. Looks for the mask's updates in their first buckets, and gives those that
+// it finds their pins. Returns those that may be in a later bucket.
+PacketMask TryFirstBuckets(const Refinement& refinement, const PacketMask& maybe_pinned,
+                           Updates& updates);
 
 // Takes updates that have their slots. Mutes those that are thinned out, and lists those that go
 // through the cache, returning how many they are. Turns `pair_tags` into sets of the cache.

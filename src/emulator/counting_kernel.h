@@ -27,6 +27,8 @@ class CountingKernel final : public Kernel {
         scratch_(scratch),
         waiting_{std::vector<Column>(UpdateWords(layout_))} {
     if (Tallies::Suit(layout_)) tallies_.emplace(state);
+    scratch.records.resize(
+        std::max(scratch.records.size(), PacketBatch::kCapacity * RecordWords()));
   }
 
   void Process(const PacketBatch& batch, const PacketMask& mask,
@@ -80,6 +82,10 @@ class CountingKernel final : public Kernel {
   size_t KeyWords() const { return kFixed ? kKeyWords : layout_.key_words; }
   size_t PairWords() const { return kFixed ? kKeyWords + kTailWords : layout_.sources.size(); }
   size_t Measures() const { return kDistinct ? 1 : 1 + PairWords() - KeyWords(); }
+  size_t RecordWords() const {
+    return kRecordKey + (kDistinct ? PairWords() : KeyWords()) + 2 * Measures();
+  }
+  uint32_t* RecordAt(uint32_t i) const { return &scratch_.records[i * RecordWords()]; }
   query::Fold FoldOf(size_t m) const {
     return kFixed ? query::Fold::kSum : layout_.table.measures[m].fold;
   }
@@ -254,20 +260,29 @@ class CountingKernel final : public Kernel {
   // Takes them out of `kept`. A flood's pairs hold their leases, where they would evict each other
   // from the cache.
   void DropRepeatsInSlots(Updates& all, PacketMask& kept) {
-    const std::unique_lock lock = state_.Lock();
-    std::array<uint32_t, kMostRecordWords> record;
-    for (uint32_t i = 0; i < all.count; ++i) {
-      uint32_t& region = all.words[kUpdateRegion][i];
-      if ((kept.words[i / 64] >> i % 64 & 1) == 0 ||
-          layout_.regions[region & ~kMuted].own_slots == 0)
-        continue;
-      record[kRecordRegion] = region &= ~kMuted;
+    Column places;  // By record: its update.
+    uint32_t count = 0;
+    const Cursor first(all);
+    Column& regions = all.words[kUpdateRegion];
+    for (const uint32_t i : Listed(kept)) {
+      places[count] = i;
+      count += layout_.regions[regions[i] & ~kMuted].own_slots > 0;
+    }
+    if (count == 0) return;
+    for (uint32_t r = 0; r < count; ++r) {
+      uint32_t* const record = RecordAt(r);
+      record[kRecordRegion] = regions[places[r]] &= ~kMuted;
       record[kRecordCell] = 0;
       for (size_t w = 0; w < PairWords(); ++w)
-        record[kRecordKey + w] = all.words[kUpdateKey + w][i];
+        record[kRecordKey + w] = (first + places[r])[kUpdateKey + w];
       SetCount(&record[kRecordKey + PairWords()], 0, 1);
-      if (state_.key_slots.Add(record.data(), PairWords(), 1) == KeySlots::Outcome::kAdded)
-        kept.words[i / 64] &= ~(uint64_t{1} << i % 64);
+    }
+    Column chosen;
+    const std::unique_lock lock = state_.Lock();
+    state_.key_slots.Choose(RecordAt(0), count, PairWords(), chosen);
+    for (uint32_t r = 0; r < count; ++r) {
+      if (state_.key_slots.Add(RecordAt(r), chosen[r], PairWords(), 1) == KeySlots::Outcome::kAdded)
+        kept.words[places[r] / 64] &= ~(uint64_t{1} << places[r] % 64);
     }
   }
 
@@ -277,39 +292,44 @@ class CountingKernel final : public Kernel {
     for (size_t w = 0; w < PairWords(); ++w) registers.spills.push_back(update[kUpdateKey + w]);
   }
 
-  // Spills the update, or if it takes the seat in a kReduce table, the incumbent that it ousts.
-  [[gnu::noinline]] void Spill(Cursor update, bool ousts, Registers& registers) const {
-    if constexpr (kDistinct) {
-      const SpillOrigin origin{update[kUpdateRegion], scratch_.second};
-      program::Key pair;
-      for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
-      if (state_.PassPair(origin, update[kUpdateSlot], pair, registers))
-        HoldPair(update, origin, registers);
-    } else {
-      SpillCounts(update, ousts, registers);
-    }
+  [[gnu::noinline]] void SpillPair(Cursor update, Registers& registers) const {
+    const SpillOrigin origin{update[kUpdateRegion], scratch_.second};
+    program::Key pair;
+    for (size_t w = 0; w < PairWords(); ++w) pair.push_back(update[kUpdateKey + w]);
+    if (state_.PassPair(origin, update[kUpdateSlot], pair, registers))
+      HoldPair(update, origin, registers);
   }
 
-  // Where the region has slots, only what the record ousts from those goes on to a meter.
-  void SpillCounts(Cursor update, bool ousts, Registers& registers) const {
-    std::array<uint32_t, kMostRecordWords> record;
-    const uint32_t& region = record[kRecordRegion] = update[kUpdateRegion];
+  // Of the update, or if it takes the seat, of the incumbent that it ousts.
+  void WriteRecord(Cursor update, SlotView slot, bool ousts, uint32_t* record) const {
+    record[kRecordRegion] = update[kUpdateRegion];
     record[kRecordCell] = update[kUpdateSlot];
-    const SlotView slot = SlotAt(registers.slots, update[kUpdateSlot]);
     for (size_t w = 0; w < KeyWords(); ++w)
       record[kRecordKey + w] = ousts ? slot.key[w] : update[kUpdateKey + w];
     uint32_t* const counts = &record[kRecordKey + KeyWords()];
     for (size_t m = 0; m < Measures(); ++m)
       SetCount(counts, m, ousts ? ReadCounter(layout_, m, slot.counted[m]) : ValueOf(update, m));
-    if (layout_.regions[region].own_slots > 0) {
-      ++registers.spill_credit[region];
-      if (state_.key_slots.Add(record.data(), KeyWords(), Measures()) != KeySlots::Outcome::kOusted)
-        return;
-      --registers.spill_credit[region];
+  }
+
+  // Where a record's region has slots, only what it ousts from those goes on to a meter. Such a
+  // region's credit never runs out, so it does no harm that it is settled late.
+  void SpillRecords(uint32_t count, Registers& registers) const {
+    Column chosen;
+    state_.key_slots.Choose(RecordAt(0), count, KeyWords(), chosen);
+    for (uint32_t r = 0; r < count; ++r) {
+      uint32_t* const record = RecordAt(r);
+      const uint32_t& region = record[kRecordRegion];
+      if (chosen[r] != KeySlots::kNone) {
+        ++registers.spill_credit[region];
+        if (state_.key_slots.Add(record, chosen[r], KeyWords(), Measures()) !=
+            KeySlots::Outcome::kOusted)
+          continue;
+        --registers.spill_credit[region];
+      }
+      if (!state_.meters.Pass(region, scratch_.second)) continue;
+      registers.origins.push_back({region, scratch_.second});
+      registers.spills.insert(registers.spills.end(), record + kRecordCell, record + RecordWords());
     }
-    if (!state_.meters.Pass(region, scratch_.second)) return;
-    registers.origins.push_back({region, scratch_.second});
-    registers.spills.insert(registers.spills.end(), &record[kRecordCell], counts + 2 * Measures());
   }
 
   void CountAnonymously(Cursor update, uint32_t count, Registers& registers) const {
@@ -319,7 +339,7 @@ class CountingKernel final : public Kernel {
       if (logs) registers.touched.Add(update[kUpdateSlot]);
       ++counters[update[kUpdateSlot]];
       const uint32_t region = update[kUpdateRegion];
-      if (region < kMuted && registers.spill_credit[region]-- > 0) Spill(update, false, registers);
+      if (region < kMuted && registers.spill_credit[region]-- > 0) SpillPair(update, registers);
     }
   }
 
@@ -348,6 +368,7 @@ class CountingKernel final : public Kernel {
       __builtin_prefetch(SlotAt(slots, (update + i)[kUpdateSlot]).elector, 1);
       if (logs) registers.touched.Add((update + i)[kUpdateSlot]);
     }
+    uint32_t records = 0;
     for (; count > 0; --count, update = update + 1) {
       if (count > kPrefetchAhead) {
         __builtin_prefetch(SlotAt(slots, (update + kPrefetchAhead)[kUpdateSlot]).elector, 1);
@@ -367,7 +388,11 @@ class CountingKernel final : public Kernel {
           AllIf((!kMayThin || region < kMuted) & (kDistinct || std::min(differs, elected) != 0)));
       int64_t& credit = spill_credit[kMayThin ? region & ~kMuted : region];
       if ((std::exchange(credit, credit + spills) & spills) > 0) [[unlikely]] {
-        Spill(update, seats != 0, registers);
+        if constexpr (kDistinct) {
+          SpillPair(update, registers);
+        } else {
+          WriteRecord(update, slot, seats != 0, RecordAt(records++));
+        }
       }
 
       slot.elector->fingerprint = elected ^ ((elected ^ fingerprint) & seats);
@@ -378,6 +403,7 @@ class CountingKernel final : public Kernel {
       }
       Fold(update, slot, seats, seats | AllIf(differs == 0));
     }
+    if (records > 0) SpillRecords(records, registers);
   }
 
   [[gnu::always_inline]] void Fold(Cursor update, SlotView slot, uint64_t seats,

@@ -15,6 +15,7 @@ struct KernelScratch {
   Updates aside;
   Column indexes;
   Column sets;
+  std::vector<uint32_t> records;  // On their way to the KeySlots or a meter.
   std::array<uint32_t, 1 + program::kMaxKeyWords>
       discarded;          // A way of a cache that nothing reads.
   uint64_t draws = 0;     // For thinning.

@@ -37,25 +37,34 @@ void KeySlots::Begin(uint64_t seed) {
   used_.clear();
 }
 
-uint32_t KeySlots::Choose(uint32_t region, uint64_t hash) {
-  const auto fingerprint = static_cast<uint16_t>(hash >> (64 - program::kFingerprintBits));
-  uint32_t index = first_own_[region] +
-                   Spread(static_cast<uint32_t>(hash), first_own_[region + 1] - first_own_[region]);
-  for (uint32_t next_way = 0; next_way < first_own_[0]; next_way += way_size_) {
-    Lease& lease = leases_[index];
-    if (lease.fingerprint == fingerprint) {
-      lease.left = std::min(lease.left + kLeaseExtension, kLongestLease);
-      break;
+// No two ways have a lease in common, so all records can try one way before any tries the next.
+// That leaves no branch on what a lease holds.
+void KeySlots::TryLeases(std::span<uint32_t> pending, std::span<uint64_t> hashes, Column& indexes) {
+  std::array<uint16_t, PacketBatch::kCapacity> fingerprints;
+  for (const uint32_t i : pending) fingerprints[i] = hashes[i] >> (64 - program::kFingerprintBits);
+  Lease* const leases = leases_.data();
+  for (uint32_t next_way = 0; !pending.empty() && next_way < first_own_[0]; next_way += way_size_) {
+    size_t turned_away = 0;
+    for (const uint32_t i : pending) {
+      const int fingerprint = fingerprints[i];
+      Lease& lease = leases[indexes[i]];
+      const int holder = lease.fingerprint;
+      const int left = lease.left;
+      const int holds = -int{holder == fingerprint};
+      const int refused = ~holds & -int{left != 0};
+      const int extended = std::min(left + kLeaseExtension, kLongestLease);
+      lease.fingerprint = (holder & refused) | (fingerprint & ~refused);
+      lease.left = (extended & holds) | ((left - 1) & refused) | (kFirstLease & ~(holds | refused));
+      pending[turned_away] = i;
+      turned_away += refused & 1;
     }
-    if (lease.left == 0) {
-      lease = {fingerprint, kFirstLease};
-      break;
+    pending = pending.first(turned_away);
+    for (const uint32_t i : pending) {
+      hashes[i] = Mix(hashes[i]);
+      indexes[i] = next_way + Spread(static_cast<uint32_t>(hashes[i]), way_size_);
+      __builtin_prefetch(&leases[indexes[i]], 1);
     }
-    --lease.left;
-    hash = Mix(hash);
-    index = next_way + Spread(static_cast<uint32_t>(hash), way_size_);
   }
-  return index;
 }
 
 std::vector<Words> KeySlots::Held() const {

@@ -15,8 +15,6 @@ namespace needlepoint::emulator {
 inline constexpr size_t kRecordRegion = 0;
 inline constexpr size_t kRecordCell = 1;
 inline constexpr size_t kRecordKey = 2;
-inline constexpr size_t kMostRecordWords =
-    kRecordKey + program::kMaxKeyWords + 2 * size_t{program::kMaxMeasures};
 
 // Of counts that take two words each.
 inline uint64_t CountAt(const uint32_t* counts, size_t measure) {
@@ -34,16 +32,38 @@ class KeySlots {
   // Empties them. The seed decides which keys meet.
   void Begin(uint64_t seed);
 
+  static constexpr uint32_t kNone = ~0U;  // The index for a record whose region has no slots.
   enum class Outcome : uint8_t { kTookEmpty, kAdded, kOusted };
 
-  // What it ousts is then in its place. In a kDistinct table the key is a pair. The widths are the
-  // table's, and are passed so that a kernel's constants shape the loops.
-  [[gnu::always_inline]] Outcome Add(uint32_t* record, size_t key_words, size_t measures) {
+  // Takes up to a batch of records through the leases, in order, and gives each its slot's index.
+  // In a kDistinct table the key is a pair. The widths are the table's, and are passed so that a
+  // kernel's constants shape the loops.
+  [[gnu::always_inline]] void Choose(const uint32_t* records, uint32_t count, size_t key_words,
+                                     Column& indexes) {
+    std::array<uint64_t, PacketBatch::kCapacity> hashes;
+    Column pending;
+    size_t slotted = 0;
+    for (uint32_t i = 0; i < count; ++i, records += record_words_) {
+      const uint32_t region = records[kRecordRegion];
+      const uint32_t own = first_own_[region + 1] - first_own_[region];
+      indexes[i] = kNone;
+      if (own == 0) continue;
+      hashes[i] = HashWords({records + kRecordKey, key_words}, seed_ + region);
+      indexes[i] = first_own_[region] + Spread(static_cast<uint32_t>(hashes[i]), own);
+      __builtin_prefetch(&leases_[indexes[i]], 1);
+      pending[slotted++] = i;
+    }
+    TryLeases(std::span(pending).first(slotted), hashes, indexes);
+    for (uint32_t i = 0; i < count; ++i) {
+      if (indexes[i] != kNone) __builtin_prefetch(&records_[indexes[i] * record_words_], 1);
+    }
+  }
+
+  // For each of those that got one, in the same order. What it ousts is then in its place.
+  [[gnu::always_inline]] Outcome Add(uint32_t* record, uint32_t index, size_t key_words,
+                                     size_t measures) {
     const size_t counts = kRecordKey + key_words;
     const size_t words = counts + 2 * measures;
-    const uint32_t region = record[kRecordRegion];
-    const uint32_t index =
-        Choose(region, HashWords({record + kRecordKey, key_words}, seed_ + region));
     uint32_t* const slot = &records_[index * words];
     if (CountAt(slot + counts, 0) == 0) {
       used_.push_back(index);
@@ -51,9 +71,11 @@ class KeySlots {
       return Outcome::kTookEmpty;
     }
     uint32_t differs = 0;
+#pragma GCC unroll 4
     for (size_t w = 0; w < counts; ++w) differs |= slot[w] ^ record[w];
     if (differs != 0) {
-      std::swap_ranges(slot, slot + words, record);
+#pragma GCC unroll 8
+      for (size_t w = 0; w < words; ++w) std::swap(slot[w], record[w]);
       return Outcome::kOusted;
     }
     for (size_t m = 0; m < measures; ++m) {
@@ -72,7 +94,7 @@ class KeySlots {
     uint8_t left = 0;  // Records of other keys that it will turn away.
   };
 
-  uint32_t Choose(uint32_t region, uint64_t hash);
+  void TryLeases(std::span<uint32_t> pending, std::span<uint64_t> hashes, Column& indexes);
 
   const TableLayout& layout_;
   const size_t record_words_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <utility>
 
 #include "base/status.h"
@@ -25,6 +27,14 @@ constexpr uint64_t kSweepStride = 4'294'967'311;  // A prime larger than any spa
 constexpr auto kAmplifierPorts = std::to_array<uint16_t>({kNtpPort, 389, 1900, 11211});
 
 int HostBits(const Prefix& prefix) { return std::min(32, (prefix.v6 ? 64 : 32) - prefix.length); }
+
+// Packet::SetAddress, in half as many stores.
+void StoreAddress(const Prefix& address, uint32_t* words) {
+  static_assert(std::endian::native == std::endian::little);
+  const std::array<uint64_t, 2> halves = {std::rotl(address.high, 32), std::rotl(address.low, 32)};
+  std::memcpy(words, halves.data(), sizeof halves[0]);
+  std::memcpy(words + 2, &halves[1], sizeof halves[1]);
+}
 
 }  // namespace
 
@@ -92,7 +102,7 @@ uint64_t AttackPackets::CountPackets() const {
   }
 }
 
-const Prefix& AttackPackets::VictimOf(uint64_t hash) const {
+[[gnu::always_inline]] inline const Prefix& AttackPackets::VictimOf(uint64_t hash) const {
   return victims_[choice_ ? choice_->Draw(hash) : Spread(hash >> 32, victims_.size())];
 }
 
@@ -119,13 +129,22 @@ Flow AttackPackets::Connection(uint64_t number, uint16_t port) const {
 }
 
 // In a surge these are most of a switch's packets, so they are not made from scratch.
-[[gnu::always_inline]] inline void AttackPackets::WriteSyn(uint64_t hash, Packet& packet) const {
-  const Packet& syn = syns_[hash % 5 == 0];
-  packet.SetAddress(Field::kNetSrc, Bot(hash));
-  packet.SetAddress(Field::kNetDst, VictimOf(hash));
-  std::copy(syn.words.begin() + kPortsWord, syn.words.end(), packet.words.begin() + kPortsWord);
-  const uint32_t port = kHttpsPort - (kHttpsPort - kHttpPort) * (hash % 4 == 0);
-  packet.words[kPortsWord] = uint32_t{EphemeralPort(hash)} << Info(Field::kTcpSrcPort).shift | port;
+void AttackPackets::WriteSyns(std::span<const uint64_t> hashes, Placer& shared_placer) const {
+  std::array<const Prefix*, PacketBatch::kCapacity> victims;
+  for (size_t i = 0; i < hashes.size(); ++i) __builtin_prefetch(victims[i] = &VictimOf(hashes[i]));
+  Placer placer = shared_placer;  // Copies stay in registers.
+  const Packet* const syns = syns_.data();
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    const uint64_t hash = hashes[i];
+    uint32_t* const words = placer.batch().packets[placer.Next()].words.data();
+    StoreAddress(Bot(hash), words + kSrcWord);
+    StoreAddress(*victims[i], words + kDstWord);
+    std::memcpy(words + kPortsWord, &syns[hash % 5 == 0].words[kPortsWord],
+                (kPacketWords - kPortsWord) * sizeof(uint32_t));
+    const uint32_t port = kHttpsPort - (kHttpsPort - kHttpPort) * (hash % 4 == 0);
+    words[kPortsWord] = uint32_t{EphemeralPort(hash)} << Info(Field::kTcpSrcPort).shift | port;
+  }
+  shared_placer = placer;
 }
 
 Packet AttackPackets::Make(uint64_t index, uint64_t hash) const {
@@ -176,16 +195,11 @@ Payload AttackPackets::PayloadOf(uint64_t index) const {
 void AttackPackets::Write(uint64_t first, uint64_t step, uint64_t count, int64_t window,
                           Placer& placer) const {
   std::array<uint64_t, PacketBatch::kCapacity> hashes;
-  for (uint64_t i = 0; i < count; ++i) {
+  for (uint64_t i = 0; i < count; ++i)
     hashes[i] = Mix(key_ + window * kGoldenRatio + first + i * step);
-    __builtin_prefetch(&VictimOf(hashes[i]));
-  }
+  if (!syns_.empty()) return WriteSyns(std::span(hashes).first(count), placer);
+  for (uint64_t i = 0; i < count; ++i) __builtin_prefetch(&VictimOf(hashes[i]));
   PacketBatch& batch = placer.batch();
-  if (!syns_.empty()) {
-    for (const uint64_t hash : std::span(hashes).first(count))
-      WriteSyn(hash, batch.packets[placer.Next()]);
-    return;
-  }
   for (uint64_t i = 0; i < count; ++i) {
     const uint64_t index = first + i * step;
     const uint32_t place = placer.Next();

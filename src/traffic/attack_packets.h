@@ -43,7 +43,7 @@ class AttackPackets {
   Prefix Bot(uint64_t number) const;
   Prefix SweptAddress(uint64_t index) const;
   Flow Connection(uint64_t number, uint16_t port) const;
-  void WriteSyn(uint64_t hash, Packet& packet) const;
+  void WriteSyns(std::span<const uint64_t> hashes, Placer& shared_placer) const;
   Packet Make(uint64_t index, uint64_t hash) const;
   Payload PayloadOf(uint64_t index) const;
 

@@ -161,6 +161,21 @@ void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const
   }
 }
 
+std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
+  const hn::ScalableTag<Nanos> tag;
+  auto earliest = hn::Set(tag, batch.times[0]);
+  auto latest = earliest;
+  const auto include = [&](auto times) HWY_ATTR {
+    earliest = hn::Min(earliest, times);
+    latest = hn::Max(latest, times);
+  };
+  size_t i = 0;
+  for (; i + hn::Lanes(tag) <= batch.size; i += hn::Lanes(tag))
+    include(hn::LoadU(tag, &batch.times[i]));
+  for (; i < batch.size; ++i) include(hn::Set(tag, batch.times[i]));
+  return {hn::GetLane(hn::MinOfLanes(tag, earliest)), hn::GetLane(hn::MaxOfLanes(tag, latest))};
+}
+
 uint32_t Select(const PacketMask& mask, Column& selection) {
   uint32_t* out = selection.data();
   int most = 0;
@@ -217,6 +232,7 @@ namespace needlepoint::emulator {
 
 HWY_EXPORT(ScanBatch);
 HWY_EXPORT(Evaluate);
+HWY_EXPORT(TimeSpan);
 HWY_EXPORT(Select);
 HWY_EXPORT(EnterTrie);
 
@@ -228,6 +244,10 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Column
 void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
               PacketMask* held) {
   HWY_DYNAMIC_DISPATCH(Evaluate)(formulas, passed, among, held);
+}
+
+std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
+  return HWY_DYNAMIC_DISPATCH(TimeSpan)(batch);
 }
 
 uint32_t Select(const PacketMask& mask, Column& selection) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "packet/packet.h"
@@ -81,6 +82,9 @@ struct Formula {
 // Sets a mask for each formula: the packets of `among` for which it holds.
 void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
               PacketMask* held);
+
+// The earliest and the latest of a batch's times. Needs a packet.
+std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch);
 
 // Lists the mask's bits, and returns how many there are.
 uint32_t Select(const PacketMask& mask, Column& selection);

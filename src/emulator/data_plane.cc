@@ -99,7 +99,7 @@ class Emulator final : public SharingPlane {
     if (batch.cut != 0) worker.cut_packets->Withhold(batch, classified);
     if (batch.size == 0) return;
     claims_->Process(batch, classified, worker.scratch.prepared, worker_index);
-    const auto [earliest, latest] = std::ranges::minmax(std::span(batch.times).first(batch.size));
+    const auto [earliest, latest] = TimeSpan(batch);
     spill_pool_.Advance(latest - window_ * window_length_, batch.size);
     const uint32_t first = mirror_rate_.SecondOf(earliest, window_);
     if (first == mirror_rate_.SecondOf(latest, window_))

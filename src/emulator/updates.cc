@@ -84,22 +84,27 @@ void CopyChosen(const PacketMask& chosen, size_t words, const Updates& from, Upd
 class Picker {
  public:
   Picker(const PacketBatch& batch, const PacketMask& mask, const Columns& columns, Column& scratch)
-      : batch_(batch), mask_(mask), columns_(columns), selection_(scratch), count_(mask.Count()) {}
+      : batch_(batch),
+        mask_(mask),
+        columns_(columns),
+        selection_(scratch),
+        matched_(mask.Count()) {}
 
   uint32_t count() const { return count_; }
 
-  // Goes on with some of the packets, by their places among those picked so far.
+  // Goes on with some of the packets, by their places among the mask's. Call it once at most.
   void Narrow(const PacketMask& kept) {
-    List();
-    Squeeze(selection_, kept, count_, selection_.data());
+    kept_ = kept;
     count_ = kept.Count();
-    EndIndexes(&selection_[count_]);
-    narrowed_ = true;
+    if (listed_) NarrowList();
   }
 
   void FromColumn(const Column& from, Column& to) {
-    if (count_ >= kFewestToSqueeze && !narrowed_)
-      return Squeeze(from, mask_, batch_.size, to.data());
+    if (count_ >= kFewestToSqueeze) {
+      Squeeze(from, mask_, batch_.size, to.data());
+      if (count_ < matched_) Squeeze(to, kept_, matched_, to.data());
+      return;
+    }
     List();
     LookUp(from.data(), selection_.data(), count_, to.data());
   }
@@ -121,17 +126,25 @@ class Picker {
   }
 
  private:
-  void List() {
-    if (!std::exchange(listed_, true)) EndIndexes(&selection_[emulator::Select(mask_, selection_)]);
+  void NarrowList() {
+    Squeeze(selection_, kept_, matched_, selection_.data());
+    EndIndexes(&selection_[count_]);
   }
 
+  void List() {
+    if (std::exchange(listed_, true)) return;
+    EndIndexes(&selection_[emulator::Select(mask_, selection_)]);
+    if (count_ < matched_) NarrowList();
+  }
+
+  PacketMask kept_;
   const PacketBatch& batch_;
   const PacketMask& mask_;
   const Columns& columns_;
   Column& selection_;
-  uint32_t count_;
+  const uint32_t matched_;
+  uint32_t count_ = matched_;
   bool listed_ = false;
-  bool narrowed_ = false;
 };
 
 // Cuts a word that was picked down to the operand.

@@ -106,3 +106,24 @@ from 13.6 to 19.6 million each, so much of the rest is the machine.
 
 The surge's hottest switch gets 143 million packets a second. Eight threads carried 98 to 103, and
 sixteen 146 to 164.
+
+## With slots and prefix rows
+
+The target was 1.7 times the packets a CPU second of release 0.6.0, under a program that now has slots and prefix rows. It was missed.
+
+The machine was a shared Xeon virtual machine at 2.1 GHz, with AVX-512. The builds ran at once on one core, for part of two windows, and the second window pinned the first one's largest keys.
+"Surge" is switch 96 of `kestrel-surge`, where a packet makes 3.9 updates, against 1.9 in calm. Each figure is from one such run.
+A digest of every sealed table was the same before and after, with AVX-512, AVX2, SSE4 and plain code, and so was a digest of the generated packets.
+
+| Step | Saved in the surge, of 140 ns a packet | In calm, of 79 ns |
+|---|---|---|
+| Prefixes are counted from the kernel's updates, a level at a time; pins of one word are looked for in vectors | 9.0 | 0.3 |
+| A batch of records goes through the leases a way at a time, with no branch on a lease | 6.6 | 1.8 |
+| SYNs are written with one draw of the victim, and wider stores | 2.5 | none |
+| A routed table's columns are squeezed twice in place of a load for each packet; the span of times is found in vectors | −0.3 | 0.3 |
+| Hardware gathers in place of plain loads; not kept | −0.5 | 0.5 |
+
+The first row's two steps were not timed apart. In the surge's profile, prefixes fell from 10.5% to 3.9%, and pins from 9.5% to about 8%. So nearly all of that gain is the prefixes'.
+That is also why prefix rows had slowed the switch: a table with a row read its packets twice, and then walked the row's trie with a branch on each address.
+
+The last two rows are within the noise. The first version of the leases took a later way's fingerprint from that way's hash, and not from the key's first. The digest showed it. The row above was timed with that version.

@@ -143,3 +143,24 @@ If no cut is enough, they are tried cheapest first, and a query that usually has
   If only its labels change, it keeps its room and measurements too.
 - One query may take the share of up to 32 nodes. One that cannot be divided, such as a mirror, gets one node's.
 - A whole query can still be `throttled` beyond its reservation, in an attack or if the estimate was low.
+
+## Narrower cells
+
+The first plans of the two large scenarios show what their coarse queries lack.
+
+| | `kestrel-1000-wide`, seed 601 | `kestrel-1000`, seed 853 |
+|---|---|---|
+| coarse with small tables; of those, without their own threshold | 86; 0 | 64; 60 |
+| whole tables, but no full reservation | 0 | 220 |
+| all needs, each query alone; those of customers' `superspreader`, million bits | 154; 38 | 146; 33 |
+| expected tuples if all were whole; those of customers' `superspreader`, million a window | 18.3; 9.7 | 17.8; 9.1 |
+| the budget, million tuples a window | 30 | 6 |
+
+So the wide plan mostly lacks registers, and the other lacks tuples. A fallback that finds nothing is still not exact, as it proves only that no key passes its raised bound.
+
+[A trial](trials/narrow-cells.patch) gave anonymous cells 8 bits in place of 16. The wide plan of seed 601 then had 57 coarse queries, against 86, and 26 of them were customers' superspreaders, against 56.
+The rig ran seed 853 for two windows from cold, in virtual time with live plans. Of 2,000 results, 1,921 and 1,958 were exact. [An earlier build](full-size.md#by-window) with 16 bits had 1,913 and 1,926.
+Of the 121 degraded results, 70 were `throttled`, 39 `coarse`, 10 `overflow` and 2 `refining`, by their first entry.
+
+**The trial is promising, but it is not in the product.** That was one run, with no answers checked and no baseline on the same commit. A cell that reaches 255 at one switch has no upper bound,
+and no surge was run. All 10 overflows were superspreaders, which may be that effect. With fewer switches a cell holds more, so the width should probably follow their number.

@@ -143,6 +143,8 @@ class Chooser {
       }
       AddWhatFits([&](size_t i) { return next[i]; });
     }
+    // A pass skips forms when others miss, but room was kept for these.
+    if (!coarsest_.empty()) AddWhatFits([&](size_t i) { return AsOffered(i, coarsest_[i]); });
   }
 
   std::optional<AllocatedQuery> TakeCoarseForm(size_t applicant, int64_t among, bool halfway) {
@@ -154,7 +156,11 @@ class Chooser {
     if (halfway) next += (forms.end() - next) / 2;
     AllocatedQuery form = std::move(*next);
     forms.erase(forms.begin(), next + 1);
-    // If it lacks only registers, it is still run with its own threshold too.
+    return AsOffered(applicant, std::move(form));
+  }
+
+  // If a coarse query lacks only registers, it is still run with its own threshold too.
+  AllocatedQuery AsOffered(size_t applicant, AllocatedQuery form) const {
     if (CheckTuples(DraftOf(applicant).best, tuples_).ok())
       form.fallback = plan::ThresholdsOf(form.split);
     return form;

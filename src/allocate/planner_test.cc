@@ -392,6 +392,24 @@ TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse)
   EXPECT_THAT(whole(), testing::AllOf(testing::Ge(24), testing::Lt(32)));
 }
 
+TEST_F(PlannerTest, KnownBugLargerSwitchesRefuseNoMoreQueries) {
+  config_.stream_nodes = 1;
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 128; ++i) {
+    const std::string scope = fmt::format("packets | filter ip.src in {}.0.0.0/7", 2 * i);
+    queries.push_back(query::CompileBody(
+        fmt::format("{} | reduce n = count() by ip.src | filter n > {}", scope, 1 << (i % 12)),
+        fmt::format("q{}", i)));
+  }
+  auto before = std::ssize(queries);
+  for (int64_t bits = 8'000; bits <= 12'000; bits += 1'000) {
+    config_.limits.register_bits_per_stage = bits;
+    const auto refused = std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind);
+    EXPECT_LE(refused, before) << bits;
+    before = refused;
+  }
+}
+
 TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {
   config_.stream_nodes = 3;
   Start({EveryHost("heavy"), Syns("a", "10.0.0.0/8", 100)});

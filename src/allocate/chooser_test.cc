@@ -1,0 +1,42 @@
+#include "allocate/chooser.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "allocate/candidates.h"
+#include "allocate/coarse_forms.h"
+#include "split/test_inputs.h"
+
+namespace needlepoint::allocate {
+namespace {
+
+// Queries with high thresholds have few forms, and reach their last while the others still miss.
+TEST(ChooseForms, RefusesNoneIfAllFitAtTheirCoarsest) {
+  const auto scenario = split::SmallScenario(10'000, 1);
+  Network network{.topology = scenario->traffic().topology};
+  network.config.stream_nodes = 1;
+  network.config.budget = 20'000;
+  const Training training(scenario->SampleTraining(100'000), network.config.window_length);
+  std::deque<query::Query> queries;
+  std::deque<Draft> drafts;
+  std::vector<Applicant> applicants;
+  for (int i = 0; i < 72; ++i) {
+    const query::Query& query = queries.emplace_back(query::CompileBody(
+        fmt::format("packets | reduce n = count() by ip.dst | filter n > {}", 1 << (i % 18)),
+        fmt::format("q{}", i)));
+    drafts.push_back({BestCandidate(query, training, network)});
+    applicants.push_back({&query, &drafts.back()});
+  }
+  const RoomCheck room = [](const std::vector<AllocatedQuery>& forms) {
+    return std::ranges::count(forms, kCoarsest, &AllocatedQuery::coarseness) == std::ssize(forms)
+               ? absl::OkStatus()
+               : OverLimit("register_bits_per_stage is used up");
+  };
+  ChooseForms(applicants, {.tuples = Ledger::OfDemands({}, false, network.config), .room = room},
+              training, network);
+  for (const Draft& draft : drafts) EXPECT_TRUE(draft.form) << draft.best.name << ": " << draft.why;
+}
+
+}  // namespace
+}  // namespace needlepoint::allocate

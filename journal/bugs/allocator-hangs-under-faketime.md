@@ -20,3 +20,4 @@ The CPU times differ less than the runs do. Both others start under libfaketime.
 
 **A second hang is libfaketime's own.** `old_backup_blinds` still failed to start its cluster in most runs. Asio asks for a timer that is already due by the absolute monotonic time of 1 ns, and libfaketime adds its offset of 20 hours to that, although it was told to leave that clock alone.
 A stuck planner's timer had 32,806 s left on a machine that had been up for 39,194 s. The script needs a machine that has been up for over 20 hours, or `unshare --time --monotonic 200000 --fork`.
+With that it passed three runs of three. Release 0.6.0 passed three of three without it; we did not find out why it meets no such timer.

@@ -124,6 +124,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The new build at full size](full-size.md)
 - [Four billion packets a second on many hosts](real-time.md)
 - [1,000 switches and 320 stream nodes on the wall clock](wide-on-many-hosts.md)
+- [The surge on the wall clock](surge-on-many-hosts.md)
 - [Setting up DuckDB and Flink fairly](peer-benchmarks.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)

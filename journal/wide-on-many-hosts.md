@@ -8,3 +8,5 @@ There are 320,000 connections. The stream nodes alone need 60 cores without sock
 
 **Real switches or recorded ones.** Recorded windows would need about 500 cores in all, and real switches over twice that. But a recording costs 73 GB and 30 core-minutes a window,
 and must be made again for each build. Its pins do not feed back, and its planners cannot replan, which is half of what the failures are to test. So the switches are real.
+
+At the full rate the switches' hosts could not feed the packets, so the question is asked again at a quarter of it.

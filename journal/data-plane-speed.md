@@ -127,3 +127,47 @@ The first row's two steps were not timed apart. In the surge's profile, prefixes
 That is also why prefix rows had slowed the switch: a table with a row read its packets twice, and then walked the row's trie with a branch on each address.
 
 The last two rows are within the noise. The first version of the leases took a later way's fingerprint from that way's hash, and not from the key's first. The digest showed it. The row above was timed with that version.
+
+All steps together, with the leases mended, in ns a packet with the generator:
+
+| Input | Before | After |
+|---|---|---|
+| the surge | 125.2 | 105.5 |
+| the surge, with AVX2 | 146.8 | 126.2 |
+| calm | 69.5 | 67.5 |
+| `kestrel-1000-wide` | 115.5 | 110.5 |
+| `small-hostile`, with the digest of its packets | 189.2 | 174.3 |
+| the same, in plain code | 343.9 | 362.8 |
+
+Eight threads gained more, probably as the leases' cache misses now overlap while a table's lock is held. In two alternate runs, the surge's first window went from 22 to 24 million packets a second to 37,
+and the window with pins from 55 to 57 to between 67 and 79. That switch gets 143 million, so eight such cores cannot run it in real time.
+
+### Against release 0.6.0
+
+`switch_bench SCENARIO 1 ...` of cb84b82 and of the new code ran alternately on one core, three times each, and each under its own planner's program. The figures are millions of packets a CPU second.
+The machine was loaded, so the same build varied by up to 60%. The builds also differ in their allocator.
+
+| Scenario, seed, and the other arguments | cb84b82 | New | Ratio of the medians |
+|---|---|---|---|
+| `kestrel-calm`, 747, `3` | 18.9, 23.0, 15.1 | 20.4, 20.2, 18.7 | 1.07; a fourth pair, run at once on two cores, gave 0.95 |
+| `kestrel-1000-wide`, 747, `3 5` | 18.2, 14.6, 11.1 | 10.4, 7.8, 10.6 | 0.71 |
+| `small-surge`, 747, `10 0 3` | 7.9, 8.6, 8.9 | 5.3, 7.5, 6.7 | 0.78 |
+| `kestrel-surge`, its own seed, which the steps above also used, `1 96 6` | 15.0, 13.9, 12.9 | 9.5, 8.4, 10.6 | 0.68 |
+
+So the switch is as fast as that release in calm, and slower elsewhere. An earlier study of cb84b82 put the roofline for calm at 4 to 7 ns a packet for the register updates alone,
+and at 11 to 12 ns for a fused AVX-512 loop over the four busiest tables, whose counts were not checked. The pipeline takes 36 to 40 ns, and the generator 12 more.
+
+### Why 1,000 switches cost more
+
+A snapshot of one switch of `kestrel-1000-wide` grew from 5.7 to 15.0 MB. For 1,000 switches that is about 9 GB for each window that the rig holds, so three windows would explain 28 of the 39 GB that it gained. The rig itself was not measured again.
+A busier switch held 497,000 spills, of which 411,000 were in four count tables. The likely cause is the pool of spills, which at so few packets a switch can afford to keep such tables whole.
+An update that may spill also leaves the vector kernel. The scalar kernel, the leases and the meters were 29% of that profile, against 8% in calm. Holding fewer spills would change what is counted, so it was not tried.
+
+### What is left
+
+The profile is flat. In calm, reading operands takes 13%, the vector kernel 14%, the scan 7%, hashing with the filter of pins 6%, and the generator 22%.
+
+- One hash for all tables with a key was not built. It could save only a part of that 6%, and would add two columns to squeeze for each table.
+- Holding back the packets of rare tables was not built. It changes when their spills meet the shared pool, and so the snapshots.
+- Classifying less was not tried.
+- In the vector kernel, 16% of the samples fall on the gather of the regions' credits, which waits for the slots' lines. Gathering by region alone would free it.

@@ -37,12 +37,13 @@ void KeyedReader::SetTriage(bool triage) {
 }
 
 void KeyedReader::CheckForFlood() {
-  // Anonymous cells name no key, however few they hold.
+  // Anonymous cells name no key, however few they hold. The keys that their table does list are
+  // pinned, and say nothing of them.
+  const bool anonymous = map_.table().anonymous;
   const Skipper::Fill fill = FillOfCells();
   flooded_ = Leads() && ScanPrice() > 0 && fill != Skipper::Fill::kUsual &&
-             ((triage_ && !map_.table().anonymous) || fill == Skipper::Fill::kHopeless ||
-              HasLostTooMuch()) &&
-             HasOnlySmallKeys();
+             ((triage_ && !anonymous) || fill == Skipper::Fill::kHopeless || HasLostTooMuch()) &&
+             ((anonymous && fill != Skipper::Fill::kUnknown) || HasOnlySmallKeys());
 }
 
 // Whether the average cell has lost more packets to the meters than the quiet bound allows.

@@ -29,10 +29,11 @@ double UnspilledShare(const program::Summary& summary) {
   return std::min(1.0, lost / std::max(summary.entries_used, 1U));
 }
 
-// Were the pairs spread at random. Heavy keys make it more.
-double EntriesOver(uint64_t cutoff, const program::Summary& summary, double cells) {
+// Were the unpinned pairs spread at random. Heavy keys make it more.
+double EntriesOver(uint64_t cutoff, const program::Summary& summary, double cells, int shift) {
   if (cutoff == 0 || summary.packets == 0) return summary.entries_used;
-  const double mean = Real(summary.packets) / cells;
+  const uint64_t unpinned = std::clamp<uint64_t>(summary.cell_volume >> shift, 1, summary.packets);
+  const double mean = Real(unpinned) / cells;
   const double share = std::erfc((Real(cutoff) + 0.5 - mean) / std::sqrt(2 * mean)) / 2;
   return std::min<double>(share * cells, summary.entries_used);
 }
@@ -86,16 +87,18 @@ std::optional<KeyedReader::DrawPlan> KeyedReader::PlanViewDraw() const {
   double lost = 0;
   double listed = 0;
   double pairs = 0;
+  double in_cells = 0;  // The others are pinned keys', which no draw clears.
   double summaries = 0;
   for (const uint32_t s : askable_) {
     const Summary* summary = LatestSummary(s);
     if (summary == nullptr) continue;
     ++summaries;
     pairs += summary->spills_held;
+    in_cells += std::min<double>(summary->spills_held, Real(summary->cell_volume >> shift));
     lost += UnspilledShare(*summary) * Real(summary->cell_volume) / cells;
     if (!NeedsScan(s)) continue;
-    listed += std::max<double>(ledger_.sources()[s].more_entries,
-                               EntriesOver(cutoffs_[s] >> shift, *summary, cells));
+    const uint32_t counted = ledger_.sources()[s].more_entries;
+    listed += counted > 0 ? counted : EntriesOver(cutoffs_[s] >> shift, *summary, cells, shift);
   }
   if (summaries == 0 || 2 * kLossMargin * lost > static_cast<double>(bound)) return std::nullopt;
   const auto below =
@@ -117,7 +120,7 @@ std::optional<KeyedReader::DrawPlan> KeyedReader::PlanViewDraw() const {
   if (!plan) return plan;
   // Where the mean cell is nearly full, a scan would only find that the cells must be drawn from.
   const bool crowded =
-      pairs > cutoff_share_ * cells * Real(allowance_ >> shift) && 2 * listed > plan->price;
+      in_cells > cutoff_share_ * cells * Real(allowance_ >> shift) && 2 * listed > plan->price;
   const ReaderHints::Prices last =
       setup_.hints != nullptr ? setup_.hints->prices : ReaderHints::Prices{};
   const double price = std::max(plan->price, plan->begun != nullptr ? 0 : last.draw);

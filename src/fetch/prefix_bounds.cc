@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint32_t kFirstPrefixes = 4;       // From each switch.
 constexpr int64_t kPrefixBudgetDivisor = 8;  // Naming keys needs the rest.
+// Where the mean switch has more over its cutoff, the flood is too wide for them to clear anything.
+constexpr int64_t kMostPrefixes = 32;
 constexpr size_t kMostZoomsAsked = 64;
 
 }  // namespace
@@ -34,6 +36,7 @@ void PrefixBounds::Ask(const program::Ask& blank, std::span<const uint32_t> aska
   };
   int64_t price = 0;
   for (const uint32_t s : askable) price += wanted(s) > 0 ? 1 + int64_t{wanted(s)} : 0;
+  if (price > kMostPrefixes * std::ssize(askable)) return;
   if (round.rehearsal()) affordable_ = price <= round.room() / kPrefixBudgetDivisor;
   if (!affordable_ || price > round.room()) return;
   for (const uint32_t s : askable) {

@@ -462,10 +462,17 @@ void Coordinator::Remember() {
       tools_.partitions.RecordOf(*pending_.query) == Record::kSteady) {
     return;
   }
-  std::vector<Piece> pieces;
-  for (const Part& part : parts_) pieces.push_back(part.piece);
-  const size_t slices = pieces.size() > 1 ? shape().slices : 1;
   const auto [record, rows] = Judge();
+  // A flood's first window has no pins and no skips, so what it lacked says little of the next.
+  // That begins at the old price, unless its parts share their reads.
+  const bool onset = record_ == Record::kSteady && record == Record::kThrottled && HasGrown();
+  std::vector<Piece> pieces;
+  for (const Part& part : parts_) {
+    Piece& piece = pieces.emplace_back(part.piece);
+    if (onset && !piece.fixed)
+      piece.tuples = std::min(piece.tuples, expected_ / std::ssize(parts_));
+  }
+  const size_t slices = pieces.size() > 1 ? shape().slices : 1;
   tools_.partitions.Remember(pending_, std::move(pieces), slices, record, last_place_, rows);
 }
 

@@ -122,7 +122,8 @@ void Job::SetStanding(Claim& claim) const {
   claim.reserved = std::max<int64_t>(reserved - spent_, 0);
   // What a flood has made of a query's needs is not usual until the plan expects it.
   const bool modest = claim.price <= context_.budget.share();
-  if (steady_ && (modest || pending_.query->expected_tuples == 0 || !ExceedsPlan()))
+  if (steady_ && (IsLight(context_, priority_, claim.price) ||
+                  pending_.query->expected_tuples == 0 || !ExceedsPlan()))
     claim.usual = expected_ + expected_ / 2 + context_.switches() - spent_;
   // A run that cannot go key by key has little to show unless it finishes.
   if (modest && has_one_slice_) claim.usual = claim.need;

@@ -66,7 +66,10 @@ int64_t KeyedReader::LeastOf(const Doubt& key) const {
 bool KeyedReader::NeedsNoFollower(const Doubt& key) const {
   const KeyRecord& record = ledger_.keys()[key.index];
   if (naming_ != Naming::kOver) return record.fewest <= quiet_ && !SampleToName(record);
-  return allowance_ > 0 && record.cell != nullptr && !IsHeavy(record) &&
+  // The more that a key has shown, the higher are the cutoffs that its followers can be given.
+  const bool may_grow = slices() != program::kAllSlices && !IsDistinct() && !record.IsPinned() &&
+                        std::cmp_less_equal(record.weight, QuietIn(record));
+  return allowance_ > 0 && record.cell != nullptr && (may_grow || !IsHeavy(record)) &&
          PlanFor(record).act <= KeyPlan::Act::kTighten;
 }
 
@@ -237,7 +240,9 @@ bool KeyedReader::IsWorthTightening(const KeyRecord& key) const {
   if (MayBeAbsent(key)) return true;
   if (RoomForCutoffs(BoundToProve(key), static_cast<int64_t>(key.weight)) == 0) return false;
   if (style_.scans) return key.tightenings == 0;
-  if (!triage_ && open_keys_ < kFewestKeysToTighten) return false;
+  const bool many =
+      key.SeemsPinned() ? open_keys_ >= kFewestKeysToTighten : AreMany(open_keys_, *setup_.run);
+  if (!triage_ && !many) return false;
   // Some switches gave no bound if their answers were cut off before they came to the key.
   return key.tightenings < 2 || std::ranges::any_of(askable_, [&](uint32_t s) {
            return key.CutoffAt(s) == program::kUnbounded && IsUnread(key, s);

@@ -1,5 +1,6 @@
 // The first look at a view: splitting the quiet bound into local cutoffs, and listing what is over.
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -30,7 +31,8 @@ constexpr int64_t kNegligibleDivisor = 8;
 // Entries that a first scan makes room for beyond the last window's: at each switch, and in all.
 constexpr int64_t kSpareEntries = 6;
 constexpr int64_t kSpareEntriesInAll = 1'200;
-constexpr int64_t kGuessedEntries = 18;  // At each switch, where there was no last window.
+// At each switch, for a whole view that had no last window.
+constexpr int64_t kGuessedEntries = 18;
 
 // Those may take this part of the budget, so that a surge leaves some for naming its keys.
 constexpr int64_t kUnforeseenDivisor = 4;
@@ -278,7 +280,8 @@ void KeyedReader::Scan(RoundBuilder& round) {
       std::max({kSpareEntries, kSpareEntriesInAll / std::ssize(setup_.run->topology->switches),
                 quiet_ ? 0 : 2 * style_.top});
   const int64_t spare = std::min(usual_spare, most_unforeseen_);
-  const int64_t guess = std::min(usual_spare + kGuessedEntries, most_unforeseen_);
+  const int64_t guessed = kGuessedEntries * std::popcount(slices()) / int64_t{program::kSlices};
+  const int64_t guess = std::min(usual_spare + guessed, most_unforeseen_);
   const auto wanted = [&](uint32_t s) -> int64_t {
     if (sources[s].more_entries > 0) return sources[s].more_entries;
     if (setup_.hints == nullptr) return guess;

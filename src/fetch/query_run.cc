@@ -106,6 +106,15 @@ class Run : public QueryRun {
     return round;
   }
 
+  Round NextOfFollowers(int64_t grant) override {
+    Prepare();
+    std::erase_if(proposals_, std::not_fn(std::bind_front(&Run::IsForFollower, this)));
+    spares_leader_ = true;
+    Round round = Next(grant);
+    spares_leader_ = false;
+    return round;
+  }
+
   void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
               const std::vector<program::Section>& sections) override {
     heard_[switch_index] = true;
@@ -144,6 +153,9 @@ class Run : public QueryRun {
         proposals_.size() >= kFewestDoubtsToDivide || std::ranges::any_of(proposals_, scans)};
     demand.held = std::min(held_, round);
     demand.least = std::min(least_, round);
+    demand.follows = std::ranges::any_of(proposals_, std::bind_front(&Run::IsForFollower, this));
+    demand.named = answer_ && 2 * std::ranges::count(answer_->rows, 0, &bounds::Row::fewest) <
+                                  std::ssize(answer_->rows);
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
     if (leader->IsFlooded() && leader->SeeksHotElements()) return {.round = round};
@@ -268,7 +280,7 @@ class Run : public QueryRun {
     if (leader == nullptr) return false;
     // Whatever its budget seems to be, other parts may yet take that.
     const bool was_exact = setup_.hints != nullptr && setup_.hints->exact;
-    if (IsPart() && !was_exact && !named_ && !leader->IsDistinct() &&
+    if (IsPart() && !was_exact && !named_ &&
         leader->ScanPrice() > kEntriesToNameFirst * std::ssize(asked_)) {
       return true;
     }
@@ -290,6 +302,10 @@ class Run : public QueryRun {
     readers_.SetTriage(triage);
     answer_.reset();
     proposals_.clear();
+  }
+
+  bool IsForFollower(const Proposal& proposal) const {
+    return readers_.leader() != nullptr && proposal.doubt.reader != readers_.leader()->index();
   }
 
   bool IsPart() const { return setup_.slices != program::kAllSlices; }
@@ -333,7 +349,7 @@ class Run : public QueryRun {
     const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
     KeyedReader* leader = readers_.leader();
-    if (leader != nullptr &&
+    if (leader != nullptr && !spares_leader_ &&
         !(answer_ && std::ranges::all_of(answer_->rows, &bounds::Row::IsExact))) {
       leader->SeekHotElements(round.Among(leader->switch_ids()));
       leader->AskByPrefix(round);
@@ -375,6 +391,7 @@ class Run : public QueryRun {
   int64_t price_ = 0;
   int64_t held_ = 0;  // Of the price, like the next: see Demand.
   int64_t least_ = 0;
+  bool spares_leader_ = false;  // In the round that is being built.
   bool starved_ = false;
   bool triage_ = false;  // See keyed_triage.cc.
   bool began_triage_ = false;

@@ -108,6 +108,8 @@ struct Demand {
   int64_t held = 0;        // Of `round`: spills and packets that switches have said they hold.
   int64_t least = 0;       // Of `round`: its first sample, which proves nothing if it is cut off.
   bool blind = false;      // It has yet to list its view, so the answers so far say little.
+  bool follows = false;    // Some of `round` is about other views than the leading one.
+  bool named = false;      // Most of its rows are certain, so it lacks mainly their values.
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
@@ -127,6 +129,9 @@ class QueryRun {
   // The round that Wanted just priced, cut down to `grant` if need be, most useful parts first. A
   // grant of under two tuples a switch may buy no asks.
   virtual Round Next(int64_t grant) = 0;
+
+  // The same without its questions about the leading view, which another run is reading.
+  virtual Round NextOfFollowers(int64_t /*grant*/) { return {}; }
 
   // Sections' `ask` indexes are into `asks`. Safe on any sections, and at any time before Finish: a
   // late answer brings a switch back.

@@ -24,11 +24,11 @@ class TwoPassRun : public QueryRun {
   bool FallsShort() const override { return (second_asks_ ? second_ : first_)->FallsShort(); }
 
   Round Next(int64_t grant) override {
-    Round round = (second_asks_ ? second_ : first_)->Next(grant);
-    for (uint32_t s = 0; s < round.asks.size(); ++s) {
-      if (!round.asks[s].empty()) asked_by_second_[s] = second_asks_;
-    }
-    return round;
+    return NoteAsker((second_asks_ ? second_ : first_)->Next(grant));
+  }
+
+  Round NextOfFollowers(int64_t grant) override {
+    return NoteAsker((second_asks_ ? second_ : first_)->NextOfFollowers(grant));
   }
 
   void Absorb(uint32_t switch_index, const std::vector<program::Ask>& asks,
@@ -74,6 +74,13 @@ class TwoPassRun : public QueryRun {
   }
 
  private:
+  Round NoteAsker(Round round) {
+    for (uint32_t s = 0; s < round.asks.size(); ++s) {
+      if (!round.asks[s].empty()) asked_by_second_[s] = second_asks_;
+    }
+    return round;
+  }
+
   // False if there is no call for a second run. That may find more uneven switches, and start anew.
   bool PrepareSecond() {
     const size_t known = uneven_.size();

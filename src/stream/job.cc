@@ -52,7 +52,8 @@ void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
 }
 
 bool Job::AwaitsTurn() const {
-  return shared_ && (shared_->MustWait(member_) || overheard_ < shared_->answers().size());
+  if (!shared_) return false;
+  return overheard_ < shared_->answers().size() || (!demand_.follows && shared_->MustWait(member_));
 }
 
 // They count as spent, so that the query's price is what it would take alone.
@@ -216,6 +217,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
       context_.SinceClose(pending_.window) / kMillisecond, spent_, Need(),
       finishes_ ? "can finish" : "cannot finish", ration.grant, Price(), priority_.reserved,
       context_.budget.Available());
+  if (shared_ && shared_->MustWait(member_)) return AskFollowers(budget, limit, expected);
   const auto build = [=](fetch::QueryRun& run) {
     const int64_t wanted = run.Wanted(budget);
     return wanted > 0 ? std::optional(run.Next(std::min(wanted, limit))) : std::nullopt;
@@ -233,6 +235,19 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
                     finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
                     context_.wake();
                   });
+}
+
+// Only the leading view is shared, so questions about the others need no turn.
+void Job::AskFollowers(int64_t budget, int64_t limit, int64_t expected) {
+  const auto build = [=](fetch::QueryRun& run) {
+    const int64_t wanted = run.Wanted(budget);
+    return wanted > 0 ? run.NextOfFollowers(std::min(wanted, limit)) : fetch::Round{};
+  };
+  worker_.Compute(IsHeavy(), build, [=, this](fetch::Round round) {
+    being_built_ = 0;
+    Ask(std::move(round), expected);
+    demand_.follows = awaited_ > 0;
+  });
 }
 
 void Job::Ask(fetch::Round round, int64_t expected) {

@@ -40,6 +40,8 @@ class Job {
   int64_t Shown() const;
   // The switches have counted nothing of what it needs.
   bool NeedIsGuessed() const { return demand_.withheld == 0 && demand_.held == 0; }
+  bool has_named_its_keys() const { return demand_.named; }
+  bool has_own_questions() const { return demand_.follows; }
   bool divisible() const { return demand_.divisible; }
 
   // Gives up on stragglers for the time being if that ends the round, and prices the next one.
@@ -135,6 +137,7 @@ class Job {
   void Overhear();
   void DropStragglers();
   void DropRequests();
+  void AskFollowers(int64_t budget, int64_t limit, int64_t expected);
   void Ask(fetch::Round round, int64_t expected);
   void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
   void GiveUp(uint32_t switch_index);

@@ -174,6 +174,11 @@ bool PartRunner::ShouldReturn(const Part& part) const {
       context_.SinceClose(part.terms.window) > timing.window - timing.least_run) {
     return false;
   }
+  // In a flood, new parts might not get the tuples to name its keys again.
+  if (job.has_named_its_keys() &&
+      LoadIn(part.terms.window).all - part.load.all > kMostLoadSeconds * context_.budget.share()) {
+    return false;
+  }
   const int64_t need = job.Need();
   // Beginning again loses what it has spent, and a guess is often several times too high.
   const bool may_be_light = job.NeedIsGuessed() && IsLight(context_, part.terms.priority, need);

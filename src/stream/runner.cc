@@ -296,8 +296,11 @@ void Runner::Grant(Window closed) {
     account.leave_from_surprises = rations[i].leave_from_surprises;
     being_built += jobs[i]->being_built();
     if (jobs[i]->shared() == nullptr) continue;
-    // They all wait for the one whose turn it is.
-    const Account& best = *first_sharers.try_emplace(jobs[i]->shared(), &account).first->second;
+    // Those with nothing else to ask wait for the one whose turn it is.
+    const Account*& first_sharer = first_sharers[jobs[i]->shared()];
+    if (first_sharer == nullptr && !jobs[i]->has_own_questions()) first_sharer = &account;
+    if (first_sharer == nullptr) continue;
+    const Account& best = *first_sharer;
     account.rank = best.rank;
     account.leave_free = std::min(account.leave_free, best.leave_free);
   }

@@ -78,15 +78,37 @@ class DistinctCountsTest : public testing::Test {
     }
   }
 
-  Outcome Answer(std::shared_ptr<const Hints> hints = nullptr, Levers levers = {}) {
+  RunSetup LastWindow(std::shared_ptr<const Hints> hints = nullptr, Levers levers = {}) const {
     RunSetup setup{.topology = &topology_,
                    .levers = levers,
                    .window = std::ssize(snapshots_) - 1,
                    .layouts = {{installed_, query_}, {installed_, query_}},
                    .hints = std::move(hints)};
     if (setup.window == 0) setup.layouts[1] = {.before_start = true};
-    const auto snapshot_at = [&](uint32_t s, Window at) { return snapshots_[at][s].get(); };
-    return RunLocally(setup, snapshot_at, budget_, budget_).outcome;
+    return setup;
+  }
+
+  SnapshotAt Snapshots() const {
+    return [this](uint32_t s, Window at) { return snapshots_[at][s].get(); };
+  }
+
+  Outcome Answer(std::shared_ptr<const Hints> hints = nullptr, Levers levers = {}) {
+    return RunLocally(LastWindow(std::move(hints), levers), Snapshots(), budget_, budget_).outcome;
+  }
+
+  // Returns the asks of all switches.
+  std::vector<program::Ask> AnswerRound(QueryRun& run, const Round& round) const {
+    std::vector<program::Ask> all;
+    for (uint32_t s = 0; s < round.asks.size(); ++s) {
+      run.Absorb(s, round.asks[s], AnswerLocally(Snapshots(), s, round.asks[s]));
+      all.insert(all.end(), round.asks[s].begin(), round.asks[s].end());
+    }
+    return all;
+  }
+
+  void PinHostsUpTo(uint32_t last) {
+    program_.views[0].pin_quota = program_.tables[0].regions[0].pins = last;
+    for (uint32_t host = 1; host <= last; ++host) program_.views[0].first_pins.push_back({host});
   }
 
   static Sources WithCrowd(Sources sources) {
@@ -104,6 +126,55 @@ class DistinctCountsTest : public testing::Test {
   std::shared_ptr<const bounds::SplitQuery> query_;
   std::vector<std::vector<std::unique_ptr<emulator::Snapshot>>> snapshots_;  // By window.
 };
+
+TEST_F(DistinctCountsTest, APinnedKeyIsNamedWithoutListingTheFloodedCellsBesideIt) {
+  Install("hosts | filter n > 20 | map ip.dst",
+          {.cells = 1'024, .spill_quota = 500, .spill_reserve = 100});
+  program_.tables[0].anonymous = true;
+  program_.tables[0].skip_entries = 16;
+  PinHostsUpTo(1);
+  Count(WithCrowd({{1, 4'000}}));
+  const auto run = QueryRun::Create(LastWindow());
+  while (const int64_t wanted = run->Wanted(kAmpleBudget)) {
+    EXPECT_EQ(run->Outlook().withheld, 0);
+    AnswerRound(*run, run->Next(wanted));
+  }
+  const Outcome outcome = Answer();
+  EXPECT_THAT(outcome.result.rows, ElementsAre(RowOf(1)));
+  EXPECT_LT(outcome.usage.tuples, 1'024 * switches_ / 4);
+}
+
+TEST_F(DistinctCountsTest, PinnedVictimsAreNoReasonToDrawFromTheWholeView) {
+  switches_ = 200;
+  Install("hosts | filter n > 2_000 | map ip.dst", {.cells = 16, .spill_quota = 10'000});
+  PinHostsUpTo(16);
+  Sources victims;
+  for (uint32_t host = 1; host <= 16; ++host) victims[host] = 3'000;
+  Count(victims);
+  const auto run = QueryRun::Create(LastWindow());
+  while (const int64_t wanted = run->Wanted(kAmpleBudget)) {
+    for (const program::Ask& ask : AnswerRound(*run, run->Next(wanted)))
+      ASSERT_FALSE(ask.draw && ask.draw->cells.empty());
+  }
+  EXPECT_TRUE(run->Finish(std::nullopt).findings.usage.exact);
+}
+
+TEST_F(DistinctCountsTest, FollowersCanBeAskedWithoutTheLeadingView) {
+  Install("hosts | filter n > 100 | anti join previous(hosts) on ip.dst | map ip.dst",
+          {.cells = 4'096, .spill_quota = 10'000});
+  Count({{1, 400}});
+  Count({{1, 400}, {2, 400}});
+  const auto run = QueryRun::Create(LastWindow());
+  while (run->Outlook().round > 0 && !run->Outlook().follows)
+    AnswerRound(*run, run->Next(run->Wanted(kAmpleBudget)));
+  const auto asks = AnswerRound(*run, run->NextOfFollowers(run->Wanted(kAmpleBudget)));
+  EXPECT_FALSE(asks.empty());
+  EXPECT_EQ(std::ranges::count(asks, 1, &program::Ask::window), 0);
+  while (const int64_t wanted = run->Wanted(kAmpleBudget)) AnswerRound(*run, run->Next(wanted));
+  const Findings findings = run->Finish(std::nullopt).findings;
+  EXPECT_TRUE(findings.usage.exact);
+  EXPECT_EQ(findings.seen.size(), 1);
+}
 
 TEST_F(DistinctCountsTest, ADrawClearsCrowdedCellsForAFractionOfTheirSpills) {
   Install("hosts | filter n > 2_000 | map ip.dst", {.cells = 16, .spill_quota = 10'000});

@@ -41,9 +41,10 @@ void KeyedReader::CheckForFlood() {
   // pinned, and say nothing of them.
   const bool anonymous = map_.table().anonymous;
   const Skipper::Fill fill = FillOfCells();
-  flooded_ = Leads() && ScanPrice() > 0 && fill != Skipper::Fill::kUsual &&
-             ((triage_ && !anonymous) || fill == Skipper::Fill::kHopeless || HasLostTooMuch()) &&
-             ((anonymous && fill != Skipper::Fill::kUnknown) || HasOnlySmallKeys());
+  flooded_ =
+      Leads() && ScanPrice() > 0 && fill != Skipper::Fill::kUsual &&
+      ((triage_ && !anonymous) || fill == Skipper::Fill::kHopeless || HasLostTooMuch()) &&
+      ((anonymous && fill != Skipper::Fill::kUnknown && HasLostTooMuch()) || HasOnlySmallKeys());
 }
 
 // Whether the average cell has lost more packets to the meters than the quiet bound allows.

@@ -158,7 +158,9 @@ class Run : public QueryRun {
                                   std::ssize(answer_->rows);
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
-    if (leader->IsFlooded() && leader->SeeksHotElements()) return {.round = round};
+    // It will not list its cells, but still seeks hot elements and settles the keys that it knows.
+    if (leader->IsFlooded() && (!triage_ || leader->SeeksHotElements()))
+      return {.round = round, .held = demand.held, .least = demand.least};
     const int64_t entries = leader->ScanPrice();
     const int64_t each = leader->IsDistinct() && !leader->map().table().anonymous
                              ? kTuplesPerSampledEntry

@@ -213,6 +213,22 @@ TEST_F(CrowdedNodes, AQueryRecoversThoughLightResultsFillEveryNode) {
   EXPECT_EQ(ExactAfterASpikeBeside(120), 6);
 }
 
+TEST_F(ScheduledNode, OneDearWindowDoesNotDivideTheNext) {
+  cluster_.config.budget = 8'000;
+  plan::PlannedQuery query = Divisible("spike", 0);
+  for (const Window window : {0, 3, 4}) {
+    query.split.leaves[0].view = window == 3 ? 12'800 : 3;
+    Publish(kFirst + window, {query});
+  }
+  Launch(8, 4);
+  time_.RunUntil(Close(kFirst + 3) + 2 * kSecond);
+  for (Host& host : hosts_) host.offers = 0;
+  time_.RunUntil(Close(kFirst + 6));
+  EXPECT_FALSE(Results("spike").at(3).exact);
+  EXPECT_TRUE(Results("spike").at(4).exact);
+  for (const Host& host : hosts_) EXPECT_EQ(host.offers, 0);
+}
+
 class FloodedNewcomers : public Rig {
  protected:
   // Of a running query that takes a fifth of the budget. The newcomers come after six windows.

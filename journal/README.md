@@ -36,6 +36,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One scheduling rule, and a small reserve](scheduling-rule.md)
 - [Credits, shorter requests and slow links](credits.md)
 - [Where the tuples went: placing parts, sharing pulls and the worth of rows](rounds.md)
+- [What a flood's tuples were wasted on](flood-waste.md)
 - [Letting any query use any node](spreading-queries.md)
 - [Reading a hot table once](shared-reads.md)
 - [Sharing a stream node in a surge](sharing-a-node.md)

@@ -18,7 +18,7 @@ We took the last. The moved passages stand under "Details as built in c54366f8" 
 
 ## What came of it
 
-The aim was 30,000 words, and it was missed. By `wc -w`, which also counts the bars of tables, the same pages came to 39,500. The operations pages fell from 17,900 to 14,100,
+The aim was 30,000 words, and it was missed. By `wc -w`, which also counts the bars of tables, the same pages came to 40,200. The operations pages fell from 17,600 to 14,100,
 and the three on the design from 9,200 to 6,300. The reference hardly shrank, as it is mostly formats and limits. The page of promises grew by a tenth, because defining its terms takes words and no assumption could go.
 
 We had expected the rewrite to lose only repeats. A search for old sentences with no near match in the new text found over a dozen facts that an operator can need, and they were put back.

@@ -78,3 +78,5 @@ A switch that is short of CPU is another matter. Once it is over a window behind
 **Still open.** In the first slow window a node at the back hears nothing, so it cannot know that it is not cut off. From 1.7 s a round, the probes and takeovers of that window fill the links for good.
 
 **Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow`, expected to fail.
+
+**On many hosts again.** After these changes, [a run at a quarter of the packet rate](../wide-on-many-hosts.md) had no late result. But a few switches were short of CPU, most results named one, and p99 was 5.0 s.

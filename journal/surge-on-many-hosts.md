@@ -37,6 +37,7 @@ The surge is in windows 5 to 14. The stream host that had taken the most tuples 
 - None of the 9,992 results was missing, doubled or out of order. The peak was 1.67 million tuples a second, and no node passed its share. In throttled windows 48% of the budget was idle.
 - In the surge's windows 97.5% of all results were exact, and at least 94.0% of those with rows. Over the run the shares are 98.7% and 96.0%. After the surge's first window, 21 entries covered all keys.
 - The reference gave 693 results of windows 5 to 8: the queries that attacks touch, and 2% of the rest. None was wrong. Of their attack rows 76.7% were named, and 73.6% in an attack's first window. **No answer after the losses was compared.**
+- Of the 16,073 rows not named, 14,053 were of `many_source_ddos`, 1,297 of `incomplete_flows` and 702 of `syn_flood`. The kinds most often degraded were `many_source_ddos` (45 `throttled`), `superspreader` (27 `overflow`) and `suddenly_popular` (18 `throttled`).
 - **The scenario's new query `heavy_hitters_bytes_511` was refused.** It was priced at 3.02 million tuples a window against 3.00 million, and its coarsest form found `tables_per_stage` used up. Whether the losses caused that was not tested.
 
 ## What is not explained

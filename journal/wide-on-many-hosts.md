@@ -52,7 +52,7 @@ A stream host and the leading planner were frozen for good 0.3 s after window 21
 None of the 75,985 results was missing, doubled or out of order, and no query was refused. The mean load was 3.4 million tuples a second and the peak 5.9, of 10. No node passed its share.
 The reference gave 1,137 results of windows 20 to 26: the queries that attacks touch, and 2% of the rest. None was wrong, and 203 of their 258 attack rows were named. No other answer was compared.
 
-67,412 results name a switch that was running. Only 21 switches were ever so named, and no more than 7 in a window outside the cut.
+67,412 results name a switch that was running. Only 21 switches were ever so named, and no more than 7 in a window outside the cut. Nineteen of them were on seven hosts that lost 36 to 62% of their CPU time.
 One host had 47 of the 48 skips. It had nine switches, was 97% busy, and lost 63% of its time to other tenants. A result must name a switch that skipped, so one such host degrades nearly every result.
 
 **The skips are not the whole failure.** In four windows few results or none named a switch, and those were poor too.
@@ -67,13 +67,13 @@ One host had 47 of the 48 skips. It had nine switches, was 97% busy, and lost 63
 Two thirds of the budget was idle while results were throttled. Our guess is that every round waits for the slowest switch, so that one which lags by seconds leaves no time for later rounds.
 **No experiment has shown that.** The busiest stream host was 76% busy, and the store's hosts 65% on average and 98% at worst, so they may share the blame.
 
-What did hold: the 320,000 connections were made in about 15 s, the store started under 1,320 nodes, and the faults made delivery no slower. The earlier runs, at a hundredth of the rate, had 6 and 244 late results.
+What did hold: the first window named no switch, the store started under 1,320 nodes, and the faults made delivery no slower. The earlier runs, at a hundredth of the rate, had 6 and 244 late results.
 
 ## Wrong guesses
 
 - **That real switches were the better choice.** They make the result depend on the worst of 150 shared hosts. Recorded ones need far less CPU, and would have given the full rate's answers.
-- **That a short benchmark finds the slow hosts.** In the first run, the two hosts that skipped most were among the fastest tenth in it, and so were given more switches. They lost a third of their time once all hosts were busy.
-- **That a quarter of the packets would leave room on any host.** It took 40% of the CPU, as answering 320 nodes does not shrink with the rate.
+- **That a short benchmark finds the slow hosts.** In the first run, the two hosts that skipped most were among the fastest quarter in it, and so were given more switches. They lost a third of their time once all hosts were busy.
+- **That a quarter of the packets would leave room on any host.** It took 40% of the CPU, probably as answering 320 nodes does not shrink with the rate.
 - **That a trial on one host would give a core's rate.** With every role on 8 cores, two of three hosts were overloaded, and the third gave 4.8 million packets a second on a core. It cost 12 core-hours, most of them while its six hosts stood idle.
 
 ## What to do next

@@ -123,7 +123,7 @@ TEST_F(Simulation, ALightResultIsPromptWhenItsOwnerDiesAfterPlacingItsParts) {
   for (const Violation& violation : Simulate(2'075).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, KnownBugAQueryThatHasJustTurnedLightIsPromptInAFailure) {
+TEST_F(Simulation, AQueryThatHasJustTurnedLightIsPromptInAFailure) {
   for (const Violation& violation : Simulate(2'544).violations) ADD_FAILURE() << violation.what;
 }
 

@@ -76,6 +76,19 @@ What did hold: the first window named no switch, the store started under 1,320 n
 - **That a quarter of the packets would leave room on any host.** It took 40% of the CPU, probably as answering 320 nodes does not shrink with the rate.
 - **That a trial on one host would give a core's rate.** With every role on 8 cores, two of three hosts were overloaded, and the third gave 4.8 million packets a second on a core. It cost 12 core-hours, most of them while its six hosts stood idle.
 
+## One slow switch, on the rig
+
+`small-storm` ran for six windows on 54cd9bac, with seed 761 and unchecked answers. One of its 20 switches was paused again and again, with 0.1 s between the pauses.
+
+| each pause, s | exact, of 598 | delivery p50, p99, s |
+|---|---|---|
+| none | 598 | 0.06, 0.54 |
+| 0.4 | 598 | 0.46, 1.45 |
+| 0.9 | 598 | 0.46, 2.53 |
+| 1.9 | 548; 34 were `deadline` and 16 `throttled` | 2.45, 4.02 |
+
+So one slow switch does set the pace of every result, and the degraded ones do not name it. That fits the guess above, but does not show that it was the only cause at 1,000 switches.
+
 ## What to do next
 
 Slow one switch of 1,000 on the rig, by one to three seconds, and see whether that alone gives these figures. If it does, a run must go on with the other switches while it waits for a slow one.

@@ -11,3 +11,5 @@ Sweeps over small switches did not show the fault, so `chooser_test.cc` gives th
 ## Left open
 
 Those sweeps found another fault. A request of 128 small queries is admitted whole with 9,000 or 10,000 bits a stage, but 25 are refused with 11,000. The cause was not looked for.
+
+When `planner_bench` adds the queries of `kestrel-1000`, seed 853, in 50 requests, 584 are whole, 577 coarse and 839 refused. As one request, none is refused. Release 0.6.0 was not measured so, and there is no test.

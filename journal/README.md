@@ -127,6 +127,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [1,000 switches and 320 stream nodes on the wall clock](wide-on-many-hosts.md)
 - [The surge on the wall clock](surge-on-many-hosts.md)
 - [Setting up DuckDB and Flink fairly](peer-benchmarks.md)
+- [The runs behind the performance page](published-runs.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 

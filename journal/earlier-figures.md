@@ -1,8 +1,149 @@
 # Figures of earlier releases
 
-These comparisons were not repeated after the stream node was rebuilt. They are from commit 839cabd unless they say
+The first section is the performance page of release 0.5.0. The others are from commit 839cabd unless they say
 otherwise, on virtual machines with AMD EPYC CPUs, and each run was made once. The unpaced clock then charged nothing
 for a round trip, and cursors were not counted. Missed targets are bold. [Performance](../docs/reference/performance.md) has today's figures.
+
+## Release 0.5.0
+
+"Now" is commit df37932, of release 0.5.0. The fixes since then have not been measured at this size. Each run was made once, on virtual
+machines whose speed varies by up to a factor of 2. Missed targets are bold. [Benchmarks](../docs/internals/benchmarks.md) says how to measure again,
+and [checking](../docs/internals/checking.md) defines the scores.
+
+No compared result was wrong, none was doubled or out of order, and no node went over its share of the budget. On that commit none was lost or late,
+apart from the end of one run whose hosts were stopped too early. `kestrel-1000-wide` ran on the wall clock only on an earlier one, and [had late results](#on-the-wall-clock). Calm and the storm meet their targets on two seeds of three.
+Most targets for surges, 1,000 switches and delivery are missed. Against 0.4.0, surges and an operator's queries are more exact,
+and results arrive sooner. **`kestrel-1000-wide` is worse.**
+
+### The Kestrel workload at full size
+
+200 switch processes, 64 stream processes, 500 queries and 4×10⁹ packets a second of trace time, for 20 windows. The clock is
+unpaced: it keeps the budget, and charges 80 ms for a round trip to a switch. The runs were
+[spread over several machines](../docs/internals/benchmarks.md#on-several-machines).
+
+```sh
+make bench ARGS='targets kestrel-1000 tofino --size full --seeds 601 602 603'
+```
+
+"Now" has seeds 601, 602 and 603, on which nothing was tuned; `ops` and `hostile` have the first two, and 1,000 switches the first.
+**The earlier columns are on other seeds,** so small differences mean nothing. 0.4.0 is fb6a874, on 501 to 503. f68aea8 is on 501,
+under today's counting rules. The exact share is the lower of two: among all results, and among those whose true answer has rows.
+
+| scenario | measure | f68aea8 | 0.4.0 | now | target |
+|---|---|---|---|---|---|
+| calm | exact share, % | 99.4 | 99.3 to 99.5 | 99.9; 99.9; 99.6 | 99.5 |
+|  | worst query, empty answers included, % | 90.0 | 75.0 to 85.0 | 95.0; 95.0; **70.0** | 90.0 |
+|  | thousand tuples a second, mean | 241 | 204 to 256 | 220; 230; **271** | at most 240 |
+| storm | exact share, % | 99.1 | 98.0 to 99.2 | 99.7; 99.9; **98.9** | 99.5 |
+|  | worst query, empty answers included, % | 50.0 | 30.0 to 85.0 | 95.0; 95.0; **70.0** | 90.0 |
+|  | attack rows named, at twice the threshold or more, % | 100 | 98.6 to 100 | 100; 100; **98.3** | 100 |
+|  | thousand tuples a second, mean | 248 | 205 to 269 | 221; 231; **280** | at most 240 |
+| ops | exact share of the 500 standing queries, % | 97.6 | 95.4 to 98.8 | 99.7; 99.9 | 99.5 |
+|  | exact from the third window, %: `total`, `port_use`, `protocols` | 100 | 100 | 100; 100 | 95.0 |
+|  | `sizes` | 0 | 100 | 100; 100 | 95.0 |
+|  | `site_matrix` | 0 | 88.8 to 100 | 100; 100 | 95.0 |
+|  | `top_destinations` | 0 | 0 | **72.2**; **72.2** | 95.0 |
+|  | `top_sources` | 0 | 0 | 100; 100 | 95.0 |
+|  | `top_source_networks` | 0 | 0 to 27.7 | **83.3**; 100 | 95.0 |
+|  | `top_udp_ports` | 0 | 0 | **0**; **0** | 95.0 |
+|  | `small_packets` | 66.6 | 94.4 to 100 | 100; 100 | 95.0 |
+|  | `network_lost_half` | 66.6 | 62.5 to 88.8 | 100; 100 | 95.0 |
+|  | `twice_its_baseline` | 33.3 | 61.1 to 87.5 | **88.8**; 100 | 95.0 |
+| surge | exact share, % | 87.5 | 86.0 to 87.5 | **93.4**; **95.8**; **93.2** | 97.0 |
+|  | the same, in the surge's ten windows | 81.0 | 79.2 to 82.1 | 89.5; 93.4; 90.1 |  |
+|  | the same, for queries that it misses | 99.3 | 98.5 to 99.8 | 100; 100; **99.4** | 99.5 |
+|  | attack rows named in their first window, % | 65.1 | 35.5 to 88.5 | **65.2**; **63.4**; **52.1** | 90.0 |
+|  | the same, in later windows | 57.4 | 63.4 to 97.5 | **98.8**; 99.6; **78.9** | 99.0 |
+|  | entries that cover all keys, after its first window | 174 | 155 to 186 | **17**; **14**; **108** | 0 |
+| hostile | exact share, % | 60.2 | 52.6 to 59.0 | **73.4**; **74.3** | 90.0 |
+|  | the same, in the surge's windows | 47.2 | 38.4 to 46.0 | 63.3; 65.6 |  |
+|  | the same, for queries that it misses | 99.8 | 98.3 to 99.4 | 99.9; 99.8 | 99.0 |
+|  | attack rows named, % | 31.9 | 29.0 to 35.6 | **64.7**; **56.8** | 95.0 |
+| 1000 | exact share, % | 31.9 | 52.8 | **55.6** | 90.0 |
+|  | exact, of all results, % | 73.7 | 80.7 | 80.3 |  |
+|  | attack rows named, % | 53.9 | 31.9 | 46.1 |  |
+| 1000-wide | exact share, % | – | 81.0 | **69.5** | 98.0 |
+|  | attack rows named, % | – | 85.8 | **62.5** | 99.0 |
+|  | queries refused | – | 0 | **1** | 0 |
+
+- **In a surge** over 80 results are degraded in its first window, and about 10 in each later one, on seeds 601 and 603.
+  There, the network-wide SYN counts are degraded in nearly every window, though they name most victims.
+- **A network-wide distinct count names few of a surge's victims:** 5% on seed 603. No such query fires on them on 602.
+  On 601 three of them were not scored, which flatters its share named. One of the three gave 43 to 670 rows a window, for 4,000 victims.
+- **In `hostile`** new victims come every two windows. About 120 results are then degraded, and 60 in the window after.
+- **In `ops`** `top_udp_ports` is admitted `coarse`, so it is never exact.
+- **With 1,000 switches** most degraded results are `coarse`. In the wide form most are `throttled`, and the refused query did not fit in the registers.
+
+| runs | results compared with the reference |
+|---|---|
+| storm, 1000, 1000-wide | All. |
+| calm, hostile | The queries that an attack touches, a nominal 5% of the rest, and every degraded result without rows. |
+| surge | The same in its ten windows and the next, and all in the others. On 601, not `many_source_ddos_7`, `suddenly_popular_3` and `suddenly_popular_19`. On 602, not window 13. |
+| ops | The 500 in all windows. The operator's, less the last two, in two windows on 601 and one on 602. |
+
+A degraded result that was not compared counts as having rows. The surge has 13 such results on 601, and one on 602.
+
+#### What it costs
+
+| 0.4.0 on seed 501 → now on 601 | thousand tuples a second: mean | peak | budget idle while throttled, % | requests a window: million items | MB | CPU seconds a window: all switches | all stream nodes | peak MB: a switch | a stream node |
+|---|---|---|---|---|---|---|---|---|---|
+| calm | 236 → 220 | 832 → 794 | 88 → – | 6.5 → 6.3 | 54 → 55 | 686 → 670 | 21 → 20 | 119 → 133 | 109 → 116 |
+| storm | 241 → 221 | 832 → 797 | 88 → – | 6.6 → 6.3 | 54 → 56 | 657 → 680 | 20 → 21 | 138 → 139 | 111 → 124 |
+| ops | 1,327 → 361 | 1,799 → 1,149 | 34 → – | 19.4 → 7.9 | 186 → 72 | 2,200 → 2,139 | 69 → 28 | 215 → 231 | 150 → 153 |
+| surge | 786 → 789 | 1,821 → 1,815 | 56 → **33** | 15.1 → 16.0 | 132 → 135 | 1,372 → 1,233 | 36 → 41 | 202 → 238 | 156 → 193 |
+| hostile | 886 → 1,091 | 1,836 → 1,823 | 51 → **45** | 14.1 → 18.8 | 130 → 176 | 1,509 → 1,406 | 46 → 56 | 244 → 256 | 130 → 182 |
+| 1000 | 1,349 → 1,159 | 1,741 → 1,778 | 33 → **42** | 69.9 → 69.0 | 718 → 721 | 1,273 → 1,246 | 142 → 132 | 154 → 165 | 383 → 417 |
+| 1000-wide | 4,968 → 4,891 | 6,783 → 6,850 | 50 → **51** | 150.4 → 146.2 | 1,566 → 1,552 | 1,917 → 1,819 | 659 → 610 | 183 → 208 | 404 → 458 |
+
+The target for the idle budget is under 10%. It is measured from the close of each window with a `throttled` result to the next close,
+and a dash means that there was none. A switch's CPU time and memory include its packet generator. Today's runs shared their hosts with each other,
+so their CPU times compare only roughly. A planner peaks at about 1 GB, and at 1.6 GB with 1,000 switches.
+
+#### On the Tofino profiles
+
+On `tofino1`, the storm on seed 601 had 113 queries and changes refused. It was 66.7% exact, and named 28.5% of the attack rows, with 281,000 tuples a second.
+0.4.0 was 76.0% exact, and named 51.7%, on seed 501. `tofino2` was last measured [on 0.4.0](#release-040).
+
+### On the wall clock
+
+Switches are 80 ms from the rest, over TLS, with `init --pack`, `host` and `collect`, on seed 601. The switches have 25 hosts of 8 cores: 74 at the
+full rate, and 40 when there are 1,000. The stream nodes have 32 hosts of 2 cores, or 64 with 1,000 switches. The planners and etcd share 3 of 8.
+Times are seconds from a window's close to delivery: the median, p99 and worst. The earlier releases ran on other seeds and hosts,
+with clocks that were not set, and with two stream nodes on a host throughout.
+
+| | packets a second | f68aea8 | 0.4.0 | now | target | exact share |
+|---|---|---|---|---|---|---|
+| storm | 100 million | 0.23, 0.57 | 0.22, 0.57, 4.60 | **0.15**, **0.53**, 1.71 | 0.12, 0.35 | 99.7% |
+| storm with faults, 40 windows | 4 billion |  | 0.24, 2.04, 4.64 | 0.16, 0.97, 3.44 |  | 99.7% |
+| the surge's windows | 100 million, and the surge | 0.29, 2.54 | 0.25, 2.81, 3.32 | **0.18**, **2.49**, 3.23 | 0.15, 2.0 | 92.9% |
+| the same, with the busiest stream host and the leading planner frozen at the peak | the same | 0.29, 2.57, 3.6 | 0.28, 2.82, 4.59 | **0.18**, **2.67**, **3.22** | 0.15, 2.3, 3.0 | 92.1% |
+| 1,000 switches, 18 windows | 40 million | 1.34, 4.21 | 0.85, 4.04, 7.99 | 0.37, **3.22**, 4.99 | 0.4, 2.5 | 94.6% |
+
+- **The storm with faults** processed 480 billion packets, and no switch fell behind. One stream node, the leading planner, an etcd member and a switch were
+  killed. Two stream hosts were frozen for 15 s and then killed, and a site was cut off for 18 s. The 12 windows that name a switch are left out of the
+  exact share. The busiest switch took 3.1 cores. 0.4.0's run had 100 windows; this release has not run that long, nor run the surge at a higher rate.
+- **With 1,000 switches** the first window began 45 s after the hosts, 9 s later than planned. The script stopped them at the planned time, which was the close
+  of the last window. So 2,016 results of the last two windows were never delivered, and `collect` timed out. In the 18 before, none was late or named a switch.
+- **Nearly all results were compared** with the reference. In the second half of the storm with faults, 13 windows were compared only for
+  attacked queries and 5% of the rest, and 7 not at all.
+
+These [were measured](delivery-time.md) on the changes of a56855a or shortly before, on seed 501, and not again.
+
+| with 1,000 switches | result |
+|---|---|
+| The wide form, with two stream nodes on a host | A median of 4.1 s. **6 results were late, every window named healthy switches as missing, and 23% were exact.** The switch hosts' networks were nearly saturated. |
+| All of etcd down for 30 s | Results were on time again after 7 s, with 8 cores a member. With 2 cores it took **over 50 s**. |
+| The same for 5 minutes | The last held result came after **108 s**. None was lost, but 9,434 of 279,878 named healthy switches as missing. |
+
+| mean cores; most connections, for one process | switch | stream node | planner | etcd member |
+|---|---|---|---|---|
+| storm, 100 million packets a second | 0.07; 69 | 0.04; 344 | 0.10; 284 | 0.4; 317 |
+| 1,000 switches | 0.10; 69 | 0.51; 1,146 | 0.51; 1,090 | not recorded; 325 |
+
+### Earlier comparisons
+
+The most queries that are 98% exact, the comparisons with Sonata, sampling, DuckDB and Flink, the levers, and the speed of the parts were last measured
+[on earlier releases](#release-040). [Five other workloads](unseen-workloads.md) show how far these figures carry over.
 
 ## Release 0.4.0
 
@@ -142,3 +283,18 @@ A query that few packets match is bound by reading whole 64-byte packets, where 
 comparison with DuckDB, 17 of the 500 answers and 3 of the 16 were degraded. Merely mapping a capture of large
 packets goes no faster than 10 million a second. A stream node keeps each switch's reading of each key, to bound
 what the others withheld.
+
+## What a benchmark cost
+
+These costs were measured on 0.4.0 or earlier. Plan for about this much, for each seed:
+
+| full size, 20 windows | the run | its memory | its truth | with `--sample 100` |
+|---|---|---|---|---|
+| calm | 4 core-hours | 20 GB | 1.5 core-hours | 8 core-hours |
+| storm | 4 core-hours | 25 GB | 4.5 core-hours | 8 core-hours |
+| surge, hostile | 8 core-hours | 30 GB | 14 core-hours or more | 25 to 35 core-hours |
+| ops | 13 core-hours | 35 GB | | the storm's, and 1.3 core-hours a window |
+| `kestrel-1000` | 8 core-hours | 150 GB: [a thousand processes](counting-rules.md#memory-with-1000-switches) | | 20 core-hours |
+
+A surge's truth costs far more if a network-wide distinct count has its threshold near the victims' size.
+A floor adds 0.6 core-hours. That of `kestrel-1000` needs more than 32 GB.

@@ -1,0 +1,72 @@
+# The runs behind the performance page
+
+**Problem.** Every published figure was from 0.5.0 or earlier, and the [short runs of the new build](full-size.md) were not checked against the reference.
+Twenty windows of ten scenarios on three seeds would take over a day on 32 cores, and there were two hours.
+
+**Choice.** The storm got its 20 windows, the other full-size scenarios a few windows on one seed, and the small ones three seeds with every result compared.
+Scenarios that the last changes should hardly move ran before those changes, so [the page](../docs/reference/performance.md) names three commits. That they hardly moved was not tested at full size.
+The reference writes each window as it ends, so it ran under a time limit, and what it had finished was used.
+
+The machine was virtual, with 32 cores of an AMD EPYC and 128 GiB, on a shared host. "With rows" counts a degraded result that has neither rows nor a truth as having rows.
+No run below that was scored had a wrong, missing, doubled, out-of-order or late result, or named a healthy switch.
+
+## Full size
+
+The mode is `virtual time, live plans`, with all windows counted. The outage has `recorded plans` and the storm's windows, whose pins may flatter it.
+
+```sh
+printf 'base = "%s/scenarios/kestrel-mixed.toml"\nseed = 952\nwindows = 4\nsurge.start_window = 1\n' "$PWD" > s.toml
+build/rig run --scenario s.toml --plans live --most-drift 0 --cache recording --out results.jsonl --stats stats.json
+timeout 240 build/needlepoint reference --scenario s.toml --sample 5 > truth.jsonl
+build/needlepoint check results.jsonl --scenario s.toml --truth truth.jsonl --stats stats.json
+```
+
+| scenario, commit, seed | windows | exact | with rows | attack rows named | thousand tuples a second: mean, peak | requests a window, MB | stream CPU a window, s | virtual delivery: p50, p99, worst, s | the run, s |
+|---|---|---|---|---|---|---|---|---|---|
+| storm, c54366f8, 950 | 20 | 9,994 of 9,994 | 1,424 of 1,424 | 21 of 21 | 215, 796 | 27 | 3.4 | 0.13, 0.58, 1.26 | 696 |
+| outage, c54366f8, 950 | 20 | 31 of 9,994 | scored apart | 21 of 21 | 210, 731 | 25 | 3.1 | 0.13, 2.02, 2.04 | 35 |
+| mixed, c54366f8, 952 | 4 | 1,975 of 1,999 | 293 of 312 | 14,661 of 14,689 | 890, 1,746 | 159 | 22.4 | 0.19, 1.34, 3.48 | 368 |
+| ops, c54366f8, 950 | 3 | 1,532 of 1,541 | 237 of 246 | 3 of 3 | 674, 1,564 | 65 | 8.3 | 0.12, 1.28, 4.00 | 311 |
+
+- No node took in more than 29,825 tuples in a second in the runs of c54366f8. Its share is 31,250.
+- The outage raised two suspected alerts, both in results without a truth.
+- In mixed, the flood's first window was 67 of 78 exact, and the next two 78 of 82 and 80 of 84. There were 47 entries that cover all keys outside that first window.
+  Only 1,804 of its 13,880 victims had an alert of their own.
+
+## Other runs of 5b84637e
+
+Small scenarios without query changes, as real processes, unpaced, for 20 windows, with every result compared. Cells are seeds 961; 962; 963.
+
+| scenario | exact, with rows | attack rows named | tuples a second |
+|---|---|---|---|
+| calm | 210 of 210; 315 of 315; 253 of 253 | | 3,439; 2,434; 4,562 |
+| storm | 268 of 272; 383 of 385; 357 of 357 | 54 of 58; 79 of 81; 1,119 of 1,119 | 4,380; 3,213; 5,486 |
+| surge | 363 of 390; 476 of 501; 458 of 480 | 25,437 of 33,546; 17,984 of 25,546; 28,007 of 35,640 | 15,847; 14,980; 16,068 |
+
+In the page's comparison of plans, the exact shares with rows were 1,251 of 1,252 by default and on `tofino2`, and 1,046 of 1,730 on `tofino1`, whose refused queries count against it.
+Of 80 attack rows, the first two named all, `tofino1` 59 and `sonata` 21. On the 187 common queries, as real processes, the default took 14,697 tuples a second and `sonata` 36,811.
+
+Three comparisons are less favourable than [they were](earlier-figures.md#speed-of-the-parts). The machines differ, and the causes were not looked for.
+
+| | earlier | now |
+|---|---|---|
+| `sonata`'s tuples on the common queries; the earlier run was at the full rate, under older counting rules | 11.6× | 2.5× |
+| against DuckDB: 500 queries; single queries under 2× | 16×; 4 of 16 | 12.5×; 10 of 16 |
+| against Flink on the switches' sums: sum; join | 4.7×; 3.3× | 1.5×; 1.7× |
+
+## Long outages
+
+c54366f8 on the rig, with live plans and all 100 windows counted and compared, on one core of a Xeon. The outage's alerts are timed against the storm's, with `check --baseline`.
+
+| seed | `small-storm`: exact, with rows | victims alerted: storm; outage | at twice the threshold, in time | false suspected alerts | worst seconds to an alert: storm; outage |
+|---|---|---|---|---|---|
+| 964 | 1,594 of 1,604 | 56; 56 of 56 | 34 of 34 | 0 of 17 | 4.2; 2.0 |
+| 965 | 1,607 of 1,609 | 62; 60 of 63 | 43 of 44 | 0 of 15 | 4.2; 3.1 |
+| 966 | 1,688 of 1,697 | 55; 55 of 57 | 30 of 30 | 0 of 16 | 3.3; 24.1 |
+
+## Runs that gave nothing, and wrong guesses
+
+- **That four queries would make `kestrel-customers` cheap.** Twenty windows on seed 951 did not end in 560 s, and the rig writes its statistics only at the end. Its reference finished no window in 200 s, and used only 7 cores.
+- **That a storm's truth takes 25 s a window.** It took about 40. The truth of ten of the operator's queries did not finish one window in 131 s.
+- The first three sets of 4a1f2ea, on seeds 961 to 963, were not scored: `check --stats` rejects that commit's statistics, and the script had been tried only on the new build.
+- Three pairs of 200 windows of `small-storm` and `small-outage` were given 110 s each, and did not end. The runs of 100 windows replaced them.

@@ -62,6 +62,7 @@ Each run moves half of each role to the later build, waits two windows, rolls th
 Every promise held in all of them. `short` has a 50-fold surge, in which its control, with no upgrade, has 5% of its results degraded. Near a restart of a stream node, 0 of 295 untouched results lost exactness.
 A first run restarted all four stream nodes within 1.1 s, and 2 of 88 did. So the manual and the test wait for the next window after each.
 
-A build that filled its new field before the level rose failed the test, as it should: every old node refused the plans. That run also found [a bug in restarts](bugs/restart-without-a-plan.md).
+One run used a build that was broken on purpose, to fill its new field before the level rose. The test gave no verdict, as it hung on [a bug in restarts](bugs/restart-without-a-plan.md).
+It was not run again after that fix, so it has not been seen to fail on such a build.
 
 A store that 0.6.0 had just written opened with all its results unchanged, and its queries were exact again three windows after the stop.

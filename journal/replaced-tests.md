@@ -201,3 +201,11 @@ Judged from the diffs, by a model that did not write them.
 - `Simulation.EveryPromiseHolds` is as strict. A plain build runs the same 200 seeds. A sanitizer's runs the same 40, and then more until it has met every rare event.
 - The membership simulation's checker is as strict on its old seeds. **It is loose on the new ones:** it also excuses a missing switch for a query that has only `earlier`, and for a change exactly between two long windows.
 - `EagerPlanner` differs only for long queries, and the fault checker's report only in the order of its lines.
+
+## Protocol levels, inspections, floods and the pipeline's speed
+
+Judged from the diffs, by a model that did not write them. No test was deleted.
+
+- `messages_fuzz.cc` is stricter. It makes the same round trip in the new encoding, and now also of plans and bulk records.
+- The fixtures of `DistinctCountsTest`, `TestCluster` and the fault test gained parameters, whose defaults do as before.
+- `Compile.AcceptsTheManualsExamples` and `name_errors.txt` only follow a page that moved.

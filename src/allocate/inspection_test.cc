@@ -77,6 +77,18 @@ TEST_F(InspectionTest, HasRoomWhenOthersHaveTakenAllThatTheyCan) {
   EXPECT_NEAR(found.sampled, 1'000, 150);
 }
 
+TEST_F(InspectionTest, KnownBugLongerQueriesCannotTakeItsRoomByItsLabel) {
+  std::vector<query::Query> queries;
+  for (int i = 0; i < 200; ++i) {
+    queries.push_back(query::CompileBody(
+        fmt::format("packets | filter frame.len > {} | reduce n = count()", 900 + i),
+        fmt::format("labelled_{}", i)));
+    queries.back().labels[kInspectionLabel] = "1";
+  }
+  cluster_.Add(queries, /*windows=*/1'200);
+  EXPECT_NEAR(Inspect(64).packets, kFloodPackets, 1'000);
+}
+
 TEST_F(InspectionTest, ASampleThatIsFarTooDenseKeepsToItsReservation) {
   EXPECT_EQ(Inspect(2).sampled, program::kMostSampledPackets);
 }

@@ -127,6 +127,16 @@ TEST_F(Simulation, AQueryThatHasJustTurnedLightIsPromptInAFailure) {
   for (const Violation& violation : Simulate(2'544).violations) ADD_FAILURE() << violation.what;
 }
 
+TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
+  for (const uint64_t seed : {6'853, 9'781}) {
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+  }
+}
+
+TEST_F(Simulation, KnownBugNoSwitchIsNamedWithoutACause) {
+  for (const Violation& violation : Simulate(4'637).violations) ADD_FAILURE() << violation.what;
+}
+
 TEST_F(Simulation, ASuccessorKnowsWhatALightResultTakes) {
   for (const uint64_t seed : {1'072, 1'232}) {
     for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;

@@ -1,0 +1,11 @@
+# Three of 10,000 simulator seeds fail (open)
+
+`simulate` ran the seeds 0 to 9,999 on 54cd9bac. No result was wrong, lost or doubled. We have not looked for the causes of these three.
+
+| seed | what happened | test that is expected to fail |
+|---|---|---|
+| 4637 | One result is `switch_missing`, though the checker finds no cause for that. | `KnownBugNoSwitchIsNamedWithoutACause` |
+| 6853 | A stream node paused 0.05 s before a close in a surge. A light result came after 3.85 s, degraded. It is promised exact within 3 s. | `KnownBugALightResultIsPromptWhenANodePausesAtTheClose` |
+| 9781 | A stream node paused 0.03 s after a close, and a light result took 3.41 s. | The same. |
+
+Seed 253 had a result after 8.13 s on 7effc555, in a `previous` query under several overlapping faults. It passes on 54cd9bac. Nothing was done for it, so its fault may only be hidden.

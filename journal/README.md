@@ -138,6 +138,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Judging a faulty run from outside](fault-test.md)
 - [An independent check of the promises](promise-check.md)
 - [Replaced tests](replaced-tests.md)
+- [Every outside bug script, on the final build](bug-scripts.md)
 - [Verdicts on the leads](leads.md)
 - [The source folders, and the published plan](source-layout.md)
 - [The time of a build and of CI](ci-time.md)

@@ -1,10 +1,58 @@
 # An independent check of the promises
 
+A model that wrote none of the code listed the promises again, and recorded the system under faults.
+[promises.md](../tests/faults/promises.md) has each promise with its check, and says [which parts the faults reach](../tests/faults/promises.md#what-the-faults-reach).
+**The checked commit is 54cd9bac.** No run had a lost result or a wrong answer among those compared. **`twins` failed.**
+
+## Runs
+
+Every run is here, and none was repeated. `full` and `twins` are unchanged. Each was pinned to cores of its own, on a machine of 32 whose median load was 1.75 a core.
+
+| run | cores | verdict |
+|---|---|---|
+| `run full --members --clocks --seed 711` | 16 | Passed. |
+| `twins` | 8 | **Failed** as `starved`, on two queries. |
+| A trial of the added run, on `ample`, with seed 601 and three faults, built from 90837627 | 1 | **Failed** as `wrong_alert`, 201 times, through a mistake in the new check. |
+| The added run, on `full`'s traffic, with seed 712 | 8 | Recorded, but its rows were not compared. |
+
+`full` had 24 kills, 12 pauses, 24 cuts, 10 clock errors and 48 changes of members in 240 windows. Four kills ended with an old disk, and two with an empty one.
+Of its 28,979 results, 28,634 were compared with the truth and 24,672 were exact. Outside outages, the delay was 2.62 s at p99 and 4.08 s at most.
+No node took over 4,774 of its 5,000 tuples a second. 23 alerts began as suspected.
+
+That pass has limits. The results named only 199,857 of 385,979 true rows, and bounded the rest. 93 windows were near a switch fault and 31 in outages, where degraded results are excused.
+Bursts lost exactness in 2 of 17 strained results, against 14 of 658 in the control, which the check allows.
+
+## The twins still differ
+
+Beside the greedy newcomers, `heavy_hitters_bytes_9` was degraded 9 times, and never in the twin; three are allowed. `many_source_ddos_7` named 278 rows, against its twin's 905; half are required.
+So **"running queries are never starved" did not hold for these two**. The cause was not sought. The check of 0.5.0 failed in the same way.
+
+The totals were close. Of 4,000 results, 16 were exact only alone and 6 only beside the newcomers, and the running queries named 34,933 rows against 35,434.
+All 468 results of queries that the surge misses were exact. None of the crowded cluster's 12,461 results was wrong, missing or late.
+
+## The added run
+
+No test checks a record in which a table is edited, and a stream node killed, in the middle of a long window. `long_windows_test.py` does both,
+but checks only the long results' windows, versions and customers' names, and not their counts.
+
+So a script, which is not in the repository, added seven queries to `full`'s clients and their changes, with a surge of 40 windows. Four look up tables of 324 and 10,224 prefixes, five have windows of 12 or 30 s, and one uses `earlier`.
+Twelve times, it replaced both tables and then broke a node. It killed one of these queries' stream nodes five times, paused one and cut one off. It killed one switch and cut off one.
+The leading planner returned once with an empty archive and once with an old one, and etcd's leader with an empty disk. The store kept only 30 s, and at the end each planner was asked for the whole history.
+
+The trial's record was checked in full, and had no wrong, missing or late result.
+
+Two things went wrong in the check itself:
+
+- It first held a long query's alerts for two of its own windows. The manual's hold is 6 s, which is one such window. With that mended, the trial's same record passed.
+- `reference` was given all 13 versions of the four queries with tables. It had not finished after ten minutes on eight cores, and was stopped.
+
+## The check of 0.5.0
+
 Someone who wrote none of 0.5.0 listed its promises, read its new code and changed tests, and recorded it under faults.
 [promises.md](../tests/faults/promises.md) has each promise with its check. No limit, timing, workload or seed of a fault test
 or of the simulator was changed. **The checked commit is 3c95fe5.** It differs from df37932 only by the fix of (2).
 
-## Runs
+### Runs
 
 Every run is here. Each is `python3 -m faults ...` or `simulate`, pinned to cores on a shared machine of 32.
 `full`, `crowded` and `twins` had eight cores, and the other fault tests four.
@@ -21,7 +69,7 @@ Every run is here. Each is `python3 -m faults ...` or `simulate`, pinned to core
 
 No run with real processes had a wrong, missing, doubled, reordered or late result, a lost query, or a node over its share.
 
-## Findings
+### Findings
 
 | | what is wrong | state |
 |---|---|---|
@@ -36,7 +84,7 @@ No run with real processes had a wrong, missing, doubled, reordered or late resu
 
 Reading found nothing else in shared reads, pin bitmaps, slices or resumed fetches.
 
-## The tests that changed since f09177d
+### The tests that changed since f09177d
 
 The fault test and the simulator's checkers, faults and seeds are unchanged. The others only gained checks or new names, except these:
 

@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises again, and recorded the system under faults.
 [promises.md](../tests/faults/promises.md) has each promise with its check, and says [which parts the faults reach](../tests/faults/promises.md#what-the-faults-reach).
-**The checked commit is 54cd9bac.** No run had a lost result or a wrong answer among those compared. **`twins` failed.**
+**The checked commit is 54cd9bac.** No run had a lost result or a wrong answer among those compared. **`twins` and the added run failed,** both on results that were marked degraded.
 
 ## Runs
 
@@ -13,7 +13,7 @@ Every run is here, and none was repeated. `full` and `twins` are unchanged. Each
 | `run full --members --clocks --seed 711` | 16 | Passed. |
 | `twins` | 8 | **Failed** as `starved`, on two queries. |
 | A trial of the added run, on `ample`, with seed 601 and three faults, built from 90837627 | 1 | **Failed** as `wrong_alert`, 201 times, through a mistake in the new check. |
-| The added run, on `full`'s traffic, with seed 712 | 8 | Recorded, but its rows were not compared. |
+| The added run, on `full`'s traffic, with seed 712 | 8 | **Failed** as `needlessly_degraded`, on five results in the surge. |
 
 `full` had 24 kills, 12 pauses, 24 cuts, 10 clock errors and 48 changes of members in 240 windows. Four kills ended with an old disk, and two with an empty one.
 Of its 28,979 results, 28,634 were compared with the truth and 24,672 were exact. Outside outages, the delay was 2.62 s at p99 and 4.08 s at most.
@@ -39,12 +39,19 @@ So a script, which is not in the repository, added seven queries to `full`'s cli
 Twelve times, it replaced both tables and then broke a node. It killed one of these queries' stream nodes five times, paused one and cut one off. It killed one switch and cut off one.
 The leading planner returned once with an empty archive and once with an old one, and etcd's leader with an empty disk. The store kept only 30 s, and at the end each planner was asked for the whole history.
 
-The trial's record was checked in full, and had no wrong, missing or late result.
+Each edit's boundary and its fault fell inside the same 12 s window. The seven queries' results all came once, in order, with the right version and within 3.19 s.
+All 331 that were compared were right or within their bounds, and 264 were exact. The first five results of the query with `earlier` were not compared.
+Each planner's history held all 14,244 results of the run, as they were delivered. The other queries had no missing or late result and no wrong alert, but their rows and their loss of exactness were not judged.
+
+The script also required four queries with few keys to stay exact while no switch failed. Five of their results were `throttled`, all in the surge: four sums by customer, and one of the query with `earlier`.
+The manual allows that for queries that a surge hits, so this check is stricter than the promise. It was left as written.
+A count of every host's packets over 12 s, with looked-up thresholds, was degraded in all its 28 results, and named 2,081 of 8,589 rows. Of the 55 versions admitted, 22 were `coarse`.
 
 Two things went wrong in the check itself:
 
 - It first held a long query's alerts for two of its own windows. The manual's hold is 6 s, which is one such window. With that mended, the trial's same record passed.
 - `reference` was given all 13 versions of the four queries with tables. It had not finished after ten minutes on eight cores, and was stopped.
+  The same record was then checked on one core, in under three minutes: `reference` gave plain counts, and the script did the lookups itself.
 
 ## The check of 0.5.0
 

@@ -8,7 +8,7 @@ Scenarios that the last changes should hardly move ran before those changes, so 
 The reference writes each window as it ends, so it ran under a time limit, and what it had finished was used.
 
 The machine was virtual, with 32 cores of an AMD EPYC and 128 GiB, on a shared host. "With rows" counts a degraded result that has neither rows nor a truth as having rows.
-No run below that was scored had a wrong, missing, doubled, out-of-order or late result, or named a healthy switch.
+Apart from 4a1f2ea's, no run below that was scored had a wrong, missing, doubled, out-of-order or late result, or named a healthy switch.
 
 ## Full size
 
@@ -27,11 +27,45 @@ build/needlepoint check results.jsonl --scenario s.toml --truth truth.jsonl --st
 | outage, c54366f8, 950 | 20 | 31 of 9,994 | scored apart | 21 of 21 | 210, 731 | 25 | 3.1 | 0.13, 2.02, 2.04 | 35 |
 | mixed, c54366f8, 952 | 4 | 1,975 of 1,999 | 293 of 312 | 14,661 of 14,689 | 890, 1,746 | 159 | 22.4 | 0.19, 1.34, 3.48 | 368 |
 | ops, c54366f8, 950 | 3 | 1,532 of 1,541 | 237 of 246 | 3 of 3 | 674, 1,564 | 65 | 8.3 | 0.12, 1.28, 4.00 | 311 |
+| surge, 54cd9bac, 974 | 5 | 2,455 of 2,499 | 602 of 646 | 66,967 of 67,360 | 992, 1,788 | 92 | 16.3 | 0.20, 2.44, 3.94 | 418 |
+| hostile, 54cd9bac, 976 | 4 | 1,866 of 1,999 | 495 of 604 | 28,804 of 33,130 | 1,156, 1,803 | 118 | 16.9 | 0.27, 2.85, 4.02 | 337 |
+| 1000, 54cd9bac, 975 | 4 | 6,401 of 7,999 | 668 of 2,058 | 15 of 28 | 1,653, 1,862 | 581 | 60.7 | 1.08, 4.00, 4.22 | 314 |
+| calm, 54cd9bac, 978 | 2 | 999 of 1,000 | 140 of 141 | | 276, 891 | 45 | 5.5 | 0.17, 0.70, 1.91 | 77 |
 
-- No node took in more than 29,825 tuples in a second in the runs of c54366f8. Its share is 31,250.
+- No node took in more than 29,825 tuples in a second. Its share is 31,250.
 - The outage raised two suspected alerts, both in results without a truth.
 - In mixed, the flood's first window was 67 of 78 exact, and the next two 78 of 82 and 80 of 84. There were 47 entries that cover all keys outside that first window.
   Only 1,804 of its 13,880 victims had an alert of their own.
+- No query was refused. The degraded results with neither rows nor a truth were 8 in mixed, 6 in ops, 22 in surge, 31 in hostile, 1,085 in 1000 and 1 in calm.
+- In the runs of 54cd9bac the reference ran beside the rig, at a lower priority. In surge and hostile, the eight kinds with a `distinct` had a reference of their own. In 12 minutes it finished no flood window of surge, and one of hostile.
+- The surge's flood windows were 124 of 161, 133 of 135, 131 of 135 and 137 of 138 exact. Hostile's were 138 of 171, 142 of 162 and 142 of 198.
+- The worst kinds were `superspreader` in surge (0 of 18), `port_scan` in hostile and mixed (0 of 2), and four kinds of distinct count in 1000 (0 of 582).
+- In 1000, `coarse` was given as a reason 1,001 times, and `throttled` 595 times.
+
+## Against cb84b82 and 4a1f2ea
+
+The page has each seed's figures. Up to nine workloads ran side by side, so their wall times mean little. 54cd9bac's reference and `check` scored all three commits.
+
+| seeds 971; 972; 973 | cb84b82 | 54cd9bac |
+|---|---|---|
+| refusals in ops, surge and hostile together | 3; 1; 2 | 0; 0; 0 |
+| CPU seconds of `small-storm` | 43; 42; 41 | 52; 56; 48 |
+| CPU seconds of `small-surge` | 81; 72; 75 | 99; 88; 91 |
+| surge: entries that cover all keys, after its first window | 15; 10; 17 | 13; 9; 17 |
+| ops: the drawn queries' exact results with rows, of 434; 294; 333 | 410; 285; 309 | 432; 291; 315 |
+| ops: exact windows of `site_matrix`, of 18 | 17; 18; 18 | 0; 6; 11 |
+| the same for `sizes` | 18; 18; 18 | 18; 13; 11 |
+| the same for `small_packets` | 10; 8; 7 | 3; 5; 8 |
+| the same for `top_udp_ports` | 16; 17; 8 | 18; 18; 18 |
+| `switch_bench` on `kestrel-calm`, one worker: the range of nine windows | 18.5 to 20.7 | 17.0 to 18.4 |
+| `small-outage`: victims at twice the threshold that were alerted in time, by the truth | | 12 of 13; 6 of 6; 10 of 10 |
+| `small-outage`: false suspected alerts | | 0 of 5; 0 of 1; 0 of 6 |
+
+Three of the operator's top lists and both trends were exact in at most 4 windows of 18 on either commit. The causes of the losses in CPU time and in ops were not looked for.
+
+In each of 4a1f2ea's nine runs, `check` called 399 or 400 results wrong. Only the first fault of each was kept, and it was that the labels are not the query's.
+The count equals the reports' share of the results, and reports have since gained the label `alerts`, so that is probably all of it.
+It took 7,371, 3,436 and 3,073 tuples a second in calm, 6,020, 3,550 and 6,691 in the storm, and 19,482, 17,762 and 16,070 in the surge.
 
 ## Other runs of 5b84637e
 

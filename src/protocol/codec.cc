@@ -6,7 +6,7 @@
 
 namespace needlepoint::protocol {
 
-uint32_t BuildLevel() { return 1; }
+uint32_t BuildLevel() { return 2; }
 
 std::string EncodeMessage(const Message& message) { return proto::Encode(message); }
 

@@ -7,8 +7,7 @@ set(NEEDLEPOINT_LOCKS ${CMAKE_BINARY_DIR}/locks)
 #
 # Builds the current folder as np_NAME, and its *_test.cc files as NAME_test. A folder sees only
 # the headers of the folders that it USES, directly or not, so the layering cannot be bypassed.
-# WALL_CLOCK marks tests with real timeouts or sockets, which get cores and ports of their own. A
-# test with KnownBug in its name shows an open bug, and must fail.
+# WALL_CLOCK marks tests with real timeouts or sockets, which get cores and ports of their own.
 function(needlepoint_module name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "WALL_CLOCK" "" "USES;LIBRARIES;EXCLUDE")
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
@@ -53,9 +52,7 @@ function(needlepoint_module name)
                    ${CMAKE_SOURCE_DIR}/tests/pinned ${NEEDLEPOINT_LOCKS} 4
                    ${CMAKE_SOURCE_DIR}/tests/alone ${NEEDLEPOINT_LOCKS}/ports)
     endif()
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER -*KnownBug* PROPERTIES ${properties})
-    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER *KnownBug*
-                         PROPERTIES ${properties} WILL_FAIL ON)
+    gtest_discover_tests(${name}_test ${discovery} PROPERTIES ${properties})
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_bench.cc)

@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+from known_bug import known_bug
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint, processes_using
 from schedule import needs
 
@@ -220,9 +221,10 @@ class ClusterFileTest(MembershipTestCase):
     def test_a_switch_counts_until_its_new_site_is_nearly_due(self) -> None:
         self.assertLessEqual(set(self.missing_around_a_scheduled_change_of_site()), {-2, -1, 0})
 
-    @unittest.expectedFailure
     def test_a_scheduled_change_of_site_costs_no_window(self) -> None:
-        self.assertEqual(self.missing_around_a_scheduled_change_of_site(), [])
+        missing = self.missing_around_a_scheduled_change_of_site()
+        with known_bug():
+            self.assertEqual(missing, [])
 
     def test_a_switch_that_joined_after_a_backup_joins_again_after_the_restore(self) -> None:
         def counts_it() -> bool:

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/test_cluster.h"
+#include "base/known_bug.h"
 #include "program/packet_sample.h"
 #include "split/test_inputs.h"
 
@@ -86,7 +87,7 @@ TEST_F(InspectionTest, KnownBugLongerQueriesCannotTakeItsRoomByItsLabel) {
     queries.back().labels[kInspectionLabel] = "1";
   }
   cluster_.Add(queries, /*windows=*/1'200);
-  EXPECT_NEAR(Inspect(64).packets, kFloodPackets, 1'000);
+  KNOWN_BUG(EXPECT_NEAR(Inspect(64).packets, kFloodPackets, 1'000));
 }
 
 TEST_F(InspectionTest, ASampleThatIsFarTooDenseKeepsToItsReservation) {

@@ -6,6 +6,7 @@
 #include "allocate/budget.h"
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
+#include "base/known_bug.h"
 #include "base/wire.h"
 #include "program/limits.h"
 #include "split/test_inputs.h"
@@ -401,13 +402,12 @@ TEST_F(PlannerTest, KnownBugLargerSwitchesRefuseNoMoreQueries) {
         fmt::format("{} | reduce n = count() by ip.src | filter n > {}", scope, 1 << (i % 12)),
         fmt::format("q{}", i)));
   }
-  auto before = std::ssize(queries);
+  std::vector<int64_t> refused;
   for (int64_t bits = 8'000; bits <= 12'000; bits += 1'000) {
     config_.limits.register_bits_per_stage = bits;
-    const auto refused = std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind);
-    EXPECT_LE(refused, before) << bits;
-    before = refused;
+    refused.push_back(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind));
   }
+  KNOWN_BUG(EXPECT_TRUE(std::ranges::is_sorted(refused, std::greater())));
 }
 
 TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {

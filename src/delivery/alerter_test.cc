@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::delivery {
@@ -230,7 +231,7 @@ TEST_F(AlerterTest, KnownBugALargeResultIsUnpackedOffTheEventLoop) {
   planners_[0]->environment.next_work_takes = 4 * control::kBeat;
   control::PutResults(database_, {result});
   time_.RunFor(control::kBeat);
-  EXPECT_FALSE(unpacked);
+  KNOWN_BUG(EXPECT_FALSE(unpacked));
   time_.RunFor(4 * control::kBeat);
   EXPECT_TRUE(unpacked);
 }

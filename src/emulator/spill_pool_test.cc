@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/known_bug.h"
 #include "emulator/data_plane.h"
 #include "emulator/test_programs.h"
 
@@ -127,12 +128,12 @@ TEST(SpillPool, ADrawTellsOfLossesUnlessItLiesInAThinSampleThatIsWhole) {
 TEST(SpillPool, KnownBugAWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills) {
   std::vector<Claim> claims(4, {.packets_a_turn = 1'200, .first_turn = 2'400, .hosts = 20});
   claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
-  EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999);
+  KNOWN_BUG(EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999));
 }
 
 TEST(SpillPool, KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld) {
   const Claim burst{.packets_a_turn = 20'000, .reduces = true, .quota = 172, .once = true};
-  EXPECT_EQ(SpillsHeld({burst}, 600'000, 3'000).back(), 19'999);
+  KNOWN_BUG(EXPECT_EQ(SpillsHeld({burst}, 600'000, 3'000).back(), 19'999));
 }
 
 }  // namespace

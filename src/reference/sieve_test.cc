@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
@@ -130,7 +131,7 @@ TEST_F(SieveTest, HostsJustOverAThresholdAreSettledToo) {
 TEST_F(SieveTest, KnownBugHostsAtAThresholdTakeFewReadings) {
   for (uint32_t host = 1; host <= 16; ++host) Flood(host, 60'000);
   EXPECT_EQ(Hosts(kSources + " | filter n > 59999 | map ip.dst", kLittleMemory).size(), 16);
-  EXPECT_LE(readings_, 4);
+  KNOWN_BUG(EXPECT_LE(readings_, 4));
 }
 
 TEST_F(SieveTest, AKeyNearAnyTestIsCountedExactly) {

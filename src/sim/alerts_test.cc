@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/known_bug.h"
 #include "delivery/alerts.h"
 #include "delivery/log.h"
 #include "packet/make_packet.h"
@@ -186,10 +187,12 @@ TEST(SuspectedAlerts, KnownBugARestartCostsNoneOnAShortBudget) {
     world.time().RunUntil(StartOf(kFirstWindow + 13));
     return std::ranges::count(StoredEvents(world)["popular"], "8 start 10.0.0.1 suspected") > 0;
   };
+  int lost = 0;
   for (int64_t budget = 300; budget <= 900; budget += 50) {
     const Workload workload = OutageWorkload(budget);
-    EXPECT_GE(is_suspected(workload, true), is_suspected(workload, false)) << budget;
+    if (!is_suspected(workload, true) && is_suspected(workload, false)) ++lost;
   }
+  KNOWN_BUG(EXPECT_EQ(lost, 0));
 }
 
 // Returns how many suspected alerts started.

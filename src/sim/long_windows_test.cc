@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -74,7 +75,7 @@ TEST_F(LongWindowsTest, KnownBugAnHoursBytesHaveALowerBoundThoughASwitchWasDown)
   world_->Boot({Role::kSwitch, 0});
   RunInto(1'201);
   EXPECT_EQ(LastResult()["affected"][0]["switches"][0], "s0");
-  EXPECT_EQ(LastResult()["rows"][0]["b"], 80) << LastResult();
+  KNOWN_BUG(EXPECT_EQ(LastResult()["rows"][0]["b"], 80) << LastResult());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -129,12 +130,14 @@ TEST_F(Simulation, AQueryThatHasJustTurnedLightIsPromptInAFailure) {
 
 TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
   for (const uint64_t seed : {6'853, 9'781}) {
-    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
+    const auto violations = Simulate(seed).violations;
+    KNOWN_BUG(EXPECT_TRUE(violations.empty()));
   }
 }
 
 TEST_F(Simulation, KnownBugNoSwitchIsNamedWithoutACause) {
-  for (const Violation& violation : Simulate(4'637).violations) ADD_FAILURE() << violation.what;
+  const auto violations = Simulate(4'637).violations;
+  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
 }
 
 TEST_F(Simulation, ASuccessorKnowsWhatALightResultTakes) {

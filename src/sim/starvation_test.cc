@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -94,8 +95,11 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
       "packets | distinct ip.src, ip.dst | reduce n = count() by ip.src | filter n > 20",
       "sources"));
   RunFlood();
-  for (const nlohmann::json& entry : results_.at("sources").at(0)["affected"])
-    EXPECT_NE(entry["keys"].value("ip.src", "0.0.0.0/0"), "0.0.0.0/0");
+  const auto covers_all = [](const nlohmann::json& entry) {
+    return entry["keys"].value("ip.src", "0.0.0.0/0") == "0.0.0.0/0";
+  };
+  const nlohmann::json affected = results_.at("sources").at(0)["affected"];
+  KNOWN_BUG(EXPECT_EQ(std::count_if(affected.begin(), affected.end(), covers_all), 0));
 }
 
 // The sample that proves a count over 600 is about 205 tuples.

@@ -1,4 +1,5 @@
 // Switches whose links take long over one pull from every stream node.
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -83,7 +84,7 @@ TEST_F(CongestionTest, ARunGoesOnWithoutASlowSwitchThatDiesBeforeItIsAsked) {
 }
 
 TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow) {
-  ExpectExactWhenARoundTakes(2 * kWindow / 3);
+  KNOWN_BUG(ExpectExactWhenARoundTakes(2 * kWindow / 3));
 }
 
 TEST_F(CongestionTest, LinksThatAreKnownToBeSlowSetOffNoTakeovers) {

@@ -1,5 +1,6 @@
 #include "stream/pending_results.h"
 
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -172,7 +173,9 @@ TEST_F(LongStopTest, ResultsCatchUpThoughOneSwitchIsGone) { ExpectToCatchUp(1); 
 
 TEST_F(LongStopTest, ResultsCatchUpThoughHalfOfTheSwitchesAreGone) { ExpectToCatchUp(2); }
 
-TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) { ExpectToCatchUp(3); }
+TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) {
+  KNOWN_BUG(ExpectToCatchUp(3));
+}
 
 // Its `previous` may read windows that the switch still holds.
 TEST_F(PendingResultsTest, ALateWindowWithEverySwitchDrainedIsRun) {

@@ -1,5 +1,6 @@
 #include "stream/timing.h"
 
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -56,7 +57,7 @@ TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughAnElectionTakesSeconds) {
   time_.RunFor(3'500 * kMillisecond);
   hosts_[0].store_down = false;
   time_.RunUntil(Close(kFirst + 5));
-  EXPECT_LE(Results("a").at(1).delay, 2 * kWindow);
+  KNOWN_BUG(EXPECT_LE(Results("a").at(1).delay, 2 * kWindow));
 }
 
 // The owner is cut off from the switches, and waits for a successor that cannot commit.

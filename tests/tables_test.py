@@ -40,6 +40,10 @@ class TablesTest(ClusterTestCase):
         bad = needlepoint("query", "add", self.write_table("x", "::/0,y,1\n"), "--dir", self.dir)
         self.assertEqual(bad.returncode, 2)
         self.assertIn("customers.csv:4: line 3 has the same key", bad.stderr)
+        self.write_table("first")
+        one_version = self.write("v4.npq", QUERIES.replace("net.", "ip."))
+        tried = needlepoint("query", "add", "--dry-run", one_version, "--dir", self.dir)
+        self.assertIn("warning: busy: `ip.dst` is never in ::/0", tried.stderr)
 
         verdicts = self.add("second")
         self.assertEqual([verdicts[q]["version"] for q in ("usage", "busy", "other")], [2, 2, 1])

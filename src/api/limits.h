@@ -7,7 +7,7 @@
 namespace needlepoint::api {
 
 inline constexpr size_t kMaxHeaderBytes = 64 << 10;
-inline constexpr size_t kMaxBodyBytes = 128 << 20;
+inline constexpr size_t kMaxBodyBytes = 208 << 20;
 inline constexpr int kMaxBodyDepth = 8;
 inline constexpr size_t kMaxBodyValues = 50'000;
 inline constexpr size_t kMaxBytesInAllBodies = 512 << 20;  // Being read or worked on.
@@ -30,7 +30,7 @@ inline constexpr int kDeadlineWindows = 2;
 inline constexpr Nanos kIdleTimeout = 30 * kSecond;  // To send a request, or to take a reply.
 inline constexpr Nanos kHeartbeatInterval = 250 * kMillisecond;
 
-static_assert(kMaxBodyBytes >= 2 * query::kMaxSourceBytes + query::kMaxTableBytes * 5 / 4,
+static_assert(kMaxBodyBytes >= 2 * (query::kMaxSourceBytes + query::kMaxTableBytes),
               "JSON escapes take room");
 static_assert(kMaxBatchEvents <= kMaxUnsavedEvents);
 static_assert(kMaxBodyBytes < kMaxBytesInAllBodies && kMaxStreams < kMaxConnections);

@@ -11,6 +11,7 @@
 #include "cli/text_table.h"
 #include "net/credentials.h"
 #include "net/trace_clock.h"
+#include "split/warnings.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -40,6 +41,12 @@ absl::Status CheckEncoding(const LoadedQueries& loaded) {
   if (std::ranges::equal(received, loaded.queries, {}, meaning, meaning)) return absl::OkStatus();
   return BadInput("{}: some text is not UTF-8; save the file as UTF-8, or write bytes as \\xHH",
                   absl::StrJoin(altered, ", "));
+}
+
+void PrintWarnings(const query::Query& query) {
+  for (const std::string& warning : split::WarningsFor(query)) {
+    fmt::print(stderr, "warning: {}: {}\n", query.name, warning);
+  }
 }
 
 absl::StatusOr<std::map<std::string, int64_t>> ParseVersions(
@@ -154,6 +161,7 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
   api::ChangeRequest request = options.request;
   if (!options.paths.empty()) {
     NP_ASSIGN_OR_RETURN(LoadedQueries loaded, LoadQueryFiles(options.paths));
+    for (const query::Query& query : loaded.queries) PrintWarnings(query);
     request.sources = std::move(loaded.sources);
   }
   NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
@@ -208,6 +216,7 @@ absl::Status RunQuery(const ChangeOptions& options) {
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));
   const auto query = std::ranges::find(queries, name, &query::Query::name);
   if (query == queries.end()) return BadInput("-e holds no query");
+  PrintWarnings(*query);
 
   api::ChangeRequest request = options.request;
   request.sources = query::DeclarationsOfTables(*query, sources);

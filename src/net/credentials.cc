@@ -13,6 +13,7 @@
 #include <map>
 #include <set>
 
+#include "base/byte_order_mark.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "net/address.h"
@@ -165,8 +166,12 @@ std::string RandomHex(size_t bytes) {
 
 absl::StatusOr<std::string> ReadToken(const fs::path& file) {
   NP_ASSIGN_OR_RETURN(std::string token, ReadFile(file, kMaxTokenFileBytes));
+  token = std::string(WithoutByteOrderMark(token));
   absl::StripAsciiWhitespace(&token);
   if (token.empty()) return BadInput("{} holds no token", file.string());
+  if (!std::ranges::all_of(token, absl::ascii_isgraph)) {
+    return BadInput("{} must hold only a token, as one line of UTF-8", file.string());
+  }
   return token;
 }
 

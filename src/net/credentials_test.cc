@@ -140,5 +140,15 @@ TEST_F(CredentialsTest, ANamesFinalDotIsDropped) {
   EXPECT_EQ(X509_check_host(node, "a.example.net", 0, 0, nullptr), 1);
 }
 
+TEST_F(CredentialsTest, ATokenFileHoldsOneWord) {
+  const auto read = [&](const std::string& bytes) {
+    NP_CHECK(ReplaceFile(ours_ / "own.token", bytes).ok());
+    return ReadToken(ours_ / "own.token");
+  };
+  EXPECT_EQ(Must(read("\xef\xbb\xbfsecret\r\n")), "secret");
+  EXPECT_TRUE(absl::IsInvalidArgument(read("secret\n# a comment\n").status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(read({"\xff\xfes\0t\0", 6}).status()));
+}
+
 }  // namespace
 }  // namespace needlepoint::net

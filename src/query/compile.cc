@@ -110,6 +110,15 @@ absl::Status CheckGroupingLabel(const syntax::Query& written, const Query& query
   return absl::OkStatus();
 }
 
+// A failed export often leaves only a header, and must not pass for calm traffic.
+absl::Status CheckTablesHaveRows(const syntax::Query& written, const Query& query) {
+  const std::string table = TableThatSilences(query.steps);
+  if (table.empty()) return absl::OkStatus();
+  return ErrorAt(written.name,
+                 fmt::format("the table `{}` has no rows, so this query can never give one", table),
+                 "export the table again, or remove the query");
+}
+
 // The values that a query gives to a template's parameters, by name.
 absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax::Query& query,
                                                                    const syntax::Template& pattern,
@@ -287,6 +296,7 @@ absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& f
     for (const syntax::Query& query : file.queries) {
       NP_ASSIGN_OR_RETURN(queries.emplace_back(), CheckQuery(query, definitions));
       if (typed) NP_RETURN_IF_ERROR(CheckGroupingLabel(query, queries.back()));
+      if (typed) NP_RETURN_IF_ERROR(CheckTablesHaveRows(query, queries.back()));
     }
   }
   return queries;
@@ -305,8 +315,12 @@ absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files)
   return CompileFiles(files, /*typed=*/true);
 }
 
+absl::StatusOr<std::vector<Query>> CompileAllStored(const std::vector<SourceFile>& files) {
+  return CompileFiles(files, /*typed=*/false);
+}
+
 absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file) {
-  return CompileFiles({file}, /*typed=*/false);
+  return CompileAllStored({file});
 }
 
 std::set<Nanos> WindowLengthsIn(const std::vector<SourceFile>& files) {

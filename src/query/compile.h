@@ -48,7 +48,8 @@ SourceFile Cleaned(const SourceFile& file);
 absl::StatusOr<std::vector<Query>> Compile(const std::vector<SourceFile>& files);
 
 // For a text that was accepted before, maybe by an earlier release. It keeps its meaning, though
-// Compile would refuse how a number in it is typed, or its label `group_alerts_by`.
+// Compile would refuse how a number in it is typed, its label `group_alerts_by`, or an empty table.
+absl::StatusOr<std::vector<Query>> CompileAllStored(const std::vector<SourceFile>& files);
 absl::StatusOr<std::vector<Query>> CompileStored(const SourceFile& file);
 
 // What the files' queries give as `every`. It is quicker than compiling, and skips a bad file.

@@ -2,6 +2,7 @@
 
 #include <csv.h>
 
+#include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
 #include <vector>
 
@@ -44,7 +45,7 @@ std::string_view TakeLine(std::string_view& text) {
 class CsvParser {
  public:
   explicit CsvParser(char separator) {
-    NP_CHECK(csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI) == 0);
+    NP_CHECK(csv_init(&parser_, kStrict) == 0);
     csv_set_delim(&parser_, separator);
     csv_set_blk_size(&parser_, kBlockBytes);
   }
@@ -52,11 +53,14 @@ class CsvParser {
   CsvParser(const CsvParser&) = delete;
   CsvParser& operator=(const CsvParser&) = delete;
 
-  // False if a quote is out of place.
+  // False if a quote is out of place. In a cell that does not begin with one, it is text.
   bool Feed(std::string_view line, bool is_last) {
     if (std::exchange(has_row_, false)) cells_.clear();
-    return csv_parse(&parser_, line.data(), line.size(), OnCell, OnRow, this) == line.size() &&
-           (!is_last || csv_fini(&parser_, OnCell, OnRow, this) == 0);
+    for (Parse(line, line.size(), kStrict); !line.empty(); Parse(line, line.size(), kStrict)) {
+      if (parser_.quoted != 0) return false;
+      Parse(line, 1, 0);
+    }
+    return !is_last || csv_fini(&parser_, OnCell, OnRow, this) == 0;
   }
 
   bool has_row() const { return has_row_; }
@@ -64,6 +68,13 @@ class CsvParser {
 
  private:
   static constexpr size_t kBlockBytes = 64 << 10;
+  static constexpr uint8_t kStrict = CSV_STRICT | CSV_STRICT_FINI;
+
+  // Takes what it has parsed off the text.
+  void Parse(std::string_view& text, size_t bytes, uint8_t options) {
+    csv_set_opts(&parser_, options);
+    text.remove_prefix(csv_parse(&parser_, text.data(), bytes, OnCell, OnRow, this));
+  }
 
   // Of too many cells it keeps only enough to show that.
   static void OnCell(void* bytes, size_t size, void* self) {
@@ -73,11 +84,7 @@ class CsvParser {
     if (!cell.empty()) cells.back() = cell;
   }
 
-  static void OnRow(int /*ending*/, void* self) {
-    CsvParser& parser = *static_cast<CsvParser*>(self);
-    while (!parser.cells_.empty() && parser.cells_.back().empty()) parser.cells_.pop_back();
-    parser.has_row_ = true;
-  }
+  static void OnRow(int /*ending*/, void* self) { static_cast<CsvParser*>(self)->has_row_ = true; }
 
   csv_parser parser_{};
   std::vector<std::string> cells_;
@@ -105,11 +112,12 @@ absl::StatusOr<std::string> AsUtf8(const std::string& path, std::string_view byt
 }
 
 absl::Status ForEachCsvRow(const std::string& path, std::string_view text, char separator,
-                           const TakeCsvRow& take) {
+                           uint32_t from_line, const TakeCsvRow& take) {
   CsvParser parser(separator);
   text = WithoutByteOrderMark(text);
-  for (uint32_t number = 1, first = 1; !text.empty(); ++number) {
+  for (uint32_t number = 1, first = from_line; !text.empty(); ++number) {
     const std::string_view line = TakeLine(text);
+    if (number < from_line) continue;
     if (!IsUtf8(line)) {
       return BadInput("{}:{}: this is not UTF-8; save the file as \"CSV UTF-8\"", path, number);
     }
@@ -119,11 +127,12 @@ absl::Status ForEachCsvRow(const std::string& path, std::string_view text, char 
           "double those inside it",
           path, first);
     }
-    if (parser.has_row() && parser.cells().size() > kMaxListItems) {
+    const std::vector<std::string>& cells = parser.cells();
+    if (parser.has_row() && cells.size() > kMaxListItems && !cells.back().empty()) {
       return BadInput("{}:{}: a table may have at most {} columns", path, first, kMaxListItems);
     }
-    if (parser.has_row() && !parser.cells().empty())
-      NP_RETURN_IF_ERROR(take(first, parser.cells()));
+    if (parser.has_row() && !std::ranges::all_of(cells, &std::string::empty))
+      NP_RETURN_IF_ERROR(take(first, cells));
     if (parser.has_row() || (first == number && Trimmed(line).empty())) first = number + 1;
   }
   return absl::OkStatus();

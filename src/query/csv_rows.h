@@ -16,9 +16,8 @@ absl::StatusOr<std::string> AsUtf8(const std::string& path, std::string_view byt
 // `line` is where the row starts. Cells have no space around them.
 using TakeCsvRow = std::function<absl::Status(uint32_t line, std::span<const std::string> cells)>;
 
-// Leaves out the empty cells at the end of a row, and rows with no others. Stops at the first
-// error.
+// Begins at `from_line`, leaves out rows whose cells are all empty, and stops at the first error.
 absl::Status ForEachCsvRow(const std::string& path, std::string_view text, char separator,
-                           const TakeCsvRow& take);
+                           uint32_t from_line, const TakeCsvRow& take);
 
 }  // namespace needlepoint::query

@@ -96,7 +96,7 @@ absl::StatusOr<Token> ReadWord(const SourceFile& file, size_t begin) {
   // In `400Mbps` the unit is the next token.
   const size_t unit =
       SkipWhile(file.text, begin, [](char c) { return IsDigit(c) || c == '_' || c == '.'; });
-  if (IsDigit(file.text[begin]) && FindRateUnit(Span{&file, unit, span.end}.Text()))
+  if (IsDigit(file.text[begin]) && ResemblesRateUnit(Span{&file, unit, span.end}.Text()))
     span.end = unit;
   const std::string_view word = span.Text();
   if (word.size() > kMaxNameBytes) {

@@ -10,78 +10,22 @@
 #include <cmath>
 #include <numeric>
 
+#include "query/bare_networks.h"
 #include "query/csv_rows.h"
 #include "query/limits.h"
 #include "query/result.h"
+#include "query/table_header.h"
 
 namespace needlepoint::query {
 namespace {
 
-constexpr uint32_t kMostRowsAboveHeader = 10;
 constexpr double kExactInDouble = 1e15;
 
-// A heading as a query can write it: `VLAN ID` is `VLAN_ID`. A key may be in any case.
-std::string ColumnNameFor(std::string_view heading, const std::vector<std::string>& keys) {
-  std::string name;
-  bool gap = false;
-  for (const char c : heading) {
-    const bool fits = absl::ascii_isalnum(c) || c == '_' || c == '.';
-    if (fits && (name.empty() ? !absl::ascii_isalpha(c) && c != '_' : gap)) name += '_';
-    if (fits) name += c;
-    gap = !fits;
-  }
-  const auto key = std::ranges::find_if(
-      keys, [&](const auto& one) { return absl::EqualsIgnoreCase(one, name); });
-  return key == keys.end() ? name : *key;
-}
-
-struct CsvHeader {
-  char separator = ',';
-  uint32_t line = 0;
-  std::vector<std::string> names;
-};
-
-// The first row that names all the keys, with whichever separator makes it do so.
-absl::StatusOr<CsvHeader> FindHeader(const std::string& path, std::string_view text,
-                                     const std::vector<std::string>& keys) {
-  const auto merit = [&](const CsvHeader& header) {
-    const auto named = [&](const auto& key) { return std::ranges::count(header.names, key) > 0; };
-    return std::tuple(std::ranges::count_if(keys, named), -int64_t{header.line},
-                      header.names.size());
-  };
-  std::optional<CsvHeader> best;
-  absl::Status unreadable;
-  for (const char separator : {',', ';', '\t'}) {
-    uint32_t rows = 0;
-    const absl::Status read = ForEachCsvRow(path, text, separator, [&](uint32_t line, auto cells) {
-      CsvHeader header{separator, line};
-      for (const std::string& cell : cells) header.names.push_back(ColumnNameFor(cell, keys));
-      if (!best || merit(header) > merit(*best)) best = std::move(header);
-      return ++rows > kMostRowsAboveHeader ? absl::CancelledError() : absl::OkStatus();
-    });
-    if (!absl::IsCancelled(read)) unreadable.Update(read);
-  }
-  if (!best) {
-    return unreadable.ok() ? BadInput("{}: it is empty; its first row must name the columns", path)
-                           : unreadable;
-  }
-  for (const std::string& key : keys) {
-    if (std::ranges::count(best->names, key) > 0) continue;
-    return BadInput("{}:{}: this row must name the columns, but has no `{}`: it has {}", path,
-                    best->line, key, fmt::join(best->names, ", "));
-  }
-  for (const std::string& name : best->names) {
-    if (name.size() > kMaxNameBytes) {
-      return BadInput("{}:{}: a name may have at most {} bytes", path, best->line, kMaxNameBytes);
-    }
-    if (name.empty() || std::ranges::count(best->names, name) == 1) continue;
-    return BadInput("{}:{}: two columns are named `{}`", path, best->line, name);
-  }
-  return *std::move(best);
-}
-
-// Also `12000.0` and `1.2E+04`, but not `12.000`, which some write for twelve thousand.
+// Also `12000.0` and `1.2E+04`, but not `12.000`, which some write for twelve thousand. Nor
+// `0420` or `+4930`, which are names: of accounts, say, or telephones.
 Value AsWholeNumber(const std::string& text) {
+  const size_t first = text.starts_with('-') ? 1 : 0;
+  if (text[0] == '+' || (text[first] == '0' && absl::ascii_isdigit(text[first + 1]))) return {};
   if (int64_t number = 0; absl::SimpleAtoi(text, &number)) return number;
   const bool is_plain =
       text.ends_with(".0") || text.ends_with(".00") || text.find('+', 1) != std::string::npos;
@@ -94,6 +38,13 @@ Value AsWholeNumber(const std::string& text) {
 Value AsAddressOrPrefix(const std::string& text) {
   const std::optional<Prefix> prefix = ParsePrefix(text);
   return prefix ? Value(*prefix) : Value();
+}
+
+// What `::ffff:192.0.2.0/120` stands for. No packet has an address in that form.
+std::optional<Prefix> MappedIpv4(const Prefix& prefix) {
+  constexpr Prefix kMapped{true, 0, 0xffffULL << 32, 96};
+  if (!kMapped.Contains(prefix) || prefix == kMapped) return std::nullopt;
+  return Prefix::V4(prefix.low).Truncated(prefix.length - kMapped.length);
 }
 
 std::string WhyNoPrefix(const std::string& text) {
@@ -117,6 +68,11 @@ class ColumnReader {
 
   const std::string& name() const { return column_.name; }
 
+  bool HasLengths() const {
+    return std::ranges::any_of(texts_,
+                               [](const Text& one) { return absl::StrContains(one.text, '/'); });
+  }
+
   // Returns whether the row has this cell.
   bool Add(uint32_t line, std::span<const std::string> cells) {
     if (position_ >= cells.size() || cells[position_].empty()) {
@@ -137,6 +93,12 @@ class ColumnReader {
       if (const Text* bad = FirstUnconverted()) {
         return BadInput("{}:{}: `{}` {}", path, bad->line, EscapeText(bad->text),
                         WhyNoPrefix(bad->text));
+      }
+      for (size_t i = 1; i < values_.size(); ++i) {
+        const std::optional<Prefix> meant = MappedIpv4(std::get<Prefix>(values_[i]));
+        if (!meant) continue;
+        return BadInput("{}:{}: `{}` matches no IPv4 packet; write `{}`", path, texts_[i].line,
+                        texts_[i].text, FormatPrefix(*meant));
       }
       column_.type = std::ranges::any_of(values_, IsNetwork) ? Type::kPrefix : Type::kAddress;
     } else if (const size_t numbers = Convert(AsWholeNumber); numbers < all) {
@@ -238,19 +200,60 @@ std::vector<ColumnReader> ReadersFor(const std::vector<std::string>& names,
   return readers;
 }
 
-absl::Status CheckCells(const std::string& path, uint32_t line, std::span<const std::string> cells,
-                        const CsvHeader& header) {
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (cells[i].size() > kMaxTextBytes) {
-      return BadInput("{}:{}: a cell may have at most {} bytes", path, line, kMaxTextBytes);
+// A separator inside a cell moves all that follows it into the next columns.
+absl::Status CheckAlignment(const std::string& path, uint32_t line,
+                            std::span<const std::string> cells, const CsvHeader& header) {
+  const auto shifted = [&](const std::string& sign) {
+    return BadInput("{}:{}: {}; if a cell holds a `{}`, put it in quotes", path, line, sign,
+                    header.separator);
+  };
+  if (cells.size() > header.names.size()) {
+    return shifted(fmt::format("this row has {} cells, and the header on line {} has {}",
+                               cells.size(), header.line, header.names.size()));
+  }
+  for (size_t i = 1; i < cells.size(); ++i) {
+    if (i >= header.headed && !cells[i].empty()) {
+      return shifted(fmt::format("column {} has no heading on line {}", i + 1, header.line));
     }
-    if (cells[i].empty() || (i < header.names.size() && !header.names[i].empty())) continue;
-    return BadInput(
-        "{}:{}: `{}` is in column {}, which has no name of letters or digits on line {}; if a cell "
-        "holds a `{}`, put it in quotes",
-        path, line, EscapeText(cells[i]), i + 1, header.line, header.separator);
+    if (int thousands = 0; header.separator == ',' && cells[i] == "000" &&
+                           absl::SimpleAtoi(cells[i - 1], &thousands) && thousands < 1'000) {
+      return BadInput("{0}:{1}: `{2},000` would be two cells; write one number as `{2}000`", path,
+                      line, thousands);
+    }
   }
   return absl::OkStatus();
+}
+
+// Gives each row's line.
+absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::string_view text,
+                                               const CsvHeader& header, size_t key_count,
+                                               std::vector<ColumnReader>& readers) {
+  std::vector<uint32_t> lines;
+  uint32_t first_short = 0;
+  const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
+    if (line == header.line) return absl::OkStatus();
+    if (lines.size() == kMaxTableRows) {
+      return BadInput("{}:{}: a table may have at most {} rows", path, line, kMaxTableRows);
+    }
+    lines.push_back(line);
+    if (first_short == 0 && cells.size() < header.headed) first_short = line;
+    for (size_t i = 0; i < readers.size(); ++i) {
+      const size_t bytes = readers[i].Add(line, cells);
+      if (bytes > kMaxTextBytes) {
+        return BadInput("{}:{}: a cell may have at most {} bytes", path, line, kMaxTextBytes);
+      }
+      if (bytes > 0 || i >= key_count) continue;
+      return BadInput("{}:{}: this row has no `{}`, which is its key", path, line,
+                      readers[i].name());
+    }
+    return CheckAlignment(path, line, cells, header);
+  };
+  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.separator, header.line, add_row));
+  if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {
+    return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
+                    path, first_short);
+  }
+  return lines;
 }
 
 }  // namespace
@@ -259,30 +262,27 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
                                        const std::vector<std::string>& keys) {
   NP_ASSIGN_OR_RETURN(const CsvHeader header, FindHeader(path, text, keys));
   std::vector<ColumnReader> readers = ReadersFor(header.names, keys);
-  std::vector<uint32_t> lines;
-  const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
-    if (line <= header.line) return absl::OkStatus();
-    if (lines.size() == kMaxTableRows) {
-      return BadInput("{}:{}: a table may have at most {} rows", path, line, kMaxTableRows);
-    }
-    lines.push_back(line);
-    for (size_t i = 0; i < readers.size(); ++i) {
-      if (readers[i].Add(line, cells) || i >= keys.size()) continue;
-      return BadInput("{}:{}: this row has no `{}`, which is its key", path, line, keys[i]);
-    }
-    return CheckCells(path, line, cells, header);
-  };
-  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.separator, add_row));
+  NP_ASSIGN_OR_RETURN(const auto lines, ReadRows(path, text, header, keys.size(), readers));
 
   ParsedTable parsed;
   std::vector<TableColumn> columns;
+  std::vector<size_t> bare;  // Keys of addresses that have no lengths.
   for (ColumnReader& reader : readers) {
     const bool is_key = columns.size() < keys.size();
+    const bool has_lengths = is_key && reader.HasLengths();
     NP_ASSIGN_OR_RETURN(columns.emplace_back(), std::move(reader).Finish(path, is_key, parsed));
+    if (columns.back().type == Type::kAddress && !has_lengths) bare.push_back(columns.size() - 1);
     if (std::ranges::count(columns, Type::kPrefix, &TableColumn::type) > 1) {
       return BadInput("{}:{}: only one key may hold prefixes, and `{}` is the second", path,
                       header.line, columns.back().name);
     }
+  }
+  for (const size_t key : bare) {
+    if (lines.empty() || !BeginNetworks(columns[key], columns)) continue;
+    return BadInput(
+        "{}:{}: `{}` seems to hold networks without their lengths, and each would match a single "
+        "host; write a network as 192.0.2.0/24, or such a host as 192.0.2.0/32",
+        path, lines.front(), keys[key]);
   }
   NP_RETURN_IF_ERROR(SortRows(path, lines, keys.size(), columns));
   parsed.table = Table::Make(std::move(columns), keys.size());

@@ -1,7 +1,10 @@
 #include "query/rates.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <boost/rational.hpp>
+#include <numeric>
 
 #include "query/term_checker.h"
 
@@ -23,20 +26,42 @@ Expr Scaled(Expr expr, Op op, int64_t factor) {
   return Folded({.op = op, .args = {std::move(expr), {.literals = {factor}}}});
 }
 
-// Returns whether it had a rate.
-bool ReplaceRates(Expr& expr, Nanos length) {
-  bool replaced = false;
-  for (Expr& arg : expr.args) replaced |= ReplaceRates(arg, length);
-  if (expr.op != Op::kRate) {
-    if (replaced) expr = Folded(std::move(expr));
-    return replaced;
+// A number that is `times` divided by `parts`. A rate need not come to whole packets or bytes.
+struct Fraction {
+  Expr Rounded() && { return Scaled(std::move(times), Op::kDivide, parts); }
+  Expr In(int64_t finer) && { return Scaled(std::move(times), Op::kMultiply, finer / parts); }
+
+  Expr times;
+  int64_t parts = 1;
+};
+
+Fraction WithoutRates(Expr expr, Nanos length) {
+  std::vector<Fraction> args;
+  for (Expr& arg : std::exchange(expr.args, {}))
+    args.push_back(WithoutRates(std::move(arg), length));
+  int64_t parts = 1;
+  if (expr.op == Op::kRate) {
+    const RateUnit& unit = *FindRateUnit(std::get<std::string>(expr.literals[0]));
+    using Ratio = boost::rational<int64_t>;
+    const Ratio each = Ratio(unit.amount, unit.seconds) * Ratio(length, kSecond);
+    return {Scaled(std::move(args[0]).Rounded(), Op::kMultiply, each.numerator()),
+            each.denominator()};
   }
-  const RateUnit& unit = *FindRateUnit(std::get<std::string>(expr.literals[0]));
-  using Ratio = boost::rational<int64_t>;
-  const Ratio each = Ratio(unit.amount, unit.seconds) * Ratio(length, kSecond);
-  expr = Scaled(Scaled(std::move(expr.args[0]), Op::kMultiply, each.numerator()), Op::kDivide,
-                each.denominator());
-  return true;
+  if (expr.op == Op::kAdd || expr.op == Op::kSubtract || expr.op == Op::kDivide) {
+    const int64_t common = std::lcm(args[0].parts, args[1].parts);
+    for (Fraction& arg : args) expr.args.push_back(std::move(arg).In(common));
+    if (expr.op != Op::kDivide) parts = common;
+  } else if (expr.op == Op::kMultiply && std::min(args[0].parts, args[1].parts) == 1) {
+    parts = args[0].parts * args[1].parts;
+    for (Fraction& arg : args) expr.args.push_back(std::move(arg.times));
+  } else {
+    for (Fraction& arg : args) expr.args.push_back(std::move(arg).Rounded());
+  }
+  return {Folded(std::move(expr)), parts};
+}
+
+void ReplaceRates(Expr& expr, Nanos length) {
+  expr = WithoutRates(std::move(expr), length).Rounded();
 }
 
 }  // namespace
@@ -44,6 +69,14 @@ bool ReplaceRates(Expr& expr, Nanos length) {
 const RateUnit* FindRateUnit(std::string_view word) {
   const auto* unit = std::ranges::find(kRateUnits, word, &RateUnit::name);
   return unit == kRateUnits.end() ? nullptr : unit;
+}
+
+bool ResemblesRateUnit(std::string_view word) {
+  constexpr auto kStems =
+      std::to_array<std::string_view>({"pps", "bps", "bit", "bits", "bitps", "b"});
+  const std::string small = absl::AsciiStrToLower(std::string(word));
+  return small == "pps" || small == "bps" ||
+         (small.find_first_of("kmgt") == 0 && std::ranges::count(kStems, small.substr(1)) > 0);
 }
 
 Query ForWindow(Query query, Nanos window_length) {

@@ -19,8 +19,11 @@ struct RateUnit {
 // Null if the word is none.
 const RateUnit* FindRateUnit(std::string_view word);
 
-// Without kRate: each is what its rate comes to in one of the query's windows, rounded toward zero.
-// Each Reach is in those windows too.
+// Also `mbps` or `Gbit`.
+bool ResemblesRateUnit(std::string_view word);
+
+// Without kRate: each is what its rate comes to in one of the query's windows. That is rounded
+// toward zero only after the arithmetic on it. Each Reach is in those windows too.
 Query ForWindow(Query query, Nanos window_length);
 
 }  // namespace needlepoint::query

@@ -32,6 +32,15 @@ absl::StatusOr<ParsedTable> FindStoredTable(const syntax::Term& id,
   return ParsedTable{std::move(table)};
 }
 
+std::string EmptyTableRequiredBy(const Expr& test) {
+  if (test.op == Op::kInTable && test.table->size() == 0)
+    return std::get<std::string>(test.literals[0]);
+  if (test.op != Op::kAnd && test.op != Op::kOr) return "";
+  const auto [least, most] =
+      std::minmax({EmptyTableRequiredBy(test.args[0]), EmptyTableRequiredBy(test.args[1])});
+  return test.op == Op::kAnd ? most : least;
+}
+
 }  // namespace
 
 absl::StatusOr<ParsedTable> TableReader::Read(const syntax::Constant& declaration,
@@ -93,6 +102,17 @@ absl::StatusOr<Expr> CheckMatch(const Span& where, const Operand& table, std::ve
   Expr match = table.expr;
   match.args = std::move(keys);
   return match;
+}
+
+std::string TableThatSilences(const std::vector<Step>& steps) {
+  std::vector<std::string> causes;  // By step.
+  for (const Step& step : steps) {
+    std::string cause = EmptyTableRequiredBy(step.condition);
+    if (cause.empty() && !step.inputs.empty()) cause = causes[step.inputs[0]];
+    if (cause.empty() && step.kind == StepKind::kJoin) cause = causes[step.inputs[1]];
+    causes.push_back(std::move(cause));
+  }
+  return causes.back();
 }
 
 std::vector<Item> LookedUpItems(const Expr& match, bool zeros) {

@@ -26,4 +26,7 @@ absl::StatusOr<Expr> CheckMatch(const Span& where, const Operand& table, std::ve
 // A column for each of the table's others. With `zeros`, numbers are 0 where there is no match.
 std::vector<Item> LookedUpItems(const Expr& match, bool zeros);
 
+// The name of a table that has no rows, and so leaves the output with none. Or else "".
+std::string TableThatSilences(const std::vector<Step>& steps);
+
 }  // namespace needlepoint::query

@@ -119,5 +119,21 @@ TEST(Rates, FollowTheWindow) {
             "filter n > 5000 or b > 25000000 or b > n / 16");
 }
 
+TEST(Rates, AreRoundedOnlyAfterTheArithmeticOnThem) {
+  const Query query = CompileBody(
+      "packets | reduce b = sum(ip.len) | map x = b / 1 bps, y = 1_000 * 1 bps, z = b * 1 bps, "
+      "w = 4 bps + 4 bps, v = b / (2 * 1 bps)");
+  EXPECT_EQ(FormatStep(ForWindow(query, 3 * kSecond).steps.back()),
+            "map x = b * 8 / 3, y = 375, z = b * 3 / 8, w = 3, v = b * 8 / 6");
+}
+
+TEST(Rates, AMisspeltUnitIsNamed) {
+  for (const char* rate : {"400 mbps", "400mbps", "400 MBps", "400 Mbit", "n Kpps", "(n) Gbit"}) {
+    const auto text =
+        fmt::format("query q {{ packets | reduce n = count() | filter n > {} }}", rate);
+    EXPECT_THAT(Compile({{"a.npq", text}}).status().ToString(), testing::HasSubstr("Mbps")) << rate;
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::query

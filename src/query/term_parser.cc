@@ -37,6 +37,10 @@ class TermParser {
       NP_RETURN_IF_ERROR(Adopt(rate, std::move(left)));
       rate.span = rate.span.Through(tokens_.Take().span);
       left = std::move(rate);
+    } else if (const Span word = tokens_.Peek().span; ResemblesRateUnit(word.Text())) {
+      return ErrorAt(
+          word, fmt::format("unknown unit `{}`", word.Text()),
+          "the units are pps, kpps, Mpps, Gpps, and for bits bps, kbps, Mbps, Gbps, Tbps");
     }
     bool compared = false;
     while (const Spelling* infix = PeekInfix(loosest)) {

@@ -11,6 +11,7 @@
 #include "program/match.h"
 #include "query/format.h"
 #include "query/rates.h"
+#include "query/table.h"
 #include "split/expressions.h"
 #include "split/split.h"
 
@@ -36,6 +37,45 @@ std::vector<Expr> PartsOf(const Query& query) {
     for (const query::Item& item : ColumnsComputed(step)) CollectParts(item.expr, parts);
   }
   return parts;
+}
+
+// What a column is computed from, if the query gives that name to only one thing.
+Expr OriginOf(const Query& query, const Expr& expr) {
+  std::vector<Expr> origins;
+  for (const Step& step : query.steps) {
+    for (const query::Item& item : step.items) {
+      if (item.name == expr.column && item.expr != expr) origins.push_back(item.expr);
+    }
+  }
+  const bool one =
+      !origins.empty() && std::ranges::count(origins, origins[0]) == std::ssize(origins);
+  return one ? origins[0] : expr;
+}
+
+// A test, and how to speak of it.
+struct NamedTest {
+  std::string name;
+  Expr test;
+};
+
+// The tests of the query. Each key of a table stands as a set of its values.
+std::vector<NamedTest> TestsOf(const Query& query, const std::vector<Expr>& parts) {
+  std::vector<NamedTest> tests;
+  std::set<std::string> seen;
+  for (const Expr& part : parts) {
+    if (!IsCondition(part) || part.op <= Op::kNot) continue;
+    const std::string name = query::FormatExpr(part);
+    if (!seen.insert(name).second) continue;
+    Expr test = part;
+    for (Expr& arg : test.args) arg = OriginOf(query, arg);
+    if (test.op != Op::kInTable) tests.push_back({name, test});
+    for (size_t i = 0; test.op == Op::kInTable && i < test.args.size(); ++i) {
+      tests.push_back(
+          {name,
+           {.op = Op::kIn, .literals = test.table->columns()[i].values, .args = {test.args[i]}}});
+    }
+  }
+  return tests;
 }
 
 // A network that has every switch and site that the query may ask for, and one that it does not.
@@ -93,28 +133,36 @@ bool LooksForMissingKeys(const Query& query) {
   return passes(0) && !passes(bounds::kMaxPacketsPerWindow);
 }
 
-// Such as `ip.dst in {192.0.2.0/24, 2001:db8::/32}`, with no other test for the second prefix.
-std::optional<std::string> UnmatchablePrefix(const std::vector<Expr>& parts) {
-  std::map<Prefix, std::string> unmatchable;
-  std::set<Prefix> matchable;
-  for (const Expr& part : parts) {
-    if (part.op != Op::kIn) continue;
-    const std::optional<Field> field = FindField(part.args[0].column);
-    if (!field || Info(*field).storage != Storage::kAddress) continue;
-    for (const Value& member : part.literals) {
-      const auto* prefix = std::get_if<Prefix>(&member);
-      if (prefix == nullptr) continue;
-      if ((Info(*field).present & (prefix->v6 ? kHasIpv6 : kHasIpv4)) != 0) {
-        matchable.insert(*prefix);
-      } else {
-        unmatchable[*prefix] = part.args[0].column;
-      }
-    }
+// Why no value of `address` can lie in the prefix, or "".
+std::string WhyNeverIn(const Expr& address, const Prefix& prefix) {
+  if (address.op == Op::kPrefix) {
+    const bool is_wider = std::get<int64_t>(address.literals[prefix.v6 ? 1 : 0]) < prefix.length;
+    const std::string why = WhyNeverIn(address.args[0], prefix);
+    return why.empty() && is_wider ? "It is the wider of the two." : why;
   }
-  for (const auto& [prefix, column] : unmatchable) {
-    if (matchable.contains(prefix)) continue;
-    return fmt::format("`{}` is never in {}. `net{}` has the addresses of both IP versions.",
-                       column, FormatPrefix(prefix), column.substr(column.find('.')));
+  const std::optional<Field> field = FindField(address.column);
+  if (!field || (Info(*field).present & (prefix.v6 ? kHasIpv6 : kHasIpv4)) != 0) return "";
+  return fmt::format("`net.{}` has the addresses of both IP versions.",
+                     address.column.substr(address.column.rfind('.') + 1));
+}
+
+// Such as `ip.dst in {192.0.2.0/24, 2001:db8::/32}`, with no other test for the second prefix.
+std::optional<std::string> UnmatchablePrefix(const std::vector<NamedTest>& tests) {
+  const auto is_matched = [&](const Value& member) {
+    return std::ranges::any_of(tests, [&](const NamedTest& one) {
+      return one.test.op == Op::kIn && std::ranges::binary_search(one.test.literals, member) &&
+             WhyNeverIn(one.test.args[0], std::get<Prefix>(member)).empty();
+    });
+  };
+  for (const auto& [name, test] : tests) {
+    if (test.op != Op::kIn) continue;
+    for (const Value& member : test.literals) {
+      const auto* prefix = std::get_if<Prefix>(&member);
+      const std::string why = prefix == nullptr ? "" : WhyNeverIn(test.args[0], *prefix);
+      if (why.empty() || is_matched(member)) continue;
+      return fmt::format("`{}` is never in {}. {}", query::FormatExpr(test.args[0]),
+                         FormatPrefix(*prefix), why);
+    }
   }
   return std::nullopt;
 }
@@ -176,22 +224,20 @@ std::vector<std::string> WarningsFor(const Query& written) {
         "packets. List the keys that you expect with `rows(...)`, as the template `silent_port` "
         "does.");
   }
-  if (std::optional<std::string> warning = UnmatchablePrefix(parts)) {
+  const std::vector<NamedTest> tests = TestsOf(query, parts);
+  if (std::optional<std::string> warning = UnmatchablePrefix(tests)) {
     warnings.push_back(*std::move(warning));
   }
-  for (const Expr& part : parts) {
-    if (!part.table.empty()) continue;  // Its literals are names.
+  for (const auto& [name, part] : tests) {
     if (Compares(part, IsNameAsSent, absl::ascii_isalpha)) {
       warnings.push_back(fmt::format(
           "`{}` depends on case, and resolvers vary the case of names. Use `lower(dns.qry.name)`.",
-          query::FormatExpr(part)));
+          name));
     } else if (Compares(part, IsLowered, absl::ascii_isupper)) {
-      warnings.push_back(fmt::format("`{}` looks for capitals, which `lower` never gives.",
-                                     query::FormatExpr(part)));
+      warnings.push_back(fmt::format("`{}` looks for capitals, which `lower` never gives.", name));
     }
     if (ComparesNameWithFinalDot(part)) {
-      warnings.push_back(fmt::format("`{}` looks for a final dot, which names do not have.",
-                                     query::FormatExpr(part)));
+      warnings.push_back(fmt::format("`{}` looks for a final dot, which names do not have.", name));
     }
   }
   const auto alerts = query.labels.find("alerts");

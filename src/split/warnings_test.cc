@@ -57,6 +57,27 @@ TEST(Warnings, PointOutTestsThatMissWhatTheyName) {
               ElementsAre(HasSubstr("raises alerts")));
 }
 
+TEST(Warnings, PointOutKeysOfATableThatNothingMatches) {
+  const auto warnings = [](const std::string& steps, const std::string& rows) {
+    const query::SourceFile file{
+        "a.npq", R"(table t from "t.csv" by key; query q { packets | )" + steps + "}"};
+    return WarningsFor(Must(query::Compile({WithTable(file, "t.csv", "key\n" + rows)}))[0]);
+  };
+  for (const char* steps : {"filter ip.dst in t", "map host = ip.dst | lookup t on host"}) {
+    EXPECT_THAT(warnings(steps, "10.0.0.0/8\n2001:db8::/32"),
+                ElementsAre(HasSubstr("`ip.dst` is never in 2001:db8::/32")));
+  }
+  EXPECT_THAT(warnings("filter ip.dst in t or ipv6.dst in t", "10.0.0.0/8\n::/0"), IsEmpty());
+  EXPECT_THAT(warnings("map net = prefix(ip.dst, 24) | lookup t on net", "10.0.0.0/8\n9.0.0.0/28"),
+              ElementsAre(HasSubstr("`prefix(ip.dst, 24)` is never in 9.0.0.0/28")));
+  EXPECT_THAT(warnings("filter lower(dns.qry.name) in t", "a.org\nExample.com"),
+              ElementsAre(HasSubstr("capitals")));
+  EXPECT_THAT(warnings("map name = lower(dns.qry.name) | lookup t on name", "example.com."),
+              ElementsAre(HasSubstr("final dot")));
+  EXPECT_THAT(warnings("filter dns.qry.name in t", "example.com"),
+              ElementsAre(HasSubstr("depends on case")));
+}
+
 TEST(Warnings, LeaveSoundQueriesAlone) {
   for (const char* steps :
        {"filter switch == \"a\" and site != \"a\" | reduce n = count()",

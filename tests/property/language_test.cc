@@ -19,7 +19,7 @@ std::vector<query::Query> ManyQueries() {
   Dice dice(1);
   std::vector<query::SourceFile> files;
   for (const std::string& text : RandomQueries(1'000, dice)) files.push_back({"random", text});
-  return query::Compile(files).value();
+  return query::CompileAllStored(files).value();
 }
 
 TEST(RandomQueries, UseEveryStepAndOperator) {
@@ -50,7 +50,7 @@ TEST(RandomQueries, FormattedStepsCompileToThemselves) {
     }
     std::string text = fmt::format("query q {{ {} #{} }}", lets, query.steps.size() - 1);
     std::ranges::replace(text, '#', 's');
-    const auto again = query::Compile({{"formatted", text}});
+    const auto again = query::CompileAllStored({{"formatted", text}});
     ASSERT_TRUE(again.ok()) << again.status();
     ASSERT_TRUE(wire::Encode(again->front().steps) == wire::Encode(query.steps)) << text;
   }

@@ -62,7 +62,7 @@ class Writer {
 
   std::vector<Column> ColumnsOf(const std::string& pipeline) const {
     const auto queries =
-        query::Compile({{"partial", tables_ + "query q {" + lets_ + pipeline + "}"}});
+        query::CompileAllStored({{"partial", tables_ + "query q {" + lets_ + pipeline + "}"}});
     if (!queries.ok()) fmt::print(stderr, "{}\n", queries.status().ToString());
     NP_CHECK(queries.ok());
     return queries->front().steps.back().columns;

@@ -98,7 +98,7 @@ class Runner {
     std::vector<query::SourceFile> files;
     files.reserve(trial_.queries.size());
     for (const std::string& text : trial_.queries) files.push_back({"random", text});
-    NP_ASSIGN_OR_RETURN(queries_, query::Compile(files));
+    NP_ASSIGN_OR_RETURN(queries_, query::CompileAllStored(files));
     const absl::Status found = FindTruths();
     if (absl::IsResourceExhausted(found)) {
       ++tally_["too many true rows"];

@@ -1,0 +1,14 @@
+// Tells networks that lack their lengths from a list of hosts.
+#pragma once
+
+#include <span>
+
+#include "query/table.h"
+
+namespace needlepoint::query {
+
+// Whether these addresses all begin networks: by their form, or by what another of the table's
+// `columns` holds, which is a length, a mask or a range's end.
+bool BeginNetworks(const TableColumn& addresses, std::span<const TableColumn> columns);
+
+}  // namespace needlepoint::query

@@ -1,0 +1,92 @@
+// Tables as people and their tools write them: each is read rightly, or refused with its cause.
+#include <gmock/gmock.h>
+
+#include "query/parse_table.h"
+#include "query/test_queries.h"
+
+namespace needlepoint::query {
+namespace {
+
+using testing::HasSubstr;
+
+TableRef TableByNet(const std::string& csv) {
+  return Must(ParseTable("t.csv", csv, {"net"})).table;
+}
+
+std::string FaultOf(const std::string& csv) {
+  return std::string(ParseTable("t.csv", csv, {"net"}).status().message());
+}
+
+TEST(TableForms, ASurplusSeparatorShiftsNoCell) {
+  for (const char* row : {"acme,10,500,", "Acme, Inc.,10,", "acme,10,000"}) {
+    EXPECT_THAT(FaultOf(fmt::format("net,who,most,note\n::/0,a,1,b\n10.0.0.0/8,{}\n", row)),
+                HasSubstr("t.csv:3: "))
+        << row;
+  }
+  EXPECT_EQ(FaultOf("net,who,most,note\n::/0,a,1\n10.0.0.0/8,b,2,"), "");
+}
+
+TEST(TableForms, AFileThatWasCutOffIsRefused) {
+  EXPECT_THAT(FaultOf("net,who,most\n::/0,a,1\n10.0.0.0/8,ac"), HasSubstr("t.csv:3: "));
+  EXPECT_EQ(FaultOf("net,who,most\n::/0,a\n10.0.0.0/8,b"), "");
+}
+
+TEST(TableForms, DigitsThatNoNumberIsWrittenAsStayText) {
+  for (const char* cell : {"0420", "+4930123", "-01", "00.0"}) {
+    EXPECT_EQ(TableByNet(fmt::format("net,id\n::/0,{}\n", cell))->At(1, 0), Value(cell));
+  }
+  EXPECT_EQ(TableByNet("net,id\n::/0,0\n")->At(1, 0), Value(int64_t{0}));
+}
+
+TEST(TableForms, NetworksAreNotTakenForHosts) {
+  for (const char* rows :
+       {"10.0.0.128,25\n10.0.1.7,32", "10.0.0.64,/26", "10.0.0.16,255.255.255.240",
+        "10.0.0.16,0.0.0.15", "10.0.0.16,10.0.0.31", "10.0.0.0,a\n2001:db8::,b"}) {
+    EXPECT_THAT(FaultOf(fmt::format("net,x\n{}\n", rows)), HasSubstr("single host")) << rows;
+  }
+  for (const char* rows : {"10.0.0.7,24", "10.0.0.0,a\n10.0.0.1,b", "10.0.0.0/32,24", "10.0.0.8,32",
+                           "10.0.0.8,500", "10.0.0.8,"}) {
+    EXPECT_EQ(FaultOf(fmt::format("net,x\n{}\n", rows)), "") << rows;
+  }
+}
+
+TEST(TableForms, AnIpv4NetworkInIpv6NotationIsRefused) {
+  EXPECT_THAT(FaultOf("net\n::ffff:192.0.2.0/120\n"), HasSubstr("`192.0.2.0/24`"));
+  EXPECT_EQ(FaultOf("net\n::ffff:0:0/96\n"), "");
+}
+
+TEST(TableForms, OdditiesOutsideItsColumnsDoNoHarm) {
+  const TableRef clean = TableByNet("net,who\n::/0,\"OOO \"\"P\"\"\"\n");
+  for (const char* csv : {"net\twho\n::/0\tOOO \"P\"\n", "List \"C\"\nnet,who\n::/0,OOO \"P\"\n",
+                          "\"C\" list\nGr\xf6\xdf\nnet,who\n::/0,OOO \"P\"\n",
+                          ",net,Клиент,who\n0,::/0,x,OOO \"P\"\n"}) {
+    ASSERT_EQ(FaultOf(csv), "");
+    EXPECT_EQ(TableByNet(csv), clean) << csv;
+  }
+  EXPECT_THAT(FaultOf("net,who\n::/0,\"a\n::/1,\"b\"\n"), HasSubstr("t.csv:2: a quote"));
+}
+
+TEST(TableForms, AnUnreadableHeaderIsNamedAsSuch) {
+  std::string wide = "net";
+  for (int i = 0; i < 64; ++i) wide += fmt::format(",c{}", i);
+  EXPECT_THAT(FaultOf(wide + "\n::/0\n"), HasSubstr("at most 64 columns"));
+  EXPECT_THAT(FaultOf("Kunden\nnet,Gr\xf6\xdf\n::/0,a\n"), HasSubstr("t.csv:2: this is not UTF-8"));
+  EXPECT_THAT(FaultOf("\"a\",\"b\"\n"), HasSubstr("has no `net`"));
+}
+
+TEST(TableForms, ATableWithNoRowsMayNotSilenceAQuery) {
+  const auto fault = [](const std::string& rest) {
+    const SourceFile file{"a.npq", R"(table t from "t.csv" by net; query q )" + rest};
+    return std::string(Compile({WithTable(file, "t.csv", "net,most\n")}).status().message());
+  };
+  EXPECT_THAT(fault("{ packets | reduce n = count() by ip.dst | lookup t on ip.dst }"),
+              HasSubstr("`t` has no rows"));
+  EXPECT_THAT(fault("= syn_flood(t);"), HasSubstr("`t` has no rows"));
+  EXPECT_EQ(fault("= syn_flood(allow = t);"), "");
+  EXPECT_EQ(fault("{ let own = packets | filter ip.dst in t | distinct ip.dst;"
+                  "  packets | distinct ip.dst | anti join own on ip.dst }"),
+            "");
+}
+
+}  // namespace
+}  // namespace needlepoint::query

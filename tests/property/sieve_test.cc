@@ -11,7 +11,7 @@ namespace {
 std::vector<std::string> Answers(const Trial& trial, const reference::EvaluationOptions& options) {
   std::vector<reference::Assignment> assignments;
   for (const std::string& text : trial.queries)
-    assignments.push_back({query::CompileText(text)[0]});
+    assignments.push_back({Must(query::CompileStored({"random", text}))[0]});
   Traffic traffic = MemoryTraffic(trial.topology, trial.config.window_length, trial.packets);
   traffic.timeline = {{trial.windows}};
   std::vector<std::string> answers;

@@ -72,12 +72,14 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
 
 void ResultBoard::Note(Digest digest, Nanos window_length) {
   const int64_t repeats = digest.record->repeats.count;
+  const int64_t period = digest.record->repeats.period;
   for (const Summary& earlier : digest.bundled) ++(earlier.exact ? exact : degraded);
   const int64_t alike = digest.bundled.empty() ? repeats + 1 : 1;
   const Summary summary = NoteEarlier(std::move(digest), window_length);
   (summary.exact ? exact : degraded) += alike;
   const Nanos slack = kDeadlineWindows * window_length - summary.delay;
-  late += std::max<int64_t>(0, slack < 0 ? repeats + 1 : repeats - slack / window_length);
+  late +=
+      std::max<int64_t>(0, slack < 0 ? repeats + 1 : repeats - slack / (period * window_length));
 }
 
 ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length) {
@@ -97,8 +99,8 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
   for (auto back = std::min<int64_t>(record.repeats.count, planner::kUsageHistoryWindows);
        back >= 0; --back) {
     Summary one = back == 0 || digest.bundled.empty() ? summary : digest.bundled.end()[-back];
-    one.window = summary.window - back;
-    one.delay = summary.delay + back * window_length;
+    one.window = summary.window - back * record.repeats.period;
+    one.delay = summary.delay + (summary.window - one.window) * window_length;
     const auto place = std::ranges::lower_bound(query.recent, one.window, {}, &Summary::window);
     if (place == query.recent.end() || place->window != one.window) query.recent.insert(place, one);
     if (std::ssize(query.recent) > planner::kUsageHistoryWindows) query.recent.pop_front();

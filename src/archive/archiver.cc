@@ -38,19 +38,28 @@ void AddResults(store::Store& store, std::vector<std::string> keys, delivery::Ba
 // Adds the stretches and bundles that begin before the batch's end, and are stored after it.
 void AddSpanning(store::Store& store, delivery::Batch batch,
                  const control::Callback<delivery::Batch>& done) {
-  const store::Txn txn{.then = {store::kFloor.Read(), store::Get(store::kRepeats.From(batch.end))}};
-  store.Run(txn, [&store, done,
-                  batch = std::move(batch)](const absl::StatusOr<store::TxnResult>& read) mutable {
-    const auto floor = read.ok() ? store::WindowMark::Decode(read->entries[0]) : read.status();
-    if (!floor.ok()) return done(floor.status());
-    if (*floor > batch.end) return done(delivery::PastRetention(batch.end, *floor));
+  const Window end = batch.end;
+  auto add = [&store, done, batch = std::move(batch)](
+                 const absl::StatusOr<std::vector<store::Entry>>& spanning) mutable {
+    if (!spanning.ok()) return done(spanning.status());
     std::vector<std::string> keys;
-    for (const store::Entry& entry : read->entries[1]) {
-      const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
-      if (one && one->first < batch.end) keys.push_back(store::kResults.Key(one->last, one->query));
+    for (const store::Entry& entry : *spanning) {
+      if (const auto id = store::kRepeats.Parse(entry.key))
+        keys.push_back(store::kResults.Key(id->window, id->query));
     }
-    AddResults(store, std::move(keys), std::move(batch), done);
-  });
+    // The floor shows that none was deleted before it was read.
+    store.Run({.then = {store::kFloor.Read()}},
+              [&store, done, keys,
+               batch = std::move(batch)](const absl::StatusOr<store::TxnResult>& read) mutable {
+                const auto floor =
+                    read.ok() ? store::WindowMark::Decode(read->entries[0]) : read.status();
+                if (!floor.ok()) return done(floor.status());
+                if (*floor > batch.end) return done(delivery::PastRetention(batch.end, *floor));
+                AddResults(store, std::move(keys), std::move(batch), done);
+              });
+  };
+  store::ReadRepeats(
+      store, end, [end](const auto& one) { return one.first < end; }, std::move(add));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "archive/test_archives.h"
+#include "base/time_format.h"
 #include "planner/rewind.h"
 #include "timekeeping/stored_time.h"
 
@@ -52,6 +53,28 @@ TEST_F(ArchivesTest, ARepeatedResultIsFoundInALaterSegmentThanItsWindow) {
   Play(30);
   EXPECT_EQ(History(0, "a", kFirst, kFirst + 7).value(), Committed("a", kFirst, kFirst + 7));
   ExpectWholeAt(0);
+}
+
+TEST_F(ArchivesTest, ALongQuerysStretchHasOnlyItsOwnWindowsAndAgesNoHistory) {
+  constexpr int64_t kPeriod = 5;
+  cluster_.config.history_keep = 100 * kLength;
+  Start();
+  Play(10);
+  const Window first = next_ + kPeriod - 1;
+  time_.RunFor(1'000 * kLength);
+  control::PutRepeated(database_, first, RandomResult("a", next_ + 999), kLength, kPeriod);
+  control::PutRepeated(database_, next_, RandomResult("b", next_ + 999), kLength);
+  next_ += 1'000;
+  for (const Window windows : {1, 45}) {
+    Play(windows);
+    const std::string start = FormatInstant((first + 1) * kLength);
+    EXPECT_THAT(History(0, "a", first + 1, first + 2 * kPeriod - 1).value(),
+                testing::ElementsAre(
+                    HasSubstr(fmt::format(R"("window":{},"start":"{}")", first + kPeriod, start))));
+    ExpectWholeAt(0);
+  }
+  EXPECT_GT(Floor(), first + 1'000);
+  EXPECT_EQ(Committed("a").size(), 10 + 1'000 / kPeriod + 46);
 }
 
 TEST_F(ArchivesTest, AStoreFromBeforeTheArchiveIsKeptFromItsFloor) {

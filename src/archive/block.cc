@@ -22,7 +22,20 @@ struct BareBlock {
   std::vector<BareRecord> records;
 };
 
+// Only a block with a long query's stretch is stored with its periods.
+struct PeriodicBlock {
+  BareBlock bare;
+  std::vector<int64_t> periods;  // By record.
+};
+
 absl::Status DamagedBlock() { return absl::DataLossError("a block is damaged"); }
+
+absl::StatusOr<PeriodicBlock> ParseBlock(std::string_view bytes) {
+  absl::StatusOr<BareBlock> bare = wire::Decode<BareBlock>(bytes);
+  if (!bare.ok()) return wire::Decode<PeriodicBlock>(bytes);
+  std::vector<int64_t> periods(bare->records.size(), 1);
+  return PeriodicBlock{*std::move(bare), std::move(periods)};
+}
 
 BareLine Unstamp(std::string line, const std::string& stamp) {
   const size_t at = line.find(stamp, 1);
@@ -34,6 +47,7 @@ BareLine Unstamp(std::string line, const std::string& stamp) {
 
 std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos window_length) {
   BareBlock block;
+  std::vector<int64_t> periods;
   Window window = 0;
   store::Revision revision = 0;
   for (const delivery::SharedRecord& record : records) {
@@ -41,40 +55,48 @@ std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos w
     BareRecord& bare = block.records.emplace_back();
     bare.window_step = record->window - std::exchange(window, record->window);
     bare.repeats = record->repeats.count;
+    periods.push_back(record->repeats.period);
     Window earlier = record->FirstWindow();
     for (const std::string& line : record->repeats.lines)
       bare.lines.push_back(Unstamp(line, store::WindowMembers(earlier++, window_length)));
     const std::string stamp = store::WindowMembers(window, window_length);
     for (const std::string& line : record->lines) bare.lines.push_back(Unstamp(line, stamp));
   }
-  return wire::Encode(block);
+  if (std::ranges::count(periods, 1) == std::ssize(periods)) return wire::Encode(block);
+  return wire::Encode(PeriodicBlock{std::move(block), std::move(periods)});
 }
 
 absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes,
                                                           const std::string& query,
                                                           Nanos window_length, Window first,
                                                           Window end) {
-  absl::StatusOr<BareBlock> block = wire::Decode<BareBlock>(bytes);
-  if (!block.ok() || block->revision_steps.size() != block->records.size() || window_length <= 0) {
+  absl::StatusOr<PeriodicBlock> parsed = ParseBlock(bytes);
+  if (!parsed.ok() || window_length <= 0) return DamagedBlock();
+  auto& [block, periods] = *parsed;
+  if (block.revision_steps.size() != block.records.size() ||
+      periods.size() != block.records.size()) {
     return DamagedBlock();
   }
   std::vector<delivery::Record> records;
   uint64_t window = 0;
   uint64_t revision = 0;
-  for (size_t i = 0; i < block->records.size(); ++i) {
-    BareRecord& bare = block->records[i];
+  for (size_t i = 0; i < block.records.size(); ++i) {
+    BareRecord& bare = block.records[i];
     window += bare.window_step;
-    revision += block->revision_steps[i];
+    revision += block.revision_steps[i];
     const bool bundled = bare.repeats > 0 && bare.lines.size() > 1;
-    if (std::cmp_greater(window, kNever / window_length) || bare.repeats > window ||
-        bare.lines.empty() || (bundled && bare.lines.size() != bare.repeats + 1)) {
+    if (std::cmp_greater(window, kNever / window_length) || periods[i] < 1 ||
+        std::cmp_greater(periods[i], window + 1) || bare.repeats > window / periods[i] ||
+        bare.lines.empty() ||
+        (bundled && (bare.lines.size() != bare.repeats + 1 || periods[i] > 1))) {
       return DamagedBlock();
     }
     if (std::cmp_less(window, first) || std::cmp_greater_equal(window, end)) continue;
-    delivery::Record record{.revision = static_cast<store::Revision>(revision),
-                            .window = static_cast<Window>(window),
-                            .query = query,
-                            .repeats = {static_cast<int64_t>(bare.repeats), window_length}};
+    delivery::Record record{
+        .revision = static_cast<store::Revision>(revision),
+        .window = static_cast<Window>(window),
+        .query = query,
+        .repeats = {static_cast<int64_t>(bare.repeats), window_length, {}, periods[i]}};
     Window own = bundled ? record.FirstWindow() : record.window;
     std::string stamp = store::WindowMembers(own, window_length);
     for (BareLine& line : bare.lines) {

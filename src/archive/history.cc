@@ -16,14 +16,13 @@ constexpr int kBatchesPerPage = 16;
 constexpr size_t kResultsPerRead = 32;
 
 // The next windows from `first` on under which the query may have a result, and the one after them.
-absl::StatusOr<std::vector<Window>> StoredWindows(const store::TxnResult& read,
-                                                  const std::string& query, Window first) {
-  NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(read));
+std::vector<Window> StoredWindows(const store::Cursors& cursors,
+                                  const std::vector<store::Entry>& repeats, Window first) {
   std::vector<Window> windows;
   for (const auto& [name, cursor] : cursors.by_query) {
     for (Window at = std::max(first, cursor.first); at <= cursor.last; ++at) {
       if (windows.size() < kResultsPerRead) {
-        at = store::FindRepeated(read.entries.back(), query, at).value_or(at);
+        at = store::FindRepeated(repeats, name, at).value_or(at);
       }
       windows.push_back(at);
       if (windows.size() > kResultsPerRead) return windows;
@@ -47,21 +46,37 @@ absl::StatusOr<Batch> DecodeResults(const store::TxnResult& read, Window first, 
 }
 
 // Key by key, as a scan would visit every other query's results too.
+void ReadResultKeys(store::Store& store, const std::string& query, Window first,
+                    const std::vector<Window>& windows, const control::Callback<Batch>& done) {
+  store::Txn txn{.then = {store::kFloor.Read()}};
+  for (const Window window : std::span(windows).first(windows.size() - 1)) {
+    txn.then.push_back(store::Get({store::kResults.Key(window, query)}));
+  }
+  store.Run(std::move(txn),
+            [=, end = windows.back()](const absl::StatusOr<store::TxnResult>& read) {
+              done(read.ok() ? DecodeResults(*read, first, end) : read.status());
+            });
+}
+
+// The index of repeats holds every query's, so it is read only to pass windows that have no key.
 void ReadStoredResults(store::Store& store, const std::string& query, Window first,
                        const control::Callback<Batch>& done) {
-  store::Txn survey{.then = store::CursorReadsOf({&query, 1})};
-  survey.then.push_back(store::Get(store::kRepeats.From(first)));
-  store.Run(std::move(survey), [=, &store](const absl::StatusOr<store::TxnResult>& surveyed) {
-    auto windows = surveyed.ok() ? StoredWindows(*surveyed, query, first) : surveyed.status();
-    if (!windows.ok()) return done(windows.status());
-    store::Txn txn{.then = {store::kFloor.Read()}};
-    for (const Window window : std::span(*windows).first(windows->size() - 1)) {
-      txn.then.push_back(store::Get({store::kResults.Key(window, query)}));
-    }
-    store.Run(std::move(txn),
-              [=, end = windows->back()](const absl::StatusOr<store::TxnResult>& read) {
-                done(read.ok() ? DecodeResults(*read, first, end) : read.status());
-              });
+  const store::Txn survey{.then = store::CursorReadsOf({&query, 1})};
+  store.Run(survey, [=, &store](const absl::StatusOr<store::TxnResult>& surveyed) {
+    const auto cursors = surveyed.ok() ? store::DecodeCursors(*surveyed) : surveyed.status();
+    if (!cursors.ok()) return done(cursors.status());
+    const auto read_past = [=, &store](const absl::StatusOr<std::vector<store::Entry>>& repeats) {
+      if (!repeats.ok()) return done(repeats.status());
+      ReadResultKeys(store, query, first, StoredWindows(*cursors, *repeats, first), done);
+    };
+    ReadResultKeys(store, query, first, StoredWindows(*cursors, {}, first),
+                   [=, &store](absl::StatusOr<Batch> batch) {
+                     if (!batch.ok() || !batch->records.empty() || batch->end == kNever)
+                       return done(std::move(batch));
+                     store::ReadRepeats(
+                         store, first, [query](const auto& one) { return one.query == query; },
+                         read_past);
+                   });
   });
 }
 
@@ -134,10 +149,12 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
   // False if the page is full in the midst of a repeated result.
   bool AddResult(const delivery::Record& record) {
     at_.stored = record.window;
-    at_.first = std::max(at_.first, record.FirstWindow());
-    for (; at_.first <= std::min(record.window, at_.last); ++at_.first) {
+    while (at_.first <= record.window) {
+      at_.first = record.FirstWindow() +
+                  record.repeats.CountBefore(record.window, at_.first) * record.repeats.period;
+      if (at_.first > at_.last) break;
       if (at_.first < record.window && bytes_ >= kHistoryPageBytes) return false;
-      Add(record.repeats.MoveLine(record.lines[0], record.window, at_.first));
+      Add(record.repeats.MoveLine(record.lines[0], record.window, at_.first++));
     }
     return true;
   }

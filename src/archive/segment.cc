@@ -84,8 +84,11 @@ void AddBlocks(bool events, std::span<const SharedRecord> records, Index& index,
 
 void CutAfter(Window last, delivery::Record& result) {
   store::Repeats& repeats = result.repeats;
-  result.lines = {repeats.MoveLine(result.lines[0], result.window, last)};
-  repeats.count -= std::exchange(result.window, last) - last;
+  const int64_t count = (last - result.FirstWindow()) / repeats.period;
+  const Window own = result.FirstWindow() + count * repeats.period;
+  result.lines = {repeats.MoveLine(result.lines[0], result.window, own)};
+  result.window = own;
+  repeats.count = count;
   if (!repeats.lines.empty()) repeats.lines.resize(repeats.count);
 }
 

@@ -155,8 +155,8 @@ class ArchivesTest : public planner::PlannersTest {
   void NotePut(const store::Entry& put) {
     if (store::kResults.Parse(put.key)) {
       const store::StoredResult result = store::DecodeResult(put).value();
-      for (Window window = result.window - result.repeats.count; window <= result.window;
-           ++window) {
+      for (Window window = result.repeats.First(result.window); window <= result.window;
+           window += result.repeats.period) {
         results_[{window, result.query}] = {result.At(window).line};
       }
     } else if (const auto id = delivery::kEventLog.keys.Parse(put.key)) {

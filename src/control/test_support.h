@@ -68,12 +68,13 @@ inline store::Cursors TestCursors(store::MemoryDatabase& database) {
 
 // The result of its own window, and of all from `first` on.
 inline void PutRepeated(store::MemoryDatabase& database, Window first, query::Result result,
-                        Nanos window_length) {
+                        Nanos window_length, int64_t period = 1) {
   store::Txn txn;
-  result.start = result.window * window_length;
+  result.start = (result.window + 1 - period) * window_length;
   const store::PackedLine line = store::PackLine(query::FormatResult(result)).value();
-  store::AddCommit(txn, TestCursors(database), result.query,
-                   {{{result.window, &line, {result.window - first, window_length}}}}, 0);
+  store::AddCommit(
+      txn, TestCursors(database), result.query,
+      {{{result.window, &line, {(result.window - first) / period, window_length, {}, period}}}}, 0);
   NP_CHECK(database.Apply(txn).value().succeeded);
 }
 

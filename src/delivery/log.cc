@@ -97,7 +97,7 @@ void Position::MoveTo(Window record_window, std::string record_query) {
 
 size_t Position::LinesHad(const Record& record) const {
   if (record.revision <= done) return record.LineCount();
-  const size_t unwanted = std::clamp<Window>(from - record.FirstWindow(), 0, record.repeats.count);
+  const size_t unwanted = record.repeats.CountBefore(record.window, from);
   if (record.revision > through) return record.window < low ? record.LineCount() : unwanted;
   const auto order = std::tie(record.window, record.query) <=> std::tie(window, query);
   return order < 0 ? record.LineCount() : std::max(order == 0 ? lines : 0, unwanted);

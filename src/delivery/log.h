@@ -19,7 +19,7 @@ struct Record {
   bool IsLarge() const;  // Too large to parse on the role's thread.
 
   // These count the earlier windows that share its key.
-  Window FirstWindow() const { return window - repeats.count; }
+  Window FirstWindow() const { return repeats.First(window); }
   size_t LineCount() const { return lines.size() + repeats.count; }
 
   store::Revision revision = 0;

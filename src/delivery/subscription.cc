@@ -35,7 +35,7 @@ absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_ent
 
 // The result of one of the windows that repeat the record, counted from the first.
 SharedRecord EarlierResult(const Record& record, int64_t index) {
-  const Window window = record.FirstWindow() + index;
+  const Window window = record.FirstWindow() + index * record.repeats.period;
   return std::make_shared<const Record>(
       Record{record.revision,
              window,

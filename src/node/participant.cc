@@ -306,6 +306,7 @@ runtime::Cluster Participant::TakeStart(StartRecord start) {
       cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
   for (const deploy::PlannerEntry& planner : cluster_.planners)
     cluster.planner_zones.push_back(cluster_.ZoneOf(planner.address.host));
+  cluster.store_quota_bytes = cluster_.store_quota_bytes;
   return cluster;
 }
 

@@ -296,6 +296,8 @@ struct FetchSegment {
   uint64_t id = 0;
   Window window = 0;
   uint64_t offset = 0;
+  // It is to be of the history that a restore undid. Only planners of level 2 claim to hold any.
+  std::optional<bool> undone;
 };
 struct SegmentPart {
   uint64_t id = 0;

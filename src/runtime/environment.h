@@ -20,6 +20,7 @@ struct Cluster {
   std::optional<plan::Members> listed;
   double speed = 1;                        // Trace time for each unit of real time, if it is paced.
   std::vector<std::string> planner_zones;  // By planner, or empty.
+  int64_t store_quota_bytes = int64_t{8} << 30;
 };
 
 // Callbacks run one at a time on the role's thread, never from inside the call that set them up,

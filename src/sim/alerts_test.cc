@@ -94,7 +94,8 @@ LinesByQuery LinesOfResults(const Config& config, World& world) {
   LinesByQuery lines;
   std::map<std::string, delivery::QueryAlerts> open;
   for (const delivery::Record& record : RecordsOf(delivery::kResultLog, world)) {
-    for (Window window = record.FirstWindow(); window <= record.window; ++window) {
+    for (Window window = record.FirstWindow(); window <= record.window;
+         window += record.repeats.period) {
       const std::string own = record.repeats.MoveLine(record.lines[0], record.window, window);
       const auto result = delivery::ResultView::Parse(own).value();
       for (std::string& line :

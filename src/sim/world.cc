@@ -78,7 +78,8 @@ void World::NotePut(const store::Entry& put) {
     history_.plans.push_back({store::ParsePlanHead(put)->from, time_.Now()});
   } else if (put.key.starts_with("results/")) {
     const store::StoredResult result = *store::DecodeResult(put);
-    for (Window window = result.window - result.repeats.count; window <= result.window; ++window) {
+    for (Window window = result.repeats.First(result.window); window <= result.window;
+         window += result.repeats.period) {
       history_.commits.push_back({result.At(window), time_.Now(), writer_.index});
     }
     uint32_t& last = last_committers_.try_emplace(result.query, writer_.index).first->second;

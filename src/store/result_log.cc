@@ -18,7 +18,9 @@ namespace {
 constexpr char kPlainFormatVersion = 1;
 constexpr char kRepeatedFormatVersion = 2;
 constexpr char kBundleFormatVersion = 3;
+constexpr char kLongStretchFormatVersion = 4;
 constexpr char kExperienceFormatVersion = 3;
+constexpr int64_t kRepeatsPerRead = 2'000;
 constexpr size_t kLeastBundledResults = 3;  // A bundle takes two keys.
 constexpr size_t kMaxBundleBytes = 64'000;  // Unpacked.
 constexpr size_t kCompressFromBytes = 400;
@@ -37,6 +39,11 @@ struct RepeatedRecord {
   Nanos window_length = 0;
 };
 
+struct PeriodicRecord {
+  RepeatedRecord repeated;
+  int64_t period = 1;
+};
+
 template <typename T>
 std::string EncodeValue(const T& value, char version = kPlainFormatVersion) {
   return version + wire::Encode(value);
@@ -52,25 +59,31 @@ absl::StatusOr<T> DecodeValue(const Entry& entry, char version = kPlainFormatVer
   return value.ok() ? value : absl::DataLossError(fmt::format("{} is damaged", entry.key));
 }
 
-absl::StatusOr<RepeatedRecord> DecodeRecord(const Entry& entry) {
+absl::StatusOr<PeriodicRecord> DecodeRecord(const Entry& entry) {
+  if (entry.value.starts_with(kLongStretchFormatVersion)) {
+    return DecodeValue<PeriodicRecord>(entry, kLongStretchFormatVersion);
+  }
   if (entry.value.starts_with(kRepeatedFormatVersion)) {
-    return DecodeValue<RepeatedRecord>(entry, kRepeatedFormatVersion);
+    NP_ASSIGN_OR_RETURN(auto stretch, DecodeValue<RepeatedRecord>(entry, kRepeatedFormatVersion));
+    return PeriodicRecord{std::move(stretch)};
   }
   const bool bundled = entry.value.starts_with(kBundleFormatVersion);
   NP_ASSIGN_OR_RETURN(Record record, DecodeValue<Record>(entry, bundled ? kBundleFormatVersion
                                                                         : kPlainFormatVersion));
-  return RepeatedRecord{std::move(record)};
+  return PeriodicRecord{{std::move(record)}};
 }
 
 void AddPuts(Txn& txn, const std::string& query, const NewResult& result, Nanos now) {
   const std::string key = kResults.Key(result.window, query);
   const Record record{now, *result.line};
   if (result.repeats.count == 0) return txn.then.push_back(Put(key, EncodeValue(record)));
-  txn.then.push_back(Put(
-      key, EncodeValue(RepeatedRecord{record, result.repeats.count, result.repeats.window_length},
-                       kRepeatedFormatVersion)));
+  const Repeats& repeats = result.repeats;
+  const PeriodicRecord stretch{{record, repeats.count, repeats.window_length}, repeats.period};
+  txn.then.push_back(Put(key, repeats.period > 1
+                                  ? EncodeValue(stretch, kLongStretchFormatVersion)
+                                  : EncodeValue(stretch.repeated, kRepeatedFormatVersion)));
   txn.then.push_back(
-      Put(kRepeats.Key(result.window, query), EncodeValue(result.window - result.repeats.count)));
+      Put(kRepeats.Key(result.window, query), EncodeValue(repeats.First(result.window))));
 }
 
 using ResultCallback = std::function<void(absl::StatusOr<StoredResult>)>;
@@ -88,13 +101,34 @@ void ReadKey(Store& store, const std::string& query, Window window, ResultCallba
             });
 }
 
+void ReadMoreRepeats(Store& store, const KeyRange& left, std::vector<Entry> found,
+                     const std::function<bool(const RepeatedWindows&)>& wanted,
+                     const std::function<void(absl::StatusOr<std::vector<Entry>>)>& done) {
+  store.Run(
+      {.then = {{.range = left, .limit = kRepeatsPerRead}}},
+      [=, &store, found = std::move(found)](const absl::StatusOr<TxnResult>& read) mutable {
+        if (!read.ok()) return done(read.status());
+        const std::vector<Entry>& page = read->entries.at(0);
+        for (const Entry& entry : page) {
+          if (const auto one = ParseRepeated(entry); one && wanted(*one)) found.push_back(entry);
+        }
+        if (std::ssize(page) < kRepeatsPerRead) return done(std::move(found));
+        ReadMoreRepeats(store, {page.back().key + '\0', left.end}, std::move(found), wanted, done);
+      });
+}
+
 void ReadRepeated(Store& store, const std::string& query, Window window, ResultCallback done) {
-  store.Run({.then = {Get(kRepeats.From(window))}}, [=, &store](absl::StatusOr<TxnResult> read) {
+  const auto spans = [=](const RepeatedWindows& one) {
+    return one.query == query && one.first <= window;
+  };
+  ReadRepeats(store, window, spans, [=, &store](const absl::StatusOr<std::vector<Entry>>& read) {
     if (!read.ok()) return done(read.status());
-    const std::optional<Window> last = FindRepeated(read->entries.at(0), query, window);
+    const std::optional<Window> last = FindRepeated(*read, query, window);
     if (!last) return done(NoResult(query, window));
     ReadKey(store, query, *last, [=](const absl::StatusOr<StoredResult>& result) {
-      result.ok() ? done(result->At(window)) : done(result.status());
+      if (!result.ok()) return done(result.status());
+      if ((*last - window) % result->repeats.period != 0) return done(NoResult(query, window));
+      done(result->At(window));
     });
   });
 }
@@ -174,14 +208,20 @@ Txn DeletionTxn(const Cursors& known, Window window) {
 
 }  // namespace
 
-std::string WindowMembers(Window window, Nanos window_length) {
-  return fmt::format(R"("window":{},"start":"{}")", window, FormatInstant(window * window_length));
+std::string WindowMembers(Window window, Nanos window_length, int64_t period) {
+  return fmt::format(R"("window":{},"start":"{}")", window,
+                     FormatInstant((window + 1 - period) * window_length));
+}
+
+int64_t Repeats::CountBefore(Window own, Window window) const {
+  return count - (own - std::clamp(window, First(own), own)) / period;
 }
 
 std::string Repeats::MoveLine(std::string line, Window from, Window to) const {
   if (from == to) return line;
   if (!lines.empty()) return lines.at(count - (from - to));
-  boost::replace_first(line, WindowMembers(from, window_length), WindowMembers(to, window_length));
+  boost::replace_first(line, WindowMembers(from, window_length, period),
+                       WindowMembers(to, window_length, period));
   return line;
 }
 
@@ -227,6 +267,11 @@ std::optional<RepeatedWindows> ParseRepeated(const Entry& entry) {
   return RepeatedWindows{id->query, *first, id->window, bundled};
 }
 
+void ReadRepeats(Store& store, Window from, std::function<bool(const RepeatedWindows&)> wanted,
+                 std::function<void(absl::StatusOr<std::vector<Entry>>)> done) {
+  ReadMoreRepeats(store, kRepeats.From(from), {}, wanted, done);
+}
+
 std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
                                    Window window) {
   for (const Entry& entry : repeats) {
@@ -245,9 +290,9 @@ absl::StatusOr<Window> WindowMark::Decode(const std::vector<Entry>& found) {
 }
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
-  NP_ASSIGN_OR_RETURN(RepeatedRecord stored, DecodeRecord(entry));
-  auto& [record, count, window_length] = stored;
-  Repeats repeats{count, window_length};
+  NP_ASSIGN_OR_RETURN(PeriodicRecord stored, DecodeRecord(entry));
+  auto& [record, count, window_length] = stored.repeated;
+  Repeats repeats{.count = count, .window_length = window_length, .period = stored.period};
   absl::StatusOr<std::string> line = Unpack(std::move(record.line));
   if (line.ok() && !line->empty() && entry.value.starts_with(kBundleFormatVersion)) {
     repeats.lines = absl::StrSplit(*line, '\n');
@@ -256,7 +301,8 @@ absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
     repeats.count = std::ssize(repeats.lines);
   }
   const std::optional<ResultId> id = kResults.Parse(entry.key);
-  if (!id || !line.ok() || repeats.count < 0 || repeats.count > id->window) {
+  if (!id || !line.ok() || repeats.count < 0 || repeats.period < 1 ||
+      repeats.count > id->window / repeats.period) {
     return absl::DataLossError(fmt::format("{} is damaged", entry.key));
   }
   return StoredResult{id->query,      id->window,       record.committed,
@@ -304,7 +350,7 @@ void ReadCursors(Store& store, std::function<void(absl::StatusOr<Cursors>)> done
 Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
                  std::span<const NewResult> results, Nanos now) {
   NP_CHECK(!results.empty());
-  Cursor moved{results.front().window - results.front().repeats.count, results.back().window,
+  Cursor moved{results.front().repeats.First(results.front().window), results.back().window,
                results.back().experience};
   if (const auto old = known.by_query.find(query); old != known.by_query.end()) {
     NP_CHECK(old->second.last < moved.first);

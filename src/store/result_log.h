@@ -24,8 +24,9 @@ inline constexpr size_t kMaxResultBytes = 1'000'000;       // Packed.
 inline constexpr size_t kMaxResultLineBytes = 64'000'000;  // Unpacked.
 static_assert(kMaxResultBytes < kMaxTxnBytes);
 
-// The members `window` and `start`, as the line of a result or of an alert event has them.
-std::string WindowMembers(Window window, Nanos window_length);
+// The members `window` and `start`, as the line of a result or of an alert event has them. One
+// window of the query lasts for `period` of the cluster's.
+std::string WindowMembers(Window window, Nanos window_length, int64_t period = 1);
 
 // So many results with lines of their own can share a key: a bundle.
 inline constexpr int64_t kMaxBundledResults = 100;
@@ -36,6 +37,11 @@ struct Repeats {
   int64_t count = 0;
   Nanos window_length = 0;
   std::vector<std::string> lines;  // In a bundle, one for each window.
+  int64_t period = 1;              // From one result to the next. Always 1 in a bundle.
+
+  // These are given the result's own window.
+  Window First(Window own) const { return own - count * period; }
+  int64_t CountBefore(Window own, Window window) const;  // Of the repeats.
 
   // The line of window `to`, given that of `from`, which is the result's own.
   std::string MoveLine(std::string line, Window from, Window to) const;
@@ -114,7 +120,12 @@ struct RepeatedWindows {
 };
 std::optional<RepeatedWindows> ParseRepeated(const Entry& entry);
 
-// Of what was read from kRepeats, the window whose result is also that of `window`.
+// Reads the entries of kRepeats from a window on, a page at a time, and gives those that are
+// wanted.
+void ReadRepeats(Store& store, Window from, std::function<bool(const RepeatedWindows&)> wanted,
+                 std::function<void(absl::StatusOr<std::vector<Entry>>)> done);
+
+// Of what was read from kRepeats, the window whose record spans `window`.
 std::optional<Window> FindRepeated(const std::vector<Entry>& repeats, std::string_view query,
                                    Window window);
 

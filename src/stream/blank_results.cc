@@ -8,7 +8,8 @@ namespace needlepoint::stream {
 namespace {
 
 // A look-up reads the whole index of repeated results, so short stretches stay out of it.
-constexpr int64_t kLeastRepeats = 32;
+constexpr Window kLeastStretch = 32;
+constexpr uint32_t kLongStretchLevel = 2;  // Earlier releases cannot read a long query's.
 
 }  // namespace
 
@@ -30,8 +31,12 @@ bool BlankResults::IsDropped(const plan::Plan& plan, Window window) const {
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {
-  if (last - pending.window < kLeastRepeats || pending.query->split.period.IsLong())
-    return MakeOne(pending);
+  const Period period = pending.query->split.period;
+  if (period.LastThrough(last) - pending.window < kLeastStretch) return MakeOne(pending);
+  if (period.IsLong()) {
+    const auto latest = plans_.LatestLoaded(kNever - 1);
+    if (!latest || latest->members.level < kLongStretchLevel) return MakeOne(pending);
+  }
   Pending end = pending;
   // Switches drop windows in order.
   for (Window held = std::min(last, LastSetUpAlike(context_, plans_, pending)) + 1;
@@ -39,12 +44,14 @@ std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) 
     const Window middle = std::midpoint(end.window, held);
     (IsDropped(*pending.plan, middle) ? end.window : held) = middle;
   }
-  const int64_t repeats = end.window - pending.window;
-  if (repeats < kLeastRepeats) return MakeOne(pending);
+  end.window = period.LastThrough(end.window);
+  if (end.window - pending.window < kLeastStretch) return MakeOne(pending);
   std::optional<Finished> finished = MakeOne(end);
   if (finished) {
     finished->pending = pending;
-    finished->repeats = {repeats, context_.timing.window};
+    finished->repeats = {.count = (end.window - pending.window) / period.windows,
+                         .window_length = context_.timing.window,
+                         .period = period.windows};
   }
   return finished;
 }

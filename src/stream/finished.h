@@ -11,7 +11,7 @@ namespace needlepoint::stream {
 inline constexpr size_t kMaxRows = 100'000;
 
 struct Finished {
-  Window Last() const { return pending.window + repeats.count; }
+  Window Last() const { return pending.window + repeats.count * repeats.period; }
   size_t Bytes() const { return line.bytes.size() + (puts.empty() ? 0 : puts[0].value.size()); }
 
   Pending pending;

@@ -169,6 +169,35 @@ TEST_F(LongStopTest, HoursThatNoSwitchHoldsTakeFewTransactions) {
   EXPECT_LT(hosts_[0].process->store->transactions(), kMissed / store::kMaxTxnOperations);
 }
 
+class LongQueryStopTest : public LongStopTest {
+ protected:
+  static constexpr Period kPeriod{20};
+
+  // Gives the number of keys that its results take.
+  size_t CatchUp(uint32_t level, int windows) {
+    plan::PlannedQuery query = Query("long", 0);
+    query.split.period = kPeriod;
+    time_.RunFor(kMissed * kWindow);
+    Launch(1, 4);
+    members_.level = level;
+    Publish(kFirst, {query});
+    for (FakeSwitch& fake : switches_) fake.windows_held = 5;
+    time_.RunFor(windows * kWindow);
+    const std::vector<Delivery> results = Results("long");
+    EXPECT_GE(results.size(), kMissed / kPeriod.windows);
+    for (Window next = kPeriod.LastOf(kFirst); const Delivery& result : results) {
+      EXPECT_EQ(result.window, std::exchange(next, next + kPeriod.windows));
+    }
+    return database_.Apply({.then = {store::Get(store::kResults.From(0))}})->entries[0].size();
+  }
+};
+
+TEST_F(LongQueryStopTest, ItsMissedWindowsAreOneStretch) { EXPECT_LT(CatchUp(2, 4), 10); }
+
+TEST_F(LongQueryStopTest, ItHasNoStretchWhileAnEarlierReleaseMayReadIt) {
+  EXPECT_GE(CatchUp(1, 20), kMissed / kPeriod.windows);
+}
+
 TEST_F(LongStopTest, ResultsCatchUpThoughOneSwitchIsGone) { ExpectToCatchUp(1); }
 
 TEST_F(LongStopTest, ResultsCatchUpThoughHalfOfTheSwitchesAreGone) { ExpectToCatchUp(2); }

@@ -80,9 +80,12 @@ std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollo
 Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
                       const Pending& pending) {
   const plan::Plan& plan = *pending.plan;
+  const Period period = pending.query->split.period;
+  const Window first_read =
+      period.FirstOf(pending.window) - Lookback(*pending.query) * period.windows;
   Window last = kNever;
   const auto changes_after = [&](Window window) {
-    if (window + 1 >= pending.window - Lookback(*pending.query)) last = std::min(last, window);
+    if (window + 1 >= first_read) last = std::min(last, window);
   };
   const auto lasts = [&](const auto& stretch) {
     changes_after(stretch.first - 1);

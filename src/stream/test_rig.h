@@ -332,8 +332,8 @@ class Rig : public testing::Test {
     for (const store::Entry& entry : stored->entries[0]) {
       const store::StoredResult result = *store::DecodeResult(entry);
       if (result.query != query) continue;
-      for (Window window = result.window - result.repeats.count; window <= result.window;
-           ++window) {
+      for (Window window = result.repeats.First(result.window); window <= result.window;
+           window += result.repeats.period) {
         nlohmann::json line = nlohmann::json::parse(result.At(window).line);
         results.push_back({window, line["status"] == "exact", result.committed - Close(window),
                            line["affected"][0]["switches"].size(),

@@ -1,5 +1,7 @@
 #include "allocate/replanner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "allocate/budget.h"
@@ -136,9 +138,12 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   changed |= DropFallbacks(plan, IsCalm(current, histories), network_);
   changed |= Rebalance(plan.queries, network_.config);
   changed |= LendFreeRoom(plan, training_, network_);
-  if (!changed || !Lender(Claim::kGrowth, current, training_, network_).LayOut(plan).ok())
-    return std::nullopt;
-  return plan;
+  if (!changed) return std::nullopt;
+  const absl::Status laid_out = Lender(Claim::kGrowth, current, training_, network_).LayOut(plan);
+  if (laid_out.ok()) return plan;
+  spdlog::warn("the plan stays as it is, as its revision does not fit: {}",
+               std::string(laid_out.message()));
+  return std::nullopt;
 }
 
 // The revisions as far as there is room for them beside the others' guarantees.

@@ -4,6 +4,7 @@
 
 #include "base/time_format.h"
 #include "store/keys.h"
+#include "store/record.h"
 
 namespace needlepoint::archive {
 namespace {
@@ -80,7 +81,7 @@ void Archiver::Beat() {
     if (surveyed.ok()) {
       Judge();
       if (!std::exchange(working_, true)) Work();
-    } else if (absl::IsDataLoss(surveyed)) {
+    } else if (!store::MayPass(surveyed)) {
       standing_.problems = {
           fmt::format("Nothing is archived: {}.", std::string(surveyed.message()))};
     }
@@ -126,6 +127,7 @@ void Archiver::Work() {
   if (!working_) return;
   if (unsaved_) return Save(*std::exchange(unsaved_, std::nullopt));
   if (const std::optional<Span> due = DueFromStore()) return ArchiveFromStore(*due);
+  read_ = absl::OkStatus();
   CopyFromPeer();
 }
 
@@ -193,6 +195,7 @@ void Archiver::ArchiveFromStore(Span span) {
   using delivery::Batch;
   const auto unless_failed = [this](std::function<void(Batch)> then) {
     return [this, then = std::move(then)](absl::StatusOr<Batch> batch) {
+      read_ = store::MayPass(batch.status()) ? absl::OkStatus() : batch.status();
       batch.ok() ? then(*std::move(batch)) : StepUnlessFailed(batch.status());
     };
   };
@@ -220,7 +223,10 @@ void Archiver::ArchiveFromStore(Span span) {
 }
 
 void Archiver::Judge() {
-  if (!Keeps()) return;
+  if (!Keeps()) {
+    standing_ = {.bytes = archive_.Bytes()};
+    return;
+  }
   const Inventory& inventory = archive_.inventory();
   if (const Nanos now = context_.environment.Steady(); now >= next_deadline_) {
     next_deadline_ =
@@ -239,6 +245,10 @@ void Archiver::Judge() {
     problems.push_back(fmt::format(
         "Planner {} cannot archive: {}. Mend the disk, make room on it, or lower `[history] keep`.",
         context_.index, std::string(disk.message())));
+  }
+  if (!read_.ok()) {
+    problems.push_back(fmt::format("Planner {} cannot archive: {}.", context_.index,
+                                   std::string(read_.message())));
   }
   if (!unsafe.empty()) {
     problems.push_back(

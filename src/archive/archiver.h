@@ -71,6 +71,7 @@ class Archiver {
   Window overdue_ = 0;  // and these were by the last.
   absl::Status listed_;
   absl::Status saved_;
+  absl::Status read_;               // From the store, if it will not pass by itself.
   std::optional<Segment> unsaved_;  // Kept, so that a full disk costs the store no more reads.
   Standing standing_;
 };

@@ -290,6 +290,32 @@ TEST_F(ArchivesTest, KeepingNothingLeavesOnlyTheRetention) {
   EXPECT_TRUE(lost_.empty() && DiskOf(0).files.empty() && Problems().empty());
 }
 
+TEST_F(ArchivesTest, TurningTheArchiveOffEndsItsAlarms) {
+  DiskOf(0).full = true;
+  Start();
+  cluster_.config.history_keep = 0;
+  Restart(0);
+  Play(30);
+  ASSERT_THAT(Problems(), HasSubstr("cannot archive"));
+  Restart(1);
+  Play(2);
+  EXPECT_EQ(Problems(), "");
+  EXPECT_FALSE(Node().archiver().standing().disk_failing);
+}
+
+TEST_F(ArchivesTest, ARecordThatCannotBeReadIsNamed) {
+  Start();
+  Play(5);
+  *listener_ = [](const store::Entry&) {};
+  const std::string key = store::kResults.Key(kFirst + 2, "a");
+  ASSERT_TRUE(database_
+                  .Apply({.then = {store::Put(key, "damaged"),
+                                   delivery::kEventLog.settled.Put(next_ + 10)}})
+                  .ok());
+  Play(10);
+  EXPECT_THAT(Node().StorageProblems(), testing::Contains(HasSubstr(key)));
+}
+
 // Planner 2 sleeps through both restores.
 TEST_F(ArchivesTest, AfterARestoreTheWindowsSinceTheBackupHaveOnlyTheirNewResults) {
   Start();

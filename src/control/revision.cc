@@ -8,6 +8,7 @@
 #include "allocate/long_tables.h"
 #include "base/wire.h"
 #include "control/conflict.h"
+#include "control/last_versions.h"
 #include "control/membership.h"
 #include "query/compile.h"
 
@@ -48,8 +49,7 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base, Window 
   for (Change& change : changes) {
     if (!same_members) change.draft = nullptr;
     change.not_before = request.window.value_or(0);
-    const auto last = base.catalog.last_versions.find(change.name);
-    change.last_version = last == base.catalog.last_versions.end() ? 0 : last->second;
+    change.last_version = LastVersionOf(base.catalog, change.name);
   }
   return changes;
 }
@@ -212,6 +212,7 @@ store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
            !base.catalog.last_versions.contains(entry.first);
   });
   catalog.failed = base.catalog.failed;
+  ForgetOldNames(catalog);
   return catalog;
 }
 

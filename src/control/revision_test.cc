@@ -1,3 +1,4 @@
+#include "control/last_versions.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::control {
@@ -23,6 +24,22 @@ TEST_F(RevisionTest, TheNameOfAnExpiredQueryGetsItsNextVersion) {
   time_.RunFor(5 * kLength);
   Change(OnPort("other", 3));
   EXPECT_EQ(Change(OnPort("q", 2)).version, 2);
+}
+
+TEST_F(RevisionTest, RemovedNamesDoNotPileUpAndNoneGetsAVersionTwice) {
+  Start();
+  Snapshot base = *Latest();
+  for (size_t i = 0; i < kMaxRemovedNames; ++i)
+    base.catalog.last_versions[fmt::format("old{}", i)] = 1;
+  base.catalog.last_versions["edited"] = 7;
+  const auto add = [&](const std::string& name) {
+    return Revise(*TestPlanner(cluster_), base, {{.changes = {OnPort(name, 1)}}}, kFirst + 1,
+                  false);
+  };
+  base.catalog = add("new").catalog;
+  EXPECT_LE(base.catalog.last_versions.size(), kMaxRemovedNames);
+  EXPECT_EQ(add("old5").answers.at(0).verdicts.at(0).version, 2);
+  EXPECT_EQ(add("edited").answers.at(0).verdicts.at(0).version, 8);
 }
 
 TEST_F(RevisionTest, ALayoutNeverBringsBackAnotherTextOfTheSameVersion) {

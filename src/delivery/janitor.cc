@@ -10,6 +10,7 @@
 #include "delivery/output_cursor.h"
 #include "query/limits.h"
 #include "store/keys.h"
+#include "store/record.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -31,13 +32,12 @@ Window CountBack(const Timeline& timeline, Window end, Window windows) {
 
 // A stretch that is stored as one result uses up no retention either. Readers that waited it out
 // are still before its first window until they have read every query's.
-Window CountPastStretches(const std::vector<store::Entry>& repeats, Window horizon) {
+Window CountPastStretches(const std::vector<store::RepeatedWindows>& stretches, Window horizon) {
   Window counted = kNever;  // Many queries have the same stretch.
-  for (const store::Entry& entry : std::views::reverse(repeats)) {
-    const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
-    if (!one || one->bundled || one->last < horizon || one->first >= counted) continue;
-    horizon -= std::min(one->last, counted) - one->first;
-    counted = one->first;
+  for (const store::RepeatedWindows& one : std::views::reverse(stretches)) {
+    if (one.last < horizon || one.first >= counted) continue;
+    horizon -= std::min(one.last, counted) - one.first;
+    counted = one.first;
   }
   return horizon;
 }
@@ -51,32 +51,36 @@ void Janitor::Sweep(Window unarchived) {
   read.then.insert(read.then.end(),
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                     store::GetKeys(control::Receipts()), store::Get(OutputCursors()),
-                    store::Get(store::kRepeats.From(0)), store::Get({store::kCrowdedKey}),
-                    timekeeping::StoredTime::Read()});
+                    store::Get({store::kCrowdedKey}), timekeeping::StoredTime::Read()});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
-    if (!result.ok() || !Read(*std::move(result)).ok()) return survey_.reset();
-    DeletePlans();
+    const absl::Status read = result.ok() ? Read(*std::move(result)) : result.status();
+    read.ok() ? ReadStretches() : Compact(read);
   });
 }
 
 absl::Status Janitor::Read(store::TxnResult result) {
+  sweeps_.push_back(result.revision);
+  if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
   NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
-  const auto found = std::span(result.entries).last(7);
+  const auto found = std::span(result.entries).last(6);
   for (const store::Entry& entry : found[0]) {
-    NP_ASSIGN_OR_RETURN(survey_->heads.emplace_back(), store::ParsePlanHead(entry));
+    absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
+    if (head.ok()) {
+      survey_->heads.push_back(*std::move(head));
+    } else {
+      survey_->failure.Update(absl::DataLossError(
+          fmt::format("cannot read {}: {}", entry.key, std::string(head.status().message()))));
+    }
   }
-  if (survey_->heads.empty()) return absl::UnavailableError("there is no plan yet");
+  if (found[0].empty()) return absl::UnavailableError("there is no plan yet");
   survey_->alerted = DecodeSettled(found[1]);
   survey_->receipts = std::move(found[2]);
-  survey_->repeats = std::move(found[4]);
-  survey_->crowded = !found[5].empty();
-  survey_->time = timekeeping::StoredTime::Decode(found[6]);
+  survey_->crowded = !found[4].empty();
+  survey_->time = timekeeping::StoredTime::Decode(found[5]);
   for (const Destination& output : DestinationsOf(context_.cluster.config)) {
     const Position position = output.PositionIn(found[3]).value_or(Position{});
     survey_->posted = std::min(survey_->posted, position.Oldest());
   }
-  sweeps_.push_back(result.revision);
-  if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
   CountIdleSweep();
   return absl::OkStatus();
 }
@@ -93,17 +97,42 @@ void Janitor::CountIdleSweep() {
   idle_sweeps_ = idle ? idle_sweeps_ + 1 : 0;
 }
 
+void Janitor::ReadStretches() {
+  const auto take = [this](const absl::StatusOr<std::vector<store::Entry>>& found) {
+    if (!found.ok()) return Compact(found.status());
+    std::erase_if(stretches_, [&](const store::RepeatedWindows& one) {
+      return one.last < survey_->cursors.floor || one.last >= stretches_whole_to_;
+    });
+    for (const store::Entry& entry : *found) {
+      if (auto one = store::ParseRepeated(entry)) stretches_.push_back(*std::move(one));
+    }
+    stretches_whole_to_ = survey_->cursors.settled;
+    DeleteKeptRows();
+  };
+  store::ReadRepeats(
+      context_.store, stretches_whole_to_, [](const auto& one) { return !one.bundled; }, take);
+}
+
+// Those of a removed query expire like the others, and are looked for only if their room is needed.
+void Janitor::DeleteKeptRows() {
+  const Window settled = survey_->cursors.settled;
+  Run({.then = {store::Delete(store::kKeptRows.Before(settled))}}, [this, settled] {
+    if (!survey_->crowded || !latest_.Cached()) return DeletePlans();
+    kept_.Sweep(*latest_.Cached()->plan, settled, [this] { DeletePlans(); });
+  });
+}
+
 void Janitor::DeletePlans() {
   store::Txn txn;
   const std::vector<store::PlanHead>& heads = survey_->heads;
   const Window needed = survey_->cursors.settled - query::kMaxLookbackWindows - kSpareWindows;
   auto kept = std::ranges::upper_bound(heads, needed, {}, &store::PlanHead::from);
+  // A head that cannot be read may be that of a plan which is still needed.
+  if (kept == heads.begin() && !survey_->failure.ok()) return DeleteReceipts();
   if (kept != heads.begin()) --kept;
   txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
   // This takes the bodies of lost races too: none of them can be published any more.
   txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
-  txn.then.push_back(store::Delete(store::kKeptRows.Before(survey_->cursors.settled)));
-  if (survey_->crowded) txn.then.push_back(store::kSwept.Put(survey_->cursors.settled));
   Run(std::move(txn),
       [this, kept] { DeleteTables(store::DeleteTablesBefore(kept->sequence, kept->tables)); });
 }
@@ -139,14 +168,14 @@ void Janitor::DeleteReceipts() {
 }
 
 // Age is judged by commits and sweeps, and by the stored time, whichever gives less.
-Window Janitor::Horizon() const {
+Window Janitor::AgeHorizon() const {
   const Nanos length = context_.WindowLength();
   const auto [time, leapt] = survey_->time;
   const Window now = context_.cluster.unpaced ? kNever : context_.WindowAt(time);
   const Window end = survey_->cursors.settled + idle_sweeps_ * kSweepInterval / length;
   Window horizon = CountBack(context_.cluster.timeline, std::min(end, now),
                              (context_.cluster.config.retention + length - 1) / length);
-  horizon = CountPastStretches(survey_->repeats, horizon);
+  horizon = CountPastStretches(stretches_, horizon);
   // A leap may be an error of all clocks, so it must age nothing.
   if (leapt > 0 && time - leapt < context_.cluster.config.retention) horizon = 0;
   // A replay can run through the retention faster than any receiver takes its events.
@@ -154,16 +183,28 @@ Window Janitor::Horizon() const {
   if (replay) horizon = std::min(horizon, survey_->posted);
   horizon = std::min(horizon, survey_->alerted);
   if (!survey_->crowded) horizon = std::min(horizon, survey_->unarchived);
+  return horizon;
+}
+
+// The first of the latest windows that fit under the cap.
+Window Janitor::CapHorizon() const {
+  // A replay's alerts never skip a window.
+  const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   size_t bytes = 0;
-  for (auto window = scales_.bytes().rbegin();
-       window != scales_.bytes().rend() && window->first >= horizon; ++window) {
-    bytes += window->second;
-    if (bytes <= max_retained_bytes_) continue;
-    horizon = window->first + 1;
-    spdlog::warn("results fill {} bytes: keeping fewer than the retention asks for", bytes);
+  for (const auto& [window, weight] : std::views::reverse(scales_.bytes())) {
+    bytes += weight;
+    if (bytes > max_retained_bytes_)
+      return std::min(window + 1, replay ? survey_->alerted : kNever);
   }
-  // Past the cap, alerts that lag must skip ahead: a full store would stop all results.
-  return std::min({horizon, survey_->cursors.settled, replay ? survey_->alerted : kNever});
+  return 0;
+}
+
+// The cap takes nothing from alerts or an archive that are catching up. Those that stand still must
+// skip ahead, as a full store would stop all results for good.
+bool Janitor::AwaitsReaders(Window cap) {
+  if (Unread() > std::max(read_to_, survey_->cursors.floor)) sweeps_waited_ = 0;
+  read_to_ = std::max(read_to_, Unread());
+  return cap > Unread() && ++sweeps_waited_ <= InRealTime(kReaderPatienceSweeps);
 }
 
 void Janitor::DeleteResults() {
@@ -176,9 +217,20 @@ void Janitor::DeleteResults() {
   if (oldest == kNever) return Compact();
   scales_.CatchUp(oldest, latest, [this, oldest] {
     Run(scales_.StoreWeights(survey_->alerted), [this, oldest] {
-      const Window horizon = Horizon();
-      if (horizon <= oldest) return Compact();
-      DeleteFromFirstKey(oldest, horizon);
+      const Window aged = AgeHorizon();
+      const Window cap = CapHorizon();
+      // In a crowded store, new results then wait for those readers too.
+      const Window swept =
+          std::min(survey_->cursors.settled, AwaitsReaders(cap) ? Unread() : kNever);
+      const Window horizon = std::min(std::max(aged, cap), swept);
+      if (horizon > std::max(aged, oldest)) {
+        spdlog::warn("results fill {} bytes: keeping fewer than the retention asks for",
+                     max_retained_bytes_);
+      }
+      const auto remove = [=, this] {
+        horizon > oldest ? DeleteFromFirstKey(oldest, horizon) : Compact();
+      };
+      survey_->crowded ? Run({.then = {store::kSwept.Put(swept)}}, remove) : remove();
     });
   });
 }
@@ -192,7 +244,7 @@ void Janitor::DeleteFromFirstKey(Window oldest, Window horizon) {
   const store::Operation first{
       .range = store::kResults.Before(horizon), .limit = 1, .keys_only = true};
   context_.store.Run({.then = {first}}, [=, this](const absl::StatusOr<store::TxnResult>& read) {
-    if (!read.ok()) return Compact();
+    if (!read.ok()) return Compact(read.status());
     const std::vector<store::Entry>& found = read->entries[0];
     const Window keyed =
         found.empty() ? horizon
@@ -206,7 +258,7 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
   const Window floor = std::min(horizon, oldest + kMaxWindowsPerDeletion);
   store::DeleteResultsBefore(
       context_.store, floor, [=, this](const absl::StatusOr<store::Revision>& deleted) {
-        if (!deleted.ok()) return Compact();
+        if (!deleted.ok()) return Compact(deleted.status());
         const store::Txn rest{.then = {store::Delete(kEventLog.keys.Before(floor)),
                                        store::Delete(kWeights.Before(floor))}};
         Run(rest, [=, this] {
@@ -216,17 +268,23 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
       });
 }
 
-void Janitor::Compact() {
+void Janitor::Compact(const absl::Status& failure) {
   if (sweeps_.size() > kHistorySweeps) {
     context_.store.Compact(sweeps_[sweeps_.size() - 1 - kHistorySweeps]);
   }
+  if (!store::MayPass(failure)) survey_->failure = failure;
+  const std::string problem =
+      survey_->failure.ok() ? ""
+                            : fmt::format("Some old data cannot be deleted from the store: {}.",
+                                          std::string(survey_->failure.message()));
+  if (std::exchange(problem_, problem) != problem && !problem.empty()) spdlog::error("{}", problem);
   survey_.reset();
 }
 
 // A store that is full refuses writes, and compacting is what frees it.
 void Janitor::Run(store::Txn txn, std::function<void()> then) {
   context_.store.Run(std::move(txn), [this, then](const absl::StatusOr<store::TxnResult>& result) {
-    result.ok() ? then() : Compact();
+    result.ok() ? then() : Compact(result.status());
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "control/context.h"
 #include "control/latest_plan.h"
+#include "delivery/kept_sweeper.h"
 #include "delivery/scales.h"
 #include "store/plan_log.h"
 #include "store/result_log.h"
@@ -19,6 +20,8 @@ inline constexpr int kRetrySweeps = 120;       // For so long a client may repea
 inline constexpr int kRequestLifeSweeps = 24;  // For so long the last repeat can still commit.
 // Two more, as sweeps fall anywhere in those spans.
 inline constexpr int kReceiptLifeSweeps = kRetrySweeps + kRequestLifeSweeps + 2;
+// Results past the cap wait so long for the alerts or the archive to take their next step.
+inline constexpr int kReaderPatienceSweeps = 12;
 
 class Janitor {
  public:
@@ -33,6 +36,9 @@ class Janitor {
   // The windows from `unarchived` on are deleted only to make room.
   void Sweep(Window unarchived);
 
+  // For an operator: what the last sweep met that will not pass by itself. Empty if nothing.
+  const std::string& problem() const { return problem_; }
+
  private:
   struct Survey {
     store::Cursors cursors;
@@ -41,13 +47,15 @@ class Janitor {
     Window alerted = 0;      // Alerts have seen every result of an earlier window.
     Window posted = kNever;  // Every output has had the lines of earlier windows.
     std::vector<store::Entry> receipts;
-    std::vector<store::Entry> repeats;
     bool crowded = false;
     timekeeping::StoredTime time;
+    absl::Status failure;
   };
 
   absl::Status Read(store::TxnResult result);
   void CountIdleSweep();
+  void ReadStretches();
+  void DeleteKeptRows();
   void DeletePlans();
   size_t InRealTime(int sweeps) const;
   void DeleteTables(std::vector<store::Operation> left);
@@ -55,8 +63,11 @@ class Janitor {
   void DeleteResults();
   void DeleteFromFirstKey(Window oldest, Window horizon);
   void DeleteUpTo(Window oldest, Window horizon, int deletions_left);
-  Window Horizon() const;
-  void Compact();
+  Window AgeHorizon() const;
+  Window CapHorizon() const;
+  Window Unread() const { return std::min(survey_->alerted, survey_->unarchived); }
+  bool AwaitsReaders(Window cap);
+  void Compact(const absl::Status& failure = absl::OkStatus());
   void Run(store::Txn txn, std::function<void()> then);
 
   const control::Context& context_;
@@ -67,6 +78,12 @@ class Janitor {
   std::deque<store::Revision> sweeps_;  // Where the last few began.
   int64_t idle_sweeps_ = 0;             // In a row, that found no query and this settled mark.
   Window idle_mark_ = 0;
+  KeptSweeper kept_{context_.store};
+  std::vector<store::RepeatedWindows> stretches_;  // By their last windows.
+  Window stretches_whole_to_ = 0;                  // No more can come that end before it.
+  Window read_to_ = 0;                             // By the alerts and the archive,
+  size_t sweeps_waited_ = 0;                       // and for how long the cap has waited for more.
+  std::string problem_;
 };
 
 }  // namespace needlepoint::delivery

@@ -183,6 +183,77 @@ TEST_F(JanitorTest, AlertsThatLagDoNotFillTheStoreAndGoOnFromWhatIsKept) {
               testing::ElementsAre(testing::HasSubstr("cleared")));
 }
 
+TEST_F(JanitorTest, TheCapWaitsForAlertsThatCatchUp) {
+  max_bytes_ = 2'000;
+  Start();
+  Play(2);
+  for (auto& planner : planners_) planner->store.waits_lag = 4 * kSweepInterval;
+  time_.RunFor(kSweepInterval);
+  int events = 0;
+  const auto listener = std::make_shared<store::MemoryDatabase::Listener>(
+      [&](const store::Entry& put) { events += kEventLog.keys.Parse(put.key) ? 1 : 0; });
+  database_.Listen(listener);
+  control::PutResults(database_, {control::TestResult("r", kFirst + 2, {{"192.0.2.9", 1'000}})});
+  for (Window window = kFirst + 2; window < kFirst + 60; ++window) {
+    control::PutResults(database_, {control::TestResult("q", window, {{"192.0.2.1", 1'000}})},
+                        window);
+  }
+  time_.RunFor(2 * kSweepInterval);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  time_.RunFor(4 * kSweepInterval);
+  EXPECT_EQ(events, 2);  // The start and the end of the alert of `r`.
+  EXPECT_LE(ResultBytes(), max_bytes_);
+}
+
+TEST_F(JanitorTest, ADamagedPlanIsNamedAndStopsNoDeletion) {
+  cluster_.config.retention = 20 * kLength;
+  const std::string key = store::PlanHeadKey(kFirst - 1);
+  Start();
+  const store::Entry first = Stored(store::PlanHeads()).at(0);
+  ASSERT_TRUE(
+      database_.Apply({.then = {store::Put(key, "damaged"), store::Put(first.key, first.value)}})
+          .ok());
+  time_.RunFor(2 * kSweepInterval);
+  EXPECT_THAT(Node().StorageProblems(), testing::ElementsAre(testing::HasSubstr(key)));
+  Play(60);
+  EXPECT_EQ(OldestResult(), kFirst + 59 - 20);
+  EXPECT_TRUE(Stored({key}).empty() && Node().StorageProblems().empty());
+}
+
+TEST_F(JanitorTest, ASweepThatFailsIsNamedAndStillCompacts) {
+  Start();
+  const store::Revision early = database_.revision();
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kFloor.key, "damaged")}}).ok());
+  time_.RunFor(6 * kSweepInterval);
+  EXPECT_THAT(Node().StorageProblems(), testing::Contains(testing::HasSubstr("floor")));
+  EXPECT_TRUE(absl::IsOutOfRange(database_.ChangesAfter(store::PlanHeads(), early).status()));
+}
+
+TEST_F(JanitorTest, ACrowdedStoreGetsBackTheRowsThatARemovedQueryKept) {
+  Start();
+  constexpr Window kWindows = 6'000;  // More keys than one sweep reads.
+  for (const char* name : {"gone", "stays"}) {
+    Change(control::TestChange(fmt::format(
+        "query {} {{ let busy = packets | reduce n = count() by ip.dst | filter n > 100; "
+        "busy | anti join earlier(busy, 5h, 1m) on ip.dst }}",
+        name)));
+    for (Window window = kFirst; window < kFirst + kWindows; ++window) {
+      ASSERT_TRUE(
+          database_.Apply({.then = {store::Put(store::kKeptRows.Key(window + kWindows, name), "")}})
+              .ok());
+    }
+  }
+  const Window end = Change({"gone"}).first_window;
+  ASSERT_TRUE(
+      database_.Apply({.then = {store::Put(store::kCrowdedKey, ""), store::kSettled.Put(end)}})
+          .ok());
+  time_.RunFor(4 * kSweepInterval);
+  const std::vector<store::Entry> left = Stored(store::kKeptRows.From(0));
+  EXPECT_EQ(left.size(), kWindows);
+  EXPECT_TRUE(
+      std::ranges::all_of(left, [](const auto& one) { return one.key.ends_with("stays"); }));
+}
+
 TEST_F(JanitorTest, CountsWhatWasStoredBeforeItStarted) {
   Start();
   for (auto& planner : planners_) planner.reset();

@@ -180,7 +180,9 @@ absl::Status EtcdAdmin::ClearSpaceAlarm() {
     defragmented_at_ = revision;
   }
   const auto size = static_cast<double>(NumberField(status(), "dbSize"));
-  if (size == 0 || size >= kFullShare * static_cast<double>(options_.LimitBytes())) {
+  if (size == 0) return absl::OkStatus();
+  if (size >= kFullShare * static_cast<double>(options_.LimitBytes())) {
+    if (IsLeader()) ShedKeys();
     return absl::OkStatus();
   }
   LiftSpaceAlarm();
@@ -188,6 +190,23 @@ absl::Status EtcdAdmin::ClearSpaceAlarm() {
     Put(store::kCrowdedKey, "").IgnoreError();
   }
   return absl::OkStatus();
+}
+
+// A full store takes only deletions, so no planner can lead in it, and no query can be removed.
+// Each call makes one revision at most, which lets the next compaction free the deletions before
+// it. So the rows for `earlier` go only if that was not enough, and a small key goes after them.
+void EtcdAdmin::ShedKeys() {
+  const auto remove = [&](const store::KeyRange& range) {
+    const json keys = {{"key", absl::Base64Escape(range.first)},
+                       {"range_end", absl::Base64Escape(range.end)}};
+    const absl::StatusOr<json> answer = Call(options_.self, "/v3/kv/deleterange", keys);
+    return !answer.ok() || NumberField(*answer, "deleted") > 0;
+  };
+  if (remove({store::kCrowdedKey})) return;
+  if (remove(store::kKeptRows.From(0))) {
+    return spdlog::error("the store is full, so it drops the rows that it kept for `earlier`");
+  }
+  remove({store::kLeaderKey});
 }
 
 // A member that lags is sent the leader's file. If etcd before 3.4.38 is defragmenting then, it may

@@ -59,6 +59,7 @@ class EtcdAdmin {
   void RationSpace();
 
  private:
+  void ShedKeys();
   absl::StatusOr<nlohmann::json> Send(size_t member, net::HttpRequest request, Nanos patience = 0);
   absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
                                       const nlohmann::json& body = nlohmann::json::object(),

@@ -451,6 +451,38 @@ TEST_F(EtcdStoreTest, ABurstPastTheQuotaStopsNoWriteThatMakesRoom) {
   }));
 }
 
+class FullStoreTest : public EtcdStoreTest {
+ protected:
+  void FillWith(const store::WindowKeys& keys) {
+    ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
+    for (const char* key : {store::kCrowdedKey, store::kLeaderKey}) Create(key);
+    auto is_full = [&, next = 0]() mutable {
+      return absl::IsResourceExhausted(
+          Run({.then = {store::Put(keys.Key(next++, "q"), std::string(20'000, 'x'))}}).status());
+    };
+    ASSERT_TRUE(Eventually([&] {
+      if (!is_full()) return false;
+      admin_->ClearSpaceAlarm().IgnoreError();
+      return is_full();
+    }));
+  }
+  bool TakesWrites() {
+    admin_->ClearSpaceAlarm().IgnoreError();
+    return Run({.then = {store::Put("large", std::string(1'000'000, 'x'))}}).ok();
+  }
+};
+
+TEST_F(FullStoreTest, ItsVeryLastDeletionFreesIt) {
+  ASSERT_NO_FATAL_FAILURE(FillWith(store::kResults));
+  ASSERT_TRUE(Run({.then = {store::Delete(store::kResults.From(0))}}).ok());
+  EXPECT_TRUE(Eventually([&] { return TakesWrites(); }));
+}
+
+TEST_F(FullStoreTest, ItDropsTheRowsForEarlierWithoutAnyPlanner) {
+  ASSERT_NO_FATAL_FAILURE(FillWith(store::kKeptRows));
+  EXPECT_TRUE(Eventually([&] { return TakesWrites(); }));
+}
+
 TEST_F(EtcdStoreTest, TheBackupOfAFullStoreCanBeRestored) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
   int puts = 0;

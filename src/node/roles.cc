@@ -237,7 +237,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](protocol::Vitals& vitals) {
     vitals.refusals = player.refusals();
-    vitals.problems = node.archiver().standing().problems;
+    vitals.problems = node.StorageProblems();
     std::ranges::move(api::ProblemsOf(server->outputs()), std::back_inserter(vitals.problems));
     vitals.time_problem = node.TimeProblem();
   };

@@ -7,7 +7,8 @@
 namespace needlepoint::planner {
 namespace {
 
-constexpr const char* kLeaderKey = "planners/leader";
+using store::kLeaderKey;
+
 // Shorter than other work's, as it is also how a planner learns that it has lost the store.
 constexpr Nanos kLeaderBeat = control::kBeat / 2;
 constexpr int kStillBeatsBeforeTakeover = 6;

@@ -49,6 +49,12 @@ std::string PlannerNode::TimeProblem() {
       ahead);
 }
 
+std::vector<std::string> PlannerNode::StorageProblems() const {
+  std::vector<std::string> problems = archiver_.standing().problems;
+  if (leadership_.Leading() && !janitor_.problem().empty()) problems.push_back(janitor_.problem());
+  return problems;
+}
+
 void PlannerNode::Beat() {
   // Keeps the copy warm, so that a change does not wait for it to load.
   latest_.Read([this](const absl::StatusOr<control::SharedSnapshot>& latest) {

@@ -41,6 +41,7 @@ class PlannerNode : public runtime::Node {
   const Leadership& leadership() const { return leadership_; }
   const UsageBoard& usage() const { return usage_; }
   std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
+  std::vector<std::string> StorageProblems() const;  // Likewise, of the archive and the store.
   // Frames, of the switches that get their plans from this planner.
   const std::map<uint32_t, uint64_t>& dropped_by_switch() const { return dropped_by_switch_; }
   int64_t replans() const { return replan_trigger_.published(); }

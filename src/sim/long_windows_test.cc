@@ -6,6 +6,7 @@
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
+#include "store/keys.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -59,6 +60,42 @@ TEST_F(LongWindowsTest, AnOwnerThatMissedAPlanForgetsTheRowsThatItKeptMeanwhile)
   EXPECT_EQ(LastResult()["status"], "exact");
   EXPECT_EQ(LastResult()["rows"][0]["total"],
             3 * (drained_from - kFirstWindow) + 2 * (last.result.window - drained_from));
+}
+
+TEST_F(LongWindowsTest, KeptRowsTakeAQuarterOfTheQuotaAtMostAndCostASmallQueryNothing) {
+  constexpr int64_t kQuota = 48'000;
+  workload_.cluster.store_quota_bytes = kQuota;
+  const auto text = [](const char* name, const char* keys) {
+    return fmt::format(
+        "query {} {{ let all = packets | reduce n = count() {} | filter n > 0;"
+        " earlier(all, 30s, 3s) | reduce m = max(n) {} | reduce total = sum(m) }}",
+        name, keys, keys);
+  };
+  Start(text("large", "by ip.dst") + text("small", ""), 30, 1'000);
+  const auto last_of = [&](const std::string& name) {
+    const auto& commits = world_->history().commits;
+    return nlohmann::json::parse(
+        std::find_if(commits.rbegin(), commits.rend(), [&](const auto& one) {
+          return one.result.query == name;
+        })->result.line);
+  };
+  RunInto(20);
+  const store::KeyRange in_reach = store::kKeptRows.From(kFirstWindow + 20);
+  const store::TxnResult kept = world_->database().Apply({.then = {store::Get(in_reach)}}).value();
+  size_t bytes = 0;
+  for (const store::Entry& entry : kept.entries[0]) bytes += entry.key.size() + entry.value.size();
+  EXPECT_EQ(kept.entries[0].size(), 20);
+  EXPECT_LE(bytes, kQuota / 4);
+  EXPECT_EQ(last_of("large")["status"], "exact");
+  EXPECT_EQ(last_of("large")["rows"][0]["total"], 3'000);
+
+  for (const NodeId node : world_->Nodes(Role::kStream)) {
+    world_->Kill(node);
+    world_->Boot(node);
+  }
+  RunInto(24);
+  EXPECT_EQ(last_of("large")["status"], "degraded");
+  EXPECT_EQ(last_of("small")["status"], "exact");
 }
 
 TEST_F(LongWindowsTest, ATableGrowsThoughNoShortQueryRuns) {

@@ -12,6 +12,9 @@ namespace needlepoint::store {
 // that a node knew from before can be trusted.
 inline constexpr char kEpochKey[] = "epoch";
 
+// The leading planner. If the key is deleted, the first planner to notice takes the lead.
+inline constexpr char kLeaderKey[] = "planners/leader";
+
 // Sorts as the number does. Negative numbers count as 0.
 inline std::string Padded(int64_t number) { return fmt::format("{:020}", number < 0 ? 0 : number); }
 

@@ -11,6 +11,12 @@ namespace needlepoint::store {
 
 inline constexpr int kFormatVersion = 1;
 
+// Whether an error says only that the store was away, or that it changed meanwhile.
+inline bool MayPass(const absl::Status& status) {
+  return !absl::IsDataLoss(status) && !absl::IsFailedPrecondition(status) &&
+         !absl::IsInvalidArgument(status) && !absl::IsResourceExhausted(status);
+}
+
 // T converts to a JSON object.
 template <typename T>
 std::string FormatRecord(const T& value) {

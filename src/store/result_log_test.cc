@@ -141,5 +141,33 @@ TEST_F(ResultLog, FormatVersionOneIsStable) {
   EXPECT_TRUE(absl::IsDataLoss(decode("01ac0205027b7d").status()));
 }
 
+TEST_F(ResultLog, AStretchIsFoundBehindManyOthersWithoutReadingThemAtOnce) {
+  struct MeteredStore : MemoryStore {
+    using MemoryStore::MemoryStore;
+    void Run(Txn txn, std::function<void(absl::StatusOr<TxnResult>)> done) override {
+      MemoryStore::Run(std::move(txn), [this, done](const absl::StatusOr<TxnResult>& read) {
+        most = std::max(most, read.value().entries.at(0).size());
+        done(read);
+      });
+    }
+    size_t most = 0;
+  } metered(environment_, database_);
+  constexpr int kQueries = 5'000;
+  const PackedLine line = *PackLine("{}");
+  for (int i = 0; i < kQueries; ++i) {
+    Txn txn;
+    AddCommit(txn, {}, fmt::format("q{:04}", i),
+              {{{99, &line, {.count = 9, .window_length = kSecond, .period = 10}}}}, 0);
+    ASSERT_TRUE(database_.Apply(txn)->succeeded);
+  }
+  absl::StatusOr<StoredResult> found;
+  ReadResult(metered, "q4999", 19, [&](auto result) { found = result; });
+  time_.RunFor(0);
+  EXPECT_EQ(found.value().window, 19);
+  EXPECT_LT(metered.most, kQueries / 2);
+  EXPECT_TRUE(absl::IsNotFound(Lookup("q4999", 20).status()));
+  EXPECT_EQ(Read().by_query.at("q4999").first, 9);
+}
+
 }  // namespace
 }  // namespace needlepoint::store

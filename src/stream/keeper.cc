@@ -95,7 +95,14 @@ void Keeper::Keep(Finished& finished) {
   }
   version.Add(pending.window, &record.kept);
   version.unproven[pending.window] = pending.guard;
-  if (value.size() > kMaxKeptBytes) return;
+  // Only a successor reads the stored rows, so this node goes on with all of its own.
+  const size_t allowance =
+      KeptAllowance(*pending.plan, *pending.query, context_.cluster.store_quota_bytes);
+  for (size_t most = record.kept.Tuples() / 2; most > 0 && value.size() > allowance; most /= 2) {
+    record.kept.Abridge(most);
+    value = EncodeKept(record);
+  }
+  if (value.size() > allowance) return;
   finished.puts = {store::Put(
       store::kKeptRows.Key(pending.window + version.windows_kept, pending.query->name), value)};
 }

@@ -6,10 +6,9 @@
 
 #include "fetch/kept_rows.h"
 #include "stream/finished.h"
+#include "stream/kept_share.h"
 
 namespace needlepoint::stream {
-
-inline constexpr size_t kMaxKeptBytes = 100'000;  // Of a window, as stored.
 
 class Keeper {
  public:

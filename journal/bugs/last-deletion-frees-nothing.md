@@ -1,0 +1,11 @@
+# A full store could not free its last deletion
+
+**Found by** the work on [etcd's known faults](../etcd-known-faults.md), which accepted it as a cost.
+
+**How it showed.** A store at etcd's limit stayed there although its data had been deleted.
+
+**Cause.** No compaction may take the newest revision, and a full store takes no put that would make a newer one.
+
+**Fix.** While defragmenting leaves the store full, the leader's guard deletes a key that is written again by itself: first `crowded`, and last the planners' leader key. Each makes a revision. Two are enough, as only the guard's own deletion of kept rows comes between them.
+
+**Tests.** `FullStoreTest.ItsVeryLastDeletionFreesIt`.

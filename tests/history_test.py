@@ -95,6 +95,9 @@ class HistoryTest(ClusterTestCase):
         elsewhere = self.folder / "other host"
         elsewhere.mkdir()
         planner = ("--cluster", self.dir / "cluster.toml", "--planner", 2, "--dir", elsewhere)
+        shutil.copytree(self.dir / "history-1", elsewhere / "history-1")
+        self.assertIn("planner 2 has not run", needlepoint("restore", backup, *planner).stderr)
+        (elsewhere / "history-2").mkdir()
         self.assertEqual(needlepoint("restore", backup, *planner).returncode, 0)
         self.assertTrue(list(elsewhere.glob("history-2/*.segment")))
         self.succeed("down", "--purge")

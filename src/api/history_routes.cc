@@ -96,13 +96,17 @@ void FindResultOf(planner::PlannerNode& node, const std::string& query,
              ? absl::NotFoundError(fmt::format("{} has no result for window {}", query, *window))
              : absl::OutOfRangeError(fmt::format("no planner has archived window {}", *window)));
   };
-  delivery::LookUpResult(
-      node.context().store, query, window, [=, &node](absl::StatusOr<std::string> line) {
-        if (!window || !absl::IsOutOfRange(line.status())) return done(std::move(line));
-        archive::ReadHistory(node.context(), node.archive(),
-                             {node.results(), {query}, HistoryCursor::Of(*window, *window)},
-                             take_page);
-      });
+  const auto read_history = [=, &node](Window at) {
+    archive::ReadHistory(node.context(), node.archive(),
+                         {node.results(), {query}, HistoryCursor::Of(at, at)}, take_page);
+  };
+  if (window && contains(node.archive().Undone(), *window)) return read_history(*window);
+  delivery::LookUpResult(node.context().store, query, window,
+                         [=](absl::StatusOr<std::string> line) {
+                           if (!window || !absl::IsOutOfRange(line.status()))
+                             return done(std::move(line));
+                           read_history(*window);
+                         });
 }
 
 }  // namespace

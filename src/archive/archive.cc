@@ -13,21 +13,22 @@ constexpr size_t kSegmentsPerBatch = 64;
 }  // namespace
 
 void Archive::Survey(Done done, bool for_client, bool with_repeats) {
-  context_.store.Run(
-      Inventory::Reads(for_client, with_repeats),
-      [=, this](const absl::StatusOr<store::TxnResult>& read) {
-        if (!read.ok() || read->revision < inventory_.revision) return done(read.status());
-        absl::StatusOr<Inventory> next = Inventory::Decode(
-            *read, context_.cluster.config.planner_nodes, context_.cluster.planner_zones);
-        if (!next.ok()) return done(next.status());
-        if (disk_ && next->lineage.id == 0 && !with_repeats) return Survey(done, for_client, true);
-        if (!disk_) next->lineage.start = next->floor;
-        const Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
-        if (before.id != inventory_.lineage.id || before.earlier != inventory_.lineage.earlier) {
-          MakePieces();
-        }
-        done(absl::OkStatus());
-      });
+  context_.store.Run(Inventory::Reads(for_client, with_repeats),
+                     [=, this](const absl::StatusOr<store::TxnResult>& read) {
+                       if (!read.ok() || read->revision < inventory_.revision)
+                         return done(read.status());
+                       absl::StatusOr<Inventory> next =
+                           Inventory::Decode(*read, context_.cluster.config.planner_nodes,
+                                             context_.cluster.planner_zones);
+                       if (!next.ok()) return done(next.status());
+                       if (disk_ && next->lineage.id == 0 && !with_repeats)
+                         return Survey(done, for_client, true);
+                       if (!disk_) next->lineage.start = next->floor;
+                       Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
+                       before.start = inventory_.lineage.start;
+                       if (before != inventory_.lineage) MakePieces();
+                       done(absl::OkStatus());
+                     });
 }
 
 uint64_t Archive::Bytes() const {
@@ -37,7 +38,7 @@ uint64_t Archive::Bytes() const {
 }
 
 Window Archive::KeepFrom(int64_t windows) const {
-  for (const auto& [end, piece] : std::views::reverse(pieces_)) {
+  for (const auto& [end, piece] : std::views::reverse(current_.pieces)) {
     const SegmentId& segment = piece.segment;
     const Window unused = (segment.end - segment.first) - (piece.end - piece.first);
     windows -= std::max<int64_t>(segment.counted - unused, 0);
@@ -46,31 +47,67 @@ Window Archive::KeepFrom(int64_t windows) const {
   return 0;
 }
 
-const Archive::Piece* Archive::Find(Window window) const {
-  const auto found = pieces_.upper_bound(window);
-  if (found == pieces_.end() || window < inventory_.lineage.start) return nullptr;
+Windows Archive::Undone() const {
+  if (disk_ && !listed_) return inventory_.lineage.Undone();
+  return inventory_.undone_anywhere + Held(Layer::kUndone);
+}
+
+bool Archive::HasOnlyOwnFiles() const {
+  return !files_.empty() && std::ranges::all_of(files_, [&](const auto& file) {
+    return inventory_.lineage.Knows(file.second.segment);
+  });
+}
+
+const Archive::Piece* Archive::Find(Layer layer, Window window) const {
+  const std::map<Window, Piece>& pieces = ShelfOf(layer).pieces;
+  const auto found = pieces.upper_bound(window);
+  if (found == pieces.end() || window < inventory_.lineage.start) return nullptr;
   return found->second.first <= window ? &found->second : nullptr;
 }
 
-void Archive::AddPieces(const SegmentId& segment) {
-  const Span valid = inventory_.lineage.ValidIn(segment);
-  for (const Span& span : Windows(valid) - held_) {
-    pieces_[span.upper()] = {span.lower(), span.upper(), segment};
-  }
-  held_ += valid;
+Ending Archive::EndingOf(Layer layer, const Piece& piece) const {
+  if (layer == Layer::kCurrent) return inventory_.lineage.EndingOf(piece.segment.lineage);
+  const Piece* next = Find(layer, piece.end);
+  return {next != nullptr && next->segment.lineage == piece.segment.lineage ? kNever : piece.end};
+}
+
+void Archive::Shelf::Add(const SegmentId& segment, const Windows& valid) {
+  for (const Span& span : valid - held)
+    pieces[span.upper()] = {span.lower(), span.upper(), segment};
+  held += valid;
 }
 
 void Archive::MakePieces() {
-  pieces_.clear();
-  held_.clear();
-  for (const auto& [name, file] : files_) AddPieces(file.segment);
+  current_ = {};
+  for (const auto& [name, file] : files_) {
+    current_.Add(file.segment, inventory_.lineage.ValidIn(file.segment, Layer::kCurrent));
+  }
+  MakeUndonePieces();
 }
 
-absl::Status Archive::CatchingUp(Window window) const {
+// If a backup was restored twice, the lineage that ended first is the one that saw a window live.
+void Archive::MakeUndonePieces() {
+  std::vector<const SegmentId*> segments;
+  std::map<uint64_t, Window> ends;
+  for (const auto& [name, file] : files_) {
+    if (inventory_.lineage.ValidIn(file.segment, Layer::kUndone).empty()) continue;
+    segments.push_back(&file.segment);
+    ends[file.segment.lineage] = std::max(ends[file.segment.lineage], file.segment.end);
+  }
+  std::ranges::stable_sort(segments, {}, [&](const SegmentId* one) { return ends[one->lineage]; });
+  undone_ = {};
+  for (const SegmentId* one : segments)
+    undone_.Add(*one, inventory_.lineage.ValidIn(*one, Layer::kUndone));
+}
+
+absl::Status Archive::CatchingUp(Layer layer, Window window) const {
   std::vector<size_t> holders;
   for (size_t planner = 0; planner < inventory_.held.size(); ++planner) {
-    if (contains(inventory_.held[planner], window)) holders.push_back(planner);
+    if (contains(inventory_.HeldOf(layer)[planner], window)) holders.push_back(planner);
   }
+  if (holders.empty())
+    return absl::UnavailableError(
+        fmt::format("planner {} has yet to list its history", context_.index));
   return absl::UnavailableError(
       fmt::format("planner {} is catching up on history, and needs window {} from planner {}",
                   context_.index, window, fmt::join(holders, " or ")));
@@ -84,27 +121,31 @@ Window Archive::Oldest() const {
 void Archive::FindOldest(Window wanted, control::Callback<Window> done) {
   Survey([=, this](const absl::Status& surveyed) {
     if (!surveyed.ok()) return done(surveyed);
-    const Windows lacking = Windows(Span(std::max(wanted, Oldest()), inventory_.floor)) - held_;
-    if (!lacking.empty()) return done(CatchingUp(lower(lacking)));
+    const Windows lacking =
+        Windows(Span(std::max(wanted, Oldest()), inventory_.floor)) - current_.held;
+    if (!lacking.empty()) return done(CatchingUp(Layer::kCurrent, lower(lacking)));
     done(Oldest());
   });
 }
 
-void Archive::Read(Wanted wanted, control::Callback<delivery::Batch> done) {
-  if (Find(wanted.first) == nullptr) {
-    return Survey([this, done, first = wanted.first](const absl::Status& surveyed) {
+void Archive::ReadLayer(Layer layer, const Wanted& wanted,
+                        const control::Callback<delivery::Batch>& done) {
+  if (Find(layer, wanted.first) == nullptr) {
+    return Survey([this, layer, done, first = wanted.first](const absl::Status& surveyed) {
       if (!surveyed.ok()) return done(surveyed);
-      done(contains(inventory_.anywhere, first) ? CatchingUp(first)
-                                                : delivery::PastRetention(first, Oldest()));
+      done(contains(layer == Layer::kCurrent ? inventory_.anywhere : Undone(), first)
+               ? CatchingUp(layer, first)
+               : delivery::PastRetention(first, Oldest()));
     });
   }
   std::vector<Piece> pieces;
   Window end = wanted.first;
   Ending ending;
-  for (const Piece* piece = nullptr; pieces.size() < kSegmentsPerBatch && (piece = Find(end));) {
+  for (const Piece* piece = nullptr;
+       pieces.size() < kSegmentsPerBatch && (piece = Find(layer, end));) {
     if (piece->segment.reach <= wanted.last) pieces.push_back({end, piece->end, piece->segment});
     end = piece->end;
-    ending = inventory_.lineage.EndingOf(piece->segment.lineage);
+    ending = EndingOf(layer, *piece);
     if (end == ending.window) break;
   }
   // With an error, it also gives the segment that failed.
@@ -137,7 +178,8 @@ void Archive::Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch) 
     if (bytes.ok()) part.bytes = *std::move(bytes);
     context_.environment.Send(peer, std::move(part));
   };
-  const Piece* piece = Find(fetch.window);
+  const Piece* piece =
+      Find(fetch.undone.value_or(false) ? Layer::kUndone : Layer::kCurrent, fetch.window);
   if (piece == nullptr) return answer(absl::NotFoundError(""));
   // The peer refuses a damaged file, and would ask for it for as long as this planner claims it.
   if (fetch.offset == 0) Check(piece->segment.FileName());
@@ -159,6 +201,7 @@ void Archive::List(Done done) {
         return files;
       },
       [this, done](absl::StatusOr<std::map<std::string, File>> files) {
+        listed_ = true;
         files_.clear();
         if (files.ok()) files_.swap(*files);
         MakePieces();
@@ -174,7 +217,9 @@ void Archive::Add(Segment segment, Done done) {
       [this, file, done](const absl::Status& written) {
         if (written.ok()) {
           files_[file.segment.FileName()] = file;
-          AddPieces(file.segment);
+          const Lineage& lineage = inventory_.lineage;
+          current_.Add(file.segment, lineage.ValidIn(file.segment, Layer::kCurrent));
+          if (!lineage.ValidIn(file.segment, Layer::kUndone).empty()) MakeUndonePieces();
         }
         done(written);
       });
@@ -182,9 +227,11 @@ void Archive::Add(Segment segment, Done done) {
 
 void Archive::RemoveExpired() {
   const Window start = inventory_.lineage.start;
-  pieces_.erase(pieces_.begin(), pieces_.upper_bound(start));
+  for (auto* pieces : {&current_.pieces, &undone_.pieces})
+    pieces->erase(pieces->begin(), pieces->upper_bound(start));
   std::erase_if(files_, [&](const auto& file) {
-    if (file.second.segment.end > start) return false;
+    const SegmentId& segment = file.second.segment;
+    if (segment.end > start || !inventory_.lineage.Knows(segment)) return false;
     context_.environment.OffloadApart(kWritingLane,
                                       std::bind_front(&Disk::Remove, disk_, file.first), [] {});
     return true;
@@ -192,9 +239,11 @@ void Archive::RemoveExpired() {
 }
 
 void Archive::CheckOne() {
-  if (pieces_.empty()) return;
-  const auto drawn = static_cast<ptrdiff_t>(context_.environment.Random() % pieces_.size());
-  Check(std::next(pieces_.begin(), drawn)->second.segment.FileName());
+  for (const auto* pieces : {&current_.pieces, &undone_.pieces}) {
+    if (pieces->empty()) continue;
+    const auto drawn = static_cast<ptrdiff_t>(context_.environment.Random() % pieces->size());
+    Check(std::next(pieces->begin(), drawn)->second.segment.FileName());
+  }
 }
 
 void Archive::Check(const std::string& name) {

@@ -27,7 +27,12 @@ class Archive : public delivery::OlderRecords {
   void Survey(Done done, bool for_client = false, bool with_repeats = false);
   const Inventory& inventory() const { return inventory_; }
 
-  Windows Held() const { return held_ & Span(inventory_.lineage.start, kNever); }
+  Windows Held(Layer layer = Layer::kCurrent) const {
+    return ShelfOf(layer).held & Span(inventory_.lineage.start, kNever);
+  }
+  // The windows whose history is that from before a restore, on whichever planner's disk.
+  Windows Undone() const;
+  bool HasOnlyOwnFiles() const;  // As far as the store can show.
   uint64_t Bytes() const;
 
   // The first window to keep, if so many windows with results are to be kept. No clock has a say,
@@ -35,7 +40,10 @@ class Archive : public delivery::OlderRecords {
   Window KeepFrom(int64_t windows) const;
 
   void FindOldest(Window wanted, control::Callback<Window> done) override;
-  void Read(Wanted wanted, control::Callback<delivery::Batch> done) override;
+  void Read(Wanted wanted, control::Callback<delivery::Batch> done) override {
+    ReadLayer(Layer::kCurrent, wanted, done);
+  }
+  void ReadLayer(Layer layer, const Wanted& wanted, const control::Callback<delivery::Batch>& done);
   void Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch);
 
   // Finds what is on the disk now. After an error, nothing is held.
@@ -53,10 +61,19 @@ class Archive : public delivery::OlderRecords {
     SegmentId segment;
   };
 
-  const Piece* Find(Window window) const;
-  void AddPieces(const SegmentId& segment);
+  struct Shelf {
+    void Add(const SegmentId& segment, const Windows& valid);
+
+    std::map<Window, Piece> pieces;  // By their ends.
+    Windows held;                    // Those of the pieces.
+  };
+
+  const Shelf& ShelfOf(Layer layer) const { return layer == Layer::kCurrent ? current_ : undone_; }
+  const Piece* Find(Layer layer, Window window) const;
+  Ending EndingOf(Layer layer, const Piece& piece) const;
   void MakePieces();
-  absl::Status CatchingUp(Window window) const;
+  void MakeUndonePieces();
+  absl::Status CatchingUp(Layer layer, Window window) const;
   Window Oldest() const;
   void Check(const std::string& name);
   // Forgets a segment that is damaged, so that it is copied again.
@@ -70,8 +87,9 @@ class Archive : public delivery::OlderRecords {
     uint64_t bytes = 0;
   };
   std::map<std::string, File> files_;  // By name. Also those of other lineages.
-  std::map<Window, Piece> pieces_;     // By their ends.
-  Windows held_;                       // Those of the pieces.
+  bool listed_ = false;
+  Shelf current_;
+  Shelf undone_;
 };
 
 }  // namespace needlepoint::archive

@@ -106,6 +106,12 @@ void Archiver::Work() {
     lineage.id = context_.environment.Random() | 1;
     return Write(inventory.PutLineage(lineage));
   }
+  // What is dated after the restore was made by a wrong clock.
+  if (contains(lineage.Undone(), kNever - 1) && source_.knows_time()) {
+    lineage.SetUndone(lineage.Undone() -
+                      Span(context_.WindowAt(context_.environment.Now()), kNever));
+    return Write(inventory.PutLineage(lineage));
+  }
   if (context_.environment.Steady() >= next_listing_) {
     return archive_.List([this](const absl::Status& listed) {
       next_listing_ = context_.environment.Steady() + kListingPeriod;
@@ -116,9 +122,12 @@ void Archiver::Work() {
     });
   }
   const Windows held = archive_.Held();
+  const Windows undone = archive_.Held(Layer::kUndone);
   const Nanos keep = context_.cluster.config.history_keep;
-  if (held != inventory.held.at(context_.index) || keep != inventory.keeps.at(context_.index)) {
-    return Write(inventory.PutHeld(context_.index, held, keep));
+  if (held != inventory.held.at(context_.index) ||
+      undone != inventory.held_undone.at(context_.index) ||
+      keep != inventory.keeps.at(context_.index)) {
+    return Write(inventory.PutHeld(context_.index, held, undone, keep));
   }
   const Window kept = Keeps() ? archive_.KeepFrom(WindowsIn(inventory.AgreedKeep())) : kNever;
   lineage.start = std::min(kept, inventory.floor);
@@ -131,25 +140,28 @@ void Archiver::Work() {
   CopyFromPeer();
 }
 
-Windows Archiver::Lacking() const {
-  return (archive_.inventory().anywhere & archive_.inventory().LeftStore()) - archive_.Held();
+Windows Archiver::Lacking(Layer layer) const {
+  return archive_.inventory().OnlyArchived(layer) - archive_.Held(layer);
 }
 
 // The newest first, as readers want those most. What only a planner that is down has is passed
 // over until the rest is copied, as each try costs seconds.
 void Archiver::CopyFromPeer() {
-  const Windows lacking = Lacking() - passed_over_;
+  const auto left = [this](Layer one) { return Lacking(one) - passed_over_[one]; };
+  const Layer layer = left(Layer::kCurrent).empty() ? Layer::kUndone : Layer::kCurrent;
+  const Windows lacking = left(layer);
   working_ = !lacking.empty();
   if (!working_) return passed_over_.clear();
-  const Window window = upper(lacking) - 1;
-  fetcher_.Fetch(archive_.inventory(), window, context_.index,
+  // A later lineage's stretch would seem to cover the undone windows of an earlier one.
+  const Window window = layer == Layer::kUndone ? lower(lacking) : upper(lacking) - 1;
+  fetcher_.Fetch(archive_.inventory(), layer, window, context_.index,
                  [=, this](absl::StatusOr<Segment> segment) {
                    if (segment.ok()) return Save(*std::move(segment));
                    Windows elsewhere;
-                   for (const Windows& held : archive_.inventory().held) {
+                   for (const Windows& held : archive_.inventory().HeldOf(layer)) {
                      if (!contains(held, window)) elsewhere += held;
                    }
-                   passed_over_ += lacking - elsewhere;
+                   passed_over_[layer] += lacking - elsewhere;
                    CopyFromPeer();
                  });
 }
@@ -265,12 +277,13 @@ void Archiver::Judge() {
         instant(lost.rbegin()->lower())));
   }
   const auto count = [](const Windows& windows) { return static_cast<Window>(length(windows)); };
-  Standing next{.problems = std::move(problems),
-                .disk_failing = !disk.ok(),
-                .bytes = archive_.Bytes(),
-                .lacking = count(Lacking() & Span(first, kNever)),
-                .unsafe = count(unsafe),
-                .lost = count(lost)};
+  Standing next{
+      .problems = std::move(problems),
+      .disk_failing = !disk.ok(),
+      .bytes = archive_.Bytes(),
+      .lacking = count((Lacking(Layer::kCurrent) + Lacking(Layer::kUndone)) & Span(first, kNever)),
+      .unsafe = count(unsafe),
+      .lost = count(lost)};
   if (next.problems.size() != standing_.problems.size()) {
     for (const std::string& problem : next.problems) spdlog::error("{}", problem);
     if (next.problems.empty()) spdlog::info("the archive is in order again");

@@ -22,6 +22,7 @@ class Archiver {
     delivery::Feed& events;
     const delivery::Scales& scales;
     size_t max_retained_bytes = 0;
+    std::function<bool()> knows_time;
   };
 
   struct Standing {
@@ -55,7 +56,7 @@ class Archiver {
   Window SegmentWindows() const;
   std::optional<Span> DueFromStore() const;
   void ArchiveFromStore(Span span);
-  Windows Lacking() const;
+  Windows Lacking(Layer layer) const;
   void CopyFromPeer();
   void Judge();
 
@@ -64,7 +65,7 @@ class Archiver {
   const Source source_;
   Fetcher fetcher_{context_.environment, context_.cluster.speed};
   bool working_ = false;
-  Windows passed_over_;
+  std::map<Layer, Windows> passed_over_;
   Nanos next_listing_ = std::numeric_limits<Nanos>::min();  // These two are on the steady clock.
   Nanos next_deadline_ = std::numeric_limits<Nanos>::min();
   Window due_ = 0;      // Earlier windows are to be safe by the next deadline,

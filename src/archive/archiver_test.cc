@@ -316,24 +316,106 @@ TEST_F(ArchivesTest, ARecordThatCannotBeReadIsNamed) {
   EXPECT_THAT(Node().StorageProblems(), testing::Contains(HasSubstr(key)));
 }
 
-// Planner 2 sleeps through both restores.
-TEST_F(ArchivesTest, AfterARestoreTheWindowsSinceTheBackupHaveOnlyTheirNewResults) {
+class RestoredTest : public ArchivesTest {
+ protected:
+  using Log = decltype(results_);
+  using Backup = std::tuple<store::MemoryDatabase, Log, Log, Window>;
+
+  Backup TakeBackup() { return {database_, results_, events_, next_}; }
+
+  // Planner 2 sleeps through it.
+  void Restore(const Backup& backup) {
+    const Window archived = upper(Node().archive().Held());
+    first_results_.insert(results_.begin(), results_.lower_bound({archived, ""}));
+    for (const std::string& event : Committed("", 0, archived - 1)) all_events_.insert(event);
+    planners_ = {};
+    const Window present = next_;
+    std::tie(database_, results_, events_, next_) = backup;
+    ASSERT_TRUE(
+        database_.Apply({.then = {store::Put(store::kEpochKey, std::to_string(++seeds_))}}).ok());
+    for (const int planner : {0, 1}) Restart(planner);
+    Leap(present - next_);
+    time_.RunFor(kSecond);
+  }
+
+  // Watchers follow the restored store alone.
+  void ExpectWhatWasFirstDelivered(int planner) {
+    Log expected = first_results_;
+    expected.insert(results_.begin(), results_.end());
+    Lines lines;
+    for (const auto& [key, stored] : expected) {
+      if (key.second == "a") lines.push_back(stored[0]);
+    }
+    EXPECT_EQ(History(planner, "a").value(), lines);
+    for (Window i = 0; i + 1 < std::ssize(lines); i += 7) {
+      EXPECT_EQ(History(planner, "a", kFirst + i, kFirst + i + 1).value(),
+                (Lines{lines[i], lines[i + 1]}));
+    }
+    std::set<std::string> events = all_events_;
+    for (const std::string& event : Committed("")) events.insert(event);
+    Lines found = History(planner, "").value();
+    std::ranges::sort(found);
+    EXPECT_EQ(found, Lines(events.begin(), events.end()));
+    Watcher watcher;
+    EXPECT_EQ(Watch(planner, watcher), absl::OkStatus());
+    EXPECT_TRUE(watcher.lines == (LinesByQuery{{"a", Committed("a")}, {"b", Committed("b")}}));
+  }
+
+  Log first_results_;
+  std::set<std::string> all_events_;
+};
+
+TEST_F(RestoredTest, WhatWasArchivedSinceTheBackupStaysInTheHistory) {
   Start();
   Play(45);
-  for (const char* epoch : {"first", "second"}) {
-    const auto backup = std::tuple(database_, results_, events_, next_);
+  for (int restores = 0; restores < 2; ++restores) {
+    const Backup backup = TakeBackup();
     Play(40);
-    planners_ = {};
-    std::tie(database_, results_, events_, next_) = backup;
-    ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, epoch)}}).ok());
-    for (const int planner : {0, 1}) Restart(planner);
-    time_.RunFor(kSecond);
-    ExpectWholeAt(0);
+    Restore(backup);
+    ExpectWhatWasFirstDelivered(0);
     Play(50);
   }
   Restart(2);
   Play(5);
-  for (const int planner : {0, 1, 2}) ExpectWholeAt(planner);
+  for (const int planner : {0, 1, 2}) ExpectWhatWasFirstDelivered(planner);
+}
+
+TEST_F(RestoredTest, OneBackupIsRestoredTwiceAndThenADiskIsLost) {
+  Start();
+  Play(45);
+  const Backup backup = TakeBackup();
+  for (int restores = 0; restores < 2; ++restores) {
+    Play(40);
+    Restore(backup);
+  }
+  DiskOf(2).files.clear();
+  Restart(2);
+  Play(30);
+  planners_[0].reset();
+  planners_[1].reset();
+  ExpectWhatWasFirstDelivered(2);
+}
+
+TEST_F(RestoredTest, WhatWasDatedAfterTheRestoreHidesNoResult) {
+  Start();
+  Play(45);
+  const Backup backup = TakeBackup();
+  Leap(500);
+  Play(15);
+  next_ -= 500;
+  Restore(backup);
+  const Window first = next_ + 2;
+  Play(30);
+  EXPECT_EQ(History(0, "a", first).value(), Committed("a", first));
+}
+
+TEST_F(ArchivesTest, TheFilesOfAnotherStoreAreNeverDeleted) {
+  const Segment foreign = MakeSegment(kFirst - 20, kFirst - 10, 77, kLength, {}, {});
+  DiskOf(0).files[foreign.id.FileName()] = foreign.bytes;
+  cluster_.config.history_keep = 0;
+  Start();
+  Play(60);
+  EXPECT_EQ(DiskOf(0).files.size(), 1);
 }
 
 class DiscardTest : public ArchivesTest {

@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 constexpr std::chrono::hours kDraftLife{1};
 
 bool IsOfArchive(const fs::path& file) {
-  return file.filename().string().find(kSegmentSuffix) != std::string::npos;
+  return file.filename() == kOwnerFile ||
+         file.filename().string().find(kSegmentSuffix) != std::string::npos;
 }
 
 class FolderDisk : public Disk {

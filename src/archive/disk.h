@@ -12,6 +12,7 @@
 namespace needlepoint::archive {
 
 inline constexpr std::string_view kSegmentSuffix = ".segment";
+inline constexpr std::string_view kOwnerFile = "owner";  // See deploy/history_folder.h.
 
 // Calls block. Reads may run beside any other call.
 class Disk {

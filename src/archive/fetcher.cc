@@ -10,12 +10,12 @@ constexpr int kTriesPerPart = 3;
 
 }  // namespace
 
-void Fetcher::Fetch(const Inventory& inventory, Window window, std::optional<uint32_t> self,
-                    control::Callback<Segment> done) {
+void Fetcher::Fetch(const Inventory& inventory, Layer layer, Window window,
+                    std::optional<uint32_t> self, control::Callback<Segment> done) {
   NP_CHECK(!copy_);
-  copy_ = {.window = window, .lineage = inventory.lineage, .done = std::move(done)};
+  copy_ = {.layer = layer, .window = window, .lineage = inventory.lineage, .done = std::move(done)};
   for (uint32_t planner = 0; planner < inventory.held.size(); ++planner) {
-    if (planner != self && contains(inventory.held[planner], window)) {
+    if (planner != self && contains(inventory.HeldOf(layer)[planner], window)) {
       copy_->planners.push_back(planner);
     }
   }
@@ -30,8 +30,9 @@ void Fetcher::Ask(int tries_left) {
         fmt::format("no planner that has archived window {} gives it", copy_->window)));
   }
   if (tries_left == kTriesPerPart) copy_->request = environment_.Random();
-  environment_.Send({protocol::Role::kPlanner, copy_->planners.back()},
-                    protocol::FetchSegment{copy_->request, copy_->window, copy_->bytes.size()});
+  protocol::FetchSegment fetch{copy_->request, copy_->window, copy_->bytes.size()};
+  if (copy_->layer == Layer::kUndone) fetch.undone = true;
+  environment_.Send({protocol::Role::kPlanner, copy_->planners.back()}, fetch);
   environment_.After(static_cast<Nanos>(kPartPatience * speed_),
                      [this, tries_left, request = copy_->request] {
                        if (!copy_ || copy_->request != request) return;
@@ -45,7 +46,8 @@ void Fetcher::Receive(protocol::SegmentPart part) {
   copy_->bytes += *part.bytes;
   if (part.bytes->size() == kPartBytes) return Ask(kTriesPerPart);
   absl::StatusOr<Segment> segment = CheckSegment(std::exchange(copy_->bytes, {}));
-  if (!segment.ok() || !contains(copy_->lineage.ValidIn(segment->id), copy_->window)) {
+  if (!segment.ok() ||
+      !contains(copy_->lineage.ValidIn(segment->id, copy_->layer), copy_->window)) {
     return TryNextPlanner();
   }
   last_source_ = copy_->planners.back();

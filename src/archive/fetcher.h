@@ -14,13 +14,14 @@ class Fetcher {
 
   // Gives a whole segment that counts for the window. It tries each planner but `self` that the
   // inventory says has one. One call at a time.
-  void Fetch(const Inventory& inventory, Window window, std::optional<uint32_t> self,
+  void Fetch(const Inventory& inventory, Layer layer, Window window, std::optional<uint32_t> self,
              control::Callback<Segment> done);
 
   void Receive(protocol::SegmentPart part);
 
  private:
   struct Copy {
+    Layer layer = Layer::kCurrent;
     Window window = 0;
     Lineage lineage;
     std::vector<uint32_t> planners;  // The last is being asked.

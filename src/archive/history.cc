@@ -80,6 +80,24 @@ void ReadStoredResults(store::Store& store, const std::string& query, Window fir
   });
 }
 
+// As far as both reach. An event that both have comes once.
+Batch MergeEvents(const Batch& first, const Batch& second) {
+  Batch merged{first.records, std::min(first.end, second.end)};
+  std::set<std::string_view> had;
+  for (const delivery::SharedRecord& record : first.records)
+    had.insert(record->lines.begin(), record->lines.end());
+  for (const delivery::SharedRecord& record : second.records) {
+    const auto rest = std::make_shared<delivery::Record>(*record);
+    std::erase_if(rest->lines, [&](const std::string& line) { return had.contains(line); });
+    merged.records.push_back(rest);
+  }
+  std::erase_if(merged.records, [&](const auto& record) { return record->window >= merged.end; });
+  std::ranges::stable_sort(merged.records, {}, [](const delivery::SharedRecord& record) {
+    return std::tie(record->window, record->query);
+  });
+  return merged;
+}
+
 class PageReader : public std::enable_shared_from_this<PageReader> {
  public:
   PageReader(const control::Context& context, Archive& archive, HistoryRequest request,
@@ -100,31 +118,67 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
  private:
   bool OfEvents() const { return request_.feed.log().HoldsEvents(); }
 
-  void Continue() {
-    const Inventory& inventory = archive_.inventory();
-    if (at_.first < inventory.lineage.start) page_.kept_from = at_.first = inventory.lineage.start;
-    at_.stored = std::max(at_.stored, at_.first);
-    for (const Span& gap : inventory.Lost() - archive_.Held()) {
+  // A leg is a span of windows that were all undone by a restore, or none of which was.
+  void ChooseLeg() {
+    const Window first = OfEvents() ? at_.stored : at_.first;
+    const Windows undone = archive_.Undone() & Span(first, kNever);
+    leg_is_undone_ = contains(undone, first);
+    leg_end_ = undone.empty() ? kNever : leg_is_undone_ ? undone.begin()->upper() : lower(undone);
+  }
+  Window LegLast() const { return std::min(at_.last, leg_end_ - 1); }
+
+  // Moves on to the next leg if this one is read.
+  bool EndLeg() {
+    const Window stored_end = leg_is_undone_ ? leg_end_ : kNever;
+    if (at_.stored < stored_end && (OfEvents() ? at_.stored : at_.first) <= LegLast()) return false;
+    at_.first = at_.stored = LegLast() + 1;
+    return true;
+  }
+
+  void SkipLost() {
+    for (const Span& gap : archive_.inventory().Lost() - archive_.Held()) {
       if (at_.stored < gap.lower() || at_.stored >= gap.upper()) continue;
       // The windows just before it that have had no result may have been in a bundle inside it.
       const Window reach = OfEvents() ? 0 : store::kMaxBundledResults - 1;
       const Window first =
           context_.cluster.timeline.AtOrAfter(std::max(at_.first, at_.stored - reach));
-      page_.lost += Span(first, std::min(gap.upper(), at_.last + 1));
+      page_.lost += Span(first, std::min(gap.upper(), LegLast() + 1));
       at_.first = at_.stored = gap.upper();
     }
-    if (at_.stored == kNever || (OfEvents() ? at_.stored : at_.first) > at_.last) {
-      return done_(std::move(page_));
-    }
+  }
+
+  void Continue() {
+    const Window start = archive_.inventory().lineage.start;
+    if (at_.first < start) page_.kept_from = at_.first = start;
+    at_.stored = std::max(at_.stored, at_.first);
+    do {
+      if (at_.first > at_.last) return done_(std::move(page_));
+      ChooseLeg();
+      if (OfEvents() || !leg_is_undone_) SkipLost();
+    } while (EndLeg());
     if (bytes_ >= kHistoryPageBytes || ++batches_ > kBatchesPerPage) {
       page_.next = at_;
       return done_(std::move(page_));
     }
     const auto take = std::bind_front(&PageReader::Take, shared_from_this());
-    if (at_.stored < inventory.floor || contains(archive_.Held(), at_.stored)) {
-      archive_.Read({request_.feed.log(), request_.queries, at_.stored, at_.last}, take);
+    if (!leg_is_undone_) return ReadCurrent(take);
+    if (!OfEvents()) return archive_.ReadLayer(Layer::kUndone, Rest(), take);
+    // A window has one result, which is its first. But all of its events were delivered.
+    ReadCurrent([self = shared_from_this(), take](absl::StatusOr<Batch> current) {
+      if (!current.ok()) return take(current);
+      self->archive_.ReadLayer(Layer::kUndone, self->Rest(), [=](absl::StatusOr<Batch> undone) {
+        take(undone.ok() ? MergeEvents(*undone, *current) : undone);
+      });
+    });
+  }
+
+  Wanted Rest() const { return {request_.feed.log(), request_.queries, at_.stored, LegLast()}; }
+
+  void ReadCurrent(const control::Callback<Batch>& take) {
+    if (at_.stored < archive_.inventory().floor || contains(archive_.Held(), at_.stored)) {
+      archive_.Read(Rest(), take);
     } else if (OfEvents()) {
-      delivery::ReadBatch(request_.feed, request_.queries, at_.stored, at_.last + 1, kBatchBytes,
+      delivery::ReadBatch(request_.feed, request_.queries, at_.stored, LegLast() + 1, kBatchBytes,
                           take);
     } else {
       ReadStoredResults(context_.store, *request_.queries.begin(), at_.stored, take);
@@ -143,6 +197,7 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
       }
     }
     at_.stored = batch->end;
+    EndLeg();
     Continue();
   }
 
@@ -152,7 +207,7 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     while (at_.first <= record.window) {
       at_.first = record.FirstWindow() +
                   record.repeats.CountBefore(record.window, at_.first) * record.repeats.period;
-      if (at_.first > at_.last) break;
+      if (at_.first > LegLast()) break;
       if (at_.first < record.window && bytes_ >= kHistoryPageBytes) return false;
       Add(record.repeats.MoveLine(record.lines[0], record.window, at_.first++));
     }
@@ -169,6 +224,8 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
   const HistoryRequest request_;
   const control::Callback<HistoryPage> done_;
   HistoryCursor at_ = request_.cursor;
+  Window leg_end_ = kNever;
+  bool leg_is_undone_ = false;
   HistoryPage page_;
   size_t bytes_ = 0;
   int batches_ = 0;

@@ -1,13 +1,14 @@
 #include "archive/inventory.h"
 
 #include "delivery/log.h"
+#include "delivery/output_cursor.h"
 #include "store/keys.h"
 #include "store/record.h"
 
 namespace needlepoint::archive {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ending, window, carried_over)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lineage, id, epoch, start, earlier)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ending, window, carried_over, discarded_from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lineage, id, epoch, start, earlier, undone)
 
 namespace {
 
@@ -15,19 +16,53 @@ constexpr const char* kLineageKey = "archive/lineage";
 constexpr const char* kHeldPrefix = "archive/held/";
 
 // The places of the reads.
-enum Place : uint8_t { kFloor, kResultsSettled, kEventsSettled, kEpoch, kLineage, kHeld, kRepeats };
+enum Place : uint8_t {
+  kFloor,
+  kResultsSettled,
+  kEventsSettled,
+  kEpoch,
+  kLineage,
+  kHeld,
+  kRepeats,
+  kDiscarded
+};
 
 struct Holding {
   uint64_t lineage = 0;
   std::vector<std::pair<Window, Window>> spans;
   Nanos keep = kNever;
+  std::vector<std::pair<Window, Window>> undone;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Holding, lineage, spans, keep)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lineage, spans, keep, undone)
+
+Windows FromPairs(const std::vector<std::pair<Window, Window>>& pairs) {
+  Windows windows;
+  for (const auto& [first, end] : pairs) windows += Span(first, end);
+  return windows;
+}
+
+std::vector<std::pair<Window, Window>> ToPairs(const Windows& windows) {
+  std::vector<std::pair<Window, Window>> pairs;
+  for (const Span& span : windows) pairs.emplace_back(span.lower(), span.upper());
+  return pairs;
+}
 
 std::string HeldKey(size_t planner) { return kHeldPrefix + std::to_string(planner); }
 
-Ending EndingAt(Window floor, const store::TxnResult& read) {
-  Ending ending{floor};
+// The first window of a discard that came after the stored lineage, or kNever.
+Window NewlyDiscarded(const store::TxnResult& read) {
+  Window first = kNever;
+  if (read.entries.size() <= kDiscarded) return first;
+  for (const store::Entry& entry : read.entries[kDiscarded]) {
+    const std::optional<store::ResultId> id = delivery::kDiscards.Parse(entry.key);
+    if (id && entry.modified > read.entries[kLineage][0].modified)
+      first = std::min(first, id->window);
+  }
+  return first;
+}
+
+Ending EndingAt(Window floor, Window discarded_from, const store::TxnResult& read) {
+  Ending ending{.window = floor, .discarded_from = discarded_from};
   if (read.entries.size() <= kRepeats) return ending;
   for (const store::Entry& entry : read.entries[kRepeats]) {
     const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
@@ -42,10 +77,14 @@ absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor
   NP_ASSIGN_OR_RETURN(Lineage lineage,
                       store::ParseRecord<Lineage>(read.entries[kLineage][0].value));
   if (lineage.epoch == epoch) return lineage;
-  lineage.earlier[std::exchange(lineage.id, 0)] = {};
+  lineage.earlier[std::exchange(lineage.id, 0)] = {.discarded_from = kNever};
+  const Window discarded = NewlyDiscarded(read);
   for (auto& [id, ending] : lineage.earlier) {
-    if (ending.window >= floor) ending = EndingAt(floor, read);
+    ending.discarded_from = std::min(ending.discarded_from, discarded);
+    if (ending.window >= floor) ending = EndingAt(floor, ending.discarded_from, read);
   }
+  lineage.SetUndone(discarded == kNever ? lineage.Undone() + Span(floor, kNever)
+                                        : lineage.Undone() - Span(discarded, kNever));
   lineage.start = std::min(lineage.start, floor);
   lineage.epoch = epoch;
   return lineage;
@@ -56,12 +95,6 @@ Holding HoldingOf(const std::vector<store::Entry>& entries, size_t planner) {
   const auto entry = std::ranges::find(entries, HeldKey(planner), &store::Entry::key);
   if (entry == entries.end()) return {};
   return store::ParseRecord<Holding>(entry->value).value_or(Holding{});
-}
-
-Windows ValidWindows(const Holding& holding, const Lineage& lineage) {
-  Windows held;
-  for (const auto& [first, end] : holding.spans) held += Span(first, end);
-  return held & lineage.ValidFor(holding.lineage);
 }
 
 }  // namespace
@@ -77,12 +110,35 @@ Span Lineage::ValidFor(uint64_t lineage) const {
   return {start, end == earlier.end() ? start : end->second.window};
 }
 
+// A lineage that the store has never heard of began after its backup was taken.
+Windows Lineage::ValidIn(const SegmentId& segment, Layer layer) const {
+  if (layer == Layer::kCurrent) return Windows(ValidIn(segment));
+  if (segment.lineage == id) return {};
+  Windows windows = Undone() & Span(std::max(start, segment.first), segment.end);
+  if (const auto ending = earlier.find(segment.lineage); ending != earlier.end()) {
+    windows &= Span(ending->second.window, ending->second.discarded_from);
+  }
+  return windows;
+}
+
+bool Lineage::Knows(const SegmentId& segment) const {
+  return segment.lineage == id || earlier.contains(segment.lineage) ||
+         intersects(Undone(), Span(segment.first, segment.end));
+}
+
+Windows Lineage::Undone() const { return FromPairs(undone); }
+
+void Lineage::SetUndone(const Windows& windows) { undone = ToPairs(windows); }
+
 store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
   store::Txn txn{.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
                           delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
                           store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix))},
                  .for_client = for_client};
-  if (with_repeats) txn.then.push_back(store::Get(store::kRepeats.From(0)));
+  if (with_repeats) {
+    txn.then.push_back(store::Get(store::kRepeats.From(0)));
+    txn.then.push_back(store::Get(delivery::kDiscards.From(0)));
+  }
   return txn;
 }
 
@@ -97,12 +153,18 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
   for (size_t planner = 0; planner < planners; ++planner) {
     const Holding holding = HoldingOf(read.entries[kHeld], planner);
     inventory.keeps.push_back(holding.keep);
-    const Windows& held = inventory.held.emplace_back(ValidWindows(holding, inventory.lineage));
+    const Windows& held = inventory.held.emplace_back(FromPairs(holding.spans) &
+                                                      inventory.lineage.ValidFor(holding.lineage));
     if (planners == 1) inventory.safe = held;
     for (size_t other = 0; other < planner; ++other) {
       if (!spread || zones[other] != zones[planner]) inventory.safe += held & inventory.held[other];
     }
     inventory.anywhere += held;
+    Windows& undone = inventory.held_undone.emplace_back();
+    if (holding.lineage != inventory.lineage.id) continue;
+    undone = FromPairs(holding.undone) & inventory.lineage.Undone() &
+             Span(inventory.lineage.start, kNever);
+    inventory.undone_anywhere += undone;
   }
   return inventory;
 }
@@ -114,15 +176,18 @@ Nanos Inventory::AgreedKeep() const {
 }
 
 store::Txn Inventory::PutLineage(Lineage next) const {
-  std::erase_if(next.earlier, [&](const auto& one) { return one.second.window <= next.start; });
+  // The ids stay, as they show whose files a planner may delete.
+  for (auto& [id, ending] : next.earlier) {
+    if (ending.window <= next.start) ending.carried_over.clear();
+  }
   return {.conditions = {store::UnchangedSince({kLineageKey}, revision),
                          store::UnchangedSince({store::kEpochKey}, revision)},
           .then = {store::Put(kLineageKey, store::FormatRecord(next))}};
 }
 
-store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, Nanos keep) const {
-  Holding holding{.lineage = lineage.id, .keep = keep};
-  for (const Span& span : windows) holding.spans.emplace_back(span.lower(), span.upper());
+store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, const Windows& undone,
+                              Nanos keep) const {
+  const Holding holding{lineage.id, ToPairs(windows), keep, ToPairs(undone)};
   return {.conditions = {store::UnchangedSince({HeldKey(planner)}, revision)},
           .then = {store::Put(HeldKey(planner), store::FormatRecord(holding))}};
 }

@@ -41,6 +41,7 @@ struct Ending {
 
   Window window = kNever;
   std::set<std::string> carried_over;  // The queries whose spanning result the next one has.
+  Window discarded_from = 0;  // Up to here, its later windows were only undone by a restore.
 };
 
 // The records are those that have a window in [first, end), each query's in order.

@@ -5,6 +5,7 @@
 #include "cli/history_backup.h"
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
+#include "deploy/history_folder.h"
 #include "deploy/layout.h"
 #include "deploy/supervisor.h"
 #include "etcd/etcd_admin.h"
@@ -97,10 +98,15 @@ absl::Status RestorePlanner(const BackupOptions& options, const deploy::ClusterF
   if (*options.planner >= cluster.planners.size()) {
     return BadInput("--planner must be from 0 to {}", cluster.planners.size() - 1);
   }
-  if (!fs::is_directory(options.cluster.dir)) {
-    return BadInput("there is no folder {}: give the planner's with --dir", options.cluster.dir);
+  NP_ASSIGN_OR_RETURN(const auto history,
+                      deploy::HistoryFolder::Find(cluster, *options.planner, options.cluster.dir));
+  if (!history.has_run) {
+    return BadInput(
+        "planner {} has not run in {}, so nothing was changed: check the host, --planner and "
+        "--dir. On a new disk, start that planner first",
+        *options.planner, options.cluster.dir);
   }
-  const fs::path folder = deploy::HistoryFolder(options.cluster.dir, *options.planner);
+  const fs::path& folder = history.path;
   NP_RETURN_IF_ERROR(RestoreHistory(options.file, folder));
   fmt::print("Restored {:.1f} MB of history to {}. The other planners will copy it.\n",
              static_cast<double>(etcd::AttachedBytes(options.file)) / 1e6, folder.string());
@@ -203,7 +209,8 @@ absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader
   if (!fs::exists(cluster.StoreCredentials())) {
     NP_RETURN_IF_ERROR(net::IssueCredentials(cluster.StoreCredentials(), {}));
   }
-  NP_RETURN_IF_ERROR(RestoreHistory(options.file, deploy::HistoryFolder(folder.path, 0)));
+  NP_ASSIGN_OR_RETURN(const auto history, deploy::HistoryFolder::Find(cluster, 0, folder.path));
+  NP_RETURN_IF_ERROR(RestoreHistory(options.file, history.path));
   NP_RETURN_IF_ERROR(RestoreMember(options, cluster, 0));
   NP_RETURN_IF_ERROR(RestoreSwitches(options.cluster.Path(), cluster, header));
   // Or two of them could serve the old store until they hear of member 0.

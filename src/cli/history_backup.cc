@@ -20,17 +20,17 @@ absl::StatusOr<archive::Inventory> ReadInventory(node::Participant& self) {
 }
 
 // Takes from `owed` what it has passed on, and what has expired or is lost.
-absl::Status FetchOwed(node::Participant& self, archive::Fetcher& fetcher, archive::Windows& owed,
-                       const etcd::TakeAttachment& take) {
+absl::Status FetchOwed(node::Participant& self, archive::Fetcher& fetcher, archive::Layer layer,
+                       archive::Windows& owed, const etcd::TakeAttachment& take) {
   NP_ASSIGN_OR_RETURN(const archive::Inventory inventory, ReadInventory(self));
-  owed &= inventory.anywhere & inventory.LeftStore();
+  owed &= inventory.OnlyArchived(layer);
   while (!owed.empty()) {
     NP_ASSIGN_OR_RETURN(const archive::Segment segment,
                         self.loop().Await<absl::StatusOr<archive::Segment>>([&](auto done) {
-                          fetcher.Fetch(inventory, lower(owed), std::nullopt, done);
+                          fetcher.Fetch(inventory, layer, lower(owed), std::nullopt, done);
                         }));
     NP_RETURN_IF_ERROR(take(segment.bytes));
-    owed -= inventory.lineage.ValidIn(segment.id);
+    owed -= inventory.lineage.ValidIn(segment.id, layer);
   }
   return absl::OkStatus();
 }
@@ -46,9 +46,12 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAt
       fetcher.Receive(std::move(*part));
   });
   archive::Windows owed(archive::Span(0, kNever));
+  archive::Windows undone_owed = owed;
   absl::Status fetched;
   for (int tries = 0; tries < kHistoryTries; ++tries) {
-    fetched = FetchOwed(*self, fetcher, owed, take);
+    fetched = FetchOwed(*self, fetcher, archive::Layer::kCurrent, owed, take);
+    if (fetched.ok())
+      fetched = FetchOwed(*self, fetcher, archive::Layer::kUndone, undone_owed, take);
     if (!absl::IsUnavailable(fetched) && !absl::IsDeadlineExceeded(fetched)) return fetched;
     NP_RETURN_IF_ERROR(self->loop().Sleep(kSecond));
   }

@@ -7,8 +7,8 @@
 #include <csignal>
 #include <thread>
 
-#include "archive/disk.h"
 #include "base/file.h"
+#include "deploy/history_folder.h"
 #include "deploy/layout.h"
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard.h"
@@ -91,10 +91,6 @@ fs::path EtcdFolder(const fs::path& dir, uint32_t index) {
   return dir / etcd::EtcdOptions::MemberName(index);
 }
 
-fs::path HistoryFolder(const fs::path& dir, uint32_t planner) {
-  return dir / fmt::format("history-{}", planner);
-}
-
 fs::path StateFolder::Log(const NodeName& node) const {
   return path / "logs" / (node.FileStem() + ".log");
 }
@@ -155,13 +151,14 @@ absl::Status StateFolder::Clear() const {
   for (const fs::path& store : StoresIn(path)) {
     if (etcd::IsEtcdFolderOf(store, cluster.id)) fs::remove_all(store);
   }
+  std::set<uint32_t> planners;
   // Each node that ran has left a lock, even one that was added later and is not in the file.
   for (const NodeName& node : NodesIn(path / "locks")) {
-    if (node.role == RoleName(Role::kPlanner))
-      archive::ClearFolder(HistoryFolder(path, node.index));
+    if (node.role == RoleName(Role::kPlanner)) planners.insert(node.index);
     fs::remove(Log(node));
     fs::remove(Lock(node));
   }
+  ClearHistoryFolders(cluster, planners, path);
   for (const SwitchEntry& node : cluster.switches) fs::remove(cluster.IndexFileOf(node));
   fs::remove(FirstQueries());
   fs::remove(path / kClusterFileName);

@@ -9,7 +9,6 @@
 namespace needlepoint::deploy {
 
 std::filesystem::path EtcdFolder(const std::filesystem::path& dir, uint32_t index);
-std::filesystem::path HistoryFolder(const std::filesystem::path& dir, uint32_t planner);
 
 struct StateFolder {
   std::filesystem::path path;

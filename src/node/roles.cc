@@ -6,6 +6,7 @@
 
 #include "api/server.h"
 #include "capture/captures.h"
+#include "deploy/history_folder.h"
 #include "deploy/state_folder.h"
 #include "etcd/etcd_store.h"
 #include "live/live_source.h"
@@ -99,6 +100,13 @@ class ReplayedPlanner : public runtime::Node {
   ChangePlayer& player_;
   bool playing_ = false;
 };
+
+// A disk that fails stops no planner, and the archiver reports it.
+void MarkOnceOwn(runtime::EventLoop& loop, const deploy::HistoryFolder& folder,
+                 const archive::Archive& archive) {
+  if ((!folder.in_doubt || archive.HasOnlyOwnFiles()) && folder.Mark().ok()) return;
+  loop.AfterWall(kStorePatience, [&] { MarkOnceOwn(loop, folder, archive); });
+}
 
 // Changes `seat` if the plans give the node another id.
 absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
@@ -210,6 +218,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
                       Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
   self->FollowRevocations(dir);
   const deploy::ClusterFile& own = self->cluster();
+  NP_ASSIGN_OR_RETURN(const auto history, deploy::HistoryFolder::Find(own, index, dir));
   NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
                       net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));
   NodeWatch watch(*self, index, store_tls);
@@ -226,9 +235,9 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   planner::PlannerNode node(
       cluster, index, self->loop(), self->store(), trained,
       std::min<size_t>(delivery::kMaxRetainedBytes, own.store_quota_bytes / kQuotaPerRetainedByte),
-      own.scratch || cluster.unpaced
-          ? nullptr
-          : archive::OpenFolder(deploy::HistoryFolder(dir, index), own.store_quota_bytes));
+      own.scratch || cluster.unpaced ? nullptr
+                                     : archive::OpenFolder(history.path, own.store_quota_bytes));
+  if (node.archive().has_disk()) MarkOnceOwn(self->loop(), history, node.archive());
   watch.Follow(node.latest());
   RaiseLevelWhenAllHaveIt(*self, node);
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.

@@ -20,7 +20,9 @@ PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                static_cast<int64_t>(max_retained_bytes / kRetainedPerLoggedByte)},
       janitor_(context_, latest_, max_retained_bytes),
       archive_(context_, std::move(disk)),
-      archiver_(context_, archive_, {results_, events_, janitor_.scales(), max_retained_bytes}) {}
+      archiver_(context_, archive_,
+                {results_, events_, janitor_.scales(), max_retained_bytes,
+                 [this] { return clock_.Sure(); }}) {}
 
 void PlannerNode::Start() {
   results_.Observe(

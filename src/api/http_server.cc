@@ -1,6 +1,5 @@
 #include "api/http_server.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <boost/asio/write.hpp>
@@ -11,6 +10,7 @@
 #include <set>
 
 #include "api/limits.h"
+#include "net/http_parser.h"
 #include "net/local_peer.h"
 
 namespace needlepoint::api {
@@ -19,28 +19,25 @@ namespace {
 namespace asio = net::asio;
 namespace http = boost::beast::http;
 using net::ErrorCode;
+using RequestParser = net::HttpParser</*IsRequest=*/true>;
 
 constexpr Nanos kLingerTime = 2 * kSecond;
 constexpr std::chrono::milliseconds kClientCheckInterval{250};
-constexpr size_t kLingerReadBytes = 64 << 10;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
-absl::StatusOr<Call> ReadCall(const http::request<http::string_body>& request) {
-  const auto url = boost::urls::parse_origin_form(request.target());
+absl::StatusOr<Call> ReadCall(const RequestParser& request) {
+  const auto url = boost::urls::parse_origin_form(request.target);
   if (!url) return BadInput("the request's target is not a valid path and query");
   for (const std::string& segment : url->segments()) {
     if (segment.find('/') != std::string::npos)
       return absl::NotFoundError("no name has a `/` in it");
   }
-  Call call{.method = request.method_string(), .path = url->path()};
-  if (request.method() == http::verb::head) call.method = "GET";
+  Call call{.method = request.method, .path = url->path(), .headers = request.headers};
+  if (request.method == "HEAD") call.method = "GET";
   boost::urls::encoding_opts form;
   form.space_as_plus = true;
   for (const auto& parameter : url->params(form)) {
     call.parameters.emplace(parameter.key, parameter.value);
-  }
-  for (const auto& field : request) {
-    call.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
   }
   return call;
 }
@@ -104,9 +101,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void ReadHeader() {
     server_->body_bytes -= std::exchange(body_bytes_, 0);
-    parser_.emplace();
-    parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(kMaxBodyBytes);
+    parser_.emplace(kMaxHeaderBytes, kMaxBodyBytes);
+    call_ = {};
     ExpireIn(kIdleTimeout);
     http::async_read_header(*socket_, buffer_, *parser_, AfterRead(&Connection::Screen));
   }
@@ -135,7 +131,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     return [self = shared_from_this(), step](ErrorCode error, size_t bytes) {
       if (error == http::error::body_limit) {
         self->Send(Reply::Error(413, BadInput("a body has at most {} bytes", kMaxBodyBytes)));
-      } else if (error == http::error::header_limit) {
+      } else if (error == http::error::header_limit || error == http::error::buffer_overflow) {
         self->Send(Reply::Error(431, BadInput("a header has at most {} bytes", kMaxHeaderBytes)));
       } else {
         self->Then(step)(error, bytes);
@@ -151,7 +147,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Screen() {
-    absl::StatusOr<Call> call = ReadCall(parser_->get());
+    absl::StatusOr<Call> call = ReadCall(*parser_);
     if (!call.ok()) return Send(Reply::Error(call.status()));
     call_ = *std::move(call);
     ErrorCode gone;
@@ -176,7 +172,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Answer() {
     Call call = call_;
-    call.body = std::move(parser_->get().body());
+    call.body = std::move(parser_->body);
     const std::stop_source left;
     call.client_left = left.get_token();
     // One that asked to close may shut its side of the connection early, and still wait.
@@ -204,15 +200,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       reply = Reply::Error(
           429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
     }
-    if (call_.opens_stream && parser_->get()[http::field::accept] == kEventStreamType) {
+    if (call_.opens_stream && call_.Header("accept") == kEventStreamType) {
       AskToRetryStream(reply);
     }
     const bool keep_alive = parser_->is_done() && parser_->keep_alive() && !reply.stream;
     serializer_.reset();
-    response_ = MakeResponse(reply, parser_->get().version(), keep_alive);
+    response_ = MakeResponse(reply, parser_->version, keep_alive);
     serializer_.emplace(response_);
     ExpireIn(kIdleTimeout);
-    if (parser_->get().method() == http::verb::head) {
+    if (parser_->method == "HEAD") {
       return http::async_write_header(*socket_, *serializer_, Then(&Connection::Replied));
     }
     if (!reply.stream) return WriteReply();
@@ -238,7 +234,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Discard() {
     buffer_.clear();
-    socket_->async_read_some(buffer_.prepare(kLingerReadBytes), Then(&Connection::Discard));
+    socket_->async_read_some(buffer_.prepare(buffer_.max_size()), Then(&Connection::Discard));
   }
 
   void BeginStream() {
@@ -299,8 +295,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   const std::shared_ptr<net::Socket> socket_;
   const uint64_t arrival_ = server_->arrivals++;
   asio::steady_timer deadline_;
-  boost::beast::flat_buffer buffer_;
-  std::optional<http::request_parser<http::string_body>> parser_;
+  boost::beast::flat_buffer buffer_{kMaxHeaderBytes};
+  std::optional<RequestParser> parser_;
   Call call_;
   size_t body_bytes_ = 0;
   http::response<http::string_body> response_;

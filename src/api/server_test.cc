@@ -119,6 +119,35 @@ TEST_F(ServerTest, RefusesALargeRequestBeforeReadingIt) {
               Status(431));
 }
 
+TEST_F(ServerTest, TheLimitOfAHeaderHoldsForTrailersAndChunkExtensions) {
+  Start();
+  const auto post = [&](const std::string& chunks) {
+    net::asio::ip::tcp::socket socket = Send("POST /v1/changes HTTP/1.1\r\nHost: localhost\r\n" +
+                                             kJson + "Transfer-Encoding: chunked\r\n\r\n" + chunks);
+    std::string text;
+    net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\r\n");
+    return text;
+  };
+  const std::string body = "11\r\n{\"remove\": [\"q\"]}\r\n0\r\nNote: ";
+  EXPECT_THAT(post(body + std::string(60'000, 'x') + "\r\n\r\n"), Status(200));
+  EXPECT_THAT(post(body + std::string(70'000, 'x') + "\r\n\r\n"), Status(431));
+  EXPECT_THAT(post("1;" + std::string(70'000, 'x')), Status(431));
+}
+
+TEST_F(ServerTest, TheLimitOfAHeaderHoldsIfItComesOneFieldAtATime) {
+  Start();
+  net::asio::ip::tcp::socket socket = Send("GET / HTTP/1.1\r\nHost: localhost\r\nN");
+  socket.set_option(net::asio::ip::tcp::no_delay(true));
+  for (int i = 0; i < 200; ++i) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    net::asio::write(socket, net::asio::buffer(fmt::format("ote-{}: {:x<400}\r\nN", i, "")));
+  }
+  net::asio::write(socket, net::asio::buffer(std::string(": 1\r\n\r\n")));
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\r\n");
+  EXPECT_THAT(text, Status(431));
+}
+
 TEST_F(ServerTest, AnswersHeadWithoutABodyAndAsksForAnExpectedOne) {
   Start();
   for (const std::string path : {"/", "/v1/status", "/v1/results"}) {

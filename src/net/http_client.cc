@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
@@ -13,6 +12,7 @@
 #include <random>
 
 #include "net/backoff.h"
+#include "net/http_parser.h"
 #include "net/local_peer.h"
 #include "net/trace_clock.h"
 
@@ -73,8 +73,11 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         on_body_(std::move(on_body)) {
     request_.method_string(request.method);
     request_.target(request.target);
-    request_.set(http::field::host, pool_->address().ToString());
-    for (const auto& [name, value] : request.headers) request_.set(name, value);
+    request.headers.emplace(request.headers.begin(), "Host", pool_->address().ToString());
+    for (const auto& [name, value] : request.headers) {
+      sendable_ &= value.size() <= kMaxSentFieldBytes;
+      if (sendable_) request_.set(name, value);
+    }
     request_.body() = std::move(request.body);
     request_.prepare_payload();
     ExpectResponse();
@@ -85,7 +88,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Start() {
     NoteProgress();
-    pool_->Join(shared_from_this());
+    if (sendable_) return pool_->Join(shared_from_this());
+    asio::post(pool_->io(), [self = shared_from_this()] {
+      self->Fail(BadInput("a request's header field has at most {} bytes", kMaxSentFieldBytes));
+    });
   }
 
   void Write(std::shared_ptr<Socket> socket) {
@@ -113,12 +119,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
  private:
   static constexpr size_t kReadBytes = 32 * 1'024;
   static constexpr uint32_t kMaxHeaderBytes = 1 << 20;
+  static constexpr size_t kMaxSentFieldBytes = 65'000;  // Beast throws on a little more.
   static constexpr Nanos kPatienceIfAbandoned = 30 * kSecond;
   static constexpr Nanos kPatienceForUnneededBody = kSecond;
 
   void ExpectResponse() {
-    parser_.emplace().body_limit(on_body_ ? UINT64_MAX : kMaxResponseBytes);
-    parser_->header_limit(kMaxHeaderBytes);
+    parser_.emplace(kMaxHeaderBytes, needs_only_status_ ? buffer_.max_size() : kMaxResponseBytes);
+    if (on_body_ || needs_only_status_) parser_->AllowEndlessBody();
   }
 
   Done End(bool keep_connection) {
@@ -157,7 +164,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (answered_) return Finish();
     if (!socket_) return Fail(Error(absl::StatusCode::kUnavailable, "no connection in time"));
     // If it was this process that stood still, the answer is already here.
-    if (reading_ && !socket_->IsQuiet()) return NoteProgress();
+    if (reading_ && !socket_->IsQuiet() && !std::exchange(last_chance_, needs_only_status_))
+      return NoteProgress();
     const absl::Status late = Error(absl::StatusCode::kDeadlineExceeded, "no answer in time");
     const bool out_of_patience = SteadyNow() - silent_since_ >= patience_if_slow_;
     if (socket_->CheckPath() != Socket::Path::kClear || (out_of_patience && on_body_)) {
@@ -176,21 +184,20 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       parser_->put_eof(error);
     }
     if (error == asio::error::timed_out) pool_->CloseIdle();
-    if (!error && parser_->is_header_done() && parser_->get().result_int() < 300)
-      error = write_error_;
+    if (!error && parser_->is_header_done() && parser_->status < 300) error = write_error_;
     if (error)
       return answered_ ? Finish() : Fail(Error(absl::StatusCode::kAborted, error.message()));
-    if (done_ && on_body_ && parser_->is_header_done() && parser_->get().result_int() == 200) {
-      on_body_(std::exchange(parser_->get().body(), {}));
+    if (done_ && on_body_ && parser_->is_header_done() && parser_->status == 200) {
+      on_body_(std::exchange(parser_->body, {}));
     }
+    if (needs_only_status_) parser_->body.clear();
     if (over_) return;
     // A server may send interim responses, such as 100 Continue, without being asked.
-    if (parser_->is_done() && parser_->get().result_int() / 100 == 1) ExpectResponse();
+    if (parser_->is_done() && parser_->status / 100 == 1) ExpectResponse();
     if (parser_->is_done()) return Finish();
-    reading_ = true;
-    if (!needs_only_status_ || !parser_->is_header_done()) {
+    if (!std::exchange(reading_, true) || !needs_only_status_) {
       NoteProgress();
-    } else if (!std::exchange(answered_, true)) {
+    } else if (parser_->is_header_done() && !std::exchange(answered_, true)) {
       RestartTimer(kPatienceForUnneededBody);
     }
     http::async_read_some(
@@ -200,16 +207,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Finish() {
     const Done done = End(parser_->is_done() && parser_->keep_alive() && !write_error_);
-    if (!done) return;
-    HttpResponse response{static_cast<int>(parser_->get().result_int()),
-                          std::move(parser_->get().body())};
-    if (needs_only_status_) {
-      for (const auto& field : parser_->get()) {
-        response.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())),
-                                 std::string(field.value()));
-      }
-    }
-    done(std::move(response));
+    if (done)
+      done(HttpResponse{parser_->status, std::move(parser_->body), std::move(parser_->headers)});
   }
 
   absl::Status Error(absl::StatusCode code, std::string_view what) const {
@@ -220,7 +219,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   const Nanos patience_;
   Nanos patience_if_slow_;
   const bool needs_only_status_;
-  bool answered_ = false;  // It needs only the status, and has that.
+  bool answered_ = false;     // It needs only the status, and has that.
+  bool last_chance_ = false;  // It needs only the status, and has been given more time once.
+  bool sendable_ = true;
   Nanos silent_since_ = 0;
   asio::steady_timer timer_;
   Done done_;  // Null once nobody waits for the answer.
@@ -231,8 +232,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   bool reading_ = false;
   ErrorCode write_error_;
   http::request<http::string_body> request_;
-  boost::beast::flat_buffer buffer_;
-  std::optional<http::response_parser<http::string_body>> parser_;
+  boost::beast::flat_buffer buffer_{kMaxHeaderBytes};
+  std::optional<HttpParser</*IsRequest=*/false>> parser_;
 };
 
 void HttpClient::Pool::Join(const std::shared_ptr<Exchange>& exchange) {

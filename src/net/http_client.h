@@ -17,15 +17,15 @@ struct HttpRequest {
   // How long the server may be silent, if that is more than the patience, while its host has the
   // request and can be reached. Sending it again would only give a slow server more to do.
   Nanos patience_if_slow = 0;
-  // A whole header is then an answer. Its body gets a second, so that the connection can be kept.
+  // A whole header is then an answer, and nothing less counts as breaking the silence. Its body is
+  // dropped, and gets a second, so that the connection can be kept.
   bool needs_only_status = false;
 };
 
 struct HttpResponse {
   int status = 0;
   std::string body;
-  std::map<std::string, std::string>
-      headers;  // With `needs_only_status`. Names are in small letters.
+  std::map<std::string, std::string> headers;  // Names are in small letters.
 };
 
 // An error is kUnavailable only if the request was never sent. After any other, the server may

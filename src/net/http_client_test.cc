@@ -144,6 +144,45 @@ TEST_F(HttpClientTest, TakesAnAnswerWithLongHeaders) {
   EXPECT_TRUE(Outcome(/*server_runs=*/true).ok());
 }
 
+TEST_F(HttpClientTest, TakesAFieldOfOver64KiBInAHeaderOrATrailer) {
+  const std::string text(70'000, 'x');
+  for (const std::string& field : {"Note: " + text, text + ": 1"}) {
+    for (const char* before : {"Content-Length: 0", "Transfer-Encoding: chunked\r\n\r\n0"}) {
+      answer_ = fmt::format("HTTP/1.1 200 OK\r\n{}\r\n{}\r\n\r\n", before, field);
+      Send(kPatient);
+      EXPECT_TRUE(Outcome(/*server_runs=*/true).ok());
+    }
+  }
+}
+
+TEST_F(HttpClientTest, GivesUpOnALineThatNeverEnds) {
+  answer_ = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(2 << 20, 'x');
+  Send(kPatient / 2);
+  EXPECT_TRUE(absl::IsAborted(Outcome(/*server_runs=*/true)));
+}
+
+TEST_F(HttpClientTest, RefusesToSendAFieldOfOver64KiB) {
+  client_->Send({.target = "/", .headers = {{"Last-Event-ID", std::string(70'000, '1')}}}, kPatient,
+                [this](const auto& response) { outcomes_.push_back(response.status()); });
+  EXPECT_TRUE(absl::IsInvalidArgument(Outcome(/*server_runs=*/true)));
+}
+
+TEST_F(HttpClientTest, InterimAnswersDoNotProlongTheWaitForAStatus) {
+  std::shared_ptr<Socket> caller;
+  const auto listener = Must(Listener::Open(server_.io(), {"127.0.0.1", 0}, nullptr,
+                                            [&](auto socket) { caller = std::move(socket); }));
+  HttpClient client(loop_.io(), {"127.0.0.1", listener->port()}, nullptr);
+  client.Send({.target = "/", .needs_only_status = true}, kSecond,
+              [this](const auto& response) { outcomes_.push_back(response.status()); });
+  RunBoth([&] {
+    constexpr std::string_view kInterim = "HTTP/1.1 102 Processing\r\n\r\n";
+    ErrorCode closed;
+    if (caller) asio::write(caller->tcp(), asio::buffer(kInterim), closed);
+    return !outcomes_.empty();
+  });
+  EXPECT_TRUE(absl::IsDeadlineExceeded(outcomes_.at(0)));
+}
+
 TEST(BackoffTest, GrowsWithTheTroubleAndSpreadsClientsOut) {
   Backoff backoff(kSecond);
   EXPECT_EQ(backoff.Next(0, 0), Backoff::kShortest);

@@ -59,6 +59,13 @@ bool SeesLine(const control::Caller& caller, std::string_view line) {
   }
 }
 
+Reply ShownTo(const control::Caller& caller, Reply reply) {
+  if (!caller.IsLimited() || reply.status < 500) return reply;
+  return Reply::Error(reply.status,
+                      absl::UnavailableError("the cluster cannot answer this now; a token that is "
+                                             "not limited to a label is told why"));
+}
+
 absl::StatusOr<Tokens> Tokens::Load(const std::filesystem::path& folder) {
   Tokens tokens;
   NP_ASSIGN_OR_RETURN(tokens.read, net::ReadToken(folder / net::kReadTokenFile));
@@ -131,18 +138,21 @@ absl::StatusOr<control::Caller> AccessControl::Identify(const Call& call,
   const std::string header = call.Header("authorization");
   const bool has_token = absl::StartsWithIgnoreCase(header, kBearer);
   const std::string token = has_token ? header.substr(kBearer.size()) : "";
-  // It limits the owner too, who may be trying it, or passing on another's request.
   if (token.starts_with(kSecretPrefix) && token.size() == kSecretPrefix.size() + 2 * kSecretBytes) {
     if (named == nullptr) return absl::UnavailableError("this planner has not started yet");
     return named->Find(Sha256Of(token));
   }
-  if (!has_tls_ && !call.from_another_user) return control::Caller{"(owner)"};
-  if (!tokens_)
-    return absl::PermissionDeniedError("only the user who runs this cluster may call it");
+  // A token limits the owner too, who may be trying it, or passing on another's request.
+  if (!has_tls_ && !call.from_another_user && !call.headers.contains("authorization"))
+    return control::Caller{"(owner)"};
+  if (!tokens_) {
+    return absl::PermissionDeniedError(
+        "only the user who runs this cluster may call it, and without a token");
+  }
   if (!has_token) {
     return absl::UnauthenticatedError(
         fmt::format("{}send a token as `Authorization: Bearer TOKEN`",
-                    has_tls_ ? "" : "this is another user's cluster: "));
+                    has_tls_ || !call.from_another_user ? "" : "this is another user's cluster: "));
   }
   if (SameSecret(token, tokens_->write)) return control::Caller{"(write.token)"};
   if (SameSecret(token, tokens_->read))

@@ -20,6 +20,9 @@ std::string Sha256Of(std::string_view secret);
 // By the labels of that result or alert event, which are those that its query had then.
 bool SeesLine(const control::Caller& caller, std::string_view line);
 
+// A failure of the cluster's own can name its hosts, which a limited token may not see.
+Reply ShownTo(const control::Caller& caller, Reply reply);
+
 struct Tokens {
   std::string read;
   std::string write;

@@ -1,5 +1,6 @@
 #include "api/event_stream.h"
 
+#include "api/access_control.h"
 #include "api/attempts.h"
 #include "base/wire.h"
 #include "delivery/subscription.h"
@@ -53,8 +54,9 @@ class EventStream : public Stream {
  private:
   bool IsRevoked() const { return !caller_.sha256.empty() && !tokens_.Find(caller_.sha256).ok(); }
 
-  static Piece Failure(const absl::Status& status) {
-    const Json error = {{"error", std::string(status.message())}, {"status", HttpStatusOf(status)}};
+  Piece Failure(const absl::Status& status) const {
+    Json error = Json::parse(ShownTo(caller_, Reply::Error(status)).body);
+    error["status"] = HttpStatusOf(status);
     return {fmt::format("event: failure\ndata: {}\n\n", Dump(error)), true};
   }
 

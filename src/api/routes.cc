@@ -143,7 +143,10 @@ std::optional<Reply> Routes::Screen(Call& call) {
 
 // The screen went by this planner's copy of the tokens, which may lag. Without the store, that
 // must do for the cluster's health, which is then most wanted.
-void Routes::Answer(Call call, const Respond& respond) {
+void Routes::Answer(Call call, const Respond& send) {
+  const Respond respond = [send, caller = call.caller](Reply reply) {
+    send(ShownTo(caller, std::move(reply)));
+  };
   const auto handler = FindRoute(call.path)->handler;
   if (call.caller.sha256.empty() || (!node_.leadership().StoreReachable() &&
                                      (handler == &Routes::Status || handler == &Routes::Metrics))) {
@@ -295,10 +298,14 @@ void Routes::Query(const Call& call, const Respond& respond) {
     }
     const allocate::AllocatedQuery* query = live.at(name);
     node_.context().Compute(
-        [planner = node_.context().planner, snapshot, query,
+        [planner = node_.context().planner, snapshot, query, caller,
          json = ViewsFor(caller, *snapshot).Query(*query)] {
           Json explained = json;
-          explained["explanation"] = planner->Explain(*snapshot->plan, *query);
+          // A plan can quote any row of the query's tables.
+          explained["explanation"] =
+              caller.IsLimited() && !caller.writes && !query->split.tables.empty()
+                  ? "This token may not see the plan of a query that reads a table.\n"
+                  : planner->Explain(*snapshot->plan, *query);
           return Reply::Of(explained);
         },
         respond);

@@ -32,7 +32,7 @@ class Routes {
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
-  void Answer(Call call, const Respond& respond);
+  void Answer(Call call, const Respond& send);
 
  private:
   void Status(const Call& call, const Respond& respond);

@@ -36,15 +36,6 @@ bool HasTooManyTables(const Request& request, const Snapshot& base, Window from)
          (ids.size() > query::kMaxTables || bytes > query::kMaxStoredTableBytes);
 }
 
-// A failed query's labels are not known.
-bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& base, Window from) {
-  const auto is_hidden = [&](const allocate::AllocatedQuery& query) {
-    return query.name == name && query.last_window >= from && !caller.Sees(query.labels);
-  };
-  return caller.IsLimited() &&
-         (base.catalog.failed.contains(name) || std::ranges::any_of(base.plan->queries, is_hidden));
-}
-
 // Empty if there is none.
 std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
   for (const allocate::Change& change : request.changes) {
@@ -71,6 +62,15 @@ std::string FindConflict(const Request& request, const Snapshot& base, Window fr
 }
 
 }  // namespace
+
+// A failed query's labels are not known.
+bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& base, Window from) {
+  const auto is_hidden = [&](const allocate::AllocatedQuery& query) {
+    return query.name == name && query.last_window >= from && !caller.Sees(query.labels);
+  };
+  return caller.IsLimited() &&
+         (base.catalog.failed.contains(name) || std::ranges::any_of(base.plan->queries, is_hidden));
+}
 
 std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapshot& base,
                                     Window from, bool opening) {

@@ -8,6 +8,9 @@
 
 namespace needlepoint::control {
 
+// Whether a version of the query that has results from `from` on lacks the caller's label.
+bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& base, Window from);
+
 // A request has a conflict if a version that it replaces is not the newest in `base`, or if a plan
 // that starts at `from` is too late for its window. This empties each such request, and gives every
 // request's answer so far. `opening` is as for Revise.

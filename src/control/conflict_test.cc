@@ -113,5 +113,20 @@ TEST_F(ConflictTest, AWindowMustLeaveTimeForPrevious) {
   EXPECT_EQ(Submit(request).value().verdicts.at(0).first_window, kFirst + 12);
 }
 
+TEST_F(ConflictTest, PruningSparesAQueryThatIsAboutToBeAnothers) {
+  const auto of = [](const char* name, const char* team) {
+    return TestChange(TestSource(fmt::format(R"({} [team = "{}"])", name, team)));
+  };
+  ASSERT_EQ(ConflictOf({.changes = {of("given", "red"), of("stale", "red")}}), "");
+  ASSERT_EQ(ConflictOf({.changes = {of("given", "blue")}, .window = kFirst + 50}), "");
+  const Answer answer = Submit({.changes = {of("kept", "red")},
+                                .prune = true,
+                                .by = {.label = "team", .label_value = "red"}})
+                            .value();
+  std::vector<std::string> names;
+  std::ranges::transform(answer.verdicts, std::back_inserter(names), &allocate::Verdict::name);
+  EXPECT_THAT(names, testing::ElementsAre("kept", "stale"));
+}
+
 }  // namespace
 }  // namespace needlepoint::control

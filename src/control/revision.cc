@@ -37,7 +37,7 @@ std::vector<Change> Expand(const Request& request, const Snapshot& base, Window 
     for (const Change& change : request.changes) named.insert(change.name);
     for (const AllocatedQuery& query : base.plan->queries) {
       if (query.expires || query.last_window < StartOf(request, from)) continue;
-      if (request.by.Sees(query.labels) && named.insert(query.name).second)
+      if (named.insert(query.name).second && !IsAnothers(query.name, request.by, base, from))
         changes.push_back({query.name});
     }
     for (const auto& [name, failed] : base.catalog.failed) {

@@ -1,0 +1,164 @@
+// Every route, with every kind of token.
+#include <absl/strings/match.h>
+
+#include "api/routes.h"
+#include "planner/test_planners.h"
+
+namespace needlepoint::api {
+namespace {
+
+// The kinds of token, by letter: R and W are read.token and write.token, r and w are named ones,
+// l reads and m writes with a limit to a label, x is revoked, ? is damaged, and - is none.
+constexpr std::string_view kTokenKinds = "RWrwlmx?-";
+constexpr const char* kValidKinds = "RWrwlm";
+
+struct RouteTrial {
+  std::string admitted;  // The other valid kinds get 403, and the rest 401.
+  std::string path;      // If the route's has a parameter.
+  std::multimap<std::string, std::string> parameters;
+  std::string body;
+};
+
+const std::map<std::string, RouteTrial> kRouteTrials = {
+    {"/v1/status", {kValidKinds}},
+    {"/v1/switches", {"RWrw"}},
+    {"/v1/timeline", {kValidKinds}},
+    {"/v1/queries", {kValidKinds}},
+    {"/v1/queries/{name}", {kValidKinds, "/v1/queries/{}"}},
+    {"/v1/queries/{name}/result", {kValidKinds, "/v1/queries/{}/result"}},
+    {"/v1/queries/{name}/why", {kValidKinds, "/v1/queries/{}/why", {{"key", "0.0.0.0/0"}}}},
+    {"/v1/changes", {.admitted = "Wwm", .body = R"({"remove": ["nothing"]})"}},
+    {"/v1/plans", {.admitted = "RWrwm", .body = R"({"remove": ["nothing"]})"}},
+    {"/v1/results", {kValidKinds, "", {{"from", "oldest"}}}},
+    {"/v1/events", {kValidKinds, "", {{"from", "oldest"}}}},
+    {"/v1/history/results", {kValidKinds, "", {{"from", "1h"}, {"query", "{}"}}}},
+    {"/v1/history/events", {kValidKinds, "", {{"from", "1h"}}}},
+    {"/v1/alerts", {kValidKinds}},
+    {"/v1/tokens", {"W"}},
+    {"/v1/tokens/{name}",
+     {"W", "/v1/tokens/new", {}, R"({"sha256": ")" + Sha256Of("new") + R"("})"}},
+    {"/v1/tokens/{name}/revoke", {"W", "/v1/tokens/x/revoke"}},
+    {"/v1/change-log", {"RWrw"}},
+    {"/metrics", {kValidKinds}},
+    {"/{file}", {std::string(kTokenKinds), "/"}}};
+
+// The parameter says whether the server has TLS. Without it, the caller is the cluster's owner.
+class RightsTest : public planner::PlannersTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    Start();
+    routes_.emplace(Node(), AccessControl(GetParam(), Tokens{"reads", "writes"}), nullptr,
+                    outputs_);
+    AddToken('r', {{"write", false}});
+    AddToken('w', {{"write", true}});
+    AddToken('l', {{"label", "customer=acme"}});
+    AddToken('m', {{"label", "customer=acme"}, {"write", true}});
+    AddToken('x', {{"write", true}});
+    Ask('W', {.method = "POST", .path = "/v1/tokens/x/revoke"});
+    secrets_['?'] = secrets_['w'].substr(0, 30);
+    std::vector<query::Result> results;
+    for (const auto& [name, victim] :
+         std::map<std::string, std::string>{{"acme", "192.0.2.7"}, {"globex", "203.0.113.9"}}) {
+      const allocate::Verdict verdict = Change(
+          control::TestChange(control::TestSource(fmt::format(R"({0} [customer = "{0}"])", name))));
+      results.push_back(control::TestResult(name, verdict.first_window, {{victim, 500}}));
+      results.back().labels["customer"] = name;
+    }
+    time_.RunUntil((results.back().window + 1) * kLength);
+    control::PutResults(database_, results, results.front().window + 1);
+    time_.RunFor(2 * control::kBeat);
+  }
+
+  void AddToken(char kind, const Json& rights) {
+    const Reply reply = Ask(
+        'W', {.method = "POST", .path = fmt::format("/v1/tokens/{}", kind), .body = rights.dump()});
+    secrets_[kind] = Json::parse(reply.body).at("secret");
+  }
+
+  // A stream's first pieces become the body.
+  Reply Ask(char kind, Call call) {
+    call.headers = {{"host", "localhost"}, {"content-type", "application/json"}};
+    if (kind != '-') call.headers["authorization"] = "Bearer " + secrets_.at(kind);
+    if (const std::optional<Reply> refusal = routes_->Screen(call)) return *refusal;
+    Reply reply = Await<Reply>([&](auto done) { routes_->Answer(call, done); }).value();
+    for (int i = 0; reply.stream && i < 8; ++i)
+      reply.body += Await<Stream::Piece>([&](auto done) { reply.stream->Next(done); }).value().text;
+    return reply;
+  }
+
+  Reply Try(const Routes::Route& route, char kind, const std::string& query = "acme") {
+    const RouteTrial& trial = kRouteTrials.at(route.path);
+    Call call{.method = route.method, .path = route.path, .body = trial.body};
+    if (!trial.path.empty()) call.path = fmt::format(fmt::runtime(trial.path), query);
+    for (const auto& [name, value] : trial.parameters)
+      call.parameters.emplace(name, fmt::format(fmt::runtime(value), query));
+    return Ask(kind, call);
+  }
+
+  Outputs outputs_;
+  std::optional<Routes> routes_;
+  std::map<char, std::string> secrets_ = {{'R', "reads"}, {'W', "writes"}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, RightsTest, testing::Bool());
+
+TEST_P(RightsTest, EachRouteAdmitsExactlyItsKindsOfToken) {
+  EXPECT_EQ(Routes::All().size(), kRouteTrials.size());
+  for (const Routes::Route& route : Routes::All()) {
+    ASSERT_TRUE(kRouteTrials.contains(route.path)) << route.path << " needs a trial";
+    for (const char kind : kTokenKinds) {
+      const char rights = kind == '-' && !GetParam() ? 'W' : kind;
+      const auto is_in = [&](std::string_view kinds) { return kinds.find(rights) != kinds.npos; };
+      const int refusal = is_in(kValidKinds) ? 403 : 401;
+      const Reply reply = Try(route, kind);
+      EXPECT_EQ(reply.status, is_in(kRouteTrials.at(route.path).admitted) ? 200 : refusal)
+          << route.path << " with " << kind << ": " << reply.body.substr(0, 100);
+    }
+  }
+}
+
+TEST_P(RightsTest, NoRouteShowsALimitedTokenAnotherCustomer) {
+  std::vector<std::string> showing;  // To a token without a limit.
+  for (const Routes::Route& route : Routes::All()) {
+    if (absl::StrContains(Try(route, 'r', "globex").body, "203.0.113.9"))
+      showing.push_back(route.path);
+    for (const char kind : {'l', 'm'}) {
+      EXPECT_THAT(Try(route, kind).body, Not(testing::ContainsRegex("globex|203.0.113")));
+      EXPECT_THAT(Try(route, kind, "globex").body, Not(testing::HasSubstr("203.0.113")));
+    }
+  }
+  EXPECT_THAT(showing, testing::SizeIs(8));
+}
+
+TEST_P(RightsTest, NoRouteShowsALimitedTokenTheStoresError) {
+  planners_[0]->store.cut_off = true;
+  const std::string error =
+      Json::parse(Ask('r', {.method = "GET", .path = "/v1/queries"}).body).at("error");
+  for (const Routes::Route& route : Routes::All()) {
+    for (const char kind : {'l', 'm'})
+      EXPECT_THAT(Try(route, kind).body, Not(testing::HasSubstr(error))) << route.path;
+  }
+}
+
+TEST_P(RightsTest, APlanShowsACustomerNoRowOfATable) {
+  const auto shown = [this](char kind) {
+    return Ask(kind, {.method = "GET", .path = "/v1/queries/acme"}).body;
+  };
+  EXPECT_THAT(shown('l'), testing::HasSubstr("In the switches"));
+  for (const char* steps :
+       {"filter not ip.src in t | reduce n = count()",
+        "reduce n = count() by ip.dst | lookup t on ip.dst | filter n > most"}) {
+    Json change = Json::parse(R"({"sources": [{}],
+        "tables": [{"paths": ["t.csv"], "text": "prefix,most\n198.51.100.0/24,777\n"}]})");
+    change["sources"][0]["text"] = fmt::format(
+        R"(table t from "t.csv" by prefix; query acme [customer = "acme"] {{ packets | {} }})",
+        steps);
+    ASSERT_EQ(Ask('W', {.method = "POST", .path = "/v1/changes", .body = change.dump()}).status,
+              200);
+    EXPECT_THAT(shown('r'), testing::HasSubstr("198.51.100"));
+    EXPECT_THAT(shown('l'), Not(testing::HasSubstr("198.51.100")));
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::api

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import shutil
+import signal
 import stat
 import unittest
 from pathlib import Path
@@ -76,14 +77,55 @@ class BackupTest(ClusterTestCase):
         after = self.processes("stream") + self.processes("switch") + self.processes("planner")
         self.assertEqual([p["pid"] for p in after], [p["pid"] for p in nodes])
 
-    def test_a_restore_outranks_a_pair_that_serves_and_belongs_to_the_folders_owner(self) -> None:
-        def states() -> list[str]:
-            return [process["state"] for process in self.processes("etcd")]
+    def states(self) -> list[str]:
+        return [process["state"] for process in self.processes("etcd")]
 
+    def stop_member_0_first(self) -> None:
         logs = [self.dir / "logs" / f"etcd-{member}.log" for member in (1, 2)]
         self.kill("etcd", 0)
         eventually(lambda: any("member 0 is lost" in log.read_text() for log in logs))
         self.kill("etcd", 1, 2)
+
+    def overtake_a_restore(self, stop: bool) -> None:
+        self.stop_member_0_first()
+        self.succeed("restore", self.file, "--cluster", self.dir / "cluster.toml", "--id", 0)
+        pair = [self.background("etcd", "--id", member, "--dir", self.dir) for member in (1, 2)]
+        eventually(lambda: self.states() == ["down", "up", "up"])
+        for guard in pair if stop else []:
+            guard.send_signal(signal.SIGSTOP)  # So that only etcd's log shows the change.
+        self.add_query("acknowledged")
+        for guard in pair if stop else []:
+            guard.kill()
+            guard.wait()
+        restored = self.background("etcd", "--id", 0, "--dir", self.dir)
+        for member in (1, 2) if stop else ():
+            self.background("etcd", "--id", member, "--dir", self.dir)
+        eventually(lambda: restored.poll() or self.states()[0] == "up")
+        self.assertEqual(restored.poll(), 2)
+        again = needlepoint("etcd", "--id", 0, "--dir", self.dir)
+        self.assertIn("acknowledged a change since", again.stderr)
+        eventually(lambda: self.states() == ["down", "up", "up"])
+        self.assert_runs("acknowledged")
+
+    def test_a_restore_drops_no_later_change_and_can_be_called_off(self) -> None:
+        self.overtake_a_restore(stop=False)
+        shutil.rmtree(self.dir / "etcd-0" / "data")
+        self.background("etcd", "--id", 0, "--dir", self.dir)
+        eventually(lambda: self.states() == ["up"] * 3)
+        self.assert_runs("acknowledged")
+
+    def test_a_restore_drops_a_stopped_pairs_later_change_only_if_it_is_repeated(self) -> None:
+        self.overtake_a_restore(stop=True)
+        self.kill("etcd", 1, 2)
+        earlier_data = (self.dir / "etcd-0" / "replaced").stat().st_ino
+        self.succeed("restore", self.file, "--cluster", self.dir / "cluster.toml", "--id", 0)
+        self.assertEqual((self.dir / "etcd-0" / "replaced").stat().st_ino, earlier_data)
+        self.succeed("up")
+        self.assertNotIn("acknowledged", self.succeed("query", "ls"))
+        self.assert_runs("precious")
+
+    def test_a_restore_outranks_a_pair_that_serves_and_belongs_to_the_folders_owner(self) -> None:
+        self.stop_member_0_first()
         disk = self.dir / "etcd-0"
         if os.geteuid() == 0:
             os.chown(disk, NOBODY, NOBODY)
@@ -91,9 +133,9 @@ class BackupTest(ClusterTestCase):
         self.assertEqual({path.stat().st_uid for path in disk.rglob("*")}, {disk.stat().st_uid})
         for member in 1, 2:
             self.background("etcd", "--id", member, "--dir", self.dir)
-        eventually(lambda: states() == ["down", "up", "up"])
+        eventually(lambda: self.states() == ["down", "up", "up"])
         self.background("etcd", "--id", 0, "--dir", self.dir)
-        eventually(lambda: states() == ["up"] * 3)
+        eventually(lambda: self.states() == ["up"] * 3)
         eventually(lambda: "forgotten" not in self.succeed("query", "ls"))
         self.assert_runs("precious")
         self.assertEqual(len(list(self.dir.glob("etcd-*/replaced"))), 3)

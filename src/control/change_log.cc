@@ -4,6 +4,7 @@
 
 #include "base/time_format.h"
 #include "control/packed_record.h"
+#include "store/change_key.h"
 #include "store/keys.h"
 
 namespace needlepoint::control {
@@ -12,7 +13,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeLog, first, end)
 
 namespace {
 
-constexpr const char* kExtentKey = "change-log/extent";
 constexpr std::string_view kLastPart = "last";
 constexpr size_t kLogPartBytes = 256'000;  // Unpacked. One ends with the entry that passes this.
 constexpr int64_t kLogKeyBytes = 200;      // What etcd takes for a key, beside its value.
@@ -103,7 +103,7 @@ std::vector<LoggedChange> ChangesOf(const Snapshot& base, const std::vector<Requ
   return log;
 }
 
-store::Operation ChangeLog::Read() { return store::Get({kExtentKey}); }
+store::Operation ChangeLog::Read() { return store::Get({store::kChangeKey}); }
 
 absl::StatusOr<ChangeLog> ChangeLog::Decode(const std::vector<store::Entry>& found) {
   if (found.empty()) return ChangeLog{};
@@ -134,8 +134,8 @@ void ChangeLog::Append(const std::vector<LoggedChange>& changes, uint64_t id, in
   }
   next.first = std::clamp(next.end - max_bytes, first, end);
   if (next.first > first) to.commit.then.push_back(store::Delete({KeysAt(0), KeysAt(next.first)}));
-  to.commit.then.push_back(store::Put(kExtentKey, store::FormatRecord(next)));
-  to.commit.conditions.push_back({.range = {kExtentKey}, .revision = modified});
+  to.commit.then.push_back(store::Put(store::kChangeKey, store::FormatRecord(next)));
+  to.commit.conditions.push_back({.range = {store::kChangeKey}, .revision = modified});
 }
 
 void ReadChangeLog(const Context& context, int64_t before, Callback<ChangeLogPage> done) {

@@ -101,6 +101,18 @@ bool EtcdAdmin::IsLeader() {
          status["leader"] == Child(Child(status, "header"), "member_id");
 }
 
+absl::Status EtcdAdmin::HandLeadershipTo(size_t member) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+  const json target = {{"targetID", Child(listed, "ID")}};
+  return Call(options_.self, "/v3/maintenance/transfer-leadership", target).status();
+}
+
+absl::StatusOr<std::string> EtcdAdmin::ValueOf(const std::string& key) {
+  NP_ASSIGN_OR_RETURN(const json found, Call(options_.self, "/v3/kv/range", RangeJson({key})));
+  const json& pairs = Child(found, "kvs");
+  return pairs.empty() ? "" : ToEntry(pairs.front()).value;
+}
+
 bool EtcdAdmin::TellsPeersOf(uint64_t id) {
   const auto response = loop_.Await<absl::StatusOr<net::HttpResponse>>(
       [&](auto done) { peer_port_.Send({.method = "GET", .target = "/members"}, kSecond, done); });

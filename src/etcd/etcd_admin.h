@@ -22,9 +22,11 @@ class EtcdAdmin {
   // Every member's guard, in order.
   GuardStates AskGuards();
   std::vector<MemberHealth> Health();
+  EtcdHealth& health() { return health_; }
 
-  bool WasRefusedBy(size_t member) const { return health_.WasRefusedBy(member); }
   bool IsLeader();
+  absl::Status HandLeadershipTo(size_t member);
+  absl::StatusOr<std::string> ValueOf(const std::string& key);  // Empty if there is none.
   // Whether this member would list that one to a peer that joins. It needs no quorum.
   bool TellsPeersOf(uint64_t id);
 

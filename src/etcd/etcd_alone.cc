@@ -13,6 +13,20 @@ constexpr Nanos kStartPollPeriod = 20 * kMillisecond;
 constexpr Nanos kLongestElectionTimeout = 50 * kSecond;  // That etcd takes.
 constexpr size_t kTokenBytes = 8;
 
+absl::Status WriteFoundersLog(runtime::EventLoop& loop, EtcdOptions options) {
+  std::vector<size_t> founders(options.members.size());
+  std::iota(founders.begin(), founders.end(), 0);
+  options.election_timeout = kLongestElectionTimeout;
+  NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(options, EtcdStart::kAsIs, founders));
+  while (ReadLog(options.DataFolder()).members.size() < founders.size()) {
+    if (const std::optional<Exit> exit = etcd.Poll()) {
+      return absl::AbortedError(fmt::format("etcd cannot start: it {}", exit->ToString()));
+    }
+    NP_RETURN_IF_ERROR(loop.Sleep(kStartPollPeriod));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status LoneEtcd::PairWith(size_t partner) {
@@ -43,22 +57,21 @@ absl::Status LoneEtcd::Found() {
 }
 
 absl::Status LoneEtcd::BeginLog(uint64_t term) {
-  std::vector<size_t> founders(options_.members.size());
-  std::iota(founders.begin(), founders.end(), 0);
-  EtcdOptions patient = options_;
-  patient.election_timeout = kLongestElectionTimeout;
-  {
-    NP_ASSIGN_OR_RETURN(Process etcd, StartEtcd(patient, EtcdStart::kAsIs, founders));
-    while (ReadLog(options_.DataFolder()).members.size() < founders.size()) {
-      if (const std::optional<Exit> exit = etcd.Poll()) {
-        return absl::AbortedError(fmt::format("etcd cannot start: it {}", exit->ToString()));
-      }
-      NP_RETURN_IF_ERROR(loop_.Sleep(kStartPollPeriod));
-    }
-  }
+  NP_RETURN_IF_ERROR(WriteFoundersLog(loop_, options_));
   // The other founders may have been quicker, and have a leader.
   if (ReadLog(options_.DataFolder()).end.HasData()) return absl::OkStatus();
   return CommitWholeLog(options_.DataFolder(), term);
+}
+
+bool LoneEtcd::StartsWithoutData() {
+  EtcdOptions trial = options_;
+  trial.folder /= "trial";
+  trial.cluster_id = net::RandomHex(kTokenBytes);  // So that it finds no quorum.
+  std::error_code ignored;
+  std::filesystem::remove_all(trial.folder, ignored);
+  const bool starts = MakeFolder(trial.folder).ok() && WriteFoundersLog(loop_, trial).ok();
+  std::filesystem::remove_all(trial.folder, ignored);
+  return starts;
 }
 
 absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {

@@ -26,6 +26,9 @@ class LoneEtcd {
   // Gives an empty folder the log of one of a new store's founders, who then elect above `term`.
   absl::Status BeginLog(uint64_t term);
 
+  // Whether etcd starts here on an empty folder, with the member's ports and settings.
+  bool StartsWithoutData();
+
  private:
   absl::Status Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work);
 

@@ -200,6 +200,7 @@ uint64_t TermOf(const EtcdOptions& options) {
 
 absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
                          const fs::path& file) {
+  const Nanos began = net::WallNow();
   const uint64_t old_term = TermOf(options);
   EtcdOptions staged = options;
   staged.folder = options.folder / "restoring";
@@ -221,6 +222,9 @@ absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, c
   LoneEtcd alone(loop, staged, tls);
   NP_RETURN_IF_ERROR(alone.Found());
   NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old_term, options.self)));
+  NP_RETURN_IF_ERROR(MarkRestored(staged, began));
+  // An earlier restore that never served must not displace the data that it replaced.
+  if (RestoredAt(options)) fs::remove_all(options.DataFolder());
   SetDataAside(options);
   MoveDurably(staged.DataFolder(), options.DataFolder());
   return absl::OkStatus();

@@ -7,6 +7,8 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "net/trace_clock.h"
+#include "store/change_key.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -18,7 +20,27 @@ constexpr char kReplaced[] = "replaced";
 constexpr char kRejoining[] = "rejoining";
 constexpr char kPartner[] = "partner";
 constexpr char kOwesEpoch[] = "owes-epoch";
+constexpr char kChanged[] = "changed";
+constexpr char kRestoredMark[] = "restored";
+constexpr char kOvertaken[] = "overtaken";
 constexpr size_t kMaxMarkBytes = 4'096;
+constexpr size_t kMostMembers = 3;
+
+// The place that the cluster file gives to the member whose log this is.
+std::optional<size_t> PlaceOf(const LogState& log, const EtcdOptions& options) {
+  const LoggedMember* own = log.Find(log.id);
+  for (size_t place = 0; own != nullptr && place < options.members.size(); ++place) {
+    if (options.PeerUrl(place) == own->peer_url) return place;
+  }
+  return std::nullopt;
+}
+
+absl::Status Misplaced(const fs::path& folder, const LogState& log, size_t place) {
+  return BadInput(
+      "{} holds the data of the member at {}, which the cluster file now makes etcd {}, so nothing "
+      "was changed: put the file's etcd entries back in their order, or rename that folder to {}",
+      folder.string(), log.Find(log.id)->peer_url, place, EtcdOptions::MemberName(place));
+}
 
 }  // namespace
 
@@ -39,6 +61,28 @@ absl::Status CheckEtcdFolder(const fs::path& folder, std::string_view cluster_id
   }
   return BadInput("{} holds another cluster's store: choose another --dir, or delete it",
                   folder.string());
+}
+
+absl::Status CheckEtcdPlace(const EtcdOptions& options) {
+  const LogState own = ReadLog(options.DataFolder());
+  if (const size_t place = PlaceOf(own, options).value_or(options.self); place != options.self) {
+    return Misplaced(options.folder, own, place);
+  }
+  for (size_t other = 0; other < kMostMembers; ++other) {
+    const fs::path folder = options.folder.parent_path() / EtcdOptions::MemberName(other);
+    if (other == options.self || !IsEtcdFolderOf(folder, options.cluster_id)) continue;
+    // That member's own guard checks it.
+    if (other < options.members.size() &&
+        options.members[other].peer.host == options.members[options.self].peer.host)
+      continue;
+    if (LockHolder(EtcdLock(folder))) continue;
+    const LogState log = ReadLog(EtcdOptions{.folder = folder}.DataFolder());
+    if (log.end.HasData() && log.end > own.end && log.Find(log.id) != nullptr &&
+        PlaceOf(log, options).value_or(options.self) == options.self) {
+      return Misplaced(folder, log, options.self);
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status ClaimEtcdFolder(const EtcdOptions& options) {
@@ -77,6 +121,51 @@ absl::Status MarkEpochOwed(const EtcdOptions& options) {
 void MarkEpochBegun(const EtcdOptions& options) { fs::remove(options.DataFolder() / kOwesEpoch); }
 
 bool OwesEpoch(const EtcdOptions& options) { return fs::exists(options.DataFolder() / kOwesEpoch); }
+
+absl::Status MarkRestored(const EtcdOptions& options, Nanos wall) {
+  return ReplaceFile(options.DataFolder() / kRestoredMark, std::to_string(wall));
+}
+
+std::optional<Nanos> RestoredAt(const EtcdOptions& options) {
+  if (Nanos wall = 0; std::ifstream(options.DataFolder() / kRestoredMark) >> wall) return wall;
+  return std::nullopt;
+}
+
+absl::Status MarkOvertaken(const EtcdOptions& options) {
+  return ReplaceFile(options.DataFolder() / kOvertaken, "");
+}
+
+bool IsOvertaken(const EtcdOptions& options) {
+  return fs::exists(options.DataFolder() / kOvertaken);
+}
+
+void MarkRestoreDone(const EtcdOptions& options) {
+  for (const char* mark : {kRestoredMark, kOvertaken}) fs::remove(options.DataFolder() / mark);
+}
+
+void LastChange::ReadFromDisk() {
+  last_ = {};
+  std::ifstream mark(data_ / kChanged);
+  std::getline(mark >> last_.by >> std::ws, last_.value);
+  // The guard may have ended before it saw the last one.
+  if (const auto logged = LastLoggedPut(data_, store::kChangeKey)) Note(*logged);
+  // Or no restore would count until a clock that was set back had caught up.
+  if (last_.by > net::WallNow()) Keep({last_.value, net::WallNow()});
+}
+
+void LastChange::Note(const LoggedPut& put) {
+  if (put.value != last_.value) Keep(put);
+}
+
+void LastChange::Keep(const LoggedPut& put) {
+  last_ = put;
+  // Without the mark, the change will only seem later than it was.
+  ReplaceFile(data_ / kChanged, fmt::format("{} {}", put.by, put.value)).IgnoreError();
+}
+
+std::optional<Nanos> LastChange::time() const {
+  return last_.value.empty() ? std::nullopt : std::optional(last_.by);
+}
 
 void SetDataAside(const EtcdOptions& options) {
   if (!fs::exists(options.DataFolder())) return;

@@ -6,6 +6,9 @@
 //   rejoining    exists from when the guard wipes the data until the member votes again
 //   data/partner the member that this one last set out to pair with
 //   data/owes-epoch  exists from before the data becomes a new store until it has its epoch
+//   data/changed     the store's last change that the guard has seen, and when it did
+//   data/restored    when a restore made the data, until that has served
+//   data/overtaken   exists if the other members took a change after that
 #pragma once
 
 #include "etcd/etcd_recovery.h"
@@ -19,7 +22,12 @@ bool IsEtcdFolderOf(const std::filesystem::path& folder, std::string_view cluste
 // Bad input if the folder holds a store that is not known to be this cluster's.
 absl::Status CheckEtcdFolder(const std::filesystem::path& folder, std::string_view cluster_id);
 
-// After that check, the folder belongs to this cluster.
+// Bad input if the data in the folder or beside it shows that the member had another place in the
+// cluster file. A folder is named by that place, so the members would take empty or old folders for
+// their own, and might found a new store beside the real one. Throws as ReadLog does.
+absl::Status CheckEtcdPlace(const EtcdOptions& options);
+
+// After CheckEtcdFolder, the folder belongs to this cluster.
 absl::Status ClaimEtcdFolder(const EtcdOptions& options);
 
 // What the folder says of a stopped member. Throws as ReadLog does.
@@ -33,6 +41,28 @@ absl::Status MarkPartner(const EtcdOptions& options, std::optional<size_t> partn
 absl::Status MarkEpochOwed(const EtcdOptions& options);
 void MarkEpochBegun(const EtcdOptions& options);
 bool OwesEpoch(const EtcdOptions& options);
+
+absl::Status MarkRestored(const EtcdOptions& options, Nanos wall);
+std::optional<Nanos> RestoredAt(const EtcdOptions& options);
+absl::Status MarkOvertaken(const EtcdOptions& options);
+bool IsOvertaken(const EtcdOptions& options);
+void MarkRestoreDone(const EtcdOptions& options);  // Takes back both.
+
+// When the data last took an operator's change, by this host's clock. It errs on the late side.
+class LastChange {
+ public:
+  explicit LastChange(const EtcdOptions& options) : data_(options.DataFolder()) {}
+
+  void ReadFromDisk();              // Of a stopped member.
+  void Note(const LoggedPut& put);  // Of store::kChangeKey.
+  std::optional<Nanos> time() const;
+
+ private:
+  void Keep(const LoggedPut& put);
+
+  std::filesystem::path data_;
+  LoggedPut last_;
+};
 
 // Moves a stopped member's data, if it has any, to `replaced`.
 void SetDataAside(const EtcdOptions& options);

@@ -1,17 +1,18 @@
 #include "etcd/etcd_guard.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/file.h"
-#include "base/wire.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_alone.h"
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard_rules.h"
+#include "etcd/etcd_lookout.h"
 #include "net/connection.h"
-#include "net/full_connections.h"
+#include "store/change_key.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -22,9 +23,6 @@ constexpr Nanos kPollPeriod = 100 * kMillisecond;
 constexpr Nanos kTendPeriod = kSecond;
 constexpr Nanos kRestartDelay = kSecond;
 constexpr Nanos kNoticeGap = 10 * kSecond;
-// A member that is removed must copy the whole store again, so a pause or a cut gets this long.
-constexpr int kElectionsBeforeRemoval = 60;
-constexpr int kElectionsBeforeForcedRemoval = 4 * kElectionsBeforeRemoval;
 // For voters that run and still form no quorum. Being slow is no reason to stop.
 constexpr int kElectionsBeforeStopping = 256;
 constexpr int kMaxStopDoublings = 5;
@@ -33,7 +31,14 @@ constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
 constexpr int kSwollenRoundsBeforeStopping = 10;  // Members compact at different moments.
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
-constexpr size_t kMembersOfQuorum = 2;
+
+absl::Status Overtaken(const EtcdOptions& options) {
+  return BadInput(
+      "the other members have acknowledged a change since this one was restored, so it stays out. "
+      "To keep that change and call the restore off, delete {}. To drop it, stop every member and "
+      "restore again",
+      options.DataFolder().string());
+}
 
 class Guard {
  public:
@@ -42,7 +47,9 @@ class Guard {
         options_(options),
         tls_(tls),
         admin_(loop, options, tls),
-        alone_(loop, options, tls) {
+        alone_(loop, options, tls),
+        lookout_(loop, options_, admin_, state_),
+        last_change_(options) {
     state_.cluster_id = options.cluster_id;
     for (size_t member = 0; member < options.members.size(); ++member) {
       everyone_.push_back(member);
@@ -57,7 +64,7 @@ class Guard {
     while (true) {
       NP_ASSIGN_OR_RETURN(Process etcd, Start(std::exchange(override, Override::kNone)));
       NP_RETURN_IF_ERROR(Tend(etcd));
-      state_.serving = state_.voting = false;
+      state_.serving = state_.voting = runs_on_own_data_ = false;
     }
   }
 
@@ -78,6 +85,7 @@ class Guard {
     while (!HasRoom()) NP_RETURN_IF_ERROR(loop_.Sleep(kRestartDelay));
     NoteStarted(/*voting=*/true);
     if (override != Override::kNone) NP_RETURN_IF_ERROR(Supersede());
+    MarkRestoreDone(options_);
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
@@ -101,6 +109,7 @@ class Guard {
     for (GuardStates earlier;;) {
       if (state_.disk.full == HasRoom()) NoteStopped();
       GuardStates states = admin_.AskGuards();
+      NP_RETURN_IF_ERROR(CheckRestore(states));
       const Recovery recovery =
           PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
       if (!recovery.members.empty() && recovery.members.front() == options_.self &&
@@ -129,8 +138,25 @@ class Guard {
     }
   }
 
+  // The others stop before they give up their data, so this sees the last change that they took.
+  absl::Status CheckRestore(const GuardStates& states) {
+    const std::optional<Nanos> restored = RestoredAt(options_);
+    for (const size_t other : everyone_) {
+      if (!restored || !states[other] || !Supersedes(state_.term, states[other]->term)) continue;
+      if (admin_.health().NotesOf(other).changed <= restored) continue;
+      NP_RETURN_IF_ERROR(MarkOvertaken(options_));
+      return Overtaken(options_);
+    }
+    return absl::OkStatus();
+  }
+
   void NoteStopped() {
     Disk disk = ReadDisk(options_);
+    last_change_.ReadFromDisk();
+    // It then counts as the one disk that may be empty, however far its log goes.
+    if (failures_of_data_ >= kAttemptsBeforeRebuilding && !RestoredAt(options_)) {
+      disk.log = {.damaged = true};
+    }
     disk.trusted = trusted_;
     disk.full = !HasRoom();
     disk.failed = failed_starts_ > 0;
@@ -146,8 +172,13 @@ class Guard {
     if (HoldsAnotherStore(state_.disk, term)) {
       spdlog::warn("this disk holds another store: moving its data to `replaced`");
       SetDataAside(options_);
+    } else if (state_.disk.log.damaged) {
+      spdlog::warn("this disk's data is damaged: moving it to `replaced`");
+      SetDataAside(options_);
     }
     fs::remove_all(options_.DataFolder());
+    failures_of_data_ = 0;
+    last_change_.ReadFromDisk();
   }
 
   absl::StatusOr<Process> StartAsCalled(size_t caller, const GuardState& caller_state) {
@@ -168,6 +199,7 @@ class Guard {
       Wipe(state_.term);
       NP_RETURN_IF_ERROR(alone_.BeginLog(state_.term));
     }
+    runs_on_own_data_ = end.HasData();
     return StartEtcd(options_, EtcdStart::kAsIs, everyone_);
   }
 
@@ -234,8 +266,7 @@ class Guard {
         return absl::OkStatus();
       }
       if (term) {
-        if (!state_.serving) last_whole_ = net::SteadyNow();
-        if (const absl::Status fit = TendInQuorum(); !fit.ok()) {
+        if (const absl::Status fit = TendInQuorum(states); !fit.ok()) {
           spdlog::warn("{}: starting over", std::string(fit.message()));
           return absl::OkStatus();
         }
@@ -267,6 +298,7 @@ class Guard {
     }
     spdlog::error("etcd {}; starting over", exit.ToString());
     if (!state_.serving) ++failed_attempts_;
+    if (!state_.serving && runs_on_own_data_ && alone_.StartsWithoutData()) ++failures_of_data_;
     state_.serving = state_.voting = false;
     return loop_.Sleep(kRestartDelay);
   }
@@ -280,15 +312,21 @@ class Guard {
   }
 
   // Fails if etcd has to be started over.
-  absl::Status TendInQuorum() {
-    if (!state_.serving) MarkRejoined(options_);
+  absl::Status TendInQuorum(const GuardStates& states) {
+    if (!state_.serving) {
+      MarkRejoined(options_);
+      MarkRestoreDone(options_);
+    }
     trusted_ = state_.removing = false;
     state_.serving = state_.voting = true;
-    failed_attempts_ = failed_starts_ = 0;
+    failed_attempts_ = failed_starts_ = failures_of_data_ = 0;
+    if (const auto change = admin_.ValueOf(store::kChangeKey); change.ok()) {
+      last_change_.Note({*change, net::WallNow()});
+    }
     if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
     if (absl::Status cleared = admin_.ClearSpaceAlarm(); absl::IsDataLoss(cleared)) return cleared;
     if (admin_.IsLeader()) admin_.RationSpace();
-    if (everyone_.size() > kMembersOfQuorum) RemoveLostMember();
+    if (everyone_.size() > 1) lookout_.Tend(states);
     if (!IsHeldByAReader()) return absl::OkStatus();
     return absl::AbortedError("this member cannot free space, as if a backup had stalled");
   }
@@ -310,36 +348,6 @@ class Guard {
     return std::exchange(copy_progress_, sent) == sent && sent.has_value();
   }
 
-  // Only at the leader, or two members that cannot see each other would remove each other.
-  void RemoveLostMember() {
-    const auto may_remove = [this] {
-      return admin_.IsLeader() && admin_.CountVoters().value_or(0) > kMembersOfQuorum;
-    };
-    std::vector<MemberHealth> health;
-    if (may_remove()) health = admin_.Health();
-    const auto lost = std::ranges::find(health, MemberHealth::kDown);
-    if (lost == health.end() || std::ranges::count(health, MemberHealth::kUp) != kMembersOfQuorum) {
-      last_whole_ = net::SteadyNow();
-      return;
-    }
-    const size_t member = lost - health.begin();
-    const int64_t elections = (net::SteadyNow() - last_whole_) / options_.election_timeout;
-    // One whose guard has ended has to rejoin anyway.
-    if (!admin_.WasRefusedBy(member) && elections < kElectionsBeforeRemoval) return;
-    // A removal waits for a blocked write to the member, and the whole store with it.
-    if (elections < kElectionsBeforeForcedRemoval &&
-        net::HasFullConnection(options_.members[options_.self].peer.port))
-      return;
-    // If the call fails it may still take effect, so this stays until the next round in a quorum.
-    state_.removing = true;
-    if (!MayRemoveVoter(admin_.AskGuards(), options_.self, member) || !may_remove()) {
-      state_.removing = false;
-    } else if (admin_.Remove(member).ok()) {
-      spdlog::warn("member {} is lost: removed it until it returns", member);
-      state_.removing = false;
-    }
-  }
-
   // It grows, as a large store is slow to start.
   Nanos QuorumPatience() const {
     return kElectionsBeforeStopping * options_.election_timeout
@@ -347,6 +355,10 @@ class Guard {
   }
 
   bool HasRoom() {
+    if (access(options_.folder.c_str(), W_OK) != 0 && errno == EROFS) {
+      Notice(fmt::format("waiting, as {} is read-only", options_.folder.string()));
+      return false;
+    }
     if (fs::space(options_.folder).available >= kMinFreeBytes) return true;
     Notice(fmt::format("waiting for {} MB of free space in {}", kMinFreeBytes >> 20,
                        options_.folder.string()));
@@ -356,12 +368,10 @@ class Guard {
   void Answer(const std::shared_ptr<net::Socket>& socket) {
     const std::optional<pid_t> etcd = LockHolder(EtcdLock(options_.folder));
     state_.use = etcd ? ResourceUseOf(*etcd) : ResourceUse{};
-    std::string frame;
-    net::AppendFrame(frame, wire::Encode(state_));
     const auto connection = std::make_shared<net::Connection>(
         socket, net::Connection::Handlers{[](auto&, auto) {}, [](auto&) {}}, 0);
     connection->Start();
-    connection->Write(std::move(frame));
+    connection->Write(GuardAnswer(state_, {lookout_.Verdicts(), last_change_.time()}));
   }
 
   void Notice(const std::string& text) {
@@ -378,19 +388,26 @@ class Guard {
   std::vector<size_t> everyone_;
   std::vector<std::string> peer_urls_;
   GuardState state_;
+  Lookout lookout_;
+  LastChange last_change_;
   uint64_t failed_attempts_ = 0;
-  uint64_t failed_starts_ = 0;  // Of those, where etcd ended by itself without having served.
+  uint64_t failed_starts_ = 0;     // Of those, where etcd ended by itself without having served.
+  uint64_t failures_of_data_ = 0;  // Of those, where it could start without the disk's data.
+  bool runs_on_own_data_ = false;
   int swollen_rounds_ = 0;
   std::optional<uint64_t> copy_progress_;
-  bool trusted_ = false;                 // By --trust-disk, until the member serves.
-  Nanos last_whole_ = net::SteadyNow();  // When no member was last found to be lost.
+  bool trusted_ = false;  // By --trust-disk, until the member serves.
   Nanos last_notice_ = 0;
 };
 
 }  // namespace
 
 absl::Status GuardEtcd(runtime::EventLoop& loop, const EtcdOptions& options, Override override) {
+  NP_RETURN_IF_ERROR(CheckEtcdFolder(options.folder, options.cluster_id));
+  NP_RETURN_IF_ERROR(CheckEtcdPlace(options));
   NP_RETURN_IF_ERROR(ClaimEtcdFolder(options));
+  // Before the others hear of this disk, and stop for it.
+  if (IsOvertaken(options) && override != Override::kStartAlone) return Overtaken(options);
   NP_ASSIGN_OR_RETURN(const net::Tls tls, net::LoadTls(options.credentials, net::TlsUse::kMutual));
   return Guard(loop, options, tls).Run(override);
 }

@@ -3,7 +3,8 @@
 // A disk cannot tell whether it is current, so a member never just starts on it:
 //   - If the others form a quorum, it is removed, rejoins empty as a learner, and is promoted.
 //   - If not, the members stop and compare their logs, as etcd_recovery.h describes.
-// A member that was restored or started alone supersedes the others, even if they serve.
+// A member that was restored or started alone supersedes the others, even if they serve. But a
+// restored one stays out if they have taken an operator's change since the restore.
 // The leader's guard also removes a member that is lost, so that the other two no longer need it.
 #pragma once
 

@@ -7,13 +7,13 @@ namespace {
 
 constexpr size_t kQuorum = 2;
 
-bool IsWaiting(const std::optional<GuardState>& state, const GuardStates& states) {
-  return IsStopped(state) && (state->disk.full || !CallerOf(state->stop_id, states));
-}
-
 }  // namespace
 
 bool IsStopped(const std::optional<GuardState>& state) { return state && state->stop_id != 0; }
+
+bool IsWaiting(const std::optional<GuardState>& state, const GuardStates& states) {
+  return IsStopped(state) && (state->disk.full || !CallerOf(state->stop_id, states));
+}
 
 std::optional<size_t> CallerOf(uint64_t stop_id, const GuardStates& states) {
   const auto caller = std::ranges::find_if(states, [&](const std::optional<GuardState>& state) {
@@ -49,21 +49,27 @@ Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
 
 bool MustStop(const GuardStates& states, size_t self, const std::function<LogState()>& read_log,
               const std::vector<std::string>& peer_urls, bool stuck) {
-  size_t voters = 0;
+  std::vector<size_t> voters;
   std::vector<const LogState*> waiting;
   std::vector<bool> present;
-  for (const std::optional<GuardState>& state : states) {
+  for (size_t member = 0; member < states.size(); ++member) {
+    const std::optional<GuardState>& state = states[member];
     present.push_back(state.has_value());
     if (IsWaiting(state, states)) {
       waiting.push_back(&state->disk.log);
     } else if (IsStopped(state) || (state && state->voting)) {
-      ++voters;
+      voters.push_back(member);
     }
   }
   // A learner lets the voters go first.
   const size_t enough = states[self] && states[self]->voting ? kQuorum : 1;
-  if (waiting.empty() || (!stuck && voters >= enough)) return false;
+  const bool has_served = states[self] && states[self]->serving;
+  if (waiting.empty() || (!stuck && !has_served && voters.size() >= enough)) return false;
   const LogState own = read_log();
+  // One that hangs does not know that it was removed, but the log of one that has served does.
+  std::erase_if(voters,
+                [&](size_t member) { return has_served && !MayVoteAt(own, peer_urls[member]); });
+  if (!stuck && voters.size() >= enough) return false;
   if (!stuck && IsSoleVoter(own)) return false;
   // A member that is catching up does not know the voters yet, but a further log does.
   return HoldEveryWrite(present, own, peer_urls) ||

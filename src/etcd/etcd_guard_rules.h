@@ -6,6 +6,8 @@
 namespace needlepoint::etcd {
 
 bool IsStopped(const std::optional<GuardState>& state);
+// Stopped, and not about to start.
+bool IsWaiting(const std::optional<GuardState>& state, const GuardStates& states);
 
 // The member whose guard has decided that this stop may end.
 std::optional<size_t> CallerOf(uint64_t stop_id, const GuardStates& states);

@@ -52,6 +52,16 @@ TEST(GuardRulesTest, AMemberThatIsCatchingUpStopsForItsWaitingPartner) {
   EXPECT_FALSE(must_stop({{3, 20}, 11, kThree}));
 }
 
+TEST(GuardRulesTest, AMemberThatHangsIsNoVoterOnceItWasRemoved) {
+  const GuardStates states = {kServing, Stopped({{3, 9}, 11, kLastTwo}), kServing};
+  const auto must_stop = [&](const std::vector<LoggedMember>& members) {
+    const auto own = [&] { return LogState{{3, 9}, 12, members}; };
+    return MustStop(states, 2, own, kPeers, /*stuck=*/false);
+  };
+  EXPECT_TRUE(must_stop(kLastTwo));
+  EXPECT_FALSE(must_stop(kThree));
+}
+
 TEST(GuardRulesTest, NoTwoGuardsRemoveAVoterAtOnce) {
   const GuardState stopped = Stopped({{3, 9}, 11, kThree});
   GuardState removing = kServing;

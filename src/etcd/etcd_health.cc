@@ -4,14 +4,21 @@
 
 #include "base/wire.h"
 #include "etcd/etcd_client.h"
-#include "net/connection.h"
 
 namespace needlepoint::etcd {
 namespace {
 
 constexpr int kElectionsPerProbe = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
+constexpr Nanos kNotesTimeout = 50 * kMillisecond;  // They are written together with the state.
 constexpr size_t kMaxStateBytes = 16'384;
+constexpr int kRefusalsOfAFirewall = 3;  // The first may overtake the news that a line has closed.
+
+// Hosts' clocks may differ, so a time travels as an age. This turns either into the other.
+GuardNotes CountedBackFrom(Nanos wall, GuardNotes notes) {
+  if (notes.changed) notes.changed = wall - *notes.changed;
+  return notes;
+}
 
 // Calls `ask(member, answer)` for each member, and `done` once all have answered.
 template <typename T, typename Ask>
@@ -36,6 +43,13 @@ void Gather(size_t members, const Ask& ask, std::function<void(std::vector<T>)> 
 std::string_view HealthName(MemberHealth health) {
   static constexpr std::array kNames = {"up", "no quorum", "unresponsive", "down"};
   return kNames[static_cast<size_t>(health)];
+}
+
+std::string GuardAnswer(const GuardState& state, const GuardNotes& notes) {
+  std::string frames;
+  net::AppendFrame(frames, wire::Encode(state));
+  net::AppendFrame(frames, wire::Encode(CountedBackFrom(net::WallNow(), notes)));
+  return frames;
 }
 
 EtcdHealth::EtcdHealth(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
@@ -75,42 +89,59 @@ void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> do
       });
 }
 
-// A guard sends its state as soon as it accepts a connection.
+bool EtcdHealth::HasEnded(size_t member) const {
+  const Member& asked = members_[member];
+  return asked.refused && asked.line.expired() && asked.refusals_beside_line < kRefusalsOfAFirewall;
+}
+
 void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done) {
   struct Question {
-    void Answer(std::optional<GuardState> state) {
-      if (const auto live = connection.lock()) live->Close();
-      if (done) std::exchange(done, nullptr)(std::move(state));
+    void Finish() {
+      if (!done) return;
+      asked.asking = false;
+      asked.silent = !state && !asked.refused;
+      if (state) {
+        asked.notes = std::move(notes);
+        asked.refusals_beside_line = 0;
+        std::swap(asked.line, connection);
+      }
+      if (const auto spare = connection.lock()) spare->Close();
+      std::exchange(done, nullptr)(std::move(state));
     }
 
+    Member& asked;
     std::function<void(std::optional<GuardState>)> done;
+    Nanos began = net::WallNow();
     std::weak_ptr<net::Connection> connection;
+    std::optional<GuardState> state;
+    GuardNotes notes;
   };
   Member& asked = members_[member];
   asked.asking = true;
-  const auto question = std::make_shared<Question>(
-      Question{[&asked, done = std::move(done)](std::optional<GuardState> state) {
-        asked.asking = false;
-        asked.silent = !state && !asked.refused;
-        done(std::move(state));
-      }});
-  const net::Connection::Handlers handlers = {
-      [question, id = options_.cluster_id](net::Connection&, std::string_view payload) {
-        const auto state = wire::Decode<GuardState>(payload);
-        question->Answer(state.ok() && state->cluster_id == id ? std::optional(*state)
-                                                               : std::nullopt);
-      },
-      [question](net::Connection&) { question->Answer(std::nullopt); }};
+  const auto question = std::make_shared<Question>(Question{asked, std::move(done)});
+  const auto take = [this, question](net::Connection&, std::string_view payload) {
+    if (question->state) {
+      const GuardNotes notes = wire::Decode<GuardNotes>(payload).value_or(GuardNotes{});
+      question->notes = CountedBackFrom(question->began, notes);
+    } else if (const auto state = wire::Decode<GuardState>(payload);
+               state.ok() && state->cluster_id == options_.cluster_id) {
+      question->state = *state;
+      return loop_.AfterWall(kNotesTimeout, [question] { question->Finish(); });
+    }
+    question->Finish();
+  };
+  const net::Connection::Handlers handlers = {take, [question](auto&) { question->Finish(); }};
   net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
             [question, handlers, &asked](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
               asked.refused = net::IsRefused(socket.status());
-              if (!socket.ok() || !question->done) return question->Answer(std::nullopt);
+              if (asked.refused && !asked.line.expired()) ++asked.refusals_beside_line;
+              if (!socket.ok() || !question->done) return question->Finish();
               const auto connection =
                   std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes);
               question->connection = connection;
               connection->Start();
             });
-  loop_.AfterWall(kAskTimeout, [question] { question->Answer(std::nullopt); });
+  loop_.AfterWall(kAskTimeout, [question] { question->Finish(); });
 }
 
 }  // namespace needlepoint::etcd

@@ -7,6 +7,7 @@
 
 #include "etcd/etcd_recovery.h"
 #include "etcd/etcd_server.h"
+#include "net/connection.h"
 #include "net/http_client.h"
 #include "runtime/event_loop.h"
 
@@ -30,6 +31,23 @@ struct GuardState {
 
 using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
 
+// What a guard makes of a member that does not serve.
+enum class Verdict : uint8_t {
+  kNone,
+  kOutOfReach,  // It would not follow this guard's member.
+  kLost,        // Nor has it served for long, or it has to rejoin anyway.
+};
+
+// What a guard tells after its state. Those of level 1 neither tell nor read it.
+struct GuardNotes {
+  std::vector<Verdict> verdicts;  // By member.
+  // When its store last took an operator's change, by the clock of the host that has these notes.
+  std::optional<Nanos> changed;
+};
+
+// What a guard sends as soon as it accepts a connection.
+std::string GuardAnswer(const GuardState& state, const GuardNotes& notes);
+
 enum class MemberHealth : uint8_t {
   kUp,            // It serves a linearizable read.
   kNoQuorum,      // It is alive, and waits for other members or is catching up.
@@ -49,8 +67,9 @@ class EtcdHealth {
   // Does not wait for a guard that was silent the last time, but asks it for the next.
   void AskGuards(std::function<void(GuardStates)> done);
 
-  // Whether the member's host said, when it was last asked, that no guard runs there.
-  bool WasRefusedBy(size_t member) const { return members_[member].refused; }
+  // Whether no guard ran on the member's host when it was last asked.
+  bool HasEnded(size_t member) const;
+  const GuardNotes& NotesOf(size_t member) const { return members_[member].notes; }  // The latest.
 
  private:
   struct Member {
@@ -58,6 +77,10 @@ class EtcdHealth {
     bool silent = false;
     bool refused = false;
     bool asking = false;
+    GuardNotes notes;
+    // That of its last answer. A guard that ends closes it, and a firewall that refuses does not.
+    std::weak_ptr<net::Connection> line;
+    int64_t refusals_beside_line = 0;
   };
 
   void CheckMember(size_t member, std::function<void(MemberHealth)> done);

@@ -7,6 +7,8 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
+#include <chrono>
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -27,6 +29,11 @@ constexpr size_t kMaxSegmentBytes = 1 << 30;
 constexpr size_t kWordBytes = 8;
 enum RecordType : uint8_t { kOwner = 1, kEntry, kProgress, kChecksumSeed, kSnapshot };
 constexpr uint64_t kMemberChangeEntry = 1;
+// Another entry may have a transaction, with operations for its success, which may put a value.
+constexpr uint64_t kTxnField = 6;
+constexpr uint64_t kSuccessField = 2;
+constexpr uint64_t kPutField = 2;
+constexpr uint64_t kValueField = 2;
 enum ChangeType : uint8_t { kAddVoter = 0, kRemove = 1, kAddLearner = 3 };
 
 // CRC-32C, carried on from an earlier value.
@@ -51,19 +58,47 @@ struct Fields {
 };
 
 // Throws cereal::Exception if the message is cut short.
-Fields ParseFields(std::string_view message) {
-  Fields fields;
+template <typename TakeNumber, typename TakeBytes>
+void VisitFields(std::string_view message, const TakeNumber& number, const TakeBytes& bytes) {
   for (wire::Reader in(message); !in.bytes.empty();) {
     const uint64_t tag = in.Varint();
     if (tag % 8 == 0) {
-      fields.numbers[tag / 8 % fields.numbers.size()] = in.Varint();
+      number(tag / 8, in.Varint());
     } else {
       const size_t length = in.Length();
-      if (fields.bytes.empty()) fields.bytes = in.bytes.substr(0, length);
+      bytes(tag / 8, in.bytes.substr(0, length));
       in.bytes.remove_prefix(length);
     }
   }
+}
+
+Fields ParseFields(std::string_view message) {
+  Fields fields;
+  VisitFields(
+      message,
+      [&](uint64_t field, uint64_t number) {
+        fields.numbers[field % fields.numbers.size()] = number;
+      },
+      [&](uint64_t, std::string_view bytes) {
+        if (fields.bytes.empty()) fields.bytes = bytes;
+      });
   return fields;
+}
+
+// What the message has at the end of this path of fields.
+std::vector<std::string_view> FieldsAt(std::string_view message,
+                                       std::initializer_list<uint64_t> path) {
+  std::vector<std::string_view> found = {message};
+  for (const uint64_t wanted : path) {
+    for (const std::string_view outer : std::exchange(found, {})) {
+      VisitFields(
+          outer, [](uint64_t, uint64_t) {},
+          [&](uint64_t field, std::string_view bytes) {
+            if (field == wanted) found.push_back(bytes);
+          });
+    }
+  }
+  return found;
 }
 
 // What the records say, so far.
@@ -74,7 +109,8 @@ struct Replay {
   uint64_t vote = 0;
   uint64_t committed = 0;
   bool has_snapshot = false;
-  std::map<uint64_t, std::string> changes;  // Of the members, by index.
+  std::map<uint64_t, std::string> changes;           // Of the members, by index.
+  std::function<void(std::string_view)> on_request;  // Gets the other entries.
 
   fs::path segment;  // The last one,
   size_t intact_bytes = 0;
@@ -88,7 +124,11 @@ struct Replay {
     } else if (type == kEntry) {
       end = {.term = numbers[2], .index = numbers[3]};  // It replaces any later ones.
       changes.erase(changes.lower_bound(end.index), changes.end());
-      if (numbers[1] == kMemberChangeEntry) changes[end.index] = fields.bytes;
+      if (numbers[1] == kMemberChangeEntry) {
+        changes[end.index] = fields.bytes;
+      } else if (on_request) {
+        on_request(fields.bytes);
+      }
     } else if (type == kProgress) {
       std::tie(term, vote, committed) = std::tie(numbers[1], numbers[2], numbers[3]);
     } else if (type == kSnapshot) {
@@ -152,7 +192,7 @@ std::string ReadLogFile(const fs::path& path) {
 }
 
 // From the segment that holds the entry after `index`, or an earlier one.
-Replay ReplayAfter(const fs::path& data_folder, uint64_t index) {
+Replay ReplayAfter(const fs::path& data_folder, uint64_t index, Replay replay = {}) {
   const auto by_index = FilesByIndex(data_folder / "member" / "wal", ".wal");
   std::set<fs::path> segments;
   auto first = by_index.lower_bound(index);
@@ -160,7 +200,6 @@ Replay ReplayAfter(const fs::path& data_folder, uint64_t index) {
   // The last segment may have only just been begun.
   if (first != by_index.begin() && std::next(first) == by_index.end()) --first;
   for (; first != by_index.end(); ++first) segments.insert(first->second);
-  Replay replay;
   for (const fs::path& segment : segments) {
     replay.segment = segment;
     ReadSegment(ReadLogFile(segment), replay);
@@ -252,6 +291,21 @@ LogState ReadLog(const fs::path& data_folder) {
     log.members.clear();
   }
   return log;
+}
+
+std::optional<LoggedPut> LastLoggedPut(const fs::path& data_folder, std::string_view key) {
+  std::optional<std::string> value;
+  const auto take = [&](std::string_view request) {
+    if (request.find(key) == std::string_view::npos) return;
+    for (const std::string_view put : FieldsAt(request, {kTxnField, kSuccessField, kPutField})) {
+      if (ParseFields(put).bytes != key) continue;
+      for (const std::string_view bytes : FieldsAt(put, {kValueField})) value = bytes;
+    }
+  };
+  const Replay replay = ReplayAfter(data_folder, UINT64_MAX, {.on_request = take});
+  if (!value) return std::nullopt;
+  const auto written = std::chrono::file_clock::to_sys(fs::last_write_time(replay.segment));
+  return LoggedPut{*value, std::chrono::nanoseconds(written.time_since_epoch()).count()};
 }
 
 absl::Status CommitWholeLog(const fs::path& data_folder, uint64_t least_term) {

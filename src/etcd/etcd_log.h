@@ -4,10 +4,12 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace needlepoint::etcd {
 
@@ -48,6 +50,15 @@ struct LogState {
 // Zeros if the folder holds no log. etcd may be running. Throws
 // std::filesystem::filesystem_error if a file cannot be read: that is not an empty disk.
 LogState ReadLog(const std::filesystem::path& data_folder);
+
+struct LoggedPut {
+  std::string value;
+  Nanos by = 0;  // It was logged no later, by this host's clock.
+};
+
+// The key's last, if the log's recent part has one. Its transaction may have failed.
+std::optional<LoggedPut> LastLoggedPut(const std::filesystem::path& data_folder,
+                                       std::string_view key);
 
 // For a stopped member that is about to start alone, and would then drop the entries that it does
 // not know to be committed. Marks them all so, and raises its term to `least_term`.

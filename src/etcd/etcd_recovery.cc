@@ -119,6 +119,12 @@ bool IsSoleVoter(const LogState& log) {
   return own != nullptr && MayVote(*own) && std::ranges::count_if(log.members, MayVote) == 1;
 }
 
+bool MayVoteAt(const LogState& log, std::string_view peer_url) {
+  return log.members.empty() || std::ranges::any_of(log.members, [&](const LoggedMember& member) {
+           return member.peer_url == peer_url && MayVote(member);
+         });
+}
+
 uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member) {
   // The clock may be behind the one that made the old store.
   const uint64_t second =

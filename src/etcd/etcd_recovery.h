@@ -50,6 +50,7 @@ bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
                     const std::vector<std::string>& peer_urls);
 
 bool IsSoleVoter(const LogState& log);  // Its own member is.
+bool MayVoteAt(const LogState& log, std::string_view peer_url);
 
 // The term of a new store that this member makes, on a disk that had reached `old_term`.
 uint64_t SupersedingTerm(Nanos wall_now, uint64_t old_term, size_t member);

@@ -53,10 +53,17 @@ class _Network:
             (senders, receivers, f"leaving {{}} tcp dport {{}} ip ttl set {DOOMED_TTL}"),
             (receivers, senders, "arriving {} tcp sport {} drop"),
         ):
-            marks = ",".join(str(self.groups.get(node, 0)) for node in callers)
-            ports = ",".join(port for node in callees for port in self._ports.get(node, []))
-            matches = f"ct mark {{{marks}}}", f"{{{ports}}}"
-            self._apply("add rule inet faults " + rule.format(*matches))
+            self._apply("add rule inet faults " + rule.format(*self._matches(callers, callees)))
+
+    def refuse(self, callers, callees):
+        """Answers what the callers send with a reset, as a firewall may."""
+        rule = "add rule inet faults leaving {} tcp dport {} reject with tcp reset"
+        self._apply(rule.format(*self._matches(callers, callees)))
+
+    def _matches(self, callers, callees):
+        marks = ",".join(str(self.groups.get(node, 0)) for node in callers)
+        ports = ",".join(port for node in callees for port in self._ports.get(node, []))
+        return f"ct mark {{{marks}}}", f"{{{ports}}}"
 
     def heal(self):
         self._apply("flush chain inet faults leaving", "flush chain inet faults arriving")

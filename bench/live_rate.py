@@ -72,6 +72,7 @@ def make_link(queues: int) -> None:
     for link in ("lo", "near", "far"):
         execute(["ip", "link", "set", link, "up"])
     execute(["ethtool", "-K", "near", "rxvlan", "off"])
+    execute(["ethtool", "-K", "far", "txvlan", "off", "tx-vlan-stag-hw-insert", "off"])
 
 
 @contextmanager

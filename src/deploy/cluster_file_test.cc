@@ -131,6 +131,16 @@ TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
   EXPECT_THAT(ErrorOf("in_port = 5", "in_port = -5"), HasSubstr("in_port of mirror1"));
 }
 
+TEST_F(ClusterFileTest, RefusesTwoSwitchesOnOneInterface) {
+  cluster_.timeline = {};
+  cluster_.switches[0].capture.clear();
+  cluster_.switches[0].interfaces = {{"eth1"}};
+  cluster_.switches.push_back(cluster_.switches[0]);
+  cluster_.switches[1].name = "second";
+  cluster_.switches[1].address.port = 9'000;
+  EXPECT_THAT(ErrorOf("", ""), HasSubstr("both read eth1"));
+}
+
 TEST_F(ClusterFileTest, ReadsTheShortFormOfOneInterface) {
   cluster_.timeline = {};
   const auto read = ReadEdited("capture = ", "interface = 'eth1'\nlower_links = ['eth2']\n#");

@@ -1,4 +1,7 @@
 // What rings and AF_XDP must both do.
+#include <fcntl.h>
+#include <linux/if_tun.h>
+
 #include <random>
 
 #include "live/test_links.h"
@@ -15,6 +18,23 @@ struct Capturing {
   size_t threads = 1;
 };
 
+void SetFeatures(const std::string& arguments) {
+  ASSERT_TRUE(Succeeds("ethtool -K " + arguments + " >/dev/null")) << arguments;
+}
+
+// One frame of so many TCP segments, after the header by which a sender asks for offload.
+std::string SegmentsToOffload(uint16_t segments) {
+  constexpr uint16_t kSegmentBytes = 16;
+  const struct {
+    uint8_t needs_checksum = 1;
+    uint8_t is_tcp = 1;
+    std::array<uint16_t, 4> places = {54, kSegmentBytes, 34, 16};
+  } header;
+  const std::string payload(size_t{segments} * kSegmentBytes, 'x');
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) +
+         WriteFrame(MakeTcp(kTestFlow, 0x10, payload.size()), payload);
+}
+
 class FrameQueueTest : public testing::TestWithParam<Capturing> {
  protected:
   // On "near", and on "second", whose other end is "feed".
@@ -24,7 +44,7 @@ class FrameQueueTest : public testing::TestWithParam<Capturing> {
       RunIp("link add second numrxqueues 2 type veth peer name feed numtxqueues 2");
       for (const std::string link : {"near", "far", "second", "feed"}) {
         RunIp("link set " + link + " mtu 9216 up");
-        TellDriver(link, {ETHTOOL_SFLAGS, 0});  // Leaves VLAN tags in the frames.
+        SetFeatures(link + " rxvlan off txvlan off tx-vlan-stag-hw-insert off");
       }
       const absl::Status opened = Open();
       if (GetParam().xdp &&
@@ -160,6 +180,58 @@ TEST_P(FrameQueueTest, HoldsABurstAndCountsEachFrameOfAnOverflow) {
 
     Inject("far", UdpFrame("after"));
     EXPECT_EQ(ReadAll().udp_payloads, Payloads{"after"});
+  });
+}
+
+TEST_P(FrameQueueTest, ABurstOfSegmentsIsReadWholeOrKnownToBeShort) {
+  Capture([&] {
+    constexpr int kSegments = 2'000;
+    SetFeatures("far tso off gso off");
+    const Descriptor sender = OpenPacketSocket().value();
+    ASSERT_TRUE(SetOption(sender, PACKET_VNET_HDR, 1));
+    ASSERT_TRUE(Bind(sender, 0, static_cast<int>(if_nametoindex("far"))));
+    const std::string frame = SegmentsToOffload(kSegments);
+    send(sender.number(), frame.data(), frame.size(), 0);
+    const size_t read = ReadAll().packets.size();
+    EXPECT_GT(read, 0);
+    EXPECT_EQ(Sum(&PacketSource::Lost) == 0, read == kSegments) << read;
+  });
+}
+
+TEST_P(FrameQueueTest, XdpStopsWhereItWouldMissVlanTags) {
+  Capture([&] {
+    for (const std::string feature : {"far txvlan", "far tx-vlan-stag-hw-insert", "near rxvlan"}) {
+      ASSERT_EQ(Open(), absl::OkStatus());
+      SetFeatures(feature + " on");
+      EXPECT_EQ(ReadUntil(*lanes_[0], SystemNow()).status.ok(), !GetParam().xdp) << feature;
+      EXPECT_EQ(Open().ok(), !GetParam().xdp) << feature;
+      SetFeatures(feature + " off");
+    }
+    const Descriptor home(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+    MoveAway("far", [&] {
+      const Descriptor away(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+      ASSERT_EQ(setns(home.number(), CLONE_NEWNET), 0);
+      EXPECT_EQ(Open().ok(), !GetParam().xdp);
+    });
+  });
+}
+
+TEST_P(FrameQueueTest, AMergedFrameFromATapIsNoPacket) {
+  Capture([&] {
+    const Descriptor tap(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    if (!tap.is_open()) GTEST_SKIP() << "needs a tap";
+    ifreq request = {{"guest"}};
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+    ASSERT_EQ(ioctl(tap.number(), TUNSETIFF, &request), 0);
+    RunIp("link set guest up");
+    SetReceiveOffload("guest", false);
+    const auto lanes = OpenInterfaces({{.name = "guest", .xdp = GetParam().xdp}});
+    ASSERT_EQ(lanes.ok(), !GetParam().xdp);
+    if (!lanes.ok()) return;
+    const std::string frame = SegmentsToOffload(10);
+    ASSERT_EQ(write(tap.number(), frame.data(), frame.size()), frame.size());
+    EXPECT_EQ(ReadUntil(*lanes->front(), SystemNow()).packets.size(), 0);
+    EXPECT_GT(lanes->front()->Lost(), 0);
   });
 }
 

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "live/readable_link.h"
+#include "packet/source.h"
+
 namespace needlepoint {
 
 absl::Status CannotCapture(const std::string& interface, std::string_view reason) {
@@ -9,23 +12,50 @@ absl::Status CannotCapture(const std::string& interface, std::string_view reason
 }
 
 absl::Status CannotCapture(const std::string& interface, const absl::Status& cause) {
-  return CannotCapture(interface, std::string(cause.message()));
+  const absl::Status failure = CannotCapture(interface, std::string(cause.message()));
+  return IsMiscount(cause) ? AsMiscount(failure) : failure;
+}
+
+absl::Status InterfaceWatch::KeepApartFrom(std::map<int, std::string> captured) {
+  captured_ = std::move(captured);
+  const absl::Status apart = CheckIsApart();
+  return apart.ok() ? apart : CannotCapture(interface_.name, apart);
+}
+
+absl::Status InterfaceWatch::CheckIsApart() const {
+  for (const auto& [index, name] : captured_) {
+    if (!losses_ || index == index_ || !losses_->HasBeenBelow(index)) continue;
+    return absl::UnavailableError(fmt::format(
+        "{} may lie below it, so frames would count twice: read only one of the two", name));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> InterfaceWatch::Look() {
+  if (!losses_) {
+    const absl::Status found = FindReadableLink(interface_, table_).status();
+    if (found.ok()) return absl::UnavailableError("it is back, and must be opened");
+    return std::vector{"it is not being read: " + std::string(found.message())};
+  }
+  NP_ASSIGN_OR_RETURN(const LinkState state, table_.Named(interface_.name));
+  if (state.index != index_) return absl::UnavailableError("it was replaced");
+  if (interface_.xdp) NP_RETURN_IF_ERROR(AsMiscount(CheckXdpSeesAll(state, table_)));
+  NP_ASSIGN_OR_RETURN(std::vector<std::string> doubts, losses_->Look(state));
+  NP_RETURN_IF_ERROR(AsMiscount(CheckIsApart()));
+  return doubts;
 }
 
 absl::StatusOr<bool> InterfaceWatch::IsWhole(Nanos now) {
   constexpr Nanos kRepeatDoubtsAfter = 600 * kSecond;
-  const absl::StatusOr<LinkState> state = table_.Named(name_);
-  if (!state.ok()) return CannotCapture(name_, state.status());
-  if (state->index != index_) return CannotCapture(name_, "it was replaced");
-  const absl::StatusOr<std::vector<std::string>> doubts = losses_.Look(*state);
-  if (!doubts.ok()) return CannotCapture(name_, doubts.status());
+  const absl::StatusOr<std::vector<std::string>> doubts = Look();
+  if (!doubts.ok()) return CannotCapture(interface_.name, doubts.status());
   if (now >= forget_doubts_at_) {
     logged_doubts_.clear();
     forget_doubts_at_ = now + kRepeatDoubtsAfter;
   }
   for (const std::string& doubt : *doubts) {
     if (!logged_doubts_.insert(doubt).second) continue;
-    spdlog::warn("{}: results are degraded: {}", name_, doubt);
+    spdlog::warn("{}: results are degraded: {}", interface_.name, doubt);
   }
   return doubts->empty();
 }

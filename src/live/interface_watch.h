@@ -14,17 +14,27 @@ absl::Status CannotCapture(const std::string& interface, const absl::Status& cau
 
 class InterfaceWatch {
  public:
-  InterfaceWatch(std::string name, int index, LinkLosses losses)
-      : name_(std::move(name)), index_(index), losses_(std::move(losses)) {}
+  InterfaceWatch(LiveInterface interface, int index, LinkLosses losses)
+      : interface_(std::move(interface)), index_(index), losses_(std::move(losses)) {}
+  // For one that cannot be read at present.
+  explicit InterfaceWatch(LiveInterface interface) : interface_(std::move(interface)) {}
 
-  // Whether it has had all its frames since the last call. If not, the log says why.
+  // Fails, now or in IsWhole, if another of these links lies below it. They are by index.
+  absl::Status KeepApartFrom(std::map<int, std::string> captured);
+
+  // Whether it has had all its frames since the last call. If not, the log says why. Fails if the
+  // capture must be opened anew.
   absl::StatusOr<bool> IsWhole(Nanos now);
 
  private:
-  std::string name_;
-  int index_;
+  absl::Status CheckIsApart() const;
+  absl::StatusOr<std::vector<std::string>> Look();
+
+  LiveInterface interface_;
+  int index_ = 0;
   LinkTable table_;
-  LinkLosses losses_;
+  std::optional<LinkLosses> losses_;
+  std::map<int, std::string> captured_;
   std::set<std::string> logged_doubts_;
   Nanos forget_doubts_at_ = 0;
 };

@@ -18,13 +18,20 @@ std::string Unknown(const std::string& what) { return what + " are unknown; set 
 
 absl::StatusOr<LinkLosses> LinkLosses::Open(const LinkState& interface, LowerLinks lower_links) {
   NP_ASSIGN_OR_RETURN(ProtocolClaims claims, ProtocolClaims::Open());
-  LinkLosses losses(std::move(lower_links), std::move(claims));
+  NP_ASSIGN_OR_RETURN(LinkNews news, LinkNews::Open());
+  LinkLosses losses(std::move(lower_links), std::move(claims), std::move(news));
   NP_RETURN_IF_ERROR(losses.Look(interface).status());
   return losses;
 }
 
 absl::StatusOr<std::vector<std::string>> LinkLosses::Look(const LinkState& interface) {
-  NP_ASSIGN_OR_RETURN(const std::vector<LinkState> way, FindWay(interface));
+  NP_ASSIGN_OR_RETURN(std::vector<LinkState> way, FindWay(interface));
+  lately_below_.clear();
+  for (LinkState& link : way) {
+    lately_below_.insert(link.index);
+    AddLossesAtOtherEnd(link);
+  }
+  CheckNews();
   NP_RETURN_IF_ERROR(CheckLinks(way));
   NP_RETURN_IF_ERROR(CheckDeliveries(way, interface.index));
   NP_RETURN_IF_ERROR(CheckIpStack(way));
@@ -67,6 +74,40 @@ absl::StatusOr<std::vector<LinkState>> LinkLosses::FindWay(const LinkState& inte
   return way;
 }
 
+// With an XDP program or receive offload, one end of a pair has a short queue. What overflows that
+// is counted only by the end that sends.
+void LinkLosses::AddLossesAtOtherEnd(LinkState& link) {
+  if (!link.peer) return;
+  if (const absl::StatusOr<LinkState> sender = table_.At(*link.peer); sender.ok()) {
+    link.losses += sender->unsent;
+  } else if (link.has_xdp_program || !table_.MergingFeatures(link.name).empty()) {
+    doubts_.push_back(Problem("the other end of " + link.name, sender.status()));
+  }
+}
+
+void LinkLosses::CheckXdpProgram(const LinkState& link) {
+  if (link.has_xdp_program && link.xdp_program_id != own_xdp_program_) {
+    doubts_.push_back(link.name + " has an XDP program, which can drop frames unseen");
+  }
+}
+
+// A program or a port may have come and gone since the last look.
+void LinkLosses::CheckNews() {
+  const absl::StatusOr<std::vector<LinkState>> changed = news_.Hear();
+  if (!changed.ok()) {
+    doubts_.emplace_back(changed.status().message());
+    return;
+  }
+  for (const LinkState& link : *changed) {
+    if (links_.contains(link.index)) {
+      CheckXdpProgram(link);
+    } else if (links_.contains(link.master)) {
+      lately_below_.insert(link.index);
+      doubts_.push_back(link.name + " is new below it");
+    }
+  }
+}
+
 absl::Status LinkLosses::CheckLinks(const std::vector<LinkState>& way) {
   std::map<int, Watched> before = std::exchange(links_, {});
   for (const LinkState& now : way) {
@@ -96,12 +137,8 @@ absl::Status LinkLosses::CheckLink(const LinkState& now, Watched& link) {
       now.carrier_changes != before.carrier_changes) {
     doubts_.push_back(now.name + " has been down, or without a carrier");
   }
-  const auto has_foreign_program = [&](const LinkState& state) {
-    return state.has_xdp_program && state.xdp_program_id != own_xdp_program_;
-  };
-  if (has_foreign_program(before) || has_foreign_program(now)) {
-    doubts_.push_back(now.name + " has an XDP program, which can drop frames unseen");
-  }
+  CheckXdpProgram(before);
+  CheckXdpProgram(now);
   if (now.losses != before.losses) {
     doubts_.push_back(
         fmt::format("{0} has dropped frames, or got damaged ones{1}; see `ip -s -s link show {0}`",

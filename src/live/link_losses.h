@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,17 +28,23 @@ class LinkLosses {
   // That program is the capture's own, and drops nothing unseen.
   void TrustXdpProgram(uint32_t id) { own_xdp_program_ = id; }
 
+  // At the last look, or since the one before.
+  bool HasBeenBelow(int index) const { return lately_below_.contains(index); }
+
  private:
   struct Watched {
     LinkState state;  // At the last look.
     LinkListener listener;
   };
 
-  LinkLosses(LowerLinks lower_links, ProtocolClaims claims)
-      : lower_links_(std::move(lower_links)), claims_(std::move(claims)) {}
+  LinkLosses(LowerLinks lower_links, ProtocolClaims claims, LinkNews news)
+      : lower_links_(std::move(lower_links)), claims_(std::move(claims)), news_(std::move(news)) {}
 
   bool LiesOnEveryLink(const LinkState& link) const;
   absl::StatusOr<std::vector<LinkState>> FindWay(const LinkState& interface);
+  void AddLossesAtOtherEnd(LinkState& link);
+  void CheckXdpProgram(const LinkState& link);
+  void CheckNews();
   absl::Status CheckLinks(const std::vector<LinkState>& way);
   absl::Status CheckLink(const LinkState& now, Watched& link);
   std::set<int> SourcesOf(const LinkState& upper, const std::vector<LinkState>& way) const;
@@ -48,6 +55,8 @@ class LinkLosses {
   std::optional<uint32_t> own_xdp_program_;
   LinkTable table_;
   ProtocolClaims claims_;
+  LinkNews news_;
+  std::set<int> lately_below_;
   std::map<int, Watched> links_;             // By index.
   std::map<int, DeliveryCheck> deliveries_;  // By the index of the link that gets the frames.
   uint64_t ip_stack_losses_ = 0;

@@ -1,8 +1,8 @@
 #include "live/link_losses.h"
 
-#include <linux/bpf.h>
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
 #include <linux/if_link.h>
-#include <sys/syscall.h>
 
 #include "live/test_links.h"
 #include "packet/bytes.h"
@@ -167,25 +167,18 @@ TEST(LinkLosses, ARareProtocolWithoutATagCostsACardOrATunnelNoWindow) {
 }
 
 // It stays attached while the descriptor is open.
-Descriptor AttachXdpThatDropsAll(const char* interface) {
-  const auto call = [](int command, const bpf_attr& attributes) {
-    return Descriptor(static_cast<int>(syscall(SYS_bpf, command, &attributes, sizeof(attributes))));
-  };
+Descriptor XdpThatDropsAll() {
   const std::array<bpf_insn, 2> code = {
       {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = XDP_DROP}, {.code = BPF_JMP | BPF_EXIT}}};
-  bpf_attr attributes;
-  std::memset(&attributes, 0, sizeof(attributes));
-  attributes.prog_type = BPF_PROG_TYPE_XDP;
-  attributes.insn_cnt = code.size();
-  attributes.insns = reinterpret_cast<uintptr_t>(code.data());
-  attributes.license = reinterpret_cast<uintptr_t>("");
-  const Descriptor program = call(BPF_PROG_LOAD, attributes);
-  std::memset(&attributes, 0, sizeof(attributes));
-  attributes.link_create.prog_fd = program.number();
-  attributes.link_create.target_ifindex = if_nametoindex(interface);
-  attributes.link_create.attach_type = BPF_XDP;
-  attributes.link_create.flags = XDP_FLAGS_SKB_MODE;
-  return call(BPF_LINK_CREATE, attributes);
+  return Descriptor(bpf_prog_load(BPF_PROG_TYPE_XDP, "", "", code.data(), code.size(), nullptr));
+}
+
+Descriptor AttachXdpThatDropsAll(const char* interface) {
+  bpf_link_create_opts options = {};
+  options.sz = sizeof(options);
+  options.flags = XDP_FLAGS_SKB_MODE;
+  return Descriptor(bpf_link_create(
+      XdpThatDropsAll().number(), static_cast<int>(if_nametoindex(interface)), BPF_XDP, &options));
 }
 
 TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkHasAnXdpProgram) {
@@ -195,6 +188,14 @@ TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkHasAnXdpProgram) {
     EXPECT_TRUE(LosesPackets(source));
     EXPECT_TRUE(LosesPackets(source));
     EXPECT_TRUE(LosesOnce(source, [&] { program = Descriptor(); }));
+    EXPECT_TRUE(LosesOnce(source, [] {
+      const Descriptor brief = XdpThatDropsAll();
+      for (const int attached : {brief.number(), -1}) {
+        ASSERT_EQ(bpf_xdp_attach(static_cast<int>(if_nametoindex("near")), attached,
+                                 XDP_FLAGS_SKB_MODE, nullptr),
+                  0);
+      }
+    }));
   });
 }
 
@@ -216,6 +217,10 @@ TEST(LinkLosses, APortThatComesOrGoesIsALoss) {
         EXPECT_TRUE(
             LosesOnce(source, [] { RunIp("link add leg master upper" + kTunnel + " dev near"); }));
         EXPECT_TRUE(LosesOnce(source, [] { RunIp("link set leg nomaster"); }));
+        EXPECT_TRUE(LosesOnce(source, [] {
+          RunIp("link set leg master upper");
+          RunIp("link set leg nomaster");
+        }));
       });
 }
 

@@ -124,12 +124,16 @@ LinkState ParseLink(std::string_view message) {
           Take<uint8_t>(Attribute(get(IFLA_XDP), IFLA_XDP_ATTACHED)) != XDP_ATTACHED_NONE,
       .xdp_program_id = Take<uint32_t>(Attribute(get(IFLA_XDP), IFLA_XDP_PROG_ID)),
       .losses = Losses(Take<rtnl_link_stats64>(get(IFLA_STATS64))),
+      .unsent = Take<rtnl_link_stats64>(get(IFLA_STATS64)).tx_dropped,
       .master = IsBackupOfABond(get(IFLA_LINKINFO)) ? 0 : Take<int>(get(IFLA_MASTER)),
       .address = std::string(get(IFLA_ADDRESS))};
   const std::string& kind = state.kind;
   // One end of a pair names the other as its parent, though that one's frames go the other way.
   if (IsAmong(kind, kPairKinds)) {
     state.feed = Feed::kOutside;
+    state.peer = {Take<int>(get(IFLA_LINK))};
+    if (!get(IFLA_LINK_NETNSID).empty())
+      state.peer->namespace_id = Take<int>(get(IFLA_LINK_NETNSID));
     return state;
   }
   state.may_have_ports = true;  // Even a card: a virtual machine's may have a faster one below it.
@@ -184,6 +188,11 @@ absl::StatusOr<LinkState> LinkTable::At(int index) const {
   return AskForOne(Request(0, index, IFLA_EXT_MASK, uint32_t{0}));
 }
 
+absl::StatusOr<LinkState> LinkTable::At(const OtherEnd& peer) const {
+  if (!peer.namespace_id) return At(peer.index);
+  return AskForOne(Request(0, peer.index, IFLA_TARGET_NETNSID, *peer.namespace_id));
+}
+
 absl::StatusOr<std::vector<LinkState>> LinkTable::PortsOf(int index) const {
   return Ask(Request(NLM_F_DUMP, 0, IFLA_MASTER, index));
 }
@@ -233,6 +242,29 @@ std::vector<std::string> LinkTable::Features(const std::string& interface) const
     active.emplace_back(names.text[i].data(), strnlen(names.text[i].data(), ETH_GSTRING_LEN));
   }
   return active;
+}
+
+absl::StatusOr<LinkNews> LinkNews::Open() {
+  Descriptor opened(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE));
+  const sockaddr_nl address = {.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+  if (bind(opened.number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return SystemError("listening for changes of links");
+  }
+  return LinkNews(std::move(opened));
+}
+
+absl::StatusOr<std::vector<LinkState>> LinkNews::Hear() const {
+  std::vector<LinkState> links;
+  absl::Status missed;
+  for (std::string message(kReplyBytes, 0);;) {
+    const ssize_t size = recv(socket_.number(), message.data(), message.size(), 0);
+    if (size < 0 && errno != EAGAIN) missed = SystemError("hearing of changes of links");
+    if (size < 0 && errno != ENOBUFS) break;
+    if (size < 0 || Take<nlmsghdr>(message).nlmsg_type != RTM_NEWLINK) continue;
+    links.push_back(ParseLink(After({message.data(), static_cast<size_t>(size)}, NLMSG_HDRLEN)));
+  }
+  NP_RETURN_IF_ERROR(missed);
+  return links;
 }
 
 absl::StatusOr<uint64_t> IpStackLosses() {

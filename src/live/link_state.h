@@ -19,6 +19,12 @@ enum class Feed : uint8_t {
   kUnknown,  // Another namespace, or the kernel does not say.
 };
 
+// The other end of a pair of links.
+struct OtherEnd {
+  int index = 0;
+  std::optional<int> namespace_id;  // If it is not in this one.
+};
+
 struct LinkState {
   bool JoinsPorts() const { return kind == "bridge" || kind == "bond" || kind == "team"; }
 
@@ -35,6 +41,8 @@ struct LinkState {
   uint32_t xdp_program_id = 0;  // If it has just one.
   // The sum of its counters of dropped and damaged incoming frames. A frame may be in several.
   uint64_t losses = 0;
+  uint64_t unsent = 0;  // The outgoing frames that it has dropped.
+  std::optional<OtherEnd> peer;
 
   int master =
       0;  // The link that it is a port of. 0 for a bond's backup, whose frames are ignored.
@@ -59,6 +67,8 @@ class LinkTable {
 
   absl::StatusOr<LinkState> Named(const std::string& name) const;
   absl::StatusOr<LinkState> At(int index) const;
+  absl::StatusOr<LinkState> At(
+      const OtherEnd& peer) const;  // Another namespace needs CAP_NET_ADMIN.
   absl::StatusOr<std::vector<LinkState>> PortsOf(int index) const;
   absl::StatusOr<std::vector<LinkState>> All() const;
 
@@ -72,6 +82,20 @@ class LinkTable {
   bool AskDriver(const std::string& interface, void* message) const;
   absl::StatusOr<std::vector<LinkState>> Ask(std::string_view request) const;
   absl::StatusOr<LinkState> AskForOne(std::string_view request) const;
+
+  Descriptor socket_;
+};
+
+// Hears of changes to the links of the network namespace in which it was opened.
+class LinkNews {
+ public:
+  static absl::StatusOr<LinkNews> Open();
+
+  // Each state that a link was changed to since the last call. Fails if some were missed.
+  absl::StatusOr<std::vector<LinkState>> Hear() const;
+
+ private:
+  explicit LinkNews(Descriptor socket) : socket_(std::move(socket)) {}
 
   Descriptor socket_;
 };

@@ -8,50 +8,15 @@
 #include <chrono>
 
 #include "live/live_lane.h"
+#include "live/readable_link.h"
 #include "live/receive_ring.h"
 #include "live/xdp_queue.h"
 
 namespace needlepoint {
 namespace {
 
-Link LinkOfHardware(uint16_t hardware_type) {
-  switch (hardware_type) {
-    case ARPHRD_ETHER:
-    case ARPHRD_LOOPBACK:
-      return Link::kEthernet;
-    case ARPHRD_NONE:
-    case ARPHRD_RAWIP:
-    case ARPHRD_TUNNEL:
-    case ARPHRD_SIT:
-    case ARPHRD_PPP:
-      return Link::kRawIp;
-    case ARPHRD_CISCO:
-      return Link::kSerial;
-    default:
-      return Link::kUnknown;
-  }
-}
-
-// With receive offload on, nearly every window would lack packets.
-absl::Status CheckNoMerging(const std::string& interface, const LinkTable& table) {
-  std::string remedy;
-  for (const std::string& feature : table.MergingFeatures(interface))
-    remedy += ' ' + feature + " off";
-  if (remedy.empty()) return absl::OkStatus();
-  return absl::UnavailableError(fmt::format(
-      "it merges packets, which would be undercounted: run `ethtool -K {}{}`", interface, remedy));
-}
-
 absl::StatusOr<FrameQueues> OpenXdpAndARing(const LinkState& link, const LinkTable& table,
                                             Nanos window_length, LinkLosses& losses) {
-  // A program would take the frames before they could be compared with those on the links below.
-  if (link.hardware_type != ARPHRD_ETHER || link.feed != Feed::kOutside) {
-    return absl::UnavailableError("`xdp` is only for an Ethernet card or a veth");
-  }
-  if (std::ranges::count(table.Features(link.name), "rx-vlan-hw-parse") > 0) {
-    return absl::UnavailableError(
-        fmt::format("XDP would not see its VLAN tags: run `ethtool -K {} rxvlan off`", link.name));
-  }
   NP_ASSIGN_OR_RETURN(FrameQueues ring, OpenRings(link.index, Link::kEthernet, 1));
   NP_ASSIGN_OR_RETURN(XdpCapture capture,
                       OpenXdp(link, table.ReceiveQueues(link.name), window_length));
@@ -67,26 +32,52 @@ size_t RingCount(size_t threads, size_t receive_queues) {
 }
 
 // Deals the interface's queues out to the lanes.
-absl::StatusOr<InterfaceWatch> OpenInterface(const LiveInterface& interface, Nanos window_length,
-                                             std::vector<std::vector<LiveLane::Input>>& by_lane) {
-  const LinkTable table;
-  NP_ASSIGN_OR_RETURN(const LinkState state, table.Named(interface.name));
-  const Link link = LinkOfHardware(state.hardware_type);
-  if (link == Link::kUnknown) return absl::UnavailableError("its link type is not supported");
-  // The loopback interface always claims receive offload, and never uses it.
-  const bool is_loopback = state.hardware_type == ARPHRD_LOOPBACK;
-  if (!is_loopback) NP_RETURN_IF_ERROR(CheckNoMerging(interface.name, table));
+absl::StatusOr<LinkLosses> OpenInterface(const LiveInterface& interface, const LinkState& state,
+                                         const LinkTable& table, Nanos window_length,
+                                         std::vector<std::vector<LiveLane::Input>>& by_lane) {
   const size_t rings = RingCount(by_lane.size(), table.ReceiveQueues(interface.name));
   NP_ASSIGN_OR_RETURN(LinkLosses losses, LinkLosses::Open(state, interface.lower_links));
-  NP_ASSIGN_OR_RETURN(FrameQueues queues, interface.xdp
-                                              ? OpenXdpAndARing(state, table, window_length, losses)
-                                              : OpenRings(state.index, link, rings));
+  NP_ASSIGN_OR_RETURN(FrameQueues queues,
+                      interface.xdp
+                          ? OpenXdpAndARing(state, table, window_length, losses)
+                          : OpenRings(state.index, LinkOfHardware(state.hardware_type), rings));
   for (auto& queue : queues) {
     std::ranges::min_element(by_lane, {}, std::ranges::size)
-        ->push_back({interface.name, static_cast<uint32_t>(interface.in_port), is_loopback,
-                     std::move(queue)});
+        ->push_back({interface.name, static_cast<uint32_t>(interface.in_port),
+                     state.hardware_type == ARPHRD_LOOPBACK, std::move(queue)});
   }
-  return InterfaceWatch(interface.name, state.index, std::move(losses));
+  return losses;
+}
+
+absl::StatusOr<Lanes> OpenLanes(const std::vector<LiveInterface>& interfaces, size_t threads,
+                                Nanos window_length, const std::function<Nanos()>& clock,
+                                bool needs_all) {
+  const LinkTable table;
+  std::vector<std::vector<LiveLane::Input>> by_lane(threads);
+  std::vector<InterfaceWatch> watches;
+  std::map<int, std::string> captured;
+  for (const LiveInterface& interface : interfaces) {
+    const absl::StatusOr<LinkState> state = FindReadableLink(interface, table);
+    if (!state.ok()) {
+      if (needs_all) return CannotCapture(interface.name, state.status());
+      watches.emplace_back(interface);
+      continue;
+    }
+    if (const auto [same, is_new] = captured.emplace(state->index, interface.name); !is_new) {
+      return BadInput("the switch would read {} twice, the second time as {}", same->second,
+                      interface.name);
+    }
+    auto losses = OpenInterface(interface, *state, table, window_length, by_lane);
+    if (!losses.ok()) return CannotCapture(interface.name, losses.status());
+    watches.emplace_back(interface, state->index, *std::move(losses));
+  }
+  for (InterfaceWatch& watch : watches) NP_RETURN_IF_ERROR(watch.KeepApartFrom(captured));
+  Lanes lanes;
+  for (auto& inputs : by_lane) {
+    lanes.push_back(
+        std::make_unique<LiveLane>(std::move(inputs), std::exchange(watches, {}), clock));
+  }
+  return lanes;
 }
 
 }  // namespace
@@ -105,22 +96,13 @@ absl::StatusOr<Descriptor> ShareStamps() {
 
 absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
                                      Nanos window_length, const std::function<Nanos()>& clock) {
-  std::vector<std::vector<LiveLane::Input>> by_lane(threads);
-  std::vector<InterfaceWatch> watches;
-  for (const LiveInterface& interface : interfaces) {
-    if (interface.name == "any") {
-      return CannotCapture("any", "it is never promiscuous, so it would miss packets: name one");
-    }
-    absl::StatusOr<InterfaceWatch> watch = OpenInterface(interface, window_length, by_lane);
-    if (!watch.ok()) return CannotCapture(interface.name, watch.status());
-    watches.push_back(*std::move(watch));
-  }
-  Lanes lanes;
-  for (auto& inputs : by_lane) {
-    lanes.push_back(
-        std::make_unique<LiveLane>(std::move(inputs), std::exchange(watches, {}), clock));
-  }
-  return lanes;
+  return OpenLanes(interfaces, threads, window_length, clock, /*needs_all=*/true);
+}
+
+absl::StatusOr<Lanes> ReopenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
+                                       Nanos window_length) {
+  return OpenLanes(interfaces, threads, window_length, SystemNow,
+                   /*needs_all=*/interfaces.size() == 1);
 }
 
 }  // namespace needlepoint

@@ -23,6 +23,11 @@ absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interface
                                      size_t threads = 1, Nanos window_length = kNever,
                                      const std::function<Nanos()>& clock = SystemNow);
 
+// The same for a switch that is running, which must not go blind for one interface. One that is
+// gone or unfit is left out, and Lost() keeps rising. Reading fails once it is back.
+absl::StatusOr<Lanes> ReopenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
+                                       Nanos window_length);
+
 // While this is open, the kernel stamps a frame once, so all captures agree on its window.
 // Otherwise it reads the clock for each of them.
 absl::StatusOr<Descriptor> ShareStamps();

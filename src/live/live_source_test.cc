@@ -78,6 +78,39 @@ TEST(LiveSource, RefusesWhatItWouldMiscount) {
   });
 }
 
+TEST(LiveSource, ReadsNoFrameByTwoInterfaces) {
+  WithAPair([] {
+    RunIp("link property add dev near altname alias");
+    EXPECT_THAT(OpenInterfaces({{"near"}, {"alias"}}).status().ToString(),
+                testing::HasSubstr("twice"));
+    RunIp("link add upper up type bridge");
+    SetReceiveOffload("upper", false);
+    const auto apart = OpenInterfaces({{"near"}, {"upper"}});
+    ASSERT_TRUE(apart.ok()) << apart.status();
+    RunIp("link set near master upper");
+    RunIp("link set near nomaster");
+    EXPECT_THAT(ReadUntil(*apart->front(), SystemNow()).status.ToString(),
+                testing::HasSubstr("twice"));
+    RunIp("link set near master upper");
+    EXPECT_THAT(OpenInterfaces({{"upper"}, {"near"}}).status().ToString(),
+                testing::HasSubstr("twice"));
+  });
+}
+
+TEST(LiveSource, GoesOnWithoutAnInterfaceUntilThatIsBack) {
+  WithAPair([] {
+    const auto lanes =
+        ReopenInterfaces({{"gone"}, {.name = "near", .in_port = kTestPort}}, 1, kNever);
+    ASSERT_TRUE(lanes.ok()) << lanes.status();
+    PacketSource& source = *lanes->front();
+    Send("far", "read");
+    EXPECT_THAT(UdpPayloads(source, SystemNow()), ElementsAre("read"));
+    EXPECT_TRUE(LosesPackets(source));
+    RunIp("link add gone type veth");
+    EXPECT_FALSE(ReadUntil(source, SystemNow()).status.ok());
+  });
+}
+
 TEST(LiveSource, KeepsTheVlanTagThatTheKernelTakesOff) {
   OnAPairOfItsOwn([](PacketSource& source) {
     Packet sent = MakeUdp(kTestFlow, "tagged");

@@ -179,8 +179,13 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
     }
   }
+  const auto reopen = [&] {
+    return entry.interfaces.empty()
+               ? open()
+               : ReopenInterfaces(entry.interfaces, entry.threads, cluster.config.window_length);
+  };
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
-                            static_cast<int>(threads), open, std::move(plane));
+                            static_cast<int>(threads), reopen, std::move(plane));
   if (!entry.interfaces.empty()) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {

@@ -10,6 +10,13 @@
 
 namespace needlepoint {
 
+// Marks a Read's failure after which the packets already read give no lower bounds, as some may
+// have been doubled or altered.
+inline absl::Status AsMiscount(const absl::Status& status) {
+  return status.ok() ? status : absl::AbortedError(status.message());
+}
+inline bool IsMiscount(const absl::Status& status) { return absl::IsAborted(status); }
+
 // Yields packets window after window; inside a window they need not be in time order.
 // Not thread-safe.
 class PacketSource {

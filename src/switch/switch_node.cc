@@ -298,6 +298,7 @@ void SwitchNode::Run(Nanos until) {
         spdlog::error("cannot read packets: {}", std::string(slice.status.message()));
       status_.Update(slice.status);
       must_reopen_ = pump_.CanReopen();
+      if (IsMiscount(slice.status)) spoiled_through_ = std::max(spoiled_through_, window_);
     }
     const Nanos span = until - std::exchange(open_->read_until, until);
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;

@@ -508,6 +508,15 @@ TEST_F(RunningSwitchTest, CatchesUpAfterAShortPause) {
   EXPECT_EQ(States(0, 1), "CC");
 }
 
+TEST_F(RunningSwitchTest, KeepsNothingOfAWindowThatWasMiscounted) {
+  RunTo(1.5);
+  faults_.error = AsMiscount(absl::UnavailableError("two interfaces get the same frames"));
+  RunTo(1.7);
+  faults_.error = absl::OkStatus();
+  RunTo(4.1);
+  EXPECT_EQ(States(0, 3), "CUPC");
+}
+
 TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
   RunTo(1.5);
   environment_.Pause();

@@ -1,0 +1,13 @@
+# A bridge with its port, or two names of one card, counted each packet twice
+
+**Found by** the independent model tester `inputs`.
+
+**How it showed.** 1,000 frames were an `exact` 2,000.
+
+**Cause.** Only the names of interfaces were compared.
+
+**Fix.** A switch refuses two interfaces with one index, and one that lies below another. If a port is added later, it drops that window and stops reading until the operator picks one. A cluster file may not give one interface of a host to two switches.
+
+**Test.** `LiveSource.ReadsNoFrameByTwoInterfaces`, which failed before the fix, and `ClusterFileTest.RefusesTwoSwitchesOnOneInterface`.
+
+**Not taken.** Treating it as a doubt would leave the doubled counts as false lower bounds.

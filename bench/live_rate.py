@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.process import Failure, execute, find_program
-from harness.scenario import ROOT, WINDOW_SECONDS
+from harness.scenario import ROOT, WINDOW_SECONDS, stock_queries
 
 CLONE_NEWNET = 0x40000000
 SCENARIO = ROOT / "scenarios" / "kestrel-calm.toml"
@@ -78,8 +78,7 @@ def make_link(queues: int) -> None:
 @contextmanager
 def needlepoint(given: argparse.Namespace) -> Iterator[Reader]:
     program = find_program()
-    stock = "".join(path.read_text() for path in sorted((ROOT / "queries").glob("*.npq")))
-    Path("q.npq").write_text(stock + TOTAL)
+    Path("q.npq").write_text(stock_queries() + TOTAL)
     Path("c.toml").write_text("[stream]\nnodes = 1\n[planner]\nnodes = 1\n[store]\nnodes = 1\n")
     hosts = [f"--{role}-hosts=127.0.0.1" for role in ("stream", "planner", "etcd")]
     inputs = ["--switch=tap=127.0.0.1/near", "--queries=q.npq", "--config=c.toml"]

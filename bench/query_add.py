@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-KINDS = ["syn_flood", "incomplete_flows", "dns_reflection", "port_scan", "slow_connections"]
+KINDS = ["syn_flood", "incomplete_flows", "dns_reflection", "port_scan", "former_slow_connections"]
 NAMES = 10  # Later adds replace the first ones, so that the load stays level.
 PAUSE_SECONDS = 0.1
 

@@ -95,3 +95,11 @@ class Scenario:
             f"{self['network.packets_per_second']:,.0f} packets a second, "
             f"a budget of {self['stream.budget']:,} tuples a second"
         )
+
+
+def stock_queries() -> str:
+    """The files of queries/, with the templates that all published figures were measured with."""
+    text = "".join(path.read_text() for path in sorted((ROOT / "queries").glob("*.npq")))
+    for revised in ("slow_connections", "suddenly_popular"):
+        text = text.replace(f"= {revised}", f"= former_{revised}")
+    return text

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness.lab import Lab
 from harness.process import Failure, execute
-from harness.scenario import ROOT
+from harness.scenario import stock_queries
 from harness.table import NOTHING, Table, seconds, times
 
 TOTAL = "query total { packets | reduce n = count() }\n"
@@ -94,8 +94,7 @@ def measure(lab: Lab, trial: Trial, capture: Path, queries: Path) -> list[str]:
 def rows(lab: Lab, folder: Path) -> Iterator[list[str]]:
     scenario, queries = folder / "scenario.toml", folder / "queries.npq"
     scenario.write_text(SCENARIO.format(seed=lab.options.seeds[0]))
-    stock = sorted((ROOT / "queries").glob("*.npq"))
-    queries.write_text("".join(path.read_text() for path in stock) + TOTAL)
+    queries.write_text(stock_queries() + TOTAL)
     lab.call("gen", "--scenario", scenario, "--out", folder / "generated")
     (generated,) = (folder / "generated" / "traces").iterdir()
     for trial in TRIALS:

@@ -13,6 +13,7 @@
 #include "query/parser.h"
 #include "query/result.h"
 #include "query/step_checker.h"
+#include "query/stock_templates.h"
 #include "query/table_checker.h"
 #include "query/term_checker.h"
 #include "query/typed_numbers.h"
@@ -20,26 +21,13 @@
 namespace needlepoint::query {
 namespace {
 
-const std::map<std::string_view, syntax::Template>& StockTemplates() {
-  static const auto templates = [] {
-    std::map<std::string_view, syntax::Template> by_name;
-    for (const SourceFile& file : StockSources()) {
-      absl::StatusOr<syntax::File> parsed = Parse(file);
-      NP_CHECK(parsed.ok());
-      for (syntax::Template& stock : parsed->templates) by_name.emplace(stock.name.Text(), stock);
-    }
-    return by_name;
-  }();
-  return templates;
-}
-
 absl::Status Redefined(const Span& name, const Span& first) {
   return ErrorAt(name, fmt::format("`{}` is already defined at {}", name.Text(), Position(first)),
                  "rename or remove one of them");
 }
 
 // A definition may be repeated word for word, so that queries' texts can be put together.
-absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files) {
+absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files, bool typed) {
   Definitions definitions;
   TableReader tables;
   for (const syntax::File& file : files) {
@@ -58,7 +46,7 @@ absl::StatusOr<Definitions> Gather(const std::vector<syntax::File>& files) {
       if (first->whole.Text() != pattern.whole.Text()) return Redefined(pattern.name, first->name);
     }
   }
-  for (const auto& [name, stock] : StockTemplates()) definitions.templates.emplace(name, &stock);
+  AddStockTemplates(/*for_stored_text=*/!typed, definitions);
   for (const auto& [name, constant] : definitions.constants) {
     Scope scope{definitions};
     NP_RETURN_IF_ERROR(UseConstant(constant.syntax->name, scope).status());
@@ -151,27 +139,6 @@ absl::StatusOr<std::map<std::string_view, Operand>> CheckArguments(const syntax:
   return values;
 }
 
-// A stock template for one IP version gives way to its `_dual` form when `nets` has the other.
-const syntax::Body& BodyFor(const syntax::Template& pattern, const Scope& scope) {
-  std::string_view name = pattern.name.Text();
-  const auto stock = StockTemplates().find(name);
-  if (stock == StockTemplates().end() || stock->second.whole.Text() != pattern.whole.Text()) {
-    return pattern.body;
-  }
-  constexpr std::string_view kV6 = "_v6";
-  const bool v6 = name.ends_with(kV6);
-  if (v6) name.remove_suffix(kV6.size());
-  const auto dual = StockTemplates().find(fmt::format("{}_dual", name));
-  const auto is_other_version = [&](const Value& net) {
-    return std::holds_alternative<Prefix>(net) && std::get<Prefix>(net).v6 != v6;
-  };
-  if (dual == StockTemplates().end()) return pattern.body;
-  const Operand& nets = scope.parameters.at("nets");
-  const bool mixed = std::ranges::any_of(
-      nets.IsTable() ? nets.expr.table->columns()[0].values : nets.expr.literals, is_other_version);
-  return mixed ? dual->second.body : pattern.body;
-}
-
 absl::StatusOr<std::vector<Step>> Instantiate(const syntax::Query& query,
                                               const syntax::Template& pattern, Scope& scope) {
   NP_ASSIGN_OR_RETURN(scope.parameters, CheckArguments(query, pattern, scope));
@@ -217,11 +184,7 @@ absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
   for (const std::string_view name : scope.used_constants) {
     parts.push_back(scope.definitions.constants[name].text);
   }
-  if (pattern != nullptr) {
-    const auto stock = StockTemplates().find(pattern->name.Text());
-    const bool is_stock = stock != StockTemplates().end() && &stock->second == pattern;
-    if (!is_stock) parts.push_back(pattern->whole.Text());
-  }
+  if (pattern != nullptr && !GoesWithoutSaying(*pattern)) parts.push_back(pattern->whole.Text());
   parts.push_back(query.whole.Text());
   std::string text = fmt::format("{}\n", fmt::join(parts, "\n\n"));
   if (text.size() > kMaxQueryBytes) {
@@ -290,7 +253,7 @@ absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& f
     NP_ASSIGN_OR_RETURN(parsed.emplace_back(), Parse(clean.back()));
   }
   NP_RETURN_IF_ERROR(CheckQueryNames(parsed));
-  NP_ASSIGN_OR_RETURN(Definitions definitions, Gather(parsed));
+  NP_ASSIGN_OR_RETURN(Definitions definitions, Gather(parsed, typed));
   std::vector<Query> queries;
   for (const syntax::File& file : parsed) {
     for (const syntax::Query& query : file.queries) {

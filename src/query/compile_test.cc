@@ -35,6 +35,20 @@ TEST(Compile, AcceptsTheStockLibrary) {
   EXPECT_EQ(queries->size(), 32);
 }
 
+TEST(Compile, AStoredQueryKeepsTheTemplateThatItWasAddedWith) {
+  const auto stored = [](const std::string& text) {
+    return wire::Encode(Must(CompileStored({"q", text}))[0].steps);
+  };
+  for (const std::string stock : {"slow_connections", "held_connections_v6", "suddenly_popular"}) {
+    const std::string call = stock + "({10.0.0.0/8, ::/0});";
+    const Query revised = CompileText("query q = " + call)[0];
+    const Query former = CompileText("query q = former_" + call)[0];
+    EXPECT_NE(wire::Encode(revised.steps), wire::Encode(former.steps));
+    EXPECT_EQ(stored(revised.text), wire::Encode(revised.steps));
+    EXPECT_EQ(stored("query q = " + call), wire::Encode(former.steps));
+  }
+}
+
 TEST(Compile, AcceptsTheManualsExamples) {
   const std::vector<std::string> parts = absl::StrSplit(
       ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/reference/language.md", kMaxSourceBytes).value(),

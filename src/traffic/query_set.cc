@@ -220,8 +220,11 @@ std::string QuerySet::Source(const std::vector<DrawnQuery>& queries) const {
     }
     // This makes a replacement a real change even if it draws the same threshold.
     if (query.revision > 0) labels += fmt::format(R"(, revision = "{}")", query.revision);
-    body += fmt::format("query {} [{}] = {}({}, n = {});\n", query.name, labels,
-                        TemplateName(query), nets, query.threshold);
+    // A scenario keeps its queries from release to release, so that its figures can be compared.
+    const bool revised =
+        query.kind == Kind::kSlowConnections || query.kind == Kind::kSuddenlyPopular;
+    body += fmt::format("query {} [{}] = {}{}({}, n = {});\n", query.name, labels,
+                        revised ? "former_" : "", TemplateName(query), nets, query.threshold);
   }
   std::string text;
   for (const auto& constant : constants) text += constant.second;

@@ -456,15 +456,14 @@ class FullStoreTest : public EtcdStoreTest {
   void FillWith(const store::WindowKeys& keys) {
     ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
     for (const char* key : {store::kCrowdedKey, store::kLeaderKey}) Create(key);
-    auto is_full = [&, next = 0]() mutable {
-      return absl::IsResourceExhausted(
-          Run({.then = {store::Put(keys.Key(next++, "q"), std::string(20'000, 'x'))}}).status());
-    };
+    Window next = 0;
     ASSERT_TRUE(Eventually([&] {
-      if (!is_full()) return false;
-      admin_->ClearSpaceAlarm().IgnoreError();
-      return is_full();
+      const store::Operation put = store::Put(keys.Key(next++, "q"), std::string(200'000, 'x'));
+      return absl::IsResourceExhausted(Run({.then = {put}}).status());
     }));
+    // The guard is to find it full however much defragmenting frees.
+    etcd_.options.quota_bytes /= 4;
+    admin_.emplace(loop_, etcd_.options, etcd_.endpoints.tls);
   }
   bool TakesWrites() {
     admin_->ClearSpaceAlarm().IgnoreError();

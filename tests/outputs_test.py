@@ -170,6 +170,41 @@ class PostgresTest(PostgresTestCase):
                 [[n, n, True] for n in counts],
             )
 
+    def test_a_result_that_takes_many_statements_is_added_once(self):
+        notes = ", ".join(f'note{i} = "{"x" * 1_000}"' for i in range(8))
+        values = ", ".join(f"v{i} = n" for i in range(50))
+        top = "packets | reduce n = count() by ip.dst | top 30 by n"
+        queries = self.write("q.npq", f"query wide {{ {top} | map ip.dst, {notes}, {values} }}")
+        scenario = self.write("s.toml", self.settings + SCENARIO)
+        for _ in range(2):
+            self.succeed("run", "--scenario", scenario, "--queries", queries, "--windows=1")
+            counts = "SELECT count(*) FROM needlepoint_values WHERE query = 'wide' GROUP BY"
+            self.assertEqual(self.select(f"{counts} xmin::text"), [[30 * 50]])
+            self.assertGreater(len(self.select(f"{counts} cmin::text")), 2)
+
+    def test_a_restore_gives_no_window_a_second_result(self):
+        long = "query long every 6s { packets | reduce n = count() }\n  query busy"
+        scenario = self.write("s.toml", self.settings + SCENARIO.replace("query busy", long))
+        self.succeed("up", "--scenario", scenario, "--speed", 8)
+
+        def await_windows(count):
+            last = eventually(lambda: self.status()["window"]) + count
+            later = f"SELECT DISTINCT query FROM needlepoint_results WHERE window_number > {last}"
+            eventually(lambda: len(self.select(later)) == 2)
+
+        await_windows(0)
+        self.succeed("backup", self.folder / "backup")
+        await_windows(50)
+        self.succeed("restore", self.folder / "backup")
+        stretches = "SELECT DISTINCT query FROM needlepoint_results WHERE NOT exact"
+        eventually(lambda: len(self.select(stretches)) == 2)
+        await_windows(4)
+        for query, step in ("busy", 1), ("long", 2):
+            each = f"window_number - {step} * generate_series(0, windows - 1)"
+            rows = self.select(f"SELECT {each} FROM needlepoint_results WHERE query = '{query}'")
+            windows = sorted(window for (window,) in rows)
+            self.assertEqual(windows, list(range(windows[0], windows[-1] + 1, step)))
+
 
 class DiscardTest(PostgresTestCase, ClocksTestCase):
     def setUp(self):

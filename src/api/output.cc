@@ -29,7 +29,7 @@ absl::StatusOr<std::unique_ptr<Output>> Output::Create(net::asio::io_context& io
   using enum delivery::Destination::Kind;
   std::unique_ptr<Sink> sink;
   if (to.kind == kPostgres) {
-    sink = std::make_unique<PostgresSink>(io, node.context().store, to.url);
+    sink = std::make_unique<PostgresSink>(io, node.context(), to.url);
   } else if (const std::optional<WebhookUrl> url = ParseWebhookUrl(to.url); !url) {
     return BadInput("each webhook or Alertmanager must be an http:// or https:// URL");
   } else if (to.kind == kAlertmanager) {

@@ -9,9 +9,13 @@ std::vector<std::string> ValueRowsOf(const query::Result& result) {
   const auto record = std::make_shared<const delivery::Record>(
       delivery::Record{.query = "q", .lines = {query::FormatResult(result)}});
   std::vector<std::string> rows;
-  for (Json& row : Json::parse(InsertParameters({&record, 1}).value().at(1))) {
-    rows.push_back(Json{row["key"]["ip.dst"], row["low"], row["high"], row["exact"]}.dump());
-  }
+  const auto insert = [&](const std::vector<std::string>& parameters, bool /*is_last*/) {
+    for (Json& row : Json::parse(parameters.at(1))) {
+      rows.push_back(Json{row["key"]["ip.dst"], row["low"], row["high"], row["exact"]}.dump());
+    }
+    return absl::OkStatus();
+  };
+  EXPECT_EQ(InsertResults({&record, 1}, kSecond, insert), absl::OkStatus());
   return rows;
 }
 

@@ -31,24 +31,48 @@ WITH discarded AS (
   RETURNING query, start, window_number)
 DELETE FROM needlepoint_values WHERE (query, start, window_number) IN (TABLE discarded))";
 
+// A row stands for `windows` of its query's, and its start tells how long each is. A query's rows
+// come in window order, so after a restore only those beside a new one can overlap it.
+// $3 is the cluster's window in seconds. $4 is the window of a result that an earlier statement of
+// this transaction may have added.
 const char* const kInsertSql = R"(
 WITH added AS (
   INSERT INTO needlepoint_results
-  SELECT * FROM json_populate_recordset(NULL::needlepoint_results, $1)
+  SELECT r.query, r.window_number, r.start,
+    CASE WHEN r.windows = 1 THEN 1 ELSE greatest(1, least(r.windows, (
+      SELECT div(r.window_number - p.window_number,
+                 r.window_number + 1 - round(extract(epoch FROM r.start)::numeric / $3::numeric))
+      FROM needlepoint_results p WHERE p.query = r.query AND p.start < r.start
+      ORDER BY p.start DESC LIMIT 1))) END,
+    r.version, r.labels, r.exact, r.row_count, r.affected, r.revision
+  FROM json_populate_recordset(NULL::needlepoint_results, $1) r
+  WHERE (
+    SELECT n.window_number - r.window_number < n.windows *
+           (n.window_number + 1 - round(extract(epoch FROM n.start)::numeric / $3::numeric))
+    FROM needlepoint_results n WHERE n.query = r.query AND n.start > r.start
+      AND n.window_number > r.window_number
+    ORDER BY n.start LIMIT 1) IS NOT TRUE
   ON CONFLICT DO NOTHING RETURNING query, window_number)
 INSERT INTO needlepoint_values
 SELECT * FROM json_populate_recordset(NULL::needlepoint_values, $2)
-WHERE (query, window_number) IN (TABLE added))";
+WHERE (query, window_number) IN (
+  TABLE added UNION ALL SELECT query, window_number FROM needlepoint_results
+  WHERE window_number = $4 AND xmin::text = (txid_current() % 4294967296)::text))";
 
 namespace {
 
 using delivery::Json;
 
-// `shared` has the members that tie them to their result.
-void AddValueRows(const delivery::ResultView& result, const std::string& shared, std::string& out) {
-  if (result.rows().empty()) return;
+// A key is repeated for each of its values, so a result's rows can be far larger than its line.
+constexpr size_t kStatementValueBytes = 4 << 20;
+
+// `shared` has the members that tie them to their result. `flush` empties `out`.
+absl::Status AddValueRows(const delivery::ResultView& result, const std::string& shared,
+                          std::string& out, const std::function<absl::Status()>& flush) {
+  if (result.rows().empty()) return absl::OkStatus();
   const delivery::CoveredKeys covered(result);
   for (const Json& row : result.rows()) {
+    if (out.size() >= kStatementValueBytes) NP_RETURN_IF_ERROR(flush());
     const Json key = result.KeyOf(row);
     const std::optional<Json> doubt = covered.Covering(result, key);
     const std::string start =
@@ -62,6 +86,7 @@ void AddValueRows(const delivery::ResultView& result, const std::string& shared,
                          value.dump(), high.dump());
     }
   }
+  return absl::OkStatus();
 }
 
 // PostgreSQL's text cannot hold a zero byte, so it is written as results write other odd bytes.
@@ -72,12 +97,21 @@ std::string ArrayOf(std::string rows) {
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> InsertParameters(
-    std::span<const delivery::SharedRecord> results) {
+absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nanos window_length,
+                           const InsertOnce& insert) {
   std::string result_rows;
   std::string value_rows;
+  Window unfinished = -1;
+  const auto flush = [&](std::optional<Window> within) {
+    return insert({ArrayOf(std::exchange(result_rows, {})), ArrayOf(std::exchange(value_rows, {})),
+                   fmt::format("{}e-9", window_length),
+                   std::to_string(std::exchange(unfinished, within.value_or(-1)))},
+                  !within);
+  };
   for (const delivery::SharedRecord& record : results) {
-    NP_ASSIGN_OR_RETURN(const auto result, delivery::ResultView::Parse(record->lines[0]));
+    const auto parsed = delivery::ResultView::Parse(record->lines[0]);
+    if (!parsed.ok()) continue;  // The alerter reports it.
+    const delivery::ResultView& result = *parsed;
     const Json& json = result.json();
     const std::string shared =
         fmt::format(R"("query":{},"window_number":{},"start":{})", Json(record->query).dump(),
@@ -89,9 +123,10 @@ absl::StatusOr<std::vector<std::string>> InsertParameters(
         shared, windows, json.value("version", Json()).dump(),
         json.value("labels", Json::object()).dump(), result.exact(), result.rows().size(),
         json["affected"].dump(), record->revision);
-    AddValueRows(result, shared, value_rows);
+    NP_RETURN_IF_ERROR(
+        AddValueRows(result, shared, value_rows, [&] { return flush(record->window); }));
   }
-  return std::vector{ArrayOf(std::move(result_rows)), ArrayOf(std::move(value_rows))};
+  return flush(std::nullopt);
 }
 
 }  // namespace needlepoint::api

@@ -12,9 +12,13 @@ extern const char* const kCreateTablesSql;
 // Takes the first and the last window of a discard, and its revision.
 extern const char* const kDiscardSql;
 
-// Adds each result with its values, unless it is there already.
+// Adds each result with its values, but for the windows that have one already.
 extern const char* const kInsertSql;
-absl::StatusOr<std::vector<std::string>> InsertParameters(
-    std::span<const delivery::SharedRecord> results);
+
+// Gives `insert` the parameters of that statement, several times if the values are many. Those
+// statements must then share a transaction.
+using InsertOnce = std::function<absl::Status(const std::vector<std::string>&, bool is_last)>;
+absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nanos window_length,
+                           const InsertOnce& insert);
 
 }  // namespace needlepoint::api

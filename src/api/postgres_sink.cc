@@ -60,8 +60,14 @@ absl::Status PostgresSink::Insert(const Results& results) {
                                                        std::to_string(discard.modified)}));
     }
   }
-  NP_ASSIGN_OR_RETURN(const std::vector<std::string> parameters, InsertParameters(results));
-  return connection_.Run(kInsertSql, parameters);
+  bool begun = false;
+  return InsertResults(results, window_length_,
+                       [&](const auto& parameters, bool is_last) -> absl::Status {
+                         if (!is_last && !std::exchange(begun, true))
+                           NP_RETURN_IF_ERROR(connection_.Run("BEGIN"));
+                         NP_RETURN_IF_ERROR(connection_.Run(kInsertSql, parameters));
+                         return is_last && begun ? connection_.Run("COMMIT") : absl::OkStatus();
+                       });
 }
 
 }  // namespace needlepoint::api

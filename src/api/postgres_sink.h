@@ -11,8 +11,11 @@ namespace needlepoint::api {
 
 class PostgresSink : public Sink {
  public:
-  PostgresSink(net::asio::io_context& io, store::Store& store, const std::string& url)
-      : io_(io), store_(store), connection_(url, stop_.get_token()) {}
+  PostgresSink(net::asio::io_context& io, const control::Context& context, const std::string& url)
+      : io_(io),
+        store_(context.store),
+        window_length_(context.WindowLength()),
+        connection_(url, stop_.get_token()) {}
   ~PostgresSink() override { stop_.request_stop(); }
 
   std::string Name() const override { return "The output to PostgreSQL"; }
@@ -27,6 +30,7 @@ class PostgresSink : public Sink {
 
   net::asio::io_context& io_;
   store::Store& store_;
+  const Nanos window_length_;
   // Read once, as a planner starts again after each.
   std::optional<std::vector<store::Entry>> discards_;
   std::stop_source stop_;

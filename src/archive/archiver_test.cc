@@ -1,5 +1,6 @@
 #include "archive/test_archives.h"
 #include "base/time_format.h"
+#include "planner/archived_ends.h"
 #include "planner/rewind.h"
 #include "timekeeping/stored_time.h"
 
@@ -396,6 +397,33 @@ TEST_F(RestoredTest, OneBackupIsRestoredTwiceAndThenADiskIsLost) {
   ExpectWhatWasFirstDelivered(2);
 }
 
+TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {
+  Start();
+  Play(15);
+  const Backup backup = TakeBackup();
+  Play(40);
+  const Window since = next_++;
+  for (const char* name : {"a", "b", "added"}) {
+    control::PutResults(database_, {control::TestResult(name, since, {{"192.0.2.1", 1'000}})});
+  }
+  time_.RunFor(2 * kSecond);
+  std::multiset<std::string> started;
+  for (const std::string& line : Committed("", since)) {
+    if (const auto event = nlohmann::json::parse(line); event["event"] == "start")
+      started.insert(event["id"].dump());
+  }
+  ASSERT_EQ(started.size(), 3);
+  Restore(backup);
+  Play(15);
+  std::multiset<std::string> ended;
+  for (const std::string& line : Committed("", since)) {
+    const auto event = nlohmann::json::parse(line);
+    if (event.value("reason", "") == "restored" && event["since_window"] == since)
+      ended.insert(event["id"].dump());
+  }
+  EXPECT_EQ(ended, started);
+}
+
 TEST_F(RestoredTest, WhatWasDatedAfterTheRestoreHidesNoResult) {
   Start();
   Play(45);
@@ -449,6 +477,31 @@ TEST_F(DiscardTest, DiscardingTheFutureReachesTheArchive) {
   Play(70);
   ASSERT_GT(Floor(), kFirst + 25 + kRetained);
   ExpectWholeAt(1);
+}
+
+TEST_F(DiscardTest, AnAlertWhoseEndHasLeftTheStoreIsOpenedAgain) {
+  Start();
+  Change(control::TestChange(control::TestSource("a")));
+  control::PutResults(database_, {control::TestResult("a", next_, {{"198.51.100.7", 1'000}}),
+                                  control::TestResult("b", next_)});
+  ++next_;
+  Play(60);
+  const Window present = kFirst + 1;
+  for (const auto& [name, bytes] : DiskOf(0).files) {
+    const Segment segment = CheckSegment(bytes).value();
+    ASSERT_EQ(
+        planner::ReopenArchivedAlerts(std::bind_front(&store::MemoryDatabase::Apply, &database_),
+                                      segment, {segment.id.first, segment.id.end}, present),
+        absl::OkStatus());
+  }
+  Discard(present);
+  Play(20);
+  Lines events = History(0, "").value();
+  std::erase_if(events, [](const std::string& event) {
+    return event.find("198.51.100.7") == std::string::npos;
+  });
+  EXPECT_THAT(events,
+              testing::ElementsAre(HasSubstr(R"("event":"start")"), HasSubstr(R"("event":"end")")));
 }
 
 // The settled mark moves with `a`, so several segments end inside the bundle of `b`.

@@ -14,8 +14,9 @@ namespace fs = std::filesystem;
 constexpr std::chrono::hours kDraftLife{1};
 
 bool IsOfArchive(const fs::path& file) {
-  return file.filename() == kOwnerFile ||
-         file.filename().string().find(kSegmentSuffix) != std::string::npos;
+  const std::string name = file.filename();
+  return name.find(kSegmentSuffix) != std::string::npos || name == kOwnerFile ||
+         name.starts_with(kLedgerFile);
 }
 
 class FolderDisk : public Disk {

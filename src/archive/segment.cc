@@ -92,6 +92,51 @@ void CutAfter(Window last, delivery::Record& result) {
   if (!repeats.lines.empty()) repeats.lines.resize(repeats.count);
 }
 
+ReadAt ReaderOf(const std::string& bytes) {
+  return [&bytes](uint64_t offset, uint64_t size) {
+    return bytes.substr(std::min(offset, bytes.size()), size);
+  };
+}
+
+absl::StatusOr<delivery::Batch> ReadRecords(const ReadAt& read, const SegmentId& id,
+                                            const Wanted& wanted, Window end, size_t max_bytes,
+                                            const Ending& ending) {
+  uint64_t next = 0;
+  NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, next));
+  if (index.id != id) return absl::DataLossError("it is under another segment's name");
+  std::map<Window, std::vector<SharedRecord>> by_window;
+  size_t bytes = 0;
+  for (const BlockEntry& entry : index.blocks) {
+    const uint64_t offset = std::exchange(next, next + entry.bytes);
+    if (!wanted.queries.empty() && !wanted.queries.contains(entry.query)) continue;
+    if (entry.events != wanted.log.HoldsEvents()) continue;
+    NP_ASSIGN_OR_RETURN(const std::string packed,
+                        ReadChecked(read, offset, entry.bytes, entry.hash));
+    NP_ASSIGN_OR_RETURN(const std::string block, ApplyPatch("", packed, entry.inflated_bytes));
+    const bool cuts = end == ending.window && !ending.carried_over.contains(entry.query);
+    NP_ASSIGN_OR_RETURN(
+        std::vector<delivery::Record> records,
+        DecodeBlock(block, entry.query, index.window_length, wanted.first, cuts ? kNever : end));
+    for (delivery::Record& record : records) {
+      if (record.FirstWindow() > std::min(wanted.last, end - 1)) break;
+      if (record.window >= end) CutAfter(end - 1, record);
+      bytes += record.Bytes();
+      std::vector<SharedRecord>& of_window = by_window[record.window];
+      of_window.push_back(std::make_shared<const delivery::Record>(std::move(record)));
+    }
+    while (bytes > max_bytes && by_window.size() > 1) {
+      const auto dropped = by_window.extract(std::prev(by_window.end()));
+      end = dropped.key();
+      for (const SharedRecord& record : dropped.mapped()) bytes -= record->Bytes();
+    }
+  }
+  delivery::Batch batch{.end = end};
+  for (auto& [window, records] : by_window) {
+    std::ranges::move(records, std::back_inserter(batch.records));
+  }
+  return batch;
+}
+
 }  // namespace
 
 std::string SegmentId::FileName() const {
@@ -131,9 +176,7 @@ Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_len
 }
 
 absl::StatusOr<Segment> CheckSegment(std::string bytes) {
-  const auto read = [&](uint64_t offset, uint64_t size) {
-    return bytes.substr(std::min(offset, bytes.size()), size);
-  };
+  const ReadAt read = ReaderOf(bytes);
   uint64_t offset = 0;
   NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, offset));
   for (const BlockEntry& block : index.blocks) {
@@ -146,41 +189,13 @@ absl::StatusOr<Segment> CheckSegment(std::string bytes) {
 
 absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
                                             Window end, size_t max_bytes, const Ending& ending) {
-  const ReadAt read = std::bind_front(&Disk::Read, &disk, id.FileName());
-  uint64_t next = 0;
-  NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, next));
-  if (index.id != id) return absl::DataLossError("it is under another segment's name");
-  std::map<Window, std::vector<SharedRecord>> by_window;
-  size_t bytes = 0;
-  for (const BlockEntry& entry : index.blocks) {
-    const uint64_t offset = std::exchange(next, next + entry.bytes);
-    if (!wanted.queries.empty() && !wanted.queries.contains(entry.query)) continue;
-    if (entry.events != wanted.log.HoldsEvents()) continue;
-    NP_ASSIGN_OR_RETURN(const std::string packed,
-                        ReadChecked(read, offset, entry.bytes, entry.hash));
-    NP_ASSIGN_OR_RETURN(const std::string block, ApplyPatch("", packed, entry.inflated_bytes));
-    const bool cuts = end == ending.window && !ending.carried_over.contains(entry.query);
-    NP_ASSIGN_OR_RETURN(
-        std::vector<delivery::Record> records,
-        DecodeBlock(block, entry.query, index.window_length, wanted.first, cuts ? kNever : end));
-    for (delivery::Record& record : records) {
-      if (record.FirstWindow() > std::min(wanted.last, end - 1)) break;
-      if (record.window >= end) CutAfter(end - 1, record);
-      bytes += record.Bytes();
-      std::vector<SharedRecord>& of_window = by_window[record.window];
-      of_window.push_back(std::make_shared<const delivery::Record>(std::move(record)));
-    }
-    while (bytes > max_bytes && by_window.size() > 1) {
-      const auto dropped = by_window.extract(std::prev(by_window.end()));
-      end = dropped.key();
-      for (const SharedRecord& record : dropped.mapped()) bytes -= record->Bytes();
-    }
-  }
-  delivery::Batch batch{.end = end};
-  for (auto& [window, records] : by_window) {
-    std::ranges::move(records, std::back_inserter(batch.records));
-  }
-  return batch;
+  return ReadRecords(std::bind_front(&Disk::Read, &disk, id.FileName()), id, wanted, end, max_bytes,
+                     ending);
+}
+
+absl::StatusOr<delivery::Batch> EventsOf(const Segment& segment, Window first, Window end) {
+  return ReadRecords(ReaderOf(segment.bytes), segment.id, {delivery::kEventLog, {}, first}, end,
+                     SIZE_MAX, {});
 }
 
 }  // namespace needlepoint::archive

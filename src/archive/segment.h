@@ -58,4 +58,7 @@ absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, con
                                             Window end, size_t max_bytes,
                                             const Ending& ending = {});
 
+// Its alert events in [first, end).
+absl::StatusOr<delivery::Batch> EventsOf(const Segment& segment, Window first, Window end);
+
 }  // namespace needlepoint::archive

@@ -19,25 +19,36 @@ absl::StatusOr<archive::Inventory> ReadInventory(node::Participant& self) {
   return archive::Inventory::Decode(read, self.cluster().planners.size());
 }
 
+// Of what the planners hold now, the windows that are wanted.
+using WantedWindows = std::function<archive::Windows(const archive::Inventory&, archive::Layer)>;
+
 // Takes from `owed` what it has passed on, and what has expired or is lost.
-absl::Status FetchOwed(node::Participant& self, archive::Fetcher& fetcher, archive::Layer layer,
-                       archive::Windows& owed, const etcd::TakeAttachment& take) {
+absl::Status FetchOwed(node::Participant& self, archive::Fetcher& fetcher,
+                       const WantedWindows& wanted,
+                       std::map<archive::Layer, archive::Windows>& owed, const TakeSegment& take) {
   NP_ASSIGN_OR_RETURN(const archive::Inventory inventory, ReadInventory(self));
-  owed &= inventory.OnlyArchived(layer);
-  while (!owed.empty()) {
-    NP_ASSIGN_OR_RETURN(const archive::Segment segment,
-                        self.loop().Await<absl::StatusOr<archive::Segment>>([&](auto done) {
-                          fetcher.Fetch(inventory, layer, lower(owed), std::nullopt, done);
-                        }));
-    NP_RETURN_IF_ERROR(take(segment.bytes));
-    owed -= inventory.lineage.ValidIn(segment.id, layer);
+  for (const archive::Layer layer : {archive::Layer::kCurrent, archive::Layer::kUndone}) {
+    archive::Windows& left = owed.try_emplace(layer, archive::Span(0, kNever)).first->second;
+    left &= wanted(inventory, layer);
+    while (!left.empty()) {
+      NP_ASSIGN_OR_RETURN(const archive::Segment segment,
+                          self.loop().Await<absl::StatusOr<archive::Segment>>([&](auto done) {
+                            fetcher.Fetch(inventory, layer, lower(left), std::nullopt, done);
+                          }));
+      const archive::Windows valid = inventory.lineage.ValidIn(segment.id, layer);
+      NP_RETURN_IF_ERROR(take(segment, valid));
+      left -= valid;
+    }
   }
   return absl::OkStatus();
 }
 
-}  // namespace
+bool IsUnanswered(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
 
-absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAttachment& take) {
+absl::Status FetchWanted(const deploy::ClusterFile& cluster, const WantedWindows& wanted,
+                         const TakeSegment& take) {
   NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
   self->loop().StopOnSignals();
   archive::Fetcher fetcher(self->loop(), /*speed=*/1);
@@ -45,16 +56,30 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAt
     if (auto* part = std::get_if<protocol::SegmentPart>(&message))
       fetcher.Receive(std::move(*part));
   });
-  archive::Windows owed(archive::Span(0, kNever));
-  archive::Windows undone_owed = owed;
-  absl::Status fetched;
-  for (int tries = 0; tries < kHistoryTries; ++tries) {
-    fetched = FetchOwed(*self, fetcher, archive::Layer::kCurrent, owed, take);
-    if (fetched.ok())
-      fetched = FetchOwed(*self, fetcher, archive::Layer::kUndone, undone_owed, take);
-    if (!absl::IsUnavailable(fetched) && !absl::IsDeadlineExceeded(fetched)) return fetched;
+  std::map<archive::Layer, archive::Windows> owed;
+  for (int tries = 1;; ++tries) {
+    absl::Status fetched = FetchOwed(*self, fetcher, wanted, owed, take);
+    if (!IsUnanswered(fetched) || tries == kHistoryTries) return fetched;
     NP_RETURN_IF_ERROR(self->loop().Sleep(kSecond));
   }
+}
+
+}  // namespace
+
+absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
+                               const TakeSegment& take) {
+  const auto wanted = [first](const archive::Inventory& inventory, archive::Layer layer) {
+    return layer == archive::Layer::kCurrent ? inventory.anywhere & archive::Span(first, kNever)
+                                             : archive::Windows();
+  };
+  return FetchWanted(cluster, wanted, take);
+}
+
+absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAttachment& take) {
+  absl::Status fetched = FetchWanted(
+      cluster, &archive::Inventory::OnlyArchived,
+      [&](const archive::Segment& segment, const auto& /*valid*/) { return take(segment.bytes); });
+  if (!IsUnanswered(fetched)) return fetched;
   return absl::UnavailableError(
       fmt::format("{}, so nothing was saved: see `needlepoint status`, or add --no-history",
                   std::string(fetched.message())));

@@ -1,10 +1,16 @@
 // The archive's part in a backup: its segments are the backup's attachments.
 #pragma once
 
+#include "archive/inventory.h"
 #include "deploy/cluster_file.h"
 #include "etcd/etcd_backup.h"
 
 namespace needlepoint::cli {
+
+// Gives `take` each segment that the planners have from a window on, with the windows that count.
+using TakeSegment = std::function<absl::Status(const archive::Segment&, const archive::Windows&)>;
+absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
+                               const TakeSegment& take);
 
 // Fetches from the planners every window that has left the store by now.
 absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAttachment& take);

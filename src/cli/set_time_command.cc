@@ -1,9 +1,11 @@
 #include "base/time_format.h"
+#include "cli/history_backup.h"
 #include "cli/inputs.h"
 #include "cli/terminal.h"
 #include "node/participant.h"
 #include "packet/timeline.h"
 #include "plan/witnesses.h"
+#include "planner/archived_ends.h"
 #include "planner/rewind.h"
 #include "store/keys.h"
 #include "timekeeping/carried_time.h"
@@ -80,11 +82,14 @@ class TimeSetter {
     return loop_.Await<absl::StatusOr<T>>(start);
   }
 
-  absl::StatusOr<planner::Dated> ReadDated(Window present) {
-    const auto run = [this](const store::Txn& txn) {
+  planner::Dated::Run InStore() {
+    return [this](const store::Txn& txn) {
       return Await<store::TxnResult>([&](auto done) { self_.store().Run(txn, done); });
     };
-    return planner::Dated::Read(run, present);
+  }
+
+  absl::StatusOr<planner::Dated> ReadDated(Window present) {
+    return planner::Dated::Read(InStore(), present);
   }
 
   absl::StatusOr<control::Snapshot> LoadLatest(const planner::Dated& dated) {
@@ -130,13 +135,33 @@ class TimeSetter {
     return absl::OkStatus();
   }
 
+  // No result comes until the store is repaired, so a planner that is down must not prevent that.
+  absl::Status ReopenArchivedAlerts(Window present) {
+    absl::Status reopened;
+    const absl::Status fetched = FetchSegmentsFrom(
+        self_.cluster(), present,
+        [&](const archive::Segment& segment, const archive::Windows& valid) {
+          return reopened = planner::ReopenArchivedAlerts(InStore(), segment, hull(valid), present);
+        });
+    if (fetched.ok()) return absl::OkStatus();
+    if (!reopened.ok() || !absl::IsUnavailable(fetched)) return Unfinished(fetched);
+    return Print(
+        fmt::format("Alerts that ended under the wrong time may not be opened again: {}.\n",
+                    std::string(fetched.message())));
+  }
+
+  static absl::Status Unfinished(const absl::Status& why) {
+    return absl::UnavailableError(
+        fmt::format("the repair is unfinished, so run it again: {}", std::string(why.message())));
+  }
+
   absl::Status RewindStore(Window present) {
+    NP_RETURN_IF_ERROR(ReopenArchivedAlerts(present));
     for (int failures = 0;;) {
       const absl::StatusOr<bool> done = TakeStep(present);
       if (done.ok() && *done) return absl::OkStatus();
       if (done.ok() || ++failures < kMostRewindFailures) continue;
-      return absl::UnavailableError(fmt::format("the repair is unfinished, so run it again: {}",
-                                                std::string(done.status().message())));
+      return Unfinished(done.status());
     }
   }
 

@@ -19,6 +19,7 @@ PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                std::move(planner),
                static_cast<int64_t>(max_retained_bytes / kRetainedPerLoggedByte)},
       janitor_(context_, latest_, max_retained_bytes),
+      ledger_(context_, disk),
       archive_(context_, std::move(disk)),
       archiver_(context_, archive_,
                 {results_, events_, janitor_.scales(), max_retained_bytes,
@@ -30,12 +31,14 @@ void PlannerNode::Start() {
   events_.Observe(
       [this](const delivery::SharedRecord& record) { janitor_.scales().WeighEvents(*record); });
   results_.Observe(std::bind_front(&DrainPolicy::NoteResult, &drain_policy_));
+  events_.Observe([this](const delivery::SharedRecord& record) { ledger_.NoteEvents(*record); });
   clock_.Start();
   time_keeper_.Start();
   results_.Start();
   events_.Start();
   leadership_.Start();
   archiver_.Start();
+  ledger_.Start();
   Beat();
 }
 

@@ -3,6 +3,7 @@
 // the other planners' archives, so a planner that restarts loses only measurements.
 #pragma once
 
+#include "archive/alert_ledger.h"
 #include "archive/archiver.h"
 #include "control/enrollment.h"
 #include "control/rebuilder.h"
@@ -73,6 +74,7 @@ class PlannerNode : public runtime::Node {
   delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};
   delivery::Alerter alerter_{context_, calendar_, latest_, results_};
   delivery::Janitor janitor_;
+  archive::AlertLedger ledger_;
   archive::Archive archive_;
   archive::Archiver archiver_;
   UsageBoard usage_;

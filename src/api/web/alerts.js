@@ -24,6 +24,7 @@ const END_REASONS = {
   query_removed: "The query was removed, so it may still be going on.",
   query_failed: "The query failed, so it may still be going on.",
   regrouped: "The query's alerts were grouped anew.",
+  restored: "The store was restored from before this alert, so it may still be going on.",
   turned_off: "The query's alerts were turned off.",
 };
 

@@ -1,0 +1,161 @@
+#include "archive/alert_ledger.h"
+
+#include "archive/archive.h"
+#include "control/packed_record.h"
+#include "store/keys.h"
+
+namespace needlepoint::archive {
+namespace {
+
+using delivery::OpenAlerts;
+using delivery::QueryAlerts;
+
+// So that one planner's `end` is seen before the next would owe it again.
+constexpr int64_t kBeatsBetweenPlanners = 5;
+// For alerts to pass the windows since the backup, in which they may begin again under their ids.
+constexpr int64_t kMostBeatsToCatchUp = 30;
+constexpr int64_t kBeatsBetweenCopies = 60;  // Events are missed while the store is away.
+
+enum LedgerRead : uint8_t { kStoreEpoch, kOpenStates, kAlerterCursor, kAlertedTo };
+
+struct LedgerFile {
+  std::string epoch;
+  std::vector<store::Entry> states;
+};
+
+std::string EpochIn(const store::TxnResult& read) {
+  return read.entries[kStoreEpoch].empty() ? "" : read.entries[kStoreEpoch][0].value;
+}
+
+OpenAlerts UnpackStates(const std::vector<store::Entry>& states) {
+  OpenAlerts open;
+  for (const store::Entry& state : states) {
+    auto alerts = control::UnpackRecord<QueryAlerts>(state.value);
+    if (alerts.ok()) open[state.key.substr(state.key.rfind('/') + 1)] = *std::move(alerts);
+  }
+  return open;
+}
+
+// Returns whether any was not yet open or owed.
+bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
+  bool added = false;
+  for (const auto& [key, alert] : lost.by_key) {
+    const auto open = alerts.by_key.find(key);
+    if (!alert.started ||
+        (open != alerts.by_key.end() && open->second.started && open->second.since == alert.since))
+      continue;
+    added |= alerts.owed_ends.try_emplace(key, alert, "restored").second;
+    if (!alerts.by_key.empty()) continue;
+    alerts.version = lost.version;
+    alerts.labels = lost.labels;
+    // If the query is gone, this dates the `end` after the `start`.
+    alerts.period_since = std::max(alerts.period_since, std::min(alert.announced, present));
+  }
+  return added;
+}
+
+// As many as fit. Writing the alerter's cursor makes it read the states again.
+store::Txn OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read, Window present) {
+  OpenAlerts open = UnpackStates(read.entries[kOpenStates]);
+  store::Txn txn;
+  size_t bytes = 0;
+  for (const auto& [query, lost] : orphans) {
+    if (bytes > store::kMaxTxnBytes / 2 || txn.then.size() > store::kMaxTxnOperations / 2) break;
+    if (!OweEnds(lost, present, open[query])) continue;
+    txn.then.push_back(store::Put(std::string(delivery::kAlertStatePrefix) + query,
+                                  control::PackRecord(open[query])));
+    bytes += txn.then.back().value.size();
+  }
+  if (txn.then.empty()) return txn;
+  const store::Entry& cursor = read.entries[kAlerterCursor].at(0);
+  txn.conditions = {store::UnchangedSince({cursor.key}, read.revision)};
+  txn.then.push_back(store::Put(cursor.key, cursor.value));
+  return txn;
+}
+
+}  // namespace
+
+void AlertLedger::Start() {
+  if (!disk_) return;
+  const auto load = [disk = disk_] {
+    const std::string bytes = disk->Read(std::string(kLedgerFile), 0, UINT64_MAX).value_or("");
+    const LedgerFile file = wire::Decode<LedgerFile>(bytes).value_or(LedgerFile{});
+    return std::pair(file.epoch, UnpackStates(file.states));
+  };
+  context_.ComputeApart(kWritingLane, load, [this](auto loaded) {
+    std::tie(epoch_, orphans_) = std::move(loaded);
+    busy_ = false;
+    Beat();
+  });
+}
+
+void AlertLedger::NoteEvents(const delivery::Record& events) {
+  if (const auto lost = orphans_.find(events.query); lost != orphans_.end()) {
+    QueryAlerts ended;
+    for (const std::string& event : events.lines) delivery::ReopenAlert(event, kNever, ended);
+    std::erase_if(lost->second.by_key, [&](const auto& alert) {
+      const auto end = ended.by_key.find(alert.first);
+      return end != ended.by_key.end() && end->second.since == alert.second.since;
+    });
+  }
+  stale_ = true;
+  Look();
+}
+
+void AlertLedger::Beat() {
+  stale_ |= ++beats_ % kBeatsBetweenCopies == 0;
+  rested_ = true;
+  Look();
+  context_.environment.After(control::kBeat, [this] { Beat(); });
+}
+
+void AlertLedger::Look() {
+  if (busy_ || !stale_ || !rested_) return;
+  busy_ = true;
+  stale_ = rested_ = false;
+  const store::Txn reads{
+      .then = {store::Get({store::kEpochKey}),
+               store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
+               store::Get({delivery::kAlertCursorKey}), delivery::kEventLog.settled.Read()}};
+  context_.store.Run(reads, [this](const absl::StatusOr<store::TxnResult>& read) {
+    if (read.ok() && EpochIn(*read) == epoch_) orphans_.clear();
+    if (read.ok() && orphans_.empty()) return Save(*read);
+    stale_ = true;
+    busy_ = false;
+    if (read.ok()) EndOrphans(*read);
+  });
+}
+
+// The archiver reports a disk that fails.
+void AlertLedger::Save(const store::TxnResult& read) {
+  const LedgerFile file{EpochIn(read), read.entries[kOpenStates]};
+  context_.ComputeApart(
+      kWritingLane,
+      std::bind_front(&Disk::Write, disk_, std::string(kLedgerFile), wire::Encode(file)),
+      [this](const absl::Status& /*written*/) { busy_ = false; });
+}
+
+void AlertLedger::EndOrphans(const store::TxnResult& read) {
+  Window latest = 0;
+  for (const auto& [query, lost] : orphans_) {
+    for (const auto& [key, alert] : lost.by_key) latest = std::max(latest, alert.announced);
+  }
+  const bool caught_up =
+      delivery::DecodeSettled(read.entries[kAlertedTo]) > latest || beats_ > kMostBeatsToCatchUp;
+  if (!caught_up || read.entries[kAlerterCursor].empty() ||
+      beats_caught_up_++ < kBeatsBetweenPlanners * context_.index)
+    return;
+  busy_ = true;
+  const Window present = context_.WindowAt(context_.environment.Now());
+  context_.Compute(std::bind_front(OwingTxn, orphans_, read, present), [this](store::Txn txn) {
+    if (txn.then.empty()) {
+      orphans_.clear();
+      busy_ = false;
+    } else {
+      context_.store.Run(std::move(txn),
+                         [this](const auto& /*seen_at_the_next_look*/) { busy_ = false; });
+    }
+  });
+}
+
+}  // namespace needlepoint::archive

@@ -1,0 +1,38 @@
+// Ends the alerts that a restore has made the store forget, as their receivers still hold them
+// open.
+//
+// Each planner keeps a copy of the open alerts beside its archive. In a new epoch, it gives each
+// alert of that copy that is not open any more to the alerter, as an `end` that is owed.
+#pragma once
+
+#include "archive/disk.h"
+#include "delivery/alerter.h"
+
+namespace needlepoint::archive {
+
+class AlertLedger {
+ public:
+  AlertLedger(const control::Context& context, std::shared_ptr<Disk> disk)
+      : context_(context), disk_(std::move(disk)) {}
+
+  void Start();  // Does nothing without a disk.
+  void NoteEvents(const delivery::Record& events);
+
+ private:
+  void Beat();
+  void Look();
+  void Save(const store::TxnResult& read);
+  void EndOrphans(const store::TxnResult& read);
+
+  const control::Context& context_;
+  const std::shared_ptr<Disk> disk_;
+  std::string epoch_;             // Of the copy that was on the disk at the start,
+  delivery::OpenAlerts orphans_;  // and its alerts, until they are known to need no `end`.
+  int64_t beats_ = 0;
+  int64_t beats_caught_up_ = 0;
+  bool stale_ = true;  // The copy on the disk may lack a change.
+  bool busy_ = true;
+  bool rested_ = true;
+};
+
+}  // namespace needlepoint::archive

@@ -68,6 +68,7 @@ void Output::Start() {
 void Output::Subscribe(Subscription::Options options) {
   options.from = 0;
   options.from_oldest = true;
+  options.skips_damaged = true;
   options.expand = Subscription::Expand::kBundles;
   const auto opened = [this, options](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
     if (absl::IsOutOfRange(subscription.status())) {

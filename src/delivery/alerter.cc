@@ -17,11 +17,13 @@ constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 constexpr size_t kMaxBatchAlerts = 1'000;        // They are judged and packed on the event loop.
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 
+// Leaves out those that are damaged.
 absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
   OpenAlerts open;
   for (const store::Entry& entry : entries) {
-    NP_ASSIGN_OR_RETURN(open[entry.key.substr(entry.key.rfind('/') + 1)],
-                        control::UnpackRecord<QueryAlerts>(entry.value));
+    absl::StatusOr<QueryAlerts> alerts = control::UnpackRecord<QueryAlerts>(entry.value);
+    if (absl::IsDataLoss(alerts.status())) continue;
+    NP_ASSIGN_OR_RETURN(open[entry.key.substr(entry.key.rfind('/') + 1)], std::move(alerts));
   }
   return open;
 }
@@ -95,6 +97,14 @@ void Alerter::SetActive(bool active) {
 
 absl::Status Alerter::Load(const store::TxnResult& read) {
   NP_ASSIGN_OR_RETURN(open_, DecodeStates(read.entries[1]));
+  for (const store::Entry& state : read.entries[1]) {
+    if (open_.contains(state.key.substr(kStatePrefix.size()))) continue;
+    results_.NoteUnreadable(
+        absl::DataLossError(state.key + " is damaged, so those alerts begin anew"));
+    context_.store.Run(
+        {{store::UnchangedSince({state.key}, read.revision)}, {store::Delete({state.key})}},
+        [](const auto&) {});
+  }
   stored_settled_ = DecodeSettled(read.entries[2]);
   awaited_.clear();
   for (const auto& [query, alerts] : open_) {
@@ -114,7 +124,8 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
                      {.position = position,
                       .from = 0,
                       .from_oldest = true,
-                      .expand = Subscription::Expand::kBundles},
+                      .expand = Subscription::Expand::kBundles,
+                      .skips_damaged = true},
                      [this](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
                        if (!subscription.ok()) return Fail(subscription.status());
                        subscription_ = *std::move(subscription);
@@ -163,6 +174,8 @@ Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, Q
   if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
     effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
                                   effect.next, skipped);
+  } else {
+    effect.damaged = true;
   }
   return effect;
 }
@@ -189,6 +202,10 @@ void Alerter::TakePending(Batch& batch) {
                         : Judge(context_.cluster.config, pending_.front(), AlertsOf(record.query),
                                 SkippedBefore(context_.cluster.timeline, PeriodOf(record.query),
                                               record.window));
+    if (effect.damaged) {
+      results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
+                                                  " is no result, and was skipped"));
+    }
     if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
       return;
     if (open_.contains(record.query))
@@ -347,7 +364,10 @@ void Alerter::Commit(Batch batch) {
 }
 
 void Alerter::Fail(const absl::Status& status) {
-  spdlog::error("alerts are stopped: {}", std::string(status.message()));
+  const std::string why = fmt::format("alerts are stopped: {}", std::string(status.message()));
+  store::MayPass(status) || absl::IsResourceExhausted(status)
+      ? spdlog::error("{}", why)
+      : results_.NoteUnreadable(absl::DataLossError(why));
   Stop();
 }
 

@@ -49,6 +49,7 @@ class Alerter {
   struct Effect {
     QueryAlerts next;
     std::vector<std::string> events;
+    bool damaged = false;
   };
 
   absl::Status Load(const store::TxnResult& read);

@@ -10,10 +10,22 @@ namespace needlepoint::delivery {
 namespace {
 
 constexpr Nanos kLeastAbsence = 3 * control::kBeat;
+constexpr Nanos kDamageShown = 300 * kSecond;  // Nothing mends it, so it is shown for a time.
 
 }  // namespace
 
 void Feed::Start() { ReadMark(); }
+
+void Feed::NoteUnreadable(const absl::Status& why) {
+  unreadable_at_ = environment_.Steady();
+  const std::string problem =
+      fmt::format("A record in the store cannot be read: {}.", std::string(why.message()));
+  if (std::exchange(unreadable_, problem) != problem) spdlog::error("{}", problem);
+}
+
+std::string Feed::Problem() const {
+  return environment_.Steady() - unreadable_at_ < kDamageShown ? unreadable_ : "";
+}
 
 std::vector<store::Operation> Feed::MarkReads() const {
   return {store::kFloor.Read(), log_.settled.Read(), store::Get({store::kEpochKey})};
@@ -80,7 +92,7 @@ void Feed::Take(store::Changes changes) {
     absl::StatusOr<Record> decoded = log_.Decode(entry);
     if (!decoded.ok()) {
       // Readers then go to the store for this revision, and meet the error themselves.
-      spdlog::error("{}", std::string(decoded.status().message()));
+      NoteUnreadable(decoded.status());
       start_ = entry.modified;
       continue;
     }

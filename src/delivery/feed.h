@@ -39,6 +39,10 @@ class Feed {
   // Differs after a restore, which takes the revisions back. Known once a subscription is open.
   const std::string& epoch() const { return epoch_; }
 
+  // For an operator: what a reader has lately been unable to read. Empty if nothing.
+  void NoteUnreadable(const absl::Status& why);
+  std::string Problem() const;
+
  private:
   friend class Subscription;
 
@@ -70,6 +74,8 @@ class Feed {
 
   std::vector<std::function<void()>> sleepers_;  // Woken by new records, and every beat.
   std::deque<std::pair<store::Txn, control::Callback<store::TxnResult>>> waiting_reads_;
+  std::string unreadable_;
+  Nanos unreadable_at_ = 0;  // In steady time.
   int reads_ = 0;
   int tails_ = 0;  // That were begun.
 };

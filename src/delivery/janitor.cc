@@ -9,6 +9,7 @@
 #include "control/request.h"
 #include "delivery/output_cursor.h"
 #include "query/limits.h"
+#include "store/cursor_repair.h"
 #include "store/keys.h"
 #include "store/record.h"
 
@@ -61,7 +62,9 @@ void Janitor::Sweep(Window unarchived) {
 absl::Status Janitor::Read(store::TxnResult result) {
   sweeps_.push_back(result.revision);
   if (sweeps_.size() > InRealTime(kReceiptLifeSweeps)) sweeps_.pop_front();
-  NP_ASSIGN_OR_RETURN(survey_->cursors, store::DecodeCursors(result));
+  absl::StatusOr<store::Cursors> cursors = store::DecodeCursors(result);
+  if (!cursors.ok()) store::MendCursor(context_.store, result);
+  NP_ASSIGN_OR_RETURN(survey_->cursors, std::move(cursors));
   const auto found = std::span(result.entries).last(6);
   for (const store::Entry& entry : found[0]) {
     absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);

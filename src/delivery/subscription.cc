@@ -245,7 +245,13 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
       at_.MoveTo(record.window, record.query);
       continue;
     }
-    NP_ASSIGN_OR_RETURN(record, feed_.log_.Decode(entry));
+    absl::StatusOr<Record> whole = feed_.log_.Decode(entry);
+    if (skips_damaged_ && absl::IsDataLoss(whole.status())) {
+      feed_.NoteUnreadable(absl::DataLossError(entry.key + " is damaged, and was skipped"));
+      at_.MoveTo(record.window, record.query);
+      continue;
+    }
+    NP_ASSIGN_OR_RETURN(record, std::move(whole));
     if (!Deliver(std::make_shared<const Record>(std::move(record)), page, bytes)) {
       span_ = 1;
       return page;
@@ -304,13 +310,16 @@ void Subscription::EndPass() {
 
 void ReadBatch(Feed& feed, std::set<std::string> queries, Window first, Window end,
                size_t enough_bytes, control::Callback<Batch> done) {
-  Subscription::Open(
-      feed, {.from = first, .queries = std::move(queries), .expand = Subscription::Expand::kNone},
-      [=](const absl::StatusOr<std::shared_ptr<Subscription>>& reader) {
-        if (!reader.ok()) return done(reader.status());
-        FillBatch(*reader, std::make_shared<Batch>(Batch{.end = end}),
-                  static_cast<int64_t>(enough_bytes), done);
-      });
+  Subscription::Open(feed,
+                     {.from = first,
+                      .queries = std::move(queries),
+                      .expand = Subscription::Expand::kNone,
+                      .skips_damaged = true},
+                     [=](const absl::StatusOr<std::shared_ptr<Subscription>>& reader) {
+                       if (!reader.ok()) return done(reader.status());
+                       FillBatch(*reader, std::make_shared<Batch>(Batch{.end = end}),
+                                 static_cast<int64_t>(enough_bytes), done);
+                     });
 }
 
 }  // namespace needlepoint::delivery

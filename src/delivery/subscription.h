@@ -48,6 +48,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     std::set<std::string> queries;     // None means all.
     Expand expand = Expand::kAll;
     OlderRecords* older = nullptr;  // Without it, the reader is limited to the store.
+    bool skips_damaged =
+        false;  // For a reader that serves all queries. The feed reports the record.
   };
   using Page = std::vector<Delivery>;
 
@@ -73,7 +75,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
         at_(std::move(at)),
         queries_(options.queries),
         expand_(options.expand),
-        older_(options.older) {}
+        older_(options.older),
+        skips_damaged_(options.skips_damaged) {}
 
  private:
   bool InRecent() const;
@@ -100,6 +103,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   const std::set<std::string> queries_;
   const Expand expand_;
   OlderRecords* const older_;
+  const bool skips_damaged_;
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
   Window span_ = 1;             // Windows that the next page of a scan covers.

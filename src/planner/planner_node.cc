@@ -57,6 +57,10 @@ std::string PlannerNode::TimeProblem() {
 std::vector<std::string> PlannerNode::StorageProblems() const {
   std::vector<std::string> problems = archiver_.standing().problems;
   if (leadership_.Leading() && !janitor_.problem().empty()) problems.push_back(janitor_.problem());
+  for (const delivery::Feed* feed : {&results_, &events_}) {
+    if (std::string problem = feed->Problem(); !problem.empty())
+      problems.push_back(std::move(problem));
+  }
   return problems;
 }
 

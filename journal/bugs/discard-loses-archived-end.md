@@ -7,6 +7,7 @@
 **Cause.** The repair opened alerts again only from the events in the store.
 
 **Fix.** `set-time` first fetches the future's segments from the planners, and does the same with their events. If no planner gives one, it says so and goes on, as no result comes until the repair is done.
+The first version passed the script, but in the unit test a running alerter overwrote the alert. The write now also touches the alerter's cursor.
 
 **Cost.** A discard reads all the history that it discards.
 

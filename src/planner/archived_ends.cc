@@ -20,14 +20,19 @@ absl::Status ReopenArchivedAlerts(const Dated::Run& run, const archive::Segment&
     delivery::QueryAlerts alerts;
     if (!reopens(alerts)) continue;
     const std::string key = std::string(delivery::kAlertStatePrefix) + record->query;
-    NP_ASSIGN_OR_RETURN(const store::TxnResult read, run({.then = {store::Get({key})}}));
+    NP_ASSIGN_OR_RETURN(
+        const store::TxnResult read,
+        run({.then = {store::Get({key}), store::Get({delivery::kAlertCursorKey})}}));
     if (!read.entries[0].empty()) {
       NP_ASSIGN_OR_RETURN(alerts,
                           control::UnpackRecord<delivery::QueryAlerts>(read.entries[0][0].value));
       if (!reopens(alerts)) continue;
     }
-    const store::Txn put{{store::UnchangedSince({key}, read.revision)},
-                         {store::Put(key, control::PackRecord(alerts))}};
+    store::Txn put{{store::UnchangedSince({delivery::kAlertCursorKey}, read.revision)},
+                   {store::Put(key, control::PackRecord(alerts))}};
+    // This makes the alerter read the states again, rather than overwrite them.
+    for (const store::Entry& cursor : read.entries[1])
+      put.then.push_back(store::Put(cursor.key, cursor.value));
     NP_ASSIGN_OR_RETURN(const store::TxnResult written, run(put));
     if (!written.succeeded) return absl::AbortedError("a node still works by the old time");
   }

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import struct
 from ipaddress import IPv4Address
 from itertools import pairwise
@@ -78,6 +79,32 @@ class LongWindowsTest(ClusterTestCase):
         rows = {r["query"]: r["rows"] for r in results if r["window"] == (START + 87) // 3}
         self.assertEqual(rows["new"], [{"ip.dst": SERVER, "sources": 12_800}])
         self.assertEqual(rows["sudden"], [{"ip.dst": "192.0.2.1"}])
+
+    def test_a_piece_that_is_lost_for_hours_is_no_empty_past(self):
+        traces = self.write_traces((second, i, SERVER, 9) for second in (0, 1) for i in range(40))
+        first = (traces / "a.pcap").read_bytes()
+        shutil.rmtree(traces)
+        self.write_traces((43_200 + second, i, SERVER, 9) for second in (0, 4) for i in range(40))
+        (traces / "b.pcap").rename(traces / "a.pcap2")
+        (traces / "a.pcap").write_bytes(first)
+        query = """query q {
+            let busy = packets | reduce n = count() by ip.dst | filter n > 10;
+            busy | anti join earlier(busy, 20m, 10m) on ip.dst | map ip.dst }"""
+        last = self.lines("run", "--traces", traces, "--queries", self.write("q.npq", query))[-1]
+        self.assertEqual([last["status"], last["rows"]], ["degraded", []])
+        self.assertEqual(last["suspects"], [{"ip.dst": SERVER}])
+
+    def test_a_switch_that_a_scenario_took_down_is_missing_from_the_long_window(self):
+        scenario = """
+            windows = 4
+            network = {switches = 2, packets_per_second = 2_000}
+            queries.text = "query q every 12s { packets | reduce n = count() }"
+            [[outage]]
+            name = "switch-2"
+            start_window = 1
+            windows = 1"""
+        (result,) = self.lines("run", "--scenario", self.write("s.toml", scenario))
+        self.assertEqual([entry["switches"] for entry in result["affected"]], [["switch-2"]])
 
     def write_table(self, name):
         self.write("customers.csv", f"prefix,customer\n0.0.0.0/0,{name}\n::/0,six\n")

@@ -86,7 +86,25 @@ struct Addition {
   }
 };
 
-Addition Begin(const Change& change, const AllocatedQuery* latest, Window from,
+// The first result from `first` on whose window begins where a window of the earlier versions ends.
+// A handover anywhere else would leave some time out of all results, or put it in two.
+Window AfterHandover(Window first, Period period, const std::string& name,
+                     const std::vector<AllocatedQuery>& queries) {
+  std::vector<const AllocatedQuery*> versions;
+  for (const AllocatedQuery& query : queries) {
+    if (query.split.period.IsLong() && query.name == name) versions.push_back(&query);
+  }
+  const auto is_cut = [&](const AllocatedQuery* old) {
+    const Window start = period.FirstOf(first);
+    const Window open = old->split.period.LastOf(start);
+    return old->split.period.FirstOf(start) < start && old->first_window <= open &&
+           open <= old->last_window;
+  };
+  while (std::ranges::any_of(versions, is_cut)) first += period.windows;
+  return first;
+}
+
+Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocation& plan,
                const Training& training, const Network& network) {
   const query::Query& query = *change.query;
   Addition addition{.change = &change, .verdict = {change.name}};
@@ -96,8 +114,11 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, Window from,
         .name = change.name, .kind = Verdict::Kind::kRefused, .why = std::string(fits.message())};
     return addition;
   }
-  const Window first_window = std::max(query::FirstResult(query, from, length),
-                                       query::PeriodOf(query, length).LastOf(change.not_before));
+  const Period period = query::PeriodOf(query, length);
+  Window first_window =
+      std::max(query::FirstResult(query, plan.from, length), period.LastOf(change.not_before));
+  if (latest != nullptr)
+    first_window = AfterHandover(first_window, period, change.name, plan.queries);
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
@@ -265,7 +286,8 @@ class Admission {
   // The plan's queries, with these in place of their earlier versions.
   std::vector<AllocatedQuery> RunningWith(std::vector<AllocatedQuery> versions) const {
     Ends ends;
-    for (const AllocatedQuery& query : versions) ends[query.name] = query.first_window;
+    for (const AllocatedQuery& query : versions)
+      ends[query.name] = query.split.period.FirstOf(query.first_window);
     std::vector<AllocatedQuery> queries = plan_.queries;
     EndBefore(ends, plan_.from, queries);
     std::ranges::move(versions, std::back_inserter(queries));
@@ -336,7 +358,7 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
     if (changes.front().abandoned.stop_requested()) return;
     const auto latest = running.find(changes[i].name);
     additions[i] = Begin(changes[i], latest == running.end() ? nullptr : latest->second,
-                         decision.plan.from, training, network);
+                         decision.plan, training, network);
   });
   if (changes.front().abandoned.stop_requested()) {
     for (const Change& change : changes)

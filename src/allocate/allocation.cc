@@ -36,6 +36,13 @@ plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
 
 }  // namespace
 
+int64_t Allocation::Lookback() const {
+  int64_t windows = 0;
+  for (const AllocatedQuery& query : queries)
+    windows = std::max(windows, bounds::Lookback(query.split) * query.split.period.windows);
+  return windows;
+}
+
 plan::Plan PlanOf(const Allocation& allocation) {
   plan::Plan plan{.from = allocation.from,
                   .program = allocation.program,

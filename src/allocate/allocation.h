@@ -74,6 +74,8 @@ struct Allocation {
   std::vector<uint32_t> DrainedIn(Window window) const {
     return plan::DrainedIn(drains, members, window);
   }
+  // How many of the cluster's windows back its queries read through `previous`.
+  int64_t Lookback() const;
 };
 
 // What switches and stream nodes get of it.

@@ -93,7 +93,8 @@ class ResizablePlanner : public Planner {
     const Network network = NetworkOf(plan.members);
     std::erase_if(plan.queries,
                   [from](const AllocatedQuery& old) { return old.last_window < from; });
-    plan.drains = plan::DrainsFrom(plan::DrainsFrom(plan.drains, before, from), plan.members, from);
+    for (const plan::Members* those : {&before, &std::as_const(plan.members)})
+      plan.drains = plan::DrainsFrom(std::move(plan.drains), *those, from, plan.Lookback());
     if (plan.members.switches.size() != before.switches.size()) {
       NP_RETURN_IF_ERROR(MatchAgain(plan, before.topology, network));
     }

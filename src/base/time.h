@@ -20,7 +20,16 @@ struct Timeline {
     Window first = 0;
     Window last = kNever;
   };
-  std::vector<Stretch> stretches;  // Ascending. No packet lies outside them.
+  std::vector<Stretch> stretches;  // Ascending, like the next. No packet lies outside the two.
+  std::vector<Stretch> lost;       // Skipped, though captures lack their packets.
+
+  // Whether all these windows are known to have had no packets.
+  bool IsEmpty(Window first, Window last) const {
+    for (const Stretch& stretch : lost) {
+      if (first <= stretch.last && stretch.first <= last) return false;
+    }
+    return AtOrAfter(first) > last;
+  }
 
   bool Contains(Window window) const { return AtOrAfter(window) == window; }
 

@@ -8,7 +8,7 @@ namespace needlepoint::bounds {
 Ceilings Ceilings::For(Nanos window_length) {
   constexpr int64_t kMeanFieldValue = int64_t{1} << 16;  // At most: fields are 16 bits on the wire.
   const int64_t packets = kMaxPacketsPerSecond * (window_length / kSecond + 1);
-  return {packets, packets > kHighest / kMeanFieldValue ? kHighest : packets * kMeanFieldValue};
+  return {packets, packets > kMaxSum / kMeanFieldValue ? kMaxSum : packets * kMeanFieldValue};
 }
 
 Bound::Bound(Kind kind, const Prefix& prefix)

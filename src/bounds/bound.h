@@ -21,11 +21,14 @@ inline constexpr int64_t kMaxPacketsPerSecond = int64_t{1} << 36;
 // Of any length, up to a day.
 inline constexpr int64_t kMaxPacketsPerWindow = kMaxPacketsPerSecond << 17;
 
+// No field adds up to more in one window. At the full rate, that binds only past 17 minutes.
+inline constexpr int64_t kMaxSum = kHighest / 2;
+
 // What one window can hold, network-wide. Finite ceilings let `2 * unknown` be bounded, which it
 // could not be if it might wrap around.
 struct Ceilings {
   int64_t packets = 0;
-  int64_t sum = 0;  // Of one field. kHighest if it may wrap around.
+  int64_t sum = 0;  // Of one field. Plans of earlier releases can have more than kMaxSum.
 
   static Ceilings For(Nanos window_length);
 };

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "bounds/expression.h"
 #include "bounds/keep.h"
+#include "bounds/totals.h"
 
 namespace needlepoint::bounds {
 namespace {
@@ -147,7 +148,9 @@ class Evaluator {
     const int64_t each =
         WorkPerRow(step, columns) + (is_last_reader ? 0 : WorkOfNewRows(1, columns));
     if (!work_.Spend(each * std::ssize(stored.rows))) return {};
+    Totals totals = TotalsAfter(step, stored, outputs_[step.inputs.back()]);
     Relation output = Operate(step, is_last_reader ? std::move(stored) : Relation(stored));
+    output.totals = std::move(totals);
     for (const uint32_t input : step.inputs) {
       if (--readers_[input] == 0) outputs_[input] = {};
     }

@@ -128,5 +128,13 @@ INSTANTIATE_TEST_SUITE_P(
         "let c = b | map other = ip.dst, n = m; a | left join c on n",
         "let c = b | reduce k = count() by n = m; a | join c on n | top 2 by k"));
 
+TEST(Operators, AHostHasOneEntryThoughARowForOtherKeysCoversOnlyIt) {
+  const Row others{{Bound::Within(Prefix::V4(1)), Bound::Between(1, 60)}, 0, 1};
+  const query::Result result =
+      Answer(Query("a | filter n > 50"), {Keyed({Host(1, 90, 99), others})});
+  ASSERT_EQ(result.affected.size(), 1);
+  EXPECT_EQ(result.affected[0].bounds.at("n"), (query::Range{90, 99}));
+}
+
 }  // namespace
 }  // namespace needlepoint::bounds

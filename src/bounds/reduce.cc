@@ -3,6 +3,7 @@
 #include "bounds/expression.h"
 #include "bounds/hash_index.h"
 #include "bounds/operators.h"
+#include "bounds/totals.h"
 
 namespace needlepoint::bounds {
 namespace {
@@ -23,13 +24,14 @@ Wide Limited(Wide value) { return std::clamp(value, -kWideLimit, kWideLimit); }
 // One aggregate of a group, given that the group has a row.
 class Accumulator {
  public:
-  explicit Accumulator(Fold fold) : fold_(fold) {}
+  // `total` is what the values of all groups can add up to, if that is known.
+  Accumulator(Fold fold, std::optional<int64_t> total) : fold_(fold), total_(total) {}
 
   void Add(const Bound& value, int64_t fewest, int64_t most) {
     may_skip_ |= value.MayBeAbsent();
     if (!value.MayBePresent()) return;
     if (value.MayBeAbsent()) fewest = 0;
-    const Wide low = value.low();
+    const Wide low = total_ && value.high() >= 0 ? std::max<int64_t>(value.low(), 0) : value.low();
     const Wide high = value.high();
     const Wide rows = most == kUncounted ? kRowsThatWrap : most;
     sum_low_ = Limited(sum_low_ + Limited(std::min(low * fewest, low * rows)));
@@ -47,7 +49,8 @@ class Accumulator {
     if (fold_ > Fold::kSum) return least_ > greatest_ ? Bound() : Extreme().OrAbsent(may_be_empty);
     if (sum_low_ == kWideLimit || sum_high_ == -kWideLimit) return Bound::Any(Type::kNumber);
     const bool positive = least_ > 0 && !may_be_empty;
-    return Wrapped(positive ? std::max(sum_low_, Wide{least_}) : sum_low_, sum_high_);
+    const Wide low = positive ? std::max(sum_low_, Wide{least_}) : sum_low_;
+    return Wrapped(low, total_ && low <= *total_ ? std::min<Wide>(sum_high_, *total_) : sum_high_);
   }
 
  private:
@@ -59,6 +62,7 @@ class Accumulator {
   Fold fold_;
   bool may_skip_ = false;   // Some row may lack the value.
   bool has_value_ = false;  // Some row certainly has it.
+  std::optional<int64_t> total_;
   Wide sum_low_ = 0;
   Wide sum_high_ = 0;
   int64_t least_ = kHighest;
@@ -70,13 +74,20 @@ class Accumulator {
 // Makes the output's rows. Until Finish each holds only its key.
 class Groups {
  public:
-  Groups(const query::Step& step, std::vector<Row>& rows) : step_(step), rows_(rows) {}
+  Groups(const query::Step& step, const Totals& totals, std::vector<Row>& rows)
+      : step_(step), rows_(rows) {
+    for (const query::Aggregate& aggregate : step.aggregates) {
+      const auto total = totals.find(aggregate.name);
+      empty_.emplace_back(aggregate.fold,
+                          total != totals.end() ? std::optional(total->second) : std::nullopt);
+    }
+  }
 
   void Open(const Row& member) {
     Row& row = rows_.emplace_back();
     row.cells.assign(member.cells.begin(), member.cells.begin() + std::ssize(step_.items));
     row.fewest = row.most = 0;
-    for (const query::Aggregate& aggregate : step_.aggregates) folds_.emplace_back(aggregate.fold);
+    folds_.insert(folds_.end(), empty_.begin(), empty_.end());
   }
 
   void Add(size_t group, const Row& member, int64_t fewest) {
@@ -103,12 +114,14 @@ class Groups {
 
   const query::Step& step_;
   std::vector<Row>& rows_;
+  std::vector<Accumulator> empty_;  // By aggregate.
   std::vector<Accumulator> folds_;
 };
 
 }  // namespace
 
 Relation Reduce(const query::Step& step, Relation input, DoubtBundles& bundles, Work& work) {
+  const Totals totals = TotalsAfter(step, input, input);
   const Relation members = Project(step, std::move(input), work);
   if (work.ran_out()) return {};
   const ColumnSet key = FirstColumns(step.items.size());
@@ -118,7 +131,7 @@ Relation Reduce(const query::Step& step, Relation input, DoubtBundles& bundles, 
   const int64_t work_of_group = WorkOfNewRows(1, key.size() + 3 * step.aggregates.size());
 
   output.rows.reserve(members.rows.size());
-  Groups groups(step, output.rows);
+  Groups groups(step, totals, output.rows);
   HashIndex index;
   std::vector<const Row*> loose;
   const auto hash_of = [&](size_t i) { return HashPoint(members.rows[i], key); };

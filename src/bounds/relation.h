@@ -8,6 +8,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -39,6 +40,9 @@ struct Row {
 
 using ColumnSet = std::vector<uint32_t>;
 
+// By column: none of its true values is negative, and together they come to at most this.
+using Totals = std::map<std::string, int64_t>;
+
 struct Relation {
   std::vector<query::Column> columns;
   std::vector<Row> rows;
@@ -48,6 +52,7 @@ struct Relation {
   // These two are of an answer. Some rows lack doubts that others have: see doubt_bundles.h.
   bool omits_doubts = false;
   bool too_costly = false;  // It took too much work, so its one row stands for anything.
+  Totals totals;            // Of those columns for which one is known: see totals.h.
 
   uint32_t IndexOf(const std::string& name) const;
   bool IsKeyedWithin(const ColumnSet& set) const;

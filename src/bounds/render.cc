@@ -142,7 +142,19 @@ class Renderer {
     for (const Row* row : rows) AddRows(*row, cause != nullptr ? entry : *row);
   }
 
+  // A pattern of one address is printed as that key is, whose own entry has allowed for it.
+  bool IsOfNamedKey(const Row& wide) const {
+    const auto is_one_value = [&](uint32_t key) {
+      const Bound& cell = wide.cells[key];
+      const std::optional<Prefix> prefix = cell.enclosing();
+      return cell.IsPoint() || (prefix && prefix->length == (prefix->v6 ? 128 : 32));
+    };
+    return !values_.empty() && std::ranges::all_of(keys_, is_one_value) &&
+           points_.contains(ViewOf(wide, keys_));
+  }
+
   void RenderWide() {
+    std::erase_if(wide_, [this](const Row& wide) { return IsOfNamedKey(wide); });
     if (wide_.empty()) return;
     const Row all = Hull(unnamed_);
     const bool compare = unnamed_.size() <= kMaxComparedEntries;

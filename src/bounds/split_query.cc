@@ -39,6 +39,16 @@ SplitQuery BandOf(const SplitQuery& query, uint32_t leaf) {
   return band;
 }
 
+int Lookback(const SplitQuery& query) {
+  int lookback = 0;
+  for (const Leaf& leaf : query.leaves) lookback = std::max(lookback, leaf.lag);
+  for (const query::Step& step : query.steps) {
+    if (step.kind == query::StepKind::kRows)
+      lookback = std::max(lookback, static_cast<int>(step.limit));
+  }
+  return lookback;
+}
+
 const Leaf* LeafWithThreshold(const SplitQuery& query) {
   const auto leaf =
       std::ranges::find_if(query.leaves, [](const Leaf& one) { return one.threshold.has_value(); });

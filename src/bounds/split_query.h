@@ -67,6 +67,9 @@ struct SplitQuery {
 // The query for the rows of one band, with only that leaf.
 SplitQuery BandOf(const SplitQuery& query, uint32_t leaf);
 
+// How many of its own windows back the query reads through `previous`.
+int Lookback(const SplitQuery& query);
+
 // Null if it has none, as where `top` leads.
 const Leaf* LeafWithThreshold(const SplitQuery& query);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "bounds/keep.h"
 #include "bounds/operators.h"
@@ -143,25 +144,127 @@ void MakeCountsSmall(const Growth& growth, Relation& relation) {
   }
 }
 
+// The query as it runs while each of its counts and sums is 0 or 1.
+class SmallCounts {
+ public:
+  SmallCounts(const SplitQuery& query, const program::Program& program)
+      : steps_(query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps)),
+        leaves_(UnknownLeaves(query)) {
+    for (uint32_t i = 0; i < steps_.size(); ++i) {
+      query::Step& step = steps_[i];
+      const Growth& growth = growths_.emplace_back(
+          step.kind == StepKind::kLeaf ? GrowthOfLeaf(step, query.leaves[step.limit], program)
+                                       : GrowthOfStep(step, growths_));
+      // Counts that the stream side makes are then read from a further leaf.
+      if (step.kind == StepKind::kReduce && growth.keeps_rows && !growth.constant)
+        step = AddLeaf(Evaluate(query::StepsLeadingTo(i, steps_), leaves_));
+      if (step.kind == StepKind::kLeaf) MakeCountsSmall(growth, leaves_[step.limit]);
+    }
+  }
+
+  Relation Answer() const {
+    return Evaluate(query::StepsLeadingTo(steps_.size() - 1, steps_), leaves_);
+  }
+
+  // Makes the answer one about the keys of these rows alone. Returns its columns that hold a key.
+  ColumnSet ConfineTo(const std::vector<query::Row>& rows) {
+    Origins origins;
+    for (const query::Column& column : steps_.back().columns)
+      origins.emplace(origins.size(), column.name);
+    std::vector<query::Step> path;  // Copies, as other steps may read the same ones for all keys.
+    size_t source = steps_.size() - 1;
+    for (; !steps_[source].inputs.empty(); source = steps_[source].inputs[0])
+      TraceBack(*path.insert(path.begin(), steps_[source]), origins);
+    if (steps_[source].kind != StepKind::kLeaf) return {};
+    std::erase_if(origins, [&](const auto& origin) {
+      const auto trend = growths_[source].columns.find(origin.second);
+      return trend == growths_[source].columns.end() || !trend->second.fixed;
+    });
+    steps_.push_back(AddLeaf(WithKeysOf(rows, origins, leaves_[steps_[source].limit])));
+    for (query::Step& step : path) {
+      step.inputs[0] = steps_.size() - 1;
+      steps_.push_back(std::move(step));
+    }
+    ColumnSet columns;
+    for (const auto& [column, name] : origins) columns.push_back(column);
+    return columns;
+  }
+
+ private:
+  using Origins = std::map<uint32_t, std::string>;  // By the answer's column, its name in a step.
+
+  // To the step's first input.
+  void TraceBack(const query::Step& step, Origins& origins) const {
+    for (auto& [column, name] : origins) {
+      const auto item = std::ranges::find(step.items, name, &query::Item::name);
+      if (item != step.items.end()) {
+        name = item->expr.op == Op::kColumn ? item->expr.column : "";
+      } else if (std::ranges::count(step.aggregates, name, &query::Aggregate::name) > 0) {
+        name.clear();
+      }
+    }
+    const std::vector<query::Column>& before = steps_[step.inputs[0]].columns;
+    std::erase_if(origins, [&](const auto& origin) {
+      return std::ranges::count(before, origin.second, &query::Column::name) == 0;
+    });
+  }
+
+  static Relation WithKeysOf(const std::vector<query::Row>& rows, const Origins& origins,
+                             const Relation& leaf) {
+    Relation confined{.columns = leaf.columns};
+    std::vector<const Row*> all;
+    for (const Row& row : leaf.rows) all.push_back(&row);
+    if (all.empty()) return confined;
+    Row any = Hull(all);
+    any.fewest = 0;
+    for (const query::Row& row : rows) {
+      Row& own = confined.rows.emplace_back(any);
+      for (const auto& [column, name] : origins)
+        own.cells[leaf.IndexOf(name)] = Bound::Of(row[column]);
+    }
+    return confined;
+  }
+
+  query::Step AddLeaf(Relation leaf) {
+    leaves_.push_back(std::move(leaf));
+    return {.kind = StepKind::kLeaf,
+            .columns = leaves_.back().columns,
+            .limit = std::ssize(leaves_) - 1};
+  }
+
+  std::vector<query::Step> steps_;
+  std::vector<Relation> leaves_;
+  std::vector<Growth> growths_;  // By step.
+};
+
 }  // namespace
 
 bool HasThreshold(const SplitQuery& query, const program::Program& program) {
-  std::vector<query::Step> steps = query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps);
-  std::vector<Relation> leaves = UnknownLeaves(query);
-  std::vector<Growth> growths;
-  for (uint32_t i = 0; i < steps.size(); ++i) {
-    query::Step& step = steps[i];
-    const Growth& growth = growths.emplace_back(
-        step.kind == StepKind::kLeaf ? GrowthOfLeaf(step, query.leaves[step.limit], program)
-                                     : GrowthOfStep(step, growths));
-    // Counts that the stream side makes are then read from a further leaf.
-    if (step.kind == StepKind::kReduce && growth.keeps_rows && !growth.constant) {
-      leaves.push_back(Evaluate(query::StepsLeadingTo(i, steps), leaves));
-      step = {.kind = StepKind::kLeaf, .columns = step.columns, .limit = std::ssize(leaves) - 1};
+  return SmallCounts(query, program).Answer().rows.empty();
+}
+
+std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program::Program& program,
+                                          std::vector<query::Row> rows) {
+  if (rows.empty()) return rows;
+  SmallCounts small(query, program);
+  if (small.Answer().rows.empty()) return rows;
+  if (query.tables.empty()) return {};
+  const ColumnSet columns = small.ConfineTo(rows);
+  std::set<query::Row> without;
+  for (const Relation answer = small.Answer(); const Row& row : answer.rows) {
+    query::Row key;
+    for (const uint32_t column : columns) {
+      if (!row.cells[column].IsExact()) return {};
+      key.push_back(row.cells[column].value());
     }
-    if (step.kind == StepKind::kLeaf) MakeCountsSmall(growth, leaves[step.limit]);
+    without.insert(std::move(key));
   }
-  return Evaluate(query::StepsLeadingTo(steps.size() - 1, steps), std::move(leaves)).rows.empty();
+  std::erase_if(rows, [&](const query::Row& row) {
+    query::Row key;
+    for (const uint32_t column : columns) key.push_back(row[column]);
+    return without.contains(key);
+  });
+  return rows;
 }
 
 }  // namespace needlepoint::bounds

@@ -3,6 +3,7 @@
 
 #include "bounds/split_query.h"
 #include "program/program.h"
+#include "query/result.h"
 
 namespace needlepoint::bounds {
 
@@ -10,5 +11,10 @@ namespace needlepoint::bounds {
 // that more packets cannot lower. So each row that it has on some of the switches stems from one
 // that has passed a threshold, whatever the other switches saw. `program` has the leaves' views.
 bool HasThreshold(const SplitQuery& query, const program::Program& program);
+
+// Those of the query's rows for whose keys the same holds. A table can give some keys a threshold,
+// and others none.
+std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program::Program& program,
+                                          std::vector<query::Row> rows);
 
 }  // namespace needlepoint::bounds

@@ -28,19 +28,22 @@ absl::StatusOr<Lanes> Replay(std::shared_ptr<const CaptureIndex> index, uint32_t
   return lanes;
 }
 
-// Lost windows get their results, as they are not known to be empty. Of a very long loss, those at
-// its ends do: `previous` looks back at them.
-void AddLostWindows(const WindowSet& lost, std::set<Window>& replayed) {
+// Lost windows get their results, as they are not known to be empty. Of a very long loss, only
+// those at its ends do. Returns the others.
+std::vector<Timeline::Stretch> AddLostWindows(const WindowSet& lost, std::set<Window>& replayed) {
   constexpr int64_t kMostLostWindows = 10'000;
   constexpr int64_t kLostWindowsAtAnEnd = 100;
-  if (replayed.empty()) return;
+  if (replayed.empty()) return {};
+  std::vector<Timeline::Stretch> skipped;
   const WindowSet::interval_type all(*replayed.begin(), *replayed.rbegin());
   for (const auto& stretch : lost& all) {
     const Window first = stretch.lower();
     const Window last = stretch.upper();
     const int64_t kept = last - first < kMostLostWindows ? kMostLostWindows : kLostWindowsAtAnEnd;
     for (int64_t i = 0; i < kept && i <= last - first; ++i) replayed.insert({first + i, last - i});
+    if (first + kept <= last - kept) skipped.push_back({first + kept, last - kept});
   }
+  return skipped;
 }
 
 absl::StatusOr<CaptureIndex> LoadOrMakeIndex(const fs::path& file, std::vector<CapturePiece> pieces,
@@ -99,12 +102,14 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
     found.push_back(indexes[i]->extent);
     if (indexed != nullptr) indexed->push_back({found[i], EncodeIndex(*indexes[i]), indexes[i]});
   }
+  std::vector<Timeline::Stretch> skipped;
   if (use == CaptureUse::kReplay) {
-    AddLostWindows(lost, occupied);
+    skipped = AddLostWindows(lost, occupied);
     for (const std::string& warning : FindLookalikes(captures, found)) spdlog::warn(warning);
   }
   Traffic traffic = {
       MakeTopology(config, names), config.window_length, ReplayTimeline(occupied), {}};
+  traffic.timeline.lost = std::move(skipped);
   traffic.open = [indexes = std::move(indexes), switches = traffic.topology.switches](uint32_t i) {
     return Replay(indexes[i], i, switches[i].site);
   };

@@ -276,11 +276,12 @@ bool Changes(const Verdict& verdict) {
 
 void InheritDrains(const allocate::Allocation& before, const NodeChange& change,
                    allocate::Allocation& plan) {
-  for (const plan::Drain& drain : DrainsFrom(before.drains, before.members, plan.from)) {
+  for (const plan::Drain& drain : DrainsFrom(before.drains, before.members, plan.from, 0)) {
     if (drain.name != change.replaces) continue;
-    plan.drains.push_back({change.id, drain.first, drain.last});
+    plan.drains.push_back({change.id, std::max(drain.first, plan.from), drain.last});
   }
   std::ranges::sort(plan.drains);
+  plan.drains = DrainsFrom(std::move(plan.drains), plan.members, plan.from, plan.Lookback());
 }
 
 }  // namespace

@@ -84,14 +84,14 @@ allocate::Decision Decide(allocate::Planner& planner, const Snapshot& base,
 }
 
 std::vector<plan::Drain> NextDrains(const Allocation& plan, const std::vector<Request>& requests,
-                                    Window from) {
+                                    Window from, int64_t lookback) {
   std::vector<plan::Drain> drains = plan.drains;
   for (const Request& request : requests) {
     const Window start = StartOf(request, from);
     for (const std::string& name : request.drain) SetDrained(drains, name, true, start);
     for (const std::string& name : request.undrain) SetDrained(drains, name, false, start);
   }
-  return DrainsFrom(std::move(drains), plan.members, from);
+  return DrainsFrom(std::move(drains), plan.members, from, lookback);
 }
 
 // A switch that an operator names is the operator's from then on.
@@ -275,15 +275,17 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
   LimitPolicy(base, from, requests[0]);
   std::set<std::string> by_policy = base.catalog.drained_by_policy;
   for (const Request& request : requests) NoteWhoDrained(request, by_policy);
-  decision.plan.drains = NextDrains(*base.plan, requests, from);
+  const int64_t lookback = decision.plan.Lookback();
+  decision.plan.drains = NextDrains(*base.plan, requests, from, lookback);
   if (opening && requests[0].window) SkipWarmUp(decision, start);
 
   Revision revision{.answers = std::move(answers),
                     .drafted_for = wire::Fingerprint(base.plan->members)};
   revision.drafts.resize(requests.size());
   if (!requests[0].drain.empty() || !requests[0].undrain.empty()) revision.answers[0].from = start;
-  bool changed = decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from) ||
-                 by_policy != base.catalog.drained_by_policy;
+  bool changed =
+      decision.plan.drains != DrainsFrom(base.plan->drains, base.plan->members, from, lookback) ||
+      by_policy != base.catalog.drained_by_policy;
   for (size_t i = 0, request = 0; i < changes.size(); ++i) {
     while (i >= ends[request]) ++request;
     const Verdict& verdict = decision.verdicts[i];
@@ -341,7 +343,7 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
   Allocation plan = planner.Admit(layout, added, from).plan;
   CopyWindows(wanted, from, plan);
   plan.from = from;
-  plan.drains = DrainsFrom(base.plan->drains, plan.members, from);
+  plan.drains = DrainsFrom(base.plan->drains, plan.members, from, plan.Lookback());
 
   const Versions kept = VersionsFrom(plan, from);
   for (const auto& [id, query] : wanted) {

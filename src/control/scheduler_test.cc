@@ -377,7 +377,7 @@ TEST_F(SchedulerTest, ALayoutOfAnOlderPlanTakesOnTheChangesMadeSince) {
   const Revision revision = Rebase(*TestPlanner(cluster_), *base, layout, base->head.from + 1);
   ASSERT_TRUE(revision.plan);
   EXPECT_THAT(Standing(revision.catalog), ElementsAre("fresh@1", "kept@1", "replaced@2"));
-  EXPECT_EQ(revision.plan->drains, base->plan->drains);
+  EXPECT_EQ(revision.plan->drains, std::vector<plan::Drain>{{"ams-1"}});
   for (const auto& query : revision.plan->queries) {
     EXPECT_EQ(query.first_window, FindQuery(*base->plan, query.name)->first_window);
   }

@@ -36,6 +36,9 @@ struct Instant {
 struct Flag {  // Written only if it is set.
   bool& value;
 };
+struct Losses {  // Written only if there are any.
+  std::vector<Timeline::Stretch>& value;
+};
 struct NodeLists {
   ClusterFile& cluster;
 };
@@ -107,6 +110,7 @@ void Fields(auto& field, ClusterFile& cluster) {
   field("scratch", cluster.scratch);
   field("memory_store", Flag{cluster.memory_store});
   field("timeline", cluster.timeline.stretches);
+  field("lost", Losses{cluster.timeline.lost});
   field("inputs", cluster.inputs);
   field("nodes", NodeLists{cluster});
   field("zone", cluster.zones);
@@ -145,6 +149,9 @@ struct Writer {
   void operator()(std::string_view key, Path path) { (*this)(key, path.value); }
   void operator()(std::string_view key, Flag flag) {
     if (flag.value) table.insert(key, true);
+  }
+  void operator()(std::string_view key, Losses losses) {
+    if (!losses.value.empty()) (*this)(key, losses.value);
   }
   void operator()(std::string_view key, Instant instant) {
     if (!instant.value) return;
@@ -197,6 +204,7 @@ class Reader {
     Expect(parsed.has_value(), node, R"(expected a duration such as "250ms")");
   }
   void Read(const toml::node& node, Flag& flag) { Read(node, flag.value); }
+  void Read(const toml::node& node, Losses& losses) { Read(node, losses.value); }
   void Read(const toml::node& node, Instant& instant) {
     instant.value = ParseInstant(node.value_or(""));
     Expect(instant.value.has_value(), node, R"(expected a time such as "2030-01-31T12:00:00Z")");

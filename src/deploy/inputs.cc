@@ -50,7 +50,7 @@ std::vector<Period> PeriodsOfQueries(const InputOptions& options, Nanos window_l
 
 Timeline FirstWindows(const Timeline& timeline, int64_t count) {
   if (count == kNever) return timeline;
-  Timeline kept;
+  Timeline kept{.lost = timeline.lost};
   for (const Timeline::Stretch& stretch : timeline.stretches) {
     const int64_t length = std::min(count - 1, stretch.last - stretch.first) + 1;
     if (length > 0) kept.stretches.push_back({stretch.first, stretch.first + length - 1});

@@ -6,9 +6,12 @@
 #include <ranges>
 #include <set>
 
+#include "base/wire.h"
 #include "bounds/keep.h"
 #include "bounds/operators.h"
 #include "bounds/render.h"
+#include "bounds/threshold.h"
+#include "bounds/totals.h"
 #include "fetch/parts.h"
 #include "fetch/reader_set.h"
 
@@ -152,6 +155,8 @@ class Assembly {
     if (!division_) return all;
     if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr)
       AllowForRowsUnder(floor, *division_->Top(), all);
+    if (!std::ranges::all_of(all.rows, &bounds::Row::IsExact))
+      all.totals = bounds::TotalsOf(division_->part, query_);
     std::vector<bounds::Relation> leaves;
     leaves.push_back(std::move(all));
     return bounds::Evaluate(division_->owner, std::move(leaves));
@@ -160,16 +165,19 @@ class Assembly {
   Reason Why(bool too_costly, const bounds::Row& row) const {
     if (stopped_) return *stopped_;
     if (setup_.coarse) return Reason::kCoarse;
+    if (std::ranges::any_of(setup_.layouts, &Layout::unknown)) return kLostPast;
     if (too_costly || ReaderSet::HasOverflow(row)) return Reason::kOverflow;
-    return setup_.earlier ? setup_.earlier->reason.value_or(Reason::kRefining) : Reason::kRefining;
+    return Reason::kRefining;
   }
 
   KeptWindow TakeKept(bounds::Relation& seen, std::optional<bounds::Relation>& bounded) const {
     KeptWindow kept{bounds::TakeKept(query_.steps, seen), {missing_.begin(), missing_.end()}};
     if (!std::ranges::all_of(kept.rows | std::views::join, &bounds::Row::IsExact))
       kept.reason = stopped_.value_or(setup_.coarse ? Reason::kCoarse : Reason::kRefining);
-    if (!missing_.empty()) kept.reported = kept.rows;
-    if (bounded) kept.rows = bounds::TakeKept(query_.steps, *bounded);
+    if (!bounded) return kept;
+    kept.reported = std::exchange(kept.rows, bounds::TakeKept(query_.steps, *bounded));
+    if (missing_.empty() && wire::Encode(kept.reported) == wire::Encode(kept.rows))
+      kept.reported.clear();
     return kept;
   }
 
@@ -186,26 +194,44 @@ class Assembly {
     std::set<uint32_t> missing = missing_;
     for (const Findings* part : parts_)
       missing.insert(part->missing_earlier.begin(), part->missing_earlier.end());
+    const auto why = [&](const bounds::Row& row) {
+      if (!missing.empty()) return Reason::kSwitchMissing;
+      const Reason own = Why(bounded->too_costly, row);
+      return setup_.earlier && !stopped_ ? setup_.earlier->reason.value_or(own) : own;
+    };
     // Each entry names them all.
     query::Result result = bounds::Render(
-        *bounded, [](const bounds::Row&) { return Reason::kSwitchMissing; },
-        std::min(max_rows, bounds::kMaxRenderedCells / missing.size()));
-    std::vector<std::string> names;
-    for (const uint32_t s : missing) names.push_back(setup_.topology->switches[s].name);
-    for (query::Affected& entry : result.affected) entry.switches = names;
+        *bounded, why,
+        std::min(max_rows, bounds::kMaxRenderedCells / std::max<size_t>(missing.size(), 1)));
     if (result.affected.empty()) return result;
-    result.suspects_over_threshold = !seen.rows.empty() && setup_.layouts[0].HasThreshold();
-    result.suspects = std::move(seen.rows);
-    result.suspects_complete = seen.affected.empty();
+    AddSuspects(std::move(seen), result);
+    NameSwitches(missing, result);
+    return result;
+  }
+
+  // Suspects raise alerts only if all have passed a threshold. So where only some keys have one,
+  // the others are left out.
+  void AddSuspects(query::Result seen, query::Result& result) const {
+    std::vector<query::Row> passed;
+    if (const auto& program = setup_.layouts[0].program)
+      passed = bounds::RowsWithThreshold(query_, *program, seen.rows);
+    result.suspects_over_threshold = !passed.empty();
+    result.suspects_complete =
+        seen.affected.empty() && (passed.empty() || passed.size() == seen.rows.size());
+    result.suspects = std::move(passed.empty() ? seen.rows : passed);
+  }
+
+  void NameSwitches(const std::set<uint32_t>& missing, query::Result& result) const {
+    std::vector<std::string> names;
     for (const uint32_t s : missing) {
-      const std::string& name = setup_.topology->switches[s].name;
+      const std::string& name = names.emplace_back(setup_.topology->switches[s].name);
       if (!missing_.contains(s)) {
         result.missing_earlier.push_back(name);
       } else if (ReportedSome(s)) {
         result.partial.push_back(name);
       }
     }
-    return result;
+    for (query::Affected& entry : result.affected) entry.switches = names;
   }
 
   // A switch that fails may have answered one part and not another.

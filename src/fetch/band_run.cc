@@ -1,6 +1,7 @@
 #include "fetch/band_run.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "fetch/reader.h"
 #include "program/slices.h"
@@ -39,7 +40,10 @@ void MoveAll(std::vector<T> from, std::vector<T>& to) {
 
 class BandRun : public QueryRun {
  public:
-  explicit BandRun(const RunSetup& setup) : query_(setup.layouts[0].query), slices_(setup.slices) {
+  explicit BandRun(const RunSetup& setup)
+      : query_(setup.layouts[0].query),
+        slices_(setup.slices),
+        switches_(setup.topology->switches.size()) {
     const std::vector<size_t> counts = SlicesOfBands(setup);
     for (uint32_t leaf = 0; leaf < counts.size(); slice_count_ += counts[leaf++]) {
       RunSetup own = setup;
@@ -159,9 +163,13 @@ class BandRun : public QueryRun {
       each.push_back(std::move(findings));
     }
     all.missing.assign(missing.begin(), missing.end());
-    std::ranges::copy_if(missing, std::back_inserter(all.partial), [&](uint32_t s) {
-      return std::ranges::any_of(each, [s](const Findings& one) { return one.HasSomeOf(s); });
-    });
+    const bool any_stopped =
+        std::ranges::any_of(each, [](const Findings& one) { return one.stopped.has_value(); });
+    std::ranges::copy_if(
+        std::views::iota(0U, switches_), std::back_inserter(all.partial), [&](uint32_t s) {
+          if (!any_stopped && !missing.contains(s)) return false;
+          return std::ranges::any_of(each, [s](const Findings& one) { return one.HasSomeOf(s); });
+        });
     if (!each.empty()) all.key = each[0].key;
     for (Findings& one : each) Merge(std::move(one), all);
     return {std::move(all), hints};
@@ -202,6 +210,7 @@ class BandRun : public QueryRun {
 
   const std::shared_ptr<const bounds::SplitQuery> query_;
   const program::Slices slices_;
+  const uint32_t switches_;
   size_t slice_count_ = 0;
   std::vector<Band> bands_;  // Those with any of the slices.
   std::set<uint32_t> given_up_;

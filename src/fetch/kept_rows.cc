@@ -6,12 +6,26 @@
 #include <ranges>
 
 #include "base/wire.h"
+#include "bounds/totals.h"
 
 namespace needlepoint::fetch {
 namespace {
 
 constexpr int64_t kMostRowsOfAllWindows = 4'000'000;
 constexpr int64_t kMostRowsOfWindow = 5'000;
+
+// Makes it the row that a result would list for it. False if there is none.
+bool CutToKnown(const std::vector<query::Column>& columns, bounds::Row& row) {
+  row.most = row.fewest;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    bounds::Bound& cell = row.cells[i];
+    if (cell.IsExact()) continue;
+    if (!columns[i].is_value) return false;
+    if (cell.IsNumber() && !cell.MayBeAbsent() && cell.low() != bounds::kLowest)
+      cell = bounds::Bound::Of(cell.low());
+  }
+  return row.fewest > 0;
+}
 
 }  // namespace
 
@@ -47,6 +61,16 @@ KeptRows::KeptRows(const bounds::SplitQuery& query, Timeline timeline, Window fi
     return step.kind == query::StepKind::kEarlier;
   });
   std::ranges::sort(steps_, {}, &query::Step::limit);
+  totals_.resize(steps_.size());
+  for (const query::Step& keep : query.steps) {
+    if (keep.kind != query::StepKind::kKeep) continue;
+    const query::Reach& reach = steps_[keep.limit].reach;
+    for (const auto& [column, each] :
+         bounds::TotalsOf(query::StepsLeadingTo(keep.inputs[1], query.steps), query)) {
+      const int64_t total = bounds::MultiplyCounts(each, reach.furthest - reach.nearest + 1);
+      if (total != bounds::kUncounted) totals_[keep.limit][column] = total;
+    }
+  }
 }
 
 bool KeptRows::Fits(const std::vector<std::vector<bounds::Row>>& lists) const {
@@ -57,38 +81,51 @@ bool KeptRows::Fits(const std::vector<std::vector<bounds::Row>>& lists) const {
 }
 
 void KeptRows::Add(Window window, const KeptWindow* kept) {
-  Held held{.reason = query::Reason::kDeadline};
-  if (kept != nullptr && Fits(kept->rows) && (kept->missing.empty() || Fits(kept->reported))) {
-    held = {.missing = kept->missing, .reason = kept->reason};
-    held.rows = Share(kept->rows, held);
-    if (!held.missing.empty()) held.reported = Share(kept->reported, held);
+  Forget(window);
+  Held& held = windows_[window] = {.reason = kLostPast};
+  if (kept == nullptr) return;
+  const auto& reported = kept->reported.empty() ? kept->rows : kept->reported;
+  if (!Fits(kept->rows) || !Fits(reported)) return;
+  held = {.rows = Share(kept->rows), .missing = kept->missing, .reason = kept->reason};
+  bool in_doubt = !held.missing.empty() ||
+                  !std::ranges::all_of(kept->rows | std::views::join, &bounds::Row::IsExact);
+  for (size_t i = 0; i < steps_.size(); ++i) {
+    if (held.rows[i].size() == kept->rows[i].size()) continue;
+    const bounds::Row any = bounds::AnyRow(steps_[i].columns);
+    held.rows[i].push_back(Share(any, wire::Encode(any.cells)));
+    held.reason = query::Reason::kOverflow;
+    in_doubt = true;
   }
-  Release(std::exchange(windows_[window], std::move(held)));
+  if (!in_doubt) return;
+  std::vector<std::vector<bounds::Row>> known(steps_.size());
+  for (size_t i = 0; i < steps_.size(); ++i) {
+    for (bounds::Row row : reported[i]) {
+      if (CutToKnown(steps_[i].columns, row)) known[i].push_back(std::move(row));
+    }
+  }
+  held.known = Share(known);
 }
 
-auto KeptRows::Share(const std::vector<std::vector<bounds::Row>>& lists, Held& held) -> Lists {
+auto KeptRows::Share(const bounds::Row& row, std::string encoded) -> Use {
+  const auto entry = shared_.try_emplace(std::move(encoded), Shared{row.cells}).first;
+  ++entry->second.uses;
+  return {&*entry, row.fewest, row.most};
+}
+
+auto KeptRows::Share(const std::vector<std::vector<bounds::Row>>& lists) -> Lists {
   Lists shared(lists.size());
   for (size_t i = 0; i < lists.size(); ++i) {
-    const auto add = [&](const bounds::Row& row, std::string encoded) {
-      const auto entry = shared_.try_emplace(std::move(encoded), Shared{row.cells}).first;
-      ++entry->second.uses;
-      shared[i].push_back({&*entry, row.fewest, row.most});
-    };
     for (const bounds::Row& row : lists[i]) {
       std::string encoded = wire::Encode(row.cells);
       if (shared_.size() < kMostDifferentRows || shared_.contains(encoded))
-        add(row, std::move(encoded));
+        shared[i].push_back(Share(row, std::move(encoded)));
     }
-    if (shared[i].size() == lists[i].size()) continue;
-    const bounds::Row any = bounds::AnyRow(steps_[i].columns);
-    add(any, wire::Encode(any.cells));
-    held.reason = query::Reason::kOverflow;
   }
   return shared;
 }
 
 void KeptRows::Release(const Held& held) {
-  for (const Lists* lists : {&held.rows, &held.reported}) {
+  for (const Lists* lists : {&held.rows, &held.known}) {
     for (const Use& use : *lists | std::views::join) {
       if (--use.row->second.uses == 0) shared_.erase(shared_.find(use.row->first));
     }
@@ -108,7 +145,7 @@ std::vector<Window> KeptRows::WindowsOf(const query::Step& step, Window result) 
   for (int64_t back = step.reach.nearest; back <= step.reach.furthest; ++back) {
     const Window window = result - back * period_.windows;
     if (window < first_) break;
-    if (timeline_.Contains(window)) windows.push_back(window);
+    if (!timeline_.IsEmpty(period_.FirstOf(window), window)) windows.push_back(window);
   }
   return windows;
 }
@@ -117,15 +154,15 @@ std::set<Window> KeptRows::Lacking(Window result) const {
   std::set<Window> lacking;
   for (const query::Step& step : steps_) {
     for (const Window window : WindowsOf(step, result)) {
-      if (!windows_.contains(window)) lacking.insert(window);
+      if (!windows_.contains(window) && timeline_.Contains(window)) lacking.insert(window);
     }
   }
   return lacking;
 }
 
 // Equal rows become one, with the sum of their counts.
-bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool reported) const {
-  bounds::Relation all{.columns = step.columns};
+bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool known) const {
+  bounds::Relation all{.columns = step.columns, .totals = totals_[step.limit]};
   absl::flat_hash_map<const void*, size_t> places;
   bool any = false;
   for (const Window window : WindowsOf(step, result)) {
@@ -134,8 +171,8 @@ bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool r
       any = true;
       continue;
     }
-    const bool differs = reported && !held->second.missing.empty();
-    for (const Use& use : (differs ? held->second.reported : held->second.rows)[step.limit]) {
+    const bool differs = known && !held->second.known.empty();
+    for (const Use& use : (differs ? held->second.known : held->second.rows)[step.limit]) {
       const auto [place, is_new] = places.try_emplace(use.row, all.rows.size());
       if (is_new) all.rows.push_back({use.row->second.cells, 0, 0});
       bounds::Row& row = all.rows[place->second];
@@ -143,26 +180,29 @@ bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool r
       row.most = bounds::AddCounts(row.most, use.most);
     }
   }
-  if (any) all.rows.push_back(bounds::AnyRow(step.columns));
+  if (any && !known) all.rows.push_back(bounds::AnyRow(step.columns));
   return all;
 }
 
 Earlier KeptRows::Recall(Window result) const {
   Earlier earlier;
+  bool in_doubt = false;
   for (const query::Step& step : steps_) {
     earlier.rows.push_back(Gather(step, result, false));
     for (const Window window : WindowsOf(step, result)) {
       const auto held = windows_.find(window);
       if (held == windows_.end()) {
-        earlier.reason = query::Reason::kThrottled;
+        earlier.reason = timeline_.Contains(window) ? query::Reason::kThrottled : kLostPast;
+        in_doubt = true;
         continue;
       }
+      in_doubt |= held->second.rows.empty() || !held->second.known.empty();
       earlier.missing.insert(held->second.missing.begin(), held->second.missing.end());
       if (!earlier.reason) earlier.reason = held->second.reason;
     }
   }
-  if (earlier.missing.empty()) return earlier;
-  for (const query::Step& step : steps_) earlier.reported.push_back(Gather(step, result, true));
+  if (!in_doubt) return earlier;
+  for (const query::Step& step : steps_) earlier.known.push_back(Gather(step, result, true));
   return earlier;
 }
 

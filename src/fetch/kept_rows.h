@@ -1,4 +1,8 @@
 // The rows that one version of a query keeps from each window, for `earlier`.
+//
+// The past is given twice. As bounds it allows for whatever is in doubt, and decides a result's
+// rows. As far as it is known it allows for nothing, and decides the suspects. So a hole in it can
+// turn a row into a suspect, but cannot take the suspect too, whatever made the hole.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -11,6 +15,9 @@
 
 namespace needlepoint::fetch {
 
+// For the doubt that comes from a window of which nothing is left.
+inline constexpr query::Reason kLostPast = query::Reason::kDeadline;
+
 // Of one window. The lists are by the number of the `earlier`.
 struct KeptWindow {
   int64_t Tuples() const;
@@ -19,7 +26,7 @@ struct KeptWindow {
 
   std::vector<std::vector<bounds::Row>> rows;      // Whatever the missing switches saw.
   std::vector<uint32_t> missing;                   // Switches.
-  std::vector<std::vector<bounds::Row>> reported;  // If any are: as if they had no traffic.
+  std::vector<std::vector<bounds::Row>> reported;  // As if they had none, unless that is the same.
   std::optional<query::Reason> reason;             // For any other doubt.
 };
 
@@ -27,7 +34,9 @@ struct KeptWindow {
 struct Earlier {
   std::vector<bounds::Relation> rows;
   std::set<uint32_t> missing;
-  std::vector<bounds::Relation> reported;
+  // If anything is in doubt: only the certain rows of the switches that reported, each with its
+  // values at their lower bounds.
+  std::vector<bounds::Relation> known;
   std::optional<query::Reason> reason;
 };
 
@@ -74,17 +83,20 @@ class KeptRows {
   struct Held {
     Lists rows;
     std::vector<uint32_t> missing;
-    Lists reported;
+    Lists known;  // Empty if nothing is in doubt, or if nothing is known.
     std::optional<query::Reason> reason;
   };
 
   bool Fits(const std::vector<std::vector<bounds::Row>>& lists) const;
-  Lists Share(const std::vector<std::vector<bounds::Row>>& lists, Held& held);
+  // Leaves out the rows for which there is no room.
+  Lists Share(const std::vector<std::vector<bounds::Row>>& lists);
+  Use Share(const bounds::Row& row, std::string encoded);
   void Release(const Held& held);
   std::vector<Window> WindowsOf(const query::Step& step, Window result) const;
-  bounds::Relation Gather(const query::Step& step, Window result, bool reported) const;
+  bounds::Relation Gather(const query::Step& step, Window result, bool known) const;
 
-  std::vector<query::Step> steps_;  // Those of kEarlier, by number.
+  std::vector<query::Step> steps_;      // Those of kEarlier, by number.
+  std::vector<bounds::Totals> totals_;  // Of each of those.
   const Period period_;
   const Timeline timeline_;
   const Window first_;

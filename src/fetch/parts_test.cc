@@ -261,5 +261,23 @@ TEST(DivideSlices, EvensOutTheirWeights) {
             (std::vector<program::Slices>{0b0010, 0b1101}));
 }
 
+TEST_F(SurgeTest, ASwitchThatOnlyAThrottledPartHasReadIsPartial) {
+  const RunSetup setup{.topology = &topology_, .layouts = {layout_}};
+  std::vector<Findings> parts;
+  for (const program::Slices slices : {kFirstHalf & 0x5555'5555, ~(kFirstHalf & 0x5555'5555)}) {
+    const auto run =
+        QueryRun::Create({.topology = &topology_, .layouts = {layout_}, .slices = slices});
+    const Round round = run->Next(std::min<int64_t>(run->Wanted(100'000), 200));
+    for (uint32_t s = 0; s < round.asks.size(); ++s) {
+      const auto at = [&](uint32_t index, Window) { return snapshots_[index].get(); };
+      s == 0 && !parts.empty() ? run->GiveUp(s)
+                               : run->Absorb(s, round.asks[s], AnswerLocally(at, s, round.asks[s]));
+    }
+    parts.push_back(run->Finish(query::Reason::kThrottled).findings);
+    ASSERT_TRUE(parts.back().stopped);
+  }
+  EXPECT_EQ(Assemble(setup, parts, kVictims * 2).result.partial, std::vector<std::string>{"s0"});
+}
+
 }  // namespace
 }  // namespace needlepoint::fetch

@@ -203,6 +203,7 @@ class Run : public QueryRun {
                       .stopped = lessons.usage.exact ? std::nullopt : stopped,
                       .focus = std::move(lessons.focus),
                       .usage = std::move(lessons.usage)};
+    if (findings.stopped) findings.partial = readers_.Heard();
     if (divided_leaf_) {
       findings.divided_leaf = *divided_leaf_;
       findings.top_floor = top_floor_;
@@ -213,21 +214,23 @@ class Run : public QueryRun {
     if (setup_.strategy == Strategy::kSampling) {
       findings.seen = bounds::Evaluate(query_.steps, readers_.Extrapolated()).rows;
       findings.key.reset();
-    } else if (findings.HasBounded()) {
+    } else if (findings.HasBounded() || PastIsInDoubt()) {
       bounds::Relation bounded = Answer(Assume::kNothing);
       if (bounded.key != findings.key) findings.key.reset();
       findings.bounded = std::move(bounded.rows);
+      if (!findings.HasBounded()) findings.seen.clear();
     }
     return {std::move(findings), std::move(lessons.hints)};
   }
 
  private:
+  bool PastIsInDoubt() const { return setup_.earlier && !setup_.earlier->known.empty(); }
+
   bounds::Relation Answer(Assume assume) {
     bounds::Work work;
     std::span<const bounds::Relation> earlier;
     if (setup_.earlier) earlier = setup_.earlier->rows;
-    if (setup_.earlier && !setup_.earlier->missing.empty() && assume == Assume::kOnlyPresent)
-      earlier = setup_.earlier->reported;
+    if (PastIsInDoubt() && assume == Assume::kOnlyPresent) earlier = setup_.earlier->known;
     bounds::Relation answer =
         bounds::Evaluate(query_.steps, readers_.Leaves(assume), work, earlier);
     extra_work_ += work.extra();
@@ -350,6 +353,10 @@ class Run : public QueryRun {
     // small part of the grant.
     const auto summaries = static_cast<int64_t>(query_.leaves.size() * asked_.size());
     if (rounds_ == 0 && !proposals_.empty() && grant >= 4 * summaries) Summarize(round);
+    if (rounds_ == 0 && !proposals_.empty() && grant >= 2 * summaries) {
+      for (const auto& reader : readers_.all())
+        reader->AskWhoLacksWindow(round.Among(reader->switch_ids()));
+    }
     KeyedReader* leader = readers_.leader();
     if (leader != nullptr && !spares_leader_ &&
         !(answer_ && std::ranges::all_of(answer_->rows, &bounds::Row::IsExact))) {
@@ -402,7 +409,9 @@ class Run : public QueryRun {
 
 }  // namespace
 
-bool Layout::HasThreshold() const { return program && bounds::HasThreshold(*query, *program); }
+bool Layout::MayHaveThreshold() const {
+  return program && (!query->tables.empty() || bounds::HasThreshold(*query, *program));
+}
 
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
   if (!setup.layouts[0].query->bands.empty()) return RunByBand(setup);

@@ -24,8 +24,9 @@ struct Layout {
   // By switch, or empty: members for only a part of a long window. They are missing and not read,
   // as they also count outside that part, where another may have counted the same packets.
   std::vector<bool> transients;
+  bool unknown = false;  // It has no program, as a replay skipped it, but it may have had packets.
 
-  bool HasThreshold() const;  // See bounds/threshold.h.
+  bool MayHaveThreshold() const;  // For some keys at least: see bounds/threshold.h.
 };
 
 // What one run leaves for the next run of the same version. It only saves tuples: a run with an
@@ -37,8 +38,7 @@ struct RunSetup {
   Strategy strategy = Strategy::kNeedlepoint;
   Levers levers;
   Window window = 0;
-  // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline, and
-  // had no packets.
+  // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline.
   std::vector<Layout> layouts;
   std::vector<bool> drained;  // By switch, or empty. In the window itself, which leaves them out.
   bool coarse = false;        // Admitted at coarser refinement.
@@ -77,17 +77,19 @@ struct Findings {
   uint32_t divided_leaf = 0;         // Of a part, like the next.
   std::optional<int64_t> top_floor;  // If the owner applies `top`: see TopFloor.
 
-  std::vector<bounds::Row> seen;         // As if the missing switches had no traffic.
-  std::vector<uint32_t> missing;         // Switches.
-  std::vector<uint32_t> partial;         // Those of them that reported some packets.
-  std::vector<bounds::Row> bounded;      // If any are, or were earlier: whatever they saw.
+  std::vector<bounds::Row> seen;     // As if the missing switches had no traffic.
+  std::vector<uint32_t> missing;     // Switches.
+  std::vector<uint32_t> partial;     // Those of them, or of all if it `stopped`, that reported.
+  std::vector<bounds::Row> bounded;  // If any are, or the past is in doubt: whatever is unknown.
   std::optional<bounds::ColumnSet> key;  // See Relation.
   std::optional<query::Reason> stopped;
   std::vector<program::Focus> focus;
   Usage usage;
   std::vector<uint32_t> missing_earlier;  // From the windows that `earlier` reads.
 
-  bool HasBounded() const { return !missing.empty() || !missing_earlier.empty(); }
+  bool HasBounded() const {
+    return !missing.empty() || !missing_earlier.empty() || !bounded.empty();
+  }
   int64_t Tuples() const;                       // When it is sent to another node.
   bool HasSomeOf(uint32_t switch_index) const;  // Whether any of its packets went into the rows.
 };

@@ -109,6 +109,16 @@ void Reader::Summarize(RoundBuilder& round) {
   }
 }
 
+void Reader::AskWhoLacksWindow(RoundBuilder& round) {
+  const RunSetup& run = *setup_.run;
+  if (window() == run.window) return;
+  const Hints* last = run.hints && run.hints->window == run.WindowAt(1) ? run.hints.get() : nullptr;
+  for (const uint32_t s : askable_) {
+    if (last == nullptr || std::ranges::binary_search(last->missing, switch_ids()[s]))
+      round.Buy(s, blank_, 0);
+  }
+}
+
 ReaderHints Reader::Lessons() const {
   ReaderHints hints{.view = blank_.view, .slices = blank_.slices};
   hints.switches.reserve(switches());

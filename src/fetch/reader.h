@@ -111,6 +111,8 @@ class Hints {
   bool exact = false;
   bool throttled = false;
   std::vector<std::shared_ptr<const Hints>> bands;  // In place of all else. Some may be null.
+  Window window = kNever;  // Of the run, which these switches were missing from.
+  std::vector<uint32_t> missing;
 };
 
 // Which rows to give.
@@ -159,6 +161,9 @@ class Reader {
 
   // Asks for summaries where the round does not already.
   void Summarize(RoundBuilder& round);
+  // Of an earlier window, at the switches that may lack it. The others answer with silence. So a
+  // second pass can begin before the first has spent the tuples.
+  void AskWhoLacksWindow(RoundBuilder& round);
 
   // Adds to the first round what the last window suggests will be needed.
   virtual void Anticipate(RoundBuilder& /*round*/) {}

@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "bounds/totals.h"
 #include "bounds/work.h"
 #include "fetch/mirror_reader.h"
 #include "fetch/origins.h"
@@ -137,6 +138,7 @@ KeyedReader* ReaderSet::OnlyReader(uint32_t leaf) const {
 void ReaderSet::Open(uint32_t leaf, const ReadingStyle& style, bool follows) {
   const int lag = query_.leaves[leaf].lag;
   const Layout& layout = setup_.layouts[lag];
+  unplanned_[leaf] = layout.unknown;
   if (layout.program == nullptr) return;
   const std::vector<program::View>& views = layout.program->views;
   const auto view = layout.query == nullptr
@@ -207,6 +209,7 @@ std::vector<bounds::Relation> ReaderSet::Leaves(Assume assume) {
     }
     if (unplanned_[leaf]) leaves[leaf].rows = {bounds::AnyRow(step.columns)};
   }
+  bounds::LimitTotals(query_, leaves);
   return leaves;
 }
 
@@ -234,6 +237,17 @@ std::vector<uint32_t> ReaderSet::Partial() const {
       partial.insert(s);
   }
   return {partial.begin(), partial.end()};
+}
+
+std::vector<uint32_t> ReaderSet::Heard() const {
+  using State = program::Section::State;
+  std::set<uint32_t> heard;
+  for (const auto& reader : readers_) {
+    for (const State state : {State::kComplete, State::kPartial}) {
+      for (const uint32_t s : reader->AnsweredAs(state)) heard.insert(s);
+    }
+  }
+  return {heard.begin(), heard.end()};
 }
 
 std::set<uint32_t> ReaderSet::UnevenSwitches() const {
@@ -404,6 +418,8 @@ void ReaderSet::Conclude(const bounds::Relation& answer, Outcome& outcome) {
   auto hints = std::make_shared<Hints>();
   hints->exact = outcome.usage.exact;
   hints->throttled = outcome.usage.throttled;
+  hints->window = setup_.window;
+  hints->missing = Missing();
   for (const auto& reader : readers_) hints->readers.push_back(reader->Lessons());
   if (leader_ != nullptr) AddWatchedKeys(*hints);
   outcome.hints = std::move(hints);

@@ -24,6 +24,7 @@ class ReaderSet {
   std::vector<bounds::Relation> Extrapolated() const;  // For the sampling baseline.
   std::vector<uint32_t> Missing() const;
   std::vector<uint32_t> Partial() const;  // Those of them that reported some packets.
+  std::vector<uint32_t> Heard() const;    // The switches that have reported any of their packets.
   // Those that have answered one reader, though they lack another's view or some of another window.
   std::set<uint32_t> UnevenSwitches() const;
 

@@ -11,17 +11,19 @@ class TwoPassRun : public QueryRun {
       : setup_(std::move(setup)), create_(std::move(create)), first_(create_(setup_)) {}
 
   int64_t Wanted(int64_t budget) override {
-    const int64_t wanted = first_->Wanted(budget);
-    second_asks_ = wanted == 0 && !first_->FallsShort() && PrepareSecond();
-    return second_asks_ ? second_->Wanted(budget) : wanted;
+    const int64_t wanted = PrepareSecond() ? second_->Wanted(budget) : 0;
+    second_asks_ = wanted > 0;
+    return second_asks_ ? wanted : first_->Wanted(budget);
   }
 
   Demand Outlook() override {
-    const Demand demand = first_->Outlook();
-    return demand.round == 0 && PrepareSecond() ? second_->Outlook() : demand;
+    const Demand demand = PrepareSecond() ? second_->Outlook() : Demand{};
+    return demand.round > 0 ? demand : first_->Outlook();
   }
 
-  bool FallsShort() const override { return (second_asks_ ? second_ : first_)->FallsShort(); }
+  bool FallsShort() const override {
+    return (second_ && second_->FallsShort()) || (!second_asks_ && first_->FallsShort());
+  }
 
   Round Next(int64_t grant) override {
     return NoteAsker((second_asks_ ? second_ : first_)->Next(grant));
@@ -88,7 +90,7 @@ class TwoPassRun : public QueryRun {
       if (run != nullptr) uneven_.merge(run->UnevenSwitches());
     }
     if (uneven_.empty()) return false;
-    if (!has_threshold_) has_threshold_ = setup_.layouts[0].HasThreshold();
+    if (!has_threshold_) has_threshold_ = setup_.layouts[0].MayHaveThreshold();
     if (!*has_threshold_) return false;
     if (second_ && uneven_.size() == known) return true;
     asked_by_second_.assign(asked_by_second_.size(), false);

@@ -12,8 +12,9 @@ namespace needlepoint::fetch {
 
 using RunFactory = std::function<std::unique_ptr<QueryRun>(const RunSetup&)>;
 
-// Runs the query, and then, if it has a threshold, again without any such switches. The second run
-// gives the findings' `seen` rows, and so the result's suspects. It has no say in rows or bounds.
+// Runs the query, and if it has a threshold, again without any such switches. The second run gives
+// the findings' `seen` rows, and so the result's suspects. It has no say in rows or bounds. It is
+// served before the first, which can seldom prove a row while it lacks a switch.
 std::unique_ptr<QueryRun> WithSecondPass(RunSetup setup, RunFactory create);
 
 }  // namespace needlepoint::fetch

@@ -16,7 +16,7 @@ Tally::Tally(const std::vector<program::Measure>& measures, uint8_t cutoff_measu
     if (measure.fold == Fold::kCount) {
       ceilings_.push_back(ceilings.packets);
     } else {
-      ceilings_.push_back(measure.fold == Fold::kSum ? ceilings.sum
+      ceilings_.push_back(measure.fold == Fold::kSum ? std::min(ceilings.sum, bounds::kMaxSum)
                                                      : AnyValueOf(measure.operand).high());
     }
     most_in_a_packet_.push_back(measure.fold == Fold::kCount ? 1
@@ -124,8 +124,6 @@ bounds::Bound Tally::BoundOf(const Estimate& estimate, size_t measure) const {
   Add(most, estimate.unseen);
   const auto seen = static_cast<int64_t>(estimate.seen[measure]);
   const auto all = static_cast<int64_t>(most[measure]);
-  if (all == bounds::kHighest)
-    return bounds::Bound::Any(Type::kNumber);  // It may have wrapped around.
   if (folds_[measure] == Fold::kMin) return bounds::Bound::Between(all, seen);
   return bounds::Bound::Between(measure == 0 ? std::min(std::max<int64_t>(seen, 1), all) : seen,
                                 all);

@@ -106,17 +106,13 @@ void FailingSwitch::EnterWindow(Window window) {
 
 void FailingSwitch::BeginLife(Window first) {
   life_from_ = first;
-  runtime::Cluster cluster = cluster_;
-  std::erase_if(cluster.timeline.stretches,
-                [&](const auto& stretch) { return stretch.last < first; });
-  for (Timeline::Stretch& stretch : cluster.timeline.stretches)
-    stretch.first = std::max(stretch.first, first);
   const Traffic traffic = scenario_.traffic();
   const switches::OpenLanes open =
       std::bind_front(traffic.open, plan::FindSwitch(traffic.topology, name_).value());
   life_ = std::make_shared<Life>(*this);
-  life_->node = std::make_unique<switches::SwitchNode>(cluster, index_, *life_, plans_,
+  life_->node = std::make_unique<switches::SwitchNode>(cluster_, index_, *life_, plans_,
                                                        Must(open()), workers_, open);
+  life_->node->StayDownUntil(first);
   life_->node->Start();
 }
 

@@ -17,7 +17,7 @@ Timeline ReplayTimeline(const std::set<Window>& occupied) {
 }
 
 Timeline ToEndsOf(const std::vector<Period>& periods, const Timeline& timeline) {
-  Timeline longer;
+  Timeline longer{.lost = timeline.lost};
   for (const auto [first, last] : timeline.stretches) {
     if (longer.stretches.empty() || longer.stretches.back().last + 1 < first)
       longer.stretches.push_back({first, last});

@@ -27,13 +27,16 @@ void SetDrained(std::vector<Drain>& drains, const std::string& name, bool draine
   std::ranges::sort(drains);
 }
 
-std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from) {
-  std::erase_if(drains, [&](const Drain& drain) {
-    return drain.last < from || members.SwitchesNamed(drain.name, from).empty();
-  });
+std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from,
+                              int64_t lookback) {
+  const Window earliest = from - lookback;
   for (Drain& drain : drains) {
-    if (drain.first <= from) drain.first = 0;
+    if (members.SwitchesNamed(drain.name, from).empty())
+      drain.last = std::min(drain.last, from - 1);
+    if (drain.first <= earliest) drain.first = 0;
   }
+  std::erase_if(drains,
+                [&](const Drain& drain) { return drain.last < std::max(earliest, drain.first); });
   return drains;
 }
 

@@ -11,7 +11,7 @@ namespace needlepoint::plan {
 // By name, so that it follows a switch that moves. Lists of them are in order.
 struct Drain {
   std::string name;
-  Window first = 0;  // 0 once it is in force at its plan's start.
+  Window first = 0;  // 0 once it is in force in the earliest window that its plan reads.
   Window last = kNever;
   auto operator<=>(const Drain&) const = default;
 };
@@ -22,8 +22,10 @@ bool HasDrain(const std::vector<Drain>& drains, std::string_view name, Window fr
 // From that window on, in place of what was scheduled for the switch then or later.
 void SetDrained(std::vector<Drain>& drains, const std::string& name, bool drained, Window from);
 
-// For a plan that starts at `from`: without those that are over, or whose switch has left.
-std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from);
+// For a plan that starts at `from`, and whose results read so many windows before their own:
+// without those that are over by then. A drain ends when its switch has left.
+std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from,
+                              int64_t lookback);
 
 // The ids of the window's members that are drained in it, in order.
 std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,

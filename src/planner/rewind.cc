@@ -7,6 +7,7 @@
 #include "delivery/alerter.h"
 #include "delivery/output_cursor.h"
 #include "delivery/scales.h"
+#include "fetch/kept_rows.h"
 #include "store/keys.h"
 
 namespace needlepoint::planner {
@@ -31,9 +32,32 @@ enum Read : uint8_t {
 
 using Operations = std::vector<store::Operation>;
 
+// The rows for `earlier` are stored under the last window that reads them.
+struct KeptReach {
+  explicit KeptReach(const allocate::Allocation& plan) {
+    for (const allocate::AllocatedQuery& query : plan.queries)
+      longest = std::max(longest, by_query[query.name] = fetch::WindowsKept(query.split));
+  }
+
+  // Deletes the latest of the query's rows of these windows, but for those that the deletion of all
+  // keys from `present + longest` on will take. Returns the last window that is left to do.
+  Window DeleteSome(const std::string& query, Timeline::Stretch windows, Window present,
+                    Operations& writes) const {
+    const auto own = by_query.find(query);
+    if (own == by_query.end() || own->second == 0) return windows.first - 1;
+    Window last = std::min(windows.last, present + longest - own->second - 1);
+    for (size_t n = 1; n < kKeysPerStep && last >= windows.first; ++n, --last)
+      writes.push_back(store::Delete({store::kKeptRows.Key(last + own->second, query)}));
+    return std::max(last, windows.first - 1);
+  }
+
+  std::map<std::string, int64_t> by_query;
+  int64_t longest = 0;
+};
+
 // Returns the first window that is then owed.
-Window RewindCursors(const Dated& dated, const store::Cursors& cursors, Window present,
-                     Operations& writes) {
+Window RewindCursors(const Dated& dated, const store::Cursors& cursors, const KeptReach& kept,
+                     Window present, Operations& writes) {
   Window owed = std::min(cursors.settled, present);
   for (const auto& [query, cursor] : cursors.by_query) {
     Window last = std::min(cursor.last, present - 1);
@@ -44,6 +68,8 @@ Window RewindCursors(const Dated& dated, const store::Cursors& cursors, Window p
     }
     owed = std::min(owed, last + 1);
     if (last == cursor.last) continue;
+    const Window left = kept.DeleteSome(query, {present, cursor.last}, present, writes);
+    if (left >= present) last = left;
     writes.push_back(store::PutCursor(query, {std::min(cursor.first, last + 1), last}));
   }
   return std::max(owed, std::min(cursors.floor, present));
@@ -232,7 +258,8 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
                                   Window present, uint64_t id) {
   NP_ASSIGN_OR_RETURN(const store::Cursors cursors, store::DecodeCursors(dated.read));
   Operations writes;
-  const Window owed = RewindCursors(dated, cursors, present, writes);
+  const KeptReach kept(*latest.plan);
+  const Window owed = RewindCursors(dated, cursors, kept, present, writes);
   NP_RETURN_IF_ERROR(RewindAlerts(dated, present, writes));
   if (writes.empty()) NP_RETURN_IF_ERROR(RewindEvents(dated, present, writes));
   RewindStep step{.is_last = writes.empty() && dated.bundles.empty()};
@@ -259,8 +286,7 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kWeights}) {
     txn.then.push_back(store::Delete(keys.From(present)));
   }
-  // Their keys do not tell which are of discarded windows.
-  txn.then.push_back(store::Delete(store::kKeptRows.From(0)));
+  txn.then.push_back(store::Delete(store::kKeptRows.From(present + kept.longest)));
   txn.then.insert(txn.then.end(), {store::kFloor.Put(std::min(cursors.floor, present)),
                                    store::kSettled.Put(owed), store::Delete({store::kSwept.key})});
   return step;

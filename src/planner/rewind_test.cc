@@ -261,5 +261,31 @@ TEST_F(RewindTest, AStepFailsIfAResultCameAfterItsReading) {
   EXPECT_FALSE(Apply(step));
 }
 
+TEST_F(RewindTest, DeletesOnlyTheKeptRowsOfDiscardedWindows) {
+  const std::map<std::string, Window> reaches = {{"near", 10}, {"far", 150}};
+  Start();
+  for (const auto& [name, reach] : reaches) {
+    Change(control::TestChange(
+        fmt::format("query {} {{ let x = packets | reduce n = count() | filter n > 9; earlier(x, "
+                    "{}ms, {}ms) }}",
+                    name, reach * kLength / kMillisecond, kLength / kMillisecond)));
+  }
+  time_.RunFor(8 * kLength);
+  const Window present = Now();
+  std::set<std::string> past;
+  for (const auto& [name, reach] : reaches) {
+    PutResults(database_, {TestResult(name, present + 200)}, present - 5);
+    for (Window window = present - 5; window <= present + 200; ++window) {
+      const std::string key = store::kKeptRows.Key(window + reach, name);
+      ASSERT_TRUE(database_.Apply({.then = {store::Put(key, "rows")}}).ok());
+      if (window < present) past.insert(key);
+    }
+  }
+  RewindTo(present);
+  std::set<std::string> left;
+  for (const store::Entry& entry : Stored(store::kKeptRows.From(0))) left.insert(entry.key);
+  EXPECT_EQ(left, past);
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/known_bug.h"
 #include "delivery/alerts.h"
 #include "delivery/log.h"
 #include "packet/make_packet.h"
@@ -176,7 +175,7 @@ TEST(CertainAlerts, EndDuringAnOutageUnlessTheirKeyWentWithTheSwitch) {
                   {testing::HasSubstr("10.0.0.4"), testing::HasSubstr("no_longer_seen")}));
 }
 
-TEST(SuspectedAlerts, KnownBugARestartCostsNoneOnAShortBudget) {
+TEST(SuspectedAlerts, ARestartCostsNoneOnAShortBudget) {
   spdlog::set_level(spdlog::level::off);
   const auto is_suspected = [](const Workload& workload, bool restarts) {
     World world(workload, Dice(1), nullptr);
@@ -193,7 +192,7 @@ TEST(SuspectedAlerts, KnownBugARestartCostsNoneOnAShortBudget) {
     const Workload workload = OutageWorkload(budget);
     if (!is_suspected(workload, true) && is_suspected(workload, false)) ++lost;
   }
-  KNOWN_BUG(EXPECT_EQ(lost, 0));
+  EXPECT_EQ(lost, 0);
 }
 
 // Returns how many suspected alerts started.

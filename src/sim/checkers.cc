@@ -19,15 +19,39 @@ bool Installs(const Verdict& verdict) {
   return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
 }
 
+// A version with another `every` waits until no window of the one before is open.
+class Handovers {
+ public:
+  void Add(const query::Query& query, Window first_result) {
+    const Period period = query::PeriodOf(query, kWindowLength);
+    periods_.erase(periods_.lower_bound(period.FirstOf(first_result)), periods_.end());
+    periods_[period.FirstOf(first_result)] = period;
+  }
+
+  // Of a first result that would otherwise be due by then.
+  Window Latest(const query::Query& query, Window due) const {
+    const Period period = query::PeriodOf(query, kWindowLength);
+    for (;; due += period.windows) {
+      const Window start = period.FirstOf(due);
+      if (std::prev(periods_.upper_bound(start))->second.FirstOf(start) == start) return due;
+    }
+  }
+
+ private:
+  std::map<Window, Period> periods_ = {{0, {}}};  // By the window from which each is in force.
+};
+
 // The versions that the acknowledgements promise, and their windows.
 std::vector<reference::Assignment> Promised(const History& history) {
   std::vector<reference::Assignment> promised;
   for (const auto& [query, verdict, time] : history.changes) {
     const bool installs = Installs(verdict);
     if (!installs && verdict.kind != Verdict::Kind::kRemoved) continue;
+    // The older versions end where the first window of the new one begins.
+    const Period period = installs ? query::PeriodOf(*query, kWindowLength) : Period{};
     for (reference::Assignment& older : promised) {
       if (older.query.name != verdict.name) continue;
-      older.windows.last = std::min(older.windows.last, verdict.first_window - 1);
+      older.windows.last = std::min(older.windows.last, period.FirstOf(verdict.first_window) - 1);
     }
     if (installs) promised.push_back({*query, verdict.version, {verdict.first_window, kNever}});
   }
@@ -161,9 +185,12 @@ class Checker {
     const Promise promise = Promise::kDurableQueries;
     if (history_.unanswered_requests > 0) Fail(promise, "a request was never answered");
     std::map<std::string, int64_t> versions;
+    std::map<std::string, Handovers> handovers;
     for (const auto& [query, verdict, time] : history_.changes) {
       Window latest = time / kWindowLength + kMaxStartDelayWindows;
       if (query && query->every > 0) latest = query::FirstResult(*query, latest, kWindowLength);
+      if (query) latest = handovers[verdict.name].Latest(*query, latest);
+      if (Installs(verdict)) handovers[verdict.name].Add(*query, verdict.first_window);
       if (verdict.first_window > latest) {
         Fail(promise, {verdict.name, verdict.first_window}, "the change is put off until then");
       }

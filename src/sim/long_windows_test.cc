@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -106,13 +105,13 @@ TEST_F(LongWindowsTest, ATableGrowsThoughNoShortQueryRuns) {
   EXPECT_GT(cells(), at_first);
 }
 
-TEST_F(LongWindowsTest, KnownBugAnHoursBytesHaveALowerBoundThoughASwitchWasDown) {
+TEST_F(LongWindowsTest, AnHoursBytesHaveALowerBoundThoughASwitchWasDown) {
   Start("query q every 1h { packets | reduce b = sum(ip.len) by ip.dst | filter b > 50 }", 1);
   world_->Kill({Role::kSwitch, 0});
   world_->Boot({Role::kSwitch, 0});
   RunInto(1'201);
   EXPECT_EQ(LastResult()["affected"][0]["switches"][0], "s0");
-  KNOWN_BUG(EXPECT_EQ(LastResult()["rows"][0]["b"], 80) << LastResult());
+  EXPECT_EQ(LastResult()["rows"][0]["b"], 80) << LastResult();
 }
 
 }  // namespace

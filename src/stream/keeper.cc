@@ -10,8 +10,10 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr char kKeptFormatVersion = 3;
-// A node's share holds the rows of so many windows, so it can read some beside its other work.
-constexpr int64_t kKeptWindowsPerShare = 8;
+constexpr size_t kWindowsPerRead = 16;
+// Reading goes before the node's other work with this part of its share, and otherwise leaves as
+// much free.
+constexpr int64_t kReadingFraction = 4;
 // A node that has had no result of a query for so many of its windows is no longer its owner.
 constexpr int64_t kIdleWindows = 20;
 
@@ -45,6 +47,12 @@ void Keeper::Version::Add(Window window, const fetch::KeptWindow* kept) {
   for (auto& [own, result] : results) result.lacking.erase(window);
 }
 
+void Keeper::Version::FindLacking(Result& result) {
+  if (result.earlier) return;
+  result.lacking = rows.Lacking(result.pending.window);
+  unread.insert(result.lacking.begin(), result.lacking.end());
+}
+
 Keeper::Version& Keeper::VersionOf(const Pending& pending) {
   const plan::PlannedQuery& query = *pending.query;
   std::shared_ptr<Version>& version = versions_[{query.name, query.version}];
@@ -56,14 +64,9 @@ Keeper::Version& Keeper::VersionOf(const Pending& pending) {
 
 Keeper::Version::Version(const plan::PlannedQuery& query, const Context& context)
     : rows(query.split, context.cluster.timeline, query.first_window),
-      windows_kept(fetch::WindowsKept(query.split)) {
-  // With a switch missing, each has two.
-  const int64_t lists =
-      2 * std::ranges::count(query.split.steps, query::StepKind::kKeep, &query::Step::kind);
-  most_rows = std::clamp<size_t>(context.budget.limit() / kKeptWindowsPerShare / lists, 1,
-                                 fetch::MostKeptRows(query.split));
-  most_tuples = 1 + lists * static_cast<int64_t>(most_rows);
-}
+      windows_kept(fetch::WindowsKept(query.split)),
+      most_rows(fetch::MostKeptRows(query.split)),
+      late(query.late) {}
 
 std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   Version& version = VersionOf(pending);
@@ -71,11 +74,10 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   const auto [entry, is_new] = version.results.try_emplace(pending.window, Result{pending});
   Result& result = entry->second;
   if (is_new) {
-    CheckPlans(pending.query->name, version);
+    CheckOwnRows(pending.query->name, version);
     const Nanos to_close = std::max<Nanos>(-context_.SinceClose(pending.window), 0);
     result.waits_until = awake + to_close + context_.timing.least_run;
-    result.lacking = version.rows.Lacking(pending.window);
-    version.unread.insert(result.lacking.begin(), result.lacking.end());
+    version.FindLacking(result);
   }
   if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until))
     result.earlier = std::make_shared<fetch::Earlier>(version.rows.Recall(pending.window));
@@ -107,19 +109,22 @@ void Keeper::Keep(Finished& finished) {
       store::kKeptRows.Key(pending.window + version.windows_kept, pending.query->name), value)};
 }
 
-// Under the right plan any run's bounds hold the truth, so its rows serve even if another's result
-// is committed. Under a plan that had been replaced, it may have read other switches.
-void Keeper::CheckPlans(const std::string& query, Version& version) const {
+// A window's rows are those of its committed result. A run that lost the race may have found the
+// window gone from the switches, and one under a replaced plan may have read other switches.
+void Keeper::CheckOwnRows(const std::string& query, Version& version) const {
   const auto state = results_.queries().find(query);
-  const bool committed = state != results_.queries().end() && state->second.last_was_ours;
+  const bool won = state != results_.queries().end() && state->second.last_was_ours;
   const auto& cursors = results_.cursors().by_query;
-  const Window proven_before =
-      committed && cursors.contains(query) ? cursors.at(query).last + 1 : 0;
+  const Window won_before = won && cursors.contains(query) ? cursors.at(query).last + 1 : 0;
+  const Window uncommitted = FirstUncommitted(query);
   std::erase_if(version.unproven, [&](const auto& entry) {
     const auto& [window, plan] = entry;
-    const bool replaced = results_.plans().RevisionAt(window) != plan;
-    if (replaced) version.rows.Forget(window);
-    return replaced || window < proven_before;
+    if (results_.plans().RevisionAt(window) == plan &&
+        (window < won_before || window >= uncommitted))
+      return window < won_before;
+    version.rows.Forget(window);
+    for (auto& [own, result] : version.results) version.FindLacking(result);
+    return true;
   });
 }
 
@@ -136,40 +141,59 @@ void Keeper::Advance(Window closed) {
   for (const auto& [id, version] : versions_) {
     std::erase_if(version->results,
                   [&](const auto& entry) { return !results_.Stands(entry.second.pending); });
-    CheckPlans(id.first, *version);
+    CheckOwnRows(id.first, *version);
     const Window oldest = FirstUncommitted(id.first) - version->windows_kept;
     version->rows.ForgetBefore(oldest);
     version->unread.erase(version->unread.begin(), version->unread.lower_bound(oldest));
-    if (!version->reading && results_.StoreWorks()) Read(id, version);
+    TakeIn(id.second, *version);
+    if (!version->reading && version->fetched.empty() && results_.StoreWorks()) Read(id, version);
   }
 }
 
 void Keeper::Read(const Id& id, const std::shared_ptr<Version>& version) {
-  const int64_t room = std::min<int64_t>(context_.budget.Available() / 2 / version->most_tuples,
-                                         store::kMaxTxnOperations);
   std::vector<Window> windows;
   store::Txn txn;
   for (const Window window : version->unread) {
-    if (std::ssize(windows) >= room || window >= FirstUncommitted(id.first)) break;
+    if (windows.size() == kWindowsPerRead || window >= FirstUncommitted(id.first)) break;
     windows.push_back(window);
     txn.then.push_back(
         store::Get({store::kKeptRows.Key(window + version->windows_kept, id.first)}));
   }
   if (windows.empty()) return;
-  const int64_t grant = std::ssize(windows) * version->most_tuples;
-  context_.budget.Grant(grant);
   version->reading = true;
-  results_.Run(std::move(txn), [=, this](const absl::StatusOr<store::TxnResult>& read) {
-    context_.budget.Release(grant);
+  results_.Run(std::move(txn), [=](absl::StatusOr<store::TxnResult> read) {
     version->reading = false;
-    for (size_t i = 0; read.ok() && i < windows.size(); ++i) {
-      const absl::StatusOr<KeptRecord> record = DecodeKept(read->entries[i]);
-      if (record.ok())
-        context_.budget.Receive(record->kept.Tuples(), read->entries[i][0].value.size());
-      const bool fits = record.ok() && record->version == id.second && record->window == windows[i];
-      version->Add(windows[i], fits ? &record->kept : nullptr);
-    }
+    for (size_t i = 0; read.ok() && i < windows.size(); ++i)
+      version->fetched.push_back({windows[i], std::move(read->entries[i])});
   });
+}
+
+int64_t Keeper::Allowance(const Version& version) {
+  const int64_t available = context_.budget.Available();
+  const int64_t part = context_.budget.share() / kReadingFraction;
+  const int64_t own = version.late ? 0 : part - taken_in_.At(context_.clock.Steady());
+  return std::max({available - part, std::min(available, own), int64_t{0}});
+}
+
+void Keeper::TakeIn(int64_t number, Version& version) {
+  for (; !version.fetched.empty(); version.fetched.pop_front()) {
+    auto& [window, stored, kept, unpaid] = version.fetched.front();
+    const int64_t allowance = Allowance(version);
+    if (allowance == 0) return;
+    size_t bytes = 0;
+    if (!unpaid) {
+      absl::StatusOr<KeptRecord> record = DecodeKept(stored);
+      unpaid = record.ok() ? record->kept.Tuples() : 0;
+      bytes = record.ok() ? stored[0].value.size() : 0;
+      if (record.ok() && record->version == number && record->window == window)
+        kept = std::move(record->kept);
+    }
+    const int64_t paid = std::min(*unpaid, allowance);
+    context_.budget.Receive(paid, bytes);
+    taken_in_.Add(paid, context_.clock.Steady() + context_.budget.span());
+    if (*unpaid -= paid; *unpaid > 0) return;
+    version.Add(window, kept ? &*kept : nullptr);
+  }
 }
 
 std::set<Window> Keeper::Windows() const {

@@ -1,8 +1,10 @@
 // Holds the rows that this node's queries keep for `earlier`.
 //
 // A window's rows are stored in the transaction that commits its result. A node that takes a query
-// over reads them back, within its share of the tuples.
+// over fetches a few windows at a time, and takes their rows in as its share of the tuples allows.
 #pragma once
+
+#include <deque>
 
 #include "fetch/kept_rows.h"
 #include "stream/finished.h"
@@ -33,32 +35,44 @@ class Keeper {
     std::set<Window> lacking;
     std::shared_ptr<const fetch::Earlier> earlier;
   };
+  // A window's record that has come from the store, and is not yet among the rows.
+  struct Fetched {
+    Window window = 0;
+    std::vector<store::Entry> stored;
+    std::optional<fetch::KeptWindow> kept;
+    std::optional<int64_t> unpaid;  // Tuples, once it is unpacked.
+  };
   struct Version {
     Version(const plan::PlannedQuery& query, const Context& context);
     void Add(Window window, const fetch::KeptWindow* kept);
+    void FindLacking(Result& result);
 
     fetch::KeptRows rows;
     int64_t windows_kept = 0;
-    size_t most_rows = 0;     // Of one list of a window.
-    int64_t most_tuples = 0;  // Of a window.
+    size_t most_rows = 0;  // Of one list of a window.
+    bool late = false;
     Window idle_from = 0;
     std::map<Window, Result> results;
     std::set<Window> unread;
-    // The rows of this node's own runs, with their plans, until a commit proves those the latest.
+    // The rows of this node's own runs, with their plans, until their windows are committed.
     std::map<Window, store::Revision> unproven;
     bool reading = false;
+    std::deque<Fetched> fetched;
   };
   using Id = std::pair<std::string, int64_t>;
 
   Version& VersionOf(const Pending& pending);
-  void CheckPlans(const std::string& query, Version& version) const;
+  void CheckOwnRows(const std::string& query, Version& version) const;
   void Read(const Id& id, const std::shared_ptr<Version>& version);
+  void TakeIn(int64_t number, Version& version);
+  int64_t Allowance(const Version& version);
   Window FirstUncommitted(const std::string& query) const;
 
   const Context& context_;
   PendingResults& results_;
   std::map<Id, std::shared_ptr<Version>> versions_;
   Window last_closed_ = 0;
+  SlidingSum taken_in_;  // In the last second.
 };
 
 }  // namespace needlepoint::stream

@@ -22,15 +22,7 @@ constexpr size_t kOtherReads = kMarks + 1;  // And the look for a newer plan.
 
 }  // namespace
 
-int Lookback(const plan::PlannedQuery& query) {
-  int lookback = 0;
-  for (const bounds::Leaf& leaf : query.split.leaves) lookback = std::max(lookback, leaf.lag);
-  for (const query::Step& step : query.split.steps) {
-    if (step.kind == query::StepKind::kRows)
-      lookback = std::max(lookback, static_cast<int>(step.limit));
-  }
-  return lookback;
-}
+int Lookback(const plan::PlannedQuery& query) { return bounds::Lookback(query.split); }
 
 PendingResults::PendingResults(const Context& context, store::Store& store)
     : context_(context),

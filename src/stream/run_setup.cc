@@ -34,6 +34,7 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   if (!timeline.Contains(window)) layout.program = nullptr;
   layout.before_start = window < timeline.stretches.front().first;
   const Window first = pending.query->split.period.FirstOf(window);
+  layout.unknown = !layout.program && !timeline.IsEmpty(first, window);
   for (const plan::Member& member : pending.plan->members.switches) {
     const bool serves = member.ServesIn(first, window);
     layout.outsiders.push_back(!serves);

@@ -90,7 +90,7 @@ Window SwitchNode::WindowAt(Nanos time) const {
 }
 
 void SwitchNode::MoveTo(Window window) {
-  window_ = cluster_.timeline.AtOrAfter(window);
+  window_ = cluster_.timeline.AtOrAfter(std::max(window, down_until_));
   plans_.NeedFrom(window_);
   archive_.ExpectFrom(window_);
 }

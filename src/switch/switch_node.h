@@ -45,6 +45,9 @@ class SwitchNode : public runtime::Node {
     clock_watch_.emplace([this] { return environment_.Now(); }, std::move(raw));
   }
 
+  // It counts nothing before that window, as if it had started only then. Call it before Start.
+  void StayDownUntil(Window first) { down_until_ = first; }
+
   void Start() override;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
@@ -120,6 +123,7 @@ class SwitchNode : public runtime::Node {
   Archive archive_;
 
   Window window_ = kNever;  // The open one, or the next to open.
+  Window down_until_ = kBeforeAll;
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
   Window gap_through_ = kBeforeAll;                    // Windows up to this one lack packets.

@@ -331,7 +331,7 @@ class Runner {
       ++tally_["priced"];
     }
     hints_[planned.name] = outcome.hints;
-    KeptBy(planned).Add(window, &outcome.kept);
+    KeptBy(planned).Add(window, window == trial_.unkept ? nullptr : &outcome.kept);
     planner_->Observe(planned.name, planned.version, window, outcome.usage);
     for (program::Focus& focus : outcome.focus) {
       tally_["pins"] += std::ssize(focus.pins);

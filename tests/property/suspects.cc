@@ -39,6 +39,20 @@ std::vector<MemoryPacket> Reported(const Trial& trial, const std::set<int>& lags
   return packets;
 }
 
+// `earlier` knows each window as it was reported then, unless its rows are lost.
+std::vector<MemoryPacket> Known(const Trial& trial, Window window) {
+  const Nanos length = trial.config.window_length;
+  std::vector<MemoryPacket> packets = trial.packets;
+  std::erase_if(packets, [&](const MemoryPacket& packet) {
+    const Window own = packet.time / length;
+    const auto outage = trial.outages.find({packet.switch_index, own});
+    return (own < window && own == trial.unkept) ||
+           (outage != trial.outages.end() &&
+            packet.time % length < TimeLost(outage->second, length));
+  });
+  return packets;
+}
+
 }  // namespace
 
 std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::Query& query,
@@ -46,11 +60,17 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
                                                const query::Result& result) {
   const auto threshold = trial.thresholds.find(query.name);
   const bool is_known = threshold != trial.thresholds.end();
-  const bool owes_all = is_known && threshold->second && trial.must_suspect && result.suspects;
+  const bool owes_all = is_known && threshold->second && trial.must_suspect;
+  const bool recalls = query::UsesEarlier(query.steps);
+  // Short of room or tuples, less may be known of the past than was reported.
+  const bool is_determined = !recalls || trial.must_suspect;
+  const auto answer_on_reported = [&] {
+    return TruthOn(recalls ? Known(trial, result.window) : Reported(trial, lags, result.window),
+                   trial, query, result.window);
+  };
   // Without a threshold, no second run makes the windows alike.
-  if (result.suspects_complete && lags.size() == 1) {
-    const query::Result all =
-        TruthOn(Reported(trial, lags, result.window), trial, query, result.window);
+  if (result.suspects_complete && lags.size() == 1 && is_determined) {
+    const query::Result all = answer_on_reported();
     if (!std::ranges::includes(KeysIn(*result.suspects, result.columns),
                                KeysIn(all.rows, result.columns)))
       return "its suspects are called complete, but lack a row on the switches that reported";
@@ -63,9 +83,8 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
   };
   const KeySet suspected =
       result.suspects_over_threshold ? unless_rows(*result.suspects) : KeySet{};
-  const KeySet reported =
-      unless_rows(TruthOn(Reported(trial, lags, result.window), trial, query, result.window).rows);
-  if (!std::ranges::includes(reported, suspected))
+  const KeySet reported = unless_rows(answer_on_reported().rows);
+  if (is_determined && !std::ranges::includes(reported, suspected))
     return "a suspect is no row on the switches that reported";
   if (owes_all && suspected != reported) return "a row on the switches that reported is no suspect";
   if (!is_known) return std::nullopt;

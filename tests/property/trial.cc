@@ -172,6 +172,7 @@ void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
       {"hosts | left join other on net.dst | filter n > 2 * m",
        "hosts | join other on net.dst | filter m < n", "hosts | anti join other on net.dst",
        "hosts | anti join previous(hosts) on net.dst",
+       "hosts | anti join earlier(hosts, 3s, 1s) on net.dst",
        "hosts | left join previous(other) on net.dst | filter n > m", "hosts | top 2 by n",
        "let last = previous(hosts); hosts | anti join previous(last) on net.dst",
        "hosts | anti join previous(other) on net.dst | top 2 by n",
@@ -179,7 +180,10 @@ void MakeOutageQuery(size_t number, Dice& dice, Trial& trial) {
        "hosts | join previous(last) on net.dst | filter n > m"});
   const std::string name = fmt::format("q{}", number);
   std::optional<std::string>& threshold = trial.thresholds[name];
-  if (dice.Percent(80)) threshold = fmt::format("{} | filter n > {}", hosts, dice.Between(1, 8));
+  const bool recalls = tail.find("earlier") != std::string_view::npos;
+  if (recalls) trial.late_queries = 0;  // The reference gives each query a past from the start.
+  if (dice.Percent(80) || recalls)
+    threshold = fmt::format("{} | filter n > {}", hosts, dice.Between(1, 8));
   trial.queries[number] = fmt::format(
       "query {} {{ let other = packets | filter tcp.flags & 0x10 != 0 {} | reduce m = count() by "
       "net.dst;\nlet hosts = {};\n{} }}",
@@ -342,6 +346,7 @@ Trial OutageTrial(uint64_t seed) {
           dead ? Outage::kSilent : dice.Pick({Outage::kRestarted, Outage::kForgotten});
     }
   }
+  if (dice.Percent(50)) trial.unkept = dice.Between(trial.windows.first, trial.windows.last);
   return trial;
 }
 

@@ -54,6 +54,7 @@ struct Trial {
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
   std::map<std::string, std::optional<std::string>> thresholds;
   bool must_suspect = false;  // Every row that such a query has on the switches that reported.
+  Window unkept = kNever;     // Its rows for `earlier` are lost.
 };
 
 // Limits, budgets and switches are ample and sound, so nothing may be refused or degraded.

@@ -1,0 +1,229 @@
+// What `every`, `previous` and `earlier` give across changes and faults, on whole clusters.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "packet/make_packet.h"
+#include "query/test_queries.h"
+#include "sim/world.h"
+
+namespace needlepoint::sim {
+namespace {
+
+using nlohmann::json;
+
+class PastTest : public testing::Test {
+ protected:
+  static constexpr const char* kNewcomers =
+      "query q { let busy = packets | reduce n = count() by ip.dst | filter n > 2;"
+      " busy | anti join earlier(busy, 1h, 3s) on ip.dst | map ip.dst }";
+
+  PastTest() {
+    spdlog::set_level(spdlog::level::off);
+    runtime::Cluster& cluster = workload_.cluster;
+    cluster.config = {.stream_nodes = 2};
+    cluster.config.levers.solver = false;
+    cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2"});
+    cluster.timeline.stretches = {{kFirstWindow, kNever}};
+  }
+
+  // So many packets at each of the three switches, in each of the windows.
+  void Send(uint32_t host, Window first, Window last, int packets = 1) {
+    for (Window w = first; w <= last; ++w) {
+      for (int i = 0; i < 3 * packets; ++i) {
+        workload_.packets.push_back({i % 3U, StartOf(kFirstWindow + w) + kSecond,
+                                     MakeTcp({Prefix::V4(1), Prefix::V4(host), 1, 2}, 0)});
+      }
+    }
+  }
+  void Start(std::vector<query::Query> queries) {
+    std::ranges::stable_sort(workload_.packets, {}, &MemoryPacket::time);
+    workload_.first_queries = std::move(queries);
+    world_.emplace(workload_, Dice(1), nullptr);
+    RunInto(1);
+  }
+  void Start(const std::string& queries) { Start(query::CompileText(queries)); }
+  void RunInto(Window w) { world_->time().RunUntil(StartOf(kFirstWindow + w) + 2 * kSecond); }
+
+  planner::PlannerNode& Planner() { return world_->Find({Role::kPlanner, 0})->AsPlanner(); }
+  NodeId Owner() { return {Role::kStream, Planner().latest().Cached()->plan->queries.at(0).owner}; }
+  void Submit(control::Request request) {
+    request.id = std::to_string(++requests_);
+    Planner().Submit(std::move(request), [](const auto& answer) { EXPECT_TRUE(answer.ok()); });
+  }
+  void Replace(const std::string& text) {
+    Submit({.changes = {{"q", query::CompileText(text).front()}}});
+  }
+
+  std::map<Window, json> Results(const std::string& name = "q") {
+    std::map<Window, json> results;
+    for (const History::Commit& commit : world_->history().commits) {
+      if (commit.result.query == name)
+        results[commit.result.window - kFirstWindow] = json::parse(commit.result.line);
+    }
+    return results;
+  }
+  static json Only(const char* host) { return json::array({{{"ip.dst", host}}}); }
+
+  Workload workload_;
+  std::optional<World> world_;
+  int requests_ = 0;
+};
+
+TEST_F(PastTest, ALongPreviousIsTheEarlierResultAcrossDrains) {
+  Send(1, 0, 30);
+  Start(
+      "query now every 12s { packets | reduce n = count() }"
+      "query q every 12s { let x = packets | reduce n = count(); previous(x) }");
+  RunInto(8);
+  Submit({.drain = {"s0"}});
+  RunInto(16);
+  Submit({.undrain = {"s0"}});
+  RunInto(30);
+  auto now = Results("now");
+  auto before = Results();
+  EXPECT_EQ(now[15]["rows"][0]["n"], 8);
+  for (Window w = 7; w < 28; w += 4) {
+    EXPECT_EQ(before[w]["status"], "exact") << w;
+    EXPECT_EQ(before[w]["rows"], now[w - 4]["rows"]) << w;
+  }
+}
+
+TEST_F(PastTest, ResultsCoverEachWindowOnceAcrossChangesOfEvery) {
+  const auto every = [](int seconds) {
+    return fmt::format("query q every {}s {{ packets | reduce n = count() }}", seconds);
+  };
+  Send(1, 0, 80);
+  Start(every(15));
+  for (const auto& [at, seconds] :
+       std::map<Window, int>{{6, 3}, {16, 15}, {26, 9}, {27, 12}, {55, 6}}) {
+    RunInto(at);
+    Replace(every(seconds));
+  }
+  RunInto(70);
+  int64_t counted = 0;
+  const auto results = Results();
+  for (const auto& [window, result] : results) {
+    counted += result.at("rows").at(0).at("n").get<int64_t>();
+    ASSERT_EQ(counted, 3 * (window + 1)) << result;
+  }
+  EXPECT_EQ(results.rbegin()->second["version"], 6);
+}
+
+TEST_F(PastTest, TimeThatCapturesLackIsNotTakenAsEmpty) {
+  Timeline& timeline = workload_.cluster.timeline;
+  timeline.stretches = {{kFirstWindow, kFirstWindow + 3}, {kFirstWindow + 12, kNever}};
+  timeline.lost = {{kFirstWindow + 4, kFirstWindow + 11}};
+  Send(1, 12, 20);
+  const std::string busy = "let busy = packets | reduce n = count() by ip.dst | filter n > 2;";
+  Start("query q { " + busy + "busy | anti join earlier(busy, 18s, 15s) on ip.dst | map ip.dst }" +
+        "query long every 6s { " + busy + "busy | anti join previous(busy) on ip.dst }");
+  RunInto(20);
+  EXPECT_EQ(Results()[13]["suspects"], Only("0.0.0.1"));
+  for (const char* name : {"q", "long"}) {
+    EXPECT_EQ(Results(name)[13]["status"], "degraded") << name;
+    EXPECT_EQ(Results(name)[13]["rows"], json::array()) << name;
+  }
+}
+
+TEST_F(PastTest, ANewcomerIsSuspectedAfterALongStop) {
+  Send(1, 0, 60);
+  Send(2, 55, 55);
+  Start(kNewcomers);
+  RunInto(4);
+  for (const Role role : {Role::kSwitch, Role::kStream}) {
+    for (const NodeId node : world_->Nodes(role)) world_->Kill(node);
+  }
+  RunInto(48);
+  for (const Role role : {Role::kSwitch, Role::kStream}) {
+    for (const NodeId node : world_->Nodes(role)) world_->Boot(node);
+  }
+  RunInto(58);
+  json result = Results()[55];
+  EXPECT_EQ(result["rows"], json::array());
+  EXPECT_EQ(result["suspects"], Only("0.0.0.2")) << result;
+  EXPECT_EQ(result["suspects_over_threshold"], true);
+}
+
+TEST_F(PastTest, ANewcomerIsSuspectedAfterAWindowWithTooManyRows) {
+  for (uint32_t host = 1; host < 600; host += 2) Send(host, 2, 2);
+  for (const uint32_t host : {2, 598}) Send(host, 6, 6);
+  Start(
+      "query q { let busy = packets | reduce n = count() by ip.dst | filter n > 2;"
+      " busy | anti join earlier(busy, 1d, 3s) on ip.dst | map ip.dst }");
+  RunInto(9);
+  json result = Results()[6];
+  EXPECT_EQ(result["suspects"].size(), 2) << result;
+  EXPECT_EQ(result["suspects_over_threshold"], true);
+  EXPECT_EQ(result["affected"][0]["reason"], "overflow");
+}
+
+TEST_F(PastTest, ASuccessorReadsMoreRowsOfAWindowThanASmallPartOfItsShare) {
+  workload_.cluster.config.budget = 4'000;
+  for (uint32_t host = 1; host < 400; host += 2) Send(host, 2, 2);
+  for (const uint32_t host : {2, 398}) Send(host, 10, 10);
+  Start(kNewcomers);
+  RunInto(6);
+  world_->Kill(Owner());
+  RunInto(13);
+  json result = Results()[10];
+  EXPECT_EQ(result["status"], "exact") << result;
+  EXPECT_EQ(result["rows"].size(), 2);
+}
+
+TEST_F(PastTest, AnOwnerThatLostTheRaceForAWindowTakesTheWinnersRows) {
+  Send(1, 0, 20);
+  Send(2, 15, 15);
+  for (const Nanos lead : {0, 20, 100, 300}) {
+    Start(kNewcomers);
+    world_->time().RunUntil(StartOf(kFirstWindow + 5) - lead * kMillisecond);
+    world_->Find(Owner())->environment->Pause();
+    world_->conditions().cut_from_store.insert(Owner());
+    RunInto(7);
+    world_->Find(Owner())->environment->Resume();
+    RunInto(10);
+    world_->conditions().cut_from_store.clear();
+    RunInto(18);
+    EXPECT_EQ(world_->history().commits.back().node, Owner().index);
+    EXPECT_EQ(Results()[15]["rows"], Only("0.0.0.2")) << Results()[15];
+  }
+}
+
+TEST_F(PastTest, SumsOnTheStreamSideKeepTheirLowerBoundsWithoutASwitch) {
+  Send(1, 0, 10, 5);
+  Send(2, 0, 10, 5);
+  const std::string hosts = "packets | reduce b = sum(ip.len) by ip.dst | filter b > 50";
+  const std::map<std::string, std::string> bodies = {
+      {"customers", "packets | lookup t on ip.dst | reduce all = sum(ip.len) by name"},
+      {"hosts", hosts + " | reduce all = sum(b)"},
+      {"mirrored", "packets | filter len(payload) < 9 | reduce all = sum(ip.len)"},
+      {"past", "let x = " + hosts + "; earlier(x, 3s, 3s) | reduce all = sum(b)"}};
+  std::vector<query::Query> queries;
+  for (const auto& [name, body] : bodies)
+    queries.push_back(query::CompileWithTable(body, "prefix,name\n0.0.0.0/24,a\n", name));
+  Start(std::move(queries));
+  world_->Kill({Role::kSwitch, 0});
+  RunInto(9);
+  for (const auto& [name, body] : bodies)
+    EXPECT_EQ(Results(name)[6]["rows"][0]["all"], 2 * 2 * 5 * 40) << Results(name)[6];
+}
+
+TEST_F(PastTest, ALimitOfZeroMutesOnlyItsOwnKeys) {
+  Send(1, 0, 10, 20);
+  Send(0x101, 6, 6, 20);
+  Start({query::CompileWithTable(
+      "let ends = packets | filter tcp.flags == 1 | reduce ends = count() by ip.dst;"
+      "packets | reduce n = count() by ip.dst | left join ends on ip.dst | lookup t on ip.dst"
+      " | filter n - ends > most | map ip.dst",
+      "prefix,most\n0.0.0.0/24,10\n0.0.1.0/24,0\n")});
+  world_->Kill({Role::kSwitch, 0});
+  RunInto(9);
+  for (const Window window : {5, 6}) {
+    json result = Results()[window];
+    EXPECT_EQ(result["suspects"], Only("0.0.0.1")) << result;
+    EXPECT_EQ(result["suspects_over_threshold"], true);
+    EXPECT_EQ(result.contains("suspects_complete"), window == 5);
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::sim

@@ -102,8 +102,26 @@ class HistoryTest(ClusterTestCase):
         self.assertTrue(list(elsewhere.glob("history-2/*.segment")))
         self.succeed("down", "--purge")
         self.assertEqual(list(self.dir.glob("history-*")), [])
+        (self.dir / "history-0").touch()  # So that the restore fails halfway.
+        self.assertNotEqual(needlepoint("restore", backup, "--dir", self.dir).returncode, 0)
+        (self.dir / "history-0").unlink()
+        self.assertIn("is unfinished", needlepoint("up", "--dir", self.dir).stderr)
         self.succeed("restore", backup)
         self.assert_whole()
+
+    def test_a_backup_never_replaces_the_last_copy_of_some_history(self):
+        alone = self.write("c", BRIEF.replace("nodes = 3", "nodes = 1"))
+        self.succeed("up", "--scenario", DEMO, "--speed", 3, "--config", alone)
+        self.record_an_attack()
+        backup = self.folder / "nightly.backup"
+        self.succeed("backup", backup)
+        saved = backup.read_bytes()
+        min(self.dir.glob("history-0/*.segment")).write_bytes(b"damaged")
+        refused = needlepoint("backup", backup, "--dir", self.dir)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("has history that the planners have lost", refused.stderr)
+        self.assertEqual(backup.read_bytes(), saved)
+        self.succeed("backup", self.folder / "other.backup")
 
     def test_a_full_disk_is_an_alarm_and_stops_nothing(self):
         disk = self.dir / "history-0"

@@ -45,9 +45,10 @@ absl::Status Backup(const BackupOptions& options) {
                                   !options.no_history};
   runtime::EventLoop loop;
   loop.StopOnSignals();
-  NP_ASSIGN_OR_RETURN(const uint64_t bytes,
-                      etcd::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}), tls, header,
-                                       options.file, std::bind_front(FetchHistory, cluster)));
+  NP_ASSIGN_OR_RETURN(
+      const uint64_t bytes,
+      etcd::SaveBackup(loop, cluster.EtcdOptionsOf(0, {}), tls, header, options.file,
+                       std::bind_front(FetchHistory, cluster, options.file)));
   fmt::print("Saved the store{} and the cluster file to {}: {:.1f} MB.\n",
              etcd::AttachedBytes(options.file) > 0 ? ", the history" : "", options.file,
              static_cast<double>(bytes) / 1e6);
@@ -203,6 +204,7 @@ absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader
   NP_RETURN_IF_ERROR(folder.StopAll().status());
   // The folder's own file may have been edited since.
   if (!fs::exists(options.cluster.Path())) {
+    NP_RETURN_IF_ERROR(ReplaceFile(folder.UnfinishedRestore(), ""));
     NP_RETURN_IF_ERROR(ReplaceFile(options.cluster.Path(), header.cluster_file, Readers::kOwner));
   }
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
@@ -217,6 +219,7 @@ absl::Status RestoreLocal(const BackupOptions& options, const etcd::BackupHeader
   for (size_t other = 1; other < cluster.etcd.size(); ++other) {
     etcd::SetDataAside(cluster.EtcdOptionsOf(other, deploy::EtcdFolder(folder.path, other)));
   }
+  fs::remove(folder.UnfinishedRestore());
   fmt::print("Restored the store to {}.\n", header.time);
   std::fflush(stdout);
   execl(ThisProgram().c_str(), ThisProgram().c_str(), "up", "--dir", folder.path.c_str(), nullptr);

@@ -64,6 +64,21 @@ absl::Status FetchWanted(const deploy::ClusterFile& cluster, const WantedWindows
   }
 }
 
+absl::Status CheckIsNoLastCopy(const std::filesystem::path& backup, const archive::Lineage& lineage,
+                               const archive::Windows& lost) {
+  if (lost.empty()) return absl::OkStatus();
+  fmt::print(stderr, "No planner has some of the history before window {}.\n", upper(lost));
+  if (!etcd::CheckBackup(backup).ok()) return absl::OkStatus();
+  return etcd::ReadAttachments(backup, [&](std::string_view bytes) {
+    const auto segment = archive::CheckSegment(std::string(bytes));
+    if (!segment.ok() || !intersects(lost, lineage.ValidIn(segment->id))) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("{} has history that the planners have lost, so nothing was saved: give it "
+                    "back to them with `needlepoint restore --planner`, or choose another file",
+                    backup.string()));
+  });
+}
+
 }  // namespace
 
 absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
@@ -75,10 +90,20 @@ absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
   return FetchWanted(cluster, wanted, take);
 }
 
-absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAttachment& take) {
-  absl::Status fetched = FetchWanted(
-      cluster, &archive::Inventory::OnlyArchived,
-      [&](const archive::Segment& segment, const auto& /*valid*/) { return take(segment.bytes); });
+absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesystem::path& replaced,
+                          const etcd::TakeAttachment& take) {
+  archive::Inventory latest;
+  archive::Windows saved;
+  const auto wanted = [&](const archive::Inventory& inventory, archive::Layer layer) {
+    latest = inventory;
+    return inventory.OnlyArchived(layer);
+  };
+  absl::Status fetched =
+      FetchWanted(cluster, wanted, [&](const archive::Segment& segment, const auto& /*valid*/) {
+        saved += latest.lineage.ValidIn(segment.id);
+        return take(segment.bytes);
+      });
+  if (fetched.ok()) return CheckIsNoLastCopy(replaced, latest.lineage, latest.Lost() - saved);
   if (!IsUnanswered(fetched)) return fetched;
   return absl::UnavailableError(
       fmt::format("{}, so nothing was saved: see `needlepoint status`, or add --no-history",

@@ -12,8 +12,10 @@ using TakeSegment = std::function<absl::Status(const archive::Segment&, const ar
 absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
                                const TakeSegment& take);
 
-// Fetches from the planners every window that has left the store by now.
-absl::Status FetchHistory(const deploy::ClusterFile& cluster, const etcd::TakeAttachment& take);
+// Fetches from the planners every window that has left the store by now. Fails if the planners have
+// lost some that the backup to be `replaced` still has.
+absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesystem::path& replaced,
+                          const etcd::TakeAttachment& take);
 
 // Adds a checked backup's segments to a planner's folder, whether or not the planner runs.
 absl::Status RestoreHistory(const std::filesystem::path& backup,

@@ -91,6 +91,12 @@ absl::Status Up(const UpOptions& options) {
   NP_ASSIGN_OR_RETURN(const Turn turn, TakeTurn(folder));
 
   if (fs::exists(options.cluster.Path())) {
+    if (fs::exists(folder.UnfinishedRestore())) {
+      return BadInput(
+          "a restore into {} is unfinished: run `needlepoint restore` again, or discard it with "
+          "`needlepoint down --purge`",
+          options.cluster.dir);
+    }
     NP_ASSIGN_OR_RETURN(const deploy::ClusterFile existing, options.cluster.Read());
     if (!existing.scratch) {
       NP_RETURN_IF_ERROR(CheckSameInputs(options, existing));

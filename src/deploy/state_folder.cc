@@ -144,7 +144,10 @@ absl::Status StateFolder::CheckRunsEtcd(uint32_t index) const {
 }
 
 absl::Status StateFolder::Clear() const {
-  if (!fs::exists(path / kClusterFileName)) return absl::OkStatus();
+  if (!fs::exists(path / kClusterFileName)) {
+    fs::remove(UnfinishedRestore());
+    return absl::OkStatus();
+  }
   NP_ASSIGN_OR_RETURN(const ClusterFile cluster, ReadClusterFile(path / kClusterFileName));
   NP_RETURN_IF_ERROR(CheckIsNoDeployment());
   if (InUse()) return BadInput("{} is in use, so nothing was deleted", path.string());
@@ -162,6 +165,7 @@ absl::Status StateFolder::Clear() const {
   for (const SwitchEntry& node : cluster.switches) fs::remove(cluster.IndexFileOf(node));
   fs::remove(FirstQueries());
   fs::remove(path / kClusterFileName);
+  fs::remove(UnfinishedRestore());
   return absl::OkStatus();
 }
 

@@ -16,6 +16,8 @@ struct StateFolder {
   std::filesystem::path Log(const NodeName& node) const;
   std::filesystem::path Lock(const NodeName& node) const;
   std::filesystem::path FirstQueries() const;  // Of a live cluster that was given none.
+  // Exists while a restore has brought the cluster file, and not yet the store.
+  std::filesystem::path UnfinishedRestore() const { return path / "needlepoint-restoring"; }
 
   // The process that does the node's work: for etcd, the server rather than its guard.
   std::optional<pid_t> Worker(const NodeName& node) const;

@@ -19,6 +19,8 @@ using delivery::SharedRecord;
 constexpr std::array<char, 8> kMagic = {'n', 'p', 's', 'e', 'g', '0', '1', '\n'};
 constexpr int kCompressionLevel = 9;
 constexpr size_t kBlockBytes = 1 << 20;  // A block ends with the record that takes it past this.
+// A result that came later is of a window that the cluster missed, which must age no history.
+constexpr Window kMostCountedDelay = 20;
 
 struct Preface {
   std::array<char, kMagic.size()> magic;
@@ -161,7 +163,8 @@ Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_len
   std::set<Window> counted;
   for (const SharedRecord& result : results) {
     index.id.reach = std::min(index.id.reach, result->FirstWindow());
-    if (result->window < end) counted.insert(result->window);
+    const bool missed = result->committed / window_length - result->window > kMostCountedDelay;
+    if (result->window < end && !missed) counted.insert(result->window);
   }
   index.id.counted = std::ssize(counted);
   std::string blocks;

@@ -25,7 +25,7 @@ struct SegmentId {
   Window first = 0;
   Window end = 0;
   Window reach = 0;  // The earliest window with a line here, which a repeat may put before `first`.
-  int64_t counted = 0;   // The windows under which it has a result.
+  int64_t counted = 0;   // The windows under which it has a result that was not long overdue.
   uint64_t lineage = 0;  // See inventory.h.
 };
 

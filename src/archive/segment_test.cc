@@ -130,5 +130,15 @@ TEST(KeyFilterTest, EventsWithOtherKeysAreLeftOut) {
               ElementsAre(wanted));
 }
 
+TEST(SegmentAgeTest, WindowsThatGotTheirResultsLongAfterwardsDoNotCount) {
+  std::vector<delivery::SharedRecord> results;
+  for (Window window = 0; window < 110; ++window) {
+    const Nanos committed = (window < 10 ? window + 2 : 5'000) * kSecond;
+    results.push_back(std::make_shared<const delivery::Record>(
+        delivery::Record{.window = window, .query = "q", .committed = committed, .lines = {"{}"}}));
+  }
+  EXPECT_EQ(MakeSegment(0, 110, 1, kSecond, results, {}).id.counted, 10);
+}
+
 }  // namespace
 }  // namespace needlepoint::archive

@@ -90,6 +90,15 @@ absl::Status HistoryFolder::Mark() const {
   return archive::OpenFolder(path, 0)->Write(file.filename(), mark);
 }
 
+std::vector<std::string> ArchivePlaces(const ClusterFile& cluster) {
+  std::vector<std::string> places;
+  for (const PlannerEntry& planner : cluster.planners) {
+    const std::string zone = cluster.ZoneOf(planner.address.host);
+    places.push_back(zone.empty() ? planner.address.host : zone);
+  }
+  return places;
+}
+
 void ClearHistoryFolders(const ClusterFile& cluster, const std::set<uint32_t>& planners,
                          const fs::path& dir) {
   for (const auto& [number, owner] : HistoryOwnersIn(dir)) {

@@ -23,6 +23,9 @@ struct HistoryFolder {
   bool in_doubt = false;  // It has files and no mark, so only the store can show whose they are.
 };
 
+// By planner, its zone or else its host. Archives in one place can be lost together.
+std::vector<std::string> ArchivePlaces(const ClusterFile& cluster);
+
 // Deletes the archives that are marked as this cluster's, and those without a mark of these
 // planners.
 void ClearHistoryFolders(const ClusterFile& cluster, const std::set<uint32_t>& planners,

@@ -42,6 +42,13 @@ TEST_F(HistoryFolderTest, ItFollowsItsPlannerThroughTheClusterFile) {
   EXPECT_EQ(Start(0), "history-1");
 }
 
+TEST_F(HistoryFolderTest, TwoOnOneHostAreInOnePlace) {
+  cluster_.planners[2].address.host = "other";
+  const std::vector<std::string> places = ArchivePlaces(cluster_);
+  EXPECT_EQ(places.at(0), places.at(1));
+  EXPECT_NE(places.at(0), places.at(2));
+}
+
 TEST_F(HistoryFolderTest, APlannerKeepsItAtANewAddress) {
   Start(2);
   cluster_.planners[2].address.port = 9;

@@ -1,4 +1,5 @@
 #include "node/participant.h"
+#include "deploy/history_folder.h"
 
 #include <unistd.h>
 
@@ -304,8 +305,7 @@ runtime::Cluster Participant::TakeStart(StartRecord start) {
   runtime::Cluster cluster{
       cluster_.config,     cluster_.MakeTopology(), start_.TimelineOf(cluster_),
       cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
-  for (const deploy::PlannerEntry& planner : cluster_.planners)
-    cluster.planner_zones.push_back(cluster_.ZoneOf(planner.address.host));
+  cluster.planner_zones = deploy::ArchivePlaces(cluster_);
   cluster.store_quota_bytes = cluster_.store_quota_bytes;
   return cluster;
 }

@@ -170,6 +170,16 @@ class PostgresTest(PostgresTestCase):
                 [[n, n, True] for n in counts],
             )
 
+    def test_a_role_with_its_own_schema_takes_no_other_clusters_tables(self):
+        west = "CREATE ROLE west LOGIN IN ROLE noc; CREATE SCHEMA AUTHORIZATION west"
+        subprocess.run([self.programs / "psql", self.url, "-Xqc", west], check=True)
+        for role, schema in ("noc", "public"), ("west", "west"):
+            scenario = self.write("s.toml", self.settings.replace("noc", role) + SCENARIO)
+            self.succeed("run", "--scenario", scenario, "--windows=2")
+            self.assertEqual(
+                self.select(f"SELECT count(*) FROM {schema}.needlepoint_results"), [[2]]
+            )
+
     def test_a_result_that_takes_many_statements_is_added_once(self):
         notes = ", ".join(f'note{i} = "{"x" * 1_000}"' for i in range(8))
         values = ", ".join(f"v{i} = n" for i in range(50))

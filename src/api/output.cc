@@ -20,6 +20,8 @@ constexpr Nanos kFailedRefreshGap = 2 * kSecond;
 constexpr Nanos kHarmlessFailure = 5 * kSecond;  // As when a receiver restarts.
 constexpr Nanos kLossShown = 300 * kSecond;      // Nothing mends one, so it is shown for a time.
 
+std::string Failing(const Sink& sink) { return sink.Name() + " is failing"; }
+
 }  // namespace
 
 // URLs often hold secrets, so messages leave them out.
@@ -55,7 +57,7 @@ Output::Output(net::asio::io_context& io, planner::PlannerNode& node,
 void Output::Start() {
   if (!node_.leadership().Leading() && net::SteadyNow() < next_load_) return Restart();
   next_load_ = net::SteadyNow() + control::kBeat;
-  cursor_.Load([this](absl::StatusOr<std::optional<Position>> position) {
+  cursor_.Load(Failing(*sink_), [this](absl::StatusOr<std::optional<Position>> position) {
     if (!position.ok() || !node_.leadership().Leading()) {
       failing_since_ = kNever;
       return Restart();
@@ -69,12 +71,11 @@ void Output::Subscribe(Subscription::Options options) {
   options.from = 0;
   options.from_oldest = true;
   options.skips_damaged = true;
+  options.on_gap = [this](const absl::Status& gap) {
+    NoteLoss(fmt::format("has a gap: {}", std::string(gap.message())));
+  };
   options.expand = Subscription::Expand::kBundles;
   const auto opened = [this, options](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
-    if (absl::IsOutOfRange(subscription.status())) {
-      NoteLoss(fmt::format("has a gap: {}", std::string(subscription.status().message())));
-      return Subscribe({.older = options.older});
-    }
     if (!subscription.ok()) {
       NoteTry(subscription.status(), net::SteadyNow());
       return Restart(control::kBeat);
@@ -148,7 +149,7 @@ void Output::NoteTry(const absl::Status& failure, Nanos began) {
   const std::string why(failure.message());
   spdlog::warn("{} failed ({}); will retry", sink_->Name(), why);
   if (now - failing_since_ < kHarmlessFailure) return;
-  cursor_.SetProblem(fmt::format("{} is failing: {}.", sink_->Name(), why));
+  cursor_.SetProblem(fmt::format("{}: {}.", Failing(*sink_), why));
   loss_shown_until_ = 0;
 }
 

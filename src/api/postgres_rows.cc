@@ -6,10 +6,14 @@
 
 namespace needlepoint::api {
 
-// It looks first, so that a role which may not create tables can use them.
+// It looks first, so that a role which may not create tables can use them. One that may takes
+// none from a later schema of its path, as those may be another cluster's.
 const char* const kCreateTablesSql = R"(
-DO $$ BEGIN
-  IF to_regclass('needlepoint_results') IS NULL THEN
+DO $$ DECLARE
+  own text := CASE WHEN has_schema_privilege(current_schema(), 'CREATE')
+              THEN quote_ident(current_schema()) || '.' ELSE '' END;
+BEGIN
+  IF to_regclass(own || 'needlepoint_results') IS NULL THEN
     CREATE TABLE needlepoint_results (
       query text NOT NULL, window_number bigint NOT NULL, start timestamptz NOT NULL,
       windows bigint NOT NULL, version bigint NOT NULL, labels jsonb NOT NULL,
@@ -17,7 +21,7 @@ DO $$ BEGIN
       revision bigint NOT NULL, PRIMARY KEY (window_number, query));
     CREATE INDEX ON needlepoint_results (query, start);
   END IF;
-  IF to_regclass('needlepoint_values') IS NULL THEN
+  IF to_regclass(own || 'needlepoint_values') IS NULL THEN
     CREATE TABLE needlepoint_values (
       query text NOT NULL, window_number bigint NOT NULL, start timestamptz NOT NULL,
       key jsonb NOT NULL, name text, low bigint, high bigint, exact boolean NOT NULL);

@@ -118,6 +118,11 @@ Window Archive::Oldest() const {
   return lost.empty() ? inventory_.lineage.start : upper(lost);
 }
 
+Window Archive::NextKept(Window gone) const {
+  return lower((inventory_.anywhere + Held() + Span(inventory_.floor, kNever)) &
+               Span(gone + 1, kNever));
+}
+
 void Archive::FindOldest(Window wanted, control::Callback<Window> done) {
   Survey([=, this](const absl::Status& surveyed) {
     if (!surveyed.ok()) return done(surveyed);

@@ -44,6 +44,7 @@ class Archive : public delivery::OlderRecords {
     ReadLayer(Layer::kCurrent, wanted, done);
   }
   void ReadLayer(Layer layer, const Wanted& wanted, const control::Callback<delivery::Batch>& done);
+  Window NextKept(Window gone) const override;
   void Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch);
 
   // Finds what is on the disk now. After an error, nothing is held.

@@ -176,6 +176,28 @@ TEST_F(ArchivesTest, AGapIsNamedForTheEarlierWindowsOfABundleThatItTook) {
   EXPECT_TRUE(lost_.empty());
 }
 
+TEST_F(ArchivesTest, AnOutputSkipsOnlyTheWindowsThatAreLost) {
+  Start();
+  Play(3);
+  Watcher watcher;
+  ASSERT_EQ(Watch(0, watcher), absl::OkStatus());
+  Play(60);
+  const std::string name = std::next(DiskOf(0).files.begin(), 3)->first;
+  const SegmentId lost = SegmentId::Parse(name).value();
+  for (const int planner : {0, 1, 2}) {
+    ASSERT_EQ(DiskOf(planner).files.erase(name), 1);
+    Restart(planner);
+  }
+  Play(2);
+  int gaps = 0;
+  on_gap_ = [&](const absl::Status&) { ++gaps; };
+  ASSERT_EQ(Watch(0, watcher), absl::OkStatus());
+  Lines expected = Committed("a", 0, lost.first - 1);
+  std::ranges::copy(Committed("a", lost.end), std::back_inserter(expected));
+  EXPECT_EQ(watcher.lines["a"], expected);
+  EXPECT_EQ(gaps, 1);
+}
+
 TEST_F(ArchivesTest, LargeResultsAreArchivedBeforeTheyCrowdTheStore) {
   cluster_.config.retention = 3'600 * kSecond;
   max_bytes_ = 20'000;

@@ -120,8 +120,10 @@ class ArchivesTest : public planner::PlannersTest {
   absl::Status Watch(int planner, Watcher& watcher, int64_t pages = 1'000) {
     using delivery::Subscription;
     const store::Revision end = database_.revision();
-    const Subscription::Options options{
-        .position = watcher.position, .from = 0, .older = &Node(planner).archive()};
+    const Subscription::Options options{.position = watcher.position,
+                                        .from = 0,
+                                        .older = &Node(planner).archive(),
+                                        .on_gap = on_gap_};
     NP_ASSIGN_OR_RETURN(const auto reader, Await<std::shared_ptr<Subscription>>([&](auto done) {
                           Subscription::Open(Node(planner).results(), options, done);
                         }));
@@ -166,6 +168,7 @@ class ArchivesTest : public planner::PlannersTest {
 
   Dice dice_{1};
   bool lossy_ = false;
+  std::function<void(const absl::Status&)> on_gap_;  // For Watch.
   int64_t most_rows_ = 3;
   Window next_ = kFirst;
   std::map<std::pair<Window, std::string>, Lines> results_;

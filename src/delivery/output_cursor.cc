@@ -11,6 +11,14 @@ namespace {
 constexpr const char* kCursorPrefix = "webhooks/";
 constexpr const char* kProblemPrefix = "output-problems/";
 
+std::optional<Position> PositionOf(const std::string& id,
+                                   const std::vector<store::Entry>& entries) {
+  const auto found = std::ranges::find(entries, kCursorPrefix + id, &store::Entry::key);
+  if (found == entries.end()) return std::nullopt;
+  const absl::StatusOr<Position> position = Position::Parse(found->value);
+  return position.ok() ? std::optional(*position) : std::nullopt;
+}
+
 }  // namespace
 
 // URLs often hold secrets. The one database keeps its position through a new password or host.
@@ -21,10 +29,7 @@ std::string Destination::Id() const {
 }
 
 std::optional<Position> Destination::PositionIn(const std::vector<store::Entry>& entries) const {
-  const auto found = std::ranges::find(entries, kCursorPrefix + Id(), &store::Entry::key);
-  if (found == entries.end()) return std::nullopt;
-  const absl::StatusOr<Position> position = Position::Parse(found->value);
-  return position.ok() ? std::optional(*position) : std::nullopt;
+  return PositionOf(Id(), entries);
 }
 
 std::vector<Destination> DestinationsOf(const Config& config) {
@@ -49,19 +54,38 @@ OutputCursor::OutputCursor(const control::Context& context, Destination to,
       key_(kCursorPrefix + to_.Id()),
       on_change_(std::move(on_change)) {}
 
-void OutputCursor::Load(control::Callback<std::optional<Position>> done) {
+void OutputCursor::Load(const std::string& failing,
+                        control::Callback<std::optional<Position>> done) {
   ++loads_;
   unsaved_ = 0;
   writing_ = lost_ = changed_ = false;
-  context_.store.Run({.then = {store::Get({key_}), store::Get({kProblemPrefix + to_.Id()})}},
-                     [this, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
-                       if (!read.ok()) return done(read.status());
-                       const std::vector<store::Entry>& found = read->entries[0];
-                       revision_ = found.empty() ? 0 : found[0].modified;
-                       position_ = to_.PositionIn(found);
-                       problem_ = read->entries[1].empty() ? "" : read->entries[1][0].value;
-                       done(position_);
-                     });
+  context_.store.Run(
+      {.then = {store::Get({key_}), store::Get({kProblemPrefix + to_.Id()}),
+                store::Get(OutputCursors()), store::Get(store::PrefixRange(kProblemPrefix))}},
+      [this, failing, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
+        if (!read.ok()) return done(read.status());
+        const std::vector<store::Entry>& found = read->entries[0];
+        revision_ = found.empty() ? 0 : found[0].modified;
+        position_ = to_.PositionIn(found);
+        problem_ = read->entries[1].empty() ? "" : read->entries[1][0].value;
+        taken_over_.clear();
+        if (!position_) TakeOver(failing, *read);
+        done(position_);
+      });
+}
+
+void OutputCursor::TakeOver(const std::string& failing, const store::TxnResult& read) {
+  const std::vector<Destination> configured = DestinationsOf(context_.cluster.config);
+  for (const store::Entry& problem : read.entries[3]) {
+    const std::string id = problem.key.substr(std::string_view(kProblemPrefix).size());
+    if (!problem.value.starts_with(failing) ||
+        std::ranges::count(configured, id, &Destination::Id) > 0)
+      continue;
+    const std::optional<Position> left = PositionOf(id, read.entries[2]);
+    if (!left || (position_ && position_->done <= left->done)) continue;
+    position_ = left;
+    taken_over_ = problem.key;
+  }
 }
 
 void OutputCursor::Advance(Position position, size_t events) {
@@ -102,11 +126,11 @@ void OutputCursor::Write(const std::string& value, const std::string& problem, s
     WriteNext();
     on_change_();
   };
-  context_.store.Run(
-      {.conditions = {{.range = {key_}, .revision = revision_}},
-       .then = {store::Put(key_, value), store::Put(kProblemPrefix + to_.Id(), problem)},
-       .otherwise = {store::Get({key_})}},
-      on_written);
+  store::Txn txn{.conditions = {{.range = {key_}, .revision = revision_}},
+                 .then = {store::Put(key_, value), store::Put(kProblemPrefix + to_.Id(), problem)},
+                 .otherwise = {store::Get({key_})}};
+  if (!taken_over_.empty()) txn.then.push_back(store::Delete({taken_over_}));
+  context_.store.Run(std::move(txn), on_written);
 }
 
 }  // namespace needlepoint::delivery

@@ -36,8 +36,9 @@ class OutputCursor {
   // `on_change` is called when `unsaved` has fallen, or `lost` has become true.
   OutputCursor(const control::Context& context, Destination to, std::function<void()> on_change);
 
-  // Forgets what is not saved, and gives the stored position, if there is one.
-  void Load(control::Callback<std::optional<Position>> done);
+  // Forgets what is not saved, and gives the stored position, if there is one. Or else it takes
+  // over from an output that is no longer configured, and whose problem begins with `failing`.
+  void Load(const std::string& failing, control::Callback<std::optional<Position>> done);
 
   // The receiver has taken `events` more, and is at `position`.
   void Advance(Position position, size_t events);
@@ -54,6 +55,7 @@ class OutputCursor {
  private:
   void Write(const std::string& value, const std::string& problem, size_t events);
   void WriteNext();
+  void TakeOver(const std::string& failing, const store::TxnResult& read);
 
   const control::Context& context_;
   const Destination to_;
@@ -63,7 +65,8 @@ class OutputCursor {
   store::Revision revision_ = 0;
   std::optional<Position> position_;
   std::string problem_;
-  bool changed_ = false;  // Either of those, since the last write began.
+  bool changed_ = false;    // Either of those, since the last write began.
+  std::string taken_over_;  // The key of that output's problem.
   size_t unsaved_ = 0;
   bool writing_ = false;
   bool lost_ = false;

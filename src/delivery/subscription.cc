@@ -110,6 +110,7 @@ void Subscription::Open(Feed& feed, Options options,
                     const Window wanted = options.position ? options.position->Oldest()
                                                            : options.from.value_or(kNever);
                     if (options.older == nullptr || wanted >= floor.value_or(0)) return open(floor);
+                    if (options.on_gap && options.position) return open(wanted);
                     options.older->FindOldest(wanted, open);
                   });
 }
@@ -213,6 +214,12 @@ void Subscription::ScanOlder(const control::Callback<Page>& done) {
   const auto deliver = [weak = weak_from_this(), done](absl::StatusOr<Batch> batch) {
     const auto self = weak.lock();
     if (!self) return;
+    if (absl::IsOutOfRange(batch.status()) && self->on_gap_) {
+      const Window first = self->at_.window;
+      batch = Batch{.end = self->older_->NextKept(first)};
+      self->on_gap_(absl::OutOfRangeError(
+          fmt::format("windows {} to {} are no longer kept", first, batch->end - 1)));
+    }
     if (!batch.ok()) return done(batch.status());
     self->batch_ = *std::move(batch);
     done(self->TakeOlder());

@@ -33,6 +33,8 @@ class OlderRecords {
 
   // The first batch, of at least one window. kOutOfRange if that window has expired or is lost.
   virtual void Read(Wanted wanted, control::Callback<Batch> done) = 0;
+  // After that error, the next window that is kept here or in the store.
+  virtual Window NextKept(Window gone) const = 0;
 };
 
 // Yields every line after a position once, each query's in window order. It reads only when asked.
@@ -50,6 +52,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     OlderRecords* older = nullptr;  // Without it, the reader is limited to the store.
     bool skips_damaged =
         false;  // For a reader that serves all queries. The feed reports the record.
+    // With it and a position, older windows that are gone are reported here, and passed over.
+    std::function<void(const absl::Status&)> on_gap;
   };
   using Page = std::vector<Delivery>;
 
@@ -76,7 +80,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
         queries_(options.queries),
         expand_(options.expand),
         older_(options.older),
-        skips_damaged_(options.skips_damaged) {}
+        skips_damaged_(options.skips_damaged),
+        on_gap_(options.on_gap) {}
 
  private:
   bool InRecent() const;
@@ -104,6 +109,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   const Expand expand_;
   OlderRecords* const older_;
   const bool skips_damaged_;
+  const std::function<void(const absl::Status&)> on_gap_;
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
   Window span_ = 1;             // Windows that the next page of a scan covers.

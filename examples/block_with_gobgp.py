@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Drops attacks with Flowspec rules in GoBGP, for as long as their alerts last.
 
-    needlepoint watch --events | block_with_gobgp.py --never-block never.txt
+    needlepoint watch --events --from oldest | block_with_gobgp.py --never-block never.txt
 
 It acts only on certain alerts of queries with a label such as `block = "TCP SYN"`. It inspects
 the victim, and announces a rule for each kind of traffic whose name begins with those words.
@@ -24,36 +24,60 @@ from typing import Any
 Network = IPv4Network | IPv6Network
 Rule = tuple[str, ...]  # The address family, and the words of the match.
 
-VICTIM_COLUMNS = ("ip.dst", "ipv6.dst", "net.dst")
+VICTIM_COLUMNS = ("ip.dst", "ipv6.dst", "net.dst", "net")
 SHORTEST_PREFIX = {4: 24, 6: 48}
 LEAST_SHARE = 0.1  # Of the victim's packets, for a kind to be blocked.
 RETRY_SECONDS = 30
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 @dataclass
 class Attack:
     victim: Network
-    kind: str
+    query: str
+    kinds: str  # With commas between.
     rules: list[Rule] = field(default_factory=list)
     next_try: float = 0
 
 
 def output_of(*command: str) -> str | None:
-    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    # In a session of its own, so that a closing terminal does not stop a withdrawal.
+    done = subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, text=True, start_new_session=True
+    )
     if done.returncode != 0:
         logging.error("%s failed: %s", command[0], (done.stderr + done.stdout).strip())
     return done.stdout if done.returncode == 0 else None
 
 
-def find_rules(attack: Attack) -> list[Rule]:
-    output = output_of("needlepoint", "inspect", str(attack.victim), "--json")
-    report = json.loads(output or '{"kinds": []}')
+def addresses_in(key: dict[str, Any]) -> list[Network]:
+    return [ip_network(key[name]) for name in VICTIM_COLUMNS if key.get(name)]
+
+
+def was_under_way(attack: Attack, report: dict[str, Any]) -> bool:
+    """Whether the query names the victim in the inspected window, which may be a pause."""
+    watch = (
+        "needlepoint",
+        "watch",
+        attack.query,
+        f"--from={report['window']}",
+        "--count=1",
+        "--json",
+    )
+    result = json.loads(output_of("timeout", "10", *watch) or "{}")
+    return result.get("start") == report["start"] and any(
+        named.overlaps(attack.victim) for row in result["rows"] for named in addresses_in(row)
+    )
+
+
+def find_rules(attack: Attack, report: dict[str, Any]) -> list[Rule]:
+    wanted = tuple(f"{kind.strip()} " for kind in attack.kinds.split(","))
     return [
         (report["flowspec_family"], *kind["flowspec"])
         for kind in report["kinds"]
         if kind["flowspec"]
         and kind["share"] >= LEAST_SHARE
-        and f"{kind['name']} ".startswith(f"{attack.kind} ")
+        and f"{kind['name']} ".startswith(wanted)
     ]
 
 
@@ -85,7 +109,7 @@ class Blocker:
         elif any(net.version == victim.version and net.overlaps(victim) for net in self.never):
             logging.info("sparing %s: it is on the never-block list", victim)
         else:
-            self.attacks.setdefault(event["id"], Attack(victim, kind))
+            self.attacks.setdefault(event["id"], Attack(victim, event["query"], kind))
 
     def change(self, verb: str, rule: Rule) -> bool:
         family, *match = rule
@@ -118,10 +142,19 @@ class Blocker:
             time.sleep(0.5)
             return
         attack = min(due, key=lambda one: one.next_try)
-        attack.rules = find_rules(attack)
-        attack.next_try = time.monotonic() + RETRY_SECONDS
-        if not attack.rules:
-            logging.info("sparing %s for now: no flood of %s was found", attack.victim, attack.kind)
+        output = output_of("needlepoint", "inspect", str(attack.victim), "--json")
+        report = json.loads(output or '{"kinds": []}')
+        rules = find_rules(attack, report)
+        attack.next_try = time.monotonic()
+        if output and not was_under_way(attack, report):
+            logging.info("sparing %s for now: no attack in the inspected window", attack.victim)
+        elif rules:
+            attack.rules = rules
+        else:
+            attack.next_try += RETRY_SECONDS
+            logging.info(
+                "sparing %s for now: no flood of %s was found", attack.victim, attack.kinds
+            )
 
 
 def read_networks(path: str) -> list[Network]:
@@ -130,6 +163,12 @@ def read_networks(path: str) -> list[Network]:
         return [ip_network(line) for line in lines if line]
     except (OSError, ValueError) as error:
         raise argparse.ArgumentTypeError(error) from error
+
+
+def stop(*_: object) -> None:
+    for number in STOP_SIGNALS:  # A second one must not interrupt the withdrawal.
+        signal.signal(number, signal.SIG_IGN)
+    sys.exit()
 
 
 def main() -> None:
@@ -142,8 +181,8 @@ def main() -> None:
     add("--gobgp", default="127.0.0.1:50051", help="the API of gobgpd (%(default)s)")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    for stop in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(stop, lambda *_: sys.exit())
+    for number in STOP_SIGNALS:
+        signal.signal(number, stop)
 
     blocker = Blocker(options.never_block, options.max_rules, options.gobgp)
     # Events are read during an inspection too, so an alert that ends meanwhile gets no rule.

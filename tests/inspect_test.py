@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -29,10 +30,11 @@ def attack(query, victim):
     return f'[[attack]]\nquery = "{query}"\nvictim = "{victim}"\nseconds = 3_600\n'
 
 
-def alert(victim, event="start", certainty="certain", block="TCP SYN"):
+def alert(victim, event="start", certainty="certain", block="TCP SYN", query="syn_flood"):
     labels = {"block": block} if block else {}
-    fields = {"id": victim, "key": {"net.dst": victim}, "labels": labels, "certainty": certainty}
-    return json.dumps({"event": event, **fields}) + "\n"
+    key = {"net" if "/" in victim else "net.dst": victim}
+    fields = {"id": victim, "key": key, "labels": labels, "certainty": certainty}
+    return json.dumps({"event": event, "query": query, **fields}) + "\n"
 
 
 class AttackTutorialTest(TutorialTestCase):
@@ -141,7 +143,10 @@ class InspectTest(ClusterTestCase):
         send(alert("10.0.0.0/8"), "no single victim")
         send(alert(suspected, certainty="suspected"), "only suspected")
         send(alert(other, block="UDP"), "no flood of UDP")
-        send(alert(second, block="UDP from port 53"), f"blocked destination {second}")
+        # That query has no row for it, as in a pause between pulses.
+        send(alert(other, "end") + alert(other, query="dns"), "no attack in the inspected window")
+        dns_alert = alert(second, block="UDP fragments, UDP from port 53", query="dns")
+        send(alert(other, "end") + dns_alert, f"blocked destination {second}")
         send(alert(first) + alert(third), f"over the cap: destination {first}")
         syn, dns = rules()
         self.assertRegex(syn, rf"{first}/32..protocol: ==tcp.*tcp-flags: =S&!FRPAU")
@@ -149,6 +154,7 @@ class InspectTest(ClusterTestCase):
 
         send(alert(first, "end"), f"blocked destination {third}")
         self.assertEqual(rules(), [syn.replace(first, third), dns])
-        blocker.terminate()
-        blocker.wait()
+        while blocker.poll() is None:  # A terminal that closes sends it more than once.
+            blocker.send_signal(signal.SIGHUP)
+            time.sleep(0.002)
         self.assertEqual(rules(), [])

@@ -50,11 +50,14 @@ TEST_F(InspectionReportTest, EachVectorGetsARuleOfItsOwn) {
   Sample(300, [](Flow flow) {
     return MakeUdp({flow.source, flow.destination, 123, flow.source_port});
   });
-  Sample(200, [](Flow flow) {
-    Packet packet = MakeUdp({flow.source, flow.destination, 53, 53});
-    packet.SetBits(Field::kNetFragment, 1);
-    return packet;
-  });
+  for (const bool first : {false, true}) {
+    Sample(first ? 150 : 200, [&](Flow flow) {
+      Packet packet = MakeUdp({flow.source, flow.destination, 53, flow.source_port});
+      packet.SetBits(Field::kNetFragment, 1);
+      if (!first) packet.words[kPresentWord] &= ~(kHasUdp | kHasUdpPorts);
+      return packet;
+    });
+  }
   Sample(100, [](Flow flow) {
     flow.source = Prefix::V4(0xcb007100 + flow.source_port % 256);
     return MakeTcp(flow, 0);
@@ -65,6 +68,7 @@ TEST_F(InspectionReportTest, EachVectorGetsARuleOfItsOwn) {
                   "TCP SYN to port 80: protocol ==6 destination-port ==80 tcp-flags =S&!FRPAU",
                   "UDP from port 123: protocol ==17 source-port ==123",
                   "UDP fragments: protocol ==17 fragment =is-fragment =first-fragment",
+                  "UDP from port 53: protocol ==17 source-port ==53",
                   "TCP without flags: source 203.0.113.0/24 protocol ==6 tcp-flags !FSRPAU",
                   "TCP PSH+ACK"));
 }

@@ -15,17 +15,18 @@ constexpr int64_t kMostNamedPorts = 10;  // A port needs one in so many of the l
 constexpr int64_t kFewestPacketsOfPort = 5;
 
 std::optional<uint32_t> EitherField(const Packet& packet, Field one, Field other) {
-  if (packet.Bits(Field::kNetFragment) != 0) return std::nullopt;  // Only the first has them.
   if (packet.Has(one)) return packet.Bits(one);
   return packet.Has(other) ? std::optional(packet.Bits(other)) : std::nullopt;
 }
 
+// A first fragment has its ports, and a rule for those matches it.
 TrafficKind KindWithoutPorts(const Packet& packet) {
+  const bool has_ports = packet.Has(Field::kTcpSrcPort) || packet.Has(Field::kUdpSrcPort);
   TrafficKind kind{.protocol = packet.Bits(Field::kNetProto),
-                   .fragments = packet.Bits(Field::kNetFragment) != 0,
-                   .icmp_type = EitherField(packet, Field::kIcmpType, Field::kIcmpv6Type)};
-  if (!kind.fragments && packet.Has(Field::kTcpFlags))
-    kind.tcp_flags = packet.Bits(Field::kTcpFlags) & kNamedTcpFlags;
+                   .fragments = packet.Bits(Field::kNetFragment) != 0 && !has_ports};
+  if (kind.fragments) return kind;
+  kind.icmp_type = EitherField(packet, Field::kIcmpType, Field::kIcmpv6Type);
+  if (packet.Has(Field::kTcpFlags)) kind.tcp_flags = packet.Bits(Field::kTcpFlags) & kNamedTcpFlags;
   return kind;
 }
 

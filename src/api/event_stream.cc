@@ -2,8 +2,10 @@
 
 #include "api/access_control.h"
 #include "api/attempts.h"
+#include "api/sse_parser.h"
 #include "base/wire.h"
 #include "delivery/subscription.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -14,13 +16,14 @@ class EventStream : public Stream {
  public:
   EventStream(const planner::Leadership& leadership, std::shared_ptr<Subscription> subscription,
               std::string name, std::string suffix, const control::TokenBook& tokens,
-              control::Caller caller)
+              control::Caller caller, bool timed)
       : leadership_(leadership),
         subscription_(std::move(subscription)),
         name_(std::move(name)),
         suffix_(std::move(suffix)),
         tokens_(tokens),
         caller_(std::move(caller)),
+        timed_(timed),
         sent_(subscription_->position()) {}
 
   void Next(std::function<void(Piece)> done) override {
@@ -39,6 +42,8 @@ class EventStream : public Stream {
       // In the midst of a pass, a position can hold the name of another's query.
       const delivery::Position& at = subscription_->position();
       if (!caller_.IsLimited() || at.query.empty()) sent_ = at;
+      if (timed_ && subscription_->HasCaughtUp() && net::SteadyNow() >= beat_ + kHeartbeatInterval)
+        text += Beat(true);
       done({std::move(text)});
     });
   }
@@ -46,12 +51,18 @@ class EventStream : public Stream {
   // A bare id keeps a quiet client's position inside the retention.
   Piece Heartbeat() override {
     if (IsRevoked()) return Failure(absl::UnauthenticatedError("the token has been revoked"));
+    const bool is_first = !std::exchange(begun_, true);
     // Another planner may still reach the store.
-    const bool cut_off = std::exchange(begun_, true) && !leadership_.StoreReachable();
-    return {fmt::format("id: {}{}\n\n", sent_.ToString(), suffix_), cut_off};
+    return {Beat(timed_ && is_first), !is_first && !leadership_.StoreReachable()};
   }
 
  private:
+  std::string Beat(bool with_time) {
+    beat_ = net::SteadyNow();
+    return fmt::format("id: {}{}\n{}\n", sent_.ToString(), suffix_,
+                       with_time ? fmt::format("data: {}\n", beat_) : "");
+  }
+
   bool IsRevoked() const { return !caller_.sha256.empty() && !tokens_.Find(caller_.sha256).ok(); }
 
   Piece Failure(const absl::Status& status) const {
@@ -66,6 +77,8 @@ class EventStream : public Stream {
   const std::string suffix_;  // Of each id.
   const control::TokenBook& tokens_;
   const control::Caller caller_;
+  const bool timed_;  // See kTimedBeatsHeader.
+  Nanos beat_ = 0;    // When the last heartbeat was made.
   delivery::Position sent_;
   bool begun_ = false;
 };
@@ -110,6 +123,7 @@ void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std
   Subscription::Open(
       feed, *std::move(options),
       [&node, &feed, &tokens, caller = call.caller, name, respond,
+       timed = !call.Header(kTimedBeatsHeader).empty(),
        id = LastId(call)](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
         if (!subscription.ok()) return respond(Reply::Error(subscription.status()));
         const std::string suffix = SuffixOf(node, feed);
@@ -124,7 +138,7 @@ void OpenEventStream(planner::PlannerNode& node, delivery::Feed& feed, const std
           return respond(Reply::Error(absl::UnavailableError("this planner is catching up")));
         respond({.content_type = kEventStreamType,
                  .stream = std::make_shared<EventStream>(node.leadership(), *subscription, name,
-                                                         suffix, tokens, caller)});
+                                                         suffix, tokens, caller, timed)});
       });
 }
 

@@ -7,6 +7,10 @@
 
 namespace needlepoint::api {
 
+// A client that sends this header also gets heartbeats while its stream is busy, once that has
+// caught up. Their data, and the first heartbeat's, is the planner's steady time in nanoseconds.
+inline constexpr char kTimedBeatsHeader[] = "needlepoint-timed-beats";
+
 struct ServerEvent {
   std::string id;
   std::string type;  // Empty for a heartbeat.

@@ -1,5 +1,7 @@
 #include "api/watcher.h"
 
+#include <absl/strings/numbers.h>
+
 #include "api/attempts.h"
 #include "api/limits.h"
 #include "api/protocol.h"
@@ -19,6 +21,7 @@ constexpr Nanos kPauseAfterCrowding = 30 * kSecond;
 constexpr Nanos kStallMemory = 5 * kSecond;
 constexpr Nanos kPauseBetweenChecks = kSecond;
 constexpr Nanos kLongestSharedBusy = 3 * kSecond;
+constexpr Nanos kMostDriftPerBeat = kMillisecond;  // Between this clock and a planner's.
 
 }  // namespace
 
@@ -52,6 +55,7 @@ absl::Status Watcher::Run(size_t planner) {
 
 void Watcher::Open(Stream& stream, size_t planner) {
   net::HttpRequest request = request_;
+  request.headers.emplace_back(kTimedBeatsHeader, "1");
   if (!stream.place.last_id.empty()) {
     request.headers.emplace_back("Last-Event-ID", stream.place.last_id);
   }
@@ -77,7 +81,17 @@ void Watcher::Drop(Stream& stream) {
   stream = {std::move(stream.place), stream.planner};
 }
 
-// A link that is never quiet may have no room to carry each line twice.
+// Whether a heartbeat with that time has waited behind other lines on its way.
+bool Watcher::WasHeldUp(Stream& stream, std::string_view time) const {
+  if (stream.quickest != kNever) stream.quickest += kMostDriftPerBeat;
+  Nanos sent = 0;
+  if (!absl::SimpleAtoi(std::string(time), &sent) || sent < 0) return false;
+  const Nanos ahead = heard_ - sent;
+  stream.quickest = std::min(stream.quickest, ahead);
+  return ahead - kHeartbeatInterval > stream.quickest;
+}
+
+// A link that brings no heartbeat promptly may have no room to carry each line twice.
 void Watcher::RelieveLink() {
   if (heard_ - quiet_ < kLongestSharedBusy || !std::ranges::all_of(streams_, &Stream::live)) return;
   Drop(*std::ranges::min_element(streams_, {}, &Stream::busy_bytes));
@@ -123,7 +137,7 @@ std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& eve
   const bool is_first = !std::exchange(stream.live, true);
   Place& place = stream.place;
   place.last_id = event.id;
-  if (event.type.empty()) return TakeHeartbeat(stream, is_first);
+  if (event.type.empty()) return TakeHeartbeat(stream, event.data, is_first);
   const absl::StatusOr<delivery::Position> position = delivery::Position::Parse(event.id);
   if (!position.ok()) return absl::InternalError("the answer is not a planner's");
   if (const auto behind = place.behind.find(position->query); behind != place.behind.end()) {
@@ -134,10 +148,12 @@ std::optional<absl::Status> Watcher::Take(Stream& stream, const ServerEvent& eve
   return handlers_.take(event.data) ? std::nullopt : std::optional(absl::OkStatus());
 }
 
-std::optional<absl::Status> Watcher::TakeHeartbeat(const Stream& stream, bool is_first) {
+std::optional<absl::Status> Watcher::TakeHeartbeat(Stream& stream, std::string_view time,
+                                                   bool is_first) {
+  if (WasHeldUp(stream, time)) return std::nullopt;
   quiet_ = heard_;
   for (Stream& each : streams_) each.busy_bytes = 0;
-  // The stream is quiet, so no backlog will be read twice.
+  // The stream has caught up, so no backlog will be read twice.
   if (!is_first) OpenSpareOf(stream);
   // A check takes a round trip, in which more heartbeats may come.
   if (!handlers_.check || net::SteadyNow() - checked_ < kPauseBetweenChecks) return std::nullopt;

@@ -42,8 +42,9 @@ class Watcher {
     size_t planner = 0;
     net::HttpClient::Cancel cancel;  // Null if it is closed.
     SseParser parser;
-    bool live = false;      // It has had an event since it was opened.
-    size_t busy_bytes = 0;  // Since either stream was quiet.
+    bool live = false;        // It has had an event since it was opened.
+    size_t busy_bytes = 0;    // Since `quiet_`.
+    Nanos quickest = kNever;  // The least by which this clock was ahead of a heartbeat's time.
     // Left by the HTTP client's callbacks.
     std::string unread;
     std::optional<absl::Status> ended;
@@ -55,12 +56,13 @@ class Watcher {
   void Open(Stream& stream, size_t planner);
   void OpenSpareOf(const Stream& stream);
   static void Drop(Stream& stream);
+  bool WasHeldUp(Stream& stream, std::string_view time) const;
   void RelieveLink();
   void ForgetStalls();
   // Each gives the watch's outcome, if it ends.
   std::optional<absl::Status> Read(Stream& stream);
   std::optional<absl::Status> Take(Stream& stream, const ServerEvent& event);
-  std::optional<absl::Status> TakeHeartbeat(const Stream& stream, bool is_first);
+  std::optional<absl::Status> TakeHeartbeat(Stream& stream, std::string_view time, bool is_first);
   std::optional<absl::Status> Close(Stream& stream, const absl::Status& why);
 
   net::asio::io_context& io_;
@@ -72,7 +74,7 @@ class Watcher {
   std::array<Stream, 2> streams_;
   Nanos heard_;
   Nanos next_spare_ = 0;
-  Nanos quiet_ = 0;      // The last heartbeat.
+  Nanos quiet_ = 0;      // The last heartbeat that was not held up.
   Nanos checked_ = 0;    // When the last check ended.
   size_t timeouts_ = 0;  // Since anything was heard.
   size_t stalls_ = 0;    // Timeouts in the middle of a line.

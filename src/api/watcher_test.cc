@@ -8,6 +8,8 @@
 #include <future>
 #include <semaphore>
 
+#include "net/trace_clock.h"
+
 namespace needlepoint::api {
 namespace {
 
@@ -148,6 +150,32 @@ TEST_F(WatcherTest, OnALinkThatIsNeverQuietTheSlowerStreamIsGivenUp) {
   EXPECT_TRUE(left);
   second_.Give({"z9"});
   EXPECT_TRUE(outcome_.get().ok());
+}
+
+class BusyWatcherTest : public WatcherTest {
+ protected:
+  // Neither stream is ever quiet. Their heartbeats bear the times that `sent` gives.
+  bool GivesUpAStream(const std::function<Nanos()>& sent) {
+    bool left = false;
+    for (int i = 0; i < 100 && !left; ++i) {
+      const std::string beat = fmt::format("id: {}\ndata: {}\n\n", first_.id, sent());
+      second_.Write(": more than the other brings\n" + beat + beat);
+      net::ErrorCode gone;
+      asio::write(first_.socket, asio::buffer(beat), gone);
+      left = gone || first_.IsLeftWithin(50ms);
+    }
+    second_.Give({"z9"});
+    EXPECT_TRUE(outcome_.get().ok());
+    return left;
+  }
+};
+
+TEST_F(BusyWatcherTest, BothStreamsStayWhileTheLinkKeepsUp) {
+  EXPECT_FALSE(GivesUpAStream(net::SteadyNow));
+}
+
+TEST_F(BusyWatcherTest, OneIsGivenUpWhenTheLinkFallsBehind) {
+  EXPECT_TRUE(GivesUpAStream([] { return net::SteadyNow() / 2; }));
 }
 
 TEST_F(WatcherTest, AfterAStallInMidResultItWaitsLongerForAWhile) {

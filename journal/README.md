@@ -45,6 +45,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Naming a surge's victims](surge.md)
 - [The stream node's CPU](stream-cpu.md)
 - [From the close to the result](delivery-time.md)
+- [One deadline](one-deadline.md)
 
 ## Planning and admission
 

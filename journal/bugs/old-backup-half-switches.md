@@ -11,7 +11,7 @@
 **A bug in this fix** was found by the tester `r-upgrade`, an independent model (`drained_backlog_blanked`). A late window in which every switch was drained counted as dropped, though none was silent,
 and its `previous` lost its rows. The new rule now needs a silent switch (`PendingResultsTest.ALateWindowWithEverySwitchDrainedIsRun`).
 
-**Open.** While most of today's switches are down, a node cannot tell that from being cut off, and works through the backlog window by window (`LongStopTest.KnownBugResultsCatchUpThoughMostSwitchesAreDown`).
+**Left open, and [fixed later](backlog-while-switches-down.md).** While most of today's switches were down, a node could not tell that from being cut off, and worked through the backlog window by window.
 We thought of a limit on age, as a switch holds 1,024 snapshots at most. But those need not be the latest windows, so it could drop a result that a switch still holds.
 
 **Test.** `LongStopTest.ResultsCatchUpThoughHalfOfTheSwitchesAreGone`: 327 of 5,000 results before the fix.

@@ -26,8 +26,8 @@ bool BlankResults::IsDropped(const plan::Plan& plan, Window window) const {
       ++silent;
     }
   }
-  // The silent ones may have left since, unless this node is just cut off from today's switches.
-  return dropped > silent || (silent > 0 && puller_.ReachesSwitches());
+  // If all are silent, they may have left since, or this node may be cut off.
+  return dropped > 0 || (silent > 0 && puller_.ReachesSwitches());
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {

@@ -15,7 +15,7 @@ class BlankResults {
                const Puller& puller)
       : context_(context), make_run_(make_run), plans_(plans), puller_(puller) {}
 
-  // Whether no switch could say anything about the window.
+  // Whether no switch that answers this node could say anything about the window.
   bool IsDropped(const plan::Plan& plan, Window window) const;
 
   // For a window that is dropped. If many that follow would get the same result, it is repeated in

@@ -9,7 +9,7 @@ class CongestionTest : public Rig {
  protected:
   static constexpr uint32_t kNodes = 16;
 
-  void ExpectExactWhenARoundTakes(Nanos round) {
+  void ExpectExactWhenARoundTakes(Nanos round, Nanos wait = 0) {
     std::vector<plan::PlannedQuery> queries;
     for (uint32_t owner = 0; owner < kNodes; ++owner) {
       queries.push_back(Query(fmt::format("q{:02}", owner), owner, 1));
@@ -18,6 +18,7 @@ class CongestionTest : public Rig {
     Launch(kNodes, 50);
     time_.RunUntil(Close(kFirst + 1) - kSecond);
     for (FakeSwitch& fake : switches_) fake.time_per_pull = round / kNodes;
+    time_.RunUntil(Close(kFirst + 4) + wait);
     for (const plan::PlannedQuery& query : queries) ExpectExact(query.name, 5, 2 * kWindow);
   }
 };
@@ -84,7 +85,7 @@ TEST_F(CongestionTest, ARunGoesOnWithoutASlowSwitchThatDiesBeforeItIsAsked) {
 }
 
 TEST_F(CongestionTest, KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow) {
-  KNOWN_BUG(ExpectExactWhenARoundTakes(2 * kWindow / 3));
+  KNOWN_BUG(ExpectExactWhenARoundTakes(2 * kWindow / 3, 2 * kWindow));
 }
 
 TEST_F(CongestionTest, LinksThatAreKnownToBeSlowSetOffNoTakeovers) {

@@ -62,8 +62,12 @@ Coordinator::~Coordinator() {
 }
 
 bool Coordinator::HasTimeForPeers() const {
+  return context_.SinceClose(pending_.window) <= context_.timing.last_start;
+}
+
+bool Coordinator::PeersAreOverdue() const {
   const Timing& timing = context_.timing;
-  return context_.SinceClose(pending_.window) <= timing.commit_deadline - timing.least_run;
+  return context_.SinceClose(pending_.window) >= timing.deadline + timing.round_trip;
 }
 
 const Shape& Coordinator::shape() {
@@ -187,7 +191,7 @@ void Coordinator::CheckUnheard(Part& part) {
     known &= answers.has_value();
     peers_fault |= answers.value_or(false);
   }
-  if (!known && !peers_fault && HasTimeForPeers()) return;
+  if (!known && !peers_fault && !PeersAreOverdue()) return;
   part.unheard.clear();
   if (peers_fault) tools_.placer.NoteFailure(*part.piece.node);
   part.done = !peers_fault || ++part.restarts > kMostRestarts;
@@ -212,16 +216,8 @@ void Coordinator::TakeBack(Part& part, const protocol::PartReport& report) {
 }
 
 void Coordinator::Place(Part& part) {
-  const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(pending_.window);
   const bool no_time_for_peers = !HasTimeForPeers();
-  // Once the result is late in any case, it may as well be exact.
-  const bool no_time = since_close > timing.commit_deadline - 2 * timing.round_trip &&
-                       since_close < 2 * timing.window && !part.tried.empty();
-  if (no_time || (no_time_for_peers && part.findings)) {
-    part.done = true;
-    return;
-  }
   // It lies idle until the part ends, which takes a whole window if that is throttled.
   const int64_t advance =
       record_ == Record::kThrottled || HasGrown()
@@ -294,9 +290,10 @@ void Coordinator::Watch(Part& part) {
     return Dismiss(part, true);
   }
   // Findings are taken as far as they fit, once waiting for more room would make them late.
-  const bool overdue = holder.ready_since && since_close >= timing.window &&
-                       awake - *holder.ready_since >= timing.round_trip;
-  if (!holder.abridged && (overdue || since_close >= timing.commit_deadline - timing.round_trip)) {
+  const bool has_waited =
+      holder.ready_since && since_close >= timing.window &&
+      (awake - *holder.ready_since >= timing.round_trip || since_close >= timing.deadline);
+  if (!holder.abridged && (has_waited || PeersAreOverdue())) {
     const int64_t more = std::min(part.piece.findings - holder.grant,
                                   context_.budget.Available() / std::ssize(parts_));
     holder.grant += std::max<int64_t>(more, 0);

@@ -19,7 +19,7 @@ inline constexpr int64_t kLeastFindings = 3;  // See fetch::Abridge.
 inline constexpr int64_t kLeastPartGrant = kLeastFindings + kPartMessagesPerSecond;
 
 // A light query is one part, on the owner's own node. A part that is declined, handed back or lost
-// is placed again, and one that is still missing at the last moment is unknown in the result.
+// is placed again: on the owner's node, if a peer could no longer end it by the deadline.
 class Coordinator {
  public:
   // By the id under which a part is placed.
@@ -93,6 +93,7 @@ class Coordinator {
     return !part.holder && !part.done && part.unheard.empty();
   }
   bool HasTimeForPeers() const;
+  bool PeersAreOverdue() const;
   bool AwaitsGrant(const Part& part) const;
   int64_t GrantLacking(const Part& part) const;
   void Take(Part& part, protocol::PartReport report);

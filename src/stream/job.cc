@@ -20,12 +20,6 @@ constexpr int64_t kStepsToEnd = 3;  // One more round, the run's findings, and t
 constexpr int64_t kOverbooking = 16;
 constexpr int64_t kNamingOverbooking = 4;
 
-// For the shortest run and its commit.
-bool IsTooLate(const Context& context, Window window) {
-  const Timing& timing = context.timing;
-  return context.SinceClose(window + kWindowsUntilLate) + 3 * timing.round_trip > 0;
-}
-
 }  // namespace
 
 Job::Job(const Context& context, Puller& puller, Pending pending, const protocol::Assign& terms,
@@ -42,8 +36,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
       worker_(context, pending_, std::move(worker)),
       questions_(pending_.plan->members.switches.size()),
       heard_(questions_.size()),
-      began_(context.clock.Trace()),
-      late_(IsTooLate(context, pending_.window)) {}
+      began_(SinceClose()) {}
 
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
   shared_ = std::move(shared);
@@ -71,33 +64,22 @@ void Job::Overhear() {
   }
 }
 
-// That time after the close, or later if the run began late.
-Nanos Job::NoSoonerThan(Nanos after_close) const {
+Nanos Job::NamingEnd() const {
   const Timing& timing = context_.timing;
-  if (late_) return began_ + timing.PinsDue();
-  const Nanos close = timing.Close(pending_.window);
-  return std::max(
-      std::clamp(began_ + timing.least_run, close + after_close, close + timing.commit_deadline),
-      began_ + 2 * timing.round_trip);
-}
-
-Nanos Job::Deadline() const {
-  return NoSoonerThan(finishes_ ? context_.timing.ask_deadline : context_.timing.PinsDue());
+  if (BeganLate()) return Deadline();
+  return std::max(timing.PinsDue(), began_ + timing.Grace(began_) / 2);
 }
 
 bool Job::TooSlowToGoOn() const {
-  const Nanos end = context_.clock.Trace() + kStepsToEnd * worker_.slowest_step();
-  const Timing& timing = context_.timing;
-  return !late_ &&
-         end > std::max(Deadline(), timing.Close(pending_.window) + timing.commit_deadline);
+  return !BeganLate() && SinceClose() + kStepsToEnd * worker_.slowest_step() >
+                             Deadline() + context_.timing.round_trip;
 }
 
 void Job::MakeUpForPause() {
   if (std::exchange(made_up_, true)) return;
   // It would wait for tuples behind the query's next results, which wait for its commit.
-  if (throttled() && IsTooLate(context_, pending_.window)) return;
-  began_ = context_.clock.Trace();
-  late_ = IsTooLate(context_, pending_.window);
+  if (throttled() && context_.timing.IsLate(SinceClose())) return;
+  began_ = SinceClose();
 }
 
 bool Job::IsHeavy() const {
@@ -138,7 +120,7 @@ void Job::DropStragglers() {
     }
   }
   // Going on without most switches would waste tuples, so that waits until time is short.
-  const bool time_is_short = Deadline() - context_.clock.Trace() < context_.timing.least_run;
+  const bool time_is_short = PlannedEnd() - SinceClose() < context_.timing.least_run;
   const auto straggles = [&](uint32_t index) {
     return std::ranges::binary_search(stragglers, index);
   };
@@ -335,7 +317,7 @@ bool Job::AwaitsMostSwitches() const {
 
 bool Job::CheckCutOff() {
   const bool was_cut_off = std::exchange(cut_off_, LacksMostSwitches());
-  if (was_cut_off && !cut_off_) began_ = context_.clock.Trace();
+  if (was_cut_off && !cut_off_) began_ = SinceClose();
   return cut_off_;
 }
 

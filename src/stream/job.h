@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -54,9 +55,11 @@ class Job {
   bool throttled() const { return throttled_ || account_->waited; }
   bool finishes() const { return finishes_; }  // When it was last served.
 
-  // A run that cannot be exact ends in time for its pins. Any ends later if it began late.
-  Nanos Deadline() const;
-  // It computes so slowly that another round would make its result late.
+  // All three are after the close. A run that cannot be exact ends early, in time for its pins.
+  Nanos SinceClose() const { return context_.SinceClose(pending_.window); }
+  Nanos Deadline() const { return context_.timing.DeadlineFor(began_); }
+  Nanos PlannedEnd() const { return finishes_ ? Deadline() : NamingEnd(); }
+  // It computes so slowly that another round would take it past its deadline.
   bool TooSlowToGoOn() const;
   // Gives the run, once, the time that it would get if it began now.
   void MakeUpForPause();
@@ -77,6 +80,7 @@ class Job {
   // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
   bool AwaitsMostSwitches() const;
+  bool HasHeardAny() const { return std::ranges::find(heard_, true) != heard_.end(); }
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
 
@@ -110,7 +114,8 @@ class Job {
     double unsent = 0;
   };
 
-  Nanos NoSoonerThan(Nanos after_close) const;
+  Nanos NamingEnd() const;
+  bool BeganLate() const { return context_.timing.IsLate(began_); }
   bool TakesWholeAnswers() const;
   bool IsHeavy() const;
   bool Expects(uint32_t switch_index) const;
@@ -161,8 +166,7 @@ class Job {
   std::vector<bool> heard_;
   size_t awaited_ = 0;               // Open questions that are not given up.
   mutable Outstanding outstanding_;  // Out of date if the account has changed.
-  Nanos began_;
-  bool late_;  // It began too late for its result to be on time.
+  Nanos began_;                      // After the close.
   bool made_up_ = false;
   bool cut_off_ = false;
   bool excused_ = false;

@@ -93,21 +93,21 @@ int64_t Job::Booking() const {
 void Job::SetCapacities(Claim& claim, int64_t next_load) const {
   const Timing& timing = context_.timing;
   const auto capacity_by = [&](Nanos after_close) {
-    const int64_t all = context_.budget.Capacity(NoSoonerThan(after_close) -
-                                                 context_.clock.Trace() - timing.round_trip);
+    const int64_t all = context_.budget.Capacity(after_close - SinceClose());
     const int64_t marks =
         all * kSweepsPerSecond * context_.switches() / (context_.budget.share() + 1);
     return all - std::min(marks, all / 4);
   };
-  const Nanos late_start = std::max<Nanos>(began_ - timing.Close(pending_.window), 0);
-  claim.naming_capacity = capacity_by(timing.PinsDue());
-  claim.capacity = capacity_by(std::min(late_start + timing.window, timing.ask_deadline));
+  const Nanos last_round = Deadline() - timing.round_trip / 2;
+  const Nanos usual_end = std::max<Nanos>(began_, 0) + timing.window;
+  claim.naming_capacity = capacity_by(NamingEnd() - timing.round_trip);
+  claim.capacity = capacity_by(std::min(usual_end - timing.round_trip, last_round));
   if (context_.SinceClose(pending_.window) <= timing.window - timing.least_run) return;
   if (priority_.all_or_nothing && !IsOnItsWay()) return;
   const int64_t needed_next = context_.SinceClose(pending_.window) > timing.PinsDue()
                                   ? 0
                                   : std::min(next_load, context_.budget.share() / 2);
-  claim.capacity = std::max(claim.capacity, capacity_by(timing.ask_deadline) - needed_next);
+  claim.capacity = std::max(claim.capacity, capacity_by(last_round) - needed_next);
 }
 
 bool Job::HasJustGrown() const { return HasGrown(context_, expected_, spent_ + Shown()); }
@@ -140,7 +140,7 @@ void Job::SetEnding(Claim& claim, bool crowded) const {
   const Timing& timing = context_.timing;
   const int64_t share = context_.budget.share();
   // The next window's runs do not displace one that is small or half done.
-  if (IsOnItsWay() && !late_ && (claim.need <= claim.spent || claim.price <= share) &&
+  if (IsOnItsWay() && !BeganLate() && (claim.need <= claim.spent || claim.price <= share) &&
       context_.SinceClose(pending_.window) > timing.PinsDue() - timing.round_trip) {
     claim.usual = claim.need;
     claim.capacity = std::max(claim.capacity, share / 2);
@@ -149,7 +149,7 @@ void Job::SetEnding(Claim& claim, bool crowded) const {
   const bool flooded =
       (ExceedsPlan() || HasJustGrown()) && claim.need > claim.reserved && claim.price > share;
   if (crowded && flooded && claim.need > claim.spent / kNearlyDoneFraction) {
-    const Nanos left = NoSoonerThan(timing.PinsDue()) - context_.clock.Trace();
+    const Nanos left = NamingEnd() - SinceClose();
     claim.capacity = left > timing.round_trip / 2 ? claim.naming_capacity : 0;
   }
 }
@@ -166,10 +166,10 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
       .worth = Sharers() * (grown ? plan::kWorthWithRows : std::max<int64_t>(priority_.worth, 1)),
       .rows = Sharers() * std::max<int64_t>(rows_, grown || Names() ? 1 : 0),
       .may_name = !priority_.all_or_nothing && !Futile(),
-      .is_extra = priority_.all_or_nothing || late_,
+      .is_extra = priority_.all_or_nothing || BeganLate(),
       .late = pending_.query->late,
-      .looks =
-          rounds_ == 0 && !steady_ && !late_ && ExceedsPlan() && lot % kWindowsBetweenLooks == 0,
+      .looks = rounds_ == 0 && !steady_ && !BeganLate() && ExceedsPlan() &&
+               lot % kWindowsBetweenLooks == 0,
       .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
       .queues = TakesWholeAnswers() && Sharers() == 1,
       .in_flight = static_cast<int64_t>(Survey().tuples - Survey().unsent),

@@ -195,13 +195,15 @@ bool PartRunner::ShouldReturn(const Part& part) const {
 bool PartRunner::NoSuccessorHelps(Job& job) {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
-  const bool due = context_.clock.Trace() >= job.Deadline();
+  const bool due = since_close >= job.PlannedEnd();
   const Standby::Help help = standby_.HelpFor(job.pending());
-  if (help == Standby::Help::kNone) {
+  // Waiting for a peer that does not answer would hold up every window of a backlog.
+  const bool waits_in_vain =
+      help == Standby::Help::kUnlikely && timing.IsLate(since_close) && job.HasHeardAny();
+  if (help == Standby::Help::kNone || waits_in_vain) {
     return due || (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.PinsDue());
   }
-  const Nanos margin = help == Standby::Help::kAtHand ? timing.probe_interval : -timing.round_trip;
-  if (!due || since_close < timing.commit_deadline + margin) return false;
+  if (!due || since_close < timing.last_resort) return false;
   // They answer a peer, or the run asked them too late for want of budget.
   if (help == Standby::Help::kAtHand || job.throttled()) job.ExcuseSwitches();
   return true;
@@ -217,11 +219,11 @@ bool PartRunner::IsOver(const Job& job) const {
   if (job.TooSlowToGoOn()) return true;
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
-  if (since_close < timing.ask_deadline &&
+  if (since_close < job.Deadline() &&
       (job.AwaitsMostSwitches() || job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
     return false;
   }
-  if (context_.clock.Trace() >= job.Deadline()) return true;
+  if (since_close >= job.PlannedEnd()) return true;
   if (job.Futile() && !job.finishes() && !job.ExpectsAnswers()) return true;
   // Only the runs that can finish may yet leave it more.
   return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);

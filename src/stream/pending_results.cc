@@ -272,7 +272,10 @@ void PendingResults::Move(const std::string& query, const store::Cursor& cursor,
   }
   if (ours && !state.last_was_ours) watched_.reset();
   state.last_was_ours = ours;
-  state.others_moved = ours ? 0 : context_.clock.Trace();
+  // The commit may be as old as the last reading.
+  const Timing& timing = context_.timing;
+  const bool was_late = timing.IsLate(context_.SinceClose(cursor.last) - timing.poll_interval);
+  state.others_caught_up = !ours && was_late ? context_.clock.Trace() : 0;
 }
 
 bool PendingResults::AuditIsDue(Window closed) const {

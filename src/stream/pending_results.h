@@ -44,7 +44,7 @@ struct QueryState {
   // When its cursor was last read: the first of `open` was still open then.
   Nanos read_at = 0;
   store::Revision read_revision = 0;
-  Nanos others_moved = 0;      // When another node was last seen to move the cursor.
+  Nanos others_caught_up = 0;  // When another node was last seen to commit a late result.
   bool last_was_ours = false;  // This node committed the latest result.
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/known_bug.h"
 #include "stream/test_rig.h"
+#include "timekeeping/stored_time.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -202,8 +203,58 @@ TEST_F(LongStopTest, ResultsCatchUpThoughOneSwitchIsGone) { ExpectToCatchUp(1); 
 
 TEST_F(LongStopTest, ResultsCatchUpThoughHalfOfTheSwitchesAreGone) { ExpectToCatchUp(2); }
 
-TEST_F(LongStopTest, KnownBugResultsCatchUpThoughMostSwitchesAreDown) {
-  KNOWN_BUG(ExpectToCatchUp(3));
+// As a planner does that knows the time.
+void StoreTime(store::MemoryDatabase& database, Nanos time) {
+  ASSERT_TRUE(database.Apply({.then = {timekeeping::StoredTime{time}.Put()}}).ok());
+}
+
+TEST_F(LongStopTest, ResultsCatchUpThoughMostSwitchesAreDown) {
+  StoreTime(database_, time_.Now() + kMissed * kWindow);
+  ExpectToCatchUp(3);
+}
+
+TEST_F(LongStopTest, KnownBugResultsCatchUpThoughTooFewSwitchesTellTheTime) {
+  Restart(3);
+  time_.RunFor(4 * kWindow);
+  KNOWN_BUG(EXPECT_GT(Results("a").size(), kMissed));
+}
+
+// The parameters say whether the peer runs, and how many windows the switch that is up holds.
+class MostSwitchesDownTest : public PendingResultsTest,
+                             public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(MostSwitchesDownTest, ResultsCatchUpWithoutThePeersHelp) {
+  constexpr int kMissed = 500;
+  const auto [peer_runs, windows_held] = GetParam();
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(kMissed * kWindow);
+  StoreTime(database_, time_.Now());
+  Launch(2, 4);
+  if (!peer_runs) hosts_[1].process.reset();
+  for (FakeSwitch& fake : switches_) fake.deaf_until = kNever;
+  switches_[3] = {.windows_held = windows_held};
+  time_.RunFor(10 * kWindow);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_GT(results.size(), kMissed);
+  EXPECT_LT(results.back().delay, 2 * kWindow);
+  EXPECT_EQ(results.back().missing, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(, MostSwitchesDownTest,
+                         testing::Combine(testing::Bool(), testing::Values(5, 100)));
+
+TEST_F(PendingResultsTest, ANodeThatHearsOneSwitchLeavesItsBacklogToAPeerThatHearsAll) {
+  constexpr int kMissed = 80;
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(kMissed * kWindow);
+  StoreTime(database_, time_.Now());
+  Launch(2, 4);
+  hosts_[0].lost_switches = {0, 1, 2};
+  switches_[3].windows_held = 5;
+  time_.RunFor(100 * kWindow);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_GT(results.size(), kMissed);
+  EXPECT_EQ(results[kMissed / 2].missing, 1);
 }
 
 // Its `previous` may read windows that the switch still holds.

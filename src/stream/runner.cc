@@ -45,7 +45,9 @@ void Runner::Begin(Window closed, bool able) {
   // A node that is cut off from everything can only make results that name every switch. If it came
   // back in time, they could beat its successors' results. So it makes none that is still on time.
   const bool isolated = !puller_.ReachesSwitches() && !results_.StoreWorks();
-  last_to_run_ = isolated ? closed - kWindowsUntilLate : closed;
+  const Timing& timing = context_.timing;
+  const Window last_late = WindowOf(context_.clock.Trace() - timing.promised, timing.window) - 1;
+  last_to_run_ = isolated ? last_late : closed;
   std::erase_if(slots_, [&](const auto& entry) {
     const Slot& slot = entry.second;
     return slot.ended || entry.first.window > last_to_run_ ||
@@ -59,12 +61,16 @@ void Runner::Begin(Window closed, bool able) {
   keeper_.Advance(closed);
 }
 
+// The switches that this node cannot hear may hold the window, but only a peer could ask them.
+bool Runner::IsDropped(const Pending& pending) {
+  return context_.timing.IsLate(context_.SinceClose(pending.window)) &&
+         blank_results_.IsDropped(*pending.plan, pending.window) &&
+         (puller_.ReachesSwitches() || standby_.HelpFor(pending) <= Standby::Help::kUnlikely);
+}
+
 void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
   int backlog_runs = 0;
-  const auto is_dropped = [&](const Pending& pending) {
-    return pending.window <= closed - kWindowsUntilLate &&
-           blank_results_.IsDropped(*pending.plan, pending.window);
-  };
+  const auto is_dropped = std::bind_front(&Runner::IsDropped, this);
   const auto may_be_held = [&](const Pending& one) { return standby_.MayBeHeld(state, one); };
   for (auto next = state.open.begin(); next != state.open.end();) {
     const Pending& pending = *next++;

@@ -47,6 +47,7 @@ class Runner {
     auto operator<=>(const SlotKey&) const = default;
   };
 
+  bool IsDropped(const Pending& pending);
   void BeginFor(const QueryState& state, Window closed, bool able);
   Window FirstBegunAfter(const Pending& pending) const;
   void CommitBlank(const Pending& pending, Window closed);

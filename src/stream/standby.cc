@@ -7,7 +7,7 @@ namespace needlepoint::stream {
 // After an outage of the store every result is late, and the owners need time to catch up.
 Nanos Standby::StuckSince(const QueryState& state, const Pending& pending) const {
   return std::max(
-      {context_.timing.Close(pending.window), results_.LastStoreTrouble(), state.others_moved});
+      {context_.timing.Close(pending.window), results_.LastStoreTrouble(), state.others_caught_up});
 }
 
 // The switches may have dropped the window, so a result that another node holds cannot be made
@@ -37,8 +37,8 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const Nanos stuck_for = seen_open - StuckSince(state, pending);
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
-  const Nanos patience = timing.ask_deadline + timing.round_trip +
-                         (pending.turn - 1) * reluctance * timing.next_in_line;
+  const Nanos patience =
+      timing.deadline + timing.round_trip + (pending.turn - 1) * reluctance * timing.next_in_line;
   // An owner that works off a backlog holds the later results too.
   if (stuck_for >= patience && !behind_ && !MayBeHeld(state, state.open.front()))
     return Standing::kDue;
@@ -82,7 +82,8 @@ Standby::Help Standby::HelpFor(const Pending& pending) {
     if (rank == pending.rank) continue;
     const Health health = peers_.Check(pending.succession.NodeAt(rank));
     if (health == Health::kAble) return Help::kAtHand;
-    if (health != Health::kCutOff) help = Help::kPerhaps;
+    if (health == Health::kCutOff) continue;
+    help = std::max(help, health == Health::kSilent ? Help::kUnlikely : Help::kPerhaps);
   }
   return help;
 }

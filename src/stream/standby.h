@@ -32,7 +32,12 @@ class Standby {
   bool Looms(const Pending& pending) const;
 
   // Whether the other nodes first in line for the pending reach most switches. Pings them.
-  enum class Help : uint8_t { kNone, kPerhaps, kAtHand };
+  enum class Help : uint8_t {
+    kNone,      // All say that they do not.
+    kUnlikely,  // So do all that answer.
+    kPerhaps,   // One has yet to answer, or lacks the store.
+    kAtHand,
+  };
   Help HelpFor(const Pending& pending);
 
  private:

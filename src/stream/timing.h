@@ -25,15 +25,30 @@ struct Timing {
   // After the close. What runs have learnt by then still shapes the window after next.
   Nanos PinsDue() const { return focus_times.back() - OfWindow(200); }
 
+  // How long work gets that begins so long after the close: a third of the time until the result is
+  // promised, or up to two thirds for two rounds. So however often it begins again, it ends in
+  // time. Once the result is late, it may as well be exact, but not at the cost of the next.
+  Nanos Grace(Nanos since_close) const {
+    const Nanos third = (promised - since_close) / 3;
+    return IsLate(since_close) ? PinsDue() : std::clamp(2 * round_trip, third, 2 * third);
+  }
+  bool IsLate(Nanos since_close) const { return since_close >= promised; }
+
+  // When a run that begins at that time stops, and reports what it has. Both are after the close.
+  Nanos DeadlineFor(Nanos began) const { return std::max(deadline, began + Grace(began)); }
+
   Nanos window;
 
   // After a window's close, in proportion to the window.
-  // Runs stop asking. A client that reads from one planner has time after it to move to another.
-  Nanos ask_deadline = OfWindow(4'000);
-  // The result is made of what is known, even if its runs began late or wait for a thread. The
-  // store has time after it for an election.
-  Nanos commit_deadline = OfWindow(5'000);
-  Nanos least_run = OfWindow(1'000);   // The time that a run gets if it begins late.
+  Nanos promised = 2 * window;
+  Nanos election = OfWindow(500);           // In the store: twice its usual timeout.
+  Nanos client_failover = OfWindow(2'000);  // From a planner that has failed, to another.
+  Nanos deadline = promised - election - client_failover;
+  // A run that begins by then ends by the deadline. Later on, only a failure makes one begin.
+  Nanos last_start = promised - (promised - deadline) * 3 / 2;
+  // A result with every key in doubt is put off until then, as another node may make a better one.
+  Nanos last_resort = OfWindow(5'000);
+  Nanos least_run = OfWindow(1'000);   // In less time, a run that begins again gains little.
   Nanos next_in_line = OfWindow(900);  // Between successors that stop trusting a live owner.
   // Focus that waits for other runs is sent before switches build the tables that it is for, and
   // again in the last moment, with that of the runs that ended by PinsDue.

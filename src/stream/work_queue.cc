@@ -69,9 +69,9 @@ void WorkQueue::Offload(size_t lane, const std::shared_ptr<Step>& step,
 // A result that is late in any case may as well be exact, but not at the cost of all that follow.
 bool WorkQueue::IsOverdue(const Step& step) const {
   const Timing& timing = context_.timing;
-  const bool late = context_.SinceClose(step.window + kWindowsUntilLate) + timing.round_trip > 0;
-  return context_.SinceClose(step.window) >= timing.commit_deadline &&
-         context_.clock.Awake() - step.added >= (late ? timing.window : timing.round_trip);
+  const Nanos since_close = context_.SinceClose(step.window);
+  const Nanos patience = timing.IsLate(since_close) ? timing.window : timing.Grace(since_close) / 2;
+  return since_close >= timing.last_resort && context_.clock.Awake() - step.added >= patience;
 }
 
 void WorkQueue::NoteStall() {

@@ -2,6 +2,7 @@
 
 #include "api/access_control.h"
 #include "api/attempts.h"
+#include "api/limits.h"
 #include "api/sse_parser.h"
 #include "base/wire.h"
 #include "delivery/subscription.h"

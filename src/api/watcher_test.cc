@@ -159,7 +159,7 @@ class BusyWatcherTest : public WatcherTest {
     bool left = false;
     for (int i = 0; i < 100 && !left; ++i) {
       const std::string beat = fmt::format("id: {}\ndata: {}\n\n", first_.id, sent());
-      second_.Write(": more than the other brings\n" + beat + beat);
+      second_.Write(": more than the other brings\n" + beat);
       net::ErrorCode gone;
       asio::write(first_.socket, asio::buffer(beat), gone);
       left = gone || first_.IsLeftWithin(50ms);

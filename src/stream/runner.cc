@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "packet/timeline.h"
+
 namespace needlepoint::stream {
 namespace {
 

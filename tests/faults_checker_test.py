@@ -103,6 +103,7 @@ class AlertsTest(unittest.TestCase):
         made = []
         for kind, window, *changes in events:
             event = fields | {"event": kind, "window": window, "certainty": "certain"}
+            event["since_window"] = events[0][1]
             if kind == "end":
                 event["reason"] = "cleared"
             made.append(event | dict(*changes))
@@ -204,6 +205,22 @@ class AlertsTest(unittest.TestCase):
         self.results[1] = row
         self.assertEqual(self.faults_of(("start", 1), ("update", 4, SUSPECTED)), "")
         self.assertIn("is back in 4", self.faults_of(("start", 1)))
+
+    def test_a_certain_alert_follows_a_suspect_that_doubles(self):
+        row = self.results[1]
+        self.suspect_in(2, 3)
+        self.results[1] = row
+        self.results[2]["suspects"] = [ROWS[0] | {"syns": 100}]
+        self.assertIn("lacks its update in 2", self.faults_of(("start", 1)))
+        update = ("update", 2, SUSPECTED | {"values": {"syns": 100}})
+        self.assertEqual(self.faults_of(("start", 1), update), "")
+
+    def test_a_suspect_that_may_have_gone_with_a_switch_keeps_its_alert(self):
+        self.suspect_in(1)
+        self.results[2]["affected"] = [missing("a"), missing("b")]
+        start = ("start", 1, SUSPECTED)
+        self.assertEqual(self.faults_of(start), "")
+        self.assertIn("while the key is suspected", self.faults_of(start, ("end", 3, GIVEN_UP)))
 
     def test_only_the_limit_displaces_an_alert_and_never_that_of_a_row(self):
         self.results[2] = self.results[1]

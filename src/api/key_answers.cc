@@ -13,9 +13,9 @@ std::shared_ptr<const KeyAnswers> KeyAnswers::ForAlerts(const delivery::ResultVi
 
 KeyAnswers::KeyAnswers(const delivery::ResultView& result)
     : window_(result.json().value("window", Window{0})), covered_(result) {
-  rows_.reserve(result.rows().size() + result.SuspectsOverThreshold().size());
+  rows_.reserve(result.rows().size() + result.AlarmingSuspects().size());
   for (const bool suspected : {false, true}) {
-    for (const delivery::Json& row : suspected ? result.SuspectsOverThreshold() : result.rows())
+    for (const delivery::Json& row : suspected ? result.AlarmingSuspects() : result.rows())
       rows_.push_back({result.KeyOf(row).dump(), result.ValuesOf(row).dump(), suspected});
   }
   std::ranges::stable_sort(rows_, {}, &Row::key);
@@ -27,8 +27,12 @@ std::string KeyAnswers::Of(const std::string& key) const {
   const bool found = row != rows_.end() && row->key == key && !(row->suspected && exact);
   const bool suspected = found && row->suspected;
   const char* answer = found && !suspected ? "present" : exact ? "absent" : "unknown";
+  delivery::Json values;
+  for (auto same = row;
+       found && same != rows_.end() && same->key == key && same->suspected == suspected; ++same)
+    values = delivery::LargerOfEach(delivery::Json::parse(same->values), values);
   return fmt::format(R"({{"window":{},"answer":"{}","exact":{},"suspected":{},"values":{}}})",
-                     window_, answer, exact, suspected, found ? row->values : "null");
+                     window_, answer, exact, suspected, values.dump());
 }
 
 }  // namespace needlepoint::api

@@ -188,6 +188,21 @@ bool IsRunName(std::string_view name) {
              std::string_view::npos;
 }
 
+// A removal and an addition can take effect at one boundary, so results alone do not show it.
+void NoteFirstVersions(const store::Catalog& before, store::Catalog& catalog) {
+  std::map<std::string_view, Window> last_windows;
+  for (const store::Catalog::Query& query : before.queries)
+    last_windows[query.name] = std::max(last_windows[query.name], query.last_window);
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.version > 1 && last_windows[query.name] < query.first_window &&
+        query.first_window <= query.last_window) {
+      catalog.first_versions[query.name] = query.version;
+    } else if (before.first_versions.contains(query.name)) {
+      catalog.first_versions.emplace(query.name, before.first_versions.at(query.name));
+    }
+  }
+}
+
 // Moves what was said of the pruned queries behind the rest.
 template <typename T>
 void PutPrunedLast(const Request& request, std::vector<T>& all) {
@@ -211,6 +226,7 @@ store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
     return IsRunName(entry.first) && !standing.contains(entry.first) &&
            !base.catalog.last_versions.contains(entry.first);
   });
+  NoteFirstVersions(base.catalog, catalog);
   catalog.failed = base.catalog.failed;
   ForgetOldNames(catalog);
   return catalog;

@@ -56,6 +56,17 @@ absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entr
   return admits || caller.sha256.empty() ? absl::OkStatus() : InvalidToken();
 }
 
+store::KeyRange AllTokens() { return store::PrefixRange(kTokenPrefix); }
+
+std::set<std::string> LabelsOfTokens(const std::vector<store::Entry>& found) {
+  std::set<std::string> labels;
+  for (const store::Entry& entry : found) {
+    const std::optional<Token> token = TokenIn({&entry, 1});
+    if (token && token->caller.IsLimited()) labels.insert(token->caller.label);
+  }
+  return labels;
+}
+
 TokenBook::TokenBook(const Context& context, std::filesystem::path revoked_file)
     : context_(context), revoked_file_(std::move(revoked_file)) {
   const std::string listed = ReadFile(revoked_file_, kMaxRevokedFileBytes).value_or("");
@@ -111,7 +122,7 @@ void TokenBook::RevokeAgain(const Caller& caller) {
 }
 
 void TokenBook::Load() {
-  context_.store.Run({.then = {store::Get(store::PrefixRange(kTokenPrefix))}},
+  context_.store.Run({.then = {store::Get(AllTokens())}},
                      [this](const absl::StatusOr<store::TxnResult>& read) {
                        following_ = read.ok();
                        if (!read.ok()) return context_.environment.After(kBeat, [this] { Load(); });
@@ -121,14 +132,12 @@ void TokenBook::Load() {
 }
 
 void TokenBook::Follow(store::Revision after) {
-  context_.store.Wait(store::PrefixRange(kTokenPrefix), after,
-                      [this](const absl::StatusOr<store::Changes>& changes) {
-                        following_ = changes.ok();
-                        if (!changes.ok())
-                          return context_.environment.After(kRetryDelay, [this] { Load(); });
-                        Take(changes->puts);
-                        Follow(changes->through);
-                      });
+  context_.store.Wait(AllTokens(), after, [this](const absl::StatusOr<store::Changes>& changes) {
+    following_ = changes.ok();
+    if (!changes.ok()) return context_.environment.After(kRetryDelay, [this] { Load(); });
+    Take(changes->puts);
+    Follow(changes->through);
+  });
 }
 
 void TokenBook::Confirm(const Caller& caller, std::function<void(absl::Status)> done) {
@@ -140,7 +149,7 @@ void TokenBook::Confirm(const Caller& caller, std::function<void(absl::Status)> 
 }
 
 void TokenBook::List(Callback<std::vector<Token>> done) {
-  context_.store.Run({.then = {store::Get(store::PrefixRange(kTokenPrefix))}, .for_client = true},
+  context_.store.Run({.then = {store::Get(AllTokens())}, .for_client = true},
                      [this, done](const absl::StatusOr<store::TxnResult>& read) {
                        if (!read.ok()) return done(read.status());
                        Take(read->entries[0]);

@@ -29,6 +29,10 @@ std::string DescribeRights(const Caller& caller);
 store::Operation ReadTokenOf(const Caller& caller);
 absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entry>& found);
 
+// The names of the labels that the stored tokens are limited to, or were until they were revoked.
+store::KeyRange AllTokens();
+std::set<std::string> LabelsOfTokens(const std::vector<store::Entry>& found);
+
 class TokenBook {
  public:
   // It lists the hashes of revoked tokens in `revoked_file`, if there is one. A token that a

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/packed_record.h"
+#include "control/token_book.h"
 #include "store/keys.h"
 
 namespace needlepoint::delivery {
@@ -35,6 +36,12 @@ int64_t SkippedBefore(const Timeline& timeline, Period period, Window window) {
   const auto begun = std::ranges::lower_bound(stretches, first, {}, &Timeline::Stretch::first);
   if (begun == stretches.end() || begun == stretches.begin() || begun->first > window) return 0;
   return window - period.LastOf(std::prev(begun)->last + 1);
+}
+
+bool HasRowsWithoutPackets(const control::Snapshot& latest, const std::string& name) {
+  const auto* query = control::FindQuery(*latest.plan, name);
+  return query != nullptr &&
+         std::ranges::count(query->split.steps, query::StepKind::kRows, &query::Step::kind) > 0;
 }
 
 void SkipDeleted(Position& at, Window floor) {
@@ -167,13 +174,29 @@ QueryAlerts Alerter::AlertsOf(const std::string& query) const {
   return open == open_.end() ? QueryAlerts{} : open->second;
 }
 
+Circumstances Alerter::CircumstancesOf(const Record& record) const {
+  if (!open_.contains(record.query)) return {};
+  Circumstances circumstances{
+      .skipped = SkippedBefore(context_.cluster.timeline, PeriodOf(record.query), record.window),
+      .token_labels = token_labels_};
+  const control::SharedSnapshot& latest = latest_.Cached();
+  if (!latest) return circumstances;
+  const auto& first_versions = latest->catalog.first_versions;
+  if (first_versions.contains(record.query))
+    circumstances.first_version = first_versions.at(record.query);
+  if (circumstances.skipped > 0 && HasRowsWithoutPackets(*latest, record.query))
+    circumstances.skipped = 0;
+  return circumstances;
+}
+
 // A damaged result has no effect.
 Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
-                               int64_t skipped) {
+                               const Circumstances& circumstances) {
   Effect effect{std::move(alerts)};
   if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
+    effect.relabels = !effect.next.by_key.empty() && effect.next.labels != result->Labels().dump();
     effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
-                                  effect.next, skipped);
+                                  effect.next, circumstances);
   } else {
     effect.damaged = true;
   }
@@ -183,8 +206,7 @@ Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, Q
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
   context_.Compute(
       std::bind_front(Judge, context_.cluster.config, delivery, AlertsOf(delivery.record->query),
-                      SkippedBefore(context_.cluster.timeline, PeriodOf(delivery.record->query),
-                                    delivery.record->window)),
+                      CircumstancesOf(*delivery.record)),
       [this](Effect effect) {
         judged_ = std::move(effect);
         Pump();
@@ -197,17 +219,16 @@ void Alerter::TakePending(Batch& batch) {
   for (; !pending_.empty() && batch.alerts < kMaxBatchAlerts; pending_.pop_front()) {
     const Record& record = *pending_.front().record;
     if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
-    Effect effect = judged_
-                        ? *std::exchange(judged_, std::nullopt)
-                        : Judge(context_.cluster.config, pending_.front(), AlertsOf(record.query),
-                                SkippedBefore(context_.cluster.timeline, PeriodOf(record.query),
-                                              record.window));
+    Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
+                            : Judge(context_.cluster.config, pending_.front(),
+                                    AlertsOf(record.query), CircumstancesOf(record));
     if (effect.damaged) {
       results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
                                                   " is no result, and was skipped"));
     }
     if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
       return;
+    batch.relabels |= effect.relabels;
     if (open_.contains(record.query))
       awaited_[record.query] = WindowAfter(record.query, record.window);
     position_ = pending_.front().after;
@@ -224,8 +245,9 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
       next.by_key.empty() ? store::Delete({kStatePrefix + query})
                           : store::Put(kStatePrefix + query, control::PackRecord(next))};
   if (!events.empty()) {
+    const uint32_t level = latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
     writes.push_back(
-        store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events))));
+        store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events), level)));
   }
   const auto replaced = batch.writes.find(kStatePrefix + query);
   size_t bytes = batch.bytes - (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
@@ -351,8 +373,16 @@ void Alerter::Commit(Batch batch) {
                  .then = {store::Put(kAlertCursorKey, position_.ToString()),
                           kEventLog.settled.Put(Settled())}};
   for (auto& [key, write] : batch.writes) txn.then.push_back(std::move(write));
+  if (batch.relabels) {
+    txn.conditions.push_back(store::UnchangedSince(control::AllTokens(), tokens_revision_));
+    txn.otherwise = {store::Get(control::AllTokens())};
+  }
   context_.store.Run(std::move(txn), [this](absl::StatusOr<store::TxnResult> result) {
     if (!result.ok()) return Fail(result.status());
+    if (!result->succeeded && !result->entries.empty()) {
+      token_labels_ = control::LabelsOfTokens(result->entries[0]);
+      tokens_revision_ = result->revision;
+    }
     if (!result->succeeded) return Stop();
     stored_settled_ = Settled();
     cursor_revision_ = result->revision;

@@ -42,7 +42,8 @@ class Alerter {
   struct Batch {
     std::map<std::string, store::Operation> writes;  // By key.
     size_t bytes = 0;
-    size_t alerts = 0;  // That were judged for it.
+    size_t alerts = 0;      // That were judged for it.
+    bool relabels = false;  // It then depends on the tokens' labels.
   };
 
   // What one result does to its query's alerts.
@@ -50,6 +51,7 @@ class Alerter {
     QueryAlerts next;
     std::vector<std::string> events;
     bool damaged = false;
+    bool relabels = false;
   };
 
   absl::Status Load(const store::TxnResult& read);
@@ -58,7 +60,8 @@ class Alerter {
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;
   static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
-                      int64_t skipped);
+                      const Circumstances& circumstances);
+  Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
            std::vector<std::string> events);
@@ -93,6 +96,8 @@ class Alerter {
   Window stored_low_ = 0;
   bool unstored_ = false;  // The stored cursor does not yet cover every result that was read.
   store::Revision cursor_revision_ = 0;
+  std::set<std::string> token_labels_;
+  store::Revision tokens_revision_ = 0;  // At which those were read.
 };
 
 }  // namespace needlepoint::delivery

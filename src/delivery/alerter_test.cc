@@ -1,6 +1,7 @@
 #include <random>
 
 #include "base/known_bug.h"
+#include "control/token_book.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::delivery {
@@ -207,6 +208,14 @@ TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   EXPECT_THAT(Story(), ElementsAre("start 1", "cleared 5", "start 5"));
 }
 
+TEST_F(AlerterTest, ASilenceThatIsSkippedClearsNoAlertOnSilence) {
+  cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
+  Start();
+  Change(control::TestChange(R"(query q = silent_port({"ams-1"}, {1});)"));
+  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kOneVictim);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
 TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
@@ -250,6 +259,87 @@ TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {
   const std::vector<Json> events = Events();
   ASSERT_EQ(events.size(), kMaxAlertsPerQuery);
   EXPECT_EQ(events.back()["labels"], Json::parse(query::FormatResult(result))["labels"]);
+}
+
+class HandOverTest : public AlerterTest {
+ protected:
+  using Labels = std::map<std::string, std::string>;
+
+  void SetUp() override {
+    Start();
+    Change(control::TestChange(control::TestSource("q")));
+  }
+
+  // As the next version, in the next window.
+  void CommitWith(const Labels& labels, uint32_t victims = 1) {
+    query::Result result = control::TestResult("q", kFirst + ++version_);
+    result.version = version_;
+    result.labels = labels;
+    for (uint32_t i = 0; i < victims; ++i) result.rows.push_back({Prefix::V4(i), 1});
+    time_.RunUntil((result.window + 1) * kLength);
+    control::PutResults(database_, {result}, result.window);
+    time_.RunFor(2 * control::kBeat);
+  }
+
+  // Each event's reason or kind, and its value of the label.
+  std::vector<std::string> StoryOf(const std::string& label) {
+    std::vector<std::string> story;
+    for (const Json& event : Events()) {
+      story.push_back(event.value<std::string>("reason", event["event"]) + ' ' +
+                      event["labels"].value(label, "-"));
+    }
+    return story;
+  }
+
+  int64_t version_ = 0;
+};
+
+TEST_F(HandOverTest, AnAlertStaysWithItsCustomerAndOutlastsOtherLabels) {
+  CommitWith({{"customer", "acme"}});
+  CommitWith({{"customer", "acme"}, {"severity", "high"}});
+  CommitWith({{"customer", "globex"}});
+  CommitWith({{"customer", "zeta"}, {"alerts", "off"}});
+  EXPECT_THAT(StoryOf("customer"),
+              ElementsAre("start acme", "relabelled acme", "start globex", "turned_off globex"));
+}
+
+TEST_F(HandOverTest, AnyLabelThatLimitsATokenHoldsItsAlerts) {
+  CommitWith({});
+  control::TokenBook tokens(Node(1).context());
+  const control::Caller red{.name = "red", .sha256 = "1", .label = "team", .label_value = "red"};
+  ASSERT_TRUE(Await<control::Token>([&](auto done) { tokens.Add(red, {}, done); }).ok());
+  CommitWith({{"team", "red"}});
+  CommitWith({{"team", "blue"}});
+  EXPECT_THAT(StoryOf("team"),
+              ElementsAre("start -", "relabelled -", "start red", "relabelled red", "start blue"));
+}
+
+TEST_F(HandOverTest, AnEventWithoutLabelsGetsNoneFromItsRecord) {
+  CommitWith({{"team", "red"}, {"group_alerts_by", ""}});
+  CommitWith({});
+  EXPECT_THAT(StoryOf("team"), ElementsAre("start red", "regrouped red", "start -"));
+}
+
+TEST_F(HandOverTest, ARemovalEndsAlertsThoughTheNameIsBackAtOnce) {
+  CommitWith({{"team", "red"}});
+  const Window gone = Change({"q"}).first_window;
+  ASSERT_EQ(Change(control::TestChange(control::TestSource("q"))).first_window, gone);
+  CommitWith({{"team", "blue"}});
+  EXPECT_THAT(StoryOf("team"), ElementsAre("start red", "query_removed red", "start blue"));
+}
+
+TEST_F(HandOverTest, AThousandAlertsWithTheLongestLabelsAreRelabelled) {
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  for (const char* customer : {"acme", "globex"}) {
+    Labels labels = {{"customer", customer}};
+    for (int i = 0; i < 15 * 1'024; ++i)
+      labels[fmt::format("note{}", i % 15)] += static_cast<char>(random() % 128);
+    CommitWith(labels, kMaxAlertsPerQuery);
+  }
+  const std::vector<std::string> story = StoryOf("customer");
+  for (const char* event : {"start acme", "relabelled acme", "start globex"})
+    EXPECT_EQ(std::ranges::count(story, event), kMaxAlertsPerQuery) << event;
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include "base/period.h"
 #include "base/time_format.h"
-#include "base/wire.h"
 #include "delivery/groups.h"
+#include "delivery/query_change.h"
 #include "store/store.h"
 
 namespace needlepoint::delivery {
@@ -35,17 +35,19 @@ bool Doubled(const std::string& before, const Json& now) {
 // It has the columns of `now`, as a new version of the query may have others.
 std::string PeakOf(const std::string& before, Json now) {
   const Json old = before.empty() ? Json() : Json::parse(before, nullptr, false);
-  for (auto& [column, value] : now.items()) {
-    if (old.contains(column) && old[column] > value) value = old[column];
-  }
-  return now.dump();
+  return LargerOfEach(std::move(now), old).dump();
 }
 
 bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::string& key) {
   if (key == kOverflowKey || result.exact()) return !result.exact();
-  // A key from an earlier version, with other columns, can be in none of this one's rows.
-  const Json columns = Json::parse(key);
-  return result.KeyOf(columns) == columns && covered.Contains(columns);
+  return covered.Contains(Json::parse(key));
+}
+
+// Only a query that could have had the key clears it.
+std::string_view ReasonForAbsence(const Alert& alert) {
+  if (alert.suspected) return "no_longer_suspected";
+  if (alert.of_earlier_version) return "query_changed";
+  return alert.behind_drain ? "switch_drained" : "cleared";
 }
 
 // What one result says of a key that is in its rows, or suspected.
@@ -71,8 +73,12 @@ class Step {
  public:
   Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
       : config_(config), query_(query), window_(window), alerts_(alerts) {
+    if (alerts_.owed_ends.empty()) return;
+    std::string labels = alerts_.labels;
+    if (!alerts_.owed_labels.empty()) alerts_.labels = std::exchange(alerts_.owed_labels, {});
     for (auto& [key, owed] : std::exchange(alerts_.owed_ends, {}))
       Emit("end", key, owed.first, owed.second);
+    alerts_.labels = std::move(labels);
   }
 
   void Take(const Groups& groups) {
@@ -82,16 +88,19 @@ class Step {
   }
 
   void Take(const ResultView& result) {
-    if (result.rows().empty() && result.SuspectsOverThreshold().empty() && alerts_.by_key.empty())
+    if (result.rows().empty() && result.AlarmingSuspects().empty() && alerts_.by_key.empty())
       return;
+    ReorderKeys(query_, result, alerts_);
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
+    FollowNames(result.Drained(), window_, alerts_.drained_since);
+    EndRegrouped(result, present);
     alerts_.outages.Note(result, window_);
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
       if (present.contains(key)) return false;
-      // Doubt does not keep up a suspected alert.
-      if (alert.suspected || !InDoubt(result, covered, key)) return Miss(key, alert);
+      if (!InDoubt(result, covered, key)) return Miss(key, alert);
+      if (alert.suspected) return LoseSuspect(key, alert);
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
       if (!lingering.contains(key)) return Doubt(key, alert, result.SuspectsAreComplete());
@@ -100,7 +109,7 @@ class Step {
     });
     if (MakeRoomFor(present)) present = Present(result, covered);
     for (const auto& [key, alert] : alerts_.by_key) {
-      bytes_ += key.size() + alert.values.size();
+      bytes_ += key.size() + alert.values.size() + alert.suspect_values.size();
       course_bytes_ += alert.course.Bytes();
     }
     for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
@@ -130,6 +139,22 @@ class Step {
     }
   }
 
+  // Before the new keys start, so that an end is not the last word on their victims.
+  void EndRegrouped(const ResultView& result, const std::map<std::string, Sighting>& present) {
+    Regrouping regrouping(result);
+    for (const auto& [key, sighting] : present) {
+      if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
+    }
+    DropIf([&](const std::string& key, Alert& alert) {
+      if (present.contains(key)) return false;
+      const Json columns = Json::parse(key, nullptr, false);
+      const bool over = regrouping.HasOtherColumns(columns) ||
+                        (alert.of_earlier_version && regrouping.HasSuccessor(columns));
+      if (over && alert.started) Emit("end", key, alert, "regrouped");
+      return over;
+    });
+  }
+
   // Even a suspect that could raise no alert keeps one open.
   std::set<std::string> AlertsAmongSuspects(const ResultView& result) const {
     std::set<std::string> keys;
@@ -147,11 +172,19 @@ class Step {
     Load load;
     std::map<std::string, Sighting> present;
     const auto take = [&](const Json& rows, bool suspected) {
+      // Rows can share a key.
+      const auto merged = [&](const std::string& key, const Json& row) {
+        const auto seen = present.find(key);
+        if (seen != present.end() && seen->second.suspected == suspected)
+          seen->second.values = LargerOfEach(std::move(seen->second.values), row);
+        return seen != present.end();
+      };
       std::vector<std::pair<std::string, const Json*>> fresh;
       for (const Json& row : rows) {
+        if (result.IsOfDrainedSwitch(row)) continue;
         const Json columns = result.KeyOf(row);
         std::string key = columns.dump();
-        if (present.contains(key) || (suspected && !covered.Contains(columns))) continue;
+        if (merged(key, row) || (suspected && !covered.Contains(columns))) continue;
         if (const auto kept = alerts_.by_key.find(key); kept != alerts_.by_key.end()) {
           load.Add(key, kept->second.values);
           present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
@@ -161,7 +194,7 @@ class Step {
       }
       int64_t left_out = 0;
       for (auto& [key, row] : fresh) {
-        if (present.contains(key)) continue;
+        if (merged(key, *row)) continue;
         Json values = load.Fits() ? result.ValuesOf(*row) : Json();
         load.Add(key, values.dump());
         if (load.Fits()) {
@@ -174,7 +207,7 @@ class Step {
         present.emplace(kOverflowKey, Sighting{{{"rows_without_alert", left_out}}, suspected});
     };
     take(result.rows(), false);
-    if (config_.suspected_alerts) take(result.SuspectsOverThreshold(), true);
+    if (config_.suspected_alerts) take(result.AlarmingSuspects(), true);
     return present;
   }
 
@@ -219,9 +252,13 @@ class Step {
     alert.course.peak_exact &= exact;
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
+    alert.of_earlier_version = alert.behind_drain = false;
     // An alert that has been announced as certain stays so, and takes its values only from rows.
     if (alert.started && !alert.suspected && sighting.suspected) {
-      if (is_back) SuspectAgain(key, alert, sighting);
+      const bool again = !alert.suspect_values.empty();
+      if (is_back || IsStale(again ? alert.suspect_values : alert.values,
+                             again ? alert.suspect_window : alert.announced, sighting))
+        SuspectAgain(key, alert, sighting);
       return;
     }
     const bool confirmed =
@@ -229,8 +266,8 @@ class Step {
     if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     Follow(alert.course, sighting.values, exact);
     const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back;
-    const bool due = alert.started ? is_news || Doubled(alert.values, sighting.values) ||
-                                         Span(alert.announced) > kAlertReminderInterval
+    bytes_ -= std::exchange(alert.suspect_values, {}).size();
+    const bool due = alert.started ? is_news || IsStale(alert.values, alert.announced, sighting)
                                    : Span(alert.since) >= config_.alert_start_hold;
     if (!due && !added) return;
     std::string text = sighting.values.dump();
@@ -243,6 +280,13 @@ class Step {
       return;
     }
     if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+  }
+
+  // Whether an event of that window, with those values, needs an update. It lies in the future only
+  // after `set-time --discard`.
+  bool IsStale(const std::string& values, Window announced, const Sighting& sighting) const {
+    return Doubled(values, sighting.values) || Span(announced) > kAlertReminderInterval ||
+           announced > window_;
   }
 
   void Follow(Course& course, const Json& values, bool exact) {
@@ -272,12 +316,11 @@ class Step {
                   .suspected = true,
                   .course = alert.course,
                   .began = alert.began};
-    const size_t bytes = bytes_ + suspect.values.size() - alert.values.size();
-    if (bytes <= kMaxGrownBytes) {
-      bytes_ = std::max(bytes_, bytes);
-    } else {
-      suspect.values = "{}";
-    }
+    bytes_ -= alert.suspect_values.size();
+    if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
+    bytes_ += suspect.values.size();
+    alert.suspect_values = suspect.values;
+    alert.suspect_window = window_;
     Emit("update", key, suspect);
   }
 
@@ -291,9 +334,22 @@ class Step {
     }
     alert.quiet_since = std::min(alert.quiet_since, window_);
     const Window held = alert.quiet_since + hold_ - 1;
-    if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held)) return false;
+    if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held) ||
+        alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1))
+      return false;
     if (alert.started) Emit("end", key, alert, "no_longer_seen");
     return true;
+  }
+
+  // For a suspected alert whose key is in doubt, which keeps it up only if it may have gone with a
+  // switch. True if it is over.
+  bool LoseSuspect(const std::string& key, Alert& alert) {
+    const Window unseen = std::min(alert.unseen_since, window_);
+    if (!alert.started || !alerts_.outages.BeganIn(unseen, unseen + hold_ - 1))
+      return Miss(key, alert);
+    alert.unseen_since = unseen;
+    alert.absent_since = kNever;
+    return false;
   }
 
   // For a window that counts as absence. True if the alert is over.
@@ -302,8 +358,10 @@ class Step {
     alert.quiet_since = std::min(alert.quiet_since, window_);
     if (!alert.started) return true;
     alert.absent_since = std::min(alert.absent_since, window_);
+    alert.behind_drain |= std::ranges::any_of(
+        alerts_.drained_since, [&](const auto& drain) { return drain.second > alert.since; });
     if (Span(alert.absent_since) < config_.alert_end_hold) return false;
-    Emit("end", key, alert, alert.suspected ? "no_longer_suspected" : "cleared");
+    Emit("end", key, alert, ReasonForAbsence(alert));
     return true;
   }
 
@@ -349,69 +407,31 @@ void Alert::TakeLastValues() {
   exact = course.exact;
 }
 
-// Keys, values and labels are JSON text already, and a surge has thousands of events.
-std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
-                          const std::string& key, const Alert& alert) {
-  const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
-  const Nanos began = std::min(alert.began, alert.since * config.window_length);
-  const Nanos duration = (std::max(last, alert.since) + 1) * config.window_length - began;
-  return fmt::format(
-      R"("id":"{:016x}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-      R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
-      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{})",
-      wire::Fingerprint(query, key, alert.since), Json(query).dump(), alerts.version, alerts.labels,
-      key, alert.values, alert.exact, alert.suspected ? "suspected" : "certain", alert.since,
-      FormatInstant(began), last, static_cast<double>(duration) / kSecond,
-      alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact);
-}
-
 bool RaisesAlerts(const ResultView& result) {
-  return result.json().value("labels", Json::object()).value(kSwitchLabel, "") != "off";
+  return result.Labels().value(kSwitchLabel, "") != "off";
 }
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
-                                       int64_t skipped) {
+                                       const Circumstances& circumstances) {
   Step step(config, query, window, alerts);
-  const Json labels = result.json().value("labels", Json::object());
-  if (!alerts.by_key.empty() &&
-      GroupingOf(labels) != GroupingOf(Json::parse(alerts.labels, nullptr, false))) {
-    step.EndAll("regrouped");
+  // Those ends have the labels that the alerts had, and so reach the same readers.
+  if (const std::string_view reason = ReasonToEndAll(alerts, result, circumstances);
+      !reason.empty())
+    step.EndAll(reason);
+  if (std::exchange(alerts.version, result.Version()) != result.Version()) {
+    for (auto& [key, alert] : alerts.by_key) alert.of_earlier_version = true;
   }
-  alerts.version = result.json().value("version", 0);
-  alerts.labels = labels.dump();
+  alerts.labels = result.Labels().dump();
   if (std::exchange(alerts.own_window, result.Length()) != result.Length())
     alerts.period_since = window;
-  if (!RaisesAlerts(result)) {
-    step.EndAll("turned_off");
-  } else {
-    if (skipped > 0) step.TakeSilence(window - skipped);
+  if (RaisesAlerts(result)) {
+    if (circumstances.skipped > 0) step.TakeSilence(window - circumstances.skipped);
     const std::optional<Groups> groups = GroupRows(result);
     groups ? step.Take(*groups) : step.Take(result);
   }
   if (alerts.by_key.empty()) alerts = {};
   return std::move(step.events);
-}
-
-void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
-  const Json end = Json::parse(event, nullptr, false);
-  if (!end.is_object() || end.value("event", "") != "end") return;
-  const Alert alert{.since = end.value("since_window", kNever),
-                    .started = true,
-                    .values = end.value("values", Json::object()).dump(),
-                    .exact = end.value("exact", false),
-                    .suspected = end.value("certainty", "") == "suspected",
-                    .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
-                               .peak = end.value("peak", Json()).dump()},
-                    .began = ParseInstant(end.value("since", "")).value_or(kNever)};
-  if (alert.since >= before) return;
-  if (alerts.by_key.empty()) {
-    alerts.version = end.value("version", 0);
-    alerts.labels = end.value("labels", Json::object()).dump();
-  }
-  const auto& [key, open] = *alerts.by_key.emplace(end.value("key", Json()).dump(), alert).first;
-  if (!open.started || open.since != alert.since)
-    alerts.owed_ends.try_emplace(key, alert, end.value("reason", ""));
 }
 
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,

@@ -1,8 +1,9 @@
-// Turns one query's results into alert events. A pure function of the results, so whichever planner
+// Turns one query's results into alert events. A pure function, so whichever planner
 // runs it makes the same events with the same ids.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace needlepoint::delivery {
 // alert between them, which has no key.
 inline constexpr size_t kMaxAlertsPerQuery = 1'000;
 inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
+inline constexpr size_t kMaxDrainedInEvent = 10;
 inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
 
 // What an alert's `end` reports. It follows every window, and not only those with an event.
@@ -45,7 +47,13 @@ struct Alert {
   bool suspected = false;        // Its key has not yet been in the rows.
   bool awaits_row = false;       // Its key was announced as suspected again.
   Course course;
-  Nanos began = kNever;  // The start of the query's own window that ends with `since`.
+  Nanos began = kNever;        // The start of the query's own window that ends with `since`.
+  std::string suspect_values;  // While it awaits a row, those of its latest suspected event.
+  Window suspect_window = 0;
+  bool of_earlier_version = false;  // The query's present version has not had its key.
+  bool behind_drain =
+      false;       // Since it was last seen, a result has left out a switch that counted for it.
+  std::string id;  // Only if it does not follow from its present key.
   bool operator==(const Alert&) const = default;
 };
 
@@ -58,32 +66,46 @@ struct QueryAlerts {
   // By key, with their reasons: earlier alerts whose `end` was discarded, and is the next event.
   std::map<std::string, std::pair<Alert, std::string>> owed_ends;
   Window period_since = 0;  // The results from this one on have had `own_window`.
+  std::string owed_labels;  // Of the owed ends, if they are not the present ones.
+  std::map<std::string, Window> drained_since;  // By switch, those that the latest result left out.
   bool operator==(const QueryAlerts&) const = default;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, window, values, exact, peak, peak_exact)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
                                                 unseen_since, quiet_since, values, exact, suspected,
-                                                awaits_row, course, began)
+                                                awaits_row, course, began, suspect_values,
+                                                suspect_window, of_earlier_version, behind_drain,
+                                                id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
-                                                outages, owed_ends, period_since)
+                                                outages, owed_ends, period_since, owed_labels,
+                                                drained_since)
+
+// What a result does not say, though its events depend on it.
+struct Circumstances {
+  int64_t skipped = 0;        // The empty windows that a replay has left out just before it.
+  int64_t first_version = 0;  // Any earlier one is of a query that was removed.
+  std::set<std::string> token_labels;  // The names of those that tokens are limited to.
+};
 
 // False if a label turns them off.
 bool RaisesAlerts(const ResultView& result);
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.
-// `skipped` is the number of empty windows that a replay has left out just before it.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
-                                       int64_t skipped = 0);
+                                       const Circumstances& circumstances = {});
 
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
                                    std::string_view reason, QueryAlerts& alerts);
 
 // If the event ends an alert that began before that window, opens it again. It is then announced
-// with its next sighting. If its key has another by now, it ends again with the next result.
+// with its next sighting. If its key has another by now, or its query has other labels, it ends
+// again with the next result.
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
+
+std::string IdOf(const std::string& query, const std::string& key, const Alert& alert);
 
 // What all of an alert's events share: its id, query, labels, key and start, its values and its
 // course. They are the members of a JSON object, without its braces.

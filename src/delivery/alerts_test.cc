@@ -7,6 +7,7 @@
 #include <ctime>
 #include <random>
 
+#include "base/wire.h"
 #include "control/test_support.h"
 
 namespace needlepoint::delivery {
@@ -147,8 +148,9 @@ TEST_F(AlertRulesTest, ACoveredKeyNeverEndsItsAlert) {
 }
 
 TEST_F(AlertRulesTest, ASuspectedAlertBecomesCertainAndStaysSo) {
-  EXPECT_THAT(Play("?SS2PP2???S.."), ElementsAre("start 1 suspected", "update 3 suspected",
-                                                 "update 4", "update 10 suspected", "end 12"));
+  EXPECT_THAT(Play("?SS2PP2???S.."),
+              ElementsAre("start 1 suspected", "update 3 suspected", "update 4",
+                          "update 6 suspected", "update 10 suspected", "end 12"));
   EXPECT_EQ(ids_.size(), 1);
   EXPECT_EQ(last_event_["reason"], "cleared");
 }
@@ -330,9 +332,133 @@ TEST_F(AlertRulesTest, AnAlertEndsUnderADegradedVersionWithOtherKeys) {
   ASSERT_THAT(Play("P"), ElementsAre("start 0"));
   const ResultView other =
       ResultView::Parse(R"({"keys": ["ip.src"], "rows": [], "affected": [{"keys": {}}]})").value();
-  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, other, alerts_), IsEmpty());
-  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, other, alerts_),
-              ElementsAre(testing::HasSubstr("cleared")));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, other, alerts_),
+              ElementsAre(testing::HasSubstr("regrouped")));
+}
+
+TEST_F(AlertRulesTest, AVictimWhoseLookedUpColumnIsEditedIsRegrouped) {
+  const auto with_phone = [](Window window, int64_t version, const std::string& phone) {
+    query::Result result = control::TestResult("q", window, {{"192.0.2.7", 9}, {"192.0.2.8", 9}});
+    result.version = version;
+    result.columns.push_back({"phone", Type::kText});
+    result.rows[0].emplace_back(phone);
+    result.rows[1].emplace_back(std::string("555-0101"));
+    return result;
+  };
+  ASSERT_EQ(Take(with_phone(0, 1, "555-0100")), (Counts{{"start", 2}}));
+  EXPECT_THAT(
+      AdvanceAlerts(config_, "q", 1, View(with_phone(1, 2, "555-0199")), alerts_),
+      ElementsAre(testing::ContainsRegex("555-0100.*regrouped"), testing::HasSubstr("555-0199")));
+  EXPECT_THAT(Take(with_phone(2, 2, "555-0199")), IsEmpty());
+}
+
+TEST_F(AlertRulesTest, OnlyAVersionThatHasHadTheKeyClearsIt) {
+  ASSERT_EQ(Take(control::TestResult("q", 0, {{"192.0.2.7", 1'000}, {"198.51.100.7", 1'000}})),
+            (Counts{{"start", 2}}));
+  std::vector<Counts> counts;
+  for (Window window = 1; window <= 4; ++window) {
+    query::Result result = control::TestResult("q", window, kFlood);
+    result.version = 2;
+    if (window != 2) result.rows.clear();
+    alerts_ = nlohmann::json(alerts_);
+    counts.push_back(Take(result));
+  }
+  EXPECT_THAT(counts, ElementsAre(IsEmpty(), Counts{{"query_changed", 1}}, IsEmpty(),
+                                  Counts{{"cleared", 1}}));
+}
+
+TEST_F(AlertRulesTest, ADrainSinceAnAlertBeganKeepsItFromClearing) {
+  const auto drained = [](Window window, const std::map<std::string, int64_t>& rows) {
+    query::Result result = control::TestResult("q", window, rows);
+    result.drained = {"a"};
+    return result;
+  };
+  ASSERT_THAT(Play("P"), ElementsAre("start 0"));
+  EXPECT_THAT(Take(drained(1, {})), IsEmpty());
+  alerts_ = nlohmann::json(alerts_);
+  EXPECT_EQ(Take(drained(2, {})), (Counts{{"switch_drained", 1}}));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 3, View(drained(3, kFlood)), alerts_),
+              ElementsAre(testing::HasSubstr(R"("drained":["a"])")));
+  Take(drained(4, {}));
+  EXPECT_EQ(Take(drained(5, {})), (Counts{{"cleared", 1}}));
+}
+
+TEST_F(AlertRulesTest, ASilentPortIsSuspectedAtAMissingSwitchAndIsNoAlertAtADrainedOne) {
+  for (const bool grouped : {false, true}) {
+    query::Result result = Lacking({"a"}, 0);
+    if (grouped) result.labels["group_alerts_by"] = "switch";
+    result.affected[0].keys.clear();
+    result.columns[0] = {"switch", Type::kText};
+    result.suspects = {{std::string("a"), 0}, {std::string("b"), 0}};
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 0, View(result), alerts_),
+                ElementsAre(testing::ContainsRegex(R"("switch":"a".*suspected)")));
+    result = {
+        .window = 1, .columns = result.columns, .rows = {result.suspects->at(0)}, .drained = {"a"}};
+    if (grouped) result.labels["group_alerts_by"] = "switch";
+    EXPECT_THAT(Take(result), IsEmpty());
+    result.window = 2;
+    EXPECT_EQ(Take(result), (Counts{{"no_longer_suspected", 1}}));
+  }
+}
+
+TEST_F(AlertRulesTest, ACertainAlertIsUpdatedWhileItsKeyIsOnlySuspected) {
+  EXPECT_THAT(Play("PSS" + std::string(150, '2') + "P"),
+              ElementsAre("start 0", "update 3 suspected", "update 103 suspected", "update 153"));
+  EXPECT_EQ(ids_.size(), 1);
+}
+
+TEST_F(AlertRulesTest, AnAlertKeepsItsIdWhenItsKeyColumnsAreReordered) {
+  const auto take = [this](Window window, const char* keys, int n) {
+    const std::string line = fmt::format(
+        R"({{"version": {}, "keys": {}, "rows": [{{"a": 1, "b": 2, "n": {}}}], "affected": []}})",
+        window + 1, keys, n);
+    const auto events =
+        AdvanceAlerts(config_, "q", window, ResultView::Parse(line).value(), alerts_);
+    alerts_ = nlohmann::json(alerts_);
+    EXPECT_EQ(events.size(), 1);
+    return Json::parse(events.at(0))["id"];
+  };
+  const Json id = take(0, R"(["a", "b"])", 1);
+  EXPECT_EQ(take(1, R"(["b", "a"])", 2), id);
+  EXPECT_EQ(take(2, R"(["b", "a"])", 4), id);
+}
+
+TEST_F(AlertRulesTest, AnAlertThatTheLastReleaseStoredKeepsItsId) {
+  const std::string key = R"({"ip.dst":"192.0.2.7"})";
+  alerts_ = nlohmann::json{
+      {"version", 1}, {"by_key", {{key, {{"since", 5}, {"started", true}, {"values", "{}"}}}}}};
+  const std::string id =
+      fmt::format("{:016x}", wire::Fingerprint(std::string("q"), key, Window{5}));
+  EXPECT_THAT(
+      AdvanceAlerts(config_, "q", 200, View(control::TestResult("q", 200, kFlood)), alerts_),
+      ElementsAre(testing::ContainsRegex("update.*" + id)));
+}
+
+TEST_F(AlertRulesTest, ALinkThatFailsWhileTheKeyIsStillARowEndsNoAlert) {
+  for (const char* script : {"PLllll", "PLLllll"}) {
+    alerts_ = {};
+    EXPECT_THAT(Play(script), ElementsAre("start 0")) << script;
+  }
+}
+
+TEST_F(AlertRulesTest, ASuspectThatMayHaveGoneWithASwitchKeepsItsAlert) {
+  query::Result first = Lacking({"a"}, 0, kFlood);
+  first.rows.clear();
+  first.suspects_over_threshold = true;
+  ASSERT_EQ(Take(first), (Counts{{"start", 1}}));
+  for (Window window = 1; window < 6; ++window)
+    EXPECT_THAT(Take(Lacking({"a", "b"}, window)), IsEmpty());
+  EXPECT_THAT(Take(Lacking({"a"}, 6)), IsEmpty());
+  EXPECT_EQ(Take(Lacking({"a"}, 7)), (Counts{{"no_longer_suspected", 1}}));
+}
+
+TEST_F(AlertRulesTest, RowsThatShareAKeyGiveItTheLargestOfEachValue) {
+  query::Result result = control::TestResult("q", 0);
+  for (const int64_t most : {9, 90}) {
+    result.rows = {{Prefix::V4(7), 1}, {Prefix::V4(7), most}, {Prefix::V4(7), 2}};
+    EXPECT_THAT(AdvanceAlerts(config_, "q", most, View(result), alerts_),
+                ElementsAre(testing::HasSubstr(fmt::format(R"("values":{{"n":{}}})", most))));
+  }
 }
 
 TEST_F(AlertRulesTest, TheStartHoldHidesAPulse) {

@@ -61,6 +61,17 @@ Json SumGroups(const ResultView& result, const query::Grouping& grouping, GroupM
   return sums;
 }
 
+void MarkSilentGroups(const ResultView& result, const query::Grouping& grouping,
+                      ResultView& groups) {
+  std::set<std::string> keys;
+  for (const Json& row : result.AlarmingSuspects()) keys.insert(GroupKeyOf(grouping, row).dump());
+  Json silent = Json::array();
+  for (const Json& group : groups.Suspects()) {
+    if (keys.contains(groups.KeyOf(group).dump())) silent.push_back(group);
+  }
+  groups.SetSilentSuspects(std::move(silent));
+}
+
 }  // namespace
 
 std::optional<query::Grouping> GroupingOf(const Json& labels) {
@@ -78,7 +89,9 @@ std::optional<Groups> GroupRows(const ResultView& result) {
   // A query that was stored before the label had a meaning can have any text in it.
   if (!grouping || !std::ranges::all_of(*grouping, is_key)) return std::nullopt;
   GroupMembers rows;
-  for (const Json& row : result.rows()) rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
+  for (const Json& row : result.rows()) {
+    if (!result.IsOfDrainedSwitch(row)) rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
+  }
   // A suspect that is ruled out must not count through another key's doubt.
   GroupMembers suspects;
   std::optional<CoveredKeys> covered;
@@ -100,7 +113,9 @@ std::optional<Groups> GroupRows(const ResultView& result) {
     if (!json.contains(name)) json[name] = value;
   }
   rows.merge(suspects);
-  return Groups{ResultView::Of(std::move(json)).value(), std::move(rows)};
+  Groups groups{ResultView::Of(std::move(json)).value(), std::move(rows)};
+  if (groups.result.AlarmingSuspects().empty()) MarkSilentGroups(result, *grouping, groups.result);
+  return groups;
 }
 
 }  // namespace needlepoint::delivery

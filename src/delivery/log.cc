@@ -4,29 +4,45 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
 #include "control/packed_record.h"
 
 namespace needlepoint::delivery {
 namespace {
 
 constexpr const char* kNoLabels = "{}";
+constexpr uint32_t kLevelOfLabelSets = 2;
+const std::string kLabelsMember = R"("labels":)";
 
-// All of a record's events have the same labels, which can be far longer than the rest of one. So
-// they are stored once. In a record without `labels`, each event has its own.
+// Labels can be far longer than the rest of an event, so they are stored once. If all events have
+// the same, those are `labels`, and each has `{}` in their place. Otherwise each has the number of
+// one of `label_sets`, or else its own labels.
 struct EventLines {
   std::vector<std::string> events;
   std::string labels = kNoLabels;
+  std::vector<std::string> label_sets;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventLines, events, labels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EventLines, events, labels, label_sets)
 
 void ReplaceLabels(std::vector<std::string>& events, const std::string& from,
                    const std::string& to) {
-  const std::string member = R"("labels":)";
   for (std::string& event : events) {
-    boost::replace_first(event, member + from, member + to);
+    const size_t member = event.find(kLabelsMember);
+    if (member == std::string::npos) continue;
+    const size_t first = member + kLabelsMember.size();
+    if (event.compare(first, from.size(), from) == 0 &&
+        !absl::ascii_isdigit(event[first + from.size()]))
+      event.replace(first, from.size(), to);
   }
+}
+
+std::vector<std::string> LabelSetsOf(const std::vector<std::string>& events) {
+  std::vector<std::string> sets;
+  for (const std::string_view event : events) {
+    const std::string_view rest = event.substr(event.find(kLabelsMember) + kLabelsMember.size());
+    if (std::ranges::none_of(sets, [&](const std::string& set) { return rest.starts_with(set); }))
+      sets.push_back(nlohmann::ordered_json::parse(event).at("labels").dump());
+  }
+  return sets;
 }
 
 }  // namespace
@@ -47,6 +63,8 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   if (HoldsEvents()) {
     NP_ASSIGN_OR_RETURN(EventLines lines, control::UnpackRecord<EventLines>(entry.value));
     ReplaceLabels(lines.events, kNoLabels, lines.labels);
+    for (size_t i = 0; i < lines.label_sets.size(); ++i)
+      ReplaceLabels(lines.events, std::to_string(i), lines.label_sets[i]);
     record.lines = std::move(lines.events);
   } else {
     NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
@@ -57,10 +75,18 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   return record;
 }
 
-std::string EncodeEvents(std::vector<std::string> lines) {
-  const std::string labels = nlohmann::ordered_json::parse(lines.front()).at("labels").dump();
-  ReplaceLabels(lines, labels, kNoLabels);
-  return control::PackRecord(EventLines{std::move(lines), labels});
+std::string EncodeEvents(std::vector<std::string> lines, uint32_t level) {
+  std::vector<std::string> sets = LabelSetsOf(lines);
+  EventLines record{std::move(lines)};
+  if (sets.size() == 1) {
+    record.labels = std::move(sets[0]);
+    ReplaceLabels(record.events, record.labels, kNoLabels);
+  } else if (level >= kLevelOfLabelSets) {
+    for (size_t i = 0; i < sets.size(); ++i)
+      ReplaceLabels(record.events, sets[i], std::to_string(i));
+    record.label_sets = std::move(sets);
+  }
+  return control::PackRecord(record);
 }
 
 size_t Record::Bytes() const {

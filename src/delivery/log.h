@@ -52,8 +52,8 @@ struct Log {
 inline constexpr Log kResultLog{store::kResults, store::kSettled};
 inline constexpr Log kEventLog{{"events/"}, {"alerts/settled"}};
 
-// One or more events, with the same labels.
-std::string EncodeEvents(std::vector<std::string> lines);
+// One or more events, in a form that nodes of that protocol level can read.
+std::string EncodeEvents(std::vector<std::string> lines, uint32_t level = 1);
 
 // 0 if the mark is damaged: that claims nothing, so it is always safe.
 Window DecodeSettled(const std::vector<store::Entry>& found);

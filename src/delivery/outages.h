@@ -7,11 +7,19 @@
 
 namespace needlepoint::delivery {
 
+// Leaves `since` with the names of this window, each with the first of its unbroken run.
+void FollowNames(const std::set<std::string>& names, Window window,
+                 std::map<std::string, Window>& since);
+
 struct Outages {
   void Note(const ResultView& result, Window window);
 
   // Whether one that still lasts began in these windows.
   bool BeganIn(Window first, Window last) const;
+
+  // Whether a switch has been losing packets since after the first window, but may have shown the
+  // key in the last. A link that fails leaves its switch so.
+  bool PartialSince(Window first, Window last) const;
 
   bool operator==(const Outages&) const = default;
 

@@ -14,7 +14,14 @@ namespace needlepoint::delivery {
 namespace {
 
 constexpr const char* kOverThreshold = "suspects_over_threshold";
+constexpr const char* kSwitchColumn = "switch";
 const Json kNoRows = Json::array();
+
+bool IsAtOneOf(const std::set<std::string>& switches, const Json& row) {
+  const auto cell = row.find(kSwitchColumn);
+  return cell != row.end() && cell->is_string() &&
+         switches.contains(cell->get_ref<const std::string&>());
+}
 
 std::optional<Prefix> AsPrefix(const Json& value) {
   return value.is_string() ? ParsePrefix(value.get_ref<const std::string&>()) : std::nullopt;
@@ -114,6 +121,13 @@ std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells)
 
 }  // namespace
 
+Json LargerOfEach(Json values, const Json& others) {
+  for (auto& [column, value] : values.items()) {
+    if (others.contains(column) && others[column] > value) value = others[column];
+  }
+  return values;
+}
+
 absl::StatusOr<ResultView> ResultView::Parse(const std::string& line) {
   return Of(Json::parse(line, nullptr, false));
 }
@@ -131,8 +145,26 @@ absl::StatusOr<ResultView> ResultView::Of(Json json) {
   return ResultView(std::move(json));
 }
 
-const Json& ResultView::SuspectsOverThreshold() const {
-  return json_.value(kOverThreshold, Json()) == true ? Suspects() : kNoRows;
+ResultView::ResultView(Json json) : json_(std::move(json)) {
+  for (const Json& name : json_.value("drained", Json::array())) {
+    if (name.is_string()) drained_.insert(name.get<std::string>());
+  }
+  if (Suspects().empty() || !Suspects().front().contains(kSwitchColumn)) return;
+  const std::set<std::string> missing = MissingSwitches();
+  for (const Json& row : Suspects()) {
+    if (!IsAtOneOf(missing, row)) continue;
+    const Json values = ValuesOf(row);
+    if (!values.empty() && std::ranges::all_of(values, [](const Json& n) { return n == 0; }))
+      silent_suspects_.push_back(row);
+  }
+}
+
+bool ResultView::IsOfDrainedSwitch(const Json& row) const {
+  return !drained_.empty() && IsAtOneOf(drained_, row);
+}
+
+const Json& ResultView::AlarmingSuspects() const {
+  return json_.value(kOverThreshold, Json()) == true ? Suspects() : silent_suspects_;
 }
 
 const Json& ResultView::Suspects() const {

@@ -15,6 +15,9 @@ namespace needlepoint::delivery {
 
 using Json = nlohmann::ordered_json;
 
+// The columns of `values`, each with the larger of its values in the two.
+Json LargerOfEach(Json values, const Json& others);
+
 class ResultView {
  public:
   static absl::StatusOr<ResultView> Parse(const std::string& line);
@@ -27,13 +30,20 @@ class ResultView {
 
   const Json& json() const { return json_; }
   const Json& rows() const { return json_["rows"]; }
-  // The suspects, if they have passed a threshold. Some may be rows, or be ruled out.
-  const Json& SuspectsOverThreshold() const;
+  // The suspects that can raise an alert: all if they have passed a threshold, and otherwise those
+  // that say that a missing switch has counted nothing. Some may be rows, or be ruled out.
+  const Json& AlarmingSuspects() const;
+  void SetSilentSuspects(Json rows) { silent_suspects_ = std::move(rows); }
   // With a switch missing, the answer on the others; and whether none of that is in doubt.
   const Json& Suspects() const;
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
-  Nanos Length() const;                           // Of a window of the query's own, or else 0.
+  const std::set<std::string>& Drained() const { return drained_; }
+  // Such a row comes only from the lack of that switch's packets.
+  bool IsOfDrainedSwitch(const Json& row) const;
+  int64_t Version() const { return json_.value("version", int64_t{0}); }
+  Json Labels() const { return json_.value("labels", Json::object()); }
+  Nanos Length() const;  // Of a window of the query's own, or else 0.
   bool exact() const { return json_["affected"].empty(); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;
@@ -55,12 +65,14 @@ class ResultView {
   Json Why(const Json& key) const;
 
  private:
-  explicit ResultView(Json json) : json_(std::move(json)) {}
+  explicit ResultView(Json json);
 
   Type TypeOf(const std::string& column) const;
   Json RowsWith(const Json& rows, const Json& key) const;
 
   Json json_;
+  std::set<std::string> drained_;
+  Json silent_suspects_ = Json::array();
   std::vector<query::Column> columns_;
   std::set<std::string> looked_up_;
 };

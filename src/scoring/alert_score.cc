@@ -79,8 +79,9 @@ Firings RaiseAlerts(const Config& config, const OwedResults& results, Pick pick)
       const int64_t skipped = window == account.entries.begin()->first ? 0 : window - next;
       next = window + 1;
       if (const auto& result = pick(entry)) {
-        NoteEvents(delivery::AdvanceAlerts(config, name, window, ViewOf(*result), alerts, skipped),
-                   firings);
+        NoteEvents(
+            delivery::AdvanceAlerts(config, name, window, ViewOf(*result), alerts, {skipped}),
+            firings);
       }
     }
   }

@@ -38,6 +38,8 @@ struct Catalog {
   std::optional<plan::Members> members;     // None if an old release wrote it.
   std::map<std::string, Failed> failed;     // By name.
   std::set<std::string> drained_by_policy;  // The switches that no operator has to undrain.
+  // For each query whose name had been removed, the version with which it was added again.
+  std::map<std::string, int64_t> first_versions;
 };
 
 std::string FormatCatalog(const Catalog& catalog);

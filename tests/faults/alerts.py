@@ -7,6 +7,7 @@ from .rules import Cover
 
 END_HOLD_WINDOWS = 2  # The default. By default there is no start hold.
 UPDATE_GAP_WINDOWS = 100  # Five minutes.
+ABSENCES = {"cleared", "query_changed", "switch_drained"}
 MAX_ALERTS = 1_000  # Keys and values are short here, so their bytes do not reach the limit first.
 
 
@@ -64,13 +65,15 @@ def find_faults(events, results):
     if events != [event for window in sorted(by_window) for event in by_window[window]]:
         yield "its events are out of window order"
     firing = {}  # The latest events, by key. Rows past the limit share the key None.
+    told = {}  # The same, with the suspected updates of certain alerts.
     for window in sorted(by_window.keys() | rows.keys()):
         for (_, kind), count in Counter((e["id"], e["event"]) for e in by_window[window]).items():
             if count > 1:
                 yield f"one {kind} in {window} comes {count} times"
         for event in by_window[window]:
-            if why := _advance(firing, event, rows) or _lacks_cause(event, rows):
+            if why := _advance(firing, told, event, rows) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
+            told[_key_of(event)] = event
         for key in firing.keys() - {None} - set(map(_key_of, by_window[window])):
             if _is_back(key, window, rows):
                 yield f"{dict(key)} is back in {window}, and has no event"
@@ -83,23 +86,33 @@ def find_faults(events, results):
             for key in rows[window].suspected.keys() - firing.keys():
                 yield f"{dict(key)} is suspected in {window}, and has no alert"
         for key, event in firing.items():
-            if key is not None and window in rows and (kind := _overdue(event, window, rows)):
+            if key is None or window not in rows:
+                continue
+            if kind := _overdue(event, told[key], window, rows):
                 yield f"{dict(key)} lacks its {kind} in {window}"
 
 
-def _overdue(latest, window, rows):
+def _overdue(latest, told, window, rows):
     """The kind of event that should have followed `latest` by this window, if any."""
     held = range(window - END_HOLD_WINDOWS + 1, window + 1)
-    if all(w in rows and not _keeps_alive(rows[w], latest) for w in held):
+    if all(w in rows and not _keeps_alive(latest, w, rows) for w in held):
         return "end"
-    if _has_left(_key_of(latest), window, rows):
+    if not _is_suspected(latest) and _has_left(latest, window, rows):
         return "end"
-    row = rows[window].rows_for(latest).get(_key_of(latest))
-    if row is None or latest["window"] == window:
+    key = _key_of(latest)
+    row = rows[window].by_key.get(key, rows[window].suspected.get(key))
+    if row is None or told["window"] == window:
         return None
-    values = [(old, row.get(column)) for column, old in latest["values"].items()]
+    values = [(old, row.get(column)) for column, old in told["values"].items()]
     doubled = any(type(old) is type(new) is int and 0 < 2 * old <= new for old, new in values)
-    return "update" if doubled or window - latest["window"] > UPDATE_GAP_WINDOWS else None
+    return "update" if doubled or window - told["window"] > UPDATE_GAP_WINDOWS else None
+
+
+def _is_news(event, before):
+    """Whether a value has doubled or risen from zero, or five minutes have passed."""
+    values = [(old or 0, event["values"].get(c) or 0) for c, old in before["values"].items()]
+    has_grown = any(0 <= 2 * old <= new > 0 for old, new in values)
+    return has_grown or event["window"] - before["window"] >= UPDATE_GAP_WINDOWS
 
 
 def _is_back(key, window, rows):
@@ -109,8 +122,9 @@ def _is_back(key, window, rows):
     return is_here and all(w in rows and not rows[w].shows(key) for w in held)
 
 
-def _has_left(key, window, rows):
+def _has_left(event, window, rows):
     """Whether the reporting switches have lacked it for the end hold, and it went with no other."""
+    key = _key_of(event)
     if not rows[window].reporters_lack(key) or not rows[window].may_hold(dict(key)):
         return False  # A key that is ruled out is cleared, after a hold of its own.
     seen = max((w for w in rows if w < window and rows[w].shows(key)), default=None)
@@ -121,22 +135,39 @@ def _has_left(key, window, rows):
     held = min(w for w in since if w > unknown) + END_HOLD_WINDOWS - 1
     if window < held:
         return False
-    known = [w for w in [seen, *since] if rows[w].knows_gaps]
-    last_of_hold = max(w for w in known if w <= held)
-
-    def gaps_from(first):
-        return set.intersection(*(rows[w].gaps for w in known if w >= first))
-
-    return gaps_from(last_of_hold) == gaps_from(seen)
+    if _began_in(seen, held, window, rows):
+        return False
+    lasting = _gaps_from(seen, window, rows)
+    in_its_life = _began_in(event["since_window"], seen, window, rows)
+    return all((name, "silent") in lasting for name, kind in in_its_life if kind == "missing")
 
 
-def _keeps_alive(rows, event):
-    if _is_suspected(event):
-        return _key_of(event) in rows.suspected or _key_of(event) in rows.keys
-    return rows.may_hold(event["key"])
+def _gaps_from(first, window, rows):
+    """Those that have lasted since `first`, or since the window before it that last told."""
+    known = [w for w in rows if w <= window and rows[w].knows_gaps]
+    first = max((w for w in known if w <= first), default=first)
+    return set.intersection(*(rows[w].gaps for w in known if w >= first))
 
 
-def _advance(firing, event, rows):
+def _began_in(after, last, window, rows):
+    """The gaps that began after one window and by another, and still last."""
+    return _gaps_from(last, window, rows) - _gaps_from(after, window, rows)
+
+
+def _keeps_alive(event, window, rows):
+    if not _is_suspected(event) or not rows[window].may_hold(event["key"]):
+        return rows[window].may_hold(event["key"])
+    key = _key_of(event)
+    sightings = (
+        w for w in rows if w <= window and (key in rows[w].suspected or key in rows[w].keys)
+    )
+    seen = max(sightings, default=None)
+    return seen is not None and (
+        seen == window or bool(_began_in(seen, seen + END_HOLD_WINDOWS, window, rows))
+    )
+
+
+def _advance(firing, told, event, rows):
     key = _key_of(event)
     if event["event"] == "start":
         if key in firing:
@@ -146,9 +177,8 @@ def _advance(firing, event, rows):
     elif _is_suspected(event) and not _is_suspected(firing[key]):
         window = event["window"]
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
-        if event["event"] == "update" and (
-            _is_back(key, window, rows) if key is not None else was_silent
-        ):
+        is_back = _is_back(key, window, rows) if key is not None else was_silent
+        if event["event"] == "update" and (is_back or _is_news(event, told[key])):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event
@@ -164,16 +194,16 @@ def _lacks_cause(event, rows):
     if event["event"] != "end" and key not in rows[window].rows_for(event):
         return "has no row"
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
-    if event.get("reason") == "cleared" and any(rows[w].may_hold(event["key"]) for w in held):
+    if event.get("reason") in ABSENCES and any(rows[w].may_hold(event["key"]) for w in held):
         return "comes while the key may be in the answer"
-    if event.get("reason") == "no_longer_seen" and not _has_left(key, window, rows):
+    if event.get("reason") == "no_longer_seen" and not _has_left(event, window, rows):
         return "comes while the key may be where it was seen"
     if event.get("reason") == "displaced" and key in rows[window].keys:
         return "displaces a row"
     if event.get("reason") == "no_longer_suspected":
         if not _is_suspected(event):
             return "gives up an alert that was certain"
-        if any(_keeps_alive(rows[w], event) for w in held):
+        if any(_keeps_alive(event, w, rows) for w in held):
             return "comes while the key is suspected"
     return None
 

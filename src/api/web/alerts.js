@@ -23,7 +23,10 @@ const END_REASONS = {
   displaced: "It gave way to a newer alert, and may still be going on.",
   query_removed: "The query was removed, so it may still be going on.",
   query_failed: "The query failed, so it may still be going on.",
-  regrouped: "The query's alerts were grouped anew.",
+  query_changed: "The query's new version never had the key, so it may still be going on.",
+  switch_drained: "It may still be going on at a switch that was drained.",
+  regrouped: "The query's keys or groups changed, so it may go on as another alert.",
+  relabelled: "The query's labels changed, so it may go on as another alert.",
   restored: "The store was restored from before this alert, so it may still be going on.",
   turned_off: "The query's alerts were turned off.",
 };

@@ -1,0 +1,73 @@
+// An alert as its events describe it, and back.
+#include "base/time_format.h"
+#include "base/wire.h"
+#include "delivery/alerts.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+// The members that say what the values are counts of, if that is not the usual.
+std::string ScopeMembers(const QueryAlerts& alerts) {
+  std::string members;
+  if (alerts.own_window > 0)
+    members = fmt::format(R"(,"seconds":{})", ToSeconds(alerts.own_window));
+  Json drained;
+  for (const auto& [name, since] : alerts.drained_since) {
+    if (drained.size() == kMaxDrainedInEvent) break;
+    drained.push_back(name);
+  }
+  return drained.empty() ? members : members + R"(,"drained":)" + drained.dump();
+}
+
+}  // namespace
+
+std::string IdOf(const std::string& query, const std::string& key, const Alert& alert) {
+  return alert.id.empty() ? fmt::format("{:016x}", wire::Fingerprint(query, key, alert.since))
+                          : alert.id;
+}
+
+// Keys, values and labels are JSON text already, and a surge has thousands of events.
+std::string DescribeAlert(const Config& config, const std::string& query, const QueryAlerts& alerts,
+                          const std::string& key, const Alert& alert) {
+  const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
+  const Nanos began = std::min(alert.began, alert.since * config.window_length);
+  const Nanos duration = (std::max(last, alert.since) + 1) * config.window_length - began;
+  return fmt::format(R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
+                     R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{})",
+                     IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels,
+                     key, alert.values, alert.exact, alert.suspected ? "suspected" : "certain",
+                     alert.since, FormatInstant(began), last,
+                     static_cast<double>(duration) / kSecond,
+                     alert.course.peak.empty() ? "null" : alert.course.peak,
+                     alert.course.peak_exact, ScopeMembers(alerts));
+}
+
+void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
+  const Json end = Json::parse(event, nullptr, false);
+  if (!end.is_object() || end.value("event", "") != "end") return;
+  const Alert alert{.since = end.value("since_window", kNever),
+                    .started = true,
+                    .values = end.value("values", Json::object()).dump(),
+                    .exact = end.value("exact", false),
+                    .suspected = end.value("certainty", "") == "suspected",
+                    .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
+                               .peak = end.value("peak", Json()).dump()},
+                    .began = ParseInstant(end.value("since", "")).value_or(kNever),
+                    .id = end.value("id", "")};
+  if (alert.since >= before) return;
+  const std::string labels = end.value("labels", Json::object()).dump();
+  const std::string key = end.value("key", Json()).dump();
+  const auto owe_end = [&] { alerts.owed_ends.try_emplace(key, alert, end.value("reason", "")); };
+  if (alerts.by_key.empty()) {
+    alerts.version = end.value("version", 0);
+    alerts.labels = labels;
+  } else if (labels != alerts.labels) {
+    alerts.owed_labels = labels;
+    return owe_end();
+  }
+  const Alert& open = alerts.by_key.emplace(key, alert).first->second;
+  if (!open.started || open.since != alert.since) owe_end();
+}
+
+}  // namespace needlepoint::delivery

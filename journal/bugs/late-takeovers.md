@@ -12,4 +12,4 @@
 
 **Fix.** Runs and the wait for the past take their time from [one rule](../one-deadline.md), and a result is late only from two windows on. Only the commit of a late result renews a successor's patience.
 
-**Tests.** `LateStartTest` begins a run at each moment from 4 to 5.8 s, and `TwoDeathsTest` kills the successor at each from 3.5 to 4.9 s.
+**Tests.** `LateStartTest` begins a run at each moment from 4 to 5.8 s, and `TwoDeathsTest` kills the successor at each from 3.5 to 4.9 s. `LongWindowsTest.ALateSuccessorWaitsForThePastOnlyWhileThereIsTime` has `earlier`.

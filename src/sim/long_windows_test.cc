@@ -16,7 +16,7 @@ class LongWindowsTest : public testing::Test {
   void Start(const std::string& queries, Window windows, uint32_t hosts = 1) {
     spdlog::set_level(spdlog::level::off);
     runtime::Cluster& cluster = workload_.cluster;
-    cluster.config = {.stream_nodes = 2};
+    cluster.config.stream_nodes = 2;
     cluster.config.levers.solver = false;
     cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2"});
     cluster.timeline.stretches = {{kFirstWindow, kNever}};
@@ -95,6 +95,26 @@ TEST_F(LongWindowsTest, KeptRowsTakeAQuarterOfTheQuotaAtMostAndCostASmallQueryNo
   RunInto(24);
   EXPECT_EQ(last_of("large")["status"], "degraded");
   EXPECT_EQ(last_of("small")["status"], "exact");
+}
+
+// With so small a share, reading the past takes the successor many seconds.
+TEST_F(LongWindowsTest, ALateSuccessorWaitsForThePastOnlyWhileThereIsTime) {
+  constexpr Window kStruck = kFirstWindow + 20;
+  workload_.cluster.config.budget = 1'000;
+  Start(
+      "query q { let all = packets | reduce n = count() by ip.dst | filter n > 0;"
+      " all | anti join earlier(all, 1m, 3s) on ip.dst }",
+      24, 50);
+  const uint32_t owner = Plan().queries.at(0).owner;
+  runtime::VirtualEnvironment& successor = *world_->Find({Role::kStream, 1 - owner})->environment;
+  world_->time().RunUntil(CloseOf(kStruck) - kSecond);
+  world_->Kill({Role::kStream, owner});
+  successor.Pause();
+  world_->time().RunUntil(CloseOf(kStruck) + 5'100 * kMillisecond);
+  successor.Resume();
+  world_->time().RunUntil(CloseOf(kStruck + 2));
+  EXPECT_GE(world_->history().commits.back().result.window, kStruck);
+  EXPECT_EQ(LastResult()["status"], "degraded");
 }
 
 TEST_F(LongWindowsTest, ATableGrowsThoughNoShortQueryRuns) {

@@ -75,8 +75,9 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   Result& result = entry->second;
   if (is_new) {
     CheckOwnRows(pending.query->name, version);
-    const Nanos to_close = std::max<Nanos>(-context_.SinceClose(pending.window), 0);
-    result.waits_until = awake + to_close + context_.timing.least_run;
+    const Nanos since_close = context_.SinceClose(pending.window);
+    const Nanos to_close = std::max<Nanos>(-since_close, 0);
+    result.waits_until = awake + to_close + context_.timing.Grace(since_close + to_close) / 2;
     version.FindLacking(result);
   }
   if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until))

@@ -82,6 +82,7 @@ class LiveTest(ClusterTestCase):
         for options, problem in (
             (["absent"], "cannot capture on absent"),
             (["near0:x"], "not a list of interfaces"),
+            (["near0:1,near1"], "give near1 its number"),
             (["near0,near0"], "would read near0 twice"),
             (["near0,near1:7", "--config", config], "none of its interfaces has that"),
         ):

@@ -33,6 +33,19 @@ class TablesTest(ClusterTestCase):
         result = self.result("usage", window)
         return result["version"], sorted(row["customer"] for row in result["rows"])
 
+    def test_tables_are_limited_by_the_memory_that_they_take(self):
+        self.succeed(
+            "up", "--scenario", DEMO, "--config", self.write("c.toml", "planner.nodes = 1")
+        )
+        rows = "".join(f"{i}\n" for i in range(1_000_000))
+        for name in "abcd":
+            self.write("t.csv", "port," + ",".join(f"{name}{i}" for i in range(63)) + "\n" + rows)
+            text = f"""table t from "t.csv" by port; query {name} {{ packets
+                | reduce n = count() by tcp.dstport | filter n > 100 and tcp.dstport in t }}"""
+            added = needlepoint("query", "add", self.write("q.npq", text), "--dir", self.dir)
+            self.assertEqual(added.returncode, 3 if name == "d" else 0, added.stderr)
+        self.assertIn("in memory", added.stderr)
+
     def test_a_table_is_changed_and_outlives_its_file_and_the_nodes(self):
         self.succeed("up", "--scenario", DEMO, "--queries", self.write_table("first"))
         self.succeed("watch", "usage", "--count=1")
@@ -68,6 +81,10 @@ class TablesTest(ClusterTestCase):
         text = json.loads(fetch(address, "/v1/queries/busy"))["text"].replace("pps", "kpps")
         answer = json.loads(fetch(address, "/v1/changes", {"sources": [{"text": text}]}))
         self.assertEqual(answer["verdicts"][0]["version"], 3)
+        shown = self.write(
+            "shown.npq", self.succeed("query", "show", "busy").replace("kpps", "Mpps")
+        )
+        self.assertIn("version 4", self.succeed("query", "add", shown))
 
         body = "packets | lookup customers on ip.dst | distinct customer"
         once = self.succeed(

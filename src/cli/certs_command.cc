@@ -15,6 +15,7 @@ absl::Status Certs(CertsOptions options) {
   if (!options.cluster.empty()) {
     NP_ASSIGN_OR_RETURN(const deploy::ClusterFile file, deploy::ReadClusterFile(options.cluster));
     for (const deploy::SwitchEntry& node : file.switches) options.switches.push_back(node.name);
+    for (const net::Address& address : file.AllAddresses()) options.hosts.push_back(address.host);
   }
   NP_RETURN_IF_ERROR(net::IssueCredentials(options.out, options.hosts, options.switches));
   fmt::print(
@@ -43,7 +44,7 @@ void AddCertsCommand(CLI::App& program) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      .add_option("--cluster", options->cluster, "The same for each switch in this cluster file")
+      .add_option("--cluster", options->cluster, "Add the hosts and switches of this cluster file")
       ->type_name("FILE");
 }
 

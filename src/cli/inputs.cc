@@ -66,13 +66,21 @@ void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
 
 absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& list) {
   std::vector<LiveInterface> interfaces;
+  std::vector<size_t> unnumbered;
   for (const auto& item : absl::StrSplit(list, ',')) {
     const std::vector<std::string> parts = absl::StrSplit(item, absl::MaxSplits(':', 1));
     LiveInterface interface = {.name = parts[0], .in_port = std::ssize(interfaces)};
     if (parts[0].empty() || (parts.size() > 1 && !absl::SimpleAtoi(parts[1], &interface.in_port))) {
       return BadInput("'{}' is not a list of interfaces, such as eth0 or eth0:1,eth1:2", list);
     }
+    if (parts.size() == 1) unnumbered.push_back(interfaces.size());
     interfaces.push_back(std::move(interface));
+  }
+  for (const size_t i : unnumbered) {
+    if (std::ranges::count(interfaces, interfaces[i].in_port, &LiveInterface::in_port) == 1)
+      continue;
+    return BadInput("give {} its number too: by its place it is {}, like another",
+                    interfaces[i].name, i);
   }
   return interfaces;
 }

@@ -146,23 +146,28 @@ struct Owed {
   std::optional<Nanos> overdue_since;
 };
 
-}  // namespace
-
-absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths) {
-  LoadedQueries loaded;
-  NP_ASSIGN_OR_RETURN(loaded.sources, ReadAll(paths));
+absl::StatusOr<LoadedQueries> CompileSources(std::vector<query::SourceFile> sources,
+                                             const std::vector<std::string>& paths) {
+  LoadedQueries loaded{std::move(sources)};
   NP_ASSIGN_OR_RETURN(loaded.queries, query::Compile(loaded.sources));
   if (loaded.queries.empty()) return BadInput("{} holds no query", absl::StrJoin(paths, ", "));
   NP_RETURN_IF_ERROR(CheckEncoding(loaded));
   return loaded;
 }
 
+}  // namespace
+
+absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths) {
+  NP_ASSIGN_OR_RETURN(std::vector<query::SourceFile> sources, ReadAll(paths));
+  return CompileSources(std::move(sources), paths);
+}
+
 absl::Status ChangeQueries(const ChangeOptions& options) {
   api::ChangeRequest request = options.request;
-  if (!options.paths.empty()) {
-    NP_ASSIGN_OR_RETURN(LoadedQueries loaded, LoadQueryFiles(options.paths));
+  NP_ASSIGN_OR_RETURN(request.sources, ReadAll(options.paths));
+  if (!options.paths.empty() && !query::NeedStoredTables(request.sources)) {
+    NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, CompileSources(request.sources, options.paths));
     for (const query::Query& query : loaded.queries) PrintWarnings(query);
-    request.sources = std::move(loaded.sources);
   }
   NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());

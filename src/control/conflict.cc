@@ -22,8 +22,11 @@ int64_t NewestVersion(const Snapshot& base, const std::string& name, Window from
 bool HasTooManyTables(const Request& request, const Snapshot& base, Window from) {
   std::set<std::string> ids;
   size_t bytes = 0;
+  size_t memory = 0;
   const auto add = [&](const query::TableRef& table) {
-    if (ids.insert(table.id()).second) bytes += table->packed().size();
+    if (!ids.insert(table.id()).second) return;
+    bytes += table->packed().size();
+    memory += table->BytesInMemory();
   };
   for (const allocate::AllocatedQuery& query : base.plan->queries) {
     if (query.last_window >= from) std::ranges::for_each(query.split.tables, add);
@@ -33,7 +36,8 @@ bool HasTooManyTables(const Request& request, const Snapshot& base, Window from)
     if (change.query) std::ranges::for_each(change.query->tables, add);
   }
   return ids.size() > running &&
-         (ids.size() > query::kMaxTables || bytes > query::kMaxStoredTableBytes);
+         (ids.size() > query::kMaxTables || bytes > query::kMaxStoredTableBytes ||
+          memory > query::kMaxTableBytesInMemory);
 }
 
 // Empty if there is none.
@@ -44,12 +48,27 @@ std::string FindConflict(const Request& request, const Snapshot& base, Window fr
   }
   if (HasTooManyTables(request, base, from)) {
     return fmt::format(
-        "a cluster holds at most {} tables, of {} compressed bytes in all, counting those that are "
+        "a cluster holds at most {} tables, of {} bytes compressed and {} in memory, counting "
+        "those that are "
         "being replaced",
-        query::kMaxTables, query::kMaxStoredTableBytes);
+        query::kMaxTables, query::kMaxStoredTableBytes, query::kMaxTableBytesInMemory);
+  }
+  // It is not asked for its level, and may have kept the old release.
+  const auto is_leaving = [&](const plan::Member& one) {
+    return one.IsRemoved() && one.ServesFrom(from);
+  };
+  if (request.level > 0 && (std::ranges::any_of(base.plan->members.switches, is_leaving) ||
+                            std::ranges::any_of(base.plan->members.streams, is_leaving))) {
+    return "a member is still to leave";
   }
   for (const auto& [name, expected] : request.replaces) {
     const int64_t newest = NewestVersion(base, name, from);
+    const auto* query = FindQuery(*base.plan, name);
+    if (newest != 0 && query != nullptr && !query->expires && query->last_window != kNever) {
+      return fmt::format(
+          "{} is to be removed after window {}; to call that off, leave out `replaces`", name,
+          query->last_window);
+    }
     if (newest == expected) continue;
     if (newest == 0) return fmt::format("there is no query {}, so no version {}", name, expected);
     if (expected == 0) return fmt::format("{} exists already, at version {}", name, newest);

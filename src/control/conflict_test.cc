@@ -45,6 +45,20 @@ TEST_F(ConflictTest, VersionZeroStandsForNoQuery) {
   EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 0}}}), "");
 }
 
+TEST_F(ConflictTest, AnEditDoesNotCallOffAScheduledRemovalUnawares) {
+  EXPECT_EQ(ConflictOf({.changes = {{"q"}}, .window = kFirst + 20, .replaces = {{"q", 1}}}), "");
+  EXPECT_NE(ConflictOf({.changes = {Edit(2)}, .replaces = {{"q", 1}}}), "");
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}}), "");
+}
+
+TEST_F(ConflictTest, TheLevelWaitsForAMemberThatIsStillToLeave) {
+  const NodeChange leaving{.role = protocol::Role::kSwitch, .id = "ams-1", .remove = true};
+  EXPECT_EQ(ConflictOf({.window = kFirst + 10, .nodes = {leaving}}), "");
+  EXPECT_NE(ConflictOf({.level = 2}), "");
+  time_.RunFor(12 * kLength);
+  EXPECT_EQ(ConflictOf({.level = 2}), "");
+}
+
 TEST_F(ConflictTest, OfRivalsForOneVersionOnlyOneIsMade) {
   int made = 0;
   int refused = 0;

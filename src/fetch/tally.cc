@@ -19,8 +19,10 @@ Tally::Tally(const std::vector<program::Measure>& measures, uint8_t cutoff_measu
       ceilings_.push_back(measure.fold == Fold::kSum ? std::min(ceilings.sum, bounds::kMaxSum)
                                                      : AnyValueOf(measure.operand).high());
     }
-    most_in_a_packet_.push_back(measure.fold == Fold::kCount ? 1
-                                                             : AnyValueOf(measure.operand).high());
+    most_in_a_packet_.push_back(
+        measure.fold == Fold::kCount
+            ? 1
+            : std::max<int64_t>(measure.floor, AnyValueOf(measure.operand).high()));
     none_.push_back(measure.fold == Fold::kMin ? ceilings_.back() : 0);
     unknown_.push_back(measure.fold == Fold::kMin ? 0 : ceilings_.back());
   }

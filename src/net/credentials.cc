@@ -229,6 +229,11 @@ absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder, const fs:
   return absl::OkStatus();
 }
 
+std::optional<int> DaysToRenew(SSL_CTX* loaded) {
+  const int days = DaysLeft(SSL_CTX_get0_certificate(loaded));
+  return days < kRenewalNoticeDays ? std::optional(days) : std::nullopt;
+}
+
 absl::Status CheckNamesHost(const fs::path& folder, const std::string& host) {
   const fs::path path = folder / kCertificateFile;
   const Certificate node = ReadCertificate(path);

@@ -51,6 +51,9 @@ absl::StatusOr<std::string> ReplaceSwitchKey(const std::filesystem::path& folder
 absl::Status CheckCredentials(SSL_CTX* loaded, const std::filesystem::path& folder,
                               const std::filesystem::path& path);
 
+// The days that the loaded certificate has left, once it is time to renew it.
+std::optional<int> DaysToRenew(SSL_CTX* loaded);
+
 // Bad input if those who dial that host would refuse the folder's node certificate for its name.
 absl::Status CheckNamesHost(const std::filesystem::path& folder, const std::string& host);
 

@@ -17,7 +17,7 @@ void RaiseLevelWhenAllHaveIt(Participant& self, planner::PlannerNode& planner) {
     if (self.LowestLevelSince(asked) < level) return again();
     planner.Submit({.id = fmt::format("level-{:016x}", self.loop().Random()), .level = level},
                    [=](const absl::StatusOr<control::Answer>& answer) {
-                     if (answer.ok())
+                     if (answer.ok() && answer->conflict.empty())
                        spdlog::info("protocol level {} holds from window {}", level, answer->from);
                      again();
                    });

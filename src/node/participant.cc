@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/process.h"
+#include "net/credentials.h"
 #include "net/local_peer.h"
 #include "node/fixed_settings.h"
 #include "protocol/level.h"
@@ -103,6 +104,7 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
     : cluster_(std::move(cluster)),
       self_(self),
       nodes_(NodeAddresses(cluster_)),
+      node_tls_(node_tls),
       loop_(pool_threads),
       transport_(loop_,
                  {cluster_.id, self, nodes_, node_tls,
@@ -210,6 +212,17 @@ void Participant::ConnectToAll(Role role) {
   }
 }
 
+// The files may have been renewed since it loaded them, so only the node can tell.
+protocol::Vitals Participant::WithExpiry(protocol::Vitals vitals) const {
+  const auto days = node_tls_ ? net::DaysToRenew(node_tls_->native_handle()) : std::nullopt;
+  if (!days) return vitals;
+  vitals.problems.push_back(fmt::format(
+      "The certificate of {} {} has {} days left: renew it, copy it there, and restart the node.",
+      RoleName(self_.role), vitals.name.empty() ? std::to_string(self_.index) : vitals.name,
+      *days));
+  return vitals;
+}
+
 void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) {
   if (relay_) relay_->Receive(from, message);
   if (std::holds_alternative<protocol::Probe>(message)) {
@@ -219,7 +232,7 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
     vitals_.cpu = use.cpu;
     vitals_.peak_memory_bytes = use.peak_memory_bytes;
     if (before_answering_) before_answering_(vitals_);
-    transport_.Send(from, vitals_);
+    transport_.Send(from, WithExpiry(vitals_));
   } else if (const auto* vitals = std::get_if<protocol::Vitals>(&message)) {
     answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
     if (on_stage_) on_stage_(from, vitals->stage);

@@ -111,12 +111,14 @@ class Participant {
   absl::Status Listen();
   void CheckOwnAddress();
   void NameSwitchesAsInFile();
+  protocol::Vitals WithExpiry(protocol::Vitals vitals) const;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes);
 
   deploy::ClusterFile cluster_;
   protocol::NodeId self_;
   std::map<protocol::NodeId, net::Address> nodes_;  // Without those that were removed.
   std::set<protocol::Role> connected_roles_;
+  net::Tls node_tls_;
   runtime::EventLoop loop_;
   runtime::Transport transport_;
   etcd::EtcdStore store_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
 
 #include "base/byte_order_mark.h"
 #include "query/alert_grouping.h"
@@ -96,6 +97,17 @@ absl::Status CheckGroupingLabel(const syntax::Query& written, const Query& query
                    R"(list key columns, as in "customer", "ip.dst/24" or "site, net.dst/24/48")");
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckLabelBytes(const syntax::Query& written, const Query& query) {
+  const nlohmann::json labels = query.labels;
+  if (labels.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).size() <=
+      kMaxLabelBytes) {
+    return absl::OkStatus();
+  }
+  return ErrorAt(written.name,
+                 fmt::format("a query's labels may have at most {} bytes as JSON", kMaxLabelBytes),
+                 "shorten them, as every result and event repeats them");
 }
 
 // A failed export often leaves only a header, and must not pass for calm traffic.
@@ -258,8 +270,10 @@ absl::StatusOr<std::vector<Query>> CompileFiles(const std::vector<SourceFile>& f
   for (const syntax::File& file : parsed) {
     for (const syntax::Query& query : file.queries) {
       NP_ASSIGN_OR_RETURN(queries.emplace_back(), CheckQuery(query, definitions));
-      if (typed) NP_RETURN_IF_ERROR(CheckGroupingLabel(query, queries.back()));
-      if (typed) NP_RETURN_IF_ERROR(CheckTablesHaveRows(query, queries.back()));
+      if (!typed) continue;
+      NP_RETURN_IF_ERROR(CheckLabelBytes(query, queries.back()));
+      NP_RETURN_IF_ERROR(CheckGroupingLabel(query, queries.back()));
+      NP_RETURN_IF_ERROR(CheckTablesHaveRows(query, queries.back()));
     }
   }
   return queries;

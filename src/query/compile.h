@@ -31,6 +31,9 @@ SourceFile WithTable(SourceFile file, const std::string& written, std::string te
 // Reads the tables that the files declare.
 absl::Status ReadTables(std::vector<SourceFile>& files);
 
+// Whether they have a query, and a table that only a cluster can find by its hash.
+bool NeedStoredTables(const std::vector<SourceFile>& files);
+
 // Files that declare only the query's tables. After those, its text compiles in any process.
 std::vector<SourceFile> DeclarationsOfTables(const Query& query,
                                              const std::vector<SourceFile>& files);

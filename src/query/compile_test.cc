@@ -49,6 +49,17 @@ TEST(Compile, AStoredQueryKeepsTheTemplateThatItWasAddedWith) {
   }
 }
 
+TEST(Compile, LimitsWhatLabelsAddToEveryEvent) {
+  const auto labelled = [](std::string_view letter, size_t labels) {
+    return SourceFile{"a.npq", fmt::format("const v = \"{}\"; query q [{} a = v] {{ packets }}",
+                                           Repeat(letter, 1'024), Repeat("l{0} = v,", labels - 1))};
+  };
+  EXPECT_TRUE(Compile({labelled("x", 1)}).ok());
+  EXPECT_FALSE(Compile({labelled("x", 16)}).ok());
+  EXPECT_FALSE(Compile({labelled("\\x01", 1)}).ok());
+  EXPECT_TRUE(CompileStored(labelled("x", 16)).ok());
+}
+
 TEST(Compile, AcceptsTheManualsExamples) {
   const std::vector<std::string> parts = absl::StrSplit(
       ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/reference/language.md", kMaxSourceBytes).value(),

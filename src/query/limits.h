@@ -15,6 +15,7 @@ inline constexpr size_t kMaxQueries = 10'000;
 inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr size_t kMaxTextBytes = 1'024;
 inline constexpr size_t kMaxLabels = 16;
+inline constexpr size_t kMaxLabelBytes = 2'048;  // Of one query, as JSON. Every event repeats them.
 inline constexpr size_t kMaxSteps = 64;
 inline constexpr size_t kMaxListItems = 64;  // Columns, aggregates or parameters in one list.
 inline constexpr size_t kMaxSetMembers = 4'096;
@@ -29,6 +30,7 @@ inline constexpr size_t kMaxTables = 256;  // Of a cluster.
 inline constexpr size_t kMaxTableRows = 1'000'000;
 inline constexpr size_t kMaxTableBytes = 96 << 20;         // All CSV files together.
 inline constexpr size_t kMaxStoredTableBytes = 128 << 20;  // Of a cluster, compressed.
+inline constexpr size_t kMaxTableBytesInMemory = 1 << 30;  // Each planner and stream node has all.
 
 // Templates and constants multiply their text, so what they expand to is limited too. A term is an
 // operator, a value, a column of a step, or kBytesPerTerm of text.

@@ -96,6 +96,19 @@ absl::Status ReadTables(std::vector<SourceFile>& files) {
   return absl::OkStatus();
 }
 
+bool NeedStoredTables(const std::vector<SourceFile>& files) {
+  bool has_query = false;
+  bool has_hash = false;
+  for (const SourceFile& file : files) {
+    const SourceFile clean = Cleaned(file);
+    has_query |= !Parse(clean).value_or(syntax::File{}).queries.empty();
+    for (const syntax::Constant& table : TablesDeclaredIn(clean)) {
+      has_hash |= std::get<std::string>(table.term.value).starts_with(kTableIdPrefix);
+    }
+  }
+  return has_query && has_hash;
+}
+
 std::vector<SourceFile> DeclarationsOfTables(const Query& query,
                                              const std::vector<SourceFile>& files) {
   const SourceFile own{.text = query.text};

@@ -80,6 +80,11 @@ Table::Table(std::vector<TableColumn> columns, uint32_t key_count, std::string i
       packed_(std::move(packed)) {
   if (columns_[order_.back()].type == Type::kPrefix) IndexPrefixes();
   for (const TableColumn& column : columns_) {
+    bytes_in_memory_ +=
+        std::span(column.codes).size_bytes() + std::span(column.values).size_bytes();
+    for (const Value& value : column.values) {
+      if (const auto* text = std::get_if<std::string>(&value)) bytes_in_memory_ += text->size();
+    }
     std::vector<Extent>& blocks = blocks_.emplace_back(size() / kBlockRows);
     for (size_t row = 0; row < blocks.size() * kBlockRows; ++row) {
       Include(column.codes[row], blocks[row / kBlockRows]);

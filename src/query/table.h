@@ -56,6 +56,7 @@ class Table {
   uint32_t key_count() const { return order_.size(); }
   uint32_t size() const { return columns_[0].codes.size(); }
   std::array<uint8_t, 2> longest_prefixes() const { return longest_; }  // In IPv4 and IPv6.
+  size_t BytesInMemory() const { return bytes_in_memory_; }
   uint32_t IndexOf(std::string_view column) const;
 
   const Value& At(uint32_t column, uint32_t row) const {
@@ -85,6 +86,7 @@ class Table {
   // By row: the nearest earlier one whose prefix holds its own, or else itself.
   std::vector<uint32_t> parents_;
   std::array<uint8_t, 2> longest_ = {};
+  size_t bytes_in_memory_ = packed_.size();
   std::vector<std::vector<Extent>> blocks_;  // By column, for each whole block of rows.
 };
 

@@ -17,6 +17,7 @@ class TableReader {
                                    const std::vector<std::string>& keys);
 
   std::map<std::pair<std::string_view, std::vector<std::string>>, ParsedTable> parsed_;
+  size_t memory_ = 0;
   size_t bytes_ = 0;
 };
 

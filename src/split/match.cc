@@ -86,9 +86,7 @@ Test Intersect(const Test& a, const Test& b) {
     }
   }
   for (const Prefix& x : a.prefixes) {
-    for (const Prefix& y : b.prefixes) {
-      if (x.Overlaps(y)) both.prefixes.push_back(x.length > y.length ? x : y);
-    }
+    std::ranges::copy(program::Overlap(x, b.prefixes), std::back_inserter(both.prefixes));
   }
   Tidy(both);
   return both;

@@ -26,6 +26,11 @@ class DrainPolicyTest(ClusterTestCase):
         api = self.processes("planner")[0]["api"]
         eventually(lambda: name in fetch(api, "/v1/alerts"))
         self.assertIn("needlepoint_alerts_firing 1", fetch(api, "/metrics"))
+        self.assertEqual(self.status()["drained"], [name])
+        self.assertIn(f"left out of results: {name}", self.succeed("status"))
+        why = self.succeed("query", "why", self.result()["query"], "6")
+        self.assertIn(f"without the drained {name}", why)
+        self.assertNotIn("certain", why)
         self.succeed("up")
         eventually(lambda: "drained" not in self.result())
         self.assertEqual(self.result()["status"], "exact")

@@ -159,6 +159,24 @@ class PostgresTest(PostgresTestCase):
         self.assert_has_every_value_once()
         eventually(lambda: "PostgreSQL" not in self.problems())
 
+    def test_older_tables_get_the_columns_that_name_a_drain(self):
+        def alter(sql):
+            command = [self.programs / "psql", self.url, "-Xc", sql]
+            subprocess.run(command, capture_output=True, check=True)
+
+        scenario = self.settings + SCENARIO.replace("switches = 1", "switches = 2")
+        self.succeed("up", "--scenario", self.write("s.toml", scenario), "--speed", 3)
+        eventually(lambda: self.select("SELECT FROM needlepoint_values"))
+        alter("ALTER TABLE needlepoint_values DROP IF EXISTS drained")
+        columns = (f"DROP IF EXISTS {name}" for name in ("drained", "suspects", "seconds"))
+        alter(f"ALTER TABLE needlepoint_results {', '.join(columns)}")
+        self.assert_has_every_value_once()
+        name = self.processes("switch")[0]["id"]
+        self.succeed("drain", name)
+        sql = """SELECT r.drained, suspects, seconds FROM needlepoint_results r
+            JOIN needlepoint_values v USING (query, window_number) WHERE v.drained"""
+        self.assertEqual(eventually(lambda: self.select(sql))[0], [[name], [], 3])
+
     def test_a_replay_waits_for_it_and_a_second_one_adds_nothing(self):
         scenario = self.write("s.toml", self.settings + SCENARIO)
         for _ in range(2):

@@ -52,6 +52,10 @@ Json AlertAnnotations(const Json& alert) {
   for (const char* name : {"exact", "peak_exact", "duration_seconds", "reason"}) {
     if (alert.contains(name)) annotations[name] = AsText(alert[name]);
   }
+  // A value keeps its name, if it has one of these.
+  for (const char* name : {"seconds", "drained"}) {
+    if (alert.contains(name)) annotations.emplace(name, AsText(alert[name]));
+  }
   std::string summary = alert.value("query", "") + ':';
   for (const char* part : {"key", "values"}) {
     const Json cells = alert.value(part, Json());

@@ -27,6 +27,16 @@ BEGIN
       key jsonb NOT NULL, name text, low bigint, high bigint, exact boolean NOT NULL);
     CREATE INDEX ON needlepoint_values (query, start);
   END IF;
+  IF (SELECT count(*) FROM pg_attribute WHERE attname = 'drained' AND attrelid IN (
+        to_regclass('needlepoint_results'), to_regclass('needlepoint_values'))) < 2 THEN
+    BEGIN
+      ALTER TABLE needlepoint_results ADD IF NOT EXISTS drained jsonb,
+        ADD IF NOT EXISTS suspects jsonb, ADD IF NOT EXISTS seconds numeric;
+      ALTER TABLE needlepoint_values ADD IF NOT EXISTS drained boolean;
+    EXCEPTION WHEN insufficient_privilege THEN
+      RAISE 'its tables lack columns that only their owner can add; see Outputs in the manual';
+    END;
+  END IF;
 END $$)";
 
 const char* const kDiscardSql = R"(
@@ -41,14 +51,16 @@ DELETE FROM needlepoint_values WHERE (query, start, window_number) IN (TABLE dis
 // this transaction may have added.
 const char* const kInsertSql = R"(
 WITH added AS (
-  INSERT INTO needlepoint_results
+  INSERT INTO needlepoint_results (query, window_number, start, windows, version, labels, exact,
+    row_count, affected, revision, drained, suspects, seconds)
   SELECT r.query, r.window_number, r.start,
     CASE WHEN r.windows = 1 THEN 1 ELSE greatest(1, least(r.windows, (
       SELECT div(r.window_number - p.window_number,
                  r.window_number + 1 - round(extract(epoch FROM r.start)::numeric / $3::numeric))
       FROM needlepoint_results p WHERE p.query = r.query AND p.start < r.start
       ORDER BY p.start DESC LIMIT 1))) END,
-    r.version, r.labels, r.exact, r.row_count, r.affected, r.revision
+    r.version, r.labels, r.exact, r.row_count, r.affected, r.revision, r.drained, r.suspects,
+    coalesce(r.seconds, $3::numeric::float8::numeric)
   FROM json_populate_recordset(NULL::needlepoint_results, $1) r
   WHERE (
     SELECT n.window_number - r.window_number < n.windows *
@@ -79,8 +91,8 @@ absl::Status AddValueRows(const delivery::ResultView& result, const std::string&
     if (out.size() >= kStatementValueBytes) NP_RETURN_IF_ERROR(flush());
     const Json key = result.KeyOf(row);
     const std::optional<Json> doubt = covered.Covering(result, key);
-    const std::string start =
-        fmt::format(R"({{{},"key":{},"exact":{})", shared, key.dump(), !doubt);
+    const std::string start = fmt::format(R"({{{},"key":{},"exact":{},"drained":{})", shared,
+                                          key.dump(), !doubt, !result.Drained().empty());
     const Json values = result.ValuesOf(row);
     if (values.empty()) out += start + "},";
     for (const auto& [name, value] : values.items()) {
@@ -123,10 +135,11 @@ absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nano
     const int64_t windows = record->repeats.lines.empty() ? record->repeats.count + 1 : 1;
     result_rows += fmt::format(
         R"({{{},"windows":{},"version":{},"labels":{},"exact":{},"row_count":{},"affected":{},)"
-        R"("revision":{}}},)",
+        R"("revision":{},"drained":{},"suspects":{},"seconds":{}}},)",
         shared, windows, json.value("version", Json()).dump(),
         json.value("labels", Json::object()).dump(), result.exact(), result.rows().size(),
-        json["affected"].dump(), record->revision);
+        json["affected"].dump(), record->revision, Json(result.Drained()).dump(),
+        result.Suspects().dump(), json.value("seconds", Json()).dump());
     NP_RETURN_IF_ERROR(
         AddValueRows(result, shared, value_rows, [&] { return flush(record->window); }));
   }

@@ -45,6 +45,7 @@ bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
         (open != alerts.by_key.end() && open->second.started && open->second.since == alert.since))
       continue;
     added |= alerts.owed_ends.try_emplace(key, alert, "restored").second;
+    alerts.owed_labels = lost.labels;
     if (!alerts.by_key.empty()) continue;
     alerts.version = lost.version;
     alerts.labels = lost.labels;

@@ -114,6 +114,10 @@ api::Json WarningsJson(const Inspection& inspection) {
                                 query::ReasonName(entry.reason), entry.switches.empty() ? "" : " ",
                                 fmt::join(entry.switches, ", ")));
   }
+  if (!inspection.counts.drained.empty()) {
+    warnings.insert(fmt::format("The counts may be too low: drained {}.",
+                                fmt::join(inspection.counts.drained, ", ")));
+  }
   if (!inspection.IsSampleWhole())
     warnings.insert("The sample was cut short, so its shares may be wrong and it gives no rule.");
   if (inspection.has_fallen) warnings.insert("A later window had far less traffic.");
@@ -187,12 +191,13 @@ bool Inspection::IsSampleWhole() const {
 }
 
 api::Json InspectionJson(const Inspection& inspection) {
-  api::Json report = {{"victim", query::FormatValue(inspection.victim, Type::kAddress)},
-                      {"window", inspection.counts.window},
-                      {"start", FormatInstant(inspection.counts.start)},
-                      {"exact", inspection.counts.affected.empty()},
-                      {"packets", inspection.Packets()},
-                      {"bytes", inspection.Bytes()}};
+  api::Json report = {
+      {"victim", query::FormatValue(inspection.victim, Type::kAddress)},
+      {"window", inspection.counts.window},
+      {"start", FormatInstant(inspection.counts.start)},
+      {"exact", inspection.counts.affected.empty() && inspection.counts.drained.empty()},
+      {"packets", inspection.Packets()},
+      {"bytes", inspection.Bytes()}};
   AddRates(report, inspection.Packets(), inspection.Bytes(), inspection.window_length);
   report["sample"] = {{"packets", inspection.sample.size()},
                       {"one_in", inspection.one_in},

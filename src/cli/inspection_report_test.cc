@@ -95,5 +95,12 @@ TEST_F(InspectionReportTest, LargePacketsAreSampledThinlyEnoughToBeStored) {
   EXPECT_EQ(inspection_.BestOneIn(), 4'096);
 }
 
+TEST_F(InspectionReportTest, CountsWithoutADrainedSwitchAreLowerBounds) {
+  inspection_.counts.drained = {"ams-2"};
+  EXPECT_THAT(
+      InspectionText(InspectionJson(inspection_)),
+      testing::AllOf(testing::HasSubstr("at least 0"), testing::HasSubstr("drained ams-2")));
+}
+
 }  // namespace
 }  // namespace needlepoint::cli

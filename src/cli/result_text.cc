@@ -60,6 +60,14 @@ std::string SuspectsText(const Json& parent) {
   return "  on the switches that reported:\n" + RowsText(parent["suspects"]);
 }
 
+// Empty if no switch is drained.
+std::string DrainedText(const Json& parent, std::string_view before, std::string_view after) {
+  const auto names = parent.value("drained", std::vector<std::string>());
+  if (names.empty()) return "";
+  return fmt::format("{}without the drained {}{}", before, Printable(absl::StrJoin(names, " ")),
+                     after);
+}
+
 }  // namespace
 
 std::string Plain(const Json& value) {
@@ -90,7 +98,7 @@ std::string ResultText(const Json& result) {
   for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {
     text += AffectedText(affected[i]);
   }
-  return text + More(affected) + SuspectsText(result);
+  return text + More(affected) + SuspectsText(result) + DrainedText(result, "  ", "\n");
 }
 
 std::string EventText(const Json& event) {
@@ -112,6 +120,7 @@ std::string EventText(const Json& event) {
                             Pairs(event["peak"]), last);
     }
   }
+  detail += DrainedText(event, ", ", "");
   return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
                                Plain(event.at("event")), Plain(event.at("query")),
                                Pairs(event.at("key")), detail, Plain(event.at("id")))) +
@@ -122,7 +131,11 @@ std::string WhyText(const Json& why) {
   std::string text =
       Printable(fmt::format("{}: {} in window {} of {}", Plain(why.at("answer")),
                             Pairs(why.at("key")), Plain(why.at("window")), Plain(why.at("query"))));
-  text += why.contains("affected") ? "; the result is degraded here\n" : "; this is certain\n";
+  if (why.contains("seconds"))
+    text += fmt::format(", which ends a window of {}s", Plain(why["seconds"]));
+  if (why.contains("affected")) text += "; the result is degraded here";
+  if (!why.contains("affected") && !why.contains("drained")) text += "; this is certain";
+  text += DrainedText(why, "; this is ", "") + '\n';
   text += RowsText(why.at("rows"));
   if (why.contains("affected")) text += AffectedText(why["affected"]);
   return text + SuspectsText(why);

@@ -35,5 +35,13 @@ TEST(ResultTextTest, AnEndSaysHowLongAndHowLargeTheAttackWas) {
             "T  end     q  port=80  cleared after 1m33s, peak at least n=9, last n=5  [a1]\n");
 }
 
+TEST(ResultTextTest, AResultAndAnEventNameTheirDrainedSwitches) {
+  const auto both = nlohmann::ordered_json::parse(R"({"event": "start", "start": "T", "id": "a1",
+    "query": "q", "key": {}, "values": {"n": 5}, "version": 1, "window": 7, "status": "exact",
+    "keys": [], "rows": [], "affected": [], "drained": ["ams-2"]})");
+  EXPECT_EQ(ResultText(both), "T  window 7  q v1  exact, 0 rows\n  without the drained ams-2\n");
+  EXPECT_EQ(EventText(both), "T  start   q    n=5, without the drained ams-2  [a1]\n");
+}
+
 }  // namespace
 }  // namespace needlepoint::cli

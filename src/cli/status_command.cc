@@ -173,12 +173,23 @@ std::vector<deploy::ZoneLoss> JudgeZonesNow(const deploy::ClusterFile& cluster,
                     });
 }
 
+std::set<std::string> DrainedNow(const Progress& progress) {
+  std::set<std::string> names;
+  for (const plan::Drain& drain : progress.catalog.drains) {
+    if (drain.first <= progress.window && progress.window <= drain.last) names.insert(drain.name);
+  }
+  return names;
+}
+
 std::string Describe(const ordered_json& status, const std::vector<deploy::ZoneLoss>& losses) {
   std::vector<std::vector<std::string>> rows = {{"ROLE", "ID", "PID", "ADDRESS", "STATE", "API"}};
   for (const ordered_json& process : status["processes"]) {
     std::ranges::transform(process, std::back_inserter(rows.emplace_back()), Plain);
   }
   std::string notes = fmt::format("\nProtocol level {}\n", Plain(status["protocol_level"]));
+  if (const std::vector<std::string> drained = status["drained"]; !drained.empty())
+    notes +=
+        Printable("Drained, and so left out of results: " + absl::StrJoin(drained, ", ")) + '\n';
   for (const deploy::ZoneLoss& loss : losses) notes += loss.ToString() + '\n';
   return fmt::format("Window {}\n\n{}{}", Plain(status["window"]), FormatTable(rows), notes);
 }
@@ -224,6 +235,7 @@ absl::Status Status(const StatusOptions& options) {
       {"protocol_level",
        progress.catalog.members ? ordered_json(progress.catalog.members->level) : ordered_json()},
       {"processes", processes},
+      {"drained", DrainedNow(progress)},
       {"results_stopped", health.results_stopped},
       {"problems", health.problems}};
   for (const auto& [zone, harms] : losses)

@@ -66,7 +66,7 @@ struct QueryAlerts {
   // By key, with their reasons: earlier alerts whose `end` was discarded, and is the next event.
   std::map<std::string, std::pair<Alert, std::string>> owed_ends;
   Window period_since = 0;  // The results from this one on have had `own_window`.
-  std::string owed_labels;  // Of the owed ends, if they are not the present ones.
+  std::string owed_labels;  // Of the owed ends, if they may differ.
   std::map<std::string, Window> drained_since;  // By switch, those that the latest result left out.
   bool operator==(const QueryAlerts&) const = default;
 };

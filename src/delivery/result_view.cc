@@ -285,6 +285,9 @@ Json ResultView::Why(const Json& key) const {
               {"rows", std::move(rows)}};
   if (entry) why["affected"] = *entry;
   if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);
+  for (const char* name : {"seconds", "drained"}) {
+    if (json_.contains(name)) why[name] = json_[name];
+  }
   return why;
 }
 

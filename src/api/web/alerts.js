@@ -90,6 +90,8 @@ export function alertsView(alerts, status) {
   const isBlind = results_stopped || overdue_queries > 0 || !status.planner.store_reachable;
   return [
     isBlind && note("Results are missing, so alerts may neither start nor end."),
+    status.switches?.drained.length > 0 &&
+      note(`No alert covers the drained switches: ${status.switches.drained.join(", ")}.`),
     table(columns, fewOfEach(sorted, 1), { limit: Infinity, empty: !isBlind && "No alert is firing." }),
     alerts.some(isSuspected) &&
       note("A switch is missing, so a suspected alert and its values rest on the others."),

@@ -46,7 +46,7 @@ function chart(series, name, query, status) {
     const peak = step.peaks.get(name);
     const tone = step.inDoubt ? "degraded" : "exact";
     return svg("a", { href: linkTo({ query, window: (peak ?? step).window }), tabindex: -1 },
-      svg("title", {}, `${timeOf(i)}: ${stepText(step, name)}`),
+      svg("title", {}, `${timeOf(i)}: ${stepText(step, name)}${step.isDrained ? ", with a switch drained" : ""}`),
       box("target", PLOT.top, floor),
       peak?.high > peak?.low && box("fill degraded bound", y(peak.low), y(peak.high)),
       Number.isFinite(peak?.low) && box(`fill value ${tone}`, y(0), y(peak.low)),
@@ -76,6 +76,8 @@ export function graphView(series, query, status) {
   const names = series.columns.size > 0 ? [...series.columns] : [null];
   return [
     names.map((name) => [name && heading(series, name), chart(series, name, query, status)]),
+    series.drained.size > 0 &&
+      note(`Some of these results leave out drained switches: ${[...series.drained].join(", ")}.`),
     series.stepWindows > 1 &&
       note(`Each bar is the largest value in ${duration(series.stepWindows * status.window_seconds)}.`),
   ];

@@ -14,6 +14,7 @@ const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 export class Series {
   steps = [];
   columns = new Set();
+  drained = new Set(); // The switches that any of its results left out.
 
   constructor({ key, isGroup }, range, windowSeconds) {
     Object.assign(this, { key, isGroup, range, windowSeconds });
@@ -49,7 +50,8 @@ export class Series {
 
   add(result) {
     if (!Object.keys(this.key).every((name) => result.keys.includes(name))) return;
-    const { window } = result;
+    const { window, drained = [] } = result;
+    for (const name of drained) this.drained.add(name);
     const rows = result.rows.filter(this.holds);
     const entries = result.affected.filter((entry) => this.mayCover(entry.keys));
     const bounds = this.boundsIn(result, rows, entries);
@@ -59,6 +61,7 @@ export class Series {
       ++step.results;
       if (rows.length > 0 && step.present++ === 0) step.window = window;
       if (entries.length > 0) ++step.inDoubt;
+      step.isDrained ||= drained.length > 0;
       for (const { name, low, high } of bounds) {
         this.columns.add(name);
         const peak = step.peaks.get(name) ?? { low, high, window };

@@ -9,9 +9,11 @@
 #include "allocate/candidates.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/for_each.h"
+#include "allocate/inheritance.h"
 #include "allocate/inspection.h"
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
+#include "allocate/trials.h"
 #include "query/compile.h"
 #include "query/windows.h"
 
@@ -135,11 +137,9 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   }
   AllocatedQuery best = change.draft ? change.draft->best : BestCandidate(query, training, network);
   best.name = change.name;
-  // A new version is priced from what the running one really takes.
   if (was_whole) {
     addition.admission = latest->admission;
-    const int64_t more = std::max<int64_t>(0, best.trained_tuples - latest->trained_tuples);
-    best.reservation = std::min(best.trained_tuples, latest->reservation + more);
+    Inherit(*latest, network, best);
   }
   addition.draft = Draft{std::move(best)};
   return addition;
@@ -154,7 +154,8 @@ class Admission {
         plan_(plan),
         training_(training),
         network_(network),
-        cut_(OpeningCut(plan)) {
+        cut_(OpeningCut(plan)),
+        tries_(training.empty() && !plan.queries.empty() && plan.members.level >= kTrialLevel) {
     for (const AllocatedQuery& query : plan.queries)
       number_ = std::max(number_, query.admission + 1);
     for (Addition& addition : additions) by_name_[addition.change->name] = &addition;
@@ -230,8 +231,23 @@ class Admission {
     }
     if (chosen.empty()) return;
     if (late) ForEach(chosen.size(), [&](size_t i) { FallBack(chosen[i], network_); });
-    plan_.queries = RunningWith(Planned(std::move(chosen), late));
-    laid_out_ = lender.LayOut(plan_).ok();
+    Install(std::move(chosen), late, lender);
+  }
+
+  // Placement is a heuristic, so forms that passed the checks for room may still not fit together.
+  // The last ones then wait again.
+  void Install(std::vector<AllocatedQuery> forms, bool late, const Lender& lender) {
+    for (; !forms.empty(); forms.pop_back()) {
+      std::vector<AllocatedQuery> before =
+          std::exchange(plan_.queries, RunningWith(Planned(forms, late)));
+      const absl::Status fits = lender.LayOut(plan_);
+      laid_out_ |= fits.ok();
+      if (fits.ok()) return;
+      plan_.queries = std::move(before);
+      Draft& draft = *by_name_.at(forms.back().name)->draft;
+      draft.form.reset();
+      draft.why = std::string(fits.message());
+    }
   }
 
   // If the forms that the additions were given before all fit again, returns them, and leaves
@@ -278,6 +294,7 @@ class Admission {
         query.last_window = LastOf(windows, query.first_window, change.timeline);
       }
       query.SetLate(late);
+      if (tries_ && !addition.admission && !IsInspection(query)) query.on_trial = true;
       for (Tap& tap : query.taps) tap.cut = cut_;
     }
     return forms;
@@ -299,6 +316,7 @@ class Admission {
   const Training& training_;
   const Network& network_;
   const uint8_t cut_;
+  const bool tries_;  // Whether newcomers are on trial.
   int64_t number_ = 0;
   bool laid_out_ = false;
   absl::flat_hash_map<std::string_view, Addition*> by_name_;

@@ -1,8 +1,11 @@
 #include "allocate/allocation.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/sizing.h"
+#include "program/limits.h"
 
 namespace needlepoint::allocate {
 namespace {
@@ -41,6 +44,17 @@ int64_t Allocation::Lookback() const {
   for (const AllocatedQuery& query : queries)
     windows = std::max(windows, bounds::Lookback(query.split) * query.split.period.windows);
   return windows;
+}
+
+absl::Status CheckRunnable(const Allocation& allocation, const Config& config) {
+  absl::flat_hash_set<uint64_t> views;
+  for (const program::View& view : allocation.program.views) views.insert(view.id);
+  for (const AllocatedQuery& query : allocation.queries) {
+    for (const bounds::Leaf& leaf : query.split.leaves) {
+      if (!views.contains(leaf.view)) return OverLimit("the query {} has no table", query.name);
+    }
+  }
+  return program::Check(allocation.program, config.limits, config.window_length);
 }
 
 plan::Plan PlanOf(const Allocation& allocation) {

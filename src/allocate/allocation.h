@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "allocate/tap.h"
+#include "config/config.h"
 #include "plan/plan.h"
 
 namespace needlepoint::allocate {
@@ -50,6 +51,7 @@ struct AllocatedQuery {
   bool outgrown = false;                      // Its taps have been sized anew since.
   std::optional<int64_t> live_tuples;         // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
+  std::optional<bool> on_trial;        // Set only if so, and from level 2; see trials.h.
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }
@@ -77,6 +79,9 @@ struct Allocation {
   // How many of the cluster's windows back its queries read through `previous`.
   int64_t Lookback() const;
 };
+
+// Whether switches with these settings take its program, and that has a view for every leaf.
+absl::Status CheckRunnable(const Allocation& allocation, const Config& config);
 
 // What switches and stream nodes get of it.
 plan::Plan PlanOf(const Allocation& allocation);

@@ -79,7 +79,8 @@ absl::Status CheckDivisible(const AllocatedQuery& query, const Config& config) {
       query.reservation, most);
 }
 
-Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config) {
+Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config,
+                              int64_t last) {
   const Capacity capacity = CapacityOf(config);
   Ledger ledger(0, capacity.margin);
   // The first queries may hold more than that limit, and small newcomers still have the margin.
@@ -88,7 +89,15 @@ Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const 
   }
   ledger.left_ += std::clamp(capacity.margin - ledger.left_, capacity.reserved, capacity.served);
   for (const AllocatedQuery& query : queries) {
-    if (!query.IsLate()) ledger.Hold(query.name, query.reservation);
+    if (!query.IsLate() && query.admission <= last) ledger.Hold(query.name, query.reservation);
+  }
+  return ledger;
+}
+
+Ledger Ledger::OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config) {
+  Ledger ledger = OfReservations(queries, config);
+  for (const AllocatedQuery& query : queries) {
+    if (!query.fallback && !query.on_trial) ledger.Hold(query.name, query.expected_tuples);
   }
   return ledger;
 }

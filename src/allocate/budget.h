@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -29,8 +30,11 @@ absl::Status CheckDivisible(const AllocatedQuery& query, const Config& config);
 class Ledger {
  public:
   Ledger(int64_t capacity, int64_t margin) : left_(capacity), margin_(margin) {}
-  // Late queries do not count.
-  static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config);
+  // Late queries do not count, nor those that were admitted after `last`.
+  static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config,
+                               int64_t last = std::numeric_limits<int64_t>::max());
+  // Reservations grow only so far, so this also holds what whole queries take beyond them.
+  static Ledger OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config);
   // Of the queries that expire, or of the standing ones.
   static Ledger OfDemands(const std::vector<AllocatedQuery>& queries, bool expiring,
                           const Config& config);

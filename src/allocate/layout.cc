@@ -233,7 +233,7 @@ absl::Status SetSpillQuotas(const std::vector<SharedTable>& shared, const Networ
                    UsableRegisterBits(config.limits) / program::kBanks / 8;
   int64_t budget = program::SpillsPerWindow(config.limits, config.window_length);
   std::vector<Table> long_tables = TakeLongTables(shared, budget, memory, claims, program);
-  if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, program));
+  if (!network.IsBaseline()) NP_RETURN_IF_ERROR(LimitMirrors(claims, memory, budget, program));
   for (;; budget = budget / 4 * 3) {
     DivideSpills(claims, budget, program);
     if (program::MostSpillBytes(program) <= memory || budget == 0) break;
@@ -370,6 +370,26 @@ absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Netwo
   return OverLimit("mirrors_per_second is used up");
 }
 
+absl::Status CheckWholeSpills(const std::vector<SharedTable>& shared, const Network& network) {
+  int64_t needs = 0;
+  int64_t of_counts = 0;
+  for (const SharedTable& table : shared) {
+    std::vector<SpillClaim> claims;
+    claims.reserve(table.atoms.size());
+    for (const Atom& atom : table.atoms)
+      claims.push_back(ClaimFor(table, atom, /*has_slots=*/false, network));
+    const int64_t windows = table.taps.front()->source.shape.period.windows;
+    if (std::ranges::none_of(table.taps, [](const Tap* tap) { return NeedsEverySpill(*tap); })) {
+      of_counts += WantedSpills(claims) / windows;
+      continue;
+    }
+    for (const SpillClaim& claim : claims) needs += claim.need / windows;
+  }
+  if (needs <= SpillsBesideCounts(of_counts, std::llround(network.SpillsPerWindow())))
+    return absl::OkStatus();
+  return OverLimit("mirrors_per_second is used up");
+}
+
 void KeepRegisters(double spare, Tap& tap) {
   for (const auto part : {&Room::cells, &Room::pins, &Room::cache_slots})
     tap.kept.*part = static_cast<int64_t>(GrantedAt(spare, tap, {}, part) + kRoundingError);
@@ -378,10 +398,14 @@ void KeepRegisters(double spare, Tap& tap) {
 
 void Adopt(const std::vector<SharedTable>& shared, Program program, const Network& network,
            Allocation& plan) {
-  const program::ZoomRows zoom = MakeRoomToZoom(shared, network, program);
+  Program lent = program;
+  const program::ZoomRows zoom = MakeRoomToZoom(shared, network, lent);
   const auto finish = [&](Program& with) { return Finish(shared, network, zoom.hosts, with); };
-  program = LendSlots(shared, network, finish, std::move(program));
-  program = LendZoomRows(shared, network, zoom, std::move(program));
+  lent = LendSlots(shared, network, finish, std::move(lent));
+  lent = LendZoomRows(shared, network, zoom, std::move(lent));
+  // In their new seats other arrays share units, which can make the bank larger.
+  if (program::Check(lent, network.config.limits, network.config.window_length).ok())
+    program = std::move(lent);
   absl::flat_hash_map<uint64_t, const program::View*> views;
   for (const program::View& view : program.views) views[view.tap] = &view;
   for (AllocatedQuery& query : plan.queries) {

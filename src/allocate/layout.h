@@ -25,6 +25,9 @@ absl::StatusOr<program::Program> BuildProgram(const std::vector<SharedTable>& sh
 // Whether the fixed quotas of late queries leave the others nearly all spills.
 absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Network& network);
 
+// Whether the taps that need every spill leave the other counts theirs for an attack.
+absl::Status CheckWholeSpills(const std::vector<SharedTable>& shared, const Network& network);
+
 // Notes what the tap has with that share of spare room, so that later plans leave it that.
 void KeepRegisters(double spare, Tap& tap);
 

@@ -61,6 +61,18 @@ program::Program WithoutLateTables(const program::Program& program,
   return early;
 }
 
+int64_t WholeSpills(const std::vector<AllocatedQuery>& queries) {
+  std::map<uint64_t, int64_t> by_tap;  // Two versions can have the same.
+  for (const AllocatedQuery& query : queries) {
+    for (const Tap& tap : query.taps) {
+      if (NeedsEverySpill(tap)) by_tap[tap.id] = std::max(by_tap[tap.id], tap.need.spills);
+    }
+  }
+  int64_t spills = 0;
+  for (const auto& [tap, need] : by_tap) spills += need;
+  return spills;
+}
+
 }  // namespace
 
 // Cuts the taps of one request a little more.
@@ -83,7 +95,8 @@ Lender::Lender(Claim claim, const Allocation& plan, const Training& training,
       network_(network),
       used_(plan.queries.empty() ? 0 : UsedShare(WithoutSlots(plan.program), network)),
       nearly_empty_(used_ < kNearlyEmpty),
-      tables_(plan.program.tables.size()) {
+      tables_(plan.program.tables.size()),
+      whole_spills_(WholeSpills(plan.queries)) {
   if (claim == Claim::kFirstQueries || claim == Claim::kGrowth || network.IsBaseline()) return;
   std::vector<AllocatedQuery> queries = plan.queries;
   StepsBack(queries, claim);
@@ -177,6 +190,10 @@ absl::Status Lender::CheckRoom(std::vector<AllocatedQuery> queries) const {
   StepsBack(queries, claim_);
   const std::vector<SharedTable> shared = Share(queries, training_, network_);
   NP_RETURN_IF_ERROR(Attempt(shared, /*lends=*/false).status());
+  if (claim_ != Claim::kFirstQueries && claim_ != Claim::kInspections && !network_.IsBaseline() &&
+      WholeSpills(queries) > whole_spills_) {
+    NP_RETURN_IF_ERROR(CheckWholeSpills(shared, network_));
+  }
   return shared.size() > tables_ ? CheckRoomToInspect(queries, shared) : absl::OkStatus();
 }
 

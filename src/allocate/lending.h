@@ -54,6 +54,7 @@ class Lender {
   double used_;  // Of the registers, before the change. For newcomers, without the loans.
   const bool nearly_empty_;
   const size_t tables_;
+  const int64_t whole_spills_;  // Needed before the change, by the taps that need every spill.
   // What a new table must leave room for. Empty if there was no such room before.
   std::vector<AllocatedQuery> inspection_;
   double left_by_new_tables_ = 0;       // Of the registers.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/test_cluster.h"
+#include "program/limits.h"
 #include "split/test_inputs.h"
 
 namespace needlepoint::allocate {
@@ -166,6 +167,41 @@ TEST(Newcomers, ThoseThatMirrorPayloadsLeaveACountItsSpills) {
     }
   }
 }
+
+// A switch of which a mirror of all payloads would take most spills.
+class MirroringNewcomer : public testing::TestWithParam<int> {};
+
+TEST_P(MirroringNewcomer, LeavesOlderCountsTheSpillsForTheirAttacks) {
+  const auto calm = Must(traffic::Scenario::Parse(R"(
+    windows = 12
+    training_windows = 1
+    network = {switches = 1, sites = 1, packets_per_second = 20_000}
+    switch = {mirrors_per_second = 20_000}
+    query = [{kind = "slow_connections", threshold = 2_000}, {kind = "port_scan", threshold = 300},
+             {kind = "superspreader", threshold = 1_500}])",
+                                                  "calm.toml"));
+  TestCluster cluster(calm->config(), calm->traffic(),
+                      GetParam() > 0 ? calm->SampleTraining(GetParam()) : TrafficSample(),
+                      Must(query::Compile({calm->Queries()})));
+  const auto spills_of_counts = [&](int after_windows) {
+    for (; after_windows > 0; --after_windows) cluster.RunWindow();
+    const program::Program& program = cluster.latest_plan().program;
+    int64_t spills = program.spill_pool;
+    for (const program::Table& table : program.tables)
+      spills += table.kind == program::TableKind::kMirror ? 0 : program::MostSpills(table);
+    return spills;
+  };
+  const int64_t before = spills_of_counts(2);
+  const query::Query mirror = query::CompileBody(
+      R"(packets | filter tcp.len > 0 or udp.length > 8 | filter payload contains "GET"
+                 | reduce n = count() by ip.dst)",
+      "new");
+  EXPECT_NE(cluster.Add({mirror}).at(0).kind, Verdict::Kind::kRefused);
+  EXPECT_GT(spills_of_counts(0), before * 7 / 10);
+  EXPECT_GT(spills_of_counts(9), before * 7 / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTraining, MirroringNewcomer, testing::Values(100'000, 0));
 
 TEST(Newcomers, TheyTakeNoCellsFromRunningQueries) {
   const auto storm = Storm();

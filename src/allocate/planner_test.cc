@@ -507,6 +507,15 @@ TEST_F(PlannerTest, ABaselineRefusesWhatItCannotAfford) {
   EXPECT_EQ(Start({Syns("q", "0.0.0.0/0")})[0].kind, Kind::kRefused);
 }
 
+TEST_F(PlannerTest, APlanWithoutAQuerysTableCannotRun) {
+  Start({EveryHost("a")});
+  const program::Program before = plan_.program;
+  Add(Syns("b", "10.0.0.0/8"), 12);
+  EXPECT_EQ(CheckRunnable(plan_, config_), absl::OkStatus());
+  plan_.program = before;
+  EXPECT_THAT(CheckRunnable(plan_, config_).ToString(), HasSubstr("b has no table"));
+}
+
 TEST_F(PlannerTest, ExplainsTheSplit) {
   Start({Syns("q", "10.0.0.0/8")});
   EXPECT_THAT(

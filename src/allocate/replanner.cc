@@ -9,6 +9,7 @@
 #include "allocate/coarse_forms.h"
 #include "allocate/reservations.h"
 #include "allocate/search.h"
+#include "allocate/trials.h"
 #include "base/wire.h"
 
 namespace needlepoint::allocate {
@@ -129,11 +130,14 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   std::vector<Revised> revisions = FindRevisions(plan, histories);
   const bool new_roster = last_roster_.exchange(RosterOf(plan)) != RosterOf(plan);
   const bool surges = NoteSurge(plan, revisions, LastWindowOf(histories));
-  if (revisions.empty() && !new_roster) return std::nullopt;
+  const auto on_trial = [](const AllocatedQuery& query) { return query.on_trial.has_value(); };
+  if (revisions.empty() && !new_roster && std::ranges::none_of(plan.queries, on_trial))
+    return std::nullopt;
 
   if (!revisions.empty()) revisions = Ration(std::move(revisions), surges, plan);
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
+  changed |= JudgeTrials(plan.queries, histories, network_);
   changed |= Refine(plan);
   changed |= DropFallbacks(plan, IsCalm(current, histories), network_);
   changed |= Rebalance(plan.queries, network_.config);
@@ -288,21 +292,24 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Allocation& plan) con
   return true;
 }
 
-// Reservations grow into what is free, in equal shares where that is too little.
+// A reservation grows as if no later query had come, so that it regains what those were given
+// during a lull. Where there is too little, the queries have equal shares.
 void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& plan) const {
+  const Config& config = network_.config;
   const auto lack = [&](const Revised& one) {
     const AllocatedQuery& query = plan.queries[one.index];
-    return std::min(one.revision.query.reservation, MostTuplesOf(query, network_.config)) -
+    return std::min(one.revision.query.reservation, MostTuplesOf(query, config)) -
            query.reservation;
   };
+  std::erase_if(revisions,
+                [&](const Revised& one) { return one.revision.query.on_trial || lack(one) <= 0; });
   std::ranges::stable_sort(revisions, {}, lack);
-  int64_t left = Ledger::OfReservations(plan.queries, network_.config).left() -
-                 CapacityOf(network_.config).margin;
-  auto waiting = std::ssize(revisions) + 1;  // One share stays free for newcomers.
+  auto waiting = std::ssize(revisions);
   for (const Revised& one : revisions) {
-    const int64_t more = std::max<int64_t>(0, std::min(lack(one), left / waiting--));
-    plan.queries[one.index].reservation += more;
-    left -= more;
+    AllocatedQuery& query = plan.queries[one.index];
+    const int64_t left = Ledger::OfReservations(plan.queries, config, query.admission).left() -
+                         CapacityOf(config).margin;
+    query.reservation += std::max<int64_t>(0, std::min(lack(one), left / waiting--));
   }
 }
 

@@ -76,17 +76,13 @@ std::map<std::string, std::string> ReserveFirst(std::vector<AllocatedQuery>& que
 
 bool DropFallbacks(Allocation& plan, bool calm, const Network& network) {
   std::vector<AllocatedQuery>& queries = plan.queries;
-  Ledger ledger = Ledger::OfReservations(queries, network.config);
-  // Reservations grow only so far, so what is free on paper may be in use.
-  for (const AllocatedQuery& query : queries) {
-    if (!query.fallback) ledger.Hold(query.name, query.expected_tuples);
-  }
+  Ledger ledger = Ledger::OfUsage(queries, network.config);
   const auto lacks_room = [fair = FairCut(plan)](const Tap& tap) {
     return tap.late && tap.cut > fair;
   };
   bool dropped = false;
   for (AllocatedQuery* query : InTurn(queries)) {
-    if (!query->fallback || query->coarse || (query->IsLate() && !calm) ||
+    if (!query->fallback || query->coarse || query->on_trial || (query->IsLate() && !calm) ||
         std::ranges::any_of(query->taps, lacks_room))
       continue;
     AllocatedQuery whole = *query;

@@ -24,7 +24,6 @@ constexpr double kGrowth = 2;
 constexpr double kShrinkage = 4;
 constexpr int64_t kNoticeableTuples = 200;
 constexpr int64_t kPriceErrorDivisor = 5;
-constexpr int64_t kWindowsToPrice = 4;  // The first ones are dearer, until hints are learned.
 constexpr double kNoticeableCells = 64;
 constexpr double kMostCrowding = 64;
 constexpr size_t kMaxCrowdedRoutes = 32;
@@ -63,13 +62,10 @@ bool IsStruggling(const AllocatedQuery& query, const History& history) {
                   [](const fetch::Usage&) { return true; });
 }
 
-// Of the tap's leaves, only the one that leads counts in the tap's measure.
-const LeafUsage* LastMeasured(const AllocatedQuery& query, const History& history, const Tap& tap) {
-  const size_t leaf = MainLeafOf(tap, query);
+const fetch::Usage* LastMeasured(const AllocatedQuery& query, const History& history, size_t leaf) {
   for (const Observation& seen : boost::adaptors::reverse(history.recent)) {
     if (seen.window < query.revised_for) break;
-    if (leaf < seen.usage.leaves.size() && seen.usage.leaves[leaf].measured)
-      return &seen.usage.leaves[leaf];
+    if (leaf < seen.usage.leaves.size() && seen.usage.leaves[leaf].measured) return &seen.usage;
   }
   return nullptr;
 }
@@ -206,27 +202,28 @@ bool GainsRoom(const Tap& before, const Tap& after) {
          (after.load.struggled && !before.load.struggled) || after.parts < before.parts;
 }
 
-int64_t UsualTuples(const AllocatedQuery& query, const History& history) {
-  std::vector<int64_t> tuples;
-  bool helped = query.coarse;  // By more tuples; an overflow takes any number, and stays one.
-  for (const Observation& seen : history.recent) {
-    // A throttled run shows only that it wanted more.
-    // A late one may have been given nothing.
-    const int64_t least = query.IsLate() ? query.live_tuples.value_or(query.expected_tuples) : 0;
-    tuples.push_back(seen.usage.throttled ? std::max(2 * seen.usage.tuples, least)
-                                          : seen.usage.tuples);
-    helped |= seen.usage.exact || seen.usage.throttled;
-  }
-  std::ranges::sort(tuples);
-  const int64_t median = tuples[(tuples.size() - 1) / 2];
-  return helped ? median : std::min(median, query.live_tuples.value_or(query.expected_tuples));
-}
-
 bool HasFixedThreshold(const AllocatedQuery& query) {
   return bounds::LeafWithThreshold(query.split) != nullptr;
 }
 
 }  // namespace
+
+int64_t UsualTuples(const AllocatedQuery& query, const History& history) {
+  const int64_t price = query.live_tuples.value_or(query.expected_tuples);
+  // A throttled run may have been given nothing. It shows only that it wanted more than it got, and
+  // than was reserved for it.
+  const int64_t unmet = query.fallback ? price : std::max(price, 2 * query.reservation);
+  std::vector<int64_t> tuples;
+  bool helped = query.coarse;  // By more tuples; an overflow takes any number, and stays one.
+  for (const auto& [window, usage] : history.recent) {
+    tuples.push_back(usage.throttled ? std::max(2 * usage.tuples, unmet)
+                                     : std::max(usage.tuples, usage.lacked_switch ? price : 0));
+    helped |= usage.exact || usage.throttled;
+  }
+  std::ranges::sort(tuples);
+  const int64_t median = tuples[(tuples.size() - 1) / 2];
+  return helped ? median : std::min(median, price);
+}
 
 double BusiestPackets(const History& history) {
   double packets = 0;
@@ -248,12 +245,17 @@ std::optional<Revision> Revise(const AllocatedQuery& query, const History& histo
   AllocatedQuery& revised = revision.query;
   bool outgrown = false;
   for (Tap& tap : revised.taps) {
-    const LeafUsage* usage = LastMeasured(query, history, tap);
-    if (usage == nullptr) continue;
-    const double volume = tap.load.volume * tap.load.cell_share;
+    // Of the tap's leaves, only the one that leads counts in the tap's measure.
+    const size_t leaf = MainLeafOf(tap, query);
+    const fetch::Usage* last = LastMeasured(query, history, leaf);
+    if (last == nullptr) continue;
+    const LeafUsage* usage = &last->leaves[leaf];
+    const Load before = tap.load;
+    const double volume = before.volume * before.cell_share;
     Measure(*usage, GivenTo(tap, program), network, tap);
+    if (last->lacked_switch && tap.load.volume < before.volume) tap.load = before;
     if (tap.role == Role::kLeader && !HasFixedThreshold(query) && usage->threshold > 0) {
-      tap.threshold = usage->threshold;
+      tap.threshold = std::max(usage->threshold, last->lacked_switch ? tap.threshold : 0);
     }
     if (struggling) Relieve(*usage, tap.load.volume * tap.load.cell_share > kGrowth * volume, tap);
     if (history.exact_streak >= kCalmWindows) {

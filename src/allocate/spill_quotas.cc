@@ -36,7 +36,8 @@ constexpr int64_t kPeaksDrawn = 2;
 constexpr int64_t kPoolDivisor = 3;
 constexpr int64_t kSwitchPoolDivisor = 16;
 
-constexpr int64_t kCountsMargin = 4;  // Mirrors leave counts this many times their claims.
+constexpr int64_t kCountsMargin = 4;    // Mirrors leave counts this many times their claims.
+constexpr int64_t kMirrorsDivisor = 4;  // But they may have this part of the spills.
 
 using Claims = std::vector<std::vector<SpillClaim>>;
 
@@ -122,10 +123,20 @@ std::vector<Pool> GrantPools(const Claims& claims, int64_t room, const std::vect
   left = ShareFairly(left, pools,
                      [](const Pool& pool) { return pool.late ? 0 : pool.usual + pool.headroom; });
   left = ShareFairly(left, pools, [](const Pool& pool) { return pool.usual + pool.headroom; });
-  const double factor = static_cast<double>(room) / static_cast<double>(room - left + 1);
-  for (Pool& pool : pools) {
-    pool.enlargement = std::clamp(factor, 1.0, pool.enlargement);
-    pool.granted = Times(pool.enlargement, pool.granted);
+  // What one may not take of the rest goes to the others.
+  std::vector<Pool*> turns;
+  turns.reserve(pools.size());
+  for (Pool& pool : pools) turns.push_back(&pool);
+  std::ranges::stable_sort(turns, {}, &Pool::enlargement);
+  int64_t granted = room - left;
+  for (Pool* pool : turns) {
+    const double factor = static_cast<double>(room) / static_cast<double>(granted + 1);
+    if (pool->enlargement < factor) {
+      granted -= pool->granted;
+      room -= Times(pool->enlargement, pool->granted);
+    }
+    pool->enlargement = std::clamp(factor, 1.0, pool->enlargement);
+    pool->granted = Times(pool->enlargement, pool->granted);
   }
   return pools;
 }
@@ -210,30 +221,59 @@ void KeepLateOutOfPools(Claims& claims, int64_t left) {
 
 }  // namespace
 
+int64_t WantedSpills(const std::vector<SpillClaim>& claims) {
+  int64_t needs = 0;
+  Pool pool;
+  for (const SpillClaim& claim : claims) {
+    needs += claim.need;
+    if (!claim.late) pool.Add(claim);
+  }
+  return needs + pool.usual + pool.headroom;
+}
+
+int64_t SpillsBesideCounts(int64_t wanted, int64_t budget) {
+  return std::max(budget - kCountsMargin * wanted, budget / kMirrorsDivisor);
+}
+
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
-                          const program::Program& program) {
+                          int64_t budget, const program::Program& program) {
   const auto mirrors = [&](size_t t) {
     return program.tables[t].kind == program::TableKind::kMirror;
   };
-  int64_t counted = 0;
-  int64_t needed = 0;
-  int64_t wished = 0;
+  struct Amount {
+    int64_t spills = 0;
+    int64_t bytes = 0;
+  };
+  Amount counted;
+  Amount needed;
+  Amount wished;
   bool inherited = true;
   for (size_t t = 0; t < claims.size(); ++t) {
-    const int64_t bytes = program::SpillBytes(program.tables[t]);
+    const auto add = [bytes = program::SpillBytes(program.tables[t])](int64_t spills, Amount& to) {
+      to.spills += spills;
+      to.bytes += spills * bytes;
+    };
+    if (!mirrors(t)) {
+      add(WantedSpills(claims[t]), counted);
+      continue;
+    }
     Pool pool;
     for (const SpillClaim& claim : claims[t]) {
-      (mirrors(t) ? needed : counted) += claim.need * bytes;
-      if (mirrors(t) && claim.need > 0) inherited &= claim.inherited;
-      if (mirrors(t) || !claim.late) pool.Add(claim);
+      add(claim.need, needed);
+      if (claim.need > 0) inherited &= claim.inherited;
+      pool.Add(claim);
     }
-    (mirrors(t) ? wished : counted) += (pool.usual + pool.headroom) * bytes;
+    add(pool.usual + pool.headroom, wished);
   }
-  if (!inherited && needed > std::max<int64_t>(0, memory / 2))
+  if (!inherited && needed.bytes > std::max<int64_t>(0, memory / 2))
     return OverLimit("agent_memory_bytes is used up");
-  const int64_t spare =
-      std::max<int64_t>(0, memory - std::min(kCountsMargin * counted, memory / 2) - needed);
-  const double share = static_cast<double>(spare) / static_cast<double>(wished + 1);
+  const auto share_of = [&](int64_t Amount::*unit, int64_t room) {
+    return static_cast<double>(std::max<int64_t>(0, room - needed.*unit)) /
+           static_cast<double>(wished.*unit + 1);
+  };
+  const double share = std::min(
+      share_of(&Amount::bytes, memory - std::min(kCountsMargin * counted.bytes, memory / 2)),
+      share_of(&Amount::spills, SpillsBesideCounts(counted.spills, budget)));
   for (size_t t = 0; t < claims.size(); ++t) {
     if (!mirrors(t)) continue;
     for (SpillClaim& claim : claims[t]) {

@@ -30,11 +30,17 @@ struct SpillClaim {
   double most_enlargement = kMostEnlargement;
 };
 
+// What the claims of one table want in all, with room for attacks. Late ones want only their needs.
+int64_t WantedSpills(const std::vector<SpillClaim>& claims);
+
+// What is left of a switch's budget beside counts that want so many spills: at least a quarter.
+int64_t SpillsBesideCounts(int64_t wanted, int64_t budget);
+
 // Mirrors take far more of the agent's `memory` than counts do, so they get only what leaves
 // the counts a margin, or else half. Cuts their claims to that, and fails if their needs pass half,
-// unless all are inherited.
+// unless all are inherited. Beyond their needs, they also keep to SpillsBesideCounts.
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
-                          const program::Program& program);
+                          int64_t budget, const program::Program& program);
 
 // `claims` are by table, then region. Each gets its need, and the tables share the rest fairly. All
 // quotas, pools and reserves add up to at most `budget`, unless the needs alone exceed it.

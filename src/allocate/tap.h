@@ -92,6 +92,11 @@ struct Tap {
 // Its table has a counter for each of its keys, and needs nothing else: see split/by_route.h.
 inline bool CountsByRoute(const Tap& tap) { return !tap.source.shape.region_keys.empty(); }
 
+// A mirror, or a distinct count without a threshold.
+inline bool NeedsEverySpill(const Tap& tap) {
+  return tap.role == Role::kWhole && tap.source.shape.kind != program::TableKind::kReduce;
+}
+
 // Only taps of one class share a table: a region samples and thins no more than any of its readers
 // allows, so one reader that allows none would swamp the others.
 inline int SharingClass(const Tap& tap) {

@@ -39,5 +39,18 @@ TEST_F(ZoomRoom, LeversTurnTheRowsOff) {
   EXPECT_TRUE(PlanFor("[levers]\nprefix_rows = false\nhost_rows = false").program.zoom.IsEmpty());
 }
 
+TEST_F(ZoomRoom, SeatsAroundTheHostRowsNeverBreakALimit) {
+  std::vector<query::Query> queries = Must(query::Compile(query::StockSources()));
+  queries.resize(13);
+  Config config;
+  config.limits.stages = 5;
+  config.limits.register_bits_per_stage = 2'560'000;
+  config.limits.register_read_bytes_per_second = 52'000;
+  const Decision decision =
+      Planner::Create(config, MakeTopology(config, {"ams-1"}), {})->Start(queries, 0, 1);
+  EXPECT_FALSE(decision.plan.queries.empty());
+  EXPECT_EQ(CheckRunnable(decision.plan, config), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace needlepoint::allocate

@@ -364,7 +364,8 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
   const Versions kept = VersionsFrom(plan, from);
   for (const auto& [id, query] : wanted) {
     const auto found = kept.find(id);
-    if (found == kept.end() || (found->second->IsCoarse() && !query->IsCoarse()) ||
+    const bool may_be_coarse = query->IsCoarse() || (query->on_trial && laid_out.contains(id));
+    if (found == kept.end() || (found->second->IsCoarse() && !may_be_coarse) ||
         wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps) ||
         (wire::Encode(found->second->long_tables) != wire::Encode(query->long_tables) &&
          !allocate::CanChangeTables(*query, from))) {

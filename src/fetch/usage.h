@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,13 +32,16 @@ struct LeafUsage {
   void AddCrowded(const Prefix& prefix);
 };
 
+inline constexpr uint32_t kLackedSwitchLevel = 2;
+
 struct Usage {
   int64_t tuples = 0;
   int rounds = 0;
   bool exact = false;  // Leaving missing switches aside.
   bool throttled = false;
   std::vector<LeafUsage> leaves;
-  bool fell_back = false;  // It is of a coarser run than the query's own.
+  bool fell_back = false;             // It is of a coarser run than the query's own.
+  std::optional<bool> lacked_switch;  // Set only if so, and from kLackedSwitchLevel on.
 };
 
 // On one line, for logs.

@@ -108,6 +108,12 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   };
   store::PackedLine line = CutToFit(make, query::FormatResult);
   const size_t rows = result.rows.size();
+  const auto lacks_switch = [&](const query::Affected& entry) {
+    return entry.switches.size() > result.missing_earlier.size();
+  };
+  if (pending.plan->members.level >= fetch::kLackedSwitchLevel &&
+      std::ranges::any_of(result.affected, lacks_switch))
+    outcome.usage.lacked_switch = true;
   auto kept =
       pending.query->fallback ? std::make_shared<query::Result>(std::move(result)) : nullptr;
   return {pending, std::move(line),        std::move(outcome.usage), rows, std::move(kept),

@@ -1,28 +1,11 @@
 #include "control/replan_trigger.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
-#include "program/limits.h"
+#include "control/refit.h"
 
 namespace needlepoint::control {
 namespace {
-
-absl::Status Fits(const allocate::Allocation& plan, const Config& config) {
-  return program::Check(plan.program, config.limits, config.window_length);
-}
-
-// Switches refuse a plan that was laid out before their limits were edited.
-std::optional<allocate::Allocation> Refit(allocate::Planner& planner,
-                                          const allocate::Allocation& plan, const Config& config) {
-  allocate::Allocation again = planner.Admit(plan, {}, plan.from).plan;
-  const absl::Status fits = Fits(again, config);
-  if (fits.ok()) return again;
-  spdlog::error("the queries do not fit the [switch] limits; raise them, or remove queries: {}",
-                std::string(fits.message()));
-  return std::nullopt;
-}
 
 // Whether a query has ended, or a node has come or gone, since the plan began.
 bool IsOutdated(const allocate::Allocation& plan, Window now) {
@@ -47,6 +30,11 @@ std::optional<Window> NextRenewal(const allocate::Allocation& plan, const Calend
   return std::nullopt;
 }
 
+struct Finding {
+  bool refused = false;  // The switches do not take the plan.
+  std::optional<allocate::Allocation> layout;
+};
+
 }  // namespace
 
 void ReplanTrigger::Run(std::function<void()> done) {
@@ -62,16 +50,27 @@ void ReplanTrigger::Run(std::function<void()> done) {
         NextRenewal(*(*base)->plan, calendar_, context_.cluster.unpaced);
     const auto work = [renewal, planner = context_.planner, plan = (*base)->plan,
                        now = calendar_.Current(), config = context_.cluster.config] {
-      if (!Fits(*plan, config).ok()) return Refit(*planner, *plan, config);
+      if (!CheckRunnable(*plan, config).ok()) return Finding{.refused = true};
       std::optional<allocate::Allocation> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
       // that have left stop.
       if (!layout && (renewal || IsOutdated(*plan, now))) layout = *plan;
-      return layout;
+      return Finding{.layout = std::move(layout)};
     };
-    context_.Compute(work, [this, finish, renewal](std::optional<allocate::Allocation> layout) {
-      layout ? scheduler_.Relayout(*std::move(layout), finish, renewal) : finish(false);
+    const bool has_unfit = HasUnfitQuery((*base)->catalog);
+    context_.Compute(work, [this, finish, renewal, has_unfit](Finding found) {
+      // The limits are read when a planner starts, so one try tells whether they were raised.
+      const bool readmits = !std::exchange(has_run_, true) && has_unfit;
+      if (found.refused || readmits) {
+        const auto revise = [refused = found.refused, planner = context_.planner,
+                             config = context_.cluster.config](const Snapshot& latest,
+                                                               Window from) {
+          return refused ? Refit(*planner, config, latest, from) : Readmit(*planner, latest, from);
+        };
+        return scheduler_.Publish(revise, finish);
+      }
+      found.layout ? scheduler_.Relayout(*std::move(found.layout), finish, renewal) : finish(false);
     });
   });
 }

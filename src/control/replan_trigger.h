@@ -23,6 +23,7 @@ class ReplanTrigger {
   Scheduler& scheduler_;
   const Calendar& calendar_;
   bool busy_ = false;
+  bool has_run_ = false;
   int64_t published_ = 0;
 };
 

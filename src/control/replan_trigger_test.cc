@@ -4,22 +4,58 @@
 namespace needlepoint::control {
 namespace {
 
-using ReplanTriggerTest = planner::PlannersTest;
+class ReplanTriggerTest : public planner::PlannersTest {
+ protected:
+  void RestartAllAndReplan() {
+    for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+    for (int i = 0; i < 4; ++i) {
+      const Window window = time_.Now() / kLength;
+      time_.RunFor(kLength);
+      Node().Receive({protocol::Role::kStream, 0}, protocol::UsageReport{.window = window}, 0);
+    }
+  }
+  bool Fits() {
+    return program::Check(Latest()->plan->program, cluster_.config.limits, kLength).ok();
+  }
+};
 
 TEST_F(ReplanTriggerTest, APlanThatLoweredLimitsRefuseIsLaidOutAgain) {
   Start();
   Change(TestChange(TestSource("hosts")));
-  const auto fits = [&] {
-    return program::Check(Latest()->plan->program, cluster_.config.limits, kLength).ok();
-  };
-  while (fits()) cluster_.config.limits.register_bits_per_stage /= 2;
-  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
-  for (Window window = kFirst; window < kFirst + 4; ++window) {
-    time_.RunFor(kLength);
-    Node().Receive({protocol::Role::kStream, 0}, protocol::UsageReport{.window = window}, 0);
-  }
-  EXPECT_TRUE(fits());
+  while (Fits()) cluster_.config.limits.register_bits_per_stage /= 2;
+  RestartAllAndReplan();
+  EXPECT_TRUE(Fits());
   EXPECT_EQ(Latest()->plan->queries.size(), 1);
+}
+
+TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAreRaised) {
+  Start();
+  Change(TestChange(TestSource("hosts")));
+  Change(TestChange("query wide { packets | reduce n = count() by ipv6.dst | filter n > 9 }"));
+  const SwitchLimits usual = cluster_.config.limits;
+  cluster_.config.limits.parsed_field_bits = 64;
+  RestartAllAndReplan();
+  EXPECT_TRUE(Fits());
+  ASSERT_EQ(Latest()->plan->queries.size(), 1);
+  EXPECT_EQ(Latest()->plan->queries[0].name, "hosts");
+  EXPECT_EQ(Latest()->plan->queries[0].version, 1);
+  EXPECT_THAT(Latest()->catalog.failed.at("wide").why, testing::HasSubstr("parsed_field_bits"));
+
+  cluster_.config.limits = usual;
+  RestartAllAndReplan();
+  EXPECT_EQ(Latest()->plan->queries.size(), 2);
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
+}
+
+TEST_F(ReplanTriggerTest, APlanThatTheSwitchesWouldRefuseIsNotPublished) {
+  make_planner_ = [roomy = cluster_](const runtime::Cluster&) { return TestPlanner(roomy); };
+  cluster_.config.limits.parsed_field_bits = 64;
+  Start();
+  Change(TestChange(TestSource("hosts")));
+  const auto answer =
+      Submit({.changes = {TestChange("query wide { packets | distinct ipv6.dst }")}});
+  EXPECT_THAT(answer.status().ToString(), testing::HasSubstr("parsed_field_bits"));
+  EXPECT_TRUE(Fits());
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "control/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "allocate/admission.h"
@@ -31,6 +33,19 @@ constexpr int kLeadToLayOutPercent = 100;
 
 store::KeyRange CutoffsOf(const Request& request) {
   return CutoffsFrom(request.arrived.value_or(0));
+}
+
+// A plan that the switches refuse would blind every query. But if they refuse the present one too,
+// as after their limits were lowered, a removal may be a step to the cure.
+absl::Status CheckSuccessor(const allocate::Allocation& plan, const allocate::Allocation& base,
+                            const Config& config) {
+  const absl::Status runs = CheckRunnable(plan, config);
+  if (runs.ok() || !CheckRunnable(base, config).ok()) return absl::OkStatus();
+  absl::Status refusal =
+      OverLimit("the plan stays as it is, as the switches would refuse the next: {}",
+                std::string(runs.message()));
+  spdlog::error("{}", std::string(refusal.message()));
+  return refusal;
 }
 
 }  // namespace
@@ -74,13 +89,24 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
 
 void Scheduler::Relayout(allocate::Allocation layout, std::function<void(bool published)> done,
                          std::optional<Window> from) {
-  rehearsals_.CatchUp(
-      std::move(layout), [this, done, from](std::shared_ptr<const allocate::Allocation> plan) {
-        if (!plan) return done(false);
-        Enqueue({.request = {.window = from},
-                 .layout = std::move(plan),
-                 .done = [done](const absl::StatusOr<Answer>& answer) { done(answer.ok()); }});
-      });
+  rehearsals_.CatchUp(std::move(layout),
+                      [this, done, from](std::shared_ptr<const allocate::Allocation> plan) {
+                        if (!plan) return done(false);
+                        const auto rebase = [planner = context_.planner, plan = std::move(plan)](
+                                                const Snapshot& base, Window first) {
+                          return Rebase(*planner, base, *plan, first, Rehearsals::kSmallChanges);
+                        };
+                        Publish(rebase, done, from);
+                      });
+}
+
+void Scheduler::Publish(Reviser revise, std::function<void(bool published)> done,
+                        std::optional<Window> from) {
+  Enqueue({.request = {.window = from},
+           .layout = std::move(revise),
+           .done = [done = std::move(done)](const absl::StatusOr<Answer>& answer) {
+             done(answer.ok());
+           }});
 }
 
 void Scheduler::Enqueue(Job job) {
@@ -212,22 +238,23 @@ void Scheduler::Prepare(const SharedSnapshot& base, const ChangeLog& log) {
   std::vector<Request> requests;
   for (const Job& job : batch_) requests.push_back(job.request);
   const Nanos began = context_.environment.Now();
-  const auto work = [planner = context_.planner, base, requests = std::move(requests),
-                     layout = batch_[0].layout, from = *from, opening = IsOpening(*from),
-                     id = context_.environment.Random(), began, log,
-                     max_log_bytes = context_.max_change_log_bytes] {
-    auto prepared = std::make_shared<Prepared>();
-    Revision& revision = prepared->revision;
-    revision = layout ? Rebase(*planner, *base, *layout, from, Rehearsals::kSmallChanges)
-                      : Revise(*planner, *base, requests, from, opening);
-    prepared->publication =
-        revision.plan ? PrepareAllocation(*revision.plan, revision.catalog, base.get(), id)
-                      : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
-    log.Append(ChangesOf(*base, requests, revision, began), id, max_log_bytes,
-               prepared->publication);
-    return prepared;
-  };
+  const auto work =
+      [planner = context_.planner, base, requests = std::move(requests), layout = batch_[0].layout,
+       from = *from, opening = IsOpening(*from), id = context_.environment.Random(), began, log,
+       max_log_bytes = context_.max_change_log_bytes, config = context_.cluster.config] {
+        auto prepared = std::make_shared<Prepared>();
+        Revision& revision = prepared->revision;
+        revision = layout ? layout(*base, from) : Revise(*planner, *base, requests, from, opening);
+        if (revision.plan) prepared->sound = CheckSuccessor(*revision.plan, *base->plan, config);
+        prepared->publication =
+            revision.plan ? PrepareAllocation(*revision.plan, revision.catalog, base.get(), id)
+                          : store::Publication{.commit = {{store::StillLatest(&base->head)}}};
+        log.Append(ChangesOf(*base, requests, revision, began), id, max_log_bytes,
+                   prepared->publication);
+        return prepared;
+      };
   context_.Compute(work, [this, began](std::shared_ptr<Prepared> prepared) {
+    if (!prepared->sound.ok()) return FailBatch(prepared->sound);
     const bool has_plan = prepared->revision.plan.has_value();
     if (batch_[0].layout && !has_plan) return FailBatch(absl::AbortedError("overtaken"));
     prepared->began = began;

@@ -31,6 +31,11 @@ class Scheduler {
   void Relayout(allocate::Allocation layout, std::function<void(bool published)> done,
                 std::optional<Window> from = std::nullopt);  // If it is not too late for that.
 
+  // Publishes what `revise` makes of the latest plan, if anything. It runs off the role's thread.
+  using Reviser = std::function<Revision(const Snapshot& base, Window from)>;
+  void Publish(Reviser revise, std::function<void(bool published)> done,
+               std::optional<Window> from = std::nullopt);
+
   void WarmUp() { pricer_.WarmUp(); }
 
   bool Idle() const { return !busy_ && Waiting() == 0; }
@@ -38,7 +43,7 @@ class Scheduler {
  private:
   struct Job {
     Request request;
-    std::shared_ptr<const allocate::Allocation> layout;  // In place of a request.
+    Reviser layout;  // In place of a request.
     Callback<Answer> done;
     int attempts = 0;
     bool yielded = false;
@@ -47,6 +52,7 @@ class Scheduler {
     Revision revision;
     store::Publication publication;  // With no plan, only the commit is set.
     Nanos began = 0;
+    absl::Status sound;  // Or why the plan must not be published.
   };
 
   size_t Waiting() const { return queue_.size() + pricer_.waiting() + rehearsals_.waiting(); }

@@ -1,0 +1,18 @@
+// Follows an edit of the [switch] limits. No I/O; slow enough to run off the role's thread.
+#pragma once
+
+#include "control/revision.h"
+
+namespace needlepoint::control {
+
+// A plan in place of one that the switches refuse, or else none. If the queries cannot keep their
+// room, they are planned afresh, the late ones last, and those that fit in no form fail.
+Revision Refit(allocate::Planner& planner, const Config& config, const Snapshot& base, Window from);
+
+// Whether a query has failed because it no longer fitted.
+bool HasUnfitQuery(const store::Catalog& catalog);
+
+// Admits those queries again, as newcomers. Gives no plan if none fits.
+Revision Readmit(allocate::Planner& planner, const Snapshot& base, Window from);
+
+}  // namespace needlepoint::control

@@ -106,6 +106,22 @@ class LongWindowsTest(ClusterTestCase):
         (result,) = self.lines("run", "--scenario", self.write("s.toml", scenario))
         self.assertEqual([entry["switches"] for entry in result["affected"]], [["switch-2"]])
 
+    def test_a_first_query_with_an_odd_window_is_not_dropped_in_silence(self):
+        odd = self.write("odd.npq", "query odd every 10s { packets | reduce n = count() }")
+        inputs = ["--scenario", DEMO, "--queries", odd]
+        hosts = [f"--{role}-hosts=127.0.0.1" for role in ("switch", "stream", "planner", "etcd")]
+        done = needlepoint("init", "--out", self.folder / "site" / "cluster.toml", *inputs, *hosts)
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("`every 10s` in odd is not a multiple", done.stderr)
+
+        needlepoint("up", *inputs, "--dir", self.dir)
+        [failed] = self.lines("query", "ls")[0]["failed"]
+        self.assertEqual(failed["name"], "odd")
+        self.assertIn("not a multiple", failed["failure"])
+        self.assertIn("mended or removed: odd", needlepoint("status", "--dir", self.dir).stderr)
+        self.succeed("query", "rm", "odd")
+        self.assertEqual(self.lines("query", "ls")[0]["failed"], [])
+
     def write_table(self, name):
         self.write("customers.csv", f"prefix,customer\n0.0.0.0/0,{name}\n::/0,six\n")
         return self.write("customers.npq", CUSTOMERS)

@@ -10,6 +10,7 @@
 #include "deploy/packing.h"
 #include "deploy/zones.h"
 #include "net/credentials.h"
+#include "query/windows.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -106,6 +107,9 @@ absl::Status Init(InitOptions options) {
   NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
                       options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
                                            : DescribeLiveCluster(options));
+  NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(options.cluster.inputs, nullptr));
+  for (const query::Query& query : queries)
+    NP_RETURN_IF_ERROR(query::CheckWindows(query, cluster.config.window_length));
   if (options.packets_per_thread > 0) NP_RETURN_IF_ERROR(PackSwitches(options, cluster));
   cluster.start = ParseInstant(options.start);
   if (!cluster.start && !options.start.empty()) {

@@ -48,8 +48,31 @@ std::vector<std::string> Notes(const allocate::Decision& decision, allocate::Ver
   return notes;
 }
 
+struct FirstPlan {
+  allocate::Decision decision;
+  std::map<std::string, store::Catalog::Failed> refused;  // Kept, so that `status` shows them.
+};
+
+absl::StatusOr<FirstPlan> MakeFirstPlan(const deploy::ClusterFile& cluster,
+                                        allocate::Planner& planner, uint64_t secret) {
+  NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(cluster.inputs));
+  NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(cluster.inputs, scenario.get()));
+  FirstPlan first{planner.StartWith(cluster.MakeMembers(), queries,
+                                    ChooseStart(cluster, net::WallNow()).first_window, secret)};
+  NP_RETURN_IF_ERROR(CheckRunnable(first.decision.plan, cluster.config));
+  for (size_t i = 0; i < queries.size(); ++i) {
+    const allocate::Verdict& verdict = first.decision.verdicts[i];
+    if (verdict.kind != allocate::Verdict::Kind::kRefused) continue;
+    spdlog::warn("the query {} is refused: {}", verdict.name, verdict.why);
+    first.refused[verdict.name] = {.text = queries[i].text,
+                                   .why = "it was refused when the cluster began: " + verdict.why};
+  }
+  return first;
+}
+
 // Succeeds also if another process has started the cluster meanwhile.
-absl::Status Commit(Participant& self, allocate::Decision decision) {
+absl::Status Commit(Participant& self, FirstPlan first) {
+  allocate::Decision& decision = first.decision;
   runtime::EventLoop& loop = self.loop();
   // This host's clock may be the wrong one.
   Nanos lead = self.OthersLead().value_or(0);
@@ -59,8 +82,11 @@ absl::Status Commit(Participant& self, allocate::Decision decision) {
     start.refusals = Notes(decision, allocate::Verdict::Kind::kRefused);
     start.coarse = Notes(decision, allocate::Verdict::Kind::kCoarse);
     MoveTo(decision.plan, start.first_window);
-    store::Publication publication = control::PrepareAllocation(
-        decision.plan, control::MakeCatalog(decision.plan), nullptr, loop.Random());
+    store::Catalog catalog = control::MakeCatalog(decision.plan);
+    catalog.failed = first.refused;
+    for (const auto& [name, query] : first.refused) catalog.last_versions[name] = query.version;
+    store::Publication publication =
+        control::PrepareAllocation(decision.plan, catalog, nullptr, loop.Random());
     publication.commit.then.push_back(PutStart(start));
     publication.commit.then.push_back(PutFixedSettings(self.cluster()));
     const auto published = loop.Await<absl::StatusOr<store::TxnResult>>(
@@ -76,18 +102,14 @@ absl::Status Commit(Participant& self, allocate::Decision decision) {
 
 absl::Status StartCluster(Participant& self, const std::shared_ptr<allocate::Planner>& planner) {
   const deploy::ClusterFile& cluster = self.cluster();
-  const auto plan = [&cluster, planner,
-                     secret = self.loop().Random()]() -> absl::StatusOr<allocate::Decision> {
-    NP_ASSIGN_OR_RETURN(const auto scenario, deploy::LoadScenario(cluster.inputs));
-    NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(cluster.inputs, scenario.get()));
-    return planner->StartWith(cluster.MakeMembers(), queries,
-                              ChooseStart(cluster, net::WallNow()).first_window, secret);
+  const auto plan = [&cluster, planner, secret = self.loop().Random()] {
+    return MakeFirstPlan(cluster, *planner, secret);
   };
-  NP_ASSIGN_OR_RETURN(allocate::Decision decision, Compute<allocate::Decision>(self.loop(), plan));
+  NP_ASSIGN_OR_RETURN(FirstPlan first, Compute<FirstPlan>(self.loop(), plan));
   NP_ASSIGN_OR_RETURN(const auto missing,
                       self.AwaitStage(Participant::Stage::kReady, kReadinessTimeout));
   if (!missing.empty()) spdlog::warn("starting without {}", deploy::Enumerate(cluster, missing));
-  return Commit(self, std::move(decision));
+  return Commit(self, std::move(first));
 }
 
 }  // namespace

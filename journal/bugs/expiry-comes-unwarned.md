@@ -6,7 +6,9 @@
 
 **Cause.** Only the caller's own file was looked at.
 
-**Fix.** Each node reports the certificate that it has loaded, and `status` lists that as a problem.
+**Fix.** Each node reports the certificate that it has loaded, and `status` warns of it.
+
+**Wrong at first.** `status` exited with 1 for it. The tester's script, like any that waits for a healthy cluster, then never got started.
 
 **Test.** `CertsTest.test_status_names_a_node_whose_own_certificate_is_about_to_expire`. It fails on the last release.
 

@@ -219,7 +219,11 @@ absl::Status Status(const StatusOptions& options) {
   }
   for (const auto& [incarnation, answer] : self->answers()) {
     for (const std::string& problem : answer.vitals.problems) {
-      if (std::ranges::count(health.problems, problem) == 0) health.problems.push_back(problem);
+      if (problem.starts_with(node::kWarningMark)) {
+        fmt::print(stderr, "{}\n", Printable(problem));
+      } else if (std::ranges::count(health.problems, problem) == 0) {
+        health.problems.push_back(problem);
+      }
     }
   }
   if (!read.ok()) {

@@ -217,9 +217,9 @@ protocol::Vitals Participant::WithExpiry(protocol::Vitals vitals) const {
   const auto days = node_tls_ ? net::DaysToRenew(node_tls_->native_handle()) : std::nullopt;
   if (!days) return vitals;
   vitals.problems.push_back(fmt::format(
-      "The certificate of {} {} has {} days left: renew it, copy it there, and restart the node.",
-      RoleName(self_.role), vitals.name.empty() ? std::to_string(self_.index) : vitals.name,
-      *days));
+      "{}the certificate of {} {} has {} days left: renew it, and restart the node with it",
+      kWarningMark, RoleName(self_.role),
+      vitals.name.empty() ? std::to_string(self_.index) : vitals.name, *days));
   return vitals;
 }
 

@@ -17,6 +17,9 @@ namespace needlepoint::node {
 // Every switch, stream node and planner.
 std::map<protocol::NodeId, net::Address> NodeAddresses(const deploy::ClusterFile& cluster);
 
+// Begins an entry of Vitals::problems that needs no repair yet.
+inline constexpr std::string_view kWarningMark = "warning: ";
+
 class Participant {
  public:
   using Stage = protocol::Vitals::Stage;

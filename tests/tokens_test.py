@@ -1,10 +1,13 @@
 """Named tokens and the log of changes, through the commands and the API."""
 
 import json
+import os
+import pty
+import subprocess
 import urllib.error
 import urllib.request
 
-from local_cluster import PATIENCE_SECONDS, ClusterTestCase, eventually, fetch, needlepoint
+from local_cluster import PATIENCE_SECONDS, ClusterTestCase, command, eventually, fetch, needlepoint
 
 SCENARIO = """
 network = {switches = 1, packets_per_second = 300}
@@ -44,6 +47,25 @@ class TokensTest(ClusterTestCase):
                 return reply.status, "".join(reply.readline().decode() for _ in range(30))
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
+
+    def test_a_late_revocation_spares_the_token_that_took_the_name(self):
+        old = json.loads(self.succeed("token", "add", "noc", "--json"))
+        self.succeed("token", "revoke", "noc")
+        self.add_token("noc")
+        with self.assertRaises(urllib.error.HTTPError) as late:
+            fetch(self.apis[0], "/v1/tokens/noc/revoke", {"id": old.get("id")})
+        self.assertEqual(late.exception.code, 409)
+        self.assertEqual(self.get("/v1/status")[0], 200)
+
+    def test_a_querys_text_does_not_drive_the_terminal(self):
+        text = "query sly { packets # \x1b[8m\n | reduce n = count() }"
+        self.succeed("query", "add", self.write("sly.npq", text))
+        ours, terminal = pty.openpty()
+        subprocess.run(
+            command("query", "show", "sly", "--dir", self.dir), stdout=terminal, check=True
+        )
+        self.assertIn(b"# \\x1b[8m\r\n", os.read(ours, 4096))
+        self.assertIn(text, self.succeed("query", "show", "sly"))
 
     def assert_refused(self, words, *arguments):
         done = needlepoint(*arguments, "--dir", self.dir)

@@ -19,7 +19,8 @@ Json TokenJson(const control::Token& token) {
           {"write", caller.writes},
           {"label", caller.IsLimited() ? Json(caller.label + '=' + caller.label_value) : Json()},
           {"created", token.created},
-          {"revoked", token.revoked.empty() ? Json() : Json(token.revoked)}};
+          {"revoked", token.revoked.empty() ? Json() : Json(token.revoked)},
+          {"id", token.Id()}};
 }
 
 // An empty one is refused, so that a script's unset variable cannot lift the limit.
@@ -82,10 +83,16 @@ void AnswerAddToken(control::TokenBook& tokens, const Call& call, const Respond&
 }
 
 void AnswerRevokeToken(control::TokenBook& tokens, const Call& call, const Respond& respond) {
+  const Json body = call.body.size() > kMaxTokenRequestBytes
+                        ? Json()
+                        : Json::parse(call.body, nullptr, /*allow_exceptions=*/false);
+  const bool has_id = body.contains("id") && body["id"].is_string();
   tokens.Revoke(call.Parameter("name"), call.caller,
-                OrFail<control::Token>(respond, [respond](const control::Token& token) {
-                  respond(Reply::Of(TokenJson(token)));
-                }));
+                OrFail<control::Token>(respond,
+                                       [respond](const control::Token& token) {
+                                         respond(Reply::Of(TokenJson(token)));
+                                       }),
+                has_id ? body["id"].get<std::string>() : "");
 }
 
 void AnswerChangeLog(const control::Context& context, const Call& call, const Respond& respond) {

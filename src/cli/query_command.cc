@@ -49,7 +49,8 @@ std::string ListText(const Json& answer) {
 absl::Status ShowField(const ReadOptions& options, const std::string& field) {
   return Show(options.remote, options.remote.Get({"queries", options.name}),
               [&](const Json& query) {
-                const std::string text = query.at(query.contains(field) ? field : "failure");
+                std::string text = query.at(query.contains(field) ? field : "failure");
+                if (IsTerminal(stdout)) text = Printable(text, /*spared=*/"\n\t");
                 return text.ends_with('\n') ? text : text + '\n';
               });
 }

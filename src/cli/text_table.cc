@@ -6,7 +6,7 @@
 
 namespace needlepoint::cli {
 
-std::string Printable(std::string_view text) {
+std::string Printable(std::string_view text, std::string_view spared) {
   std::string shown;
   for (size_t i = 0; i < text.size(); ++i) {
     const auto byte = static_cast<uint8_t>(text[i]);
@@ -14,7 +14,7 @@ std::string Printable(std::string_view text) {
     const bool c1 = byte == 0xc2 && i + 1 < text.size() && static_cast<uint8_t>(text[i + 1]) < 0xa0;
     if (c1) {
       shown += fmt::format("\\xc2\\x{:02x}", static_cast<uint8_t>(text[++i]));
-    } else if (byte < 0x20 || byte == 0x7f) {
+    } else if ((byte < 0x20 || byte == 0x7f) && spared.find(text[i]) == spared.npos) {
       shown += fmt::format("\\x{:02x}", byte);
     } else {
       shown += text[i];

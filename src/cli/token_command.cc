@@ -23,16 +23,23 @@ absl::Status AddToken(const TokenOptions& options) {
   return Print((options.remote.json ? api::Dump(token) : secret) + '\n');
 }
 
+// The request says which token it means, as a copy may reach a planner after the name is reused.
 absl::Status RevokeToken(const TokenOptions& options) {
+  NP_ASSIGN_OR_RETURN(api::Json listed, options.remote.Get({"tokens"}));
+  api::Json body = api::Json::object();
+  for (const api::Json& token : listed["tokens"]) {
+    if (token.at("name") == options.name) body["id"] = token.value("id", "");
+  }
   NP_ASSIGN_OR_RETURN(const api::Json token,
-                      options.remote.Post({"tokens", options.name, "revoke"}, api::Json::object()));
+                      options.remote.Post({"tokens", options.name, "revoke"}, body));
   return Print(options.remote.json ? api::Dump(token) + '\n' : options.name + ": revoked\n");
 }
 
 absl::Status ListTokens(const TokenOptions& options) {
   NP_ASSIGN_OR_RETURN(api::Json listed, options.remote.Get({"tokens"}));
   if (options.remote.json) return Print(api::Dump(listed) + '\n');
-  std::vector<std::vector<std::string>> rows = {{"NAME", "WRITE", "LABEL", "CREATED", "REVOKED"}};
+  std::vector<std::vector<std::string>> rows = {
+      {"NAME", "WRITE", "LABEL", "CREATED", "REVOKED", "ID"}};
   for (const api::Json& token : listed["tokens"]) {
     std::ranges::transform(token, std::back_inserter(rows.emplace_back()), Plain);
   }

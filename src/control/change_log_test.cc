@@ -85,6 +85,16 @@ TEST_F(ChangeLogTest, ALargeCommitCountsOnlyIfItWinsAndTheOldestMakeRoom) {
   EXPECT_EQ(log[79].name, "older");
 }
 
+TEST_F(ChangeLogTest, APlannerThatIsCutOffDoesNotCallAnUnknownTokenInvalid) {
+  Start();
+  const TokenBook book(Node(1).context());
+  time_.RunFor(kLength);
+  EXPECT_TRUE(absl::IsUnauthenticated(book.Find("new").status()));
+  planners_[1]->store.cut_off = planners_[1]->store.waits_in_silence = true;
+  time_.RunFor(4 * kBeat);
+  EXPECT_TRUE(absl::IsUnavailable(book.Find("new").status()));
+}
+
 TEST_F(ChangeLogTest, NoChangeCommitsAfterItsTokenIsRevoked) {
   Start();
   TokenBook book(Node(1).context());

@@ -19,6 +19,7 @@ namespace {
 
 constexpr const char* kTokenPrefix = "tokens/";
 constexpr size_t kMaxRevokedFileBytes = 1 << 30;
+constexpr Nanos kLongestSilence = 3 * kBeat;
 
 absl::Status InvalidToken() {
   return absl::UnauthenticatedError("the token is not valid, or has been revoked");
@@ -72,11 +73,23 @@ TokenBook::TokenBook(const Context& context, std::filesystem::path revoked_file)
   const std::string listed = ReadFile(revoked_file_, kMaxRevokedFileBytes).value_or("");
   for (const auto hash : absl::StrSplit(listed, '\n', absl::SkipEmpty())) revoked_.emplace(hash);
   Load();
+  CheckContact();
+}
+
+// A watch that hears nothing cannot tell a quiet store from a cut.
+void TokenBook::CheckContact() {
+  context_.store.Run({.then = {ReadTokenOf({})}},
+                     [this](const absl::StatusOr<store::TxnResult>& read) {
+                       if (read.ok()) last_contact_ = context_.environment.Steady();
+                       context_.environment.After(kBeat, [this] { CheckContact(); });
+                     });
 }
 
 absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
   if (const auto found = valid_.find(sha256); found != valid_.end()) return found->second;
-  return following_ ? InvalidToken()
+  const bool is_current =
+      following_ && context_.environment.Steady() - last_contact_ < kLongestSilence;
+  return is_current ? InvalidToken()
                     : absl::UnavailableError("this planner cannot read the tokens from the store");
 }
 
@@ -183,9 +196,13 @@ void TokenBook::Add(Caller caller, const Caller& by, Callback<Token> done) {
   Change(caller.name, by.name, add, done);
 }
 
-void TokenBook::Revoke(const std::string& name, const Caller& by, Callback<Token> done) {
-  const auto revoke = [this, name](std::optional<Token> token) -> absl::StatusOr<Token> {
+void TokenBook::Revoke(const std::string& name, const Caller& by, Callback<Token> done,
+                       const std::string& id) {
+  const auto revoke = [this, name, id](std::optional<Token> token) -> absl::StatusOr<Token> {
     if (!token) return absl::NotFoundError(fmt::format("no token is named `{}`", name));
+    if (!id.empty() && id != token->Id()) {
+      return absl::AlreadyExistsError(fmt::format("another token is named `{}` by now", name));
+    }
     if (token->revoked.empty()) token->revoked = LoggedTime(context_.environment.Now());
     return *token;
   };

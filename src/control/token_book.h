@@ -17,6 +17,9 @@ inline constexpr size_t kMaxTokens = 10'000;
 inline constexpr size_t kMaxTokenNameBytes = 64;
 
 struct Token {
+  // Tells it from others that have had its name.
+  std::string Id() const { return caller.sha256.substr(0, 12); }
+
   Caller caller;
   std::string created;  // RFC 3339.
   std::string revoked;  // Likewise, or empty.
@@ -47,13 +50,16 @@ class TokenBook {
   void Confirm(const Caller& caller, std::function<void(absl::Status)> done);
   void List(Callback<std::vector<Token>> done);
   void Add(Caller caller, const Caller& by, Callback<Token> done);
-  void Revoke(const std::string& name, const Caller& by, Callback<Token> done);
+  // With an id, kAlreadyExists if another token has the name by now.
+  void Revoke(const std::string& name, const Caller& by, Callback<Token> done,
+              const std::string& id = "");
 
  private:
   // Given the stored token of that name, if there is one.
   using Edit = std::function<absl::StatusOr<Token>(const std::optional<Token>&)>;
 
   void Load();
+  void CheckContact();
   void Follow(store::Revision after);
   void Take(const std::vector<store::Entry>& entries);
   void RevokeAgain(const Caller& caller);
@@ -65,6 +71,7 @@ class TokenBook {
   const std::filesystem::path revoked_file_;
   std::set<std::string> revoked_;  // Hashes.
   bool following_ = false;
+  Nanos last_contact_ = 0;  // On the steady clock.
   std::map<std::string, std::pair<store::Revision, Token>> by_name_;
   std::map<std::string, Caller> valid_;  // By hash.
 };

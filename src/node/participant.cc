@@ -234,6 +234,10 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
     if (before_answering_) before_answering_(vitals_);
     transport_.Send(from, WithExpiry(vitals_));
   } else if (const auto* vitals = std::get_if<protocol::Vitals>(&message)) {
+    // A conductor counts the work of every life. A node needs only the latest.
+    if (self_.role != Role::kConductor) {
+      std::erase_if(answers_, [&](const auto& answer) { return answer.second.node == from; });
+    }
     answers_[vitals->incarnation] = {from, *vitals, net::SteadyNow()};
     if (on_stage_) on_stage_(from, vitals->stage);
   } else if (const auto* restart = std::get_if<protocol::Restart>(&message)) {

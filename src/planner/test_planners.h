@@ -27,12 +27,14 @@ class FaultyStore : public store::MemoryStore {
   }
   void Wait(store::KeyRange range, store::Revision after,
             control::Callback<store::Changes> done) override {
+    if (waits_in_silence) return;
     MemoryStore::Wait(std::move(range), after, [this, done](const auto& changes) {
       waits_lag > 0 ? environment_.After(waits_lag, [=] { done(changes); }) : done(changes);
     });
   }
 
   bool cut_off = false;
+  bool waits_in_silence = false;  // As a watch does whose packets are dropped.
   Nanos waits_lag = 0;
   Nanos patience = kSecond;   // Until a call fails while cut off.
   std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.

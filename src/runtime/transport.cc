@@ -21,6 +21,8 @@ constexpr size_t kMaxDialsPerSweep = 128;
 constexpr Nanos kStallLimit = kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
+constexpr int64_t kMaxConnectionsOfASwitchKey = 16;
+constexpr size_t kMaxBytesBesidesReports = 1 << 20;  // In one message of a switch.
 
 }  // namespace
 
@@ -204,11 +206,20 @@ void Transport::Accepted(std::shared_ptr<net::Socket> socket) {
   if (net::IsFromAnotherUser(*socket)) return;
   if (!HasRoom(unnamed_))
     return Complain("dropped a connection: too many have not said who they are");
+  std::shared_ptr<bool> of_key;
+  if (const std::optional<net::SwitchKey> key = socket->PeerSwitchKey()) {
+    of_key = by_switch_key_.try_emplace(key->fingerprint, std::make_shared<bool>()).first->second;
+    absl::Status allowed = rights_.CheckKey(*key);
+    if (of_key.use_count() - 1 > kMaxConnectionsOfASwitchKey) {
+      allowed.Update(OverLimit("the key of switch {} holds too many", key->name));
+    }
+    if (!allowed.ok()) return Complain("dropped a connection: " + std::string(allowed.message()));
+  }
   const auto from = std::make_shared<std::optional<NodeId>>();
   const auto kind = std::make_shared<std::shared_ptr<bool>>(unnamed_);
   const auto unlisted = std::make_shared<std::optional<NodeId>>();
-  const auto on_frame = [this, from, kind, unlisted](net::Connection& via,
-                                                     std::string_view payload) {
+  const auto on_frame = [this, from, kind, unlisted, of_key](net::Connection& via,
+                                                             std::string_view payload) {
     if (*unlisted && options_.addresses.contains(**unlisted)) {
       Forget(**from, via);
       *kind = nullptr;
@@ -279,6 +290,10 @@ void Transport::Deliver(NodeId from, net::Connection& connection, std::string_vi
                         bool listed) {
   absl::StatusOr<protocol::Message> message = protocol::DecodeMessage(payload);
   const std::optional<net::SwitchKey>& key = connection.switch_key();
+  if (message.ok() && key && payload.size() > kMaxBytesBesidesReports &&
+      !std::holds_alternative<protocol::Report>(*message)) {
+    message = OverLimit("switch {} sent a message of {} bytes", key->name, payload.size());
+  }
   const absl::Status allowed =
       message.ok() && key ? CheckSwitchMaySay(*key, *message) : message.status();
   if (!allowed.ok()) {

@@ -151,6 +151,7 @@ class Transport {
   // Each such connection holds a copy.
   const std::shared_ptr<bool> unnamed_ = std::make_shared<bool>();
   const std::shared_ptr<bool> observers_ = std::make_shared<bool>();
+  std::map<std::string, std::shared_ptr<bool>> by_switch_key_;  // All that are accepted with it.
   Nanos last_complaint_ = 0;
 };
 

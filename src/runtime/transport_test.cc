@@ -344,6 +344,27 @@ TEST_F(TransportTest, ASwitchWithoutAnIdCanOnlyAskToJoinUnderItsKeysName) {
   EXPECT_FALSE(Reaches(*newcomer, *stream, kStream, kTriesOfStranger, protocol::Enroll{.id = "b"}));
 }
 
+TEST_F(TransportTest, OneSwitchsKeyHoldsOnlyAFewConnections) {
+  const net::Tls key = SwitchCredentials("ours");
+  const auto stream = Start(kStream, Credentials("ours"));
+  const auto callers = Start(kConductor, Credentials("ours"));
+  std::vector<absl::StatusOr<std::shared_ptr<net::Socket>>> sockets;
+  for (size_t i = 0; i < kSpareConnections + 10; ++i) {
+    net::Dial(callers->loop.io(), addresses_[kStream], key, 60 * kSecond,
+              [&](auto socket) { sockets.push_back(std::move(socket)); });
+    ASSERT_TRUE(RunUntil(*stream, *callers, [&] { return sockets.size() > i; }));
+  }
+  EXPECT_TRUE(Reaches(*callers, *stream, kStream, 10 * kTriesOfStranger));
+}
+
+TEST_F(TransportTest, OnlyASwitchsReportsMayBeLarge) {
+  const auto stream = Start(kStream, Credentials("ours"));
+  const auto node = Start(kSwitch, SwitchCredentials("ours"));
+  ASSERT_TRUE(Reaches(*stream, *node, kSwitch));
+  EXPECT_FALSE(Reaches(*node, *stream, kStream, kTriesOfStranger, Bulky(1 << 20)));
+  EXPECT_TRUE(Reaches(*node, *stream, kStream, kMaxSlices, Bulky(1'000)));
+}
+
 TEST_F(TransportTest, ANewNameOrARevocationEndsAnOpenConnection) {
   const net::Tls key = SwitchCredentials("ours");
   for (const bool revokes : {false, true}) {

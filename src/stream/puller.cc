@@ -252,6 +252,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
                                      : 0);
   context_.environment.Send({protocol::Role::kSwitch, sent.switch_index}, std::move(pull));
+  sent.granted = sent.credit;
   sent_.emplace(next_id_++, std::move(sent));
 }
 
@@ -322,11 +323,12 @@ void Puller::NoteHeardByPeer(uint32_t switch_index) {
 void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t bytes) {
   int64_t tuples = 1;
   for (const program::Section& section : report.sections) tuples += section.Tuples();
-  context_.budget.Receive(tuples, bytes);
-  if (report.lacks_keys) context_.keys->Forget(switch_index);
-
   const auto found = sent_.find(report.id);
-  if (found == sent_.end() || found->second.switch_index != switch_index) return;
+  const bool was_asked = found != sent_.end() && found->second.switch_index == switch_index;
+  // What a faulty switch claims beyond its credit must not cost the others theirs.
+  context_.budget.Receive(std::min(tuples, was_asked ? found->second.granted : 1), bytes);
+  if (report.lacks_keys) context_.keys->Forget(switch_index);
+  if (!was_asked) return;
   Sent sent = std::move(sent_.extract(found).mapped());
   Release(sent);
   if (sent.sweep == sweep_ && !sent.parts.empty()) {

@@ -110,7 +110,8 @@ class Puller {
     Nanos awake = 0;
     Nanos answerable = 0;  // In awake time.
     int64_t credit = 1;    // With the report itself. 0 once it has lapsed.
-    Nanos grace = 0;       // By which that lives longer.
+    int64_t granted = 0;   // What that was at first.
+    Nanos grace = 0;       // By which the credit lives longer.
     std::vector<Part> parts;
     uint64_t sweep = 0;  // If it is one of those that began it.
   };

@@ -1,0 +1,21 @@
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+using ClaimedTuplesTest = Rig;
+
+TEST_F(ClaimedTuplesTest, ASwitchCannotSpendMoreOfTheBudgetThanItWasGranted) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 3);
+  protocol::Report forged{.id = 1, .sections = {{}}};
+  forged.sections[0].mirrored.count = 4'000'000'000;
+  while (time_.Now() < Close(kFirst + 5)) {
+    Post({protocol::Role::kSwitch, 1}, 0, forged, 0);
+    time_.RunFor(kSecond / 2);
+  }
+  ExpectExact("a", 4, kWindow);
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

@@ -9,6 +9,7 @@ import tomllib
 import unittest
 
 from captures_test import pcap
+from known_bug import known_bug
 from local_cluster import ClusterTestCase, command, eventually, needlepoint
 
 SETTINGS = "[planner]\nnodes = 1\n[store]\nnodes = 1\n[stream]\nnodes = 1\n"
@@ -77,9 +78,9 @@ class DeploymentTestCase(ClusterTestCase):
         words = [*self.enter, *command(*arguments, "--cluster", self.file)]
         return subprocess.run(words, capture_output=True, text=True, check=False, timeout=90)
 
-    def counts(self, windows=1):
+    def counts(self, windows=1, *options):
         """For each of the next results, the packets by switch; None unless it is exact."""
-        lines = self.call("watch", "q", "--count", windows, "--json").stdout.splitlines()
+        lines = self.call("watch", "q", "--count", windows, "--json", *options).stdout.splitlines()
         return [
             {row["switch"]: row["n"] for row in result["rows"]}
             if result["status"] == "exact"
@@ -155,6 +156,38 @@ class KeysTest(DeploymentTestCase):
         self.start_second_b(self.address_of_b())
         self.await_counts({"a": 1, "b": 2})
 
+    def stop_store_and_restore(self, backup):
+        self.stop("etcd")
+        restore = "restore", backup, "--dir", self.folder / "state"
+        eventually(lambda: self.call(*restore).returncode == 0)  # etcd ends after its guard.
+
+    def test_KnownBug_an_old_process_that_never_saw_its_move_stays_out_after_a_restore(self):
+        backup = self.folder / "backup"
+        self.call("backup", backup).check_returncode()
+        self.stop("b")
+        self.start_second_b()
+        self.move_b()
+        self.stop_store_and_restore(backup)
+        for label in "b", "etcd":
+            self.restart(label)
+        eventually(lambda: "has its name is not counted" in self.call("status").stderr)
+        with known_bug():
+            for _ in range(30):
+                self.assertNotIn(BOTH, self.counts())
+
+    def test_a_move_outlasts_a_restore_though_the_old_process_still_runs(self):
+        backup = self.folder / "backup"
+        self.call("backup", backup).check_returncode()
+        self.start_second_b()
+        self.move_b()
+        moved = json.loads(self.call("watch", "q", "--count=1", "--json").stdout)["window"]
+        self.stop_store_and_restore(backup)
+        self.restart("etcd")
+        eventually(lambda: any(self.counts()))
+        self.assertEqual(self.running["b"].wait(30), 2)
+        self.await_counts({"a": 1, "b": 2})
+        self.assertNotIn(BOTH, self.counts(4, "--from", moved))
+
     def test_a_name_that_answers_is_taken_only_on_request(self):
         self.start_second_b()
         eventually(lambda: "stays out" in self.log("second"))
@@ -174,7 +207,7 @@ class KeysTest(DeploymentTestCase):
         self.running["b"].send_signal(signal.SIGCONT)
         self.await_counts(BOTH)
 
-    def test_a_switch_is_renamed_with_a_key_for_its_new_name(self):
+    def test_a_switch_is_renamed_on_request_with_a_key_for_its_new_name(self):
         def rename(text):
             return text.replace('name = "b"', 'name = "c"')
 
@@ -182,7 +215,15 @@ class KeysTest(DeploymentTestCase):
         self.assertEqual(self.start("c", "switch", "c", self.tap("old", "b", rename)).wait(30), 2)
         self.assertIn("--switch c", self.log("c"))
         needlepoint("certs", "--out", self.keys, "--switch", "c").check_returncode()
+        half = self.tap("half", "c", lambda text: rename(text) + '[sites]\nams = ["b"]\n')
+        self.assertEqual(self.start("c", "switch", "c", half).wait(30), 2)
+        self.assertIn("[sites] names `b`", self.log("c"))
         self.start("c", "switch", "c", self.tap("new", "c", rename))
+        eventually(lambda: "--replaces b" in self.log("c") or "joins" in self.log("planner"))
+        self.assertEqual(self.counts(4), [None] * 4)
+        add = "node", "add", "switch", "c", self.address_of_b(), "--replaces", "b"
+        self.call(*add).check_returncode()
+        self.assertIn("removed switch b", self.call("changes").stdout)
         self.await_counts({"a": 1, "c": 1})
 
     def test_a_revoked_key_stays_out_and_its_successor_gets_in(self):

@@ -46,6 +46,8 @@ control::NodeChange ReadNode(const nlohmann::json& json, bool remove) {
       node.id = value.is_number() ? value.dump() : value.get<std::string>();
     } else if (name == "address" || name == "site") {
       value.get_to(name == "site" ? node.site : node.address);
+    } else if (name == "replaces" && !remove && json.at("role") == "switch") {
+      value.get_to(node.replaces);
     } else if (name != "role") {
       throw std::domain_error(fmt::format("unknown field `{}`", name));
     }
@@ -131,10 +133,12 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
   if (Json tables = TablesJson(request.sources); !tables.empty())
     json["tables"] = std::move(tables);
   for (const control::NodeChange& node : request.nodes) {
-    json[node.remove ? "remove_nodes" : "add_nodes"].push_back({{"role", RoleName(node.role)},
-                                                                {"id", node.id},
-                                                                {"address", node.address},
-                                                                {"site", node.site}});
+    Json entry = {{"role", RoleName(node.role)},
+                  {"id", node.id},
+                  {"address", node.address},
+                  {"site", node.site}};
+    if (!node.replaces.empty()) entry["replaces"] = node.replaces;
+    json[node.remove ? "remove_nodes" : "add_nodes"].push_back(std::move(entry));
   }
   if (request.window) json["window"] = *request.window;
   if (!request.replaces.empty()) json["replaces"] = request.replaces;

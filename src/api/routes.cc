@@ -196,6 +196,7 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
   if (std::string problem = node_.TimeProblem(); !problem.empty()) {
     health.problems.insert(health.problems.begin(), std::move(problem));
   }
+  std::ranges::copy(node_.enrollment().Problems(), std::back_inserter(health.problems));
   std::ranges::copy(node_.StorageProblems(), std::back_inserter(health.problems));
   const std::vector<std::string> of_outputs = ProblemsOf(outputs_);
   std::ranges::copy(of_outputs, std::back_inserter(health.problems));

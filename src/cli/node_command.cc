@@ -14,6 +14,7 @@ struct NodeOptions {
   std::string role;
   std::vector<std::string> words;
   deploy::SwitchEntry entry;
+  std::string replaces;
   int64_t count = 1;
 };
 
@@ -67,6 +68,9 @@ absl::Status Add(const NodeOptions& options) {
     return BadInput("--capture and --interface are for a switch that starts here, with no address");
   }
   if (!is_switch && !options.entry.site.empty()) return BadInput("--site is for a switch");
+  if ((!is_switch || here) && !options.replaces.empty()) {
+    return BadInput("--replaces is for a switch, and needs its new name and its address");
+  }
   if ((is_switch || !here) && options.count != 1) {
     return BadInput("--count is for stream nodes that start here, with no address");
   }
@@ -77,6 +81,7 @@ absl::Status Add(const NodeOptions& options) {
   std::vector<control::NodeChange> nodes;
   for (size_t i = is_switch ? 1 : 0; i < words.size(); ++i) {
     nodes.push_back({RoleOf(options), is_switch ? words[0] : "", words[i], options.entry.site});
+    nodes.back().replaces = options.replaces;
   }
   NP_ASSIGN_OR_RETURN(const auto answer, here ? AddHere(options, submit) : submit(nodes));
   return Report(options, answer);
@@ -120,6 +125,8 @@ void AddNodeCommand(CLI::App& program) {
       ->type_name("[NAME] HOST:PORT");
   add.add_option("--site", options->entry.site, "The switch's site; by default it is its own")
       ->type_name("SITE");
+  add.add_option("--replaces", options->replaces, "To rename a switch, its former name")
+      ->type_name("NAME");
   auto* capture = add.add_option("--capture", options->entry.capture, "The switch's packets")
                       ->type_name("FILE");
   AddInterfaceOption(add, options->entry.interfaces)->excludes(capture);

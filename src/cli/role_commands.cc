@@ -43,7 +43,10 @@ absl::Status RunRole(const std::string& role, RoleOptions& options, const Runner
                ? absl::OkStatus()
                : BadInput("the new program speaks another protocol than the one that runs");
   }
-  if (role == "switch") options.restarts = std::make_unique<node::Restarts>();
+  if (role == "switch") {
+    options.restarts = std::make_unique<node::Restarts>();
+    options.restarts->seat = node::SeatMemory(options.cluster.dir);
+  }
   while (true) {
     absl::Status ended = RunOnce(role, options, run);
     if (options.restarts && options.restarts->as_old.has_successor()) {

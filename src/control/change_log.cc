@@ -53,7 +53,12 @@ void LogRequest(const Snapshot& base, const std::vector<plan::Drain>& drains,
                                                                                 : "stream node";
     LoggedChange& one =
         add(subject, verdict.name, adds ? "added" : "removed", verdict.first_window);
-    if (!request.nodes.empty()) continue;
+    if (!request.nodes.empty()) {
+      const NodeChange& node = request.nodes[i];
+      if (node.role == protocol::Role::kSwitch && !node.replaces.empty())
+        add(subject, node.replaces, "removed", verdict.first_window);
+      continue;
+    }
     one.version = verdict.version;
     one.earlier_text = NewestText(base, verdict.name, answer.from);
     if (!adds) continue;

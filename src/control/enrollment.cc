@@ -5,6 +5,11 @@
 #include "control/membership.h"
 
 namespace needlepoint::control {
+namespace {
+
+constexpr Nanos kRivalMemory = 10 * kSecond;  // It asks one of the planners twice a second.
+
+}  // namespace
 
 void Enrollment::Receive(const protocol::Enroll& enroll) {
   NodeChange change{enroll.role, enroll.id,       enroll.address, enroll.site,
@@ -12,6 +17,7 @@ void Enrollment::Receive(const protocol::Enroll& enroll) {
   if (change.role == protocol::Role::kStream) change.zone = enroll.zone;
   if (!Validate(change).ok()) return;
   if (change.role != protocol::Role::kSwitch) return Queue(change);
+  change.replaces.clear();
   change.vacated.emplace();
   CheckName(std::move(change));
 }
@@ -22,20 +28,30 @@ void Enrollment::CheckName(NodeChange change) {
   const plan::Members& members = latest->plan->members;
   const Window now = context_.WindowAt(context_.environment.Now());
   if (const auto holder = HeldElsewhere(members, change, latest->plan->from)) {
+    rivals_[change.id] = {change.address, context_.environment.Steady()};
     if (change.only_if_new) return;
     return addresses_.Ask(*holder, latest->StreamNodes(now),
                           std::bind_front(&Enrollment::JudgeHolder, this, change));
   }
-  if (!members.FindSwitchAt(change.replaces, change.address, "")) {
-    change.replaces.clear();
-    return Queue(change);
+  Queue(change);
+}
+
+std::vector<std::string> Enrollment::Problems() const {
+  std::vector<std::string> problems;
+  const SharedSnapshot latest = latest_.Cached();
+  const auto memory = static_cast<Nanos>(kRivalMemory * context_.cluster.speed);
+  for (const auto& [name, rival] : rivals_) {
+    if (!latest || context_.environment.Steady() - rival.heard > memory) continue;
+    const NodeChange claim{
+        .id = name, .address = rival.address, .vacated = std::set<std::string>()};
+    const auto holder = HeldElsewhere(latest->plan->members, claim, latest->plan->from);
+    if (!holder) continue;
+    problems.push_back(fmt::format(
+        "Switch {} is at {}, so the process at {} that has its name is not counted. Stop that one, "
+        "or move the switch with `needlepoint node add`.",
+        name, *holder, rival.address));
   }
-  // Any switch can claim another's address, so it has to be found there.
-  addresses_.Ask(change.address, latest->StreamNodes(now),
-                 [this, change](const protocol::Sighting& sighting) mutable {
-                   if (sighting.name != change.id) change.replaces.clear();
-                   Queue(change);
-                 });
+  return problems;
 }
 
 void Enrollment::JudgeHolder(NodeChange change, const protocol::Sighting& sighting) {

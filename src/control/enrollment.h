@@ -9,9 +9,9 @@
 
 namespace needlepoint::control {
 
-// Only a request gives a member switch another address, as nothing tells a move from a second host
-// with its name. One whose move a restore undid gets it back if the earlier address is found
-// vacant. A switch takes a member's address only if it answers there itself.
+// Only a request gives a member switch another address or name, as nothing tells a move or a rename
+// from a mistake. One whose move a restore undid gets it back if the earlier address is found
+// vacant.
 class Enrollment {
  public:
   Enrollment(const Context& context, const LatestPlan& latest, Scheduler& scheduler)
@@ -22,7 +22,15 @@ class Enrollment {
     addresses_.Receive(from, sighting);
   }
 
+  // A sentence for each member whose name another process asks for.
+  std::vector<std::string> Problems() const;
+
  private:
+  struct Rival {
+    std::string address;
+    Nanos heard = 0;  // In steady time.
+  };
+
   void CheckName(NodeChange change);
   void JudgeHolder(NodeChange change, const protocol::Sighting& sighting);
   void Queue(const NodeChange& change);
@@ -33,6 +41,7 @@ class Enrollment {
   Scheduler& scheduler_;
   AddressCheck addresses_{context_};
   std::map<std::string, NodeChange> waiting_;  // By address.
+  std::map<std::string, Rival> rivals_;        // By name.
   bool busy_ = false;
 };
 

@@ -96,6 +96,7 @@ class Editor {
   Verdict Decide(std::string id, Kind kind) const {
     return {.name = std::move(id), .kind = kind, .first_window = from_};
   }
+  const std::string& NameOf(uint32_t id) const { return members_.topology.switches[id].name; }
   static Verdict Refuse(const NodeChange& change, std::string why) {
     return {.name = change.id, .kind = Kind::kRefused, .why = std::move(why)};
   }
@@ -172,6 +173,12 @@ class Editor {
       return Refuse(change, fmt::format("a switch of that name may still run at {}", *holder));
     }
     const std::vector<uint32_t> selves = OldSelves(change);
+    if (change.only_if_new && last && selves.empty()) return Keep(change.id, all[*last]);
+    if (!change.replaces.empty() && (selves.empty() || NameOf(selves[0]) != change.replaces)) {
+      return Refuse(change, fmt::format("it can replace {} only at that switch's address, and "
+                                        "under a name that no member has",
+                                        change.replaces));
+    }
     if (std::string why = Obstacle(change, selves); !why.empty()) {
       return Refuse(change, std::move(why));
     }
@@ -198,13 +205,14 @@ class Editor {
     Member member{change.address, {{from_}}, !change.only_if_new && !change.site.empty()};
     std::string site = change.site.empty() ? change.id : change.site;
     const bool says_nothing_new =
-        change.site.empty() ||
-        (change.only_if_new && plan::HasBeenIn(topology, change.id, change.site));
+        change.site.empty() || (change.only_if_new && old && members_.WasSitedByRequest(*old) &&
+                                plan::HasBeenIn(topology, change.id, change.site));
+    // A switch that is its own site has been given none.
     if (says_nothing_new && old &&
-        (members_.switches[*old].site_by_request || !change.only_if_new)) {
+        (members_.switches[*old].site_by_request ||
+         (!change.only_if_new && members_.SiteOf(*old) != NameOf(*old)))) {
       site = members_.SiteOf(*old);
-      // A switch that is its own site has been given none.
-      member.site_by_request = members_.switches[*old].site_by_request || site != change.id;
+      member.site_by_request = true;
     }
     const auto site_id =
         static_cast<uint32_t>(std::ranges::find(topology.sites, site) - topology.sites.begin());

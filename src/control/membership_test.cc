@@ -23,6 +23,9 @@ class MembershipTest : public planner::PlannersTest {
   Verdict Remove(Role role, const std::string& id) {
     return Apply({.role = role, .id = id, .remove = true});
   }
+  Verdict Rename(const std::string& from, const std::string& to, const std::string& at = "h:1") {
+    return Apply({.role = Role::kSwitch, .id = to, .address = at, .replaces = from});
+  }
   void Enroll(const protocol::Enroll& enroll) {
     Ask(enroll);
     time_.RunFor(2 * kLength);
@@ -116,11 +119,33 @@ TEST_F(MembershipTest, AReturnNeedsOneNodeToHaveCalledButWaitsForNoDeadOne) {
   }
 }
 
-TEST_F(MembershipTest, ARemovedSwitchsNameIsFreeForAnotherAddress) {
+TEST_F(MembershipTest, ARemovedSwitchStaysOutAtAnyAddressUntilARequest) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   Remove(Role::kSwitch, "lon-1");
   Enroll({Role::kSwitch, "lon-1", "h:2"});
+  EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1));
+  Apply({Role::kSwitch, "lon-1", "h:2"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  for (const bool moves : {false, true}) {
+    Ask({Role::kSwitch, "lon-1", "h:2"});
+    EXPECT_THAT(Node().enrollment().Problems(), ElementsAre(testing::HasSubstr("h:2")));
+    if (moves) Apply({Role::kSwitch, "lon-1", "h:2"});
+    if (!moves) time_.RunFor(11 * kSecond);
+    EXPECT_THAT(Node().enrollment().Problems(), ElementsAre());
+  }
+}
+
+TEST_F(MembershipTest, ARepeatedDrainGetsItsFirstAnswerAfterTheSwitchHasLeft) {
+  const Request drain{.id = "retire", .drain = {"ams-1"}};
+  const Window first = Submit(drain).value().from;
+  Remove(Role::kSwitch, "ams-1");
+  const absl::StatusOr<Answer> again = Submit(drain);
+  ASSERT_TRUE(again.ok()) << again.status();
+  EXPECT_EQ(again->from, first);
 }
 
 TEST_F(MembershipTest, OfTwoNewSwitchesWithOneNameTheFirstKeepsIt) {
@@ -131,9 +156,9 @@ TEST_F(MembershipTest, OfTwoNewSwitchesWithOneNameTheFirstKeepsIt) {
   EXPECT_EQ(Members().switches[2].address, "h:1");
 }
 
-TEST_F(MembershipTest, ASwitchReplacesAnotherOnlyIfItIsFoundAtThatAddress) {
+TEST_F(MembershipTest, NoSwitchReplacesAnotherByItself) {
   Apply({Role::kSwitch, "lon-0", "h:1"});
-  for (const std::string there : {"lon-0", ""}) {
+  for (const std::string there : {"lon-0", "", "lon-1"}) {
     sightings_ = {{"h:1", there.empty() ? kVacant : kFound, there}};
     Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
     EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
@@ -324,11 +349,10 @@ TEST_F(MembershipTest, OneRequestRenamesASwitch) {
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
 }
 
-TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
+TEST_F(MembershipTest, ASwitchThatIsRenamedJoinsWithItsSiteAndDrain) {
   Apply({Role::kSwitch, "lon-0", "h:1", "lon"});
   ASSERT_TRUE(Submit({.drain = {"lon-0"}}).ok());
-  sightings_ = {{"h:1", kFound, "lon-1"}};
-  Enroll({Role::kSwitch, "lon-1", "h:1", "", "lon-0"});
+  Rename("lon-0", "lon-1");
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
   EXPECT_EQ(Members().switches[2].terms[0].last + 1, Members().switches[3].terms[0].first);
   EXPECT_EQ(SiteFor(""), "lon");
@@ -337,10 +361,9 @@ TEST_F(MembershipTest, ASwitchThatIsRenamedInItsFileJoinsWithItsSiteAndDrain) {
 
 TEST_F(MembershipTest, OnlyANewNameAtTheSameAddressReplacesASwitch) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
-  sightings_ = {{"h:1", kFound, "ams-1"}};
-  Enroll({Role::kSwitch, "ams-1", "h:1", "", "lon-1"});
-  sightings_ = {{"h:1", kFound, "lon-2"}};
-  Enroll({Role::kSwitch, "lon-2", "h:1", "", "fra-1"});
+  EXPECT_EQ(Rename("lon-1", "ams-1").kind, Kind::kRefused);
+  EXPECT_EQ(Rename("fra-1", "lon-2").kind, Kind::kRefused);
+  EXPECT_EQ(Rename("lon-1", "lon-2", "h:2").kind, Kind::kRefused);
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 2));
 }
 
@@ -366,8 +389,7 @@ TEST_F(MembershipTest, ASiteFromARequestHoldsUntilTheFileHasNamedIt) {
 TEST_F(MembershipTest, AMoveByRequestGivesASwitchThatIsItsOwnSiteNoOther) {
   Enroll({Role::kSwitch, "old", "h:2"});
   Apply({Role::kSwitch, "old", "h:1"});
-  sightings_ = {{"h:1", kFound, "lon-1"}};
-  Enroll({Role::kSwitch, "lon-1", "h:1", "", "old"});
+  Rename("old", "lon-1");
   EXPECT_EQ(SiteFor(""), "lon-1");
 }
 
@@ -378,6 +400,16 @@ TEST_F(MembershipTest, ASiteFromARequestOutlastsAMove) {
   Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
   EXPECT_EQ(SiteFor("lon"), "par");
   EXPECT_EQ(SiteFor("rome"), "no seat");
+}
+
+TEST_F(MembershipTest, ASwitchThatMovesWithoutASiteTakesThatOfItsNewFile) {
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  Apply({Role::kSwitch, "lon-1", "h:2"});
+  Enroll({Role::kSwitch, "lon-1", "h:2", "fra"});
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(SiteFor(""), "fra");
+  Enroll({Role::kSwitch, "lon-1", "h:1", "lon"});
+  EXPECT_EQ(SiteFor("lon"), "lon");
 }
 
 TEST_F(MembershipTest, AFileUndoesNoRequest) {

@@ -42,6 +42,7 @@ uint64_t Fingerprint(const Request& request) {
   for (const NodeChange& node : request.nodes) {
     bytes +=
         wire::Encode(node.role, node.id, node.address, node.site, node.remove, node.only_if_new);
+    bytes += node.replaces;
   }
   return HashBytes(bytes);
 }

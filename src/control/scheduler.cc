@@ -55,7 +55,9 @@ void Scheduler::Submit(Request request, Callback<Answer> done) {
     return context_.environment.After(0, [valid, done] { done(valid); });
   }
   if (!request.arrived) request.arrived = latest_.revision();
-  if (request.drain.empty() && request.undrain.empty()) return Route(std::move(request), done);
+  // Any other request is checked only once it is known not to be a repeat.
+  if (!request.dry_run || (request.drain.empty() && request.undrain.empty()))
+    return Route(std::move(request), done);
   latest_.Read([this, request = std::move(request), done](absl::StatusOr<SharedSnapshot> base) {
     if (!base.ok()) return done(base.status());
     const allocate::Allocation& plan = *(*base)->plan;
@@ -178,38 +180,39 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
       read.then.push_back(ReadTokenOf(job.request.by));
   }
   read.then.push_back(store::GetLast(CutoffsFrom(0)));
-  context_.store.Run(std::move(read), [this, base,
-                                       token_reads](absl::StatusOr<store::TxnResult> result) {
-    if (!result.ok()) return FailAll(result.status());
-    const absl::StatusOr<ChangeLog> log = ChangeLog::Decode(result->entries[batch_.size() + 1]);
-    if (!log.ok()) return FailAll(log.status());
-    std::vector<Job> jobs = std::exchange(batch_, {});
-    const std::vector<store::Entry>& cutoff = result->entries.back();
-    const bool crowded = !result->entries[jobs.size()].empty();
-    const auto adds = [&](const allocate::Change& change) {
-      return AddsQuery(change, *base->plan);
-    };
-    for (size_t i = 0; i < jobs.size(); ++i) {
-      const Caller& by = jobs[i].request.by;
-      const absl::Status admitted = CheckNotRevoked(by, result->entries[token_reads.at(by.name)]);
-      if (!result->entries[i].empty()) {
-        jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
-      } else if (!admitted.ok()) {
-        jobs[i].done(admitted);
-      } else if (!cutoff.empty() && cutoff[0].key >= CutoffsOf(jobs[i].request).first) {
-        jobs[i].done(absl::UnavailableError(fmt::format(
-            "planner {} was held up for too long to know whether this change was already made",
-            context_.index)));
-      } else if (crowded && std::ranges::any_of(jobs[i].request.changes, adds)) {
-        // Or plans would fill it to where it takes no write. Other changes may be the cure.
-        jobs[i].done(absl::UnavailableError(
-            "the store is near store_quota_bytes, and takes no new query until it has room"));
-      } else {
-        batch_.push_back(std::move(jobs[i]));
-      }
-    }
-    batch_.empty() ? Finish({}) : Prepare(base, *log);
-  });
+  context_.store.Run(
+      std::move(read), [this, base, token_reads](absl::StatusOr<store::TxnResult> result) {
+        if (!result.ok()) return FailAll(result.status());
+        const absl::StatusOr<ChangeLog> log = ChangeLog::Decode(result->entries[batch_.size() + 1]);
+        if (!log.ok()) return FailAll(log.status());
+        std::vector<Job> jobs = std::exchange(batch_, {});
+        const std::vector<store::Entry>& cutoff = result->entries.back();
+        const bool crowded = !result->entries[jobs.size()].empty();
+        const auto adds = [&](const allocate::Change& change) {
+          return AddsQuery(change, *base->plan);
+        };
+        for (size_t i = 0; i < jobs.size(); ++i) {
+          const Caller& by = jobs[i].request.by;
+          absl::Status admitted = CheckNotRevoked(by, result->entries[token_reads.at(by.name)]);
+          admitted.Update(ValidateDrains(jobs[i].request, base->plan->members, base->plan->from));
+          if (!result->entries[i].empty()) {
+            jobs[i].done(ParseReceipt(jobs[i].request, result->entries[i][0].value));
+          } else if (!admitted.ok()) {
+            jobs[i].done(admitted);
+          } else if (!cutoff.empty() && cutoff[0].key >= CutoffsOf(jobs[i].request).first) {
+            jobs[i].done(absl::UnavailableError(fmt::format(
+                "planner {} was held up for too long to know whether this change was already made",
+                context_.index)));
+          } else if (crowded && std::ranges::any_of(jobs[i].request.changes, adds)) {
+            // Or plans would fill it to where it takes no write. Other changes may be the cure.
+            jobs[i].done(absl::UnavailableError(
+                "the store is near store_quota_bytes, and takes no new query until it has room"));
+          } else {
+            batch_.push_back(std::move(jobs[i]));
+          }
+        }
+        batch_.empty() ? Finish({}) : Prepare(base, *log);
+      });
 }
 
 absl::StatusOr<Window> Scheduler::ChooseFrom(const Snapshot& base) const {

@@ -166,9 +166,11 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (lanes.empty()) {
     NP_ASSIGN_OR_RETURN(lanes, open());
   }
-  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans));
+  SeatMemory brief;
+  SeatMemory& memory = restarts != nullptr ? restarts->seat : brief;
+  NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans, memory));
   cluster.topology = seat.topology;
-  WatchSeat(*self, entry, seat.id, plans);
+  WatchSeat(*self, entry, seat.id, plans, memory);
   if (!entry.HasSource()) {
     NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, timeline));
     if (outages) {

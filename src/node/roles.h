@@ -8,6 +8,7 @@
 #include "etcd/etcd_guard.h"
 #include "node/new_process.h"
 #include "node/old_process.h"
+#include "node/seat_memory.h"
 
 namespace needlepoint::node {
 
@@ -16,6 +17,7 @@ struct Restarts {
   Relaunch relaunch;
   NewProcess as_new{relaunch};
   OldProcess as_old{relaunch};
+  SeatMemory seat;  // For when the switch starts over within the process.
 };
 
 // With a `plane` in place of the emulator, it reads no packets. It needs `restarts` to be

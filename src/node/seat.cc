@@ -19,6 +19,8 @@ constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts
 constexpr Nanos kTimeToReseat =
     2 * kSecond;  // To notice that it is due, start again and load a plan.
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
+constexpr char kAwaitsPlan[] =
+    "waiting for a plan that lists this switch; the planners' logs may say why";
 constexpr char kReseated[] = "the plans have given this node a new id";
 
 // Runs the loop until `obstacle` gives nothing. Logs what it gives when that changes, and now and
@@ -70,45 +72,52 @@ bool IsDueToReseat(Participant& self, const deploy::SwitchEntry& entry, uint32_t
   return SeatIn(plans.At(kNever)->members, *next, soon) != id;
 }
 
-// The planners check that this process is the one at that address.
-std::string FormerName(const Participant& self, const deploy::SwitchEntry& entry,
-                       const plan::Members& members) {
-  for (const uint32_t id : members.SwitchesIn(kNever)) {
-    const std::string& name = members.topology.switches[id].name;
-    if (members.switches[id].address == entry.address.ToString() &&
-        std::ranges::count(self.cluster().switches, name, &deploy::SwitchEntry::name) == 0) {
-      return name;
-    }
+std::string WhyUnseated(const deploy::SwitchEntry& entry, const plan::Plan& plan) {
+  const plan::Members& members = plan.members;
+  const std::string own = entry.address.ToString();
+  const std::string add = fmt::format("needlepoint node add switch {} {}", entry.name, own);
+  const std::vector<uint32_t> named = members.SwitchesNamed(entry.name, plan.from);
+  if (!named.empty() && members.switches[named.back()].address != own) {
+    return fmt::format(
+        "switch {} is at {}, so this one stays out. Give it a name of its own, or if it replaces "
+        "that one, run `{}`",
+        entry.name, members.switches[named.back()].address, add);
   }
-  return "";
+  for (const uint32_t id : members.SwitchesIn(kNever)) {
+    if (!named.empty() || members.switches[id].address != own) continue;
+    return fmt::format(
+        "switch {0} has this address, so this one stays out. Give it an address of its own, or if "
+        "it is that switch under a new name, run `{1} --replaces {0}`",
+        members.topology.switches[id].name, add);
+  }
+  if (named.empty() && plan::FindSwitch(members.topology, entry.name)) {
+    return fmt::format("switch {} was removed, so it stays out until `{}`", entry.name, add);
+  }
+  return kAwaitsPlan;
 }
 
-std::string WhyUnseated(const deploy::SwitchEntry& entry, const switches::PlanSubscriber& plans) {
-  const std::string own = entry.address.ToString();
-  if (const auto plan = plans.At(kNever)) {
-    const std::vector<uint32_t> named = plan->members.SwitchesNamed(entry.name, plan->from);
-    if (!named.empty() && plan->members.switches[named.back()].address != own) {
-      return fmt::format(
-          "switch {0} is at {1}, so this one stays out. Give it a name of its own, or if it "
-          "replaces that one, run `needlepoint node add switch {0} {2}`",
-          entry.name, plan->members.switches[named.back()].address, own);
-    }
-  }
-  return "waiting for a plan that lists this switch; the planners' logs may say why";
+absl::Status Remember(Participant& self, const deploy::SwitchEntry& entry,
+                      const switches::PlanSubscriber& plans, SeatMemory& memory) {
+  const auto plan = plans.At(kNever);
+  const deploy::ClusterFile& file = self.cluster();
+  if (!plan || file.speed == 0) return absl::OkStatus();
+  return memory.Note({file.id, entry.name, entry.address.ToString()}, plan->members, plan->from,
+                     WindowOf(self.loop().Now(), file.config.window_length),
+                     plans.origin().value_or(protocol::Origin{}).epoch);
 }
 
 // It asks for a seat, or tells the planners that its file names the site that a request gave it.
 void EnrollIfDue(Participant& self, const deploy::SwitchEntry& entry,
-                 const switches::PlanSubscriber& plans) {
+                 const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const auto plan = plans.At(kNever);
-  if (!plan) return;
+  if (!plan || !Remember(self, entry, plans, memory).ok()) return;
   const std::string site = self.cluster().SiteOf(entry);
-  if (const auto id = FindSeat(self, entry, plans)) {
+  if (const auto id = FindSeat(self, entry, plans); id && !memory.Returns()) {
     const plan::Member& member = plan->members.switches[*id];
     if (site != plan->members.SiteOf(*id) || member.IsRemoved() || !member.site_by_request) return;
   }
-  SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(), site,
-                          FormerName(self, entry, plan->members)});
+  SendToAnyPlanner(
+      self, {Role::kSwitch, entry.name, entry.address.ToString(), site, "", memory.Returns()});
 }
 
 // A node that starts after its removal stays, or its supervisor would start it for ever.
@@ -128,34 +137,6 @@ class Retirement {
  private:
   bool was_needed_ = false;
   bool warned_ = false;
-};
-
-// A backup may be from a time when the switch was out, or somewhere else.
-class Homecoming {
- public:
-  // True while it asks for its place back.
-  bool Asks(Participant& self, const deploy::SwitchEntry& entry, const plan::Plan& plan,
-            uint32_t seat, const std::string& epoch) {
-    const plan::Members& members = plan.members;
-    const Window now = WindowOf(self.loop().Now(), self.cluster().config.window_length);
-    if (members.switches[seat].ServesFrom(std::max(plan.from, now))) {
-      seen_ = {epoch, plan.from};
-      return false;
-    }
-    if (seen_ && (seen_->epoch == epoch || !KnowsNothingSince(members, entry.name, seen_->from)))
-      seen_.reset();
-    if (!seen_) return false;
-    SendToAnyPlanner(self, {Role::kSwitch, entry.name, entry.address.ToString(),
-                            self.cluster().SiteOf(entry), "", /*returns=*/true});
-    return true;
-  }
-
- private:
-  struct Seen {
-    std::string epoch;  // The store's.
-    Window from = 0;
-  };
-  std::optional<Seen> seen_;  // The latest plan in which it was a member.
 };
 
 class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
@@ -219,14 +200,39 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
 
 }  // namespace
 
-bool KnowsNothingSince(const plan::Members& members, std::string_view name, Window since) {
-  for (uint32_t id = 0; id < members.switches.size(); ++id) {
-    if (members.topology.switches[id].name != name) continue;
-    for (const plan::Member::Term& term : members.switches[id].terms) {
-      if ((term.last == kNever ? term.first : term.last) >= since) return false;
+absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                              const plan::Members& members) {
+  const std::string address = entry.address.ToString();
+  const auto is_stray = [&](const std::string& name) {
+    if (std::ranges::count(file.switches, name, &deploy::SwitchEntry::name) > 0) return false;
+    const std::optional<uint32_t> id = plan::FindSwitch(members.topology, name);
+    if (id) return members.switches[*id].address == address;
+    // In a local cluster, a switch's settings come before `node add` gives it an entry.
+    return !file.credentials.empty() || !plan::FindSwitch(members.topology, entry.name);
+  };
+  std::vector<std::pair<std::string_view, std::string>> others;
+  for (const auto& [name, ports] : file.config.core_ports) {
+    if (!file.config.core_ports.contains(entry.name)) others.emplace_back("core_ports", name);
+  }
+  for (const auto& [name, settings] : file.config.captures) {
+    if (!file.config.captures.contains(entry.name) && name != kEveryCapture)
+      others.emplace_back("captures", name);
+  }
+  const bool has_site = !file.SiteOf(entry).empty();
+  for (const auto& [site, names] : file.config.sites) {
+    for (const std::string& name : names) {
+      if (!has_site) others.emplace_back("sites", name);
     }
   }
-  return true;
+  for (const auto& [table, name] : others) {
+    if (!is_stray(name)) continue;
+    return BadInput(
+        "[{0}] names `{1}`, which is not one of the switches in {2}: if it means this one, change "
+        "it "
+        "to `{3}`, or else remove it",
+        table, name, file.read_from.string(), entry.name);
+  }
+  return absl::OkStatus();
 }
 
 uint32_t SeatIn(const plan::Members& members, uint32_t seat, Window window) {
@@ -259,17 +265,21 @@ absl::StatusOr<runtime::Cluster> AwaitOrigin(Participant& self, switches::PlanSu
 }
 
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& entry,
-                               const switches::PlanSubscriber& plans) {
+                               const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const deploy::ClusterFile& file = self.cluster();
+  NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&] { return plans.At(kNever) ? "" : kAwaitsPlan; }));
+  NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members));
   Seat seat;
-  self.loop().Every(kSeatCheckPeriod, [&self, &entry, &plans] { EnrollIfDue(self, entry, plans); });
+  self.loop().Every(kSeatCheckPeriod, [&] { EnrollIfDue(self, entry, plans, memory); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
+    if (!plans.At(kNever)) return kAwaitsPlan;
     const std::optional<uint32_t> id = FindSeat(self, entry, plans);
-    if (!id) return WhyUnseated(entry, plans);
+    if (!id) return WhyUnseated(entry, *plans.At(kNever));
     seat.id = *id;
     seat.topology = plans.At(kNever)->members.topology;
     return "";
   }));
+  NP_RETURN_IF_ERROR(Remember(self, entry, plans, memory));
   const auto ports = file.config.core_ports.find(entry.name);
   seat.topology.switches[seat.id].core_ports =
       ports == file.config.core_ports.end() ? std::vector<uint32_t>{} : ports->second;
@@ -309,15 +319,16 @@ absl::StatusOr<net::Address> FindStreamAddress(const deploy::ClusterFile& file, 
 }
 
 void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
-               const switches::PlanSubscriber& plans) {
+               const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const auto retirement = std::make_shared<Retirement>();
-  const auto homecoming = std::make_shared<Homecoming>();
-  self.loop().Every(kSeatCheckPeriod, [=, &self, &entry, &plans] {
+  self.loop().Every(kSeatCheckPeriod, [=, &self, &entry, &plans, &memory] {
     const auto plan = plans.At(kNever);
     if (!plan) return;
-    const std::optional<uint32_t> last = LastSeat(self, entry, *plan);
+    if (absl::Status fit = Remember(self, entry, plans, memory); !fit.ok())
+      return self.loop().Stop(std::move(fit));
+    // It goes on counting while it asks for an id that the plans know.
+    if (memory.Returns() && LastSeat(self, entry, *plan)) return;
     const protocol::Origin origin = plans.origin().value_or(protocol::Origin{});
-    if (last && homecoming->Asks(self, entry, *plan, *last, origin.epoch)) return;
     // `set-time` moves the start of a cluster that began in the future.
     const bool start_moved = origin.first_window != self.start().first_window;
     if (start_moved || IsDueToReseat(self, entry, id, plans))

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/participant.h"
+#include "node/seat_memory.h"
 #include "switch/plan_subscriber.h"
 
 namespace needlepoint::node {
@@ -15,15 +16,17 @@ struct Seat {
 // The switch's id in that window, if `seat` starts only later at the same address; else `seat`.
 uint32_t SeatIn(const plan::Members& members, uint32_t seat, Window window);
 
-// Whether no switch of that name joins, moves or leaves from that window on.
-bool KnowsNothingSince(const plan::Members& members, std::string_view name, Window since);
+// Bad input if a table of the file, such as [core_ports], lacks this switch and has a name that may
+// be meant for it: a misspelt one, or the one that it had before.
+absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                              const plan::Members& members);
 
 // Starts `plans`, and runs the loop until the cluster has started.
 absl::StatusOr<runtime::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans);
 
 // Then runs it until a plan lists the switch.
 absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& entry,
-                               const switches::PlanSubscriber& plans);
+                               const switches::PlanSubscriber& plans, SeatMemory& memory);
 
 // The file's entry with that number. But if there is none, or a deleted entry has moved another
 // host's into its place, it waits for the plans, and takes the address that they give that id,
@@ -33,7 +36,7 @@ absl::StatusOr<net::Address> FindStreamAddress(const deploy::ClusterFile& file, 
 // These stop the loop once the node has been removed and no result can need it, or it has been
 // given a new id. For a stream node, `id` is then set to that.
 void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
-               const switches::PlanSubscriber& plans);
+               const switches::PlanSubscriber& plans, SeatMemory& memory);
 void WatchStreamSeat(Participant& self, uint32_t& id);
 
 bool IsRetired(const absl::Status& stopped);

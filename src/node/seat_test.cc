@@ -26,5 +26,22 @@ TEST(Seat, OnlyAStoreFromBeforeASwitchsReturnKnowsNothingOfIt) {
   EXPECT_FALSE(KnowsNothingSince(members, "s", 50));
 }
 
+TEST(Seat, ASwitchRefusesSettingsThatMayBeMeantForItUnderAnotherName) {
+  const plan::Members members{.topology = {.switches = {{"former", 0}, {"other", 0}}},
+                              .switches = {{"h:1"}, {"h:2"}}};
+  const auto accepts = [&](const Config& config) {
+    const deploy::ClusterFile file{.config = config, .switches = {{"s", {"h", 1}}}};
+    return CheckOwnSettings(file, file.switches[0], members).ok();
+  };
+  for (const std::string name : {"s", "other", "former", "misspelt"}) {
+    SCOPED_TRACE(name);
+    const bool fine = name == "s" || name == "other";
+    EXPECT_EQ(accepts({.core_ports = {{name, {2}}}}), fine);
+    EXPECT_EQ(accepts({.sites = {{"ams", {name}}}}), fine);
+    EXPECT_EQ(accepts({.captures = {{name, {}}}}), fine);
+    EXPECT_TRUE(accepts({.core_ports = {{name, {2}}, {"s", {3}}}}));
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::node

@@ -69,11 +69,22 @@ std::optional<uint32_t> Members::FindSeat(std::string_view name, std::string_vie
                                           std::string_view site, Window from) const {
   const std::optional<uint32_t> last = FindSwitchAt(name, address, "");
   if (!last || !switches[*last].ServesFrom(from)) return last;
-  if (switches[*last].IsRemoved() || switches[*last].site_by_request) {
+  if (switches[*last].IsRemoved() || WasSitedByRequest(*last)) {
     return site.empty() || HasBeenIn(topology, name, site) ? last : std::nullopt;
   }
+  if (site.empty() && switches[*last].site_by_request) return last;
   const bool stays = SiteOf(*last) == (site.empty() ? name : site);
   return stays ? last : std::nullopt;
+}
+
+bool Members::WasSitedByRequest(uint32_t id) const {
+  const Topology::Switch& entry = topology.switches[id];
+  for (uint32_t earlier = id + 1; earlier-- > 0;) {
+    if (topology.switches[earlier].name != entry.name) continue;
+    if (topology.switches[earlier].site != entry.site) break;
+    if (!switches[earlier].site_by_request) return false;
+  }
+  return true;
 }
 
 bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site) {

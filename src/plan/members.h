@@ -17,7 +17,8 @@ struct Member {
   };
   std::string address;                 // "host:port"
   std::vector<Term> terms = {Term{}};  // The windows in which it belongs to the cluster, in order.
-  // For a switch: a request gave it its site, and its own cluster file has never named that.
+  // For a switch: a request gave or left it its site, and its own cluster file has never named
+  // that.
   bool site_by_request = false;
   std::string zone;  // A stream node's, as its own cluster file gives it. It may have none.
 
@@ -57,6 +58,9 @@ struct Members {
   // that has left by window `from`. None if the switch has to ask to join.
   std::optional<uint32_t> FindSeat(std::string_view name, std::string_view address,
                                    std::string_view site, Window from) const;
+
+  // Whether a request has moved the switch to its site, and not just left it where a file put it.
+  bool WasSitedByRequest(uint32_t id) const;
 
   // The last switch with that name and address, and that site unless it is empty.
   std::optional<uint32_t> FindSwitchAt(std::string_view name, std::string_view address,

@@ -14,6 +14,7 @@ using delivery::kDrainAlertsKey;
 
 constexpr size_t kResultsToLookAt = 8;  // Nearly all name a missing switch.
 constexpr Window kWindowsToReturn = 3;  // It has then counted whole ones, also for `previous`.
+constexpr Window kWindowsToAwaitLeader = 2;
 constexpr Nanos kLongestAnswerGap = 3 * control::kBeat;
 
 // They are those of a query whose rows are the drained switches.
@@ -51,48 +52,57 @@ void DrainPolicy::NoteResult(const delivery::SharedRecord& result) {
 void DrainPolicy::Beat(const control::Snapshot& latest, bool leading) {
   if (context_.cluster.unpaced) return;
   const Names silent = FindSilent(*latest.plan);
-  const Names returned = FindReturned(latest);
+  const Names returned =
+      FindReturned(latest, kWindowsToReturn + (leading ? 0 : kWindowsToAwaitLeader));
   if (!leading) announced_.reset();
-  if (!leading || busy_) return;
+  if (busy_) return;
+  // The leader may be cut off from the switch.
+  if (!leading) return Change(latest, {}, returned);
   // A change waits for the last one's events, so that none goes without.
   if (announced_ != latest.catalog.drained_by_policy)
     return Announce(latest.catalog.drained_by_policy, latest.head);
   Change(latest, silent, returned);
 }
 
-// This planner alone may be cut off from a switch, so the stream nodes must not hear it either.
+// This planner alone may be cut off from a switch, so the stream nodes must not have heard it
+// in all that time either.
 DrainPolicy::Names DrainPolicy::FindSilent(const allocate::Allocation& plan) {
   const Nanos patience = context_.cluster.config.drain_after;
   const Nanos now = context_.environment.Steady();
   Names silent;
   if (patience == 0) return silent;
+  const Unheard unheard = UnheardInResults();
   for (const uint32_t id : plan.members.SwitchesIn(plan.from)) {
     const std::string& name = plan.members.topology.switches[id].name;
     std::optional<Nanos>& since = contacts_[id].silent_since;
     if (!since || plan::HasDrain(plan.drains, name, context_.WindowAt(context_.environment.Now())))
       since = now;
-    if (now - *since >= patience) silent.insert(name);
+    if (unheard.names.contains(name)) {
+      if (now - *since >= patience) silent.insert(name);
+    } else if (unheard.window) {
+      const Nanos closed = (*unheard.window + 1) * context_.WindowLength();
+      since = std::clamp(now - (context_.environment.Now() - closed), *since, now);
+    }
   }
-  const Names unheard = silent.empty() ? Names() : UnheardInResults();
-  std::erase_if(silent, [&](const std::string& name) { return !unheard.contains(name); });
   return silent;
 }
 
-DrainPolicy::Names DrainPolicy::UnheardInResults() const {
+DrainPolicy::Unheard DrainPolicy::UnheardInResults() const {
   const Window recent = context_.WindowAt(context_.environment.Now()) - kWindowsToReturn;
-  Names unheard;
+  Unheard unheard;
   for (const delivery::SharedRecord& record : results_) {
     const auto result = delivery::ResultView::Parse(record->lines.at(0));
     if (!result.ok() || record->window < recent) continue;
     delivery::Outages outages;
     outages.Note(*result, record->window);
-    for (const auto& [name, since] : outages.silent_since) unheard.insert(name);
+    for (const auto& [name, since] : outages.silent_since) unheard.names.insert(name);
+    unheard.window = std::max(unheard.window.value_or(0), record->window);
   }
   return unheard;
 }
 
 // Nobody else asks a drained switch anything.
-DrainPolicy::Names DrainPolicy::FindReturned(const control::Snapshot& latest) {
+DrainPolicy::Names DrainPolicy::FindReturned(const control::Snapshot& latest, Window windows) {
   const plan::Members& members = latest.plan->members;
   Names returned;
   for (const uint32_t id : members.SwitchesIn(latest.plan->from)) {
@@ -104,7 +114,7 @@ DrainPolicy::Names DrainPolicy::FindReturned(const control::Snapshot& latest) {
     }
     time_keeper_.Ask(id);
     if (contact.answered - contact.answers_since.value_or(contact.answered) >=
-        kWindowsToReturn * context_.WindowLength())
+        windows * context_.WindowLength())
       returned.insert(name);
   }
   return returned;

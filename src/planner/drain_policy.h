@@ -33,9 +33,14 @@ class DrainPolicy {
     Nanos answered = 0;
   };
 
+  struct Unheard {
+    Names names;
+    std::optional<Window> window;  // The last with a result, if that is recent.
+  };
+
   Names FindSilent(const allocate::Allocation& plan);
-  Names FindReturned(const control::Snapshot& latest);
-  Names UnheardInResults() const;
+  Names FindReturned(const control::Snapshot& latest, Window windows);
+  Unheard UnheardInResults() const;
   void Change(const control::Snapshot& latest, const Names& silent, const Names& returned);
   void Announce(const Names& drained, const store::PlanHead& head);
 

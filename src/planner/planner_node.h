@@ -40,6 +40,7 @@ class PlannerNode : public runtime::Node {
   const control::Context& context() const { return context_; }
   const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
+  const control::Enrollment& enrollment() const { return enrollment_; }
   const UsageBoard& usage() const { return usage_; }
   std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
   std::vector<std::string> StorageProblems() const;  // Likewise, of the archive and the store.

@@ -129,6 +129,27 @@ TEST_F(DrainPolicyTest, SparesASwitchThatOnlyThePlannersCannotHear) {
   EXPECT_THAT(Results(), MatchesRegex("E+"));
 }
 
+TEST_F(DrainPolicyTest, SparesASwitchThatRestartsWhileThePlannersCannotHearIt) {
+  Start();
+  for (const NodeId planner : world_->Nodes(Role::kPlanner))
+    world_->conditions().cuts.insert({kVictim, planner});
+  RunInto(15);
+  world_->Kill(kVictim);
+  RunInto(16);
+  world_->Boot(kVictim);
+  EXPECT_THAT(Results(), MatchesRegex("E+M{1,3}E+"));
+}
+
+TEST_F(DrainPolicyTest, TakesBackASwitchThatOnlyTheLeaderCannotHear) {
+  Start();
+  world_->conditions().cuts.insert({kVictim, Leader()});
+  world_->Kill(kVictim);
+  RunInto(20);
+  world_->Boot(kVictim);
+  EXPECT_THAT(Results(), MatchesRegex("E{3}M+D+E{8,}"));
+  EXPECT_THAT(Events(), ElementsAre("start s3", "end s3"));
+}
+
 TEST_F(DrainPolicyTest, DrainsNoneIfMoreThanItsShareAreSilent) {
   Start();
   world_->Kill(kVictim);

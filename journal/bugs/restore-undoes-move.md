@@ -1,0 +1,21 @@
+# A restore gave a moved switch's name back to its old host
+
+**Found by** the independent model tester `deployment` (`restore_revives_moved_from_host`, `moved_switch_stays_out_after_restore`).
+
+**How it showed.** A switch moved after a backup, which was then restored. If the old process still ran, it was the member again, and results were `exact` with none of the traffic. If not, the new one stayed out, though the manual said that it returns.
+
+**Cause.** The old process believed the restored plan. The new one asked for its place back only if that plan had an id for its address. Otherwise it started over, and forgot that it had been a member.
+
+**Fix.**
+- The old process marks every window after the move as partial, since it may be asked before it hears of the restore. It notes the move in its `--dir`, and ends with an error if a store that knows nothing of it gives it the name.
+- The new process keeps its memory when it starts over, and so gets the name once the old address is vacant.
+- `status` reports any second process that asks for a member's name.
+
+| option | why not |
+|---|---|
+| Believe a process that says it was the member, though the old one answers | Anyone with the key could then take a working switch's name. |
+| Keep the new process's memory on disk too | A host that was stopped before the switch moved on would later claim the name, and get it at the real one's next restart. |
+
+**What stays.** An old process that was stopped before the move, and runs again before the new one has returned, knows nothing and is counted. `status` then reports the two.
+
+**Tests.** `SeatMemoryTest`, `KeysTest.test_a_move_outlasts_a_restore_though_the_old_process_still_runs` and `MembershipTest.ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver`.

@@ -1,0 +1,72 @@
+#include "node/seat_memory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "base/file.h"
+#include "base/wire.h"
+
+namespace needlepoint::node {
+
+bool KnowsNothingSince(const plan::Members& members, std::string_view name, Window since) {
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    if (members.topology.switches[id].name != name) continue;
+    for (const plan::Member::Term& term : members.switches[id].terms) {
+      if ((term.last == kNever ? term.first : term.last) >= since) return false;
+    }
+  }
+  return true;
+}
+
+absl::Status SeatMemory::Note(const Self& self, const plan::Members& members, Window from,
+                              Window now, const std::string& epoch) {
+  Load(self);
+  const std::vector<uint32_t> named = members.SwitchesNamed(self.name, std::max(from, now));
+  const bool is_member = std::ranges::any_of(
+      named, [&](uint32_t id) { return members.switches[id].address == self.address; });
+  if (is_member && moved_ && KnowsNothingSince(members, self.name, *moved_)) {
+    return BadInput(
+        "switch {} moved to another host after the backup that was restored, so this one stays "
+        "out. If its packets come here again, delete {}",
+        self.name, file_.string());
+  }
+  if (is_member) {
+    SetMoved(std::nullopt);
+    seen_ = {epoch, from};
+  } else if (seen_ &&
+             (seen_->epoch == epoch || !KnowsNothingSince(members, self.name, seen_->from))) {
+    seen_.reset();
+  }
+  returns_ = !is_member && seen_;
+  if (is_member || returns_ || named.empty()) return absl::OkStatus();
+  const std::optional<uint32_t> former = members.FindSwitchAt(self.name, self.address, "");
+  if (former && !members.switches[*former].terms.empty()) {
+    SetMoved(members.switches[*former].terms.back().last + 1);
+  }
+  return absl::OkStatus();
+}
+
+// The switch reads its cluster file again when it starts over.
+void SeatMemory::Load(const Self& self) {
+  const std::filesystem::path file = dir_ / fmt::format("moved-{:016x}", wire::Fingerprint(self));
+  if (std::exchange(file_, file) == file) return;
+  seen_.reset();
+  moved_.reset();
+  if (Window window = 0; !dir_.empty() && std::ifstream(file_) >> window) moved_ = window;
+}
+
+void SeatMemory::SetMoved(std::optional<Window> window) {
+  if (std::exchange(moved_, window) == window || dir_.empty()) return;
+  std::error_code ignored;
+  if (!window) {
+    std::filesystem::remove(file_, ignored);
+    return;
+  }
+  std::filesystem::create_directories(dir_, ignored);
+  if (const absl::Status kept = ReplaceFile(file_, std::to_string(*window)); !kept.ok()) {
+    spdlog::warn("cannot record that this switch has moved: {}", std::string(kept.message()));
+  }
+}
+
+}  // namespace needlepoint::node

@@ -64,7 +64,7 @@ class RunTest(ClusterTestCase):
         self.succeed("backup", self.folder / "later")
         self.assertIn("new came after the backup", self.succeed("restore", self.folder / "saved"))
         self.assertEqual([process["id"] for process in self.processes("switch")], ["a", "b"])
-        self.succeed("restore", self.folder / "later")
+        self.assertIn("b is not a member", self.succeed("restore", self.folder / "later"))
         states = {process["id"]: process["state"] for process in self.processes("switch")}
         self.assertEqual(states["new"], "up")
 

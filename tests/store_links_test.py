@@ -129,6 +129,12 @@ class ThreeMembersTest(ClusterTestCase):
         self.assertNotIn("is lost", self.log())
         self.await_serving(first, second)
 
+    def test_a_leader_whose_large_packets_are_lost_gives_way(self):
+        leader, *others = self.leader_first()
+        self.network.block([leader], others, over_bytes=1_450)
+        value = base64.b64encode(bytes(20_000)).decode()
+        eventually(lambda: self.ask(others[0], "kv/put", key=KEY, value=value), seconds=30)
+
     def test_a_member_that_hangs_is_removed_so_that_another_may_restart(self):
         guard = self.guards[0].pid
         server = int(Path(f"/proc/{guard}/task/{guard}/children").read_text())
@@ -140,8 +146,10 @@ class ThreeMembersTest(ClusterTestCase):
         self.await_serving(1, 2)
 
     def test_a_read_only_disk_holds_nobody_up(self):
-        time.sleep(1)  # All three logs then end alike.
-        self.stop(*MEMBERS)
+        time.sleep(1)
+        self.stop(0)
+        time.sleep(ELECTION_SECONDS / 2)  # The other logs then go as far, and mostly no further.
+        self.stop(1, 2)
         disk = self.folder / "host-0"
         if subprocess.run(["mount", "--bind", "-o", "ro", disk, disk], check=False).returncode != 0:
             self.skipTest("this user cannot mount a disk")

@@ -75,6 +75,11 @@ absl::Status Start(const deploy::StateFolder& folder, bool is_new) {
   fmt::print("The cluster in {} is ready; nodes started: {}. Its web page is {}://{}/\n",
              folder.path.string(), started, secure ? "https" : "http",
              cluster.planners[0].api.ToString());
+  for (const protocol::NodeId node : cluster.removed) {
+    if (node.role != protocol::Role::kSwitch || cluster.unlisted.contains(node)) continue;
+    fmt::print("Switch {} is not a member, so it is not counted: `node add` brings it back.\n",
+               cluster.switches[node.index].name);
+  }
   if (secure) fmt::print("Its authority and tokens are in {}.\n", cluster.credentials);
   return is_new ? ReportAdmission(self.start().refusals, self.start().coarse) : absl::OkStatus();
 }

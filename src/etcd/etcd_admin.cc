@@ -96,9 +96,7 @@ absl::StatusOr<json> EtcdAdmin::Find(size_t member) {
 }
 
 bool EtcdAdmin::IsLeader() {
-  const json status = Call(options_.self, "/v3/maintenance/status").value_or(json());
-  return status.contains("leader") &&
-         status["leader"] == Child(Child(status, "header"), "member_id");
+  return IsOfLeader(Call(options_.self, "/v3/maintenance/status").value_or(json()));
 }
 
 absl::Status EtcdAdmin::HandLeadershipTo(size_t member) {

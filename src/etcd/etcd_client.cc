@@ -60,6 +60,11 @@ net::HttpRequest GatewayRequest(std::string path, const json& body) {
 
 net::HttpRequest QuorumProbe() { return GatewayRequest("/v3/kv/range", {{"key", "AA=="}}); }
 
+bool IsOfLeader(const json& status) {
+  return status.contains("leader") &&
+         status["leader"] == Child(Child(status, "header"), "member_id");
+}
+
 absl::StatusOr<json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response) {
   NP_RETURN_IF_ERROR(response.status());
   json body = json::parse(response->body, nullptr, /*allow_exceptions=*/false);

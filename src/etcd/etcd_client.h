@@ -33,6 +33,8 @@ net::HttpRequest QuorumProbe();
 inline constexpr char kEmptyWritePath[] = "/v3/kv/deleterange";
 inline nlohmann::json EmptyWrite() { return {{"key", "AA=="}}; }
 
+bool IsOfLeader(const nlohmann::json& status);  // A member's answer to "maintenance/status".
+
 // As from an HttpClient, kUnavailable means that nothing was applied.
 absl::StatusOr<nlohmann::json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response);
 

@@ -11,6 +11,7 @@
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard_rules.h"
 #include "etcd/etcd_lookout.h"
+#include "etcd/etcd_stall_watch.h"
 #include "net/connection.h"
 #include "store/change_key.h"
 
@@ -49,6 +50,7 @@ class Guard {
         admin_(loop, options, tls),
         alone_(loop, options, tls),
         lookout_(loop, options_, admin_, state_),
+        stall_watch_(loop, options_, tls, state_),
         last_change_(options) {
     state_.cluster_id = options.cluster_id;
     for (size_t member = 0; member < options.members.size(); ++member) {
@@ -389,6 +391,7 @@ class Guard {
   std::vector<std::string> peer_urls_;
   GuardState state_;
   Lookout lookout_;
+  StallWatch stall_watch_;
   LastChange last_change_;
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;     // Of those, where etcd ended by itself without having served.

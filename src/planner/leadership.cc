@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "delivery/alerter.h"
 #include "store/keys.h"
 
 namespace needlepoint::planner {
@@ -15,15 +16,52 @@ constexpr int kStillBeatsBeforeTakeover = 6;
 // The store's client may wait far longer, while this planner's watchers miss their deadline.
 constexpr Nanos kSilenceBeforeUnreachable = kSecond;
 
+// A leader's link may carry its beats, which are small, and nothing else.
+constexpr int kSettlingsBeforeTakeover = 2;
+constexpr int kIdleBeatsBeforeTakeover = 10;
+constexpr int kMostPatienceDoublings = 6;  // The work may be slow for any leader.
+
 }  // namespace
+
+// A follower writes only a key that is absent, or if all is still as it last saw it.
+std::vector<store::Condition> Leadership::MayWrite(const std::string& name) const {
+  const auto held_by = [](const std::string& planner) {
+    return store::Condition{store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, planner};
+  };
+  if (leading_) return {held_by(name)};
+  const int patience = kIdleBeatsBeforeTakeover << work_.failed_leaders;
+  if (work_.settlings >= kSettlingsBeforeTakeover && work_.beats >= patience) {
+    return {held_by(work_.leader),
+            {.range = {delivery::kAlertCursorKey}, .revision = work_.alerts}};
+  }
+  return {
+      {.range = {kLeaderKey}, .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0}};
+}
+
+void Leadership::NoteWork(const store::TxnResult& read) {
+  if (context_.cluster.unpaced) return;
+  if (read.succeeded || read.entries[0].empty()) {
+    work_.settlings = work_.beats = 0;
+    return work_.leader.clear();
+  }
+  const auto modified = [&](size_t key) {
+    return read.entries[key].empty() ? 0 : read.entries[key][0].modified;
+  };
+  const Work before = std::exchange(work_, {read.entries[0][0].value, modified(1), modified(2)});
+  if (work_.alerts != before.alerts) return;
+  const bool is_new = work_.leader != before.leader;
+  work_.failed_leaders = std::min(before.failed_leaders + (is_new ? 1 : 0), kMostPatienceDoublings);
+  if (is_new) return;
+  work_.settlings = before.settlings + (work_.settled != before.settled ? 1 : 0);
+  work_.beats = work_.settlings > 0 ? before.beats + 1 : 0;
+}
 
 void Leadership::Beat() {
   const std::string name = std::to_string(context_.index);
-  // A follower writes only a key that is absent, or that is still as it last saw it.
-  store::Condition may_write{.range = {kLeaderKey},
-                             .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0};
-  if (leading_) may_write = {store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, name};
-  store::Txn txn{{may_write}, {store::Put(kLeaderKey, name)}, {store::Get({kLeaderKey})}};
+  store::Txn txn{MayWrite(name),
+                 {store::Put(kLeaderKey, name)},
+                 {store::Get({kLeaderKey}), store::GetKeys({delivery::kAlertCursorKey}),
+                  store::kSettled.Read()}};
   context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_answered_] {
     if (beats_answered_ == before) store_reachable_ = false;
   });

@@ -37,5 +37,28 @@ TEST_F(LeadershipTest, OneLostCallDoesNotMakeTheStoreUnreachable) {
   }
 }
 
+TEST_F(LeadershipTest, ALeaderThatBeatsButHearsOfNoResultsIsReplaced) {
+  Start();
+  Window settled = kFirst;
+  const auto settle = [&](int windows) {
+    for (; windows > 0; --windows) {
+      ASSERT_TRUE(database_.Apply({.then = {store::kSettled.Put(++settled)}}).ok());
+      time_.RunFor(kLength);
+    }
+  };
+  for (int window = 0; window < 20; ++window) {
+    settle(1);
+    ASSERT_TRUE(Node(0).leadership().Leading());
+  }
+  planners_[0]->store.waits_lag = 1'000 * kSecond;
+  settle(4);
+  EXPECT_FALSE(Node(0).leadership().Leading());
+  const int next = Node(1).leadership().Leading() ? 1 : 2;
+  for (int window = 0; window < 20; ++window) {
+    settle(1);
+    ASSERT_TRUE(Node(next).leadership().Leading());
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

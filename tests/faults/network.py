@@ -46,14 +46,16 @@ class _Network:
             f"add rule inet faults marks ct state new meta skgid {group} ct mark set {group}"
         )
 
-    def block(self, senders, receivers):
+    def block(self, senders, receivers, over_bytes=0):
         """Loses what the senders send to the receivers, whichever side connected."""
         # Through a tunnel, only the caller's end of a connection has its mark.
         for callers, callees, rule in (
             (senders, receivers, f"leaving {{}} tcp dport {{}} ip ttl set {DOOMED_TTL}"),
             (receivers, senders, "arriving {} tcp sport {} drop"),
         ):
-            self._apply("add rule inet faults " + rule.format(*self._matches(callers, callees)))
+            marks, ports = self._matches(callers, callees)
+            chosen = f"meta length > {over_bytes} {marks}"
+            self._apply("add rule inet faults " + rule.format(chosen, ports))
 
     def refuse(self, callers, callees):
         """Answers what the callers send with a reset, as a firewall may."""

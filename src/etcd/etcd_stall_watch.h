@@ -1,0 +1,33 @@
+// Takes the leadership from a guard's member if its heartbeats arrive but its entries do not, as on
+// a link that loses large packets. Raft would keep such a leader, and commit nothing.
+#pragma once
+
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_health.h"
+
+namespace needlepoint::etcd {
+
+// It must outlive the running of its loop.
+class StallWatch {
+ public:
+  StallWatch(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
+             const GuardState& state);
+
+ private:
+  using Answer = absl::StatusOr<nlohmann::json>;
+
+  void Send(net::HttpRequest request, std::function<void(const Answer&)> done);
+  // Whether the member leads, and has committed nothing since this was last asked.
+  void AskIfStill(std::function<void()> if_so);
+  void TryWrite();
+  void Pause();
+  void Rest();
+
+  runtime::EventLoop& loop_;
+  const EtcdOptions& options_;
+  const GuardState& state_;
+  net::HttpClient member_;
+  uint64_t committed_ = 0;
+};
+
+}  // namespace needlepoint::etcd

@@ -168,8 +168,11 @@ class KeysTest(DeploymentTestCase):
         self.start_second_b()
         self.move_b()
         self.stop_store_and_restore(backup)
+        self.running["second"].send_signal(signal.SIGSTOP)  # So that the old one is first.
         for label in "b", "etcd":
             self.restart(label)
+        self.await_counts(BOTH)
+        self.running["second"].send_signal(signal.SIGCONT)
         eventually(lambda: "has its name is not counted" in self.call("status").stderr)
         with known_bug():
             for _ in range(30):

@@ -254,6 +254,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   const auto fill = [&](protocol::Vitals& vitals) {
     vitals.refusals = player.refusals();
     vitals.problems = node.StorageProblems();
+    std::ranges::move(node.enrollment().Problems(), std::back_inserter(vitals.problems));
     std::ranges::move(api::ProblemsOf(server->outputs()), std::back_inserter(vitals.problems));
     vitals.time_problem = node.TimeProblem();
   };

@@ -147,6 +147,43 @@ class ClocksTest(ClocksTestCase):
         self.cluster.clocks.set_error(self.nodes, -HOURS)
         assert_refused()
 
+    def test_a_discard_can_leave_out_switches_that_are_gone(self):
+        self.boot(2 * HOURS)
+        self.await_exact(2 * HOURS)
+        self.put_clocks_right("needlepoint set-time --discard")
+        *gone, there = (node.partition("/")[2] for node in self.nodes if node.startswith("switch/"))
+        self.cluster.kill([f"switch/{name}" for name in gone])
+        self.assertIn("--without", self.command("set-time", "--discard").stderr)
+        for name in there, "misspelt":
+            self.assertEqual(self.command("set-time", "--discard", "--without", name).returncode, 2)
+        self.command("set-time", "--discard", "--without", *gone).check_returncode()
+        self.command("drain", *gone).check_returncode()
+        self.await_exact()
+
+    def test_a_cluster_whose_switches_are_all_drained_learns_the_time_after_a_stop(self):
+        self.boot(0)
+        names = [node.partition("/")[2] for node in self.nodes if node.startswith("switch/")]
+        self.command("drain", *names).check_returncode()
+        self.cluster.kill(self.nodes)
+        self.boot(20)
+        self.command("undrain", *names).check_returncode()
+        self.await_exact(20)
+
+    def test_a_host_whose_clock_is_before_its_certificate_starts_once_that_is_mended(self):
+        self.cluster.kill([node for node in self.cluster.nodes if node not in self.nodes])
+        environment = self.cluster.clocks.environment(self.nodes[0])
+        self.cluster.clocks.set_error(self.nodes, -10_000 * HOURS)
+        place = "--cluster", self.cluster.deployment.file, "--dir", self.folder
+        words = command("host", "--name=127.0.0.1", *place)
+        with subprocess.Popen(words, env=environment, stderr=subprocess.PIPE, text=True) as host:
+            try:
+                self.assertTrue(any("not yet valid" in line for line in host.stderr))
+                self.cluster.clocks.set_error(self.nodes, 0)
+                eventually(lambda: host.poll() or self.command("status").returncode == 0)
+                self.assertIsNone(host.poll())
+            finally:
+                host.terminate()
+
     def test_the_planner_that_begins_a_cluster_is_hours_ahead(self):
         self.boot(2 * HOURS, wrong=["planner/0"])
         self.await_exact()

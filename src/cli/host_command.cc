@@ -14,8 +14,9 @@ absl::Status Host(const ClusterChoice& choice, const std::string& name) {
   if (nodes.empty()) return BadInput("{} puts no node on {}", choice.Path().string(), name);
   for (const deploy::NodeName& node : nodes) {
     const std::string switch_name = node.role == "switch" ? node.id : "";
-    NP_RETURN_IF_ERROR(
-        net::LoadTls(cluster.credentials, net::TlsUse::kNodes, switch_name).status());
+    absl::Status loaded =
+        net::LoadTls(cluster.credentials, net::TlsUse::kNodes, switch_name).status();
+    if (!loaded.ok() && !absl::IsUnavailable(loaded)) return loaded;
   }
   runtime::EventLoop loop;
   loop.StopOnSignals();

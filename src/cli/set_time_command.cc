@@ -23,6 +23,7 @@ constexpr Nanos kOrderGap = 100 * kMillisecond;
 struct SetTimeOptions {
   ClusterChoice cluster;
   bool discard = false;
+  std::vector<std::string> without;
 };
 
 // Of the clocks that agree with this host's.
@@ -31,19 +32,20 @@ struct Tally {
     if (2 * agreeing > asked) return absl::OkStatus();
     return absl::FailedPreconditionError(
         fmt::format("only {} of {} {} answer with this host's time, so nothing was changed: start "
-                    "any that are down, and put the clocks right first",
-                    agreeing, asked, nodes));
+                    "any that are down, and put the clocks right first{}",
+                    agreeing, asked, nodes, advice));
   }
 
   std::string_view nodes;
   size_t asked = 0;
   size_t agreeing = 0;
+  std::string_view advice;
 };
 
 class TimeSetter {
  public:
-  TimeSetter(node::Participant& self, node::StartRecord start)
-      : self_(self), loop_(self.loop()), start_(std::move(start)) {}
+  TimeSetter(node::Participant& self, node::StartRecord start, std::vector<std::string> gone)
+      : self_(self), loop_(self.loop()), start_(std::move(start)), gone_(std::move(gone)) {}
 
   absl::Status Run(bool discard) {
     self_.TakeStart(start_);
@@ -101,8 +103,9 @@ class TimeSetter {
   // switches count as dissent, and the other hosts have a say too.
   absl::Status CheckClocks(const planner::Dated& dated, bool deletes) {
     NP_ASSIGN_OR_RETURN(const control::Snapshot latest, LoadLatest(dated));
-    const std::vector<uint32_t> witnesses = plan::WitnessesIn(
-        latest.plan->members, latest.plan->drains, std::max(latest.plan->from, Present()));
+    std::vector<uint32_t> witnesses = plan::WitnessesIn(latest.plan->members, latest.plan->drains,
+                                                        std::max(latest.plan->from, Present()));
+    NP_RETURN_IF_ERROR(LeaveOutGone(latest.plan->members.topology, witnesses));
     Tally switches{"undrained switches"};
     Tally others{"stream nodes and planners"};
     for (const auto& [incarnation, answer] : self_.answers()) {
@@ -112,9 +115,24 @@ class TimeSetter {
       ++tally.asked;
       tally.agreeing += std::abs(self_.LeadOf(answer)) <= timekeeping::kTolerance;
     }
+    if (deletes && switches.asked < witnesses.size())
+      switches.advice = ". Name any that are gone for good with --without";
     if (deletes) switches.asked = witnesses.size();
     if (switches.asked > 0) NP_RETURN_IF_ERROR(switches.Check());
     return deletes || switches.asked == 0 ? others.Check() : absl::OkStatus();
+  }
+
+  // They cannot be drained instead, as no change is taken while the time is not known.
+  absl::Status LeaveOutGone(const Topology& topology, std::vector<uint32_t>& witnesses) {
+    for (const std::string& name : gone_) {
+      if (!plan::FindSwitch(topology, name)) return BadInput("there is no switch named '{}'", name);
+      for (const auto& [incarnation, answer] : self_.answers()) {
+        if (answer.node.role == protocol::Role::kSwitch && answer.vitals.name == name)
+          return BadInput("switch {} answers, so it cannot be left out", name);
+      }
+      std::erase_if(witnesses, [&](uint32_t id) { return topology.switches[id].name == name; });
+    }
+    return absl::OkStatus();
   }
 
   absl::StatusOr<Window> CountWindowsAhead(const planner::Dated& dated) {
@@ -189,6 +207,7 @@ class TimeSetter {
   node::Participant& self_;
   runtime::EventLoop& loop_;
   const node::StartRecord start_;
+  const std::vector<std::string> gone_;  // Switches, as the operator says.
 };
 
 absl::Status SetTime(const SetTimeOptions& options) {
@@ -200,7 +219,7 @@ absl::Status SetTime(const SetTimeOptions& options) {
   }
   NP_ASSIGN_OR_RETURN(const auto start, node::ReadStart(self->loop(), self->store()));
   if (!start) return absl::FailedPreconditionError("the cluster has not started");
-  return TimeSetter(*self, *start).Run(options.discard);
+  return TimeSetter(*self, *start, options.without).Run(options.discard);
 }
 
 }  // namespace
@@ -214,6 +233,10 @@ void AddSetTimeCommand(CLI::App& program) {
   AddClusterOptions(command, options->cluster);
   command.add_flag("--discard", options->discard,
                    "Delete the results and alert events that are dated in the future");
+  command
+      .add_option("--without", options->without, "Switches that are gone, and so need not agree")
+      ->type_name("SWITCH")
+      ->needs("--discard");
 }
 
 }  // namespace needlepoint::cli

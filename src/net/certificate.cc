@@ -62,9 +62,13 @@ absl::StatusOr<int> Verify(X509* certificate, const fs::path& authorities,
   X509_STORE_load_file(trusted.get(), authorities.c_str());
   X509_STORE_CTX_init(check.get(), trusted.get(), certificate, intermediates);
   if (X509_verify_cert(check.get()) != 1) {
-    return BadInput("{}{}",
+    const int error = X509_STORE_CTX_get_error(check.get());
+    return absl::Status(
+        error == X509_V_ERR_CERT_NOT_YET_VALID ? absl::StatusCode::kUnavailable
+                                               : absl::StatusCode::kInvalidArgument,
+        fmt::format("{}{}",
                     X509_STORE_CTX_get_error_depth(check.get()) > 0 ? "the authority: " : "",
-                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+                    X509_verify_cert_error_string(error)));
   }
   int days = INT_MAX;
   const auto* chain = X509_STORE_CTX_get0_chain(check.get());

@@ -218,6 +218,11 @@ absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder, const fs:
   const std::string remedy =
       fmt::format("renew it with `needlepoint certs --out {}`", folder.string());
   const absl::StatusOr<int> days = Verify(node, folder / kAuthorityFile, intermediates);
+  // That mends by itself once NTP has set the clock, so a supervisor should try again.
+  if (absl::IsUnavailable(days.status())) {
+    return absl::UnavailableError(fmt::format("{} cannot be used ({}): check this host's clock",
+                                              path.string(), std::string(days.status().message())));
+  }
   if (!days.ok()) {
     return BadInput("{} does not verify against {} ({}): check the clock, or {}", path.string(),
                     kAuthorityFile, std::string(days.status().message()), remedy);

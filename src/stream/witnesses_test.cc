@@ -51,6 +51,16 @@ TEST_F(WitnessesTest, AnIdleNodeWhoseMachineWasFrozenLearnsTheTime) {
   EXPECT_FALSE(Results("q").empty());
 }
 
+// Their steady clocks stood still too, so the time that they carry is behind.
+TEST_F(WitnessesTest, SwitchesWhoseMachineWasFrozenDoNotDragTheTimeBack) {
+  Publish(kFirst, {Query("q", 0)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1) + kSecond);
+  switches_[0].clock_error = switches_[1].clock_error = -20 * kSecond;
+  time_.RunUntil(Close(kFirst + 100));
+  EXPECT_GE(Results("q").size(), 99);
+}
+
 TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {
   cluster_.config.budget = 8'000;
   plan::PlannedQuery wide = Divisible("wide", 0);

@@ -19,6 +19,7 @@ constexpr Nanos kPlannersGone = 1'300 * kMillisecond;  // If none has stored the
 constexpr Nanos kStoreReadGap = 230 * kMillisecond;
 constexpr Nanos kLongestReadGap = kSecond;
 
+constexpr int64_t kTimePerMostDrift = 10;         // The kernel slews a clock no faster.
 constexpr Nanos kJudgingGap = 20 * kMillisecond;  // So that answers are judged in batches.
 
 constexpr auto kClock = [](const auto& reading) -> std::optional<Nanos> { return reading.clock; };
@@ -65,7 +66,10 @@ void ClusterClock::ReadStore() {
 void ClusterClock::Follow(const plan::Members& members, const std::vector<plan::Drain>& drains,
                           Window from) {
   if (is_replay_) return;
-  witnesses_ = plan::WitnessesIn(members, drains, std::max(from, WindowOf(Now(), window_length_)));
+  const Window window = std::max(from, WindowOf(Now(), window_length_));
+  witnesses_ = plan::WitnessesIn(members, drains, window);
+  // Without the time, no switch could be undrained.
+  if (witnesses_.empty()) witnesses_ = members.SwitchesIn(window);
   JudgeSoon();
 }
 
@@ -75,6 +79,7 @@ void ClusterClock::Hear(uint32_t switch_index, Nanos asked, const protocol::Repo
   const auto offset = [now](Nanos time) {
     return std::clamp<Nanos>(time, -kNever / 2, kNever / 2) - now;  // Sums must not overflow.
   };
+  heard_ = now;
   if (switch_index >= readings_.size()) readings_.resize(switch_index + 1);
   Reading& reading =
       readings_[switch_index].emplace(Reading{now, now - asked, offset(report.clock)});
@@ -105,7 +110,7 @@ void ClusterClock::Judge() {
   stepped_ = agreed_ && (steps || (stepped_ && !carried));
   if (agreed_ && steps) readings_.clear();
   if (agreed_) {
-    if (carried) offset_ = std::clamp(offset_, carried->low, carried->high);
+    if (carried) FollowCarried(*carried, own);
   } else if (!stored_) {
     return;
   } else if (IsOwnClockRight()) {
@@ -120,6 +125,14 @@ void ClusterClock::Judge() {
   if (std::abs(offset_ - before) <= kTolerance) return;
   spdlog::warn("moving the time by {} ms, to that of {}", (offset_ - before) / kMillisecond,
                agreed_ ? "most switches" : "the store, until most switches answer");
+}
+
+// A steady clock gains only by drift, but loses all the time for which its machine is frozen. So if
+// the switches have fallen far behind both of this host's clocks at once, it is they who are wrong.
+void ClusterClock::FollowCarried(const Range& carried, Nanos own) {
+  const Nanos drift = (heard_ - std::exchange(followed_, heard_)) / kTimePerMostDrift;
+  if (offset_ - carried.high > kTolerance + drift && std::abs(own - offset_) <= kTolerance) return;
+  offset_ = std::clamp(offset_, carried.low, carried.high);
 }
 
 // Where the offset of each witness that has answered lies.

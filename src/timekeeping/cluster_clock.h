@@ -80,6 +80,7 @@ class ClusterClock : public runtime::Environment {
   void ReadStore();
   void JudgeSoon();
   void Judge();
+  void FollowCarried(const Range& carried, Nanos own);
   std::vector<Range> Ranges(Pick pick);
   std::optional<Range> Majority(Pick pick);
   ptrdiff_t Margin(Nanos offset, Pick pick);
@@ -100,6 +101,8 @@ class ClusterClock : public runtime::Environment {
   std::optional<TimePassed> stored_;
   Nanos read_ = 0;           // When the last reading of it ended, on the steady clock.
   Nanos unwritten_for_ = 0;  // How long the store has worked with no planner storing the time.
+  Nanos heard_ = began_;     // When a switch last answered, on the steady clock,
+  Nanos followed_ = began_;  // and the same as of when most last carried a time.
   std::vector<uint32_t> witnesses_;
   std::vector<std::optional<Reading>> readings_;  // By switch.
   bool judging_ = false;

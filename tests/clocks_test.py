@@ -34,10 +34,14 @@ def window_now(error=0):
     return int((time.time() + error) // WINDOW_SECONDS)
 
 
+def faked_time(**settings):
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    return {**os.environ, "LD_PRELOAD": library, **settings}
+
+
 class FaketimeTest(unittest.TestCase):
     def test_the_program_starts_under_libfaketime(self):
-        (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-        faked = {**os.environ, "LD_PRELOAD": str(library), "FAKETIME": "-20h"}
+        faked = faked_time(FAKETIME="-20h")
         said = subprocess.check_output(command("--version"), env=faked, text=True, timeout=30)
         self.assertEqual(said, needlepoint("--version").stdout)
 
@@ -171,18 +175,22 @@ class ClocksTest(ClocksTestCase):
 
     def test_a_host_whose_clock_is_before_its_certificate_starts_once_that_is_mended(self):
         self.cluster.kill([node for node in self.cluster.nodes if node not in self.nodes])
-        environment = self.cluster.clocks.environment(self.nodes[0])
-        self.cluster.clocks.set_error(self.nodes, -10_000 * HOURS)
+        error, log = self.folder / "error", self.folder / "host.log"
+        error.write_text("-400d")
+        faked = faked_time(
+            FAKETIME_TIMESTAMP_FILE=error, FAKETIME_CACHE_DURATION="1", DONT_FAKE_MONOTONIC="1"
+        )
         place = "--cluster", self.cluster.deployment.file, "--dir", self.folder
-        words = command("host", "--name=127.0.0.1", *place)
-        with subprocess.Popen(words, env=environment, stderr=subprocess.PIPE, text=True) as host:
-            try:
-                self.assertTrue(any("not yet valid" in line for line in host.stderr))
-                self.cluster.clocks.set_error(self.nodes, 0)
-                eventually(lambda: host.poll() or self.command("status").returncode == 0)
-                self.assertIsNone(host.poll())
-            finally:
-                host.terminate()
+        with open(log, "w") as out:
+            host = subprocess.Popen(
+                command("host", "--name=127.0.0.1", *place), env=faked, stderr=out
+            )
+        self.addCleanup(host.wait)
+        self.addCleanup(host.terminate)
+        eventually(lambda: "not yet valid" in log.read_text())
+        error.write_text("+0")
+        eventually(lambda: host.poll() or self.command("status").returncode == 0)
+        self.assertIsNone(host.poll())
 
     def test_the_planner_that_begins_a_cluster_is_hours_ahead(self):
         self.boot(2 * HOURS, wrong=["planner/0"])

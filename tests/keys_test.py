@@ -169,7 +169,7 @@ class KeysTest(DeploymentTestCase):
         self.move_b()
         self.stop_store_and_restore(backup)
         self.running["second"].send_signal(signal.SIGSTOP)  # So that the old one is first.
-        for label in "b", "etcd":
+        for label in "planner", "stream", "b", "etcd":
             self.restart(label)
         self.await_counts(BOTH)
         self.running["second"].send_signal(signal.SIGCONT)

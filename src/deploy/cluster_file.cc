@@ -420,9 +420,6 @@ void ClusterFile::Follow(const plan::Members& members, Window present, Moves mov
                                              switches.begin());
     if (index == switches.size()) {
       switches.push_back({.name = name});
-    } else if (selves.empty() &&
-               !members.FindSwitchAt(name, switches[index].address.ToString(), "")) {
-      continue;  // It has left, and will ask to join from the file's new address.
     }
     if (selves.empty()) removed.insert({Role::kSwitch, index});
     if (std::exchange(switches[index].address, address_of(member)) != address_of(member)) {

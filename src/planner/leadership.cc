@@ -79,6 +79,7 @@ void Leadership::Beat() {
     const store::Revision modified = held ? result->entries[0][0].modified : 0;
     still_beats_ = held && modified == seen_ ? still_beats_ + 1 : 0;
     seen_ = modified;
+    NoteWork(*result);
   });
 }
 

@@ -28,12 +28,19 @@ constexpr int64_t kPausingFraction = 20;
 constexpr Window kWindowsAheadToRewind = 1;
 constexpr size_t kMaxFocusMessages = 4'096;
 
+// Its name's packets then go to another host. Only after a restore is it asked about such a window.
+bool HasMovedAway(const plan::Members& members, uint32_t id, Window window) {
+  return id < members.switches.size() && !members.switches[id].ServesFrom(window) &&
+         !members.SwitchesNamed(members.topology.switches[id].name, window).empty();
+}
+
 }  // namespace
 
 SwitchNode::SwitchNode(const runtime::Cluster& cluster, uint32_t index,
                        runtime::Environment& environment, PlanSubscriber& plans, Lanes lanes,
                        int workers, OpenLanes reopen, std::unique_ptr<emulator::DataPlane> plane)
     : cluster_(cluster),
+      index_(index),
       environment_(environment),
       plans_(plans),
       pump_(cluster, index, environment, std::move(lanes), workers, std::move(reopen),
@@ -323,6 +330,7 @@ void SwitchNode::Peek() {
 }
 
 void SwitchNode::Seal(Window next) {
+  if (offered_ && HasMovedAway(offered_->members, index_, window_)) MarkGap(window_);
   pump_.Seal(
       [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
         const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);

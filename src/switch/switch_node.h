@@ -117,6 +117,7 @@ class SwitchNode : public runtime::Node {
   Window WindowAt(Nanos time) const;
 
   const runtime::Cluster cluster_;
+  const uint32_t index_;
   runtime::Environment& environment_;
   PlanSubscriber& plans_;
   Pump pump_;

@@ -22,6 +22,16 @@ constexpr Nanos kLossShown = 300 * kSecond;      // Nothing mends one, so it is 
 
 std::string Failing(const Sink& sink) { return sink.Name() + " is failing"; }
 
+constexpr const char* kHasGap = " has a gap: ";
+constexpr const char* kRefusedEvent = " refused an event, which was skipped: ";
+
+// A stored problem tells of a failure, of a loss, or of both in that order.
+std::string LossIn(const std::string& problem, const Sink& sink) {
+  const size_t at =
+      std::min(problem.find(sink.Name() + kHasGap), problem.find(sink.Name() + kRefusedEvent));
+  return at == std::string::npos ? "" : problem.substr(at);
+}
+
 }  // namespace
 
 // URLs often hold secrets, so messages leave them out.
@@ -59,7 +69,7 @@ void Output::Start() {
   next_load_ = net::SteadyNow() + control::kBeat;
   cursor_.Load(Failing(*sink_), [this](absl::StatusOr<std::optional<Position>> position) {
     if (!position.ok() || !node_.leadership().Leading()) {
-      failing_since_ = kNever;
+      failing_since_ = loss_shown_until_ = kNever;
       return Restart();
     }
     // A new output starts with what the store holds, and not with months of history.
@@ -72,7 +82,7 @@ void Output::Subscribe(Subscription::Options options) {
   options.from_oldest = true;
   options.skips_damaged = true;
   options.on_gap = [this](const absl::Status& gap) {
-    NoteLoss(fmt::format("has a gap: {}", std::string(gap.message())));
+    NoteLoss(kHasGap + std::string(gap.message()));
   };
   options.expand = Subscription::Expand::kBundles;
   const auto opened = [this, options](absl::StatusOr<std::shared_ptr<Subscription>> subscription) {
@@ -129,8 +139,7 @@ void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
     cursor_.Advance(saved_, outcome.finished);
     NoteTry(absl::OkStatus(), began);
     if (!outcome.failure.ok()) {
-      NoteLoss(fmt::format("refused an event, which was skipped: {}",
-                           std::string(outcome.failure.message())));
+      NoteLoss(kRefusedEvent + std::string(outcome.failure.message()));
     }
   } else if (!outcome.failure.ok()) {
     NoteTry(outcome.failure, began - pause);  // It will last as long as the sink asks.
@@ -142,21 +151,23 @@ void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
 void Output::NoteTry(const absl::Status& failure, Nanos began) {
   const Nanos now = net::SteadyNow();
   failing_since_ = failure.ok() ? kNever : std::min(failing_since_, began);
+  const std::string loss = LossIn(problem(), *sink_);
   if (failure.ok()) {
-    if (now >= loss_shown_until_) cursor_.SetProblem("");
-    return;
+    loss_shown_until_ = std::min(loss_shown_until_, now + kLossShown);
+    return cursor_.SetProblem(now < loss_shown_until_ ? loss : "");
   }
   const std::string why(failure.message());
   spdlog::warn("{} failed ({}); will retry", sink_->Name(), why);
   if (now - failing_since_ < kHarmlessFailure) return;
-  cursor_.SetProblem(fmt::format("{}: {}.", Failing(*sink_), why));
-  loss_shown_until_ = 0;
+  cursor_.SetProblem(
+      fmt::format("{}: {}.{}{}", Failing(*sink_), why, loss.empty() ? "" : " ", loss));
+  loss_shown_until_ = kNever;
 }
 
 void Output::NoteLoss(const std::string& what) {
-  cursor_.SetProblem(fmt::format("{} {}.", sink_->Name(), what));
+  cursor_.SetProblem(fmt::format("{}{}.", sink_->Name(), what));
   spdlog::error("{}", problem());
-  loss_shown_until_ = net::SteadyNow() + kLossShown;
+  loss_shown_until_ = kNever;
 }
 
 void Output::After(Nanos wait, void (Output::*then)()) {

@@ -45,9 +45,9 @@ class Output {
   Sink::Lines pending_;
   delivery::Position saved_;  // The last that the cursor was given.
   bool awaits_cursor_ = false;
-  int failures_ = 0;              // Of the first pending line.
-  Nanos failing_since_ = kNever;  // These are on the steady clock.
-  Nanos loss_shown_until_ = 0;
+  int failures_ = 0;                 // Of the first pending line.
+  Nanos failing_since_ = kNever;     // These are on the steady clock.
+  Nanos loss_shown_until_ = kNever;  // Set by the first try that succeeds after a loss.
   Nanos next_refresh_ = 0;
   Nanos next_load_ = 0;
 };

@@ -31,7 +31,7 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
                           const std::string& key, const Alert& alert) {
   const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
   const Nanos began = std::min(alert.began, alert.since * config.window_length);
-  const Nanos duration = (std::max(last, alert.since) + 1) * config.window_length - began;
+  const Nanos duration = std::max((last + 1) * config.window_length - began, config.window_length);
   return fmt::format(R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
                      R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
                      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{})",

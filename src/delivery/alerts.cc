@@ -248,6 +248,8 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
+    // After `set-time --discard`, it may have begun under a later date.
+    if (alert.since > window_) alert.began = std::min(alert.began, Start());
     alert.course.window = window_;
     alert.course.peak_exact &= exact;
     const bool is_back = alert.unseen_since <= window_ - hold_;

@@ -182,11 +182,33 @@ allocate::Allocation RewindPlan(allocate::Allocation plan, Window present) {
   return plan;
 }
 
+// A query that had results before the time leapt may have only later versions in the plan. The
+// first of those then gives the results that it owes.
+void ResumeEdited(const store::Cursors& cursors, Window present, Window owed,
+                  allocate::Allocation& plan) {
+  std::map<std::string, allocate::AllocatedQuery*> earliest;
+  for (allocate::AllocatedQuery& query : plan.queries) {
+    allocate::AllocatedQuery*& known = earliest[query.name];
+    if (known == nullptr || query.first_window < known->first_window) known = &query;
+  }
+  for (const auto& [name, query] : earliest) {
+    const auto cursor = cursors.by_query.find(name);
+    if (query->first_window <= present || cursor == cursors.by_query.end() ||
+        cursor->second.first > cursor->second.last)
+      continue;
+    query->first_window = query->split.period.LastOf(std::max(owed, cursor->second.last + 1));
+  }
+}
+
 // The latest plan takes the place of all that start after `present`.
-store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& latest, Window present,
-                                Window owed, uint64_t id) {
-  allocate::Allocation plan = RewindPlan(*latest.plan, present);
-  plan.from = dated.heads.front().from <= present ? present + 1 : owed;
+store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& latest,
+                                const store::Cursors& cursors, Window present, Window owed,
+                                uint64_t id) {
+  const bool has_past_plan = dated.heads.front().from <= present;
+  allocate::Allocation plan = *latest.plan;
+  if (!has_past_plan) ResumeEdited(cursors, present, owed, plan);
+  plan = RewindPlan(std::move(plan), present);
+  plan.from = has_past_plan ? present + 1 : owed;
   store::Catalog catalog = control::MakeCatalog(plan, latest.catalog.last_versions);
   catalog.failed = latest.catalog.failed;
   catalog.drained_by_policy = latest.catalog.drained_by_policy;
@@ -263,7 +285,7 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   NP_RETURN_IF_ERROR(RewindAlerts(dated, present, writes));
   if (writes.empty()) NP_RETURN_IF_ERROR(RewindEvents(dated, present, writes));
   RewindStep step{.is_last = writes.empty() && dated.bundles.empty()};
-  if (step.is_last) step.writes = ReplacePlans(dated, latest, present, owed, id);
+  if (step.is_last) step.writes = ReplacePlans(dated, latest, cursors, present, owed, id);
   store::Txn& txn = step.writes.commit;
   txn.conditions.clear();
   for (const store::Operation& read : DatedReads(present).then) {

@@ -116,6 +116,50 @@ TEST_F(RewindTest, KeepsThePastAndEveryChangeAndTakesBackTheFuture) {
                                             AllOf(HasSubstr("\"end\","), HasSubstr("192.0.2.1"))));
 }
 
+TEST_F(RewindTest, AQueryThatWasEditedInTheFutureOwesEveryWindowSinceItsLastResult) {
+  Start();
+  Add("edited");
+  time_.RunFor(3 * kLength);
+  PutResults(database_, {TestResult("edited", kFirst + 1)}, kFirst + 2);
+  BootAll(kLeap);
+  Change(control::TestChange(control::TestSource("edited", 200)));
+  time_.RunFor(5 * kLength);
+  Add("added");
+  time_.RunFor(30 * kLength);
+  const Window ahead = Now() + kLeap - 1;
+  control::PutRepeated(database_, kFirst + 2, TestResult("edited", ahead), kLength);
+  PutResults(database_, {TestResult("added", ahead)}, ahead);
+  time_.RunFor(2 * delivery::kSweepInterval);
+  const Window present = Now();
+  ASSERT_GT(Read().heads.front().from, present);
+
+  RewindTo(present);
+  const allocate::Allocation plan = *Latest()->plan;
+  EXPECT_EQ(control::FindQuery(plan, "edited")->first_window, kFirst + 2);
+  EXPECT_EQ(control::FindQuery(plan, "added")->first_window, present + 1);
+}
+
+TEST_F(RewindTest, AnAlertOfTheFutureLastsFromItsFirstTrueWindow) {
+  Start();
+  Add("q");
+  time_.RunFor(2 * kLength);
+  PutResults(database_, {TestResult("q", kFirst + 1)}, kFirst + 2);
+  BootAll(kLeap);
+  const Window ahead = Now() + kLeap - 1;
+  control::PutRepeated(database_, kFirst + 2, TestResult("q", ahead - 1), kLength);
+  PutResults(database_, {Attacked("q", ahead)}, ahead);
+  time_.RunFor(kLength);
+  RewindTo(Now());
+  for (Window window = kFirst + 2; window < kFirst + 30; ++window) {
+    PutResults(database_, {window < kFirst + 7 ? Attacked("q", window) : TestResult("q", window)},
+               window);
+  }
+  time_.RunFor(kLength);
+  const auto end = nlohmann::json::parse(Events().at(0));
+  EXPECT_EQ(end["since_window"], ahead);  // It is part of the id.
+  EXPECT_EQ(end["duration_seconds"], 15);
+}
+
 TEST_F(RewindTest, AnAlertOfTheFutureEndsWithItsQueryAndNoSooner) {
   Start();
   Add("kept");

@@ -8,4 +8,5 @@
 
 **Fix.** While defragmenting leaves the store full, the leader's guard deletes a key that is written again by itself: first `crowded`, and last the planners' leader key. Each makes a revision. Two are enough, as only the guard's own deletion of kept rows comes between them.
 
-**Tests.** `FullStoreTest.ItsVeryLastDeletionFreesIt`.
+**Tests.** `FullStoreTest.ItsVeryLastDeletionFreesIt`. Its first version passed without the fix, as the `crowded` key refused the results that were to fill the store.
+`KnownBugItFreesItselfOfResults` shows what is left: deleting results takes a put, so a store that they alone have filled needs a higher quota.

@@ -1,4 +1,5 @@
 #include "archive/test_archives.h"
+#include "base/known_bug.h"
 #include "base/time_format.h"
 #include "planner/archived_ends.h"
 #include "planner/rewind.h"
@@ -148,6 +149,14 @@ TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
   Watcher watcher;
   EXPECT_TRUE(absl::IsOutOfRange(Watch(0, watcher)));
   EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(ArchivesTest, KnownBugNothingIsLostWhileNoPlannerCanArchive) {
+  max_bytes_ = 20'000;
+  for (const int planner : {0, 1, 2}) DiskOf(planner).full = true;
+  Start();
+  Play(100);
+  KNOWN_BUG(EXPECT_EQ(Node().archiver().standing().lost, 0));
 }
 
 TEST_F(ArchivesTest, AGapIsNamedForTheEarlierWindowsOfABundleThatItTook) {

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <set>
 
+#include "base/known_bug.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_alone.h"
 #include "etcd/etcd_backup.h"
@@ -459,7 +460,7 @@ class FullStoreTest : public EtcdStoreTest {
     Window next = 0;
     ASSERT_TRUE(Eventually([&] {
       const store::Operation put = store::Put(keys.Key(next++, "q"), std::string(200'000, 'x'));
-      return absl::IsResourceExhausted(Run({.then = {put}}).status());
+      return absl::IsResourceExhausted(Run({.then = {put}, .makes_room = true}).status());
     }));
     // The guard is to find it full however much defragmenting frees.
     etcd_.options.quota_bytes /= 4;
@@ -475,6 +476,20 @@ TEST_F(FullStoreTest, ItsVeryLastDeletionFreesIt) {
   ASSERT_NO_FATAL_FAILURE(FillWith(store::kResults));
   ASSERT_TRUE(Run({.then = {store::Delete(store::kResults.From(0))}}).ok());
   EXPECT_TRUE(Eventually([&] { return TakesWrites(); }));
+}
+
+// Results can be deleted only together with a put, which raises the floor.
+TEST_F(FullStoreTest, KnownBugItFreesItselfOfResults) {
+  ASSERT_NO_FATAL_FAILURE(FillWith(store::kResults));
+  absl::Status deleted;
+  for (int tries = 0; tries < 5; ++tries) {
+    admin_->ClearSpaceAlarm().IgnoreError();
+    deleted = loop_
+                  .Await<absl::StatusOr<store::Revision>>(
+                      [&](auto done) { store::DeleteResultsBefore(*store_, 1'000, done); })
+                  .status();
+  }
+  KNOWN_BUG(EXPECT_EQ(deleted, absl::OkStatus()));
 }
 
 TEST_F(FullStoreTest, ItDropsTheRowsForEarlierWithoutAnyPlanner) {

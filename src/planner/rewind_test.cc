@@ -155,9 +155,10 @@ TEST_F(RewindTest, AnAlertOfTheFutureLastsFromItsFirstTrueWindow) {
                window);
   }
   time_.RunFor(kLength);
-  const auto end = nlohmann::json::parse(Events().at(0));
+  ASSERT_FALSE(Events().empty());
+  const auto end = nlohmann::json::parse(Events().back());
   EXPECT_EQ(end["since_window"], ahead);  // It is part of the id.
-  EXPECT_EQ(end["duration_seconds"], 15);
+  EXPECT_EQ(end["duration_seconds"], 15) << end;
 }
 
 TEST_F(RewindTest, AnAlertOfTheFutureEndsWithItsQueryAndNoSooner) {

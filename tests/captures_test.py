@@ -5,6 +5,7 @@ import json
 import lzma
 import struct
 import subprocess
+import tomllib
 
 from local_cluster import DEMO, ClusterTestCase, needlepoint
 
@@ -143,15 +144,40 @@ class CapturesTest(ClusterTestCase):
         done = self.replay(files, "--repeats", "count")
         self.assertEqual(self.outcomes(done, "syns")[1], ("exact", 40))
 
-    def test_a_packet_over_the_mtu_degrades_its_window(self):
+    def test_a_packet_over_the_mtu_is_left_out_of_a_degraded_window(self):
         windows = [[ethernet(segment(1, length))] for length in (1500, 2948)]
         files = {"edge.pcap": frames_by_window(windows)}
-        self.assertEqual(self.outcomes(self.replay(files), "syns"), [("exact", 1), ("degraded", 1)])
+        self.assertEqual(self.outcomes(self.replay(files), "syns"), [("exact", 1), ("degraded", 0)])
         for done in (
             self.replay(files, "--mtu=9000"),
             self.replay(files, config="captures.mtu=9000"),
         ):
             self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])
+
+    def start_replay(self, windows):
+        traces = self.folder / "traces"
+        traces.mkdir()
+        (traces / "a.pcap").write_bytes(pcap(windows))
+        self.succeed("up", "--traces", traces, "--queries", self.write("q.npq", QUERIES))
+
+    def test_an_added_capture_with_packets_in_a_skipped_stretch_is_refused(self):
+        self.start_replay([10, 20, 2000])
+        edge = self.folder / "edge.pcap"
+        edge.write_bytes(pcap([10, 1999, 2000]))
+        done = needlepoint("node", "add", "switch", "edge", "--capture", edge, "--dir", self.dir)
+        self.assertEqual(done.returncode, 2, done.stderr)
+        self.assertIn("window 1999, which this replay skips", done.stderr)
+        self.assertEqual([process["id"] for process in self.processes("switch")], ["a"])
+
+    def test_what_an_added_capture_held_is_kept_for_a_restart(self):
+        self.start_replay([10, 20, 2000])
+        edge = self.folder / "edge.pcap"
+        edge.write_bytes(pcap([10, 20, 2000]))
+        self.succeed("node", "add", "switch", "edge", "--capture", edge)
+        first, added = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]["nodes"][
+            "switch"
+        ]
+        self.assertEqual(added.get("captured"), first["captured"])
 
     def test_settings_that_do_not_fit_the_captures_are_refused(self):
         frame = struct.pack(">HHH8xH", 0, 1, 6, 0x800) + segment(1)

@@ -5,6 +5,7 @@
 #include "capture/file_stamp.h"
 #include "capture/overlap_check.h"
 #include "capture/repeat_check.h"
+#include "capture/segment_sizes.h"
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
 #include "packet/protocols.h"
@@ -45,12 +46,20 @@ void StartSpansAtEarliestRecords(CaptureIndex::Run& run) {
   }
 }
 
-// A pcap file of Linux's `lo` shows it only by Ethernet addresses of 0.
-bool MayBeOnLoopback(const CaptureReader::Record& record) {
-  constexpr std::array<char, 12> kNoAddresses = {};
-  return record.device == Device::kLoopback ||
-         (record.frame.link == Link::kEthernet &&
-          record.frame.bytes.starts_with({kNoAddresses.data(), kNoAddresses.size()}));
+// A pcap file does not name Linux's `lo`. Its Ethernet addresses are 0, but so are those of an
+// anonymised capture, so the IP addresses must be a host's own too.
+bool IsOnLoopback(const CaptureReader::Record& record, const IpView& ip) {
+  constexpr size_t kAddressBytes = 12;
+  if (record.device == Device::kLoopback) return true;
+  if (record.frame.link != Link::kEthernet ||
+      record.frame.bytes.find_first_not_of('\0') < kAddressBytes) {
+    return false;
+  }
+  const auto is_local = [](std::string_view address) {
+    return address.size() == 4 ? address[0] == 127
+                               : address.find_first_not_of('\0') == 15 && address[15] == 1;
+  };
+  return ip.source == ip.destination || is_local(ip.source) || is_local(ip.destination);
 }
 
 // 0 if it is not IP, or is shorter than it claims to be.
@@ -66,28 +75,39 @@ class FrameChecks {
  public:
   explicit FrameChecks(const CaptureRules& rules) : rules_(rules) {}
 
-  void Add(const CaptureReader::Record& record, Window window) {
-    survey_.Add(record.frame);
-    if (MayBeOnLoopback(record)) return;
+  void Add(uint64_t number, const CaptureReader::Record& record, Window window, bool counts) {
+    if (counts) survey_.Add(record.frame);
+    const std::optional<IpView> ip = IpView::Of(record.frame);
+    if (!ip || IsOnLoopback(record, *ip)) return;
+    // A SYN sets a limit even if it does not count itself.
+    const bool is_merged = rules_.mtu < kLongestIpPacket && segments_.IsTooLong(*ip);
+    if (!counts) return;
     if (!rules_.counts_repeats) repeats_.Add(record.frame, record.time, window);
-    const size_t link_bytes = record.frame.link == Link::kEthernet ? kEthernetHeaderBytes : 0;
-    if (record.frame.wire_length <= rules_.mtu + link_bytes) return;
-    if (record.device == Device::kInfiniBand) return;
-    if (const uint32_t length = IpLengthOnWire(record.frame); length > rules_.mtu) {
-      over_mtu_.insert(window);
-      longest_ = std::max(longest_, length);
-    }
+    const uint32_t length = LengthOverMtu(record);
+    if (length == 0 && !is_merged) return;
+    longest_ = std::max(longest_, length);
+    has_merged_segments_ |= length == 0;
+    merged_.Add(number);
+    with_merged_.insert(window);
   }
 
   void Finish(CaptureIndex& index) {
     std::ranges::copy(survey_.Warnings(), std::back_inserter(index.warnings));
-    for (const Window window : over_mtu_) index.lacking.add(window);
-    if (!over_mtu_.empty()) {
+    for (const Window window : with_merged_) index.lacking.add(window);
+    index.doubtful = std::move(merged_);
+    if (longest_ > 0) {
       index.warnings.push_back(fmt::format(
-          "IP packets of up to {} bytes are over the MTU of {}, so their windows are degraded. For "
-          "jumbo frames, give --mtu or set `mtu` under [captures.{}]. Otherwise offload has merged "
-          "packets: before capturing, run `ethtool -K NAME gro off lro off tso off gso off`",
-          longest_, rules_.mtu, rules_.switch_name));
+          "IP packets of up to {} bytes are over the MTU of {}, so they do not count and their "
+          "windows are degraded. For jumbo frames, give --mtu or set `mtu` under [captures.{}]. "
+          "Otherwise offload has merged packets: {}",
+          longest_, rules_.mtu, rules_.switch_name, kTurnOffloadOff));
+    }
+    if (has_merged_segments_) {
+      index.warnings.push_back(fmt::format(
+          "TCP segments are longer than their handshake allows, so they do not count and their "
+          "windows are degraded. Offload has merged them: {}. To count each as one packet, give "
+          "--mtu {}",
+          kTurnOffloadOff, kLongestIpPacket));
     }
     index.doubled = repeats_.Finish();
     for (const Window window : index.doubled) index.lacking.add(window);
@@ -101,11 +121,27 @@ class FrameChecks {
   }
 
  private:
+  static constexpr uint32_t kLongestIpPacket = 65'535;
+  static constexpr std::string_view kTurnOffloadOff =
+      "before capturing, run `ethtool -K NAME gro off lro off tso off gso off`";
+
+  // 0 if the packet fits its link.
+  uint32_t LengthOverMtu(const CaptureReader::Record& record) const {
+    const size_t link_bytes = record.frame.link == Link::kEthernet ? kEthernetHeaderBytes : 0;
+    if (record.frame.wire_length <= rules_.mtu + link_bytes) return 0;
+    if (record.device == Device::kInfiniBand) return 0;
+    const uint32_t length = IpLengthOnWire(record.frame);
+    return length > rules_.mtu ? length : 0;
+  }
+
   const CaptureRules& rules_;
   FrameSurvey survey_;
   RepeatCheck repeats_;
-  std::set<Window> over_mtu_;
-  uint32_t longest_ = 0;
+  SegmentSizes segments_;
+  RecordSet merged_;
+  std::set<Window> with_merged_;
+  uint32_t longest_ = 0;              // Of the packets over the MTU.
+  bool has_merged_segments_ = false;  // Within it.
 };
 
 // Where no port has a frame for so long that a replay skips it, none has entered.
@@ -214,19 +250,20 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
     losses.Add(record, window);
     overlaps.Add(reader.record(), record);
     transit.Add(record, window);
-    if (assumed.Counts(record)) checks.Add(record, window);
+    checks.Add(reader.record(), record, window, assumed.Counts(record));
   };
   NP_RETURN_IF_ERROR(ReadSpans(reader, starts_piece, index, visit));
 
   index.extent = losses.Extent(reader.record());
   index.extent.unread_files = index.sizes.size() - std::min(index.sizes.size(), pieces.size());
+  if (ports.HasSeveralInterfaces()) losses.AllowForTurns();
   losses.Compare(before, index.extent);
   index.lacking = losses.Finish();
   index.filter = ports.Choose();
   index.countable = ports.Check();
   if (index.filter == assumed) index.countable.Update(overlaps.Finish(index));
   index.warnings = ports.Warnings();
-  if (ports.IsInDoubt()) MarkAllLacking(index);
+  if (ports.IsInDoubt() || ports.MayListWrongPort()) MarkAllLacking(index);
   checks.Finish(index);
   transit.Finish(index);
   std::ranges::copy(losses.causes(), std::back_inserter(index.warnings));

@@ -9,6 +9,7 @@
 #include "capture/capture_reader.h"
 #include "capture/loss_finder.h"
 #include "capture/ports.h"
+#include "capture/record_set.h"
 #include "capture/unpacked_copies.h"
 
 namespace needlepoint {
@@ -41,6 +42,7 @@ struct CaptureIndex {
   std::vector<Run> runs;
   WindowSet lacking;         // The windows that are known to lack packets.
   std::set<Window> doubled;  // Those of them whose packets may count twice.
+  RecordSet doubtful;        // Frames of lacking windows that may not be one packet each.
   PortFilter filter;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;

@@ -77,12 +77,48 @@ TEST_F(CaptureIndexTest, AnIpLengthThatTheFrameDoesNotHaveShowsNoOffload) {
 }
 
 TEST_F(CaptureIndexTest, OnlyFramesThatCountOnALinkWithAnMtuAreMeasured) {
-  EXPECT_EQ(Lacking(On(std::string(24, '0'), 1, Long(14'532))), "........");
   const std::string any = Interface(kCooked2);
   EXPECT_EQ(Fate(Cooked(1, Way::kIn, Long(14'532), kLoopbackDevice), any), "k");
   EXPECT_EQ(Fate(Cooked(2, Way::kIn, Long(14'532), /*device=*/32), any), "k");
   EXPECT_EQ(Fate(Cooked(2, Way::kIn, Long(14'532)), any), "k degraded");
   EXPECT_EQ(Fate(Cooked(2, Way::kIn) + Cooked(3, Way::kOut, Long(14'532)), any), "k-");
+}
+
+TEST_F(CaptureIndexTest, BlankEthernetAddressesAloneMakeNoLoopback) {
+  const auto between = [&](const std::string& ends) {
+    return Lacking(On(std::string(24, '0'), 1, Ipv4("06", kTcp + std::string(9'000, '6'), ends)));
+  };
+  EXPECT_EQ(between(kEnds), ".x......");
+  EXPECT_EQ(between("7f000001 7f000035"), "........");
+  EXPECT_EQ(between("c0000201 c0000201"), "........");
+}
+
+TEST_F(CaptureIndexTest, ASegmentOverItsReceiversSizeDegradesItsWindow) {
+  const std::string syn =
+      On(kMacs, 1,
+         Ipv4("06", "0050 04d2 00000001 00000000 7002 2000 00000000 01010402 02040258",
+              "c6336407 c0000201"));
+  const auto data = [](int64_t second, size_t bytes, const std::string& ends = kEnds) {
+    const std::string header = "04d2 0050 00000001 00000002 5010 2000 00000000";
+    return On(kMacs, second, Ipv4("06", header + std::string(2 * bytes, '6'), ends));
+  };
+  const std::string segments = data(2, 600) + data(3, 601) + data(4, 1'200, kOtherEnds);
+  EXPECT_EQ(Lacking(segments), "........");
+  EXPECT_EQ(Lacking(syn + segments), "...x....");
+  EXPECT_THAT(Index(syn + segments).doubtful.words, ElementsAre(0b100));
+  rules_.mtu = 65'535;
+  EXPECT_EQ(Lacking(syn + segments), "........");
+}
+
+TEST_F(CaptureIndexTest, ALostPieceOfSeveralInterfacesReachesIntoItsNeighbours) {
+  const auto lacking = [&](const std::string& interfaces) {
+    const std::string start = kBigSection + interfaces;
+    return Lacking(*IndexCapture({{.path = Save("a", start + Record(0) + Record(3)), .number = 0},
+                                  {.path = Save("b", start + Record(4) + Record(7)), .number = 2}},
+                                 kSecond));
+  };
+  EXPECT_EQ(lacking(Interface(1)), "...xx...");
+  EXPECT_EQ(lacking(Interface(1) + Interface(1)), "..xxxx..");
 }
 
 TEST_F(CaptureIndexTest, ASectionThatRepeatsAnEarlierOneIsRefused) {

@@ -60,6 +60,7 @@ class RunReader {
         ++known;
       }
       if (record.time < from_ || !index_.filter.Counts(record)) continue;
+      if (index_.doubtful.Has(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);
       } else if (record.time < until) {

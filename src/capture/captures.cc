@@ -81,9 +81,12 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
   std::vector<std::string> names;
   std::ranges::transform(captures, std::back_inserter(names), &Capture::switch_name);
   std::vector<std::shared_ptr<const CaptureIndex>> indexes(captures.size());
+  std::vector<std::string> saved(captures.size());
   NP_RETURN_IF_ERROR(ParallelFor(captures.size(), CoreCount(), [&](size_t i, size_t /*thread*/) {
     NP_ASSIGN_OR_RETURN(CaptureIndex index, IndexCapture(captures[i].pieces, config.window_length,
                                                          CaptureRules::Of(config, names[i])));
+    if (indexed != nullptr) saved[i] = EncodeIndex(index);
+    index.doubtful = {};  // Only a switch leaves them out.
     indexes[i] = std::make_shared<CaptureIndex>(std::move(index));
     return absl::OkStatus();
   }));
@@ -100,7 +103,7 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
     occupied.merge(indexes[i]->WindowsWithPackets());
     lost += indexes[i]->lacking;
     found.push_back(indexes[i]->extent);
-    if (indexed != nullptr) indexed->push_back({found[i], EncodeIndex(*indexes[i]), indexes[i]});
+    if (indexed != nullptr) indexed->push_back({found[i], std::move(saved[i]), indexes[i]});
   }
   std::vector<Timeline::Stretch> skipped;
   if (use == CaptureUse::kReplay) {
@@ -114,6 +117,28 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
     return Replay(indexes[i], i, switches[i].site);
   };
   return traffic;
+}
+
+absl::StatusOr<CaptureExtent> SurveyAddedCapture(const fs::path& path, const Config& config,
+                                                 const std::string& switch_name,
+                                                 const Timeline& timeline) {
+  NP_ASSIGN_OR_RETURN(std::vector<CapturePiece> pieces, ListPieces(path));
+  NP_ASSIGN_OR_RETURN(
+      const CaptureIndex index,
+      IndexCapture(std::move(pieces), config.window_length, CaptureRules::Of(config, switch_name)));
+  for (const Window window : index.WindowsWithPackets()) {
+    const Window next = timeline.AtOrAfter(window);
+    if (next == window || next == kNever || window < timeline.stretches[0].first) continue;
+    return BadInput(
+        "{} has packets in window {}, which this replay skips, as its other captures pause until "
+        "window {}: start a new cluster with all the captures",
+        path.string(), window, next);
+  }
+  if (index.extent.unread_files > 0) {
+    spdlog::warn("{} has other pieces beside it, which are not read: `FOLDER/NAME*` names them all",
+                 path.string());
+  }
+  return index.extent;
 }
 
 absl::StatusOr<Lanes> OpenCapture(const fs::path& path, const Config& config,

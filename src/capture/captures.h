@@ -28,6 +28,13 @@ absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Confi
                                   const std::string& switch_name, CaptureExtent& known,
                                   const std::filesystem::path& index_file = {});
 
+// What the capture of a switch that joins a replay holds. Bad input if it has packets in windows
+// that the replay skips, as those are taken to be empty.
+absl::StatusOr<CaptureExtent> SurveyAddedCapture(const std::filesystem::path& path,
+                                                 const Config& config,
+                                                 const std::string& switch_name,
+                                                 const Timeline& timeline);
+
 // For a switch that reads no capture, but interfaces or a scenario. A scenario's packets all come
 // in at port 0.
 absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,

@@ -93,8 +93,9 @@ void LossFinder::Mark(Window a, Window b) {
 }
 
 void LossFinder::Mark(const PieceGap& gap) {
-  Mark(WindowOf(gap.from, window_length_),
-       gap.to == kNever ? kEnd : WindowOf(gap.to, window_length_));
+  const auto [from, to] = std::minmax(gap.from, gap.to);
+  Mark(WindowOf(std::max<Nanos>(from - longest_turn_, 0), window_length_),
+       to == kNever ? kEnd : WindowOf(to + longest_turn_, window_length_));
   causes_.insert(gap.cause);
 }
 

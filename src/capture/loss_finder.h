@@ -38,6 +38,9 @@ class LossFinder {
   }
   void Add(const CaptureReader::Note& note);
 
+  // Interfaces are written in turns, so a lost piece may reach into its neighbours' time.
+  void AllowForTurns() { longest_turn_ = kSecond; }
+
   // Those of all the packets.
   CaptureExtent Extent(uint64_t packets) const;
   // Notes what has gone since the capture had that extent.
@@ -65,6 +68,7 @@ class LossFinder {
   std::vector<PieceSummary> pieces_;
   size_t piece_ = 0;
   const Nanos window_length_;
+  Nanos longest_turn_ = 0;
   WindowSet lacking_;
   std::set<std::string> causes_;
 

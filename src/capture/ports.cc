@@ -54,14 +54,28 @@ void PortCensus::Find(const CaptureReader::Section& section, const CaptureReader
   last_->name = name;
 }
 
+bool PortCensus::MayBeEntrance(const Port& port) const {
+  return port.device != Device::kLoopback && port.incoming > 0 &&
+         std::ranges::count(rules_.core_ports, port.number) == 0;
+}
+
+bool PortCensus::MayListWrongPort() const {
+  if (!has_linux_numbers_ || !rules_.ports) return false;
+  const auto is_idle = [&](uint32_t number) {
+    return !ports_.contains({number, false}) && !ports_.contains({number, true});
+  };
+  const auto is_left_out = [&](const auto& entry) {
+    return MayBeEntrance(entry.second) &&
+           std::ranges::count(*rules_.ports, entry.second.number) == 0;
+  };
+  return std::ranges::any_of(*rules_.ports, is_idle) && std::ranges::any_of(ports_, is_left_out);
+}
+
 std::vector<const PortCensus::Port*> PortCensus::Candidates() const {
   std::vector<const Port*> candidates;
   if (rules_.ports) return candidates;
   for (const auto& [key, port] : ports_) {
-    if (port.device != Device::kLoopback && port.incoming > 0 &&
-        std::ranges::count(rules_.core_ports, port.number) == 0) {
-      candidates.push_back(&port);
-    }
+    if (MayBeEntrance(port)) candidates.push_back(&port);
   }
   std::ranges::stable_sort(candidates, std::greater(), &Port::incoming);
   return candidates;
@@ -121,6 +135,12 @@ std::vector<std::string> PortCensus::Warnings() const {
   };
   warn_of_idle("core_ports", rules_.core_ports);
   if (rules_.ports) warn_of_idle("captures", *rules_.ports);
+  if (MayListWrongPort()) {
+    warnings.back() +=
+        ", so results are degraded. Correct the number. If the port was idle, take it off the "
+        "list, "
+        "or name the others under [core_ports]";
+  }
   return warnings;
 }
 

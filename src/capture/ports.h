@@ -57,6 +57,10 @@ class PortCensus {
   PortFilter Choose() const;
   // Whether Choose has picked one of several ports, at which other packets may have entered.
   bool IsInDoubt() const { return Candidates().size() > 1; }
+  // Whether `ports` has one of Linux's numbers without a frame, while frames came in at a port that
+  // no setting names.
+  bool MayListWrongPort() const;
+  bool HasSeveralInterfaces() const { return interfaces_ > 1; }
   std::vector<std::string> Warnings() const;
   // Bad input if the settings name a port that the capture cannot have, or if it does not tell
   // its ports apart and they do not say what counts.
@@ -74,6 +78,7 @@ class PortCensus {
   static bool HidesPorts(const CaptureReader::Section& section,
                          const CaptureReader::Record& record);
   void Find(const CaptureReader::Section& section, const CaptureReader::Record& record);
+  bool MayBeEntrance(const Port& port) const;
   // Those that only `ports` can choose between, the busiest first.
   std::vector<const Port*> Candidates() const;
   std::string DescribeDoubt() const;

@@ -111,8 +111,21 @@ TEST_F(PortsTest, APortThatTheFileCannotHaveIsRefusedAndAnIdleOneIsNot) {
   rules_.ports = {1};
   EXPECT_EQ(Fate(At(0)), "refused");
   EXPECT_EQ(Fate(At(0), kTwoInterfaces), "-");
-  EXPECT_THAT(Index(Cooked(2, Way::kIn), kAny).warnings,
-              testing::ElementsAre("[captures] names port 1 of `a`, which has packets only at 2"));
+  EXPECT_THAT(
+      Index(Cooked(2, Way::kIn), kAny).warnings,
+      testing::ElementsAre(testing::StartsWith(
+          "[captures] names port 1 of `a`, which has packets only at 2, so results are degraded")));
+}
+
+TEST_F(PortsTest, AListedPortWithoutFramesDegradesIfAnotherMayHaveBeenMeant) {
+  const std::string frames = Cooked(2, Way::kIn) + Cooked(5, Way::kIn);
+  rules_.ports = {3};
+  EXPECT_EQ(Fate(frames, kAny), "-- degraded");
+  rules_.ports = {2, 3};
+  EXPECT_EQ(Fate(frames, kAny), "k- degraded");
+  EXPECT_EQ(Fate(Cooked(2, Way::kIn) + Cooked(5, Way::kOut), kAny), "k-");
+  rules_.core_ports = {5};
+  EXPECT_EQ(Fate(frames, kAny), "k-");
 }
 
 TEST_F(PortsTest, AnInterfacesNameCannotSteerTheTerminal) {

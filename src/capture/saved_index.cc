@@ -24,6 +24,7 @@ struct SavedIndex {
   std::vector<std::map<Window, SavedSpan>> runs;
   std::vector<std::pair<Window, Window>> lacking;
   std::vector<Window> doubled;
+  RecordSet doubtful;
   PortFilter filter;
   std::vector<std::string> warnings;
 };
@@ -40,6 +41,7 @@ std::string EncodeIndex(const CaptureIndex& index) {
                       .known_times = index.known_times,
                       .extent = index.extent,
                       .doubled = {index.doubled.begin(), index.doubled.end()},
+                      .doubtful = index.doubtful,
                       .filter = index.filter,
                       .warnings = index.warnings};
   for (const auto& piece : index.pieces) saved.pieces.push_back(piece.filename());
@@ -76,6 +78,7 @@ std::optional<CaptureIndex> DecodeIndex(std::string_view bytes,
   index.known_times = std::move(saved->known_times);
   index.extent = saved->extent;
   index.doubled = {saved->doubled.begin(), saved->doubled.end()};
+  index.doubtful = std::move(saved->doubtful);
   index.filter = std::move(saved->filter);
   index.warnings = std::move(saved->warnings);
   for (const auto& [first, last] : saved->lacking) {

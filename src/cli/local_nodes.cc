@@ -1,5 +1,6 @@
 #include "cli/local_nodes.h"
 
+#include "capture/captures.h"
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
 #include "net/port_reservations.h"
@@ -31,7 +32,12 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
   }
   if (!entry.site.empty()) listed->site = entry.site;
   if (entry.HasSource()) {
-    if (listed->capture != entry.capture) listed->captured.reset();
+    std::optional<CaptureExtent> captured;
+    if (!entry.capture.empty()) {
+      NP_ASSIGN_OR_RETURN(
+          captured, SurveyAddedCapture(entry.capture, file.config, entry.name, file.timeline));
+    }
+    if (listed->capture != entry.capture) listed->captured = captured;
     listed->capture = entry.capture;
     const auto before = std::exchange(listed->interfaces, entry.interfaces);
     for (LiveInterface& interface : listed->interfaces) {

@@ -1,5 +1,6 @@
 #include "api/history_routes.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
@@ -8,6 +9,7 @@
 #include "archive/key_filter.h"
 #include "base/time_format.h"
 #include "delivery/look_up.h"
+#include "delivery/typed_key.h"
 
 namespace needlepoint::api {
 namespace {
@@ -15,23 +17,85 @@ namespace {
 using archive::HistoryCursor;
 using archive::HistoryPage;
 
-absl::StatusOr<HistoryCursor> CursorOf(const control::Context& context, const Call& call) {
-  if (call.parameters.contains("after")) return HistoryCursor::Parse(call.Parameter("after"));
+constexpr char kRangeMark = '~';
+constexpr Window kClockSlackWindows = 100;
+
+// A long window is stored under its end, so the cursor may reach past the time that was asked for.
+struct HistoryRange {
+  std::string ToString() const {
+    return cursor.ToString() + (begun_by ? fmt::format("{}{}", kRangeMark, *begun_by) : "");
+  }
+
+  HistoryCursor cursor;
+  std::optional<Window> begun_by;  // Then only the windows that had begun by this one are wanted.
+};
+
+// The last window under which one that covers this one can be stored.
+Window LastToCover(const control::Context& context, Window window) {
+  const Window now = context.WindowAt(context.environment.Now());
+  return window >= now ? window : std::min(now, window + context.WindowAt(kLongestQueryWindow));
+}
+
+// Whether the window of a result or an event had. Its start comes before all that a user names.
+bool HadBegunBy(const std::string& line, Window window, Nanos window_length) {
+  constexpr std::string_view kMember = R"("start":")";
+  const size_t member = line.find(kMember);
+  if (member == std::string::npos) return false;
+  const size_t first = member + kMember.size();
+  const auto start = ParseInstant(line.substr(first, line.find('"', first) - first));
+  return start && *start / window_length <= window;
+}
+
+absl::StatusOr<HistoryRange> ParseRange(const std::string& text) {
+  const size_t mark = text.find(kRangeMark);
+  HistoryRange range;
+  Window begun_by = 0;
+  if (mark != std::string::npos && absl::SimpleAtoi(text.substr(mark + 1), &begun_by))
+    range.begun_by = begun_by;
+  NP_ASSIGN_OR_RETURN(range.cursor,
+                      HistoryCursor::Parse(range.begun_by ? text.substr(0, mark) : text));
+  if (range.begun_by >= range.cursor.last) range.begun_by.reset();
+  return range;
+}
+
+absl::StatusOr<HistoryRange> RangeOf(const control::Context& context, const Call& call) {
+  if (call.parameters.contains("after")) return ParseRange(call.Parameter("after"));
   if (!call.parameters.contains("from")) return BadInput("`from` is needed, such as from=2h");
   const Nanos now = context.environment.Now();
   const std::string to = call.parameters.contains("to") ? call.Parameter("to") : "0s";
   NP_ASSIGN_OR_RETURN(const Window first,
                       ParseTime(call.Parameter("from"), now, context.WindowLength()));
   NP_ASSIGN_OR_RETURN(const Window last, ParseTime(to, now, context.WindowLength()));
-  if (first > last) {
-    return BadInput("`from` is later than `to`; the cluster's time is {}",
+  if (first > std::min(last, context.WindowAt(now) + kClockSlackWindows)) {
+    return BadInput("`from` is {}; the cluster's time is {}",
+                    first > last ? "later than `to`" : "in the future",
                     FormatInstant(now / kSecond * kSecond));
   }
-  return HistoryCursor::Of(first, last);
+  // A number means a result's own `window`, so that ranges of numbers never share a result.
+  const Window reach =
+      std::ranges::all_of(to, absl::ascii_isdigit) ? last : LastToCover(context, last);
+  return HistoryRange{HistoryCursor::Of(first, reach),
+                      reach > last ? std::optional(last) : std::nullopt};
 }
 
-Reply PageReply(HistoryPage page, bool events, const std::optional<std::string>& key,
-                Nanos window_length, const control::Caller& caller) {
+void KeepBegunBy(Window window, bool events, Nanos window_length, HistoryPage& page) {
+  const size_t later = std::erase_if(page.lines, [&](const std::string& line) {
+    return !HadBegunBy(line, window, window_length);
+  });
+  if (later > 0 && !events) page.next.reset();  // One query's windows do not overlap.
+  page.lost -= archive::Span(window + 1, kNever);
+}
+
+// From 2001 to 2096, in seconds or in milliseconds.
+bool LooksLikeUnixTime(int64_t number) {
+  const auto is_seconds = [](int64_t n) { return n >= 1'000'000'000 && n < 4'000'000'000; };
+  return is_seconds(number) || is_seconds(number / 1'000);
+}
+
+Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
+                const std::optional<std::string>& key, Nanos window_length,
+                const control::Caller& caller) {
+  if (begun_by) KeepBegunBy(*begun_by, events, window_length, page);
   std::erase_if(page.lines, [&](const std::string& line) { return !SeesLine(caller, line); });
   absl::StatusOr<std::vector<std::string>> lines = std::move(page.lines);
   if (key) {
@@ -44,16 +108,23 @@ Reply PageReply(HistoryPage page, bool events, const std::optional<std::string>&
   for (const archive::Span& span : page.lost) {
     lost.push_back({{"from", instant(span.lower())}, {"until", instant(span.upper())}});
   }
-  return {.body = fmt::format("{{\"next\":{},\"kept_from\":{},\"lost\":{},\"items\":[\n{}{}]}}\n",
-                              Dump(page.next ? Json(page.next->ToString()) : Json()),
-                              Dump(page.kept_from ? instant(*page.kept_from) : Json()), Dump(lost),
-                              absl::StrJoin(*lines, ",\n"), lines->empty() ? "" : "\n")};
+  return {.body = fmt::format(
+              "{{\"next\":{},\"kept_from\":{},\"lost\":{},\"items\":[\n{}{}]}}\n",
+              Dump(page.next ? Json(HistoryRange{*page.next, begun_by}.ToString()) : Json()),
+              Dump(page.kept_from ? instant(*page.kept_from) : Json()), Dump(lost),
+              absl::StrJoin(*lines, ",\n"), lines->empty() ? "" : "\n")};
 }
 
 }  // namespace
 
 absl::StatusOr<Window> ParseTime(const std::string& text, Nanos now, Nanos window_length) {
-  if (Window window = 0; absl::SimpleAtoi(text, &window) && window >= 0) return window;
+  if (Window window = 0; absl::SimpleAtoi(text, &window) && window >= 0) {
+    constexpr Nanos kYear = 365 * 24 * 3'600 * kSecond;
+    if (window <= (now + kYear) / window_length || !LooksLikeUnixTime(window)) return window;
+    return BadInput(
+        "a number is a window, and {} is years ahead; write a Unix time as in 2027-01-05T10:40:00Z",
+        window);
+  }
   std::optional<Nanos> instant = ParseInstant(text);
   if (const std::optional<Nanos> age = ParseDuration(text); age >= 0) instant = now - *age;
   if (instant) return std::max<Nanos>(*instant, 0) / window_length;
@@ -69,17 +140,22 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
   const bool events = feed.log().HoldsEvents();
   const std::set<std::string> queries = call.Parameters("query");
   if (!events && queries.size() != 1) return respond(Reply::Error(BadInput("name one `query`")));
-  const absl::StatusOr<HistoryCursor> cursor = CursorOf(context, call);
-  if (!cursor.ok()) return respond(Reply::Error(cursor.status()));
+  const absl::StatusOr<HistoryRange> range = RangeOf(context, call);
+  if (!range.ok()) return respond(Reply::Error(range.status()));
   std::optional<std::string> key;
-  if (call.parameters.contains("key")) key = call.Parameter("key");
-  archive::ReadHistory(context, node.archive(), {feed, queries, *cursor},
+  if (call.parameters.contains("key")) {
+    key = call.Parameter("key");
+    const absl::Status valid =
+        events ? delivery::CheckKeyOfAnyQuery(*key) : delivery::CheckSizeOfKey(*key);
+    if (!valid.ok()) return respond(Reply::Error(valid));
+  }
+  archive::ReadHistory(context, node.archive(), {feed, queries, range->cursor},
                        [=, &context](absl::StatusOr<HistoryPage> page) {
                          if (!page.ok()) return respond(Reply::Error(page.status()));
                          context.ComputeApart(
                              archive::kReadingLane,
-                             std::bind_front(PageReply, *std::move(page), events, key,
-                                             context.WindowLength(), call.caller),
+                             std::bind_front(PageReply, *std::move(page), range->begun_by, events,
+                                             key, context.WindowLength(), call.caller),
                              respond);
                        });
 }
@@ -109,20 +185,41 @@ void FindResultOf(planner::PlannerNode& node, const std::string& query,
                          });
 }
 
+// The query's first result from the cursor on, if it covers the window; or else `none`.
+void FindCovering(planner::PlannerNode& node, const std::string& query, Window window,
+                  HistoryCursor cursor, const absl::Status& none,
+                  const control::Callback<std::string>& done) {
+  const auto take = [=, &node](absl::StatusOr<HistoryPage> page) {
+    if (!page.ok()) return done(page.status());
+    if (page->lines.empty() && page->next)
+      return FindCovering(node, query, window, *page->next, none, done);
+    if (page->lines.empty() || !HadBegunBy(page->lines[0], window, node.context().WindowLength()))
+      return done(none);
+    done(std::move(page->lines[0]));
+  };
+  archive::ReadHistory(node.context(), node.archive(), {node.results(), {query}, cursor}, take);
+}
+
 }  // namespace
 
 void FindResult(planner::PlannerNode& node, const std::string& query, std::optional<Window> window,
                 const control::Callback<std::string>& done) {
   FindResultOf(node, query, window, [=, &node](absl::StatusOr<std::string> line) {
+    if (!absl::IsNotFound(line.status())) return done(std::move(line));
+    if (window) {
+      const Window last = LastToCover(node.context(), *window);
+      if (last == *window) return done(std::move(line));
+      return FindCovering(node, query, *window, HistoryCursor::Of(*window, last), line.status(),
+                          done);
+    }
     const control::SharedSnapshot& latest = node.latest().Cached();
     const auto* running = latest ? control::FindQuery(*latest->plan, query) : nullptr;
-    if (!absl::IsNotFound(line.status()) || running == nullptr || !running->split.period.IsLong())
-      return done(std::move(line));
+    if (running == nullptr || !running->split.period.IsLong()) return done(std::move(line));
     // Its latest result may be past the retention.
     const Period period = running->split.period;
     const Window last = period.LastThrough(node.results().SettledAt(INT64_MAX) - 1);
-    if (!window && last < running->first_window) return done(std::move(line));
-    FindResultOf(node, query, period.LastOf(window.value_or(last)), done);
+    if (last < running->first_window) return done(std::move(line));
+    FindResultOf(node, query, last, done);
   });
 }
 

@@ -194,11 +194,28 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  bool HasRoomFor(size_t bytes) const {
+    size_t of_token = 0;
+    size_t of_kind = 0;
+    for (const Connection* other : server_->connections) {
+      const control::Caller& caller = other->call_.caller;
+      if (caller.name == call_.caller.name) of_token += other->response_.body().size();
+      if (caller.IsLimited() == call_.caller.IsLimited()) of_kind += other->response_.body().size();
+    }
+    // However large it is, it can be sent alone.
+    bytes = std::min(bytes, kMaxUnsentBytesOfToken / 2);
+    return of_token + bytes <= kMaxUnsentBytesOfToken && of_kind + bytes <= kMaxUnsentBytesOfKind;
+  }
+
   void Send(Reply reply) {
     if (closed_) return;
     if (reply.stream && server_->streams == kMaxStreams) {
       reply = Reply::Error(
           429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
+    }
+    // The answer to a change is never withheld, as the change has been made.
+    if (reply.body.size() > kSmallReplyBytes && !call_.writes && !HasRoomFor(reply.body.size())) {
+      reply = Reply::Error(429, absl::UnavailableError("too many large replies are still unread"));
     }
     if (call_.opens_stream && call_.Header("accept") == kEventStreamType) {
       AskToRetryStream(reply);
@@ -224,7 +241,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     http::async_write_some(*socket_, *serializer_, Then(&Connection::WriteReply));
   }
 
-  void Replied() { response_.keep_alive() ? ReadHeader() : Linger(); }
+  void Replied() {
+    std::string().swap(response_.body());
+    response_.keep_alive() ? ReadHeader() : Linger();
+  }
 
   // Closing with a refused body unread would reset the connection, and the reply could be lost.
   void Linger() {

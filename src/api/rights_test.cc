@@ -160,5 +160,9 @@ TEST_P(RightsTest, APlanShowsACustomerNoRowOfATable) {
   }
 }
 
+TEST_P(RightsTest, ACustomersDryRunIsRefusedBeforeItsBodyIsLookedAt) {
+  EXPECT_EQ(Ask('l', {.method = "POST", .path = "/v1/plans", .body = "no JSON"}).status, 403);
+}
+
 }  // namespace
 }  // namespace needlepoint::api

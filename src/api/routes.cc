@@ -14,6 +14,7 @@
 #include "api/views.h"
 #include "api/web_files.h"
 #include "base/suggest.h"
+#include "delivery/typed_key.h"
 
 namespace needlepoint::api {
 namespace {
@@ -63,7 +64,6 @@ Reply WhyReply(const std::string& line, const std::string& text,
   for (const allocate::AllocatedQuery& query : snapshot.plan->queries) {
     if (!result->IsOf(query.name, query.version)) continue;
     result->SetColumns(query.split.steps.back().columns);
-    result->SetTables(query.split.tables);
   }
   const absl::StatusOr<Json> key = result->ParseKey(text);
   return key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status());
@@ -128,6 +128,10 @@ std::optional<Reply> Routes::Screen(Call& call) {
     return Reply::Error(
         absl::PermissionDeniedError("this needs a token that is not limited to a label"));
   }
+  if (route->handler == &Routes::Plans && call.caller.IsLimited() && !call.caller.writes) {
+    return Reply::Error(
+        absl::PermissionDeniedError("this token can only read the queries with its label"));
+  }
   if (route->method != call.method) {
     return Reply::Error(405, BadInput("{} takes only {}", route->path, route->method));
   }
@@ -148,14 +152,20 @@ void Routes::Answer(Call call, const Respond& send) {
     send(ShownTo(caller, std::move(reply)));
   };
   const auto handler = FindRoute(call.path)->handler;
-  if (call.caller.sha256.empty() || (!node_.leadership().StoreReachable() &&
-                                     (handler == &Routes::Status || handler == &Routes::Metrics))) {
-    return (this->*handler)(call, respond);
-  }
   const auto held = std::make_shared<const Call>(std::move(call));
-  tokens_.Confirm(held->caller, [=, this](const absl::Status& admitted) {
-    admitted.ok() ? (this->*handler)(*held, respond) : respond(Reply::Error(admitted));
-  });
+  const auto work = [this, handler, held](const Respond& done) {
+    if (held->caller.sha256.empty() ||
+        (!node_.leadership().StoreReachable() &&
+         (handler == &Routes::Status || handler == &Routes::Metrics))) {
+      return (this->*handler)(*held, done);
+    }
+    tokens_.Confirm(held->caller, [=, this](const absl::Status& admitted) {
+      admitted.ok() ? (this->*handler)(*held, done) : done(Reply::Error(admitted));
+    });
+  };
+  constexpr std::array kCostly = {&Routes::Query, &Routes::Result, &Routes::Why,
+                                  &Routes::PastResults, &Routes::PastEvents};
+  std::ranges::count(kCostly, handler) > 0 ? reads_.Run(*held, work, respond) : work(respond);
 }
 
 const ResultBoard& Routes::ResultsFor(const control::Caller& caller) {
@@ -335,6 +345,8 @@ void Routes::Result(const Call& call, const Respond& respond) {
 }
 
 void Routes::Why(const Call& call, const Respond& respond) {
+  if (const absl::Status size = delivery::CheckSizeOfKey(call.Parameter("key")); !size.ok())
+    return respond(Reply::Error(size));
   WithResult(call, respond, [this, respond, text = call.Parameter("key")](const std::string& line) {
     node_.latest().Read(OrFail<SharedSnapshot>(respond, [=, this](const SharedSnapshot& snapshot) {
       node_.context().Compute([=] { return WhyReply(line, text, *snapshot); }, respond);

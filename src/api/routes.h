@@ -7,6 +7,7 @@
 #include "api/board_feeder.h"
 #include "api/health.h"
 #include "api/output.h"
+#include "api/read_queue.h"
 #include "api/result_board.h"
 #include "api/shared_reply.h"
 #include "api/views.h"
@@ -83,6 +84,7 @@ class Routes {
   ResultBoard limited_results_;
   control::TokenBook tokens_;
   std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
+  ReadQueue reads_;
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

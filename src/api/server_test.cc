@@ -148,6 +148,32 @@ TEST_F(ServerTest, TheLimitOfAHeaderHoldsIfItComesOneFieldAtATime) {
   EXPECT_THAT(text, Status(431));
 }
 
+TEST_F(ServerTest, RepliesThatOneTokenDoesNotReadAreLimited) {
+  Start();
+  std::unique_ptr<HttpServer> server;
+  OnLoop([&] {
+    const auto screen = [](Call& call) {
+      call.caller.name = call.path;
+      return std::nullopt;
+    };
+    const auto answer = [](const Call&, const Respond& respond) {
+      respond({.body = std::string(size_t{50} << 20, ' ')});
+    };
+    server = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr, {screen, answer}).value();
+  });
+  addresses_[0].port = server->port();
+  std::vector<net::asio::ip::tcp::socket> stalled;
+  const auto ask = [&](const std::string& name) {
+    stalled.push_back(Send("GET /" + name + " HTTP/1.1\r\n\r\n"));
+    std::string text;
+    net::asio::read_until(stalled.back(), net::asio::dynamic_buffer(text), "\r\n");
+    return text;
+  };
+  for (const int status : {200, 200, 429}) EXPECT_THAT(ask("greedy"), Status(status));
+  EXPECT_THAT(ask("other"), Status(200));
+  OnLoop([&] { server.reset(); });
+}
+
 TEST_F(ServerTest, AnswersHeadWithoutABodyAndAsksForAnExpectedOne) {
   Start();
   for (const std::string path : {"/", "/v1/status", "/v1/results"}) {

@@ -1,6 +1,7 @@
 #include "archive/key_filter.h"
 
 #include "delivery/result_view.h"
+#include "delivery/typed_key.h"
 
 namespace needlepoint::archive {
 namespace {
@@ -8,35 +9,37 @@ namespace {
 using delivery::Json;
 using delivery::ResultView;
 
-absl::StatusOr<std::string> Narrow(const std::string& line, const std::string& text) {
-  NP_ASSIGN_OR_RETURN(const ResultView result, ResultView::Parse(line));
-  const absl::StatusOr<Json> key = result.ParseKey(text);
-  if (!key.ok()) {
-    return BadInput("in the result of {}: {}", result.json().value("start", Json()).dump(),
-                    std::string(key.status().message()));
-  }
-  Json why = result.Why(*key);
-  const bool exact = why["exact"];
-  why["status"] = exact ? "exact" : "degraded";
-  why["affected"] = exact ? Json::array() : Json::array({why["affected"]});
-  Json narrowed;
-  for (const auto& [name, value] : result.json().items()) {
-    narrowed[name] = why.contains(name) ? std::move(why[name]) : Json(value);
-  }
-  return narrowed.dump();
-}
+// Reads the text once for each set of columns.
+class TypedKey {
+ public:
+  explicit TypedKey(const std::string& text) : text_(text) {}
 
-// Asks a result whose only row is the event's key.
-bool IsKey(const Json& columns, const std::string& text) {
-  if (!columns.is_object() || columns.empty()) return false;
-  Json names = Json::array();
-  for (const auto& [name, value] : columns.items()) names.push_back(name);
-  const Json alone = {
-      {"keys", names}, {"rows", Json::array({columns})}, {"affected", Json::array()}};
-  const absl::StatusOr<ResultView> result = ResultView::Parse(alone.dump());
-  const absl::StatusOr<Json> key = result.ok() ? result->ParseKey(text) : result.status();
-  return key.ok() && !result->Why(*key)["rows"].empty();
-}
+  absl::StatusOr<Json> Narrow(const ResultView& result) {
+    const std::vector<query::Column> columns = result.KeyColumns();
+    std::vector<std::pair<std::string, Type>> shape;
+    shape.reserve(columns.size());
+    for (const query::Column& column : columns) shape.emplace_back(column.name, column.type);
+    const auto [readings, is_new] = readings_.try_emplace(shape);
+    if (is_new) readings->second = delivery::ReadingsOfKey(columns, text_);
+    NP_RETURN_IF_ERROR(readings->second.status());
+    return result.NarrowedTo(*readings->second);
+  }
+
+  // Asks a result whose only row is the event's key.
+  bool Matches(const Json& columns) {
+    if (!columns.is_object() || columns.empty()) return false;
+    Json names = Json::array();
+    for (const auto& [name, value] : columns.items()) names.push_back(name);
+    const absl::StatusOr<ResultView> result = ResultView::Of(
+        {{"keys", names}, {"rows", Json::array({columns})}, {"affected", Json::array()}});
+    const absl::StatusOr<Json> narrowed = result.ok() ? Narrow(*result) : result.status();
+    return narrowed.ok() && !narrowed->at("rows").empty();
+  }
+
+ private:
+  const std::string& text_;
+  std::map<std::vector<std::pair<std::string, Type>>, absl::StatusOr<std::vector<Json>>> readings_;
+};
 
 // It may have more, as a label or a column can have either name.
 std::string PartWithKey(const std::string& event) {
@@ -49,21 +52,29 @@ std::string PartWithKey(const std::string& event) {
 
 absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> results,
                                                        const std::string& key) {
+  TypedKey typed(key);
   for (std::string& line : results) {
     // Most results are empty, and need no parsing once the key has been checked.
     if (&line != results.data() && line.ends_with(R"("rows":[],"affected":[]})")) continue;
-    NP_ASSIGN_OR_RETURN(line, Narrow(line, key));
+    NP_ASSIGN_OR_RETURN(const ResultView result, ResultView::Parse(line));
+    const absl::StatusOr<Json> narrowed = typed.Narrow(result);
+    if (!narrowed.ok()) {
+      return BadInput("in the result of {}: {}", result.json().value("start", Json()).dump(),
+                      std::string(narrowed.status().message()));
+    }
+    line = narrowed->dump();
   }
   return results;
 }
 
 std::vector<std::string> EventsForKey(std::vector<std::string> events, const std::string& key) {
   std::map<std::string, bool> matches;  // Events share few keys, and parsing is most of the cost.
+  TypedKey typed(key);
   std::erase_if(events, [&](const std::string& line) {
     const auto [match, is_new] = matches.try_emplace(PartWithKey(line));
     if (!is_new) return !match->second;
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    match->second = event.contains("key") && IsKey(event["key"], key);
+    match->second = event.contains("key") && typed.Matches(event["key"]);
     return !match->second;
   });
   return events;

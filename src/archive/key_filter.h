@@ -8,7 +8,7 @@
 
 namespace needlepoint::archive {
 
-// Each result keeps the key's rows, and the `affected` entry that bounds it. It is exact if there
+// Each result keeps the key's rows, and the `affected` entries that bound it. It is exact if there
 // is no such entry. Bad input if the text is no key of one of the results.
 absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> results,
                                                        const std::string& key);

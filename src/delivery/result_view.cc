@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/period.h"
 #include "delivery/typed_key.h"
 #include "packet/field.h"
 #include "packet/prefix.h"
-#include "query/table.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -91,22 +91,36 @@ void Widen(Json& bounds, const Json& others) {
 }
 
 // Of entries that may cover the key.
-std::optional<Json> JoinNarrowest(const std::vector<const Json*>& entries, const Json& key) {
+std::vector<const Json*> Narrowest(std::vector<const Json*> entries, const Json& key) {
   std::vector<const Json*> whole;  // The keys of those that cover all that the key can mean.
   for (const Json* entry : entries) {
     if (AllHold((*entry)["keys"], key)) whole.push_back(&(*entry)["keys"]);
   }
-  std::optional<Json> joined;
-  for (const Json* entry : entries) {
+  std::erase_if(entries, [&](const Json* entry) {
     const Json& keys = (*entry)["keys"];
-    const auto is_narrower = [&](const Json* other) {
-      return AllHold(keys, *other) && !AllHold(*other, keys);
-    };
-    if (std::ranges::any_of(whole, is_narrower)) continue;
+    return std::ranges::any_of(
+        whole, [&](const Json* other) { return AllHold(keys, *other) && !AllHold(*other, keys); });
+  });
+  return entries;
+}
+
+std::optional<Json> JoinNarrowest(const std::vector<const Json*>& entries, const Json& key) {
+  std::optional<Json> joined;
+  for (const Json* entry : Narrowest(entries, key)) {
     if (!joined) joined = *entry;
+    if ((*joined)["keys"] != (*entry)["keys"] && !AllHold((*joined)["keys"], key))
+      (*joined)["keys"] = key;
     Widen((*joined)["bounds"], entry->value("bounds", Json::object()));
   }
   return joined;
+}
+
+std::vector<const Json*> EntriesThatMayCover(const Json& affected, const Json& key) {
+  std::vector<const Json*> entries;
+  for (const Json& entry : affected) {
+    if (MayCover(entry["keys"], key)) entries.push_back(&entry);
+  }
+  return entries;
 }
 
 std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells) {
@@ -204,11 +218,7 @@ Json ResultView::ValuesOf(const Json& row) const {
 }
 
 std::optional<Json> ResultView::Covering(const Json& key) const {
-  std::vector<const Json*> entries;
-  for (const Json& entry : json_["affected"]) {
-    if (MayCover(entry["keys"], key)) entries.push_back(&entry);
-  }
-  return JoinNarrowest(entries, key);
+  return JoinNarrowest(EntriesThatMayCover(json_["affected"], key), key);
 }
 
 // Text can hold anything, so it stands for an unknown type.
@@ -228,41 +238,43 @@ Type ResultView::TypeOf(const std::string& column) const {
   return types.size() == 1 ? *types.begin() : Type::kText;
 }
 
-Json ResultView::RowsWith(const Json& rows, const Json& key) const {
+Json ResultView::RowsWith(const Json& rows, std::span<const Json> keys) const {
   std::set<std::string> texts;
-  for (const auto& [column, value] : key.items()) {
-    if (TypeOf(column) == Type::kText) texts.insert(column);
+  for (const query::Column& column : KeyColumns()) {
+    if (column.type == Type::kText) texts.insert(column.name);
   }
-  Json found = Json::array();
-  for (const Json& row : rows) {
-    bool same = true;
+  const auto has = [&](const Json& row, const Json& key) {
     for (const auto& [column, value] : key.items()) {
       const Json cell = row.value(column, Json());
-      same &= cell.is_string() && texts.contains(column) ? cell == value : Meets(cell, value);
+      if (cell.is_string() && texts.contains(column) ? cell != value : !Meets(cell, value))
+        return false;
     }
-    if (same) found.push_back(row);
+    return true;
+  };
+  Json found = Json::array();
+  for (const Json& row : rows) {
+    if (std::ranges::any_of(keys, [&](const Json& key) { return has(row, key); }))
+      found.push_back(row);
   }
   return found;
 }
 
-void ResultView::SetTables(const std::vector<query::TableRef>& tables) {
-  for (const query::TableRef& table : tables) {
-    for (const query::TableColumn& column : table->other_columns()) looked_up_.insert(column.name);
-  }
+std::vector<query::Column> ResultView::KeyColumns() const {
+  std::vector<query::Column> columns;
+  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
+  return columns;
 }
 
 absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
-  std::vector<query::Column> columns;
-  for (const std::string name : json_["keys"]) columns.push_back({name, TypeOf(name)});
-  const auto is_looked_up = [&](const query::Column& one) { return looked_up_.contains(one.name); };
-  if (!std::ranges::all_of(columns, is_looked_up) && !ReadingsOfKey(columns, text).ok()) {
-    std::erase_if(columns, is_looked_up);
-  }
-  NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(columns, text));
+  NP_ASSIGN_OR_RETURN(std::vector<Json> readings, ReadingsOfKey(KeyColumns(), text));
+  return Likeliest(std::move(readings));
+}
+
+Json ResultView::Likeliest(std::vector<Json> readings) const {
   if (readings.size() == 1) return readings.front();
   for (const char* list : {"rows", "suspects"}) {
     for (const Json& key : readings) {
-      if (json_.contains(list) && !RowsWith(json_[list], key).empty()) return key;
+      if (json_.contains(list) && !RowsWith(json_[list], {&key, 1}).empty()) return key;
     }
   }
   std::ranges::stable_sort(readings, {}, [](const Json& key) { return key.dump().size(); });
@@ -272,7 +284,7 @@ absl::StatusOr<Json> ResultView::ParseKey(const std::string& text) const {
 }
 
 Json ResultView::Why(const Json& key) const {
-  Json rows = RowsWith(json_["rows"], key);
+  Json rows = RowsWith(json_["rows"], {&key, 1});
   const std::optional<Json> entry = Covering(key);
   Json why = {{"query", json_.value("query", Json())},
               {"version", json_.value("version", Json())},
@@ -284,11 +296,30 @@ Json ResultView::Why(const Json& key) const {
               {"exact", !entry},
               {"rows", std::move(rows)}};
   if (entry) why["affected"] = *entry;
-  if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], key);
+  if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], {&key, 1});
   for (const char* name : {"seconds", "drained"}) {
     if (json_.contains(name)) why[name] = json_[name];
   }
   return why;
+}
+
+Json ResultView::NarrowedTo(std::vector<Json> readings) const {
+  if (readings.front().size() == json_["keys"].size()) readings.assign(1, Likeliest(readings));
+  std::set<const Json*> entries;
+  for (const Json& key : readings) {
+    for (const Json* entry : Narrowest(EntriesThatMayCover(json_["affected"], key), key))
+      entries.insert(entry);
+  }
+  Json narrowed;
+  for (const auto& [name, value] : json_.items()) {
+    const bool has_rows = name == "rows" || name == "suspects";
+    narrowed[name] = has_rows             ? RowsWith(value, readings)
+                     : name == "affected" ? Json::array()
+                                          : value;
+  }
+  narrowed["status"] = entries.empty() ? "exact" : "degraded";
+  for (const Json* entry : entries) narrowed["affected"].push_back(*entry);
+  return narrowed;
 }
 
 CoveredKeys::CoveredKeys(const ResultView& result) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,7 @@ class ResultView {
 
   // A result does not give its columns' types. Until they are set, they are told from the values.
   void SetColumns(std::vector<query::Column> columns) { columns_ = std::move(columns); }
-  // A typed key may leave out the columns that come from these.
-  void SetTables(const std::vector<query::TableRef>& tables);
+  std::vector<query::Column> KeyColumns() const;
 
   const Json& json() const { return json_; }
   const Json& rows() const { return json_["rows"]; }
@@ -57,24 +57,28 @@ class ResultView {
   // column that the key lacks may be anything.
   std::optional<Json> Covering(const Json& key) const;
 
-  // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a whole key. If
+  // Reads "192.0.2.7", "192.0.2.7,53" or "ip.dst=192.0.2.7,udp.srcport=53" as a key. If
   // the text can be read in several ways, it is the key that is present, or else one in doubt.
   absl::StatusOr<Json> ParseKey(const std::string& text) const;
 
   // {"answer": "present", "absent" or "unknown", ...} with the rows and the bounds.
   Json Why(const Json& key) const;
 
+  // The result with only the rows, suspects and `affected` entries of a typed key. If that lacks
+  // columns, it stands for all of its readings.
+  Json NarrowedTo(std::vector<Json> readings) const;
+
  private:
   explicit ResultView(Json json);
 
   Type TypeOf(const std::string& column) const;
-  Json RowsWith(const Json& rows, const Json& key) const;
+  Json RowsWith(const Json& rows, std::span<const Json> keys) const;
+  Json Likeliest(std::vector<Json> readings) const;
 
   Json json_;
   std::set<std::string> drained_;
   Json silent_suspects_ = Json::array();
   std::vector<query::Column> columns_;
-  std::set<std::string> looked_up_;
 };
 
 // Says of many keys whether an `affected` entry covers them, without a look at every entry.

@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "base/typed_text.h"
+#include "packet/field.h"
 #include "packet/prefix.h"
 #include "query/lexer.h"
 #include "query/result.h"
@@ -16,8 +18,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxReadings = 32;  // Each is looked for in all the rows.
-constexpr int kMaxSteps = 1'000;
+constexpr size_t kMaxReadings = 32;        // Each is looked for in all the rows.
+constexpr size_t kMaxReadBytes = 1 << 20;  // In all of a reader's steps.
+constexpr size_t kLeastStepBytes = 1'000;
 
 std::string Trimmed(const std::string& text) {
   return std::string(absl::StripAsciiWhitespace(text));
@@ -71,14 +74,14 @@ class Reader {
     const bool last = key.size() + 1 == columns_.size();
     for (size_t end = last ? text.size() : text.find(','); end != std::string::npos && !TooMany();
          end = last ? std::string::npos : text.find(',', end + 1)) {
-      ++steps_;
+      read_bytes_ += std::max(text.size(), kLeastStepBytes);
       for (const Json& longer : Extend(key, text.substr(0, end))) {
         last ? readings.push_back(longer) : Continue(longer, text.substr(end + 1));
       }
     }
   }
 
-  bool TooMany() const { return steps_ > kMaxSteps || readings.size() > kMaxReadings; }
+  bool TooMany() const { return read_bytes_ > kMaxReadBytes || readings.size() > kMaxReadings; }
 
   std::vector<Json> readings;
   absl::Status misfit;  // The first value that its column could not hold.
@@ -103,24 +106,110 @@ class Reader {
   }
 
   const std::vector<query::Column>& columns_;
-  int steps_ = 0;
+  size_t read_bytes_ = 0;
 };
 
+std::string ListOfColumns(const std::vector<query::Column>& columns) {
+  return absl::StrJoin(columns, ", ",
+                       [](std::string* out, const query::Column& one) { *out += one.name; });
+}
+
+// Values without a name come in the order of their columns.
+bool MayFollow(const std::vector<query::Column>& columns, const Json& key, const std::string& name,
+               bool is_named) {
+  const auto column = std::ranges::find(columns, name, &query::Column::name);
+  return std::none_of(column, is_named ? column + 1 : columns.end(),
+                      [&](const query::Column& one) { return key.contains(one.name); });
+}
+
+bool IsMistypedAddress(const std::string& typed) {
+  const std::string text = Trimmed(typed);
+  const auto looks_like = [&](const char* letters, char separator) {
+    return text.find_first_not_of(letters) == std::string::npos &&
+           std::ranges::count(text, separator) >= 2;
+  };
+  return (looks_like("0123456789./", '.') || looks_like("0123456789abcdefABCDEF:./", ':')) &&
+         !ParsePrefix(text);
+}
+
+// The columns that one part of a key may be for, each with its value. An address or a number is a
+// text only if no other column can hold it.
+std::vector<Json> PlacesOf(const std::vector<query::Column>& columns, const std::string& part) {
+  const size_t equals = part.find('=');
+  const bool is_named = equals != std::string::npos;
+  if (!is_named && (Trimmed(part).empty() || IsMistypedAddress(part))) return {};
+  std::vector<Json> texts;
+  std::vector<Json> others;
+  for (const query::Column& column : columns) {
+    if (is_named && column.name != Trimmed(part.substr(0, equals))) continue;
+    for (const std::string& value :
+         ValuesOf(is_named ? part.substr(equals + 1) : part, column.type))
+      (column.type == Type::kText ? texts : others).push_back({{column.name, value}});
+  }
+  return others.empty() ? texts : others;
+}
+
+// Here every comma ends a value. It stops once there are too many.
+absl::StatusOr<std::vector<Json>> PartialReadings(const std::vector<query::Column>& columns,
+                                                  const std::string& text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
+  if (text.empty() || parts.size() >= columns.size()) return std::vector<Json>();
+  std::vector<Json> keys(1, Json::object());
+  for (const std::string& part : parts) {
+    const std::vector<Json> places = PlacesOf(columns, part);
+    if (places.empty())
+      return BadInput("`{}` is not a value of any of: {}", part, ListOfColumns(columns));
+    for (const Json& key : std::exchange(keys, {})) {
+      for (const Json& place : places) {
+        if (!MayFollow(columns, key, place.begin().key(), part.find('=') != std::string::npos))
+          continue;
+        keys.emplace_back(key).update(place);
+      }
+    }
+    if (keys.size() > kMaxReadings) break;
+  }
+  return keys;
+}
+
 }  // namespace
+
+absl::Status CheckSizeOfKey(const std::string& text) {
+  if (text.size() <= kMaxTypedKeyBytes && std::ranges::count(text, ',') <= kMaxTypedKeyCommas)
+    return absl::OkStatus();
+  return BadInput(R"(a key has at most {} bytes and {} commas: write a comma in a text as \x2c)",
+                  kMaxTypedKeyBytes, kMaxTypedKeyCommas);
+}
+
+absl::Status CheckKeyOfAnyQuery(const std::string& text) {
+  NP_RETURN_IF_ERROR(CheckSizeOfKey(text));
+  if (text.empty()) return BadInput("the key is empty");
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
+  for (const std::string& part : parts) {
+    if (IsMistypedAddress(part))
+      return BadInput("`{}` is not an address or a prefix; if it is a text, name its column", part);
+    const std::pair<std::string, std::string> named = absl::StrSplit(part, absl::MaxSplits('=', 1));
+    const std::optional<Field> field = FindField(Trimmed(named.first));
+    if (field && named.first != part && ValuesOf(named.second, Info(*field).type).empty())
+      return BadInput("`{}` is not a value of {}", named.second, named.first);
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<std::vector<Json>> ReadingsOfKey(const std::vector<query::Column>& columns,
                                                 const std::string& text) {
   if (columns.empty()) return std::vector<Json>(1, Json::object());
+  NP_RETURN_IF_ERROR(CheckSizeOfKey(text));
   Reader reader(columns);
   if (!text.empty()) reader.Continue(Json::object(), text);
+  if (reader.readings.empty() && !reader.TooMany()) {
+    NP_ASSIGN_OR_RETURN(reader.readings, PartialReadings(columns, text));
+  }
   if (reader.TooMany()) {
     return BadInput(R"(the key can be read in too many ways: write a comma in a text as \x2c)");
   }
   if (!reader.readings.empty()) return std::move(reader.readings);
   NP_RETURN_IF_ERROR(reader.misfit);
-  std::vector<std::string> names;
-  std::ranges::transform(columns, std::back_inserter(names), &query::Column::name);
-  return BadInput("the key needs a value for each of: {}", absl::StrJoin(names, ", "));
+  return BadInput("the key needs a value for some of: {}", ListOfColumns(columns));
 }
 
 }  // namespace needlepoint::delivery

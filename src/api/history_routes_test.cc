@@ -1,0 +1,136 @@
+#include "api/routes.h"
+#include "base/time_format.h"
+#include "planner/test_planners.h"
+
+namespace needlepoint::api {
+namespace {
+
+class PastRoutesTest : public planner::PlannersTest {
+ protected:
+  using Asked = std::multimap<std::string, std::string>;
+
+  PastRoutesTest() {
+    Start();
+    routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr, outputs_);
+    Change(control::TestChange(control::TestSource("q")));
+  }
+
+  void Commit(query::Result result) {
+    result.start = (result.window + 1) * kLength - std::max(result.length, kLength);
+    time_.RunUntil((result.window + 1) * kLength);
+    control::PutResults(database_, {result}, result.window);
+    time_.RunFor(2 * control::kBeat);
+  }
+
+  // As from a `lookup`, by a version that is no longer in the plan.
+  void CommitWithCustomers() {
+    query::Result result =
+        control::TestResult("q", kFirst + 1, {{"192.0.2.7", 5}, {"192.0.2.8", 6}});
+    result.version = 7;
+    result.columns.push_back({"customer", Type::kText});
+    result.rows[0].emplace_back(std::string("acme"));
+    result.rows[1].emplace_back(std::string("zeta"));
+    Commit(result);
+  }
+
+  Json Get(const std::string& path, Asked parameters, const control::Caller& caller = {}) {
+    parameters.emplace("name", "q");
+    const Call call{
+        .method = "GET", .path = "/v1/" + path, .parameters = parameters, .caller = caller};
+    return Json::parse(Await<Reply>([&](auto done) { routes_->Answer(call, done); }).value().body);
+  }
+
+  Outputs outputs_;
+  std::optional<Routes> routes_;
+};
+
+TEST_F(PastRoutesTest, AKeyMayLeaveOutColumns) {
+  CommitWithCustomers();
+  for (const char* key : {"192.0.2.7", "acme", "customer=acme", "192.0.2.7,acme"}) {
+    SCOPED_TRACE(key);
+    const Asked asked = {{"query", "q"}, {"from", "1h"}, {"key", key}};
+    EXPECT_EQ(Get("queries/q/why", asked)["rows"].size(), 1);
+    EXPECT_EQ(Get("history/results", asked)["items"][0]["rows"].size(), 1);
+    EXPECT_EQ(Get("history/events", asked)["items"].size(), 1);
+  }
+}
+
+TEST_F(PastRoutesTest, AKeyThatCanMatchNothingIsAnError) {
+  CommitWithCustomers();
+  for (const std::string& key : std::vector<std::string>{
+           "192.0.2.777", "192.0.2.777,acme", "ip.dst=acme", "2001:db8:::1", "",
+           std::string(60'000, 'a'), "192.0.2.7" + std::string(600, ',')}) {
+    for (const char* path : {"queries/q/why", "history/results", "history/events"}) {
+      EXPECT_TRUE(Get(path, {{"query", "q"}, {"from", "1h"}, {"key", key}}).contains("error"))
+          << path << ' ' << key.substr(0, 20);
+    }
+  }
+}
+
+TEST_F(PastRoutesTest, APrefixKeepsTheDoubtOfAllItsKeys) {
+  Commit(control::TestResult("q", kFirst + 1, {}, {"192.0.2.7", "192.0.2.9", "10.0.0.1"}));
+  const Asked asked = {{"query", "q"}, {"from", "1h"}, {"key", "192.0.2.0/24"}};
+  EXPECT_EQ(Get("history/results", asked)["items"][0]["affected"].size(), 2);
+  EXPECT_EQ(Get("queries/q/why", asked)["affected"]["keys"]["ip.dst"], "192.0.2.0/24");
+}
+
+TEST_F(PastRoutesTest, ALongWindowIsFoundFromAnyTimeInIt) {
+  for (const Window last : {kFirst + 4, kFirst + 9, kFirst + 19}) {
+    query::Result result = control::TestResult("q", last, {{"192.0.2.7", 1 << (last - kFirst)}});
+    result.length = 5 * kLength;
+    Commit(result);
+  }
+  const std::string time = FormatInstant((kFirst + 6) * kLength);
+  for (const char* path : {"history/results", "history/events"}) {
+    const Json items = Get(path, {{"query", "q"}, {"from", time}, {"to", time}})["items"];
+    ASSERT_EQ(items.size(), 1) << path;
+    EXPECT_EQ(items[0]["window"], kFirst + 9);
+  }
+}
+
+TEST_F(PastRoutesTest, AWindowIsAnsweredOnlyByTheResultThatCoversIt) {
+  for (const Window last : {kFirst + 9, kFirst + 19}) {
+    query::Result result = control::TestResult("q", last);
+    result.length = 5 * kLength;
+    Commit(result);
+  }
+  Change(control::TestChange(control::TestSource("q every 1m")));
+  const auto found = [this](Window window) {
+    return Get("queries/q/result", {{"window", std::to_string(window)}})["window"];
+  };
+  EXPECT_EQ(found(kFirst + 5), kFirst + 9);
+  EXPECT_EQ(found(kFirst + 14), nullptr);
+}
+
+TEST_F(PastRoutesTest, UnixTimeIsNotTakenForAWindow) {
+  for (const char* time : {"1700002803", "1700002803000"}) {
+    for (const char* from : {time, "1h"})
+      EXPECT_THAT(Get("history/events", {{"from", from}, {"to", time}}).dump(),
+                  testing::HasSubstr("Unix"));
+  }
+  EXPECT_TRUE(Get("history/events", {{"from", "9000"}, {"to", "9001"}}).contains("error"));
+}
+
+TEST_F(PastRoutesTest, OneTokensReadsWaitForEachOtherAndEndWithTheirClient) {
+  CommitWithCustomers();
+  planners_[0]->environment.SetOffloadTime(100 * kMillisecond);
+  std::stop_source left;
+  std::map<int, int> statuses;
+  for (int i = 0; i < 100; ++i) {
+    routes_->Answer({.method = "GET",
+                     .path = "/v1/queries/q/why",
+                     .parameters = {{"name", "q"}, {"key", "192.0.2.7,acme"}},
+                     .client_left = left.get_token(),
+                     .caller = {.name = "greedy"}},
+                    [&](const Reply& reply) { ++statuses[reply.status]; });
+  }
+  left.request_stop();
+  const Nanos began = time_.Now();
+  EXPECT_EQ(Get("queries/q/why", {{"key", "192.0.2.7,acme"}})["answer"], "present");
+  EXPECT_LT(time_.Now() - began, kSecond);
+  time_.RunFor(20 * kSecond);
+  EXPECT_EQ(statuses, (std::map<int, int>{{200, 2}, {429, 98}}));
+}
+
+}  // namespace
+}  // namespace needlepoint::api

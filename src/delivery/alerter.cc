@@ -29,13 +29,15 @@ absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries
   return open;
 }
 
-// How many windows before this one a result would have come, if a replay had not skipped it; or 0.
+// How many windows before this one a result would have come, if a replay had not skipped it as
+// empty; or 0.
 int64_t SkippedBefore(const Timeline& timeline, Period period, Window window) {
   const Window first = period.FirstOf(window);
   const auto& stretches = timeline.stretches;
   const auto begun = std::ranges::lower_bound(stretches, first, {}, &Timeline::Stretch::first);
   if (begun == stretches.end() || begun == stretches.begin() || begun->first > window) return 0;
-  return window - period.LastOf(std::prev(begun)->last + 1);
+  const Window skipped = std::prev(begun)->last + 1;
+  return timeline.IsEmpty(skipped, begun->first - 1) ? window - period.LastOf(skipped) : 0;
 }
 
 bool HasRowsWithoutPackets(const control::Snapshot& latest, const std::string& name) {

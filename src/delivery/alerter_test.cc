@@ -200,6 +200,14 @@ TEST_F(AlerterTest, ANewQuerysAlertsOutlastTheLeaderWhileOtherResultsAreLate) {
   EXPECT_THAT(Story(), ElementsAre("start 1"));
 }
 
+TEST_F(AlerterTest, ALossThatIsSkippedClearsNoAlert) {
+  cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}, {{kFirst + 2, kFirst + 4}}};
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  for (const Window window : {kFirst + 1, kFirst + 5, kFirst + 6}) Commit(window, kOneVictim);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
 TEST_F(AlerterTest, ASilenceThatIsSkippedClearsAlerts) {
   cluster_.timeline = {{{kFirst, kFirst + 1}, {kFirst + 5}}};
   Start();

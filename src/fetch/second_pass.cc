@@ -12,7 +12,7 @@ class TwoPassRun : public QueryRun {
 
   int64_t Wanted(int64_t budget) override {
     const int64_t wanted = PrepareSecond() ? second_->Wanted(budget) : 0;
-    second_asks_ = wanted > 0;
+    second_asks_ = wanted > 0 || (second_ && second_->FallsShort());
     return second_asks_ ? wanted : first_->Wanted(budget);
   }
 
@@ -21,9 +21,7 @@ class TwoPassRun : public QueryRun {
     return demand.round > 0 ? demand : first_->Outlook();
   }
 
-  bool FallsShort() const override {
-    return (second_ && second_->FallsShort()) || (!second_asks_ && first_->FallsShort());
-  }
+  bool FallsShort() const override { return (second_asks_ ? second_ : first_)->FallsShort(); }
 
   Round Next(int64_t grant) override {
     return NoteAsker((second_asks_ ? second_ : first_)->Next(grant));

@@ -12,6 +12,7 @@
 #include "allocate/inheritance.h"
 #include "allocate/inspection.h"
 #include "allocate/lending.h"
+#include "allocate/past.h"
 #include "allocate/reservations.h"
 #include "allocate/trials.h"
 #include "query/compile.h"
@@ -78,6 +79,7 @@ struct Addition {
   Verdict verdict;             // Holds its version and first window from the start.
   std::optional<Draft> draft;  // None if it needs no admission.
   uint32_t owner = kNoOwner;
+  std::optional<plan::Past> past;
   std::optional<int64_t> admission;          // Of the running version, if that is whole.
   std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
 
@@ -117,8 +119,8 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
     return addition;
   }
   const Period period = query::PeriodOf(query, length);
-  Window first_window =
-      std::max(query::FirstResult(query, plan.from, length), period.LastOf(change.not_before));
+  Window first_window = std::max(query::FirstResult(query, plan.from, length),
+                                 period.LastOf(change.not_before - 1) + period.windows);
   if (latest != nullptr)
     first_window = AfterHandover(first_window, period, change.name, plan.queries);
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
@@ -133,10 +135,12 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   const bool was_whole = latest != nullptr && !latest->IsCoarse();
   if (was_whole && same_steps) {
     addition.relabelled = *latest;
+    addition.past = InheritedPast(*latest, *latest, first_window, plan.members);
     return addition;
   }
   AllocatedQuery best = change.draft ? change.draft->best : BestCandidate(query, training, network);
   best.name = change.name;
+  if (latest != nullptr) addition.past = InheritedPast(*latest, best, first_window, plan.members);
   if (was_whole) {
     addition.admission = latest->admission;
     Inherit(*latest, network, best);
@@ -196,6 +200,7 @@ class Admission {
       query.first_window = addition.verdict.first_window;
       query.text = addition.change->query->text;
       query.labels = addition.change->query->labels;
+      query.past = addition.past;
     }
     if (!versions.empty()) plan_.queries = RunningWith(std::move(versions));
   }
@@ -285,6 +290,7 @@ class Admission {
       const Change& change = *addition.change;
       query.version = addition.verdict.version;
       query.owner = addition.owner;
+      query.past = addition.past;
       query.admission = late ? number_ : addition.admission.value_or(number_);
       query.first_window = addition.verdict.first_window;
       query.expires = change.windows > 0;

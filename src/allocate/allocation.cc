@@ -26,6 +26,7 @@ plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
                              .late = query.IsLate(),
                              .worth = WorthOf(query),
                              .admission = query.admission};
+  planned.past = query.past;
   if (const Tap* leader = LeaderOf(query)) {
     planned.leader = {MainLeafOf(*leader, query), {leader->measure, leader->threshold}};
   }

@@ -52,6 +52,7 @@ struct AllocatedQuery {
   std::optional<int64_t> live_tuples;         // A window, when it was last revised.
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
   std::optional<bool> on_trial;        // Set only if so, and from level 2; see trials.h.
+  std::optional<plan::Past> past;
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }

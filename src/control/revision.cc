@@ -166,6 +166,7 @@ void CopyWindows(const Versions& versions, Window from, Allocation& plan) {
     query.last_window = found == versions.end() ? from - 1 : found->second->last_window;
     if (found == versions.end()) continue;
     query.first_window = found->second->first_window;
+    query.past = found->second->past;
     query.expires = found->second->expires;
     query.admission = found->second->admission;
   }

@@ -1,4 +1,4 @@
-// The rows that one version of a query keeps from each window, for `earlier`.
+// The rows that a query keeps from each window, for `earlier`.
 //
 // The past is given twice. As bounds it allows for whatever is in doubt, and decides a result's
 // rows. As far as it is known it allows for nothing, and decides the suspects. So a hole in it can
@@ -51,7 +51,7 @@ class KeptRows {
   // More different rows than this, in all windows together, stand for any rows.
   static constexpr size_t kMostDifferentRows = 250'000;
 
-  // The version has a result in each of its windows of `timeline`, from `first` on.
+  // The query has a result in each of its windows of `timeline`, from `first` on.
   KeptRows(const bounds::SplitQuery& query, Timeline timeline, Window first);
   KeptRows(const KeptRows&) = delete;
 

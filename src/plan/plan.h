@@ -30,6 +30,12 @@ struct Leader {
   bounds::Threshold threshold;
 };
 
+// The version that began to keep a query's rows for `earlier`, and its first window.
+struct Past {
+  int64_t version = 1;
+  Window first_window = 0;
+};
+
 struct PlannedQuery {
   std::string name;
   int64_t version = 1;
@@ -53,7 +59,8 @@ struct PlannedQuery {
   bool late = false;
   double worth = kWorthWithRows;  // Of a result, as expected.
   std::optional<Leader> leader;
-  int64_t admission = 0;  // Lower is older. The queries of one request have the same.
+  int64_t admission = 0;     // Lower is older. The queries of one request have the same.
+  std::optional<Past> past;  // If it goes on with the rows that earlier versions kept.
 };
 
 struct Plan {

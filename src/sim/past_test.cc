@@ -225,5 +225,46 @@ TEST_F(PastTest, ALimitOfZeroMutesOnlyItsOwnKeys) {
   }
 }
 
+TEST_F(PastTest, ANewVersionGoesOnWithThePastIfItKeepsTheSameRows) {
+  const auto version = [](int kept_over, int shown_over, const std::string& prefix) {
+    return query::CompileWithTable(
+        fmt::format("let x = packets | filter ip.dst in t | reduce n = count() | filter n > {};"
+                    "earlier(x, 1h, 3s) | reduce all = sum(n) | filter all > {}",
+                    kept_over, shown_over),
+        "prefix\n" + prefix + "\n");
+  };
+  Send(1, 0, 30);
+  Start({version(1, 0, "0.0.0.0/24")});
+  Submit({.level = 2});
+  query::Query relabelled = version(1, 0, "0.0.0.0/24");
+  relabelled.labels = {{"team", "noc"}};
+  Window now = 1;
+  for (const query::Query& next : {relabelled, version(1, 0, "0.0.0.0/16"),
+                                   version(1, 1, "0.0.0.0/16"), version(2, 1, "0.0.0.0/16")}) {
+    RunInto(now += 4);
+    Submit({.changes = {{"q", next}}});
+    if (now == 13) world_->Kill(Owner());
+  }
+  RunInto(25);
+  std::optional<Window> fresh_from;
+  for (auto& [window, result] : Results()) {
+    if (result["version"] == 5 && !fresh_from) fresh_from = window;
+    EXPECT_EQ(result["status"], "exact") << result;
+    const int64_t all = result["rows"].empty() ? 0 : result["rows"][0]["all"].get<int64_t>();
+    EXPECT_EQ(all, 3 * (window - fresh_from.value_or(0))) << result;
+  }
+  EXPECT_TRUE(fresh_from);
+}
+
+TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
+  Start("query q every 12s { packets | reduce n = count() }");
+  Submit({.changes = {{"q", query::CompileText("query q every 12s { packets | reduce m = count() }")
+                                .front()}},
+          .window = kFirstWindow + 11});
+  RunInto(18);
+  EXPECT_EQ(Results()[11]["version"], 1);
+  EXPECT_EQ(Results()[15]["version"], 2);
+}
+
 }  // namespace
 }  // namespace needlepoint::sim

@@ -39,6 +39,12 @@ absl::StatusOr<KeptRecord> DecodeKept(const std::vector<store::Entry>& found) {
   return wire::Decode<KeptRecord>(bytes);
 }
 
+// Versions that share a past count as one here.
+plan::Past PastOf(const plan::PlannedQuery& query) {
+  const plan::Past past = query.past.value_or(plan::Past{query.version, query.first_window});
+  return {past.version, std::min(past.first_window, query.first_window)};
+}
+
 }  // namespace
 
 void Keeper::Version::Add(Window window, const fetch::KeptWindow* kept) {
@@ -55,7 +61,7 @@ void Keeper::Version::FindLacking(Result& result) {
 
 Keeper::Version& Keeper::VersionOf(const Pending& pending) {
   const plan::PlannedQuery& query = *pending.query;
-  std::shared_ptr<Version>& version = versions_[{query.name, query.version}];
+  std::shared_ptr<Version>& version = versions_[{query.name, PastOf(query).version}];
   if (!version) version = std::make_shared<Version>(query, context_);
   version->idle_from =
       std::max(last_closed_, pending.window) + kIdleWindows * query.split.period.windows;
@@ -63,7 +69,7 @@ Keeper::Version& Keeper::VersionOf(const Pending& pending) {
 }
 
 Keeper::Version::Version(const plan::PlannedQuery& query, const Context& context)
-    : rows(query.split, context.cluster.timeline, query.first_window),
+    : rows(query.split, context.cluster.timeline, PastOf(query).first_window),
       windows_kept(fetch::WindowsKept(query.split)),
       most_rows(fetch::MostKeptRows(query.split)),
       late(query.late) {}
@@ -87,7 +93,8 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
 
 void Keeper::Keep(Finished& finished) {
   const Pending& pending = finished.pending;
-  KeptRecord record{pending.query->version, pending.window, std::exchange(finished.kept, {})};
+  KeptRecord record{PastOf(*pending.query).version, pending.window,
+                    std::exchange(finished.kept, {})};
   if (record.kept.rows.empty() || finished.repeats.count > 0 || !results_.Stands(pending)) return;
   Version& version = VersionOf(pending);
   std::string value;

@@ -130,17 +130,17 @@ class CapturesTest(ClusterTestCase):
         done = self.replay(files, "--ports", "3,9", config="captures.edge.ports = [2, 3]")
         self.assertEqual(self.outcomes(done, "syns"), [("exact", 22)])
 
-    def test_a_switch_reports_nothing_for_a_window_of_a_doubled_mirror(self):
+    def test_a_window_of_a_doubled_mirror_has_true_lower_bounds(self):
         once = [ethernet(segment(number)) for number in range(1, 21)]
         files = {"edge.pcap": frames_by_window([once, sorted(once * 2), once])}
         done = self.replay(files)
         self.assertEqual(
-            self.outcomes(done, "syns"), [("exact", 20), ("degraded", 0), ("exact", 20)]
+            self.outcomes(done, "syns"), [("exact", 20), ("degraded", 20), ("exact", 20)]
         )
         results = [json.loads(line) for line in done.stdout.splitlines()]
         for entry in (entry for result in results for entry in result["affected"]):
             self.assertEqual((entry["reason"], entry["switches"]), ("switch_missing", ["edge"]))
-            self.assertLessEqual(entry["bounds"]["n"][0], 1)
+            self.assertLessEqual(entry["bounds"]["n"][0], 20)
         done = self.replay(files, "--repeats", "count")
         self.assertEqual(self.outcomes(done, "syns")[1], ("exact", 40))
 

@@ -4,6 +4,7 @@
 
 #include "capture/file_stamp.h"
 #include "capture/overlap_check.h"
+#include "capture/possible_copies.h"
 #include "capture/repeat_check.h"
 #include "capture/segment_sizes.h"
 #include "packet/frame_parser.h"
@@ -82,7 +83,7 @@ class FrameChecks {
     // A SYN sets a limit even if it does not count itself.
     const bool is_merged = rules_.mtu < kLongestIpPacket && segments_.IsTooLong(*ip);
     if (!counts) return;
-    if (!rules_.counts_repeats) repeats_.Add(record.frame, record.time, window);
+    if (!rules_.counts_repeats) repeats_.Add(*ip, record.frame.in_port, record.time, window);
     const uint32_t length = LengthOverMtu(record);
     if (length == 0 && !is_merged) return;
     longest_ = std::max(longest_, length);
@@ -110,11 +111,12 @@ class FrameChecks {
           kTurnOffloadOff, kLongestIpPacket));
     }
     index.doubled = repeats_.Finish();
+    index.sample = repeats_.singles();
     for (const Window window : index.doubled) index.lacking.add(window);
     if (!index.doubled.empty()) {
       index.warnings.push_back(fmt::format(
-          "many packets come twice within 1 ms, as from a mirror of both sides of a device, so {} "
-          "windows are degraded and its switch counts nothing in them. Capture one side. To count "
+          "many packets come twice, as from a mirror of both sides of a device, so {} windows are "
+          "degraded and count no frame that may be a copy. Capture one side. To count "
           "every frame, give --repeats count or set `repeats = \"count\"` under [captures.{}]",
           index.doubled.size(), rules_.switch_name));
     }
@@ -163,13 +165,15 @@ class TransitCheck {
     if (!applies_ || record.has_direction) return;
     const bool is_core = std::ranges::count(rules_.core_ports, record.frame.in_port) > 0;
     (is_core ? has_core_ : has_others_) = true;
-    repeats_.Add(record.frame, record.time, window, is_core);
+    if (const std::optional<IpView> ip = IpView::Of(record.frame)) {
+      repeats_.Add(*ip, record.frame.in_port, record.time, window);
+    }
   }
 
   void Finish(CaptureIndex& index) {
     if (!has_core_ || !has_others_ || repeats_.Finish().empty()) return;
     MarkAllLacking(index);
-    index.doubled = index.WindowsWithPackets();
+    index.counts_nothing = true;
     index.warnings.push_back(fmt::format(
         "packets show at several ports, with no direction, so what a core port brought may count "
         "again as it leaves. Its switch counts nothing, and results are degraded. Capture with "
@@ -300,8 +304,10 @@ absl::StatusOr<CaptureIndex> IndexCapture(std::vector<CapturePiece> pieces, Nano
     CaptureIndex begun = BeginIndex(pieces, window_length, rules);
     if (begun.basis == index.basis) begun.copies = index.copies;
     NP_ASSIGN_OR_RETURN(index, IndexAssuming(assumed, pieces, rules, before, std::move(begun)));
-    if (std::exchange(assumed, index.filter) == index.filter) return index;
+    if (std::exchange(assumed, index.filter) == index.filter) break;
   }
+  NP_RETURN_IF_ERROR(MarkPossibleCopies(index));
+  return index;
 }
 
 }  // namespace needlepoint

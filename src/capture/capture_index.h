@@ -8,6 +8,7 @@
 #include "capture/capture_files.h"
 #include "capture/capture_reader.h"
 #include "capture/loss_finder.h"
+#include "capture/packet_sample.h"
 #include "capture/ports.h"
 #include "capture/record_set.h"
 #include "capture/unpacked_copies.h"
@@ -40,9 +41,11 @@ struct CaptureIndex {
   CaptureExtent extent;
   Nanos window_length = 0;
   std::vector<Run> runs;
-  WindowSet lacking;         // The windows that are known to lack packets.
-  std::set<Window> doubled;  // Those of them whose packets may count twice.
-  RecordSet doubtful;        // Frames of lacking windows that may not be one packet each.
+  WindowSet lacking;            // The windows that are known to lack packets.
+  std::set<Window> doubled;     // Those of them whose packets may count twice.
+  RecordSet doubtful;           // Frames of lacking windows that may not be one packet each.
+  bool counts_nothing = false;  // Any frame may be one that another switch has counted.
+  PacketSample sample;          // To compare it with other captures. It is not saved.
   PortFilter filter;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;

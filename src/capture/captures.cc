@@ -10,6 +10,7 @@
 #include "capture/capture_source.h"
 #include "capture/lookalikes.h"
 #include "capture/saved_index.h"
+#include "capture/shared_packets.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {
@@ -82,10 +83,12 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
   std::ranges::transform(captures, std::back_inserter(names), &Capture::switch_name);
   std::vector<std::shared_ptr<const CaptureIndex>> indexes(captures.size());
   std::vector<std::string> saved(captures.size());
+  std::vector<PacketSample> samples(captures.size());
   NP_RETURN_IF_ERROR(ParallelFor(captures.size(), CoreCount(), [&](size_t i, size_t /*thread*/) {
     NP_ASSIGN_OR_RETURN(CaptureIndex index, IndexCapture(captures[i].pieces, config.window_length,
                                                          CaptureRules::Of(config, names[i])));
     if (indexed != nullptr) saved[i] = EncodeIndex(index);
+    samples[i] = std::exchange(index.sample, {});
     index.doubtful = {};  // Only a switch leaves them out.
     indexes[i] = std::make_shared<CaptureIndex>(std::move(index));
     return absl::OkStatus();
@@ -107,6 +110,7 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
   }
   std::vector<Timeline::Stretch> skipped;
   if (use == CaptureUse::kReplay) {
+    NP_RETURN_IF_ERROR(CheckShareNoPackets(captures, samples, config));
     skipped = AddLostWindows(lost, occupied);
     for (const std::string& warning : FindLookalikes(captures, found)) spdlog::warn(warning);
   }
@@ -150,9 +154,7 @@ absl::StatusOr<Lanes> OpenCapture(const fs::path& path, const Config& config,
                                       CaptureRules::Of(config, switch_name), known));
   NP_RETURN_IF_ERROR(index.countable);
   Warn(path, index);
-  for (CaptureIndex::Run& run : index.runs) {
-    for (const Window window : index.doubled) run.erase(window);
-  }
+  if (index.counts_nothing) index.runs = {CaptureIndex::Run()};
   if (const CaptureExtent& now = index.extent; known.packets == 0) {
     known = now;
   } else if (now.packets > 0) {

@@ -21,8 +21,8 @@ absl::StatusOr<Traffic> OpenCaptures(const std::filesystem::path& path, const Co
                                      std::vector<IndexedCapture>* indexed = nullptr);
 
 // One switch's packets, from a Capture's `path`. Windows lack what `known` has and the capture no
-// longer does. `known` is then widened to what it has now. A window that seems to show packets
-// twice yields none, as a switch's counts of a lacking window are taken for lower bounds.
+// longer does. `known` is then widened to what it has now. It leaves out frames that may be
+// merged or copies, as a switch's counts of a lacking window are taken for lower bounds.
 // The capture is first read through, unless `index_file` holds a `saved_index` that still fits it.
 absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Config& config,
                                   const std::string& switch_name, CaptureExtent& known,

@@ -33,8 +33,10 @@ class CapturesTest : public TestWithFolder {
     return folder_ / name;
   }
 
-  absl::StatusOr<Traffic> Open() {
-    absl::StatusOr<Traffic> traffic = OpenCaptures(folder_, {.window_length = kWindow});
+  absl::StatusOr<Traffic> Open(const CaptureSettings& settings = {}) {
+    Config config = {.window_length = kWindow};
+    config.captures[std::string(kEveryCapture)] = settings;
+    absl::StatusOr<Traffic> traffic = OpenCaptures(folder_, config);
     if (!traffic.ok()) return traffic;
     names_.clear();
     for (const Topology::Switch& at : traffic->topology.switches) names_.push_back(at.name);
@@ -211,7 +213,7 @@ TEST_F(CapturesTest, AMissingPieceIsFoundInEveryKindOfRotation) {
     known_ = {};
     EXPECT_EQ(Lacking(Replay(folder_ / (names[3].substr(0, 1) + '*')), 13), lacking) << names[3];
   }
-  ASSERT_TRUE(Open().ok());
+  ASSERT_TRUE(Open({.counts_repeats = true}).ok());  // They all have the same packets.
   EXPECT_THAT(names_, ElementsAre("a", "b", "c", "d", "e", "f", "g"));
 }
 

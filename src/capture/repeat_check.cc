@@ -2,110 +2,146 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-#include "packet/link_layer.h"
-
 namespace needlepoint {
 namespace {
 
-// A twin is a key that occurs two to four times, in this long. A flood repeats more often, and a
-// retransmission later.
-constexpr ptrdiff_t kMostFramesOfTwin = 4;
-constexpr Nanos kLongestTwin = kMillisecond;
+constexpr size_t kMostKeysInWindow = 1'024;
+constexpr size_t kMostOpenKeys = 1 << 15;
+constexpr size_t kMostSightings = 12;
+// A flood repeats a packet more often, and a retransmission comes later.
+constexpr size_t kMostFramesOfTwin = 4;
+constexpr Nanos kLongestQuickTwin = kMillisecond;
+// Further apart, a flood's packets from different sources have one identification by chance.
+constexpr uint64_t kMostFramesInTranslation = 1'000;
 // A generator that sends a few of one packet in every window makes twins too, but all alike.
-constexpr size_t kFewestDifferentTwins = 8;
+constexpr size_t kFewestToTell = 8;
+constexpr uint64_t kFewestTwinsInOneWindow = 50;
 constexpr uint64_t kMostFramesPerTwin = 20;
-constexpr size_t kMostHeldSamples = 1 << 16;
-constexpr size_t kFurtherBytes = 64;  // Enough to reach the numbers of a packet in a tunnel.
 
-bool IsAllZero(std::string_view bytes) { return bytes.find_first_not_of('\0') == bytes.npos; }
-
-struct Fingerprint {
-  uint64_t key = 0;
-  std::string_view further;
-};
-
-// What routing and translation leave of an IP packet. Nothing if it has no identification, sequence
-// number or payload: such packets are equal by chance, as in generated traffic.
-std::optional<Fingerprint> FingerprintOf(std::string_view ip, bool v4) {
-  const uint32_t protocol = Load8(ip, v4 ? 9 : 6);
-  const size_t header_bytes = v4 ? (Load8(ip, 0) & 0xf) * 4 : kIpv6HeaderBytes;
-  const size_t length = v4 ? Load16(ip, 2) : kIpv6HeaderBytes + Load16(ip, 4);
-  const uint32_t identification_and_fragment = v4 ? Load32(ip, 4) : 0;
-  const std::string_view rest = After(ip.substr(0, length), header_bytes);
-  const bool tcp = protocol == kProtoTcp;
-  const std::string_view numbers = tcp ? After(rest, 4).substr(0, 8) : After(rest, 8).substr(0, 12);
-  // Some senders give all their packets the identification 0 or 1.
-  if (identification_and_fragment >> 16 <= 1 && IsAllZero(numbers)) return std::nullopt;
-  // TCP's flags and window, or a type and code.
-  const std::string_view kind =
-      tcp ? After(rest, 12).substr(0, 4) : rest.substr(0, protocol == kProtoUdp ? 0 : 2);
-  const uint64_t header = Mix(length << 8 | protocol, identification_and_fragment);
-  // A router may lower the segment size among a SYN's options.
-  const bool is_syn = tcp && kind.size() > 1 && (Load8(kind, 1) & 0x02) != 0;
-  return Fingerprint{HashBytes(kind, HashBytes(numbers, header)),
-                     After(rest, 20).substr(0, is_syn ? 0 : kFurtherBytes)};
-}
-
-}  // namespace
-
-// Samples are let go only here, so a capture in time order has each window judged whole.
-void RepeatCheck::Enter(Window window) {
-  if (samples_.size() >= kMostHeldSamples) CountTwins();
-  window_ = window;
-  taken_here_ = &taken_[window];
-}
-
-bool RepeatCheck::Take(const Frame& frame, Nanos time) {
-  const Unwrapped found = Unwrap(frame);
-  const bool v4 = found.type == kEtherIpv4;
-  if (!v4 && found.type != kEtherIpv6) return false;
-  if (!found.rest.Captured(v4 ? kIpv4HeaderBytes : kIpv6HeaderBytes)) return false;
-  if (const auto print = FingerprintOf(found.rest.bytes, v4)) {
-    samples_.push_back({window_, print->key, time, std::string(print->further)});
-  }
-  return true;
-}
-
-bool RepeatCheck::IsTwin(std::span<const Sample> of_one_key) {
-  if (std::ssize(of_one_key) > kMostFramesOfTwin) return false;
-  if (of_one_key.back().time - of_one_key.front().time > kLongestTwin) return false;
-  for (const Sample& a : of_one_key) {
-    for (const Sample& b : of_one_key) {
-      if (&a != &b && a.further.starts_with(b.further)) return true;
+// Whether these are few enough for a twin, and two of them have the same bytes and are `related`.
+bool HasPair(const auto& frames, const auto& related) {
+  if (frames.size() > kMostFramesOfTwin) return false;
+  for (const auto& a : frames) {
+    for (const auto& b : frames) {
+      if (&a != &b && a.further.starts_with(b.further) && related(a, b)) return true;
     }
   }
   return false;
 }
 
-void RepeatCheck::CountTwins() {
-  std::ranges::sort(samples_);
-  for (auto first = samples_.begin(), end = first; first != samples_.end(); first = end) {
-    end = std::find_if(first, samples_.end(), [&](const Sample& sample) {
-      return sample.window != first->window || sample.key != first->key;
-    });
-    if (!IsTwin({first, end})) continue;
-    ++twins_[first->window];
-    if (twin_keys_.size() < kFewestDifferentTwins) twin_keys_.insert(first->key);
+}  // namespace
+
+// The furthest windows are judged first, as the capture is least likely to come back to them.
+void RepeatCheck::Enter(Window window) {
+  while (open_keys_ > kMostOpenKeys) {
+    const auto last = std::prev(open_.end());
+    Judge(window - open_.begin()->first > last->first - window ? open_.begin() : last);
   }
-  samples_.clear();
+  window_ = window;
+  open_here_ = &open_[window];
+}
+
+void RepeatCheck::Take(const IpView& ip, const Fingerprint& print, uint32_t port, Nanos time) {
+  OpenWindow& open = *open_here_;
+  auto& sightings = open.by_key[print.Key()];
+  if (sightings.size() == kMostSightings) return;
+  if (sightings.empty()) ++open_keys_;
+  sightings.push_back({time, open.frames, ip.Flow(), port, ip.hops_left, print.HasIdentification(),
+                       ip.protocol == kProtoTcp, std::string(print.FurtherBytes())});
+  while (open.by_key.size() > kMostKeysInWindow) {
+    ++open.halvings;
+    open_keys_ -= absl::erase_if(
+        open.by_key, [&](const auto& entry) { return !IsSampled(entry.first, open.halvings); });
+  }
+}
+
+// Whenever the packet comes, it comes again at once. Its key may recur, as identifications do.
+bool RepeatCheck::IsQuickTwin(Sightings all) {
+  const auto may_be_copies = [](const Sighting& a, const Sighting& b) {
+    return a.flow == b.flow || a.port != b.port ||
+           std::max(a.place, b.place) - std::min(a.place, b.place) <= kMostFramesInTranslation;
+  };
+  size_t first = 0;
+  for (size_t i = 1; i < all.size(); ++i) {
+    if (all[i].time - all[i - 1].time <= kLongestQuickTwin) continue;
+    if (!HasPair(all.subspan(first, i - first), may_be_copies)) return false;
+    first = i;
+  }
+  const bool last_may_be_cut = first > 0 && all.size() == kMostSightings;
+  return last_may_be_cut || HasPair(all.subspan(first), may_be_copies);
+}
+
+// It comes again, however late, with a router's mark. A retransmission has as many hops left, and
+// the next probe of `traceroute` has more.
+bool RepeatCheck::IsRoutedTwin(Sightings all) {
+  return HasPair(all, [](const Sighting& a, const Sighting& b) {
+    return a.flow == b.flow && (&a < &b ? a.hops_left > b.hops_left : b.hops_left > a.hops_left);
+  });
+}
+
+void RepeatCheck::Judge(std::map<Window, OpenWindow>::iterator open) {
+  auto& [window, sample] = *open;
+  Tally& tally = tallies_[window];
+  tally.frames += std::min<uint64_t>(sample.frames >> sample.halvings, kMostKeysInWindow);
+  tally.halvings = std::max(tally.halvings, sample.halvings);
+  ++tally.parts;
+  for (auto& [key, sightings] : sample.by_key) {
+    if (const Sighting& only = sightings[0]; sightings.size() == 1) {
+      ++tally.singles;
+      singles_.Add({key, only.flow, only.time, static_cast<uint32_t>(HashBytes(only.further)),
+                    static_cast<uint8_t>(only.further.size()), static_cast<uint8_t>(only.hops_left),
+                    !only.has_identification && !only.is_tcp});
+      continue;
+    }
+    std::ranges::sort(sightings, {}, [](const Sighting& s) { return std::pair(s.time, s.place); });
+    const bool is_routed = IsRoutedTwin(sightings);
+    if (!is_routed && !IsQuickTwin(sightings)) continue;
+    ++tally.twins;
+    if (twin_keys_.size() < kFewestToTell) twin_keys_.insert(key);
+    if (is_routed && sightings[0].has_identification && routed_keys_.size() < kFewestToTell) {
+      routed_keys_.insert(key);
+    }
+  }
+  open_keys_ -= sample.by_key.size();
+  open_.erase(open);
+}
+
+bool RepeatCheck::ShowsMirror() const {
+  if (routed_keys_.size() >= kFewestToTell) return true;
+  Tally all;
+  for (const auto& [window, tally] : tallies_) {
+    if (tally.twins << tally.halvings >= kFewestTwinsInOneWindow &&
+        tally.twins * kMostFramesPerTwin >= tally.frames) {
+      return true;
+    }
+    all.frames += tally.frames;
+    all.twins += tally.twins;
+  }
+  return twin_keys_.size() >= kFewestToTell && all.twins * kMostFramesPerTwin >= all.frames;
 }
 
 std::set<Window> RepeatCheck::Finish() {
-  CountTwins();
-  uint64_t frames = 0;
-  for (const auto& [window, taken] : taken_) frames += taken[0] + taken[1];
+  while (!open_.empty()) Judge(open_.begin());
+  const bool parts_repeat =
+      singles_.CountRepeats(kLongestQuickTwin) >= kFewestToTell &&
+      std::ranges::any_of(tallies_, [](const auto& entry) { return entry.second.parts > 1; });
+  if (!parts_repeat && !ShowsMirror()) return {};
+
   uint64_t twins = 0;
-  bool one_window_shows_it = false;
-  std::set<Window> with_twins;
-  for (const auto& [window, count] : twins_) {
-    twins += count;
-    one_window_shows_it |= count * kMostFramesPerTwin >= kFramesPerWindow;
-    with_twins.insert(window);
+  uint64_t windows_with_twins = 0;
+  for (const auto& [window, tally] : tallies_) {
+    twins += tally.twins << tally.halvings;
+    windows_with_twins += tally.twins > 0 ? 1 : 0;
   }
-  const bool all_show_it =
-      twin_keys_.size() >= kFewestDifferentTwins && twins * kMostFramesPerTwin >= frames;
-  return all_show_it || one_window_shows_it ? with_twins : std::set<Window>();
+  std::set<Window> doubled;
+  for (const auto& [window, tally] : tallies_) {
+    // A flood can thin a sample so far that it would miss as many twins as other windows have.
+    const bool would_show =
+        tally.halvings == 0 || twins >> tally.halvings >= kFewestToTell * windows_with_twins;
+    const bool can_tell = would_show && tally.singles >= kFewestToTell && tally.parts == 1;
+    if (tally.twins > 0 || !can_tell) doubled.insert(window);
+  }
+  return doubled;
 }
 
 }  // namespace needlepoint

@@ -1,16 +1,17 @@
-// Notices a mirror that shows packets twice in one port. It picks no frames: it only names the
-// windows whose counts cannot be trusted, even as lower bounds. See journal/capture-rule.md.
+// Notices a capture that shows packets twice. It samples each window by a hash that copies share,
+// so it sees all of a packet's copies or none. See journal/capture-copies.md.
 #pragma once
 
-#include <array>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <set>
 #include <span>
 #include <string>
-#include <vector>
 
-#include "base/time.h"
-#include "packet/frame.h"
+#include "capture/fingerprint.h"
+#include "capture/packet_sample.h"
 
 namespace needlepoint {
 
@@ -20,44 +21,68 @@ class RepeatCheck {
   RepeatCheck(const RepeatCheck&) = delete;
   RepeatCheck& operator=(const RepeatCheck&) = delete;
 
-  // Takes the frames in the capture's order. Core ports have a sample of their own, as interfaces
-  // are written in turns.
-  void Add(const Frame& frame, Nanos time, Window window, bool is_core = false) {
+  // Takes the packets in the capture's order.
+  void Add(const IpView& ip, uint32_t port, Nanos time, Window window) {
     if (window != window_) [[unlikely]] {
       Enter(window);
     }
-    if (uint32_t& taken = (*taken_here_)[is_core ? 1 : 0]; taken < kFramesPerWindow) {
-      taken += Take(frame, time) ? 1 : 0;
-    }
+    ++open_here_->frames;
+    const Fingerprint print(ip);
+    if (print.IsNumbered() && IsSampled(print.Key(), open_here_->halvings))
+      Take(ip, print, port, time);
   }
 
-  // The windows with a twin, or none if neither the whole capture nor any one window has enough
-  // to show a mirror.
+  // None if neither the whole capture nor any one window has enough twins to show a mirror.
+  // Otherwise each window whose sample does not show that it is free of them.
   std::set<Window> Finish();
 
+  // Of the packets that came once in their window. Complete after Finish.
+  const PacketSample& singles() const { return singles_; }
+
  private:
-  static constexpr uint32_t kFramesPerWindow = 1'000;
-
-  struct Sample {
-    Window window = 0;
-    uint64_t key = 0;
+  struct Sighting {
     Nanos time = 0;
-    std::string further;  // Not in the key, as a snap length may cut copies at different places.
+    uint64_t place = 0;  // Among its window's frames.
+    uint64_t flow = 0;
+    uint32_t port = 0;
+    uint32_t hops_left = 0;
+    bool has_identification = false;
+    bool is_tcp = false;
+    std::string further;
+  };
+  using Sightings = std::span<const Sighting>;  // Of one key, in the order of time.
 
-    auto operator<=>(const Sample&) const = default;
+  struct OpenWindow {
+    uint64_t frames = 0;
+    int halvings = 0;
+    absl::flat_hash_map<uint64_t, absl::InlinedVector<Sighting, 1>> by_key;
+  };
+
+  // Of a window's sample.
+  struct Tally {
+    uint64_t frames = 0;
+    uint64_t singles = 0;
+    uint64_t twins = 0;
+    int halvings = 0;
+    int parts = 0;  // Over 1 if the capture came back to the window after it was judged.
   };
 
   void Enter(Window window);
-  bool Take(const Frame& frame, Nanos time);  // False if it is not IP.
-  static bool IsTwin(std::span<const Sample> of_one_key);
-  void CountTwins();
+  void Take(const IpView& ip, const Fingerprint& print, uint32_t port, Nanos time);
+  static bool IsQuickTwin(Sightings all);
+  static bool IsRoutedTwin(Sightings all);
+  void Judge(std::map<Window, OpenWindow>::iterator open);
+  bool ShowsMirror() const;
 
   Window window_ = kNever;
-  std::map<Window, std::array<uint32_t, 2>> taken_;
-  std::array<uint32_t, 2>* taken_here_ = nullptr;
-  std::vector<Sample> samples_;   // Those that CountTwins has not seen.
-  std::set<uint64_t> twin_keys_;  // Up to as many as show a mirror.
-  std::map<Window, uint32_t> twins_;
+  std::map<Window, OpenWindow> open_;
+  OpenWindow* open_here_ = nullptr;
+  size_t open_keys_ = 0;
+  std::map<Window, Tally> tallies_;
+  // Up to as many as show a mirror.
+  std::set<uint64_t> twin_keys_;
+  std::set<uint64_t> routed_keys_;
+  PacketSample singles_;
 };
 
 }  // namespace needlepoint

@@ -1,5 +1,7 @@
 #include "capture/repeat_check.h"
 
+#include "base/known_bug.h"
+#include "capture/captures.h"
 #include "capture/test_records.h"
 
 namespace needlepoint {
@@ -27,7 +29,34 @@ class RepeatCheckTest : public CaptureIndexTest {
     return blocks;
   }
 
+  // Shows `check_` a SYN with that sequence number and identification.
+  void Show(Nanos time, uint32_t number, char ttl = 64, uint32_t source = 1) {
+    static const std::string kPlain = Hex(Segment(1));
+    std::string numbers;
+    AppendBig(numbers, uint64_t{number} << 32 | source, 8);
+    std::string frame = kPlain;
+    frame.replace(18, 2, numbers, 2, 2).replace(26, 4, numbers, 4, 4).replace(38, 4, numbers, 0, 4);
+    frame[22] = ttl;
+    check_.Add(*IpView::Of({Link::kEthernet, frame}), 0, time, time / kSecond);
+  }
+
+  // Why the captures of two switches are refused.
+  std::string Refusal(const std::string& a, const std::string& b) {
+    Save("a.pcapng", kBigSection + Interface(1) + a);
+    Save("b.pcapng", kBigSection + Interface(1) + Interface(1) + b);
+    return std::string(OpenCaptures(folder_, config_).status().message());
+  }
+
+  static int CountDoubtful(const CaptureIndex& index) {
+    int count = 0;
+    for (const uint64_t word : index.doubtful.words) count += std::popcount(word);
+    return count;
+  }
+
   std::set<Window> Doubled(const std::string& blocks) { return Index(blocks).doubled; }
+
+  RepeatCheck check_;
+  Config config_ = {.window_length = kSecond};
 };
 
 TEST_F(RepeatCheckTest, NamesEachWindowWithATwinOnceTheFileHasEnough) {
@@ -156,7 +185,7 @@ TEST_F(RepeatCheckTest, WithoutDirectionsWhatPassesACorePortAndAnotherIsWithheld
   const std::string others = Repeated(3, 9, {0}, 1);
   EXPECT_EQ(Lacking(core + others), "........");
   const std::string both_ways = core + Repeated(1, 1'500, {20}, 1) + others;
-  EXPECT_THAT(Doubled(both_ways), testing::ElementsAre(1, 3));
+  EXPECT_TRUE(Index(both_ways).counts_nothing);
   EXPECT_EQ(Lacking(both_ways), ".xxx....");
   std::string directed = Interface(1);
   for (int i = 1; i <= 60; ++i) {
@@ -174,10 +203,114 @@ TEST_F(RepeatCheckTest, JudgesEveryWindowOfALongCapture) {
     for (int i = 0; i < 1'200; ++i) {
       std::string frame = plain;
       frame.replace(42, 4, Hex(fmt::format("{:08x}", window % 2 == 0 ? i / 2 : i)));
-      check.Add({Link::kEthernet, frame}, window * kSecond + i, window);
+      check.Add(*IpView::Of({Link::kEthernet, frame}), 0, window * kSecond + i, window);
     }
   }
   EXPECT_THAT(check.Finish(), testing::AllOf(testing::SizeIs(100), testing::Contains(198)));
+}
+
+TEST_F(RepeatCheckTest, CopiesAreFoundAnywhereInAWindow) {
+  for (uint32_t i = 0; i < 12'000; ++i) {
+    Show(Nanos{i} * 50'000, 2 + i);
+    if (i >= 9'000) Show(Nanos{i} * 50'000 + 20'000, 2 + i);
+  }
+  EXPECT_THAT(check_.Finish(), testing::ElementsAre(0));
+}
+
+TEST_F(RepeatCheckTest, ARoutersCopiesAreFoundThoughLateAndFew) {
+  for (uint32_t i = 0; i < 1'000; ++i) Show(Nanos{i} * 100'000, 2 + i);
+  for (uint32_t i = 0; i < 8; ++i) Show(300 * kMillisecond, 2 + i, 63);
+  EXPECT_THAT(check_.Finish(), testing::ElementsAre(0));
+}
+
+TEST_F(RepeatCheckTest, ProbesThatGoFurtherEachTimeAreNoCopies) {
+  for (uint32_t i = 0; i < 100; ++i) Show(i, 2 + i, 1);
+  for (uint32_t i = 0; i < 100; ++i) Show(300 * kMillisecond, 2 + i, 2);
+  EXPECT_THAT(check_.Finish(), testing::IsEmpty());
+}
+
+TEST_F(RepeatCheckTest, NumbersThatRecurHideNoMirror) {
+  for (uint32_t i = 0; i < 4'000; ++i) Show(Nanos{i} * 50'000, 2 + i / 2 % 100);
+  EXPECT_THAT(check_.Finish(), testing::ElementsAre(0));
+}
+
+TEST_F(RepeatCheckTest, InADoubledCaptureAFloodClearsNoWindow) {
+  for (uint32_t i = 0; i < 120; ++i) Show(Nanos{i} * 20'000, 2 + i / 2);
+  for (uint32_t i = 0; i < 4'000; ++i) Show(kSecond + i, 7, 64, i / 2);
+  for (uint32_t i = 0; i < 50'000; ++i) Show(2 * kSecond + i, 1'000 + i);
+  for (uint32_t i = 0; i < 100; ++i) Show(3 * kSecond + i, 500 + i);
+  EXPECT_THAT(check_.Finish(), testing::ElementsAre(0, 1, 2));
+}
+
+TEST_F(RepeatCheckTest, PiecesThatOverlapBrieflyAreDoubledThoughTheirTimesDiffer) {
+  for (uint32_t i = 0; i < 3'000; ++i) Show(i * kMillisecond, 2 + i);
+  for (uint32_t i = 2'000; i < 5'000; ++i) Show(i * kMillisecond + 1'000, 2 + i);
+  EXPECT_THAT(check_.Finish(), testing::ElementsAre(2));
+}
+
+TEST_F(RepeatCheckTest, SoAreThoseThatOverlapForLong) {
+  for (const Nanos delay : {0, 1'000}) {
+    for (uint32_t i = 0; i < 100'000; ++i) Show(i * kMillisecond + delay, 2 + i);
+  }
+  EXPECT_THAT(check_.Finish(), testing::SizeIs(100));
+}
+
+TEST_F(RepeatCheckTest, ADoubledWindowKeepsOneFrameOfEachPacket) {
+  std::string blocks =
+      RecordAt(999'999, Segment(7)) + Record(1, Segment(7)) + Repeated(1, 50, {0, 20});
+  for (int i = 0; i < 200; ++i) blocks += RecordAt(1'500'000 + i, Segment(100 + i));
+  const CaptureIndex index = Index(blocks);
+  EXPECT_THAT(index.doubled, testing::Contains(1));
+  EXPECT_EQ(CountDoubtful(index), 51);
+  EXPECT_TRUE(index.doubtful.Has(1));
+}
+
+TEST_F(RepeatCheckTest, SwitchesThatShareTheirPacketsAreRefused) {
+  const std::string own = Repeated(2, 100, {0});
+  EXPECT_EQ(Refusal(Repeated(1, 20, {0}), own), "");
+  EXPECT_THAT(Refusal(Repeated(1, 20, {0}), Repeated(1, 20, {4'000}) + own),
+              testing::HasSubstr("[core_ports]"));
+  EXPECT_EQ(Refusal(Repeated(1, 20, {0}), Repeated(1, 20, {900'000}) + own), "");
+  config_.captures["b"].ports = {0};
+  EXPECT_EQ(Refusal(Repeated(1, 20, {0}), Repeated(1, 20, {4'000}, 1) + own), "");
+  config_.captures["b"] = {.counts_repeats = true};
+  EXPECT_EQ(Refusal(own, own), "");
+}
+
+TEST_F(RepeatCheckTest, EqualDatagramsAtTwoSwitchesAreCopiesOnlyIfARouterLiesBetween) {
+  const auto datagrams = [](int64_t micros, const std::string& ttl) {
+    std::string blocks;
+    for (int i = 1; i <= 20; ++i) {
+      const std::string udp = fmt::format("04d2 0035 000a 0000 {:04x}", i);
+      blocks += RecordAt(micros, kMacs + "0800" + Ipv4("11", udp, kEnds, ttl));
+    }
+    return blocks;
+  };
+  EXPECT_EQ(Refusal(datagrams(0, "40"), datagrams(4'000, "40")), "");
+  EXPECT_NE(Refusal(datagrams(0, "40"), datagrams(4'000, "3f")), "");
+}
+
+TEST_F(RepeatCheckTest, KnownBugForgedTwinsHideAFloodWithOneSequenceNumber) {
+  std::string blocks = Repeated(1, 60, {0, 20});
+  for (int i = 0; i < 500; ++i) blocks += Record(1, Segment(1, fmt::format("{:08x}c6336407", i)));
+  KNOWN_BUG(EXPECT_LT(CountDoubtful(Index(blocks)), 500));
+}
+
+TEST_F(RepeatCheckTest, ACopyOfAFileIsRefusedThoughItsPacketsHaveNoNumbers) {
+  std::string blocks;
+  for (int i = 0; i < 8; ++i) blocks += Record(1, Segment(0, fmt::format("{:016x}", i)));
+  EXPECT_THAT(Refusal(blocks, blocks), testing::HasSubstr("begin with the same packets"));
+  EXPECT_EQ(Refusal(Record(1) + Record(2), Record(1) + Record(2)), "");
+}
+
+TEST_F(RepeatCheckTest, KnownBugTranslationBetweenSwitchesHidesWhatTheyShare) {
+  std::string inside;
+  std::string outside;
+  for (int i = 1; i <= 100; ++i) {
+    inside += RecordAt(i, Segment(i));
+    outside += RecordAt(4'000 + i, Segment(i, kOtherEnds, "3f"));
+  }
+  KNOWN_BUG(EXPECT_NE(Refusal(inside, outside), ""));
 }
 
 }  // namespace

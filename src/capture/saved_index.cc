@@ -25,6 +25,7 @@ struct SavedIndex {
   std::vector<std::pair<Window, Window>> lacking;
   std::vector<Window> doubled;
   RecordSet doubtful;
+  bool counts_nothing = false;
   PortFilter filter;
   std::vector<std::string> warnings;
 };
@@ -42,6 +43,7 @@ std::string EncodeIndex(const CaptureIndex& index) {
                       .extent = index.extent,
                       .doubled = {index.doubled.begin(), index.doubled.end()},
                       .doubtful = index.doubtful,
+                      .counts_nothing = index.counts_nothing,
                       .filter = index.filter,
                       .warnings = index.warnings};
   for (const auto& piece : index.pieces) saved.pieces.push_back(piece.filename());
@@ -79,6 +81,7 @@ std::optional<CaptureIndex> DecodeIndex(std::string_view bytes,
   index.extent = saved->extent;
   index.doubled = {saved->doubled.begin(), saved->doubled.end()};
   index.doubtful = std::move(saved->doubtful);
+  index.counts_nothing = saved->counts_nothing;
   index.filter = std::move(saved->filter);
   index.warnings = std::move(saved->warnings);
   for (const auto& [first, last] : saved->lacking) {

@@ -1,0 +1,26 @@
+# Finding copies by a sample that a hash chooses
+
+**Problem.** [The check for doubled mirrors](capture-rule.md) read each window's first 1,000 frames, of one capture. An independent model tester showed six inputs in which packets counted twice in an `exact` result, and one in which 100 packets emptied a window.
+
+**Choice.** Every frame's key is hashed, and a window keeps the keys that begin with enough zero bits to leave at most 1,024. Copies share a key, so a sample has all of them or none, in any capture. The evidence only refuses or degrades. No frame is dropped from an exact result.
+
+| evidence | outcome |
+|---|---|
+| Twins are a twentieth of the sample, in the capture or in a window that has 50. | The capture is doubled. |
+| Eight packets with an identification come again with the same ends and fewer hops left. | The capture is doubled. |
+| The capture goes back to windows that were judged, and repeats eight packets within 1 ms. | The capture is doubled. |
+| Two switches' files begin with the same 1,000 records and times, or all if they have fewer. Eight of the frames differ. | Refused. |
+| Two switches' samples of 16,384 share eight more packets within 0.5 s than further apart. | Refused. |
+
+In a doubled capture, a window stays exact only if its sample has no twin, has eight packets that came once, and would have shown as many twins as the other windows have. A further reading keeps one frame of each key in the rest, which gives lower bounds.
+
+**A wrong guess** was that a packet with the same ends and payload at two switches must be a copy. Five of six generated scenarios were refused. An application may send a datagram again, so one without an identification is now evidence only if its hops differ. The two scenarios that were tried again passed.
+
+**Clean input.** Of 22 public captures, 19 give the same statuses and counts as before. The other three were degraded and still are. Two doubled ones now count 3 and 15 packets, where they counted none, and one leaves out a frame over the MTU.
+
+**No fix is possible** for these pairs, which are the same bytes:
+
+- A mirror that doubles SYNs without an identification or a sequence number, and a tool that sends each such SYN twice.
+- A mirror that doubles a few packets unchanged, and a link that duplicates as few.
+
+**Still open.** Translation between two switches hides what they share, as does translation with a delay of over 1 ms within one capture. Without the addresses, a flood's packets are equal by chance too often. A capture that `node add` or a cluster file gives is not compared with the others.

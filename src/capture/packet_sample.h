@@ -1,0 +1,55 @@
+// A sample of a capture's packets that a hash chooses, so that two captures choose the same ones.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+
+namespace needlepoint {
+
+// Whether a sample that has been halved so often still takes the key.
+constexpr bool IsSampled(uint64_t key, int halvings) { return std::countl_zero(key) >= halvings; }
+
+class PacketSample {
+ public:
+  struct Entry {
+    uint64_t key = 0;  // Of its Fingerprint.
+    uint64_t flow = 0;
+    Nanos time = 0;
+    uint32_t further_hash = 0;
+    uint8_t further_bytes = 0;
+    uint8_t hops_left = 0;
+    bool is_bare_datagram = false;  // Only its payload tells it from the next.
+
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  void Add(const Entry& entry);
+
+  // The packets that it has just twice, at most so far apart.
+  size_t CountRepeats(Nanos within) const;
+
+  // Two of the samples that have too many packets in common for chance, if there are such.
+  static std::optional<std::pair<size_t, size_t>> FindSharing(
+      std::span<const PacketSample> samples);
+
+ private:
+  struct Match {
+    std::pair<size_t, size_t> samples;
+    Nanos apart = 0;
+    bool may_be_resent = false;
+  };
+
+  static std::vector<Match> FindMatches(std::span<const PacketSample> samples,
+                                        size_t most_sightings);
+
+  int halvings_ = 0;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace needlepoint

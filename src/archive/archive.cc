@@ -153,6 +153,7 @@ void Archive::ReadLayer(Layer layer, const Wanted& wanted,
     ending = EndingOf(layer, *piece);
     if (end == ending.window) break;
   }
+  if (layer == Layer::kUndone) ending = {end};  // So that no later batch has a window of this one.
   // With an error, it also gives the segment that failed.
   const auto read = [disk = disk_, pieces, wanted, end, ending] {
     using Outcome = std::pair<absl::StatusOr<delivery::Batch>, SegmentId>;

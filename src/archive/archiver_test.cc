@@ -299,6 +299,18 @@ TEST_F(ArchivesTest, OnePlannersSettingDeletesNoHistory) {
   EXPECT_LT(History(2, "a").value().size(), 3 * kRetained);
 }
 
+TEST_F(ArchivesTest, KnownBugHistoryThatALowerKeepDeletedComesBack) {
+  Start();
+  Play(60);
+  for (const Nanos keep : {kLength, Config().history_keep}) {
+    cluster_.config.history_keep = keep;
+    for (const int planner : {0, 1, 2}) Restart(planner);
+    Play(5);
+  }
+  const Lines lines = History(0, "a").value();
+  KNOWN_BUG(EXPECT_EQ(lines.size(), Committed("a").size()));
+}
+
 TEST_F(ArchivesTest, PlannersThatHaveNeverRunExpireNothing) {
   cluster_.config.planner_nodes = 1;
   control::PutFirstPlan(database_, cluster_);
@@ -426,6 +438,23 @@ TEST_F(RestoredTest, OneBackupIsRestoredTwiceAndThenADiskIsLost) {
   planners_[0].reset();
   planners_[1].reset();
   ExpectWhatWasFirstDelivered(2);
+}
+
+TEST_F(RestoredTest, AWindowForWhichTheQueryHadNoResultAtTheTimeHasItsNewOne) {
+  Start();
+  Play(25);
+  const Backup backup = TakeBackup();
+  for (int pauses = 0; pauses < 2; ++pauses) {
+    Play(12);
+    for (const Window end = next_ + 25; next_ < end; ++next_) {
+      time_.RunFor(kLength);
+      control::PutResults(database_, {RandomResult("b", next_)}, next_ + 1);
+    }
+  }
+  Restore(backup);
+  ExpectWhatWasFirstDelivered(0);
+  Play(40);
+  ExpectWhatWasFirstDelivered(1);
 }
 
 TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {

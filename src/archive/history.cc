@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <deque>
+
+#include "base/time_format.h"
 #include "store/keys.h"
 
 namespace needlepoint::archive {
@@ -98,6 +101,17 @@ Batch MergeEvents(const Batch& first, const Batch& second) {
   return merged;
 }
 
+// The first of the cluster's windows whose packets the result counts.
+Window FirstCounted(const delivery::Record& result, Nanos window_length) {
+  const std::string_view line = result.lines[0];
+  const std::string member = fmt::format(R"("window":{},"start":")", result.window);
+  const size_t found = line.find(member);
+  if (found == std::string::npos) return result.FirstWindow();
+  const std::string_view rest = line.substr(found + member.size());
+  const Nanos start = ParseInstant(std::string(rest.substr(0, rest.find('"')))).value_or(kNever);
+  return result.FirstWindow() - std::max<Window>(result.window - start / window_length, 0);
+}
+
 class PageReader : public std::enable_shared_from_this<PageReader> {
  public:
   PageReader(const control::Context& context, Archive& archive, HistoryRequest request,
@@ -127,15 +141,45 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
   }
   Window LegLast() const { return std::min(at_.last, leg_end_ - 1); }
 
+  // Gives the undone results that come next. Where the query had none at the time, it leaves a leg
+  // for the current ones. False if more must be read first, or the page is full.
+  bool AddUndoneResults() {
+    for (; !undone_.empty(); undone_.pop_front()) {
+      const delivery::Record& next = *undone_.front();
+      if (next.window < at_.first) continue;
+      if (at_.first < next.FirstWindow() && at_.first < FirstCounted(next, context_.WindowLength()))
+        break;
+      if (!AddResult(next)) return false;
+      at_.stored = at_.first;
+      if (at_.first > LegLast()) return true;
+    }
+    leg_end_ = undone_.empty() ? undone_end_ : undone_.front()->FirstWindow();
+    return at_.first < leg_end_;
+  }
+
+  void ReadUndoneResults() {
+    const Wanted wanted{request_.feed.log(), request_.queries, at_.first, at_.last};
+    archive_.ReadLayer(
+        Layer::kUndone, wanted,
+        [this, self = shared_from_this()](const absl::StatusOr<Batch>& batch) {
+          if (!batch.ok()) return Take(batch);
+          undone_.assign(batch->records.begin(), batch->records.end());
+          std::erase_if(undone_, [&](const auto& record) { return record->window < at_.first; });
+          // A batch that is full may end inside a stretch, which the next one has.
+          undone_end_ = undone_.empty() ? batch->end : undone_.back()->window + 1;
+          Continue();
+        });
+  }
+
   // Moves on to the next leg if this one is read.
   bool EndLeg() {
-    const Window stored_end = leg_is_undone_ ? leg_end_ : kNever;
-    if (at_.stored < stored_end && (OfEvents() ? at_.stored : at_.first) <= LegLast()) return false;
+    if (at_.stored < kNever && (OfEvents() ? at_.stored : at_.first) <= LegLast()) return false;
     at_.first = at_.stored = LegLast() + 1;
     return true;
   }
 
   void SkipLost() {
+    if (at_.first > LegLast()) return;
     for (const Span& gap : archive_.inventory().Lost() - archive_.Held()) {
       if (at_.stored < gap.lower() || at_.stored >= gap.upper()) continue;
       // The windows just before it that have had no result may have been in a bundle inside it.
@@ -151,18 +195,21 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     const Window start = archive_.inventory().lineage.start;
     if (at_.first < start) page_.kept_from = at_.first = start;
     at_.stored = std::max(at_.stored, at_.first);
+    bool reads_undone = false;
     do {
       if (at_.first > at_.last) return done_(std::move(page_));
       ChooseLeg();
-      if (OfEvents() || !leg_is_undone_) SkipLost();
+      reads_undone = leg_is_undone_ && !OfEvents() && !AddUndoneResults();
+      if (reads_undone) break;
+      SkipLost();
     } while (EndLeg());
     if (bytes_ >= kHistoryPageBytes || ++batches_ > kBatchesPerPage) {
       page_.next = at_;
       return done_(std::move(page_));
     }
     const auto take = std::bind_front(&PageReader::Take, shared_from_this());
-    if (!leg_is_undone_) return ReadCurrent(take);
-    if (!OfEvents()) return archive_.ReadLayer(Layer::kUndone, Rest(), take);
+    if (reads_undone) return ReadUndoneResults();
+    if (!leg_is_undone_ || !OfEvents()) return ReadCurrent(take);
     // A window has one result, which is its first. But all of its events were delivered.
     ReadCurrent([self = shared_from_this(), take](absl::StatusOr<Batch> current) {
       if (!current.ok()) return take(current);
@@ -226,6 +273,8 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
   HistoryCursor at_ = request_.cursor;
   Window leg_end_ = kNever;
   bool leg_is_undone_ = false;
+  std::deque<delivery::SharedRecord> undone_;  // All the results that are left of those before
+  Window undone_end_ = 0;                      // this window.
   HistoryPage page_;
   size_t bytes_ = 0;
   int batches_ = 0;

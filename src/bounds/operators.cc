@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/status.h"
+#include "base/require.h"
 #include "bounds/expression.h"
 #include "bounds/keep.h"
 #include "bounds/totals.h"
@@ -119,7 +119,7 @@ class Evaluator {
       Tidy(outputs_[i], bundles_);
     }
     Relation& answer = outputs_.back();
-    NP_CHECK(answer.columns.size() == steps_.back().columns.size());
+    NP_REQUIRE(answer.columns.size() == steps_.back().columns.size());
     answer.columns = steps_.back().columns;
     std::erase_if(answer.rows, [](const Row& row) { return row.most == 0; });
     bundles_.Unbundle(answer);
@@ -173,7 +173,7 @@ class Evaluator {
       case StepKind::kKeep:
         return Keep(step, std::move(input), outputs_[step.inputs[1]]);
       default:
-        NP_CHECK(step.inputs.size() == 2);
+        NP_REQUIRE(step.inputs.size() == 2);
         return Join(step, std::move(input), outputs_[step.inputs[1]], work_);
     }
   }

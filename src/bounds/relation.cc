@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/status.h"
+#include "base/require.h"
 
 namespace needlepoint::bounds {
 
@@ -21,7 +21,7 @@ bool Row::IsExact() const {
 
 uint32_t Relation::IndexOf(const std::string& name) const {
   const auto found = std::ranges::find(columns, name, &query::Column::name);
-  NP_CHECK(found != columns.end());
+  NP_REQUIRE(found != columns.end());
   return found - columns.begin();
 }
 

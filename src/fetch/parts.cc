@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/status.h"
+#include "base/require.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -111,7 +111,7 @@ int64_t TopFloor(int64_t rows, int64_t last_place) {
 
 bounds::SplitQuery PartQuery(const bounds::SplitQuery& query, uint32_t leaf, int64_t top_floor) {
   const std::optional<Division> division = DivideSteps(query, leaf);
-  NP_CHECK(division.has_value());
+  NP_REQUIRE(division.has_value());
   bounds::SplitQuery part = query;
   part.steps = division->part;
   const auto last = [&] { return static_cast<uint32_t>(part.steps.size() - 1); };

@@ -1,4 +1,4 @@
-// What a result blames when its run had to wait for the budget.
+// What a result blames when its run had to wait for the budget, or for a switch.
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -30,6 +30,27 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
+
+// Its three rounds take longer than a run may, though each answer comes before it seems silent.
+TEST_F(BlameTest, AResultThatASlowSwitchLeavesUnfinishedNamesIt) {
+  Publish(kFirst, {Query("a", 0), Query("one_round", 0, 1)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  switches_[2].slowness = 1'300 * kMillisecond;
+  ExpectExact("one_round", 8, kWindow);
+  ASSERT_GE(Results("a").size(), 7);
+  for (const Delivery& result : Results("a")) EXPECT_EQ(result.missing, 1) << result.window;
+}
+
+TEST_F(BlameTest, NoSwitchIsNamedWhenAllAreAsSlow) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  for (FakeSwitch& fake : switches_) fake.slowness = 1'300 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 8));
+  EXPECT_FALSE(Results("a").at(5).exact);
+  EXPECT_TRUE(Results("a").at(5).blames_deadline);
+}
 
 class CutOffTest : public BlameTest {
  protected:

@@ -4,6 +4,8 @@
 #include <array>
 #include <numeric>
 
+#include "stream/contained.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -65,7 +67,7 @@ std::optional<Finished> BlankResults::MakeOne(const Pending& pending) {
     run->GiveUp(index);
   }
   const std::array findings = {run->Finish(std::nullopt).findings};
-  return FinishResult(*setup, findings, pending, context_.timing.window);
+  return ContainedResult(*setup, findings, pending, context_.timing.window);
 }
 
 }  // namespace needlepoint::stream

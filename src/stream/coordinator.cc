@@ -6,6 +6,8 @@
 #include <array>
 #include <cmath>
 
+#include "stream/contained.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -154,7 +156,10 @@ void Coordinator::TakeFindings(Part& part, protocol::PartReport report) {
   fetch::RunSetup setup = setup_;
   setup.slices = part.piece.slices;
   const bool fits = report.findings && fetch::Fits(*report.findings, setup);
-  NP_CHECK(fits || remote);
+  if (!fits && !remote) {
+    failed_ = part.done = true;
+    return;
+  }
   if (remote) other_tuples_ += report.Tuples();
   if (!fits) return tools_.placer.NoteFailure(node);
   if (part.findings) other_tuples_ += part.findings->usage.tuples;
@@ -473,6 +478,18 @@ void Coordinator::Remember() {
   tools_.partitions.Remember(pending_, std::move(pieces), slices, record, last_place_, rows);
 }
 
+// The bounds allow already for what those switches have not said, so they stay as they are.
+void Coordinator::BlameLaggards(fetch::Findings& findings) const {
+  if (findings.stopped != query::Reason::kDeadline) return;
+  const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
+  for (const uint32_t index : tools_.puller.Laggards()) {
+    if (index >= outsiders.size() || outsiders[index]) continue;
+    if (!findings.HasBounded()) findings.bounded = findings.seen;
+    const auto place = std::ranges::lower_bound(findings.missing, index);
+    if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);
+  }
+}
+
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (last_step_ && tools_.queue.IsOverdue(*last_step_)) {
     last_step_.reset();
@@ -488,12 +505,13 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   for (Part& part : parts_) {
     if (!part.findings) continue;
     for (const auto& row : part.findings->seen) cells += std::max(row.cells.size(), kLeastColumns);
-    all->push_back(*std::move(part.findings));
+    BlameLaggards(all->emplace_back(*std::move(part.findings)));
   }
+  if (failed_) *all = {FailedFindings(setup_)};
   auto finished = std::make_shared<std::optional<Finished>>();
   const auto work = [=, setup = setup_, pending = pending_, length = context_.timing.window,
                      tuples = other_tuples_] {
-    finished->emplace(FinishResult(setup, *all, pending, length)).usage.tuples += tuples;
+    finished->emplace(ContainedResult(setup, *all, pending, length)).usage.tuples += tuples;
   };
   const auto hand_over = [this, finished, done = std::move(done)] {
     last_step_.reset();

@@ -108,6 +108,7 @@ class Coordinator {
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
+  void BlameLaggards(fetch::Findings& findings) const;
   bool HasGrown() const;
   int64_t ExpectedRows() const;
   // With the rows that the next result is expected to name.
@@ -126,6 +127,7 @@ class Coordinator {
   int64_t other_tuples_ = 0;           // Of findings, and of parts that were begun again.
   std::optional<int64_t> last_place_;  // As the parts of a `top` found it.
   bool finishing_ = false;
+  bool failed_ = false;                         // The computation of a part has, on this node.
   std::shared_ptr<WorkQueue::Step> last_step_;  // While the result is made on another thread.
 };
 

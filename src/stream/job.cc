@@ -323,7 +323,7 @@ bool Job::CheckCutOff() {
 
 bool Job::IsStraggler(const Question& question, Nanos awake) const {
   const std::optional<Nanos>& sent = question.request->first_sent;
-  return sent && awake - *sent >= puller_.Patience(question.request->switch_index);
+  return sent && awake - *sent >= puller_.Patience();
 }
 
 bool Job::LacksMostSwitches() const {
@@ -372,6 +372,8 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
     }
   }
+  // Questions wait here for a slow link, as they do for the budget.
+  if (stopped && !waited && !puller_.Laggards().empty()) stopped = query::Reason::kDeadline;
   // A run that is finished takes no more answers.
   DropRequests();
   worker_.Compute(

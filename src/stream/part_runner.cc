@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "fetch/assemble.h"
+#include "stream/contained.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -251,7 +252,7 @@ void PartRunner::EndWithNothing(Part& part) {
   setup->slices = part.terms.slices;
   setup->last_place = part.terms.last_place;
   part.ending = true;
-  KeepFindings(part, Describe(part, State::kDone), fetch::NothingFound(*std::move(setup)));
+  KeepFindings(part, Describe(part, State::kDone), ContainedNothingFound(*setup));
   part.job->Abandon();
 }
 

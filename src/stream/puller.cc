@@ -107,6 +107,17 @@ Nanos Puller::Leeway(const Link& link) const {
   return std::min(2 * std::max(link.lag, usual_lag_), context_.timing.silent_after * 3 / 4);
 }
 
+Nanos Puller::Patience() const { return context_.timing.straggler_wait + Leeway(Link{}); }
+
+std::vector<uint32_t> Puller::Laggards() const {
+  const Nanos most_lag = Patience() - context_.timing.round_trip;
+  std::vector<uint32_t> laggards;
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    if (links_[index].lag > most_lag) laggards.push_back(index);
+  }
+  return laggards;
+}
+
 // A pull that leaves before the close waits at the switch.
 Nanos Puller::AnswerableAt(Window window) const {
   return context_.clock.Awake() +

@@ -39,12 +39,13 @@ class Puller {
     return switch_index < links_.size() && links_[switch_index].silent;
   }
 
-  // How long a round waits for it, which is longer while its link or most links are slow.
-  Nanos Patience(uint32_t switch_index) const {
-    return context_.timing.straggler_wait + Leeway(links_[switch_index]);
-  }
+  // How long a round waits for a switch, which is longer while most links are slow.
+  Nanos Patience() const;
 
-  // It has owed an answer for as long as a round waits for a straggler.
+  // The switches that answer, but have lately taken longer than that.
+  std::vector<uint32_t> Laggards() const;
+
+  // It has owed an answer for longer than its link, or most links, would explain.
   bool Overdue(uint32_t switch_index) const {
     return switch_index < links_.size() && links_[switch_index].unanswered_since &&
            Overdue(links_[switch_index], context_.clock.Awake());

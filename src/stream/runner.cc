@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "packet/timeline.h"
+#include "stream/contained.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -30,7 +31,7 @@ constexpr int64_t kSmallRound = 3;  // In tuples a switch.
 Runner::Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
                Peers& peers, Committer& committer)
     : context_(context),
-      make_run_(std::move(make_run)),
+      make_run_(Contained(std::move(make_run))),
       results_(results),
       puller_(puller),
       committer_(committer),

@@ -1,0 +1,21 @@
+// Keeps a query whose computation throws from ending the process. The query is stored, so each
+// node that took it over would end in the same way.
+#pragma once
+
+#include "stream/finished.h"
+#include "stream/run_setup.h"
+
+namespace needlepoint::stream {
+
+// The findings of a whole query whose computation has failed: every key is in doubt.
+fetch::Findings FailedFindings(const fetch::RunSetup& setup);
+
+// Once one of its runs has thrown, that asks for nothing more, and ends with FailedFindings.
+RunFactory Contained(RunFactory make_run);
+
+// fetch::NothingFound and FinishResult, which fall back on FailedFindings.
+fetch::Findings ContainedNothingFound(const fetch::RunSetup& setup);
+Finished ContainedResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
+                         const Pending& pending, Nanos window_length);
+
+}  // namespace needlepoint::stream

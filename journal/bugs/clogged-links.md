@@ -77,6 +77,18 @@ A switch that is short of CPU is another matter. Once it is over a window behind
 
 **Still open.** In the first slow window a node at the back hears nothing, so it cannot know that it is not cut off. From 1.7 s a round, the probes and takeovers of that window fill the links for good.
 
+**On real processes,** the independent model tester `record` showed it with links that the calm questions fill to 70% (`slow_links_clog`). Three more changes were tried there, one run each, and none was kept.
+
+| tried | exact of 240, in the first slow windows |
+|---|---|
+| nothing | 0, 0, 0, 0 |
+| a connection is given up after 4 s without an acknowledgement, not 0.5 s | 140, 0, 0, 0 |
+| that, and probes every 2 s while most switches owe an answer | 80, 0, 0, 0 |
+| both, and no takeover from a cut-off owner before 2.5 s | 80, 20, 4, 0 |
+| only the last two | 0, 0, 0, 0 |
+
+So new connections add to the load. The guess for the rest is TCP's own retransmissions, as the queue jumps from nothing to 2 s at each close. When the limit was lifted, all results were exact again at once.
+
 **Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow`, expected to fail.
 
 **On many hosts again.** After these changes, [a run at a quarter of the packet rate](../wide-on-many-hosts.md) had no late result. But a few switches were short of CPU, most results named one, and p99 was 5.0 s.

@@ -135,9 +135,8 @@ TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
   }
 }
 
-TEST_F(Simulation, KnownBugNoSwitchIsNamedWithoutACause) {
-  const auto violations = Simulate(4'637).violations;
-  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
+TEST_F(Simulation, ANodeThatMissedAPlanReleasesNoWindowThatPreviousReads) {
+  for (const Violation& violation : Simulate(4'637).violations) ADD_FAILURE() << violation.what;
 }
 
 TEST_F(Simulation, ASuccessorKnowsWhatALightResultTakes) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/known_bug.h"
 #include "packet/make_packet.h"
@@ -100,6 +101,20 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
   };
   const nlohmann::json affected = results_.at("sources").at(0)["affected"];
   KNOWN_BUG(EXPECT_EQ(std::count_if(affected.begin(), affected.end(), covers_all), 0));
+}
+
+// The flood's windows together name enough rows for all, but each names much the same victims.
+TEST_F(Starvation, KnownBugEveryVictimIsNamedInSomeWindowOfAFlood) {
+  constexpr size_t kVictims = 24;
+  AddFloodedQuery("a", kVictims);
+  RunFlood();
+  std::multiset<std::string> rows;
+  for (const nlohmann::json& result : results_.at("a")) {
+    for (const nlohmann::json& row : result["rows"]) rows.insert(row.dump());
+  }
+  ASSERT_GE(rows.size(), kVictims);
+  const std::set<std::string> named(rows.begin(), rows.end());
+  KNOWN_BUG(EXPECT_EQ(named.size(), kVictims));
 }
 
 // The sample that proves a count over 600 is about 205 tuples.

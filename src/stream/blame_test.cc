@@ -1,4 +1,5 @@
 // What a result blames when its run had to wait for the budget, or for a switch.
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -30,6 +31,16 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
+
+// It cannot be divided, and needs under half of what the four nodes can take in.
+TEST_F(BlameTest, KnownBugNoResultIsThrottledWhileMostOfTheBudgetIsIdle) {
+  cluster_.config.budget = 4'000;
+  Publish(kFirst, {Query("a", 0, 1'280)});
+  Launch(4, 4);
+  time_.RunUntil(Close(kFirst + 6));
+  const Delivery result = Results("a").at(4);
+  KNOWN_BUG(EXPECT_TRUE(result.exact));
+}
 
 // Its three rounds take longer than a run may, though each answer comes before it seems silent.
 TEST_F(BlameTest, AResultThatASlowSwitchLeavesUnfinishedNamesIt) {

@@ -54,6 +54,7 @@ bool PendingResults::Stands(const Pending& pending) const {
 void PendingResults::Relist() {
   for (auto& [name, state] : queries_) state.open.clear();
   next_ = settled_;
+  listed_end_ = confirmed_end_;
   listed_for_.reset();
 }
 
@@ -213,6 +214,11 @@ void PendingResults::Settle(Window floor, Window settled) {
   Forget();
 }
 
+// The store has no plan up to `closed` that this node lacks, and a settled window can get none.
+void PendingResults::ConfirmPlans(Window closed) {
+  confirmed_end_ = std::max(confirmed_end_, std::min({listed_end_, closed + 1, settled_}));
+}
+
 void PendingResults::Forget() {
   plans_.ForgetBefore(OldestNeeded());
   std::erase_if(queries_, [&](const auto& entry) {
@@ -359,6 +365,7 @@ void PendingResults::TakeAudit(const store::TxnResult& reading, Window closed, b
   Window latest = -1;
   for (const auto& [query, cursor] : cursors_.by_query) latest = std::max(latest, cursor.last);
   Settle(read->floor, std::min({OldestOpen(), closed + 1, latest + 1}));
+  ConfirmPlans(closed);
   if (settled_ <= read->settled) return;
   released_ = true;
   Run({.then = {store::kSettled.Put(settled_)}}, [](const auto&) {});
@@ -410,18 +417,21 @@ void PendingResults::ReadNear(std::vector<std::string> names, Window closed) {
   const store::Condition guard = plans_.Guard(closed);
   reads.push_back(
       {.range = guard.range, .limit = 1, .keys_only = true, .modified_after = guard.revision});
-  Run({.then = std::move(reads)}, [this, names = std::move(names), asked = context_.clock.Trace()](
-                                      absl::StatusOr<store::TxnResult> result) {
-    --reads_;
-    if (!result.ok()) return;
-    if (!result->entries.back().empty()) plans_.Refresh();
-    for (const std::string& name : names) {
-      if (const auto state = queries_.find(name); state != queries_.end()) {
-        state->second.read_at = asked;
-      }
-    }
-    MergeNear(names, *result, false);
-  });
+  Run({.then = std::move(reads)},
+      [this, closed, guard = guard.revision, names = std::move(names),
+       asked = context_.clock.Trace()](absl::StatusOr<store::TxnResult> result) {
+        --reads_;
+        if (!result.ok()) return;
+        if (!result->entries.back().empty()) plans_.Refresh();
+        for (const std::string& name : names) {
+          if (const auto state = queries_.find(name); state != queries_.end()) {
+            state->second.read_at = asked;
+          }
+        }
+        MergeNear(names, *result, false);
+        if (result->entries.back().empty() && plans_.Guard(closed).revision == guard)
+          ConfirmPlans(closed);
+      });
 }
 
 }  // namespace needlepoint::stream

@@ -88,8 +88,8 @@ class PendingResults {
   // Every result before this window is committed.
   Window settled() const { return settled_; }
   // No result that is owed, now or later, reads an earlier window.
-  // How far queries look back is known only from the plans of the windows that it has listed.
-  Window OldestNeeded() const { return std::min(settled_, listed_end_) - longest_lookback_; }
+  // How far queries look back is known only from plans that the store has confirmed.
+  Window OldestNeeded() const { return confirmed_end_ - longest_lookback_; }
 
   // Runs a transaction, and judges the store's health by it.
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
@@ -113,6 +113,7 @@ class PendingResults {
   void TakePlaceInLine(Pending& pending) const;
   Window OldestOpen() const;
   void Move(const std::string& query, const store::Cursor& cursor, bool ours);
+  void ConfirmPlans(Window closed);
   void Settle(Window floor, Window settled);
   bool HasBacklog() const;
   bool AuditIsDue(Window closed) const;
@@ -137,6 +138,7 @@ class PendingResults {
   std::optional<Window> listed_for_;  // The `closed` of the last listing.
   int longest_lookback_ = 0;
   Window listed_end_ = 0;
+  Window confirmed_end_ = 0;  // Earlier windows were listed under their final plans.
 
   bool doubted_ = false;
   int reads_ = 0;              // Under way.

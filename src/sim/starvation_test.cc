@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/known_bug.h"
 #include "packet/make_packet.h"
@@ -103,18 +102,22 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
   KNOWN_BUG(EXPECT_EQ(std::count_if(affected.begin(), affected.end(), covers_all), 0));
 }
 
-// The flood's windows together name enough rows for all, but each names much the same victims.
-TEST_F(Starvation, KnownBugEveryVictimIsNamedInSomeWindowOfAFlood) {
-  constexpr size_t kVictims = 24;
-  AddFloodedQuery("a", kVictims);
-  RunFlood();
-  std::multiset<std::string> rows;
-  for (const nlohmann::json& result : results_.at("a")) {
-    for (const nlohmann::json& row : result["rows"]) rows.insert(row.dump());
+// A key that is never a row raises no alert.
+TEST_F(Starvation, KnownBugASmallerAttackBesideAFloodIsNamedInSomeWindow) {
+  AddFloodedQuery("a", 24);
+  for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
+    for (uint32_t i = 0; i < 4U * threshold_; ++i) {
+      const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())), Prefix::V4(10 << 24 | 200),
+                      40'000, 80};
+      workload_.packets.push_back(
+          {i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1), MakeTcp(flow, 0x02)});
+    }
   }
-  ASSERT_GE(rows.size(), kVictims);
-  const std::set<std::string> named(rows.begin(), rows.end());
-  KNOWN_BUG(EXPECT_EQ(named.size(), kVictims));
+  RunFlood();
+  std::string rows;
+  for (const nlohmann::json& result : results_.at("a")) rows += result["rows"].dump();
+  ASSERT_THAT(rows, testing::HasSubstr("10.0.0."));
+  KNOWN_BUG(EXPECT_THAT(rows, testing::HasSubstr("10.0.0.200")));
 }
 
 // The sample that proves a count over 600 is about 205 tuples.

@@ -107,6 +107,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Captures and live interfaces
 
 - [What a capture counts](capture-rule.md)
+- [Finding copies by a sample that a hash chooses](capture-copies.md)
 - [Reading captures](capture-reading.md)
 - [What a capture lacks, or has twice](capture-losses.md)
 - [One mode for the stream role](replay-time.md)

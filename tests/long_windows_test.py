@@ -186,6 +186,21 @@ class LongWindowsTest(ClusterTestCase):
             {"switch-1"} if gone % 8 else set(),
         )
 
+    def test_a_removed_switch_stays_for_a_long_previous(self):
+        queries = """
+            query q every 10m { let x = packets | reduce n = count(); previous(x) }
+            query short { packets | reduce n = count() }"""
+        scenario = 'window = "500ms"\nnetwork = {switches = 2, packets_per_second = 2_000}'
+        inputs = ["--scenario", self.write("s.toml", scenario)]
+        self.succeed("up", *inputs, "--queries", self.write("q.npq", queries))
+        switches = {process["pid"] for process in self.processes("switch")}
+        answer = self.succeed("node", "rm", "switch", "switch-1")
+        gone = int(re.search(r"from window (\d+)", answer)[1])
+        self.result("short", gone)
+        self.add_query("later")
+        self.result("short", gone + 40)  # Its plans have been deleted by then.
+        self.assertLessEqual(switches, set(processes_using(self.dir)))
+
     def test_a_result_that_is_past_the_retention_is_not_overdue(self):
         queries = """
             query hourly every 1h { packets | reduce n = count() by switch }

@@ -108,6 +108,15 @@ Window AfterHandover(Window first, Period period, const std::string& name,
   return first;
 }
 
+// Switches close a long window at its end, so one that ends in skipped time would get no result.
+bool HasWindowCutShort(Period period, Window first_result, const Timeline& timeline) {
+  for (size_t i = 0; i + 1 < timeline.stretches.size(); ++i) {
+    const Window end = period.LastOf(timeline.stretches[i].last);
+    if (end >= first_result && !timeline.Contains(end)) return true;
+  }
+  return false;
+}
+
 Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocation& plan,
                const Training& training, const Network& network) {
   const query::Query& query = *change.query;
@@ -127,6 +136,14 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   if (same_steps && latest->labels == query.labels) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
+    return addition;
+  }
+  if (HasWindowCutShort(period, first_window, change.timeline)) {
+    addition.verdict = {.name = change.name,
+                        .kind = Verdict::Kind::kRefused,
+                        .why =
+                            "this replay skips the end of one of its windows, whose packets would "
+                            "be in no result; give the query to `up` instead"};
     return addition;
   }
   addition.verdict.version = std::max(change.last_version, latest ? latest->version : 0) + 1;

@@ -73,7 +73,8 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
     });
   }
   for (allocate::Change& change : request.changes) {
-    if (change.windows > 0) change.timeline = context_.cluster.timeline;
+    if (change.windows > 0 || (change.query && change.query->every > 0))
+      change.timeline = context_.cluster.timeline;
   }
   if (request.dry_run) return rehearsals_.DryRun(std::move(request), std::move(done));
   if (Additions(request) == 0) {

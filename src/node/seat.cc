@@ -6,6 +6,7 @@
 #include "node/fixed_settings.h"
 #include "node/stream_seat.h"
 #include "packet/timeline.h"
+#include "program/periods.h"
 
 namespace needlepoint::node {
 namespace {
@@ -123,7 +124,7 @@ void EnrollIfDue(Participant& self, const deploy::SwitchEntry& entry,
 // A node that starts after its removal stays, or its supervisor would start it for ever.
 class Retirement {
  public:
-  // Planners delete a plan only when no result can need its windows.
+  // Planners delete a plan only when no result can need its windows, but for a long `previous`.
   void Check(runtime::EventLoop& loop, const plan::Member& member, Window oldest_plan) {
     if (!member.IsRemoved() || member.ServesFrom(oldest_plan)) {
       was_needed_ = true;
@@ -333,7 +334,8 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
     const bool start_moved = origin.first_window != self.start().first_window;
     if (start_moved || IsDueToReseat(self, entry, id, plans))
       return self.loop().Stop(absl::AbortedError(kReseated));
-    retirement->Check(self.loop(), plan->members.switches[id], plans.FirstFrom());
+    retirement->Check(self.loop(), plan->members.switches[id],
+                      plans.FirstFrom() - program::WindowsKept(plan->program));
   });
 }
 

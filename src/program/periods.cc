@@ -41,6 +41,13 @@ std::vector<Program> LongTablesOf(const Program& program) {
   return all;
 }
 
+int64_t WindowsKept(const Program& program) {
+  int64_t windows = 0;
+  for (const Table& table : program.tables)
+    windows = std::max<int64_t>(windows, table.periods_kept * table.period.windows);
+  return windows;
+}
+
 int64_t MirrorsPerSecond(const Table& table, Nanos window_length) {
   return (MostSpills(table) * kSecond + window_length - 1) / window_length;
 }

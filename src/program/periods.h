@@ -14,6 +14,9 @@ std::shared_ptr<const Program> TablesOf(Period period, std::shared_ptr<const Pro
 // are the same if the table can count on from the one into the other.
 std::vector<Program> LongTablesOf(const Program& program);
 
+// For how many windows after its period a long table may still be read.
+int64_t WindowsKept(const Program& program);
+
 // What a long table has to itself of the rates that a switch's tables share.
 int64_t MirrorsPerSecond(const Table& table, Nanos window_length);
 int64_t PinWritesPerWindow(const Table& table);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -264,6 +265,74 @@ TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
   RunInto(18);
   EXPECT_EQ(Results()[11]["version"], 1);
   EXPECT_EQ(Results()[15]["version"], 2);
+}
+
+TEST_F(PastTest, ALongQueryIsRefusedIfTheReplayWouldCutOneOfItsWindowsShort) {
+  workload_.cluster.timeline.stretches = {{kFirstWindow, kFirstWindow + 9},
+                                          {kFirstWindow + 40, kNever}};
+  Start("query short { packets | reduce n = count() }");
+  Replace("query q every 12s { packets | reduce n = count() }");
+  RunInto(2);
+  EXPECT_EQ(Planner().latest().Cached()->plan->queries.size(), 1);
+  Replace("query q every 15s { packets | reduce n = count() }");
+  RunInto(3);
+  EXPECT_EQ(Planner().latest().Cached()->plan->queries.size(), 2);
+}
+
+TEST_F(PastTest, KnownBugALongWindowKeepsWhatASwitchCountedBeforeItsDrain) {
+  Send(1, 0, 9);
+  Start("query q every 30s { packets | reduce n = count() }");
+  RunInto(6);
+  Submit({.drain = {"s0"}});
+  RunInto(12);
+  const int64_t counted = Results().at(9).at("rows").at(0).at("n");
+  KNOWN_BUG(EXPECT_GE(counted, 2 * 10 + 7));
+}
+
+TEST_F(PastTest, KnownBugALongWindowKeepsWhatASwitchCountedBeforeItLeft) {
+  Send(1, 0, 9);
+  Start("query q every 30s { packets | reduce n = count() }");
+  RunInto(5);
+  Submit({.nodes = {{.role = Role::kSwitch, .id = "s0"}}});
+  RunInto(12);
+  const int64_t counted = Results().at(9).at("rows").at(0).at("n");
+  KNOWN_BUG(EXPECT_GE(counted, 2 * 10 + 6));
+}
+
+TEST_F(PastTest, KnownBugASwitchThatJoinsAFilterCostsTheOthersNoCounts) {
+  Send(1, 0, 9);
+  Start("query q every 30s { packets | filter switch != \"s0\" | reduce n = count() }");
+  RunInto(5);
+  Submit({.nodes = {{Role::kSwitch, "s3", "192.0.2.1:1", "s3"}}});
+  RunInto(12);
+  const int64_t counted = Results().at(9).at("rows").at(0).at("n");
+  KNOWN_BUG(EXPECT_EQ(counted, 2 * 10));
+}
+
+TEST_F(PastTest, KnownBugALongTableGrowsThoughItsQueryUsesPrevious) {
+  for (uint32_t host = 0; host < 3'000; ++host) Send(host, 0, 24);
+  Start(
+      "query q every 24s { let x = packets | reduce n = count() by ip.dst;"
+      " x | anti join previous(x) on ip.dst }");
+  const auto cells = [this] {
+    return Planner().latest().Cached()->plan->program.tables.at(0).regions.at(0).cells;
+  };
+  const int64_t at_first = cells();
+  RunInto(41);
+  KNOWN_BUG(EXPECT_GT(cells(), at_first));
+}
+
+TEST_F(PastTest, KnownBugANewcomerIsSuspectedThoughItNeedsARestartedSwitch) {
+  Send(1, 5, 5, 10);
+  Start(
+      "query q { let x = packets | reduce n = count() by ip.dst | filter n > 25;"
+      " x | anti join previous(x) on ip.dst | map ip.dst }");
+  RunInto(4);
+  world_->Kill({Role::kSwitch, 0});
+  world_->Boot({Role::kSwitch, 0});
+  RunInto(8);
+  const json suspects = Results().at(5).at("suspects");
+  KNOWN_BUG(EXPECT_EQ(suspects, Only("0.0.0.1")));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ import struct
 from ipaddress import IPv4Address
 from itertools import pairwise
 
-from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
+from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
 
 START = 1_800_000_000  # The start of an hour.
 SERVER = "203.0.113.80"

@@ -8,4 +8,6 @@
 
 **Fix.** The new version begins at a boundary of both lengths, and the old one ends there. The simulator's checker had the same rule as the code, and so had never complained.
 
-**Test.** `PastTest.ResultsCoverEachWindowOnceAcrossChangesOfEvery`.
+My first version caused two bugs, which a recorded run under faults showed. The wait for a longer version's first result ended the query's alerts as `query_removed`, so they now wait too. And a scheduled change was put off in silence, so it now gets a conflict.
+
+**Test.** `PastTest.ResultsCoverEachWindowOnceAcrossChangesOfEvery`, `AnAlertLastsAcrossAChangeToALongerWindow` and `AChangeOfEveryCannotBeScheduledInsideALongWindow`.

@@ -90,24 +90,6 @@ struct Addition {
   }
 };
 
-// The first result from `first` on whose window begins where a window of the earlier versions ends.
-// A handover anywhere else would leave some time out of all results, or put it in two.
-Window AfterHandover(Window first, Period period, const std::string& name,
-                     const std::vector<AllocatedQuery>& queries) {
-  std::vector<const AllocatedQuery*> versions;
-  for (const AllocatedQuery& query : queries) {
-    if (query.split.period.IsLong() && query.name == name) versions.push_back(&query);
-  }
-  const auto is_cut = [&](const AllocatedQuery* old) {
-    const Window start = period.FirstOf(first);
-    const Window open = old->split.period.LastOf(start);
-    return old->split.period.FirstOf(start) < start && old->first_window <= open &&
-           open <= old->last_window;
-  };
-  while (std::ranges::any_of(versions, is_cut)) first += period.windows;
-  return first;
-}
-
 // Switches close a long window at its end, so one that ends in skipped time would get no result.
 bool HasWindowCutShort(Period period, Window first_result, const Timeline& timeline) {
   for (size_t i = 0; i + 1 < timeline.stretches.size(); ++i) {
@@ -365,6 +347,22 @@ Verdict VerdictOn(const Addition& addition, const Versions& planned) {
 }
 
 }  // namespace
+
+Window AfterHandover(Window first, Period period, const std::string& name,
+                     const std::vector<AllocatedQuery>& queries) {
+  std::vector<const AllocatedQuery*> versions;
+  for (const AllocatedQuery& query : queries) {
+    if (query.split.period.IsLong() && query.name == name) versions.push_back(&query);
+  }
+  const auto is_cut = [&](const AllocatedQuery* old) {
+    const Window start = period.FirstOf(first);
+    const Window open = old->split.period.LastOf(start);
+    return old->split.period.FirstOf(start) < start && old->first_window <= open &&
+           open <= old->last_window;
+  };
+  while (std::ranges::any_of(versions, is_cut)) first += period.windows;
+  return first;
+}
 
 bool AddsQuery(const Change& change, const Allocation& plan) {
   if (!change.query) return false;

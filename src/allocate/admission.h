@@ -18,4 +18,9 @@ void RemoveQueries(std::span<const Change> changes, Decision& decision);
 void AddQueries(std::span<const Change> changes, const Training& training, const Network& network,
                 Decision& decision);
 
+// The first result from `first` on whose window begins where a window of the earlier versions ends.
+// A handover anywhere else would leave some time out of all results, or put it in two.
+Window AfterHandover(Window first, Period period, const std::string& name,
+                     const std::vector<AllocatedQuery>& queries);
+
 }  // namespace needlepoint::allocate

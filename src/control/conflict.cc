@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "allocate/admission.h"
 #include "control/revision.h"
 #include "query/limits.h"
 #include "query/table.h"
@@ -40,6 +41,23 @@ bool HasTooManyTables(const Request& request, const Snapshot& base, Window from)
           memory > query::kMaxTableBytesInMemory);
 }
 
+// A scheduled change cannot wait for the end of the running version's window.
+std::string FindLateHandover(const Request& request, const Snapshot& base) {
+  for (const allocate::AllocatedQuery& old : base.plan->queries) {
+    if (!old.split.period.IsLong()) continue;
+    const auto change = std::ranges::find(request.changes, old.name, &allocate::Change::name);
+    if (change == request.changes.end() || !change->query) continue;
+    const Period period =
+        Period::Of(change->query->every, old.split.every / old.split.period.windows);
+    const Window due = period.LastOf(*request.window - 1) + period.windows;
+    const Window first = allocate::AfterHandover(due, period, old.name, base.plan->queries);
+    if (first == due) continue;
+    return fmt::format("window {} is inside a window of {}; the earliest that is possible is {}",
+                       period.FirstOf(due), old.name, period.FirstOf(first));
+  }
+  return "";
+}
+
 // Empty if there is none.
 std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
   for (const allocate::Change& change : request.changes) {
@@ -75,7 +93,8 @@ std::string FindConflict(const Request& request, const Snapshot& base, Window fr
     return fmt::format("{} is at version {}, not {}", name, newest, expected);
   }
   const Window earliest = from + (opening ? 0 : Lookback(request));
-  if (!request.window || request.may_start_late || *request.window >= earliest) return "";
+  if (!request.window || request.may_start_late) return "";
+  if (*request.window >= earliest) return FindLateHandover(request, base);
   return fmt::format("it is too late for window {}; the earliest that was possible is {}",
                      *request.window, earliest);
 }

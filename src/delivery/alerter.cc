@@ -54,6 +54,17 @@ void SkipDeleted(Position& at, Window floor) {
   if (at.done < at.through && at.window < floor) at.MoveTo(floor);
 }
 
+// The first result of a version whose first, longer window is open in that one.
+std::optional<Window> FirstResultAfter(const store::Catalog& catalog, const std::string& name,
+                                       Window window) {
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.name == name && query.period.LastOf(window) == query.first_window &&
+        window < query.first_window)
+      return query.first_window;
+  }
+  return std::nullopt;
+}
+
 std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
   std::set<std::string> names;
   for (const store::Catalog::Query& query : catalog.queries) {
@@ -361,7 +372,13 @@ void Alerter::End(const std::vector<std::string>& queries) {
   Batch batch;
   for (const std::string& query : queries) {
     const Window window = awaited_.at(query);
-    const bool failed = latest_.Cached() && latest_.Cached()->catalog.failed.contains(query);
+    const control::SharedSnapshot& latest = latest_.Cached();
+    if (const auto first =
+            latest ? FirstResultAfter(latest->catalog, query, window) : std::nullopt) {
+      awaited_.at(query) = *first;
+      continue;
+    }
+    const bool failed = latest && latest->catalog.failed.contains(query);
     QueryAlerts next = open_.at(query);
     auto events = EndAlerts(context_.cluster.config, query, window,
                             failed ? "query_failed" : "query_removed", next);

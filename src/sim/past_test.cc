@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/known_bug.h"
+#include "delivery/log.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
+#include "store/keys.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -293,7 +295,7 @@ TEST_F(PastTest, KnownBugALongWindowKeepsWhatASwitchCountedBeforeItLeft) {
   Send(1, 0, 9);
   Start("query q every 30s { packets | reduce n = count() }");
   RunInto(5);
-  Submit({.nodes = {{.role = Role::kSwitch, .id = "s0"}}});
+  Submit({.nodes = {{.role = Role::kSwitch, .id = "s0", .remove = true}}});
   RunInto(12);
   const int64_t counted = Results().at(9).at("rows").at(0).at("n");
   KNOWN_BUG(EXPECT_GE(counted, 2 * 10 + 6));
@@ -301,9 +303,11 @@ TEST_F(PastTest, KnownBugALongWindowKeepsWhatASwitchCountedBeforeItLeft) {
 
 TEST_F(PastTest, KnownBugASwitchThatJoinsAFilterCostsTheOthersNoCounts) {
   Send(1, 0, 9);
-  Start("query q every 30s { packets | filter switch != \"s0\" | reduce n = count() }");
+  Start(
+      "query q every 30s { packets | filter site in {\"s1\", \"s2\", \"fra\"} | reduce n = count() "
+      "}");
   RunInto(5);
-  Submit({.nodes = {{Role::kSwitch, "s3", "192.0.2.1:1", "s3"}}});
+  Submit({.nodes = {{Role::kSwitch, "s3", "192.0.2.1:1", "fra"}}});
   RunInto(12);
   const int64_t counted = Results().at(9).at("rows").at(0).at("n");
   KNOWN_BUG(EXPECT_EQ(counted, 2 * 10));
@@ -333,6 +337,39 @@ TEST_F(PastTest, KnownBugANewcomerIsSuspectedThoughItNeedsARestartedSwitch) {
   RunInto(8);
   const json suspects = Results().at(5).at("suspects");
   KNOWN_BUG(EXPECT_EQ(suspects, Only("0.0.0.1")));
+}
+
+TEST_F(PastTest, AnAlertLastsAcrossAChangeToALongerWindow) {
+  Send(1, 0, 30);
+  Start("query q { packets | reduce n = count() by ip.dst | filter n > 2 }");
+  Replace("query q every 30s { packets | reduce n = count() by ip.dst | filter n > 2 }");
+  RunInto(24);
+  EXPECT_EQ(Results()[19]["version"], 2);
+  const auto stored =
+      world_->database().Apply({.then = {store::Get(delivery::kEventLog.keys.From(0))}});
+  std::multiset<std::string> events;
+  for (const store::Entry& entry : stored->entries[0]) {
+    const delivery::Record record = delivery::kEventLog.Decode(entry).value();
+    for (const std::string& line : record.lines)
+      events.insert(json::parse(line)["event"].get<std::string>());
+  }
+  EXPECT_EQ(events.count("start"), 1);
+  EXPECT_EQ(events.count("end"), 0);
+}
+
+TEST_F(PastTest, AChangeOfEveryCannotBeScheduledInsideALongWindow) {
+  Start("query q every 30s { packets | reduce n = count() }");
+  std::map<Window, std::string> conflicts;
+  for (const Window window : {15, 20}) {
+    Planner().Submit(
+        {.id = std::to_string(window),
+         .changes = {{"q", query::CompileBody("packets | reduce n = count()")}},
+         .window = kFirstWindow + window},
+        [&, window](const auto& answer) { conflicts[window] = answer.value().conflict; });
+  }
+  RunInto(4);
+  EXPECT_TRUE(conflicts.at(15).ends_with(std::to_string(kFirstWindow + 20))) << conflicts[15];
+  EXPECT_EQ(conflicts.at(20), "");
 }
 
 }  // namespace

@@ -112,7 +112,7 @@ class PageTestCase(ClusterTestCase):
         script = """
             const [result, done] = arguments;
             import("./query_detail.js").then(({ showDetail }) => {
-              showDetail({ name: "q", window: 1, result }, { strip: () => "" });
+              showDetail({ name: "q", window: 1, result }, { strip: () => "" }, 1);
               done([...document.querySelectorAll("#result :is(td, p)")].map((e) => e.textContent));
             });"""
         return self.browser.execute_async_script(script, result)

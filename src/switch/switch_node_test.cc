@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
 #include "runtime/virtual_time.h"
@@ -524,6 +525,16 @@ TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
   environment_.Resume();
   RunTo(5.1);
   EXPECT_EQ(States(0, 4), "CPUPC");
+}
+
+TEST_F(RunningSwitchTest, KnownBugFramesThatItSkipsAreCountedAsDropped) {
+  RunTo(1.5);
+  environment_.Pause();
+  RunTo(2.8);
+  environment_.Resume();
+  RunTo(4.1);
+  ASSERT_EQ(States(0, 3), "CPPC");
+  KNOWN_BUG(EXPECT_TRUE(Read(1).dropped.has_value()));
 }
 
 TEST_F(RunningSwitchTest, AStepBackSpoilsTheWindowsThatItTouches) {

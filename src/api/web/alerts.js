@@ -57,8 +57,8 @@ export const suspectedMark = (alert) => isSuspected(alert) && [" ", badge("degra
 
 // A suspected key's values are those of the switches that reported, so they bound nothing.
 export function valuesText(known) {
-  const isLowerBound = known.exact === false && !isSuspected(known) && !known.suspected;
-  return pairsText(known.values, isLowerBound ? atLeastText : valueText);
+  if (isSuspected(known) || known.suspected) return pairsText(known.values, (value) => `${valueText(value)} seen`);
+  return pairsText(known.values, known.exact === false ? atLeastText : valueText);
 }
 const VALUES = { title: "Values", cell: valuesText };
 
@@ -85,7 +85,8 @@ export function alertsView(alerts, status) {
     { title: "Latest values", cell: (alert) => latestValues(alert, status) },
   ];
   const isEnding = (alert) => alert.latest?.answer === "absent";
-  const sorted = alerts.toSorted((a, b) => isEnding(a) - isEnding(b) || b.since_window - a.since_window);
+  const sorted = alerts.toSorted((a, b) =>
+    isEnding(a) - isEnding(b) || isSuspected(a) - isSuspected(b) || b.since_window - a.since_window);
   const { results_stopped, overdue_queries } = status.health;
   const isBlind = results_stopped || overdue_queries > 0 || !status.planner.store_reachable;
   return [

@@ -1,19 +1,20 @@
 // Past attacks: one line for each alert, made from its events.
 
-import { graphLink, keyView, moreLink, reasonView, suspectedMark, valuesText } from "./alerts.js";
+import { graphLink, isSuspected, keyView, moreLink, reasonView, suspectedMark, valuesText } from "./alerts.js";
 import { dateAndTime, duration, keyText, pairsText } from "./format.js";
 import { bitsOf, overlap } from "./prefix.js";
 import { badge, fewOfEach, queryLink, table } from "./widgets.js";
 
 const MAX_ATTACKS = 50_000;
 
-const newestFirst = (a, b) => b.since_window - a.since_window;
+const newestFirst = (a, b) => Date.parse(b.since) - Date.parse(a.since);
+const urgency = (one) => 2 * Boolean(one.isFiring) + !isSuspected(one);
 
 export class Attacks {
   latest = new Map(); // Each alert's latest event, by id.
 
-  constructor(range) {
-    this.range = range;
+  constructor(range, windowSeconds) {
+    Object.assign(this, { range, windowSeconds });
   }
 
   add(event) {
@@ -33,8 +34,10 @@ export class Attacks {
       if (all.get(alert.id)?.event !== "end") all.set(alert.id, { ...alert, isFiring: true });
     }
     const { first, last } = this.range;
+    // A long window has the number of its end, so the time says when an alert began.
+    const end = 1000 * (last + 1) * this.windowSeconds;
     return [...all.values()]
-      .filter((one) => one.since_window <= last && (one.event !== "end" || one.last_window >= first))
+      .filter((one) => Date.parse(one.since) < end && (one.event !== "end" || one.last_window >= first))
       .sort(newestFirst);
   }
 }
@@ -59,8 +62,8 @@ function stateView(attack) {
   return attack.event === "end" ? reasonView(attack) : badge("plain", "went on");
 }
 
-function lastedText({ duration_seconds: seconds, event }) {
-  return seconds === undefined ? "unknown" : `${event === "end" ? "" : "≥ "}${duration(seconds)}`;
+function lastedText({ duration_seconds: seconds, reason }) {
+  return seconds === undefined ? "unknown" : `${reason === "cleared" ? "" : "≥ "}${duration(seconds)}`;
 }
 
 export function filterAttacks(attacks, filter) {
@@ -80,7 +83,7 @@ export function attacksTable(attacks, parts, status, options) {
     { title: "End", cell: (one) => [stateView(one), suspectedMark(one)] },
   ];
   const isOneQuery = attacks.every(({ query }) => query === attacks[0].query);
-  const lines = isOneQuery ? attacks : fewOfEach(attacks).sort(newestFirst);
+  const lines = isOneQuery ? attacks : fewOfEach(attacks.toSorted((a, b) => urgency(b) - urgency(a))).sort(newestFirst);
   return { view: table(columns, lines, options), hasMore: lines.length > options.limit };
 }
 

@@ -34,6 +34,7 @@ export class HistoryView {
   list = null; // Each of these two has the `id` of what it shows, and a `reading`.
   graph = null;
   limit = MAX_TABLE_ROWS;
+  filter; // That the list was drawn with.
 
   constructor() {
     byId("times").addEventListener("click", ({ target }) => {
@@ -91,6 +92,7 @@ export class HistoryView {
 
   show(loaded) {
     if (loaded.id) this.readList(loaded);
+    else if (loaded.parts.filter !== this.filter) this.showList(MAX_TABLE_ROWS);
     const id = linkTo({ ...loaded.parts, query: null, filter: null });
     if (id !== this.graph?.id) this.readGraph(loaded.parts, id);
   }
@@ -101,7 +103,7 @@ export class HistoryView {
     const range = rangeOf(parts, this.status);
     const margin = Math.ceil(UPDATE_SECONDS / this.status.window_seconds);
     const wider = { first: range.first, last: Math.min(range.last + margin, this.status.window) };
-    const attacks = new Attacks(range);
+    const attacks = new Attacks(range, this.status.window_seconds);
     const reading = new Reading("events", query ? { query } : {}, wider, attacks, () => this.showList());
     const firing = alerts.filter((one) => !query || one.query === query);
     this.list = { id, reading, attacks, firing, asOf: windowStart(this.status.window, this.status) };
@@ -118,6 +120,7 @@ export class HistoryView {
     if (!this.list) return;
     const { reading, attacks, firing, asOf } = this.list;
     const parts = listParts(currentParts());
+    this.filter = parts.filter;
     const all = attacks.list(firing);
     const listed = filterAttacks(all, parts.filter ?? "");
     const empty = reading.isWhole && (all.length > 0 ? "No attack matches." : "No alert fired in this time.");
@@ -129,7 +132,9 @@ export class HistoryView {
         `There are so many that those before ${windowDate(reading.stoppedAt, this.status)} were not read. `,
         html("a", { href: earlier }, "Show those"), ", or choose one query.",
       ]),
-      view);
+      view,
+      parts.filter && all.some(({ key }) => !key) &&
+        note("Some queries had too many keys to list, and those may match too."));
     render(byId("attack-count"), `${whole(listed.length)} of ${whole(all.length)}, as of ${asOf}`);
     byId("attack-more").hidden = !hasMore;
   }

@@ -98,7 +98,7 @@ export class LiveView {
     this.showStatus(this.status);
     render(byId("events"), this.events.view());
     this.list.show({ queries, failed, timeline, chosen: detail?.name });
-    showDetail(detail, timeline);
+    showDetail(detail, timeline, this.status.window_seconds);
     if (detail && detail.name === this.toReveal) {
       revealDetail();
       this.toReveal = null;

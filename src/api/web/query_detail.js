@@ -96,7 +96,8 @@ function resultView(result, query) {
   ];
 }
 
-function windowControls({ name, window, result }) {
+function windowControls({ name, window, result }, windowSeconds) {
+  const step = Math.round(result?.seconds / windowSeconds) || 1;
   const shown = result?.window ?? window;
   const link = (text, more) => html("a", { href: linkTo({ query: name, ...more }) }, text);
   return html("div", { class: "controls" },
@@ -105,8 +106,8 @@ function windowControls({ name, window, result }) {
       ` ${timeOfDay(result.start)} `,
       html("small", {}, `window ${result.window} · version ${result.version}`),
     ]),
-    shown !== null && link("‹ Earlier", { window: shown - 1 }),
-    window !== null && [link("Later ›", { window: window + 1 }), link("Follow live")]);
+    shown !== null && link("‹ Earlier", { window: shown - step }),
+    window !== null && [link("Later ›", { window: shown + step }), link("Follow live")]);
 }
 
 function titleView({ name, query, result }) {
@@ -143,14 +144,14 @@ function planView(query, result) {
   ];
 }
 
-export function showDetail(detail, timeline) {
+export function showDetail(detail, timeline, windowSeconds) {
   byId("detail").hidden = !detail;
   if (!detail) return;
   const { name, window, query, result, absent } = detail;
   render(byId("detail"),
     titleView(detail),
     timeline.strip(name, window),
-    windowControls(detail),
+    windowControls(detail, windowSeconds),
     html("div", { id: "result" }, result ? resultView(result, query) : note(absent)),
     query && planView(query, result));
 }

@@ -44,7 +44,9 @@ export class Series {
       if (entries.length === 0) return { name, low, high: low };
       // An entry bounds each of its keys, so it does not bound their sum.
       const highs = entries.map((entry) => numberOr(entry.bounds?.[name]?.[1], Infinity));
-      return { name, low, high: this.isGroup ? Infinity : largest(highs) };
+      const high = this.isGroup ? Infinity : largest(highs);
+      if (rows.length > 0 || !result.suspects?.some(this.holds)) return { name, low, high };
+      return { name, low: Math.min(...entries.map((entry) => numberOr(entry.bounds?.[name]?.[0], -Infinity))), high };
     });
   }
 
@@ -53,7 +55,10 @@ export class Series {
     const { window, drained = [] } = result;
     for (const name of drained) this.drained.add(name);
     const rows = result.rows.filter(this.holds);
-    const entries = result.affected.filter((entry) => this.mayCover(entry.keys));
+    const covering = result.affected.filter((entry) => this.mayCover(entry.keys));
+    // A key's own entry is the narrowest, and so has its bounds.
+    const own = this.isGroup ? [] : covering.filter((entry) => this.holds(entry.keys));
+    const entries = own.length > 0 ? own : covering;
     const bounds = this.boundsIn(result, rows, entries);
     const windows = Math.round((result.seconds ?? this.windowSeconds) / this.windowSeconds);
     for (let i = Math.max(0, this.stepOf(window - windows + 1)); i <= this.stepOf(window); ++i) {

@@ -1,0 +1,79 @@
+"""The page shows a live attack first, and no doubtful figure as a certain one."""
+
+from known_bug import known_bug
+from page import QUIET_SCENARIO
+from web_on_call_test import OnCallTestCase
+
+STATUS = {"window": 500, "window_seconds": 1, "health": {}, "planner": {"store_reachable": True}}
+
+
+def alert(host, since, query="q", **more):
+    began = {"since_window": since, "since": f"1970-01-01T00:00:{since:02}Z"}
+    named = {"id": host, "query": query, "labels": {}, "key": {"host": host}}
+    return {**named, **began, "values": {"n": 7}, "values_window": 9, "duration_seconds": 5, **more}
+
+
+class DoubtTest(OnCallTestCase):
+    def drawn(self, module, expression, data):
+        """The text of what the expression gives, which has the module as `m`."""
+        script = f"""const [data, status, done] = arguments;
+            Promise.all([import("./{module}.js"), import("./dom.js")]).then(async ([m, dom]) =>
+              done(dom.html("div", {{}}, {expression}).textContent))"""
+        return self.browser.execute_async_script(script, data, STATUS)
+
+    def attacks(self, *alerts):
+        return self.drawn("attacks", "m.attacksTable(data, {}, status, {limit: 99}).view", alerts)
+
+    def test_a_live_attack_is_not_folded_behind_newer_ones(self):
+        self.start_quiet()
+        live = alert("live", 1, isFiring=True)
+        ended = [alert(f"h{i}", 50 - i, event="end", reason="cleared") for i in range(30)]
+        self.assertIn("host live", self.attacks(*ended, live, alert("x", 1, query="other")))
+        firing = [alert("unsure", 2, certainty="suspected"), live]
+        self.assertIn("host live", self.drawn("alerts", "m.alertsView(data, status)", firing))
+
+    def test_a_doubtful_figure_is_marked(self):
+        self.start_quiet()
+        self.assertIn("≥ 5 s", self.attacks(alert("h", 1, event="end", reason="displaced")))
+        self.assertNotIn("≥ 5 s", self.attacks(alert("h", 1, event="end", reason="cleared")))
+        self.assertIn("n 7 seen", self.attacks(alert("h", 1, certainty="suspected")))
+
+    def test_a_suspects_graph_has_its_lower_bound(self):
+        self.start_quiet()
+        entry = {"keys": {"port": 80}, "bounds": {"n": [900, None]}}
+        result = {"window": 1, "keys": ["port"], "rows": [], "affected": [entry]}
+        graph = """await import("./series.js").then(({ Series }) => {
+            const series = new Series({key: {port: "80"}}, {first: 0, last: 2}, 1);
+            series.add(data);
+            return m.graphView(series, "q", status) })"""
+        result["suspects"] = [{"port": 80, "n": 900}]
+        self.assertIn("peak 900 or more", self.drawn("graph", graph, result))
+
+    def test_a_long_querys_windows_have_their_own_length(self):
+        self.start_quiet()
+        listed = "`${new m.Attacks({first: 10, last: 20}, 1).list(data).length}`"
+        self.assertEqual(
+            self.drawn("attacks", listed, [alert("h", 0, since_window=59, seconds=60)]), "1"
+        )
+        empty = {"version": 1, "keys": [], "rows": [], "affected": [], "status": "exact"}
+        self.show_result({**empty, "window": 119, "seconds": 60, "start": "1970-01-01T00:01:00Z"})
+        link = "return [...document.links].find((a) => a.textContent == '‹ Earlier').hash"
+        self.assertIn("window=59", self.browser.execute_script(link))
+
+    def test_history_follows_a_filter_in_the_url(self):
+        self.start_quiet()
+        self.add_query("total")
+        self.see("#events", "start")
+        self.browser.execute_script("location.hash = 'view=history&filter=nothing'")
+        self.see("#attacks", "No attack matches")
+        self.browser.execute_script("location.hash = 'view=history&filter=total'")
+        self.see("#attacks", "the whole query")
+
+    def test_a_read_token_is_offered_no_change(self):
+        scenario = QUIET_SCENARIO + '[queries]\ntext = "query q { packets | reduce n = count() }"'
+        token = self.start_with_credentials(scenario, "#query=q")
+        self.see("#trouble", "Enter the cluster")
+        self.type("#token", token("read.token") + "\n")
+        self.see("#detail", "version 1")
+        with known_bug():
+            self.assertNotIn("Remove", self.texts("#detail")[0])

@@ -8,7 +8,7 @@
 | 6853 | A stream node paused 0.05 s before a close in a surge. A light result came after 3.85 s, degraded. It is promised exact within 3 s. | `KnownBugALightResultIsPromptWhenANodePausesAtTheClose` |
 | 9781 | A stream node paused 0.03 s after a close, and a light result took 3.41 s. | The same. |
 
-Later traces showed the other two causes. In 6853, a guess of 245 tuples for a result of 110 had it divided at 1.46 s, and its parts then got no tuples.
+Later traces showed the other two causes. In 6853, a guess of 245 tuples for a result of 110 had it divided at 1.46 s, and its parts then got no tuples. Dividing only what needs over a share did not mend it.
 In 9781, the result's price had jumped from 0 to 170, and flooded parts took the successor's room before its first answers showed that.
 
 Seed 253 had a result after 8.13 s on 7effc555, in a `previous` query under several overlapping faults. It passes on 54cd9bac. Nothing was done for it, so its fault may only be hidden.

@@ -49,7 +49,8 @@ TEST_F(LongTablesTest, TheOldVersionEndsItsPeriod) {
   EXPECT_EQ(plan_.queries[0].last_window, 139);
   EXPECT_EQ(plan_.program.tables.size(), 2);
   EXPECT_EQ(Add("a every 2m", 140, 200).version, 3);
-  EXPECT_EQ(plan_.queries[0].last_window, 179);
+  EXPECT_EQ(plan_.queries[0].last_window, 159);
+  EXPECT_EQ(plan_.queries[1].first_window, 199);
 }
 
 TEST_F(LongTablesTest, OtherQueriesComeAndGoAndLeaveItsTableAsItIs) {

@@ -59,6 +59,14 @@ TEST_F(ConflictTest, TheLevelWaitsForAMemberThatIsStillToLeave) {
   EXPECT_EQ(ConflictOf({.level = 2}), "");
 }
 
+TEST_F(ConflictTest, AReceiptOfTheLastReleaseAnswersForARevisedTemplate) {
+  const std::string text = "query slow = slow_connections();\n";
+  const Request request{.id = "once", .changes = {TestChange(text)}};
+  Request former = request;
+  former.changes[0].query->text = text;
+  EXPECT_EQ(ParseReceipt(request, FormatReceipt(former, {})).status(), absl::OkStatus());
+}
+
 TEST_F(ConflictTest, OfRivalsForOneVersionOnlyOneIsMade) {
   int made = 0;
   int refused = 0;

@@ -4,6 +4,7 @@
 
 #include "control/membership.h"
 #include "control/packed_record.h"
+#include "query/stock_templates.h"
 #include "store/keys.h"
 
 namespace needlepoint::control {
@@ -32,7 +33,8 @@ uint64_t TimingOf(const Request& request) {
 uint64_t Fingerprint(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.prune, request.drain, request.undrain);
   for (const allocate::Change& change : request.changes) {
-    hash = wire::Fingerprint(hash, change.name, change.query ? change.query->text : "");
+    hash = wire::Fingerprint(hash, change.name,
+                             change.query ? query::TextAsSent(change.query->text) : "");
   }
   for (const auto& [name, version] : request.replaces) {
     hash = wire::Fingerprint(hash, name, version);

@@ -196,7 +196,8 @@ absl::StatusOr<std::string> StandaloneText(const syntax::Query& query,
   for (const std::string_view name : scope.used_constants) {
     parts.push_back(scope.definitions.constants[name].text);
   }
-  if (pattern != nullptr && !GoesWithoutSaying(*pattern)) parts.push_back(pattern->whole.Text());
+  const std::string definition = pattern == nullptr ? "" : StoredDefinition(*pattern);
+  if (!definition.empty()) parts.push_back(definition);
   parts.push_back(query.whole.Text());
   std::string text = fmt::format("{}\n", fmt::join(parts, "\n\n"));
   if (text.size() > kMaxQueryBytes) {

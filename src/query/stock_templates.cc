@@ -1,5 +1,6 @@
 #include "query/stock_templates.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +11,8 @@
 
 namespace needlepoint::query {
 namespace {
+
+constexpr const char* kStockMark = "# The stock template.\n";
 
 const std::map<std::string_view, syntax::Template>& StockTemplates() {
   static const auto templates = [] {
@@ -46,10 +49,19 @@ void AddStockTemplates(bool for_stored_text, Definitions& definitions) {
   }
 }
 
-bool GoesWithoutSaying(const syntax::Template& pattern) {
+std::string StoredDefinition(const syntax::Template& pattern) {
   const auto stock = StockTemplates().find(pattern.name.Text());
-  return stock != StockTemplates().end() && &stock->second == &pattern &&
-         FormerTemplate(pattern.name.Text()) == nullptr;
+  std::string text(pattern.whole.Text());
+  if (stock == StockTemplates().end() || &stock->second != &pattern) return text;
+  return FormerTemplate(pattern.name.Text()) == nullptr ? "" : kStockMark + text;
+}
+
+std::string TextAsSent(std::string text) {
+  if (text.find(kStockMark) == std::string::npos) return text;
+  for (const auto& [name, stock] : StockTemplates()) {
+    absl::StrReplaceAll({{fmt::format("{}{}\n\n", kStockMark, stock.whole.Text()), ""}}, &text);
+  }
+  return text;
 }
 
 const syntax::Body& BodyFor(const syntax::Template& pattern, const Scope& scope) {

@@ -11,8 +11,11 @@ namespace needlepoint::query {
 // Adds those that the files do not define themselves.
 void AddStockTemplates(bool for_stored_text, Definitions& definitions);
 
-// Whether a query's stored text means this template without defining it.
-bool GoesWithoutSaying(const syntax::Template& pattern);
+// What a query's stored text must say of this template. It may be nothing.
+std::string StoredDefinition(const syntax::Template& pattern);
+
+// A query's text without the stock template that was written out in it.
+std::string TextAsSent(std::string text);
 
 // A stock template for one IP version gives way to its `_dual` form when `nets` has the other.
 const syntax::Body& BodyFor(const syntax::Template& pattern, const Scope& scope);

@@ -159,6 +159,15 @@ class PostgresTest(PostgresTestCase):
         self.assert_has_every_value_once()
         eventually(lambda: "PostgreSQL" not in self.problems())
 
+    def test_a_database_that_takes_no_rows_is_soon_reported(self):
+        self.up(self.settings)
+        eventually(lambda: self.select("SELECT FROM needlepoint_values"))
+        command = [self.programs / "psql", self.url, "-Xq"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as session:
+            print("BEGIN; LOCK needlepoint_results;", file=session.stdin, flush=True)
+            eventually(lambda: "is failing: a write has taken over 5 s" in self.problems())
+        eventually(lambda: "PostgreSQL" not in self.problems())
+
     def test_older_tables_get_the_columns_that_name_a_drain(self):
         def alter(sql):
             command = [self.programs / "psql", self.url, "-Xc", sql]

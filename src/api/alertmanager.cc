@@ -28,6 +28,7 @@ std::string AsText(const Json& value) {
 void AddAsText(Json& to, const std::string& prefix, const Json& members) {
   if (!members.is_object()) return;
   for (const auto& [column, value] : members.items()) {
+    if (value.is_null()) continue;
     std::string name = prefix + column;
     std::ranges::replace_if(
         name, [](char c) { return !absl::ascii_isalnum(c); }, '_');

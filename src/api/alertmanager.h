@@ -14,6 +14,7 @@ class Alertmanager : public Webhook {
   Alertmanager(net::asio::io_context& io, const control::Context& context, const WebhookUrl& url);
 
   std::string Name() const override { return "The Alertmanager at " + Origin(); }
+  bool IsMisledByRepeats() const override { return true; }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 

@@ -1,4 +1,5 @@
 #include "api/routes.h"
+#include "base/known_bug.h"
 #include "base/time_format.h"
 #include "planner/test_planners.h"
 
@@ -130,6 +131,18 @@ TEST_F(PastRoutesTest, OneTokensReadsWaitForEachOtherAndEndWithTheirClient) {
   EXPECT_LT(time_.Now() - began, kSecond);
   time_.RunFor(20 * kSecond);
   EXPECT_EQ(statuses, (std::map<int, int>{{200, 2}, {429, 98}}));
+}
+
+TEST_F(PastRoutesTest, KnownBugARestartedPlannerHasTheMetricsOfALongQuery) {
+  query::Result result = control::TestResult("q", kFirst + 19, {{"192.0.2.7", 5}});
+  result.length = 20 * kLength;
+  Commit(result);
+  Restart(0);
+  routes_.emplace(Node(), AccessControl(false, std::nullopt), nullptr, outputs_);
+  time_.RunFor(3 * kLength);
+  const Call scrape{.method = "GET", .path = "/metrics"};
+  const Reply reply = Await<Reply>([&](auto done) { routes_->Answer(scrape, done); }).value();
+  KNOWN_BUG(EXPECT_THAT(reply.body, testing::HasSubstr("query_rows")));
 }
 
 }  // namespace

@@ -105,6 +105,10 @@ void Output::Pump() {
   if (pending_.empty()) return now < next_refresh_ ? ReadPage() : Refresh(/*is_first=*/false);
   awaits_cursor_ = cursor_.unsaved() + kMaxBatchEvents > kMaxUnsavedEvents;
   if (awaits_cursor_) return;
+  if (sink_->IsMisledByRepeats() && !node_.leadership().SurelyLeading())
+    return After(control::kRetryDelay, &Output::Pump);
+  sending_since_ = now;
+  if (sink_->MayHang()) After(kHarmlessFailure, &Output::NoteHang);
   sink_->Send(pending_, [this, now](const Sink::Outcome& outcome) { Sent(outcome, now); });
 }
 
@@ -131,6 +135,7 @@ void Output::Refresh(bool is_first) {
 }
 
 void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
+  sending_since_ = kNever;
   Nanos pause = outcome.pause;
   if (outcome.finished > 0) {
     failures_ = 0;
@@ -162,6 +167,13 @@ void Output::NoteTry(const absl::Status& failure, Nanos began) {
   cursor_.SetProblem(
       fmt::format("{}: {}.{}{}", Failing(*sink_), why, loss.empty() ? "" : " ", loss));
   loss_shown_until_ = kNever;
+}
+
+void Output::NoteHang() {
+  if (net::SteadyNow() - kHarmlessFailure < sending_since_) return;
+  NoteTry(absl::DeadlineExceededError(
+              fmt::format("a write has taken over {} s", kHarmlessFailure / kSecond)),
+          sending_since_);
 }
 
 void Output::NoteLoss(const std::string& what) {

@@ -32,6 +32,7 @@ class Output {
   void Refresh(bool is_first);
   void Sent(const Sink::Outcome& outcome, Nanos began);
   void NoteTry(const absl::Status& failure, Nanos began);
+  void NoteHang();
   void NoteLoss(const std::string& what);
   void After(Nanos wait, void (Output::*then)());
   void Restart(Nanos wait = control::kRetryDelay);
@@ -48,6 +49,7 @@ class Output {
   int failures_ = 0;                 // Of the first pending line.
   Nanos failing_since_ = kNever;     // These are on the steady clock.
   Nanos loss_shown_until_ = kNever;  // Set by the first try that succeeds after a loss.
+  Nanos sending_since_ = kNever;
   Nanos next_refresh_ = 0;
   Nanos next_load_ = 0;
 };

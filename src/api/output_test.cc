@@ -1,5 +1,6 @@
 #include "api/postgres_rows.h"
 #include "api/test_server.h"
+#include "base/known_bug.h"
 
 namespace needlepoint::api {
 namespace {
@@ -66,6 +67,41 @@ TEST_F(ServerTest, AnAlertThatBecomesCertainEndsAsSuspectedAtAlertmanager) {
   certain.get_future().wait();
   TearDown();
   EXPECT_EQ(firing, (std::map<std::string, bool>{{"suspected", false}, {"certain", true}}));
+}
+
+TEST_F(ServerTest, AnEmptyCellIsNoLabelAtAlertmanager) {
+  std::promise<Json> posted;
+  bool first = true;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    for (const Json& alert : Json::parse(call.body)) {
+      if (std::exchange(first, false)) posted.set_value(alert["labels"]);
+    }
+    respond({});
+  });
+  cluster_.config.alertmanagers = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  query::Result result = control::TestResult("q", first_, {{"192.0.2.7", 500}});
+  result.labels["severity"] = "high";
+  result.columns.push_back({"severity", Type::kText});
+  result.rows[0].emplace_back();
+  Commit({result});
+  EXPECT_EQ(posted.get_future().get()["severity"], "high");
+  TearDown();
+}
+
+TEST_F(ServerTest, KnownBugAnEventThatAWebhookRefusesForASecondStillReachesIt) {
+  std::promise<std::string> taken;
+  int posts = 0;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    if (++posts == 4) taken.set_value(call.body);
+    respond({.status = posts < 4 ? 400 : 200});
+  });
+  cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}, {"192.0.2.8", 500}})});
+  const std::string first = taken.get_future().get();
+  TearDown();
+  KNOWN_BUG(EXPECT_THAT(first, testing::HasSubstr("192.0.2.7")));
 }
 
 }  // namespace

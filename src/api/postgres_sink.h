@@ -19,6 +19,7 @@ class PostgresSink : public Sink {
   ~PostgresSink() override { stop_.request_stop(); }
 
   std::string Name() const override { return "The output to PostgreSQL"; }
+  bool MayHang() const override { return true; }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 

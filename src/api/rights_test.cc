@@ -2,6 +2,7 @@
 #include <absl/strings/match.h>
 
 #include "api/routes.h"
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::api {
@@ -162,6 +163,24 @@ TEST_P(RightsTest, APlanShowsACustomerNoRowOfATable) {
 
 TEST_P(RightsTest, ACustomersDryRunIsRefusedBeforeItsBodyIsLookedAt) {
   EXPECT_EQ(Ask('l', {.method = "POST", .path = "/v1/plans", .body = "no JSON"}).status, 403);
+}
+
+TEST_P(RightsTest, KnownBugALimitedWriterCannotAskAboutAnothersTraffic) {
+  Json change = Json::parse(R"({"sources": [{}]})");
+  change["sources"][0]["text"] = R"(query spy [customer = "acme"] = syn_flood(203.0.113.0/24);)";
+  const int status =
+      Ask('m', {.method = "POST", .path = "/v1/changes", .body = change.dump()}).status;
+  ASSERT_THAT(status, testing::AnyOf(200, 403));
+  KNOWN_BUG(EXPECT_EQ(status, 403));
+}
+
+TEST_P(RightsTest, KnownBugAReaderCannotGetThePayloadsOfAnothersInspection) {
+  control::PutResults(database_, {{.query = "run_0123abcd",
+                                   .window = time_.Now() / kLength,
+                                   .columns = {{"payload", Type::kText}},
+                                   .rows = {{"password"}}}});
+  const Reply reply = Ask('r', {.method = "GET", .path = "/v1/queries/run_0123abcd/result"});
+  KNOWN_BUG(EXPECT_THAT(reply.body, Not(testing::HasSubstr("password"))));
 }
 
 }  // namespace

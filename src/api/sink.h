@@ -21,6 +21,12 @@ class Sink {
   // Starts a sentence, and has no secret.
   virtual std::string Name() const = 0;
 
+  // Whether a line that comes again, after another planner has sent later ones, undoes those.
+  virtual bool IsMisledByRepeats() const { return false; }
+
+  // Whether a call may hang for much longer than an operator should wait to hear of it.
+  virtual bool MayHang() const { return false; }
+
   // Sends some of the first lines, and at most kMaxBatchEvents. A line may come a second time.
   virtual void Send(const Lines& lines, std::function<void(Outcome)> done) = 0;
 

@@ -231,6 +231,9 @@ void Alerter::JudgeOffLoop(const Delivery& delivery) {
 void Alerter::TakePending(Batch& batch) {
   for (; !pending_.empty() && batch.alerts < kMaxBatchAlerts; pending_.pop_front()) {
     const Record& record = *pending_.front().record;
+    if (record.IsLarge() && !open_.contains(record.query) &&
+        !LineRaisesAlerts(pending_.front().line()))
+      judged_ = Effect{};
     if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
     Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
                             : Judge(context_.cluster.config, pending_.front(),

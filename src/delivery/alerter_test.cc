@@ -224,6 +224,19 @@ TEST_F(AlerterTest, ASilenceThatIsSkippedClearsNoAlertOnSilence) {
   EXPECT_THAT(Story(), ElementsAre("start 1"));
 }
 
+TEST_F(AlerterTest, ALargeReportHoldsUpNoAlert) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  time_.RunFor(2 * kLength);
+  query::Result report = control::TestResult("a_report", kFirst + 1);
+  report.labels["alerts"] = "off";
+  for (uint32_t i = 0; i < 20'000; ++i) report.rows.push_back({Prefix::V4(i), 1});
+  planners_[0]->environment.SetOffloadTime(5 * kSecond);
+  control::PutResults(database_, {report, control::TestResult("q", kFirst + 1, kOneVictim)});
+  time_.RunFor(2 * control::kBeat);
+  EXPECT_EQ(Stored(kEventLog.keys.From(0)).size(), 1);
+}
+
 TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
   Start();
   Change(control::TestChange(control::TestSource("q")));

@@ -413,6 +413,12 @@ bool RaisesAlerts(const ResultView& result) {
   return result.Labels().value(kSwitchLabel, "") != "off";
 }
 
+// A quote in a label's value is escaped, so it cannot be taken for either of these.
+bool LineRaisesAlerts(std::string_view line) {
+  const std::string_view heading = line.substr(0, line.find(R"("keys":[)"));
+  return heading.find(fmt::format(R"("{}":"off")", kSwitchLabel)) == std::string_view::npos;
+}
+
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances) {

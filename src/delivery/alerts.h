@@ -90,6 +90,7 @@ struct Circumstances {
 
 // False if a label turns them off.
 bool RaisesAlerts(const ResultView& result);
+bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the result.
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <random>
 
+#include "base/known_bug.h"
 #include "base/wire.h"
 #include "control/test_support.h"
 
@@ -567,6 +568,17 @@ TEST_F(AlertRulesTest, TheTimesOfALongQuerysEventsAreTheStartsOfItsWindows) {
   EXPECT_EQ(update["start"], "1970-01-01T00:02:00Z");
   EXPECT_EQ(update["since"], "1970-01-01T00:01:00Z");
   EXPECT_EQ(update["duration_seconds"], 90);
+}
+
+TEST_F(AlertRulesTest, KnownBugEachVictimOfAWideAttackHasAnAlert) {
+  const size_t named = Take(InOutage(0, Hosts(0, 1'500)))["start"];
+  KNOWN_BUG(EXPECT_EQ(named, 1'500));
+}
+
+TEST_F(AlertRulesTest, KnownBugOneLengthIsRefusedForARenamedColumnOfBothVersions) {
+  const auto compiled = query::Compile({{"q.npq", R"(query q [group_alerts_by = "victim/24"] {
+      packets | reduce n = count() by victim = net.dst })"}});
+  KNOWN_BUG(EXPECT_FALSE(compiled.ok()));
 }
 
 }  // namespace

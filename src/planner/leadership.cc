@@ -56,6 +56,11 @@ void Leadership::NoteWork(const store::TxnResult& read) {
   work_.beats = work_.settlings > 0 ? before.beats + 1 : 0;
 }
 
+bool Leadership::SurelyLeading() const {
+  const Nanos since = context_.environment.Now() - beat_began_;
+  return leading_ && (context_.cluster.unpaced || since < kStillBeatsBeforeTakeover * kLeaderBeat);
+}
+
 void Leadership::Beat() {
   const std::string name = std::to_string(context_.index);
   store::Txn txn{MayWrite(name),
@@ -65,12 +70,14 @@ void Leadership::Beat() {
   context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_answered_] {
     if (beats_answered_ == before) store_reachable_ = false;
   });
-  context_.store.Run(std::move(txn), [this, name](absl::StatusOr<store::TxnResult> result) {
+  context_.store.Run(std::move(txn), [this, name, began = context_.environment.Now()](
+                                         absl::StatusOr<store::TxnResult> result) {
     // Watchers are better off staying through one failed call.
     context_.environment.After(
         !result.ok() && store_reachable_ ? control::kRetryDelay : kLeaderBeat, [this] { Beat(); });
     if (!result.ok()) return;
     ++beats_answered_;
+    beat_began_ = began;
     store_reachable_ = true;
     const bool held = !result->succeeded && !result->entries[0].empty();
     const bool leading = result->succeeded || (held && result->entries[0][0].value == name);

@@ -14,6 +14,8 @@ class Leadership {
   void Start() { Beat(); }
 
   bool Leading() const { return leading_; }
+  // No other planner can have taken its key for lack of beats, as after a pause of this one.
+  bool SurelyLeading() const;
   bool StoreReachable() const { return store_reachable_; }
 
  private:
@@ -37,6 +39,7 @@ class Leadership {
   store::Revision seen_ = 0;  // Of the key.
   int still_beats_ = 0;
   Work work_;
+  Nanos beat_began_ = 0;  // The last that was answered.
   uint64_t beats_answered_ = 0;
 };
 

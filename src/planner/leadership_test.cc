@@ -60,5 +60,16 @@ TEST_F(LeadershipTest, ALeaderThatBeatsButHearsOfNoResultsIsReplaced) {
   }
 }
 
+TEST_F(LeadershipTest, ALeaderWhoseBeatsStopIsNotSureOfTheLead) {
+  Start();
+  time_.RunFor(5 * control::kBeat);
+  EXPECT_TRUE(Node().leadership().SurelyLeading());
+  planners_[0]->store.cut_off = true;
+  while (!Node(1).leadership().Leading() && !Node(2).leadership().Leading())
+    time_.RunFor(10 * kMillisecond);
+  EXPECT_TRUE(Node().leadership().Leading());
+  EXPECT_FALSE(Node().leadership().SurelyLeading());
+}
+
 }  // namespace
 }  // namespace needlepoint::planner

@@ -193,7 +193,9 @@ class LongWindowsTest(ClusterTestCase):
         scenario = 'window = "500ms"\nnetwork = {switches = 2, packets_per_second = 2_000}'
         inputs = ["--scenario", self.write("s.toml", scenario)]
         self.succeed("up", *inputs, "--queries", self.write("q.npq", queries))
+        self.succeed("watch", "short", "--count=1")
         switches = {process["pid"] for process in self.processes("switch")}
+        self.assertEqual(len(switches), 2)
         answer = self.succeed("node", "rm", "switch", "switch-1")
         gone = int(re.search(r"from window (\d+)", answer)[1])
         self.result("short", gone)

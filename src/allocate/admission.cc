@@ -134,12 +134,12 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   const bool was_whole = latest != nullptr && !latest->IsCoarse();
   if (was_whole && same_steps) {
     addition.relabelled = *latest;
-    addition.past = InheritedPast(*latest, *latest, first_window, plan.members);
+    addition.past = InheritedPast(change, *latest, first_window, plan);
     return addition;
   }
   AllocatedQuery best = change.draft ? change.draft->best : BestCandidate(query, training, network);
   best.name = change.name;
-  if (latest != nullptr) addition.past = InheritedPast(*latest, best, first_window, plan.members);
+  if (latest != nullptr) addition.past = InheritedPast(change, best, first_window, plan);
   if (was_whole) {
     addition.admission = latest->admission;
     Inherit(*latest, network, best);

@@ -36,17 +36,33 @@ std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   return hash;
 }
 
+bool ChangesHands(const AllocatedQuery& old, const Change& change) {
+  std::vector<std::pair<std::string, std::string>> edited;
+  std::ranges::set_symmetric_difference(old.labels, change.query->labels,
+                                        std::back_inserter(edited));
+  return std::ranges::any_of(edited, [&](const auto& label) {
+    return label.first == kCustomerLabel || !change.token_labels ||
+           change.token_labels->contains(label.first);
+  });
+}
+
 }  // namespace
 
-std::optional<plan::Past> InheritedPast(const AllocatedQuery& latest, const AllocatedQuery& next,
-                                        Window first_window, const plan::Members& members) {
-  if (members.level < kInheritedPastLevel || !query::UsesEarlier(next.split.steps))
+std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQuery& next,
+                                        Window first_window, const Allocation& plan) {
+  if (plan.members.level < kInheritedPastLevel || !query::UsesEarlier(next.split.steps))
     return std::nullopt;
-  const plan::Past past = latest.past.value_or(plan::Past{latest.version, latest.first_window});
-  const bool follows = past.first_window < first_window &&
-                       latest.last_window >= first_window - next.split.period.windows;
-  const std::optional<uint64_t> meaning = follows ? MeaningOfPast(next) : std::nullopt;
-  return meaning && meaning == MeaningOfPast(latest) ? std::optional(past) : std::nullopt;
+  const Window before = first_window - next.split.period.windows;
+  const auto old = std::ranges::find_if(plan.queries, [&](const AllocatedQuery& query) {
+    // The version that ended just now has left the plan, but its heir knows the past.
+    const Window from =
+        query.past && query.first_window == first_window ? before : query.first_window;
+    return query.name == change.name && from <= before && before <= query.last_window;
+  });
+  if (old == plan.queries.end() || ChangesHands(*old, change)) return std::nullopt;
+  const std::optional<uint64_t> meaning = MeaningOfPast(next);
+  if (!meaning || meaning != MeaningOfPast(*old)) return std::nullopt;
+  return old->past.value_or(plan::Past{old->version, old->first_window});
 }
 
 }  // namespace needlepoint::allocate

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct Change {
   std::shared_ptr<const Draft> draft;  // From a Decision on the same change, if there was one.
   Timeline timeline;          // The windows that a replay skips do not count towards `windows`.
   std::stop_token abandoned;  // Once it is set, Admit soon returns a decision that is of no use.
+  // The names of the labels that tokens are limited to. If they are not known, any may be.
+  std::optional<std::set<std::string>> token_labels;
 };
 
 struct Verdict {

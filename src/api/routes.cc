@@ -363,6 +363,8 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
                        arrived = node_.latest().revision()](control::Request request) {
     request.arrived = arrived;
     request.by = by;
+    const auto token_labels = tokens_.Labels();
+    for (allocate::Change& change : request.changes) change.token_labels = token_labels;
     request.dry_run = dry_run;
     request.client_left = left;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());

@@ -134,6 +134,15 @@ void TokenBook::RevokeAgain(const Caller& caller) {
   });
 }
 
+std::optional<std::set<std::string>> TokenBook::Labels() const {
+  if (!following_) return std::nullopt;
+  std::set<std::string> labels;
+  for (const auto& [name, known] : by_name_) {
+    if (known.second.caller.IsLimited()) labels.insert(known.second.caller.label);
+  }
+  return labels;
+}
+
 void TokenBook::Load() {
   context_.store.Run({.then = {store::Get(AllTokens())}},
                      [this](const absl::StatusOr<store::TxnResult>& read) {

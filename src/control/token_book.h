@@ -46,6 +46,9 @@ class TokenBook {
   // cannot, and otherwise kUnauthenticated.
   absl::StatusOr<Caller> Find(const std::string& sha256) const;
 
+  // The names of the labels that its tokens are or were limited to. None if it may be out of date.
+  std::optional<std::set<std::string>> Labels() const;
+
   // These ask the store. A change is logged in its commit, and is safe to repeat.
   void Confirm(const Caller& caller, std::function<void(absl::Status)> done);
   void List(Callback<std::vector<Token>> done);

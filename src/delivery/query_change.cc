@@ -5,11 +5,10 @@
 #include "delivery/groups.h"
 #include "packet/field.h"
 
+#include "allocate/past.h"
+
 namespace needlepoint::delivery {
 namespace {
-
-// Its token may be made only after the query has been relabelled.
-constexpr const char* kCustomerLabel = "customer";
 
 // The key's columns that are fields of packets, or else its first.
 std::string SubjectOf(const Json& key) {
@@ -36,7 +35,7 @@ std::string_view ReasonToEndAll(const QueryAlerts& alerts, const ResultView& res
     return !before.is_object() || before.value(name, Json()) != labels.value(name, Json());
   };
   const bool changes_hands =
-      differs(kCustomerLabel) || std::ranges::any_of(circumstances.token_labels, differs);
+      differs(allocate::kCustomerLabel) || std::ranges::any_of(circumstances.token_labels, differs);
   return changes_hands ? "relabelled" : "";
 }
 

@@ -245,7 +245,8 @@ TEST_F(PastTest, ANewVersionGoesOnWithThePastIfItKeepsTheSameRows) {
   for (const query::Query& next : {relabelled, version(1, 0, "0.0.0.0/16"),
                                    version(1, 1, "0.0.0.0/16"), version(2, 1, "0.0.0.0/16")}) {
     RunInto(now += 4);
-    Submit({.changes = {{"q", next}}});
+    Submit(
+        {.changes = {{.name = "q", .query = next, .token_labels = std::set<std::string>{"desk"}}}});
     if (now == 13) world_->Kill(Owner());
   }
   RunInto(25);
@@ -370,6 +371,25 @@ TEST_F(PastTest, AChangeOfEveryCannotBeScheduledInsideALongWindow) {
   RunInto(4);
   EXPECT_TRUE(conflicts.at(15).ends_with(std::to_string(kFirstWindow + 20))) << conflicts[15];
   EXPECT_EQ(conflicts.at(20), "");
+}
+
+TEST_F(PastTest, ThePastOutlastsAnEditThatIsCalledOffButNoChangeOfHands) {
+  Start(kNewcomers);
+  Submit({.level = 2});
+  Window now = 1;
+  query::Query next = query::CompileText(kNewcomers).front();
+  const auto inherits = [&](std::map<std::string, std::string> labels, std::optional<Window> at) {
+    RunInto(now += 3);
+    next.labels = std::move(labels);
+    Submit(
+        {.changes = {{.name = "q", .query = next, .token_labels = std::set<std::string>{"desk"}}},
+         .window = at});
+    RunInto(++now);
+    return Planner().latest().Cached()->plan->queries.back().past.has_value();
+  };
+  EXPECT_FALSE(inherits({{"customer", "bolt"}}, kFirstWindow + 50));
+  EXPECT_TRUE(inherits({}, std::nullopt));
+  EXPECT_FALSE(inherits({{"desk", "east"}}, std::nullopt));
 }
 
 }  // namespace

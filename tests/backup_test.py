@@ -124,6 +124,28 @@ class BackupTest(ClusterTestCase):
         self.assertNotIn("acknowledged", self.succeed("query", "ls"))
         self.assert_runs("precious")
 
+    def test_a_clock_that_was_set_back_does_not_stop_a_restore(self) -> None:
+        mark = self.dir / "etcd-1" / "data" / "changed"
+        self.succeed("watch", "forgotten", "--count=2")  # The guard has then seen the change.
+        self.succeed("down")
+        time, rest = mark.read_text().split(" ", 1)
+        mark.write_text(f"{int(time) + 3_600 * 10**9} {rest}")
+        self.succeed("restore", self.file, "--cluster", self.dir / "cluster.toml", "--id", 0)
+        self.succeed("up")
+        self.assertNotIn("forgotten", self.succeed("query", "ls"))
+
+    def test_a_restore_keeps_data_that_has_served_though_it_still_has_its_mark(self) -> None:
+        restore = "restore", self.file, "--cluster", self.dir / "cluster.toml", "--id", 0
+        data = self.dir / "etcd-0" / "data"
+        self.succeed("down")
+        self.succeed(*restore)
+        mark = (data / "restored").read_text()
+        self.succeed("up")
+        self.succeed("down")
+        (data / "restored").write_text(mark)  # As an earlier release's guard leaves it.
+        self.succeed(*restore)
+        self.assertTrue((data.with_name("replaced") / "restored").exists())
+
     def test_a_restore_outranks_a_pair_that_serves_and_belongs_to_the_folders_owner(self) -> None:
         self.stop_member_0_first()
         disk = self.dir / "etcd-0"

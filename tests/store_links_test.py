@@ -118,6 +118,40 @@ class ThreeMembersTest(ClusterTestCase):
         self.cut(leader, second)
         self.await_serving(first, second)
 
+    def test_the_member_between_two_that_cannot_hear_each_other_may_restart(self):
+        self.cut(0, 1)
+        self.await_serving(2)
+        for _ in range(3):
+            self.stop(2)
+            self.start(2)
+            eventually(lambda: self.ask(2, "kv/put", key=KEY))
+
+    def test_a_damaged_disk_with_the_longest_log_holds_nobody_up(self):
+        leader, *others = self.leader_first()
+        self.stop(*others)
+        self.ask(leader, "kv/put", key=KEY)
+        self.stop(leader)
+        folder = self.folder / f"host-{leader}" / f"etcd-{leader}"
+        (folder / "data" / "member" / "snap" / "db").write_bytes(b"x" * 100_000)
+        for member in MEMBERS:
+            self.start(member)
+        self.await_serving(*MEMBERS)
+
+    def test_members_whose_disks_were_swapped_found_no_new_store(self):
+        self.stop(*MEMBERS)
+        for member in MEMBERS:
+            name = f"etcd-{member}"
+            (self.folder / f"host-{member}" / name).rename(
+                self.folder / f"host-{(member + 1) % 3}" / name
+            )
+        for member in MEMBERS:
+            self.start(member)
+        eventually(
+            lambda: "no disk has an intact log" in self.log() or self.ask(0, "kv/range", key=KEY)
+        )
+        self.assertEqual(self.ask(0, "kv/range", key=KEY), {})
+        self.assertIn("holds another member's data", self.log())
+
     def test_a_firewall_that_refuses_is_not_taken_for_a_guard_that_ended(self):
         leader, first, second = self.leader_first()
         time.sleep(3)  # Each guard has then heard the others.

@@ -98,21 +98,17 @@ class BadDiskTest(ClusterTestCase):
         self.succeed("up")
         self.assert_runs("precious")
 
-    def test_a_damaged_disk_with_the_longest_log_holds_nobody_up(self):
+    def test_a_damaged_disk_is_not_given_up_for_an_old_one(self):
         self.add_query("precious")
         self.lose_member_2()
         self.back_up(1)
         self.assert_results_come("precious")
         self.succeed("down")
-        self.restore(1)  # As if member 0 had logged the later entries, and not sent them.
+        self.restore(1)
         (self.data(0) / "member" / "snap" / "db").write_bytes(b"x" * 100_000)
         guards = [self.guard(member) for member in range(3)]
         eventually(lambda: guards[0].poll() or self.states() == ["up"] * 3)
-        self.assertIsNone(guards[0].poll())
-        self.assertTrue((self.data(0).parent / "replaced").exists())
-        self.kill("etcd", 0, 1, 2)
-        self.succeed("up")
-        self.assert_runs("precious")
+        self.assertNotIn("up", self.states())
 
     def test_an_old_disk_with_an_identity_that_was_removed(self):
         self.back_up(1)

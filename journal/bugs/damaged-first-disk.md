@@ -12,6 +12,6 @@ The script's store is back after 3 s.
 **If that disk's log was ahead of both others,** the store still waited for an operator, whom the manual told to move the data away. A damaged disk is no better than an empty one, which the store survives, so the guard now decides that itself.
 But etcd also fails for a port that is taken or a bad certificate, and a sound disk must not be given up for those. So after each failure the guard starts etcd on an empty folder, with the same ports and settings.
 If that works twice while the data fails twice, it shows its disk as one with no intact log. The data moves to `replaced` only once there is a store to copy, so three damaged disks found nothing.
-`BadDiskTest.test_a_damaged_disk_with_the_longest_log_holds_nobody_up` shows it.
+`ThreeMembersTest.test_a_damaged_disk_with_the_longest_log_holds_nobody_up` shows it.
 
 **Test.** `RecoveryTest.ADiskOnWhichEtcdFailsHoldsUpTheOthersOnlyIfItIsAhead`.

@@ -45,8 +45,7 @@ Verdict Absences::VerdictOn(const Absence& absence) const {
   if (absence.last.health == MemberHealth::kUp) return Verdict::kNone;
   // These have to rejoin anyway.
   if (absence.last.ended || absence.waited >= kElectionsToAgree * election_) return Verdict::kLost;
-  const int patience =
-      absence.last.health == MemberHealth::kNoQuorum ? kElectionsToCopy : kElectionsToFollow;
+  const int patience = absence.last.copying ? kElectionsToCopy : kElectionsToFollow;
   if (absence.last.health != MemberHealth::kDown && absence.led_in_vain < patience * election_) {
     return Verdict::kNone;
   }

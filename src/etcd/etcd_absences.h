@@ -15,6 +15,7 @@ class Absences {
     MemberHealth health = MemberHealth::kUp;
     bool ended = false;    // Its guard has.
     bool waiting = false;  // Its guard has stopped etcd, and nobody has called it.
+    bool copying = false;  // Its etcd has yet to serve.
   };
 
   struct Step {

@@ -75,8 +75,14 @@ TEST_F(AbsencesTest, OneThatRestartsBehindABrokenLinkIsRemovedSoThatItCanRejoin)
 }
 
 TEST_F(AbsencesTest, ALongCopyKeepsItsLeader) {
-  Pass(240, {MemberHealth::kNoQuorum}, {MemberHealth::kNoQuorum});
+  const Sighting copying{.health = MemberHealth::kNoQuorum, .copying = true};
+  Pass(240, copying, copying);
   EXPECT_EQ(hand_overs_, 0);
+}
+
+TEST_F(AbsencesTest, OneThatHasServedAndFindsNoLeaderIsRemovedAsSoon) {
+  Pass(42, {MemberHealth::kNoQuorum}, {MemberHealth::kNoQuorum});
+  EXPECT_TRUE(removed_);
 }
 
 TEST_F(AbsencesTest, TimeWithoutAQuorumDoesNotCount) {

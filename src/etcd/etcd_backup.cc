@@ -190,18 +190,18 @@ absl::StatusOr<BackupHeader> ReadBackup(const fs::path& file,
 }
 
 // A restore must also mend a disk that cannot be read.
-uint64_t TermOf(const EtcdOptions& options) {
+LogEnd EndOfLog(const EtcdOptions& options) {
   try {
-    return ReadLog(options.DataFolder()).end.term;
+    return ReadLog(options.DataFolder()).end;
   } catch (const fs::filesystem_error&) {
-    return 0;
+    return {};
   }
 }
 
 absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
                          const fs::path& file) {
   const Nanos began = net::WallNow();
-  const uint64_t old_term = TermOf(options);
+  const LogEnd old = EndOfLog(options);
   EtcdOptions staged = options;
   staged.folder = options.folder / "restoring";
   fs::remove_all(staged.folder);
@@ -221,10 +221,10 @@ absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, c
   NP_RETURN_IF_ERROR(ForgetLogPosition(database));
   LoneEtcd alone(loop, staged, tls);
   NP_RETURN_IF_ERROR(alone.Found());
-  NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old_term, options.self)));
+  NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old.term, options.self)));
   NP_RETURN_IF_ERROR(MarkRestored(staged, began));
   // An earlier restore that never served must not displace the data that it replaced.
-  if (RestoredAt(options)) fs::remove_all(options.DataFolder());
+  if (IsAsRestored(options, old)) fs::remove_all(options.DataFolder());
   SetDataAside(options);
   MoveDurably(staged.DataFolder(), options.DataFolder());
   return absl::OkStatus();

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <map>
 
 #include "base/file.h"
 #include "net/trace_clock.h"
@@ -42,6 +43,21 @@ absl::Status Misplaced(const fs::path& folder, const LogState& log, size_t place
       folder.string(), log.Find(log.id)->peer_url, place, EtcdOptions::MemberName(place));
 }
 
+// Those of this cluster's folders beside the member's that have data, and that no guard here uses.
+std::map<fs::path, LogState> LogsBeside(const EtcdOptions& options) {
+  std::map<fs::path, LogState> logs;
+  for (size_t other = 0; other < kMostMembers; ++other) {
+    const fs::path folder = options.folder.parent_path() / EtcdOptions::MemberName(other);
+    if (!IsEtcdFolderOf(folder, options.cluster_id) || LockHolder(EtcdLock(folder))) continue;
+    if (other < options.members.size() &&
+        options.members[other].peer.host == options.members[options.self].peer.host)
+      continue;
+    LogState log = ReadLog(EtcdOptions{.folder = folder}.DataFolder());
+    if (log.end.HasData()) logs[folder] = std::move(log);
+  }
+  return logs;
+}
+
 }  // namespace
 
 bool IsEtcdFolderOf(const fs::path& folder, std::string_view cluster_id) {
@@ -68,19 +84,24 @@ absl::Status CheckEtcdPlace(const EtcdOptions& options) {
   if (const size_t place = PlaceOf(own, options).value_or(options.self); place != options.self) {
     return Misplaced(options.folder, own, place);
   }
-  for (size_t other = 0; other < kMostMembers; ++other) {
-    const fs::path folder = options.folder.parent_path() / EtcdOptions::MemberName(other);
-    if (other == options.self || !IsEtcdFolderOf(folder, options.cluster_id)) continue;
-    // That member's own guard checks it.
-    if (other < options.members.size() &&
-        options.members[other].peer.host == options.members[options.self].peer.host)
-      continue;
-    if (LockHolder(EtcdLock(folder))) continue;
-    const LogState log = ReadLog(EtcdOptions{.folder = folder}.DataFolder());
-    if (log.end.HasData() && log.end > own.end && log.Find(log.id) != nullptr &&
+  for (const auto& [folder, log] : LogsBeside(options)) {
+    if (log.end > own.end && log.Find(log.id) != nullptr &&
         PlaceOf(log, options).value_or(options.self) == options.self) {
       return Misplaced(folder, log, options.self);
     }
+  }
+  return absl::OkStatus();
+}
+
+std::optional<fs::path> FindStrayData(const EtcdOptions& options) {
+  const std::map<fs::path, LogState> logs = LogsBeside(options);
+  return logs.empty() ? std::nullopt : std::optional(logs.begin()->first);
+}
+
+absl::Status CheckDataIsUsable(const EtcdOptions& options) {
+  for (const fs::path& path : fs::recursive_directory_iterator(options.DataFolder())) {
+    if (access(path.c_str(), R_OK | W_OK) != 0 && errno == EACCES)
+      return BadInput("this user may not read and write {}: check its owner", path.string());
   }
   return absl::OkStatus();
 }
@@ -123,12 +144,22 @@ void MarkEpochBegun(const EtcdOptions& options) { fs::remove(options.DataFolder(
 bool OwesEpoch(const EtcdOptions& options) { return fs::exists(options.DataFolder() / kOwesEpoch); }
 
 absl::Status MarkRestored(const EtcdOptions& options, Nanos wall) {
-  return ReplaceFile(options.DataFolder() / kRestoredMark, std::to_string(wall));
+  const LogEnd end = ReadLog(options.DataFolder()).end;
+  return ReplaceFile(options.DataFolder() / kRestoredMark,
+                     fmt::format("{} {} {}", wall, end.term, end.index));
 }
 
 std::optional<Nanos> RestoredAt(const EtcdOptions& options) {
   if (Nanos wall = 0; std::ifstream(options.DataFolder() / kRestoredMark) >> wall) return wall;
   return std::nullopt;
+}
+
+// Guards of level 1 leave the mark when they serve.
+bool IsAsRestored(const EtcdOptions& options, LogEnd end) {
+  Nanos wall = 0;
+  LogEnd restored;
+  std::ifstream mark(options.DataFolder() / kRestoredMark);
+  return mark >> wall >> restored.term >> restored.index && restored == end;
 }
 
 absl::Status MarkOvertaken(const EtcdOptions& options) {
@@ -145,22 +176,25 @@ void MarkRestoreDone(const EtcdOptions& options) {
 
 void LastChange::ReadFromDisk() {
   last_ = {};
+  is_guess_ = false;
   std::ifstream mark(data_ / kChanged);
-  std::getline(mark >> last_.by >> std::ws, last_.value);
+  std::getline(mark >> last_.by >> is_guess_ >> std::ws, last_.value);
   // The guard may have ended before it saw the last one.
   if (const auto logged = LastLoggedPut(data_, store::kChangeKey)) Note(*logged);
   // Or no restore would count until a clock that was set back had caught up.
-  if (last_.by > net::WallNow()) Keep({last_.value, net::WallNow()});
+  if (last_.by > net::WallNow()) Keep({last_.value, net::WallNow()}, /*is_guess=*/true);
 }
 
 void LastChange::Note(const LoggedPut& put) {
-  if (put.value != last_.value) Keep(put);
+  if (put.value != last_.value) Keep(put, /*is_guess=*/false);
 }
 
-void LastChange::Keep(const LoggedPut& put) {
+void LastChange::Keep(const LoggedPut& put, bool is_guess) {
+  is_guess_ = is_guess;
   last_ = put;
   // Without the mark, the change will only seem later than it was.
-  ReplaceFile(data_ / kChanged, fmt::format("{} {}", put.by, put.value)).IgnoreError();
+  ReplaceFile(data_ / kChanged, fmt::format("{} {:d} {}", put.by, is_guess, put.value))
+      .IgnoreError();
 }
 
 std::optional<Nanos> LastChange::time() const {

@@ -7,7 +7,7 @@
 //   data/partner the member that this one last set out to pair with
 //   data/owes-epoch  exists from before the data becomes a new store until it has its epoch
 //   data/changed     the store's last change that the guard has seen, and when it did
-//   data/restored    when a restore made the data, until that has served
+//   data/restored    when a restore made the data and where its log ended, until that has served
 //   data/overtaken   exists if the other members took a change after that
 #pragma once
 
@@ -27,6 +27,12 @@ absl::Status CheckEtcdFolder(const std::filesystem::path& folder, std::string_vi
 // their own, and might found a new store beside the real one. Throws as ReadLog does.
 absl::Status CheckEtcdPlace(const EtcdOptions& options);
 
+// A folder beside this one with the data of a member of another host, as after disks were swapped.
+std::optional<std::filesystem::path> FindStrayData(const EtcdOptions& options);
+
+// Bad input if etcd could not open one of the data's files.
+absl::Status CheckDataIsUsable(const EtcdOptions& options);
+
 // After CheckEtcdFolder, the folder belongs to this cluster.
 absl::Status ClaimEtcdFolder(const EtcdOptions& options);
 
@@ -44,6 +50,7 @@ bool OwesEpoch(const EtcdOptions& options);
 
 absl::Status MarkRestored(const EtcdOptions& options, Nanos wall);
 std::optional<Nanos> RestoredAt(const EtcdOptions& options);
+bool IsAsRestored(const EtcdOptions& options, LogEnd end);  // Nothing was logged since.
 absl::Status MarkOvertaken(const EtcdOptions& options);
 bool IsOvertaken(const EtcdOptions& options);
 void MarkRestoreDone(const EtcdOptions& options);  // Takes back both.
@@ -56,12 +63,14 @@ class LastChange {
   void ReadFromDisk();              // Of a stopped member.
   void Note(const LoggedPut& put);  // Of store::kChangeKey.
   std::optional<Nanos> time() const;
+  bool is_guess() const { return is_guess_; }  // The clock was set back since.
 
  private:
-  void Keep(const LoggedPut& put);
+  void Keep(const LoggedPut& put, bool is_guess);
 
   std::filesystem::path data_;
   LoggedPut last_;
+  bool is_guess_ = false;
 };
 
 // Moves a stopped member's data, if it has any, to `replaced`.

@@ -12,6 +12,7 @@
 #include "etcd/etcd_guard_rules.h"
 #include "etcd/etcd_lookout.h"
 #include "etcd/etcd_stall_watch.h"
+#include "etcd/etcd_swelling.h"
 #include "net/connection.h"
 #include "store/change_key.h"
 
@@ -30,14 +31,13 @@ constexpr int kMaxStopDoublings = 5;
 constexpr uint64_t kAttemptsBeforeRebuilding = 2;
 constexpr uint64_t kMaxFailedStarts = 4;
 static_assert(kMaxFailedStarts > kAttemptsBeforeRebuilding);
-constexpr int kSwollenRoundsBeforeStopping = 10;  // Members compact at different moments.
 constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 
 absl::Status Overtaken(const EtcdOptions& options) {
   return BadInput(
-      "the other members have acknowledged a change since this one was restored, so it stays out. "
-      "To keep that change and call the restore off, delete {}. To drop it, stop every member and "
-      "restore again",
+      "the other members have acknowledged a change since this one was restored, or cannot tell as "
+      "a clock was set back, so it stays out. To keep their data and call the restore off, delete "
+      "{}. To drop it, stop every member and restore again",
       options.DataFolder().string());
 }
 
@@ -108,25 +108,30 @@ class Guard {
   absl::StatusOr<Process> StartSafely() {
     NoteStopped();
     last_notice_ = net::SteadyNow();
-    for (GuardStates earlier;;) {
+    while (true) {
       if (state_.disk.full == HasRoom()) NoteStopped();
       GuardStates states = admin_.AskGuards();
+      heard_ = {states, std::move(heard_.now)};
       NP_RETURN_IF_ERROR(CheckRestore(states));
-      const Recovery recovery =
-          PlanRecovery(states, earlier, peer_urls_, failed_attempts_ >= kAttemptsBeforeRebuilding);
+      const std::optional<Rounds> relayed = RelayedTo(states);
+      GiveUpDataIfDamaged(FilledIn(states, relayed));
+      // The third guard's rounds show as well as these that all were stopped at one instant.
+      const bool is_current = relayed && relayed->now[options_.self]->stop_id == state_.stop_id;
+      const Rounds rounds = is_current ? *relayed : heard_;
+      const Recovery recovery = PlanRecovery(rounds.now, rounds.earlier, peer_urls_,
+                                             failed_attempts_ >= kAttemptsBeforeRebuilding);
       if (!recovery.members.empty() && recovery.members.front() == options_.self &&
           !state_.disk.full && HasRoom()) {
-        if (recovery.rebuild) return Rebuild(recovery, *states[recovery.members[1]]);
+        if (recovery.rebuild) return Rebuild(recovery, *rounds.now[recovery.members[1]]);
         if (!state_.disk.log.end.HasData()) state_.term = SupersedingTerm(net::WallNow(), 0, 0);
         for (const size_t member : recovery.members)
-          state_.invited.push_back(states[member]->stop_id);
+          state_.invited.push_back(rounds.now[member]->stop_id);
       }
       states[options_.self] = state_;
+      const GuardStates all = FilledIn(states, relayed);
       // The others take a stop with a full disk to last, even if it is called.
-      const auto caller = state_.disk.full ? std::nullopt : CallerOf(state_.stop_id, states);
-      if (caller && HasRoom()) {
-        return StartAsCalled(*caller, *states[*caller]);
-      }
+      const auto caller = state_.disk.full ? std::nullopt : CallerOf(state_.stop_id, all);
+      if (caller && HasRoom()) return StartAsCalled(*caller, *all[*caller]);
       if (const std::optional<uint64_t> term = QuorumOfOthers(states)) {
         const absl::StatusOr<std::vector<size_t>> members = Enlist(states, *term);
         if (members.ok()) return StartEtcd(options_, EtcdStart::kJoin, *members);
@@ -135,7 +140,6 @@ class Guard {
         Notice(fmt::format("there is no quorum: {}. This disk's log ends at term {}, index {}",
                            recovery.obstacle, state_.disk.log.end.term, state_.disk.log.end.index));
       }
-      earlier = std::move(states);
       NP_RETURN_IF_ERROR(loop_.Sleep(kPollPeriod));
     }
   }
@@ -145,19 +149,42 @@ class Guard {
     const std::optional<Nanos> restored = RestoredAt(options_);
     for (const size_t other : everyone_) {
       if (!restored || !states[other] || !Supersedes(state_.term, states[other]->term)) continue;
-      if (admin_.health().NotesOf(other).changed <= restored) continue;
+      const GuardNotes& notes = admin_.health().NotesOf(other);
+      // Members that still count on this one cannot have started without it.
+      const bool waits =
+          IsStopped(states[other]) && MayVoteAt(states[other]->disk.log, peer_urls_[options_.self]);
+      if (notes.changed <= restored || (notes.is_guess && waits)) continue;
       NP_RETURN_IF_ERROR(MarkOvertaken(options_));
       return Overtaken(options_);
     }
     return absl::OkStatus();
   }
 
-  void NoteStopped() {
+  std::optional<Rounds> RelayedTo(const GuardStates& states) {
+    return Relayed(states, options_.self, [this](size_t guard) -> const Rounds& {
+      return admin_.health().NotesOf(guard).heard;
+    });
+  }
+
+  // It then counts as the one disk that may be empty, however far its log goes.
+  void GiveUpDataIfDamaged(const GuardStates& states) {
+    if (failures_of_data_ < kAttemptsBeforeRebuilding || state_.disk.log.damaged) return;
+    const LogEnd committed{state_.term, CommittedIndex(options_.DataFolder())};
+    if (IsCommittedElsewhere(states, options_.self, committed)) NoteStopped(/*damaged=*/true);
+  }
+
+  void NoteStopped(bool damaged = false) {
     Disk disk = ReadDisk(options_);
     last_change_.ReadFromDisk();
-    // It then counts as the one disk that may be empty, however far its log goes.
-    if (failures_of_data_ >= kAttemptsBeforeRebuilding && !RestoredAt(options_)) {
-      disk.log = {.damaged = true};
+    heard_ = {GuardStates(everyone_.size())};
+    if (damaged) disk.log = {.damaged = true};
+    const bool is_new = !disk.log.end.HasData() && !disk.rejoining;
+    if (const auto stray = is_new ? FindStrayData(options_) : std::nullopt) {
+      spdlog::warn(
+          "{} holds another member's data, so this one founds no store: check that each host has "
+          "its own disk",
+          stray->string());
+      disk.log.damaged = true;
     }
     disk.trusted = trusted_;
     disk.full = !HasRoom();
@@ -174,7 +201,7 @@ class Guard {
     if (HoldsAnotherStore(state_.disk, term)) {
       spdlog::warn("this disk holds another store: moving its data to `replaced`");
       SetDataAside(options_);
-    } else if (state_.disk.log.damaged) {
+    } else if (failures_of_data_ > 0 && state_.disk.log.damaged) {
       spdlog::warn("this disk's data is damaged: moving it to `replaced`");
       SetDataAside(options_);
     }
@@ -263,6 +290,7 @@ class Guard {
       const std::optional<uint64_t> term = admin_.QuorumTerm(options_.self);
       state_.term = std::max(state_.term, term.value_or(0));
       const GuardStates states = everyone_.size() > 1 ? admin_.AskGuards() : GuardStates(1);
+      heard_ = {states};
       if (IsSuperseded(state_.term, states)) {
         spdlog::warn("another member was restored or started alone: stopping, to copy its store");
         return absl::OkStatus();
@@ -285,7 +313,8 @@ class Guard {
         last_quorum = net::SteadyNow();
         Promote();
       } else if (const bool stuck = without > QuorumPatience();
-                 MustStop(states, options_.self, read_log, peer_urls_, stuck)) {
+                 MustStop(FilledIn(states, RelayedTo(states)), options_.self, read_log, peer_urls_,
+                          stuck)) {
         spdlog::warn("there is no quorum: stopping, to compare disks with the others");
         if (stuck && !state_.serving) ++failed_attempts_;
         return absl::OkStatus();
@@ -300,7 +329,10 @@ class Guard {
     }
     spdlog::error("etcd {}; starting over", exit.ToString());
     if (!state_.serving) ++failed_attempts_;
-    if (!state_.serving && runs_on_own_data_ && alone_.StartsWithoutData()) ++failures_of_data_;
+    if (!state_.serving && runs_on_own_data_) {
+      NP_RETURN_IF_ERROR(CheckDataIsUsable(options_));
+      if (alone_.StartsWithoutData()) ++failures_of_data_;
+    }
     state_.serving = state_.voting = false;
     return loop_.Sleep(kRestartDelay);
   }
@@ -329,25 +361,8 @@ class Guard {
     if (absl::Status cleared = admin_.ClearSpaceAlarm(); absl::IsDataLoss(cleared)) return cleared;
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > 1) lookout_.Tend(states);
-    if (!IsHeldByAReader()) return absl::OkStatus();
+    if (!swelling_.IsHeldByAReader()) return absl::OkStatus();
     return absl::AbortedError("this member cannot free space, as if a backup had stalled");
-  }
-
-  // etcd reuses no page while it sends a copy of its file, and waits for the reader for ever.
-  bool IsHeldByAReader() {
-    const auto bytes_of = [this](size_t member) { return admin_.BytesInUse(member); };
-    const auto may_vote = [this](size_t member) { return admin_.IsVoter(member).value_or(true); };
-    const bool swollen =
-        everyone_.size() > 1 ? IsSwollen(options_, bytes_of, may_vote) : IsLargeAndStalled();
-    swollen_rounds_ = swollen ? swollen_rounds_ + 1 : 0;
-    return swollen_rounds_ >= kSwollenRoundsBeforeStopping;
-  }
-
-  // A lone member has no other file to compare its own with.
-  bool IsLargeAndStalled() {
-    if (admin_.BytesInUse(options_.self).value_or(0) < options_.quota_bytes / 2) return false;
-    const std::optional<uint64_t> sent = admin_.CopyProgress();
-    return std::exchange(copy_progress_, sent) == sent && sent.has_value();
   }
 
   // It grows, as a large store is slow to start.
@@ -373,7 +388,8 @@ class Guard {
     const auto connection = std::make_shared<net::Connection>(
         socket, net::Connection::Handlers{[](auto&, auto) {}, [](auto&) {}}, 0);
     connection->Start();
-    connection->Write(GuardAnswer(state_, {lookout_.Verdicts(), last_change_.time()}));
+    connection->Write(GuardAnswer(
+        state_, {lookout_.Verdicts(), last_change_.time(), last_change_.is_guess(), heard_}));
   }
 
   void Notice(const std::string& text) {
@@ -390,6 +406,7 @@ class Guard {
   std::vector<size_t> everyone_;
   std::vector<std::string> peer_urls_;
   GuardState state_;
+  Rounds heard_;
   Lookout lookout_;
   StallWatch stall_watch_;
   LastChange last_change_;
@@ -397,8 +414,7 @@ class Guard {
   uint64_t failed_starts_ = 0;     // Of those, where etcd ended by itself without having served.
   uint64_t failures_of_data_ = 0;  // Of those, where it could start without the disk's data.
   bool runs_on_own_data_ = false;
-  int swollen_rounds_ = 0;
-  std::optional<uint64_t> copy_progress_;
+  Swelling swelling_{options_, admin_};
   bool trusted_ = false;  // By --trust-disk, until the member serves.
   Nanos last_notice_ = 0;
 };

@@ -31,6 +31,36 @@ bool IsSuperseded(uint64_t term, const GuardStates& states) {
   });
 }
 
+std::optional<Rounds> Relayed(const GuardStates& states, size_t self,
+                              const std::function<const Rounds&(size_t guard)>& heard_by) {
+  const auto is_whole = [&](const GuardStates& some) {
+    return some.size() == states.size() &&
+           std::ranges::all_of(some, [](const auto& state) { return state.has_value(); });
+  };
+  for (size_t third = 0; third < states.size() && !is_whole(states); ++third) {
+    if (third != self && states[third] && is_whole(heard_by(third).now)) return heard_by(third);
+  }
+  return std::nullopt;
+}
+
+GuardStates FilledIn(GuardStates states, const std::optional<Rounds>& relayed) {
+  for (size_t member = 0; relayed && member < states.size(); ++member) {
+    if (states[member]) continue;
+    states[member] = relayed->now[member];
+    states[member].value().voting = false;
+  }
+  return states;
+}
+
+bool IsCommittedElsewhere(const GuardStates& states, size_t self, LogEnd committed) {
+  for (size_t other = 0; other < states.size(); ++other) {
+    if (other == self || !IsStopped(states[other])) continue;
+    const LogEnd& end = states[other]->disk.log.end;
+    if (end.index >= committed.index && !Supersedes(committed.term, end.term)) return true;
+  }
+  return false;
+}
+
 Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
                       const std::vector<std::string>& peer_urls, bool rebuild) {
   Disks disks(now.size());

@@ -15,6 +15,16 @@ std::optional<size_t> CallerOf(uint64_t stop_id, const GuardStates& states);
 // Whether some guard has a later store than the one of this term, which must then not serve.
 bool IsSuperseded(uint64_t term, const GuardStates& states);
 
+// The rounds of the third guard, if it has heard the one that this one has not.
+std::optional<Rounds> Relayed(const GuardStates& states, size_t self,
+                              const std::function<const Rounds&(size_t guard)>& heard_by);
+
+// With the silent guards' states as the third has heard them. Their votes are of no use here.
+GuardStates FilledIn(GuardStates states, const std::optional<Rounds>& relayed);
+
+// Whether another stopped member's log goes as far as what this one knows to be committed.
+bool IsCommittedElsewhere(const GuardStates& states, size_t self, LogEnd committed);
+
 // Compares the disks that were stopped in both rounds, and so at one instant.
 Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
                       const std::vector<std::string>& peer_urls, bool rebuild);

@@ -38,11 +38,19 @@ enum class Verdict : uint8_t {
   kLost,        // Nor has it served for long, or it has to rejoin anyway.
 };
 
+// What a guard has heard itself, in its last two rounds.
+struct Rounds {
+  GuardStates now;
+  GuardStates earlier;  // None unless it was stopped in both.
+};
+
 // What a guard tells after its state. Those of level 1 neither tell nor read it.
 struct GuardNotes {
   std::vector<Verdict> verdicts;  // By member.
   // When its store last took an operator's change, by the clock of the host that has these notes.
   std::optional<Nanos> changed;
+  bool is_guess = false;  // Its clock was set back, so the change may be far older.
+  Rounds heard;           // For two guards that cannot hear each other.
 };
 
 // What a guard sends as soon as it accepts a connection.

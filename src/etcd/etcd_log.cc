@@ -293,6 +293,10 @@ LogState ReadLog(const fs::path& data_folder) {
   return log;
 }
 
+uint64_t CommittedIndex(const fs::path& data_folder) {
+  return ReplayAfter(data_folder, UINT64_MAX).committed;
+}
+
 std::optional<LoggedPut> LastLoggedPut(const fs::path& data_folder, std::string_view key) {
   std::optional<std::string> value;
   const auto take = [&](std::string_view request) {

@@ -51,6 +51,8 @@ struct LogState {
 // std::filesystem::filesystem_error if a file cannot be read: that is not an empty disk.
 LogState ReadLog(const std::filesystem::path& data_folder);
 
+uint64_t CommittedIndex(const std::filesystem::path& data_folder);  // As far as the log knows.
+
 struct LoggedPut {
   std::string value;
   Nanos by = 0;  // It was logged no later, by this host's clock.

@@ -32,7 +32,8 @@ void Lookout::Look() {
     std::vector<Absences::Sighting> sightings;
     for (size_t member = 0; member < health.size(); ++member) {
       const bool ended = health[member] == MemberHealth::kDown && admin_.health().HasEnded(member);
-      sightings.push_back({health[member], ended, IsWaiting(states_[member], states_)});
+      sightings.push_back({health[member], ended, IsWaiting(states_[member], states_),
+                           states_[member] && !states_[member]->serving});
     }
     absences_.Observe(sightings, leads_, net::SteadyNow());
   });

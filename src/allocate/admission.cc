@@ -104,7 +104,9 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   const query::Query& query = *change.query;
   Addition addition{.change = &change, .verdict = {change.name}};
   const Nanos length = network.config.window_length;
-  if (const absl::Status fits = query::CheckWindows(query, length); !fits.ok()) {
+  absl::Status fits = query::CheckWindows(query, length);
+  fits.Update(CheckInspectionLabel(change));
+  if (!fits.ok()) {
     addition.verdict = {
         .name = change.name, .kind = Verdict::Kind::kRefused, .why = std::string(fits.message())};
     return addition;

@@ -278,7 +278,7 @@ AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method m
   for (Tap& tap : planned.taps) {
     TrimForVerdicts(tap, training, network);
     tap.load = LoadOf(tap, training, network);
-    SizeAsSample(planned, tap);
+    SizeAsInspection(planned, tap);
     const auto has_leaders_keys = [&] {
       return tap.source.shape.keys == split.sources[leader->leaf].shape.keys;
     };

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "allocate/test_cluster.h"
-#include "base/known_bug.h"
 #include "program/packet_sample.h"
 #include "split/test_inputs.h"
 
@@ -78,7 +77,7 @@ TEST_F(InspectionTest, HasRoomWhenOthersHaveTakenAllThatTheyCan) {
   EXPECT_NEAR(found.sampled, 1'000, 150);
 }
 
-TEST_F(InspectionTest, KnownBugLongerQueriesCannotTakeItsRoomByItsLabel) {
+TEST_F(InspectionTest, LongerQueriesCannotTakeItsRoomByItsLabel) {
   std::vector<query::Query> queries;
   for (int i = 0; i < 200; ++i) {
     queries.push_back(query::CompileBody(
@@ -87,7 +86,81 @@ TEST_F(InspectionTest, KnownBugLongerQueriesCannotTakeItsRoomByItsLabel) {
     queries.back().labels[kInspectionLabel] = "1";
   }
   cluster_.Add(queries, /*windows=*/1'200);
-  KNOWN_BUG(EXPECT_NEAR(Inspect(64).packets, kFloodPackets, 1'000));
+  EXPECT_NEAR(Inspect(64).packets, kFloodPackets, 1'000);
+}
+
+TEST(InspectionLabel, IsOnlyForTheTwoQueriesAndOneWindow) {
+  const auto allows = [](const std::string& body, int64_t windows) {
+    query::Query query = query::CompileBody(body, "labelled");
+    query.labels[kInspectionLabel] = "2";
+    return CheckInspectionLabel({query.name, query, windows}).ok();
+  };
+  for (const char* victim : {"192.0.2.1", "192.0.2.0/24", "0.0.0.0/0", "2001:db8::1",
+                             "2001:db8::/48", "::/0", "::ffff:192.0.2.1"}) {
+    EXPECT_TRUE(allows(InspectionCount(victim), 1)) << victim;
+    EXPECT_TRUE(allows(InspectionSample(victim), 1)) << victim;
+  }
+  const std::string sample = InspectionSample("192.0.2.1");
+  EXPECT_FALSE(allows(sample, 0));
+  EXPECT_FALSE(allows(sample, 2));
+  EXPECT_FALSE(allows(sample + " | reduce n = count() by net.src", 1));
+  EXPECT_FALSE(allows("packets | filter net.src in 192.0.2.1", 1));
+  EXPECT_FALSE(allows("packets | filter tcp.dstport in {80, 443}", 1));
+  EXPECT_FALSE(allows("packets", 1));
+}
+
+// Untrained switches, filled with stock queries.
+class InspectionRoom : public testing::Test {
+ protected:
+  void Start(const std::vector<query::Query>& queries) {
+    planner_ = Planner::Create(config_, MakeTopology(config_, {"ams-1", "fra-1"}), {});
+    plan_ = planner_->Start(queries, 0, 1).plan;
+  }
+  void AddOneByOne(const std::vector<query::Query>& queries) {
+    Start({query::CompileBody("packets | reduce n = count()", "total")});
+    for (const query::Query& query : queries) {
+      SCOPED_TRACE(query.name);
+      plan_ = planner_->Admit(plan_, {{query.name, query}}, 0).plan;
+      ExpectRoom();
+    }
+    EXPECT_LE(plan_.queries.size(), queries.size());
+  }
+  void ExpectRoom() {
+    for (const char* victim : {"198.51.100.7/32", "10.0.0.0/8", "2001:db8::/48"}) {
+      std::vector<Change> changes;
+      for (const std::string& body : {InspectionCount(victim), InspectionSample(victim)}) {
+        query::Query query = query::CompileBody(body, fmt::format("inspection_{}", changes.size()));
+        query.labels[kInspectionLabel] = "64";
+        changes.push_back({query.name, query, 1});
+      }
+      for (const Verdict& verdict : planner_->Admit(plan_, changes, 0).verdicts)
+        EXPECT_EQ(verdict.kind, Verdict::Kind::kAdmitted) << victim << ": " << verdict.why;
+    }
+  }
+
+  Config config_;
+  std::unique_ptr<Planner> planner_;
+  Allocation plan_;
+};
+
+std::vector<query::Query> LongQueriesOfCustomers() {
+  std::string text;
+  for (int i = 0; i < 24; ++i)
+    text += fmt::format("query c{0} every 30s = syn_flood(10.{0}.0.0/16);", i);
+  return query::CompileText(text);
+}
+
+TEST_F(InspectionRoom, IsLeftByQueriesThatEachNeedTables) { AddOneByOne(LongQueriesOfCustomers()); }
+
+TEST_F(InspectionRoom, IsLeftOnTheSmallestProfile) {
+  config_ = Must(ParseConfig("switch.profile = 'tofino1'", "c.toml"));
+  AddOneByOne(Must(query::Compile(query::StockSources())));
+}
+
+TEST_F(InspectionRoom, IsLeftByTheFirstRequest) {
+  Start(LongQueriesOfCustomers());
+  EXPECT_LT(plan_.queries.size(), 24);
+  ExpectRoom();
 }
 
 TEST_F(InspectionTest, ASampleThatIsFarTooDenseKeepsToItsReservation) {

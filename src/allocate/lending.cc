@@ -91,6 +91,7 @@ struct Lender::Step {
 Lender::Lender(Claim claim, const Allocation& plan, const Training& training,
                const Network& network)
     : claim_(claim),
+      plan_(plan),
       training_(training),
       network_(network),
       used_(plan.queries.empty() ? 0 : UsedShare(WithoutSlots(plan.program), network)),
@@ -108,9 +109,7 @@ Lender::Lender(Claim claim, const Allocation& plan, const Training& training,
   const double margin = MarginFor(shared, kept, network);
   if (program::Place(trial, Leaving(kLateMarginShare * margin, network.config.limits)).ok())
     left_by_new_tables_ = claim == Claim::kNewcomers ? margin : kLateMarginShare * margin;
-  if (claim != Claim::kInspections) inspection_ = ModelInspection(training, network);
   newcomer_cut_ = FairCut(plan);
-  if (!CheckRoomToInspect(queries, shared).ok()) inspection_.clear();
   if (!TakesOnlyWhole(claim)) return;
   used_ = UsedShare(kept, network);
 }
@@ -164,13 +163,22 @@ double Lender::ShareToLeave(const std::vector<SharedTable>& shared, const progra
   return share;
 }
 
-absl::Status Lender::CheckRoomToInspect(std::vector<AllocatedQuery>& queries,
-                                        const std::vector<SharedTable>& shared) const {
-  if (inspection_.empty()) return absl::OkStatus();
+bool Lender::HasRoomToInspect(std::vector<AllocatedQuery> queries, bool ipv6) const {
   StepsBack(queries, Claim::kInspections);
-  std::vector<SharedTable> all = Share(inspection_, training_, network_);
-  all.insert(all.begin(), shared.begin(), shared.end());
-  return BuildProgram(all, network_).status();
+  return CheckRoomToInspect(Share(queries, training_, network_), ipv6, training_, network_).ok();
+}
+
+absl::Status Lender::CheckInspections(std::vector<AllocatedQuery>& queries,
+                                      const std::vector<SharedTable>& shared) const {
+  StepsBack(queries, Claim::kInspections);
+  for (const bool ipv6 : {false, true}) {
+    absl::Status fits = CheckRoomToInspect(shared, ipv6, training_, network_);
+    if (fits.ok()) continue;
+    std::optional<bool>& had_room = had_room_to_inspect_[ipv6 ? 1 : 0];
+    if (!had_room) had_room = HasRoomToInspect(plan_.queries, ipv6);
+    if (*had_room) return fits;
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>& shared,
@@ -190,14 +198,34 @@ absl::Status Lender::CheckRoom(std::vector<AllocatedQuery> queries) const {
   StepsBack(queries, claim_);
   const std::vector<SharedTable> shared = Share(queries, training_, network_);
   NP_RETURN_IF_ERROR(Attempt(shared, /*lends=*/false).status());
-  if (claim_ != Claim::kFirstQueries && claim_ != Claim::kInspections && !network_.IsBaseline() &&
-      WholeSpills(queries) > whole_spills_) {
+  if (claim_ == Claim::kInspections || network_.IsBaseline()) return absl::OkStatus();
+  if (claim_ != Claim::kFirstQueries && WholeSpills(queries) > whole_spills_)
     NP_RETURN_IF_ERROR(CheckWholeSpills(shared, network_));
-  }
-  return shared.size() > tables_ ? CheckRoomToInspect(queries, shared) : absl::OkStatus();
+  return CheckInspections(queries, shared);
 }
 
+// What a new long table is lent cannot be taken back. If that is the room of an inspection, the
+// table is laid out beside a model of one.
 absl::Status Lender::LayOut(Allocation& plan) const {
+  const auto gets_long_tables = [](const AllocatedQuery& query) {
+    return query.split.period.IsLong() && query.long_tables.empty();
+  };
+  if (std::ranges::none_of(plan.queries, gets_long_tables)) return LendAll(plan);
+  const Allocation before = plan;
+  NP_RETURN_IF_ERROR(LendAll(plan));
+  for (const bool ipv6 : {true, false}) {
+    if (HasRoomToInspect(plan.queries, ipv6)) continue;
+    Allocation beside = before;
+    std::ranges::move(ModelInspection(ipv6, training_, network_),
+                      std::back_inserter(beside.queries));
+    if (!LendAll(beside).ok()) continue;
+    beside.queries.resize(before.queries.size());
+    if (LendAll(beside).ok()) plan = std::move(beside);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Lender::LendAll(Allocation& plan) const {
   const std::vector<Step> steps = StepsBack(plan.queries, claim_);
   size_t taken = steps.size();
   const auto spare_last = [&](size_t count) {

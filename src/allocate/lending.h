@@ -2,6 +2,9 @@
 // lent, and is taken back from late queries first, and then from the youngest.
 #pragma once
 
+#include <array>
+#include <optional>
+
 #include "allocate/layout.h"
 
 namespace needlepoint::allocate {
@@ -26,7 +29,7 @@ inline bool TakesOnlyWhole(Claim claim) {
 
 class Lender {
  public:
-  // For changes to that plan. `training` and `network` outlive it.
+  // For changes to that plan, which must stay as it is while room is checked. All three outlive it.
   Lender(Claim claim, const Allocation& plan, const Training& training, const Network& network);
 
   // Whether the switches hold the queries, once all is taken back that may be. Names the limit.
@@ -43,22 +46,25 @@ class Lender {
                                            bool lends) const;
   double ShareToLeave(const std::vector<SharedTable>& shared, const program::Program& program,
                       bool lends) const;
-  // Takes back what an inspection may. `shared` is of those queries.
-  absl::Status CheckRoomToInspect(std::vector<AllocatedQuery>& queries,
-                                  const std::vector<SharedTable>& shared) const;
+  // Whether they leave the room for an inspection that the plan had. It takes back what one may.
+  // `shared` is of those queries.
+  absl::Status CheckInspections(std::vector<AllocatedQuery>& queries,
+                                const std::vector<SharedTable>& shared) const;
+  bool HasRoomToInspect(std::vector<AllocatedQuery> queries, bool ipv6) const;
+  absl::Status LendAll(Allocation& plan) const;  // LayOut, with no regard for inspections.
   double ShareToKeep(const Tap& tap) const;
 
   const Claim claim_;
+  const Allocation& plan_;
   const Training& training_;
   const Network& network_;
   double used_;  // Of the registers, before the change. For newcomers, without the loans.
   const bool nearly_empty_;
   const size_t tables_;
   const int64_t whole_spills_;  // Needed before the change, by the taps that need every spill.
-  // What a new table must leave room for. Empty if there was no such room before.
-  std::vector<AllocatedQuery> inspection_;
-  double left_by_new_tables_ = 0;       // Of the registers.
-  uint8_t newcomer_cut_ = kDeepestCut;  // The deepest.
+  mutable std::array<std::optional<bool>, 2> had_room_to_inspect_;  // For IPv4 and IPv6.
+  double left_by_new_tables_ = 0;                                   // Of the registers.
+  uint8_t newcomer_cut_ = kDeepestCut;                              // The deepest.
 };
 
 // For a plan that has gained no query. Placement is a heuristic, so it can fail after a removal.

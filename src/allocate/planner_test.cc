@@ -410,6 +410,18 @@ TEST_F(PlannerTest, KnownBugLargerSwitchesRefuseNoMoreQueries) {
   KNOWN_BUG(EXPECT_TRUE(std::ranges::is_sorted(refused, std::greater())));
 }
 
+TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {
+  config_.limits.register_bits_per_stage = 6'000;
+  std::vector<query::Query> queries;
+  queries.reserve(64);
+  for (int i = 0; i < 64; ++i)
+    queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/6", 4 * i)));
+  ASSERT_EQ(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind), 0);
+  Start({});
+  for (const query::Query& query : queries) Add(query, 12);
+  KNOWN_BUG(EXPECT_EQ(plan_.queries.size(), 64));
+}
+
 TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {
   config_.stream_nodes = 3;
   Start({EveryHost("heavy"), Syns("a", "10.0.0.0/8", 100)});

@@ -292,6 +292,7 @@ std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const
       AddLayers(taps, tables);
     }
   }
+  std::ranges::stable_partition(tables, &SharedTable::IsOfInspection);
   FindLongTables(queries, tables);
   return tables;
 }

@@ -29,10 +29,12 @@ struct SharedTable {
   const program::Program* fixed = nullptr;  // In place of atoms, for a long table that is running.
 
   bool IsLong() const { return taps.front()->source.shape.period.IsLong(); }
+  bool IsOfInspection() const { return Inspects(*taps.front()); }
   bool IsLate() const { return std::ranges::all_of(taps, &Tap::late); }
 };
 
-// The tables point into `queries`. Their order does not depend on that of the queries.
+// The tables point into `queries`. Their order does not depend on that of the queries, and those of
+// inspections come first.
 std::vector<SharedTable> Share(const std::vector<AllocatedQuery>& queries, const Training& training,
                                const Network& network);
 

@@ -92,6 +92,11 @@ struct Tap {
 // Its table has a counter for each of its keys, and needs nothing else: see split/by_route.h.
 inline bool CountsByRoute(const Tap& tap) { return !tap.source.shape.region_keys.empty(); }
 
+// Of the short taps, only an inspection's are kept apart; see SizeAsInspection.
+inline bool Inspects(const Tap& tap) {
+  return tap.long_form != 0 && !tap.source.shape.period.IsLong();
+}
+
 // A mirror, or a distinct count without a threshold.
 inline bool NeedsEverySpill(const Tap& tap) {
   return tap.role == Role::kWhole && tap.source.shape.kind != program::TableKind::kReduce;

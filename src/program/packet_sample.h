@@ -7,6 +7,9 @@
 
 namespace needlepoint::program {
 
+// Marks an inspection's queries. Its value N makes a mirror of whole packets take one in N.
+inline constexpr const char* kInspectionLabel = "inspect_one_in";
+
 // No more of a sample are read in a window, from all switches together.
 inline constexpr int64_t kMostSampledPackets = 2'000;
 

@@ -1,6 +1,7 @@
 // What a run is expected to take, and what it claims of the scheduler.
 #include <algorithm>
 
+#include "program/packet_sample.h"
 #include "stream/job.h"
 #include "stream/run_setup.h"
 
@@ -168,6 +169,7 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
       .may_name = !priority_.all_or_nothing && !Futile(),
       .is_extra = priority_.all_or_nothing || BeganLate(),
       .late = pending_.query->late,
+      .inspects = pending_.query->labels.contains(program::kInspectionLabel),
       .looks = rounds_ == 0 && !steady_ && !BeganLate() && ExceedsPlan() &&
                lot % kWindowsBetweenLooks == 0,
       .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),

@@ -141,13 +141,15 @@ std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
 bool IsAssured(const Bid& step) { return step.kind <= Kind::kUsual; }
 
 // A dear reservation can afford to let light results ask first, and those may need many rounds.
+// An inspection cannot, as it comes when a flood makes those take far more than their prices.
 // Whatever is free after the steps that fit goes to naming too, beyond the allowances.
 std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Ration> rations,
                              std::span<const Bid> bids, std::vector<Bid> steps, int64_t part_size) {
   std::ranges::stable_sort(steps, {}, [&](const Bid& step) {
     const Claim& claim = claims[step.claim];
     const bool prompt = IsAssured(step) && IsPrompt(claim, part_size);
-    return std::tuple(claim.late, !prompt, std::max(step.kind, Kind::kUsual), step.cost);
+    const bool first = claim.inspects && step.kind == Kind::kReserved;
+    return std::tuple(claim.late, !first, !prompt, std::max(step.kind, Kind::kUsual), step.cost);
   });
   std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
     return claims[bid.claim].may_name && bid.tuples > rations[bid.claim].allowance;

@@ -24,6 +24,7 @@ struct Claim {
   bool may_name = false;  // It has a use for tuples even if it cannot finish.
   bool is_extra = false;  // It runs beside a fallback, or its result is late in any case.
   bool late = false;      // Its query came to a full cluster.
+  bool inspects = false;  // It is of `needlepoint inspect`.
 
   bool looks = false;  // Its price is a guess, which one round is to check.
   uint32_t turn = 0;   // Among runs that name keys at the same price, the lowest goes first.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -51,6 +52,20 @@ TEST(Schedule, TheCheapestWholeResultsAreFinished) {
 
 TEST(Schedule, ARunThatCannotFinishDoesNotStart) {
   EXPECT_THAT(Each(&Ration::grant, {Ready(600), Ready(9'000)}), ElementsAre(600, 0));
+}
+
+TEST(Schedule, AnInspectionIsAskedForBeforeCheaperResults) {
+  std::vector claims(20, Ready(100));
+  claims.push_back(With(Ready(600, 600), &Claim::inspects, true));
+  EXPECT_EQ(Each(&Ration::rank, claims).back(), 1);
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), 600);
+}
+
+// If those then take far more than their prices, its time runs out.
+TEST(Schedule, KnownBugALightReservationIsAskedForBeforeCheaperResultsThatHaveNone) {
+  std::vector claims(20, Ready(100));
+  claims.push_back(Ready(400, 400));
+  KNOWN_BUG(EXPECT_EQ(Each(&Ration::grant, claims).back(), 400));
 }
 
 TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/file.h"
 #include "base/time_format.h"
 #include "cli/local_cluster.h"
 #include "deploy/layout.h"
@@ -71,8 +72,15 @@ absl::Status AddZones(const InitOptions& options, deploy::ClusterFile& cluster) 
     cluster.zones.push_back({name, absl::StrSplit(hosts, ',', absl::SkipEmpty())});
     cluster.election_timeout = kElectionTimeoutOfZones;
   }
-  if (cluster.config.spare_zone && cluster.zones.empty())
-    return BadInput("`spare_zone` needs --zone");
+  if (cluster.zones.empty())
+    return cluster.config.spare_zone ? BadInput("`spare_zone` needs --zone") : absl::OkStatus();
+  // With zones it is on, unless the settings turn it off.
+  cluster.config.spare_zone = true;
+  if (const std::string& path = options.cluster.inputs.config; !path.empty()) {
+    NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));
+    NP_ASSIGN_OR_RETURN(const Config given, ParseConfig(text, path, cluster.config));
+    cluster.config.spare_zone = given.spare_zone;
+  }
   return absl::OkStatus();
 }
 

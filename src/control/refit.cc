@@ -17,6 +17,11 @@ using allocate::AllocatedQuery;
 using allocate::Allocation;
 using store::Catalog;
 
+std::optional<int64_t> ShareFor(const plan::Members& members, const Config& config) {
+  if (members.level < plan::kShareLevel) return std::nullopt;
+  return config.budget / config.stream_nodes;
+}
+
 bool IsUnfit(const Catalog::Failed& query) { return query.why.starts_with(kNoLongerFits); }
 
 // A version must have the same steps in every plan, so a query that is split differently gets a
@@ -62,10 +67,20 @@ Revision PlanAfresh(allocate::Planner& planner, const Snapshot& base, Window fro
 
 }  // namespace
 
+bool NeedsRefit(const Allocation& plan, const Config& config) {
+  return plan.members.share != ShareFor(plan.members, config) || !CheckRunnable(plan, config).ok();
+}
+
 Revision Refit(allocate::Planner& planner, const Config& config, const Snapshot& base,
                Window from) {
-  if (CheckRunnable(*base.plan, config).ok()) return {};
-  Allocation again = planner.Admit(*base.plan, {}, from).plan;
+  if (!NeedsRefit(*base.plan, config)) return {};
+  Allocation again = *base.plan;
+  if (const auto share = ShareFor(again.members, config); share && share != again.members.share) {
+    spdlog::info("each stream node's budget is now {} tuples a second, as this planner's file says",
+                 *share);
+    again.members.share = share;
+  }
+  again = planner.Admit(again, {}, from).plan;
   if (const absl::Status fits = CheckRunnable(again, config); !fits.ok()) {
     spdlog::warn("the queries are planned afresh, as they do not fit the [switch] limits: {}",
                  std::string(fits.message()));

@@ -1,12 +1,15 @@
-// Follows an edit of the [switch] limits. No I/O; slow enough to run off the role's thread.
+// Follows an edit of the planner's settings. No I/O; slow enough to run off the role's thread.
 #pragma once
 
 #include "control/revision.h"
 
 namespace needlepoint::control {
 
-// A plan in place of one that the switches refuse, or else none. If the queries cannot keep their
-// room, they are planned afresh, the late ones last, and those that fit in no form fail.
+// Whether the switches refuse the plan, or it has another share of the budget than the settings.
+bool NeedsRefit(const allocate::Allocation& plan, const Config& config);
+
+// A plan in place of such a one, or else none. If the queries cannot keep their room in the
+// switches, they are planned afresh, the late ones last, and those that fit in no form fail.
 Revision Refit(allocate::Planner& planner, const Config& config, const Snapshot& base, Window from);
 
 // Whether a query has failed because it no longer fitted.

@@ -31,7 +31,7 @@ std::optional<Window> NextRenewal(const allocate::Allocation& plan, const Calend
 }
 
 struct Finding {
-  bool refused = false;  // The switches do not take the plan.
+  bool refits = false;
   std::optional<allocate::Allocation> layout;
 };
 
@@ -50,7 +50,7 @@ void ReplanTrigger::Run(std::function<void()> done) {
         NextRenewal(*(*base)->plan, calendar_, context_.cluster.unpaced);
     const auto work = [renewal, planner = context_.planner, plan = (*base)->plan,
                        now = calendar_.Current(), config = context_.cluster.config] {
-      if (!CheckRunnable(*plan, config).ok()) return Finding{.refused = true};
+      if (NeedsRefit(*plan, config)) return Finding{.refits = true};
       std::optional<allocate::Allocation> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
@@ -62,11 +62,11 @@ void ReplanTrigger::Run(std::function<void()> done) {
     context_.Compute(work, [this, finish, renewal, has_unfit](Finding found) {
       // The limits are read when a planner starts, so one try tells whether they were raised.
       const bool readmits = !std::exchange(has_run_, true) && has_unfit;
-      if (found.refused || readmits) {
-        const auto revise = [refused = found.refused, planner = context_.planner,
+      if (found.refits || readmits) {
+        const auto revise = [refits = found.refits, planner = context_.planner,
                              config = context_.cluster.config](const Snapshot& latest,
                                                                Window from) {
-          return refused ? Refit(*planner, config, latest, from) : Readmit(*planner, latest, from);
+          return refits ? Refit(*planner, config, latest, from) : Readmit(*planner, latest, from);
         };
         return scheduler_.Publish(revise, finish);
       }

@@ -47,6 +47,20 @@ TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAr
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
+TEST_F(ReplanTriggerTest, TheLeaderPutsItsShareOfTheBudgetInThePlan) {
+  Start();
+  Change(TestChange(TestSource("hosts")));
+  RestartAllAndReplan();
+  EXPECT_FALSE(Latest()->plan->members.share) << "the last release could not read it";
+  ASSERT_TRUE(Submit({.level = plan::kShareLevel}).ok());
+  for (const int64_t share : {5'000, 1}) {
+    cluster_.config.budget = share * cluster_.config.stream_nodes;
+    RestartAllAndReplan();
+    EXPECT_EQ(Latest()->plan->members.share, share);
+    EXPECT_EQ(Latest()->plan->queries.at(0).withheld > 0, share == 1);
+  }
+}
+
 TEST_F(ReplanTriggerTest, APlanThatTheSwitchesWouldRefuseIsNotPublished) {
   make_planner_ = [roomy = cluster_](const runtime::Cluster&) { return TestPlanner(roomy); };
   cluster_.config.limits.parsed_field_bits = 64;

@@ -429,7 +429,9 @@ void ClusterFile::Follow(const plan::Members& members, Window present, Moves mov
 }
 
 plan::Members ClusterFile::MakeMembers() const {
-  plan::Members members{.topology = MakeTopology(), .level = protocol::BuildLevel()};
+  plan::Members members{.topology = MakeTopology(),
+                        .level = protocol::BuildLevel(),
+                        .share = config.budget / config.stream_nodes};
   for (const SwitchEntry& node : switches) members.switches.push_back({node.address.ToString()});
   for (const net::Address& address : streams)
     members.streams.push_back({.address = address.ToString(), .zone = ZoneOf(address.host)});

@@ -95,7 +95,9 @@ bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view
 
 Config ConfigFor(Config config, const Members& members) {
   const int64_t nodes = std::ssize(members.StreamsIn(kNever));
-  config.budget += config.budget / config.stream_nodes * (nodes - config.stream_nodes);
+  const int64_t own = config.budget / config.stream_nodes;
+  config.budget += own * (nodes - config.stream_nodes);
+  if (members.share.value_or(own) != own) config.budget = *members.share * nodes;
   config.stream_nodes = nodes;
   if (config.spare_zone) config.spare_stream_nodes = MostStreamsInAZone(members);
   return config;

@@ -31,6 +31,8 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+inline constexpr uint32_t kShareLevel = 2;
+
 // A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
 // means the same in every plan. A plan also knows who served in the windows before it.
 struct Members {
@@ -38,6 +40,8 @@ struct Members {
   std::vector<Member> switches;
   std::vector<Member> streams;
   uint32_t level = 1;  // Of the protocol that they all speak.
+  // Tuples a second for each stream node, from kShareLevel on. Without it, each node's file says.
+  std::optional<int64_t> share;
 
   // The ids of those that serve in the window, in order.
   std::vector<uint32_t> SwitchesIn(Window window) const;

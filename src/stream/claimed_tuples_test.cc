@@ -17,5 +17,16 @@ TEST_F(ClaimedTuplesTest, ASwitchCannotSpendMoreOfTheBudgetThanItWasGranted) {
   ExpectExact("a", 4, kWindow);
 }
 
+TEST_F(ClaimedTuplesTest, ANodeHasThePlansShareWhateverItsOwnFileSays) {
+  cluster_.config.budget = 100;
+  Publish(kFirst, {Query("a", 0, 500)});
+  Launch(1, 3);
+  members_.share = 10'000;
+  Publish(kFirst + 2, {Query("a", 0, 500)});
+  time_.RunUntil(Close(kFirst + 6));
+  EXPECT_FALSE(Results("a").front().exact);
+  EXPECT_TRUE(Results("a").back().exact);
+}
+
 }  // namespace
 }  // namespace needlepoint::stream

@@ -159,6 +159,7 @@ void StreamNode::FollowMembers(Window closing) {
     const Roster before =
         std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
                                 plan::WitnessesIn(plan->members, plan->drains, closing)});
+    if (plan->members.share) budget_.SetLimit(*plan->members.share);
     peers_.SetOwnedQueries(
         std::ranges::count(plan->queries, context_.index, &plan::PlannedQuery::owner));
     // While a switch was out it may have been off, and no peer was asked whether it hears it.

@@ -31,6 +31,8 @@ class TupleBudget {
  public:
   TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit);
 
+  void SetLimit(int64_t limit) { limit_ = limit; }  // From the next SetHeadroom on.
+
   // Keeps so much free, up to a quarter, for the next second's messages that nobody granted.
   void SetHeadroom(int64_t tuples);
 
@@ -60,7 +62,7 @@ class TupleBudget {
  private:
   NodeClock& clock_;
   const Timing& timing_;
-  const int64_t limit_;
+  int64_t limit_;
   int64_t share_;
   const Nanos span_;
   int64_t outstanding_ = 0;

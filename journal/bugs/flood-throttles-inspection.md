@@ -8,6 +8,6 @@
 
 **Fix.** An inspection that is within its reservation is asked for first.
 
-**What failed.** I first put every light result within its reservation before the other light ones. The simulator's canary was then starved, in seed 1000096 and in seed 114 of the membership test. So other queries can still wait like this.
+**What I tried first.** I put every light result within its reservation before the other light ones. The simulator's canary was then starved in two seeds, and I wrongly blamed that order: the cause was [another change](full-cluster-refuses-inspect.md). The wider fix still needs a run of the fault tests, so other queries can still wait like this.
 
 **Test.** `Schedule.AnInspectionIsAskedForBeforeCheaperResults`. `Schedule.KnownBugALightReservationIsAskedForBeforeCheaperResultsThatHaveNone` shows what is left.

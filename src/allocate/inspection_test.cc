@@ -154,7 +154,16 @@ TEST_F(InspectionRoom, IsLeftByQueriesThatEachNeedTables) { AddOneByOne(LongQuer
 
 TEST_F(InspectionRoom, IsLeftOnTheSmallestProfile) {
   config_ = Must(ParseConfig("switch.profile = 'tofino1'", "c.toml"));
-  AddOneByOne(Must(query::Compile(query::StockSources())));
+  std::string text;
+  for (const char* form : {"", "_v6", "_dual"}) {
+    for (const char* kind :
+         {"new_tcp_connections", "syn_flood", "incomplete_flows", "slow_connections",
+          "suddenly_popular", "many_source_ddos", "superspreader", "port_scan", "ssh_brute_force",
+          "dns_reflection", "dns_tunnelling", "telnet_payload_after_brute_force",
+          "heavy_hitters_bytes", "carpet_bombing", "udp_amplification", "fragment_flood"})
+      text += fmt::format("query q_{0}{1} = {0}{1}();", kind, form);
+  }
+  AddOneByOne(query::CompileText(text));
 }
 
 TEST_F(InspectionRoom, IsLeftByTheFirstRequest) {

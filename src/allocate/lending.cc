@@ -163,6 +163,13 @@ double Lender::ShareToLeave(const std::vector<SharedTable>& shared, const progra
   return share;
 }
 
+// Where a sample would take much of the spills, the first queries and their growth come before it.
+bool Lender::LeavesRoomToInspect() const {
+  if (claim_ == Claim::kInspections) return false;
+  return claim_ == Claim::kNewcomers || claim_ == Claim::kLateNewcomers ||
+         network_.IsSmall(program::kMostSampledPackets);
+}
+
 bool Lender::HasRoomToInspect(std::vector<AllocatedQuery> queries, bool ipv6) const {
   StepsBack(queries, Claim::kInspections);
   return CheckRoomToInspect(Share(queries, training_, network_), ipv6, training_, network_).ok();
@@ -201,26 +208,46 @@ absl::Status Lender::CheckRoom(std::vector<AllocatedQuery> queries) const {
   if (claim_ == Claim::kInspections || network_.IsBaseline()) return absl::OkStatus();
   if (claim_ != Claim::kFirstQueries && WholeSpills(queries) > whole_spills_)
     NP_RETURN_IF_ERROR(CheckWholeSpills(shared, network_));
-  return CheckInspections(queries, shared);
+  return LeavesRoomToInspect() ? CheckInspections(queries, shared) : absl::OkStatus();
 }
 
-// What a new long table is lent cannot be taken back. If that is the room of an inspection, the
-// table is laid out beside a model of one.
+// The laid out queries, keeping only what they had in CheckRoom. The rest is then lent.
+std::vector<AllocatedQuery> Lender::KeepingLeast(std::vector<AllocatedQuery> laid_out,
+                                                 std::vector<AllocatedQuery> before) const {
+  StepsBack(before, claim_);
+  for (size_t q = 0; q < before.size(); ++q) {
+    for (size_t t = 0; t < before[q].taps.size(); ++t) {
+      Tap& least = before[q].taps[t];
+      if (!least.late) KeepRegisters(SpareShare(least.cut), least);
+      laid_out[q].taps[t].kept = least.kept;
+      laid_out[q].taps[t].kept_spare = least.kept_spare;
+    }
+  }
+  return laid_out;
+}
+
+// What taps are given to keep cannot be taken back, nor can anything that a long table is lent. So
+// neither may be the room of an inspection.
 absl::Status Lender::LayOut(Allocation& plan) const {
+  if (!LeavesRoomToInspect()) return LendAll(plan);
   const auto gets_long_tables = [](const AllocatedQuery& query) {
     return query.split.period.IsLong() && query.long_tables.empty();
   };
-  if (std::ranges::none_of(plan.queries, gets_long_tables)) return LendAll(plan);
   const Allocation before = plan;
   NP_RETURN_IF_ERROR(LendAll(plan));
   for (const bool ipv6 : {true, false}) {
     if (HasRoomToInspect(plan.queries, ipv6)) continue;
-    Allocation beside = before;
-    std::ranges::move(ModelInspection(ipv6, training_, network_),
-                      std::back_inserter(beside.queries));
-    if (!LendAll(beside).ok()) continue;
-    beside.queries.resize(before.queries.size());
-    if (LendAll(beside).ok()) plan = std::move(beside);
+    if (std::ranges::any_of(before.queries, gets_long_tables)) {
+      Allocation beside = before;
+      std::ranges::move(ModelInspection(ipv6, training_, network_),
+                        std::back_inserter(beside.queries));
+      const bool fits = LendAll(beside).ok();
+      beside.queries.resize(before.queries.size());
+      if (fits && LendAll(beside).ok()) plan = std::move(beside);
+      if (HasRoomToInspect(plan.queries, ipv6)) continue;
+    }
+    std::vector<AllocatedQuery> least = KeepingLeast(plan.queries, before.queries);
+    if (HasRoomToInspect(least, ipv6)) plan.queries = std::move(least);
   }
   return absl::OkStatus();
 }

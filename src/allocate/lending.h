@@ -50,7 +50,10 @@ class Lender {
   // `shared` is of those queries.
   absl::Status CheckInspections(std::vector<AllocatedQuery>& queries,
                                 const std::vector<SharedTable>& shared) const;
+  bool LeavesRoomToInspect() const;
   bool HasRoomToInspect(std::vector<AllocatedQuery> queries, bool ipv6) const;
+  std::vector<AllocatedQuery> KeepingLeast(std::vector<AllocatedQuery> laid_out,
+                                           std::vector<AllocatedQuery> before) const;
   absl::Status LendAll(Allocation& plan) const;  // LayOut, with no regard for inspections.
   double ShareToKeep(const Tap& tap) const;
 

@@ -392,5 +392,27 @@ TEST_F(PastTest, ThePastOutlastsAnEditThatIsCalledOffButNoChangeOfHands) {
   EXPECT_FALSE(inherits({{"desk", "east"}}, std::nullopt));
 }
 
+TEST_F(PastTest, KnownBugACoarseLongQueryBecomesWholeWhenRoomIsFreed) {
+  workload_.cluster.config.budget = 2'000;
+  for (uint32_t host = 0; host < 500; ++host) Send(host, 0, 1, 5);
+  std::string queries;
+  control::Request removal;
+  workload_.training = workload_.packets;
+  for (int i = 0; i < 40; ++i) {
+    queries +=
+        fmt::format("query f{0} {{ packets | reduce n = count() by net.dst | filter n > {0} }}", i);
+    removal.changes.push_back({fmt::format("f{}", i)});
+  }
+  Start(queries + "query q every 9s { packets | reduce n = count() by ip.dst | filter n > 12 }");
+  const auto is_coarse = [this] {
+    return control::FindQuery(*Planner().latest().Cached()->plan, "q")->coarse;
+  };
+  ASSERT_NE(control::FindQuery(*Planner().latest().Cached()->plan, "q"), nullptr);
+  ASSERT_TRUE(is_coarse());
+  Submit(removal);
+  RunInto(45);
+  KNOWN_BUG(EXPECT_FALSE(is_coarse()));
+}
+
 }  // namespace
 }  // namespace needlepoint::sim

@@ -17,6 +17,6 @@ One election proves little. With the 800 ms timeout that this distance needs, a 
 After a run that ends at 2.85 s, that is over 6 s. The test would pass if runs ended 0.2 s sooner, but an election that began 0.2 s sooner and ended at the same time would then fail it again.
 
 **Since [the deadline is 3.5 s](../one-deadline.md),** an election may take 2.4 s. The independent model tester `deadlines` had seen 6.0 to 9.2 s (`election_among_far_nodes`).
-With its pause moved to 3.45 s, four tries on cores of their own took 5.0 to 5.4 s. Two beside two other clusters took 5.99 and 6.56 s, for a reason that was not found. A split vote would still be too long.
+With its pause moved to 3.45 s, eight tries took 4.9 to 5.7 s. Two beside two other clusters took 5.99 and 6.56 s, for a reason that was not found. A split vote would still be too long.
 
 **Tests.** `ElectionTest`, and `TimingTest.KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote`, which is expected to fail.

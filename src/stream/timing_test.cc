@@ -98,6 +98,21 @@ TEST_F(TimingTest, RunsWithSlowStepsEndSoonEnoughToBeOnTime) {
   }
 }
 
+// The owner is cut off from the switches, and waits for a successor that cannot commit.
+TEST_F(TimingTest, TheLatestRunLeavesTheStoreTimeForAnElection) {
+  const Timing timing(kWindow);
+  EXPECT_LT(timing.last_resort + timing.probe_interval + kElection, 2 * kWindow);
+
+  Publish(kFirst, {Query("a", 0)});
+  Launch(2, 3);
+  time_.RunUntil(Close(kFirst + 1) - kSecond);
+  hosts_[0].cut_from_switches = hosts_[1].store_down = true;
+  time_.RunUntil(Close(kFirst + 4));
+  const Nanos delay = Results("a").at(1).delay;
+  EXPECT_GT(delay, timing.deadline);
+  EXPECT_LT(delay + kElection, 2 * kWindow);
+}
+
 using ElectionTest = MomentTest;
 
 // An election takes so long when the store's members are 80 ms apart.

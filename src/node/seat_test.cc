@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/known_bug.h"
+
 namespace needlepoint::node {
 namespace {
 
@@ -41,6 +43,14 @@ TEST(Seat, ASwitchRefusesSettingsThatMayBeMeantForItUnderAnotherName) {
     EXPECT_EQ(accepts({.captures = {{name, {}}}}), fine);
     EXPECT_TRUE(accepts({.core_ports = {{name, {2}}, {"s", {3}}}}));
   }
+}
+
+TEST(Seat, KnownBugASwitchWithANewNameAndAddressRefusesItsOldNamesSettings) {
+  const plan::Members members{.topology = {.switches = {{"former", 0}}},
+                              .switches = {{"h:2", {{0, 9}}}}};
+  const deploy::ClusterFile file{.config = {.core_ports = {{"former", {2}}}},
+                                 .switches = {{"s", {"h", 1}}}};
+  KNOWN_BUG(EXPECT_FALSE(CheckOwnSettings(file, file.switches[0], members).ok()));
 }
 
 }  // namespace

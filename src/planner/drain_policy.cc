@@ -52,8 +52,7 @@ void DrainPolicy::NoteResult(const delivery::SharedRecord& result) {
 void DrainPolicy::Beat(const control::Snapshot& latest, bool leading) {
   if (context_.cluster.unpaced) return;
   const Names silent = FindSilent(*latest.plan);
-  const Names returned =
-      FindReturned(latest, kWindowsToReturn + (leading ? 0 : kWindowsToAwaitLeader));
+  const Names returned = FindReturned(latest, leading);
   if (!leading) announced_.reset();
   if (busy_) return;
   // The leader may be cut off from the switch.
@@ -102,17 +101,23 @@ DrainPolicy::Unheard DrainPolicy::UnheardInResults() const {
 }
 
 // Nobody else asks a drained switch anything.
-DrainPolicy::Names DrainPolicy::FindReturned(const control::Snapshot& latest, Window windows) {
+DrainPolicy::Names DrainPolicy::FindReturned(const control::Snapshot& latest, bool leading) {
+  const Window windows = kWindowsToReturn + (leading ? 0 : kWindowsToAwaitLeader);
   const plan::Members& members = latest.plan->members;
   Names returned;
   for (const uint32_t id : members.SwitchesIn(latest.plan->from)) {
     const std::string& name = members.topology.switches[id].name;
     Contact& contact = contacts_[id];
+    const bool answers = context_.environment.Steady() - contact.answered <= kLongestAnswerGap;
+    contact.never_lost &= answers;
     if (!latest.catalog.drained_by_policy.contains(name)) {
+      contact.never_lost = answers;
       contact.answers_since.reset();
       continue;
     }
     time_keeper_.Ask(id);
+    // Its answers are then no news, and the leader would only drain it again.
+    if (!leading && contact.never_lost) continue;
     if (contact.answered - contact.answers_since.value_or(contact.answered) >=
         windows * context_.WindowLength())
       returned.insert(name);

@@ -31,6 +31,7 @@ class DrainPolicy {
     std::optional<Nanos> silent_since;
     std::optional<Nanos> answers_since;  // Without a gap, and with the right time.
     Nanos answered = 0;
+    bool never_lost = false;  // It still answered this planner when it was drained.
   };
 
   struct Unheard {
@@ -39,7 +40,7 @@ class DrainPolicy {
   };
 
   Names FindSilent(const allocate::Allocation& plan);
-  Names FindReturned(const control::Snapshot& latest, Window windows);
+  Names FindReturned(const control::Snapshot& latest, bool leading);
   Unheard UnheardInResults() const;
   void Change(const control::Snapshot& latest, const Names& silent, const Names& returned);
   void Announce(const Names& drained, const store::PlanHead& head);

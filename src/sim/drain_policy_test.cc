@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -28,7 +29,7 @@ class DrainPolicyTest : public testing::Test {
     cluster.config.levers.solver = false;
     cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2", "s3", "s4"});
     cluster.timeline.stretches = {{kFirstWindow, kNever}};
-    workload_.first_queries = {query::CompileBody("packets | reduce n = count()", "all")};
+    workload_.first_queries.push_back(query::CompileBody("packets | reduce n = count()", "all"));
     for (Window w = 0; w < 5 * kWindows; ++w) {
       workload_.packets.push_back({static_cast<uint32_t>(w % 5),
                                    StartOf(kFirstWindow + w / 5) + kSecond,
@@ -148,6 +149,27 @@ TEST_F(DrainPolicyTest, TakesBackASwitchThatOnlyTheLeaderCannotHear) {
   world_->Boot(kVictim);
   EXPECT_THAT(Results(), MatchesRegex("E{3}M+D+E{8,}"));
   EXPECT_THAT(Events(), ElementsAre("start s3", "end s3"));
+}
+
+TEST_F(DrainPolicyTest, ASwitchThatOnlyAFollowerStillHearsStaysDrained) {
+  Start();
+  for (const Role role : {Role::kPlanner, Role::kStream}) {
+    for (const NodeId node : world_->Nodes(role)) world_->conditions().cuts.insert({kVictim, node});
+  }
+  world_->conditions().cuts.erase({kVictim, {Role::kPlanner, (Leader().index + 1) % 3}});
+  EXPECT_THAT(Results(), MatchesRegex("E+M+D+"));
+  EXPECT_THAT(Events(), ElementsAre("start s3"));
+}
+
+TEST_F(DrainPolicyTest, KnownBugDrainsASwitchThoughMostResultsAreExactWithoutIt) {
+  for (int i = 0; i < 40; ++i) {
+    workload_.first_queries.push_back(query::CompileBody(
+        "packets | reduce n = count() | filter n < 2", fmt::format("quiet{}", i)));
+  }
+  Start();
+  world_->Kill(kVictim);
+  RunInto(20);
+  KNOWN_BUG(EXPECT_THAT(Events(), ElementsAre("start s3")));
 }
 
 TEST_F(DrainPolicyTest, DrainsNoneIfMoreThanItsShareAreSilent) {

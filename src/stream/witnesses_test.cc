@@ -1,4 +1,5 @@
 // Whose word counts when a stream node judges its own clock and its own links.
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -59,6 +60,16 @@ TEST_F(WitnessesTest, SwitchesWhoseMachineWasFrozenDoNotDragTheTimeBack) {
   switches_[0].clock_error = switches_[1].clock_error = -20 * kSecond;
   time_.RunUntil(Close(kFirst + 100));
   EXPECT_GE(Results("q").size(), 99);
+}
+
+TEST_F(WitnessesTest, KnownBugANodeThatStartsAfterTheFreezeDoesNotFollowThemEither) {
+  Publish(kFirst, {Query("q", 0)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1) + kSecond);
+  switches_[0].clock_error = switches_[1].clock_error = -20 * kSecond;
+  Boot(0);
+  time_.RunUntil(Close(kFirst + 30));
+  KNOWN_BUG(EXPECT_GE(Results("q").size(), 29));
 }
 
 TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {

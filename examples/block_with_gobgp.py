@@ -50,8 +50,11 @@ def output_of(*command: str) -> str | None:
     return done.stdout if done.returncode == 0 else None
 
 
-def addresses_in(key: dict[str, Any]) -> list[Network]:
-    return [ip_network(key[name]) for name in VICTIM_COLUMNS if key.get(name)]
+def victim_in(key: dict[str, Any]) -> Network | None:
+    try:
+        return next((ip_network(str(key[name])) for name in VICTIM_COLUMNS if name in key), None)
+    except ValueError:
+        return None
 
 
 def was_under_way(attack: Attack, report: dict[str, Any]) -> bool:
@@ -66,7 +69,7 @@ def was_under_way(attack: Attack, report: dict[str, Any]) -> bool:
     )
     result = json.loads(output_of("timeout", "10", *watch) or "{}")
     return result.get("start") == report["start"] and any(
-        named.overlaps(attack.victim) for row in result["rows"] for named in addresses_in(row)
+        named and named.overlaps(attack.victim) for named in map(victim_in, result["rows"])
     )
 
 
@@ -101,7 +104,7 @@ class Blocker:
             self.attacks.pop(event["id"], None)
             return
         key = event["key"] or {}
-        victim = next((ip_network(key[name]) for name in VICTIM_COLUMNS if name in key), None)
+        victim = victim_in(key)
         if event.get("certainty", "certain") != "certain":
             logging.info("sparing %s: its alert is only suspected", victim)
         elif victim is None or victim.prefixlen < SHORTEST_PREFIX[victim.version]:

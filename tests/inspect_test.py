@@ -32,7 +32,7 @@ def attack(query, victim):
 
 def alert(victim, event="start", certainty="certain", block="TCP SYN", query="syn_flood"):
     labels = {"block": block} if block else {}
-    key = {"net" if "/" in victim else "net.dst": victim}
+    key = {"net": victim} if "/" in victim else {"net.dst": victim, "net": "a table's text"}
     fields = {"id": victim, "key": key, "labels": labels, "certainty": certainty}
     return json.dumps({"event": event, "query": query, **fields}) + "\n"
 
@@ -154,7 +154,8 @@ class InspectTest(ClusterTestCase):
 
         send(alert(first, "end"), f"blocked destination {third}")
         self.assertEqual(rules(), [syn.replace(first, third), dns])
-        while blocker.poll() is None:  # A terminal that closes sends it more than once.
-            blocker.send_signal(signal.SIGHUP)
+        blocker.terminate()
+        while blocker.poll() is None:  # A terminal that closes sends more than one signal.
             time.sleep(0.002)
+            blocker.send_signal(signal.SIGHUP)
         self.assertEqual(rules(), [])

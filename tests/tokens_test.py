@@ -57,6 +57,9 @@ class TokensTest(ClusterTestCase):
         self.assertEqual(late.exception.code, 409)
         self.assertEqual(self.get("/v1/status")[0], 200)
 
+    def test_revoking_an_unused_name_posts_nothing_that_could_come_late(self):
+        self.assert_refused("`needlepoint token ls`", "token", "revoke", "nobody")
+
     def test_a_querys_text_does_not_drive_the_terminal(self):
         text = "query sly { packets # \x1b[8m\n | reduce n = count() }"
         self.succeed("query", "add", self.write("sly.npq", text))

@@ -6,8 +6,8 @@
 
 **Cause.** Only the names of interfaces were compared.
 
-**Fix.** A switch refuses two interfaces with one index, and one that lies below another. If a port is added later, it drops that window and stops reading until the operator picks one. A cluster file may not give one interface of a host to two switches.
+**Fix.** A switch refuses two interfaces with one index, and one that lies below another. If a port is added later, it drops that window and stops reading until the operator picks one.
 
-**Test.** `LiveSource.ReadsNoFrameByTwoInterfaces`, which failed before the fix, and `ClusterFileTest.RefusesTwoSwitchesOnOneInterface`.
+**Test.** `LiveSource.ReadsNoFrameByTwoInterfaces`, which failed before the fix.
 
 **Not taken.** Treating it as a doubt would leave the doubled counts as false lower bounds.

@@ -9,3 +9,5 @@
 **Fix.** Tokens have an `id`. The command reads it first and sends it along, and another token's gives 409.
 
 **Test.** `TokensTest.test_a_late_revocation_spares_the_token_that_took_the_name`. It failed before the fix.
+
+**Missed at first.** Another model tester showed that a name which no token had was still posted, without an id. The command now stops before that.

@@ -10,4 +10,4 @@
 
 **Test.** `Compile.LimitsWhatLabelsAddToEveryEvent`. It failed before the fix.
 
-**Left.** `GET /v1/alerts` still builds one text of all alerts, in which labels can take 2 MB for each query.
+**Left.** `GET /v1/alerts` still builds one text of all alerts, in which labels can take 2 MB for each query. With 300 such queries, another model tester still killed a planner of 2 GiB by one request.

@@ -73,6 +73,15 @@ TEST_F(InspectionReportTest, EachVectorGetsARuleOfItsOwn) {
                   "TCP PSH+ACK"));
 }
 
+TEST_F(InspectionReportTest, FirstFragmentsWithNoCommonPortStayFragments) {
+  Sample(300, [](Flow flow) {
+    Packet packet = MakeUdp(flow);
+    packet.SetBits(Field::kNetFragment, 1);
+    return packet;
+  });
+  EXPECT_THAT(Kinds(), testing::ElementsAre(testing::StartsWith("UDP fragments:")));
+}
+
 TEST_F(InspectionReportTest, ASampleThatWasCutShortGivesNoRule) {
   Sample(500, SynToWebPort);
   EXPECT_THAT(InspectionText(InspectionJson(inspection_)), testing::HasSubstr("gobgp"));

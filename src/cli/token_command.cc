@@ -30,6 +30,10 @@ absl::Status RevokeToken(const TokenOptions& options) {
   for (const api::Json& token : listed["tokens"]) {
     if (token.at("name") == options.name) body["id"] = token.value("id", "");
   }
+  if (body.empty()) {
+    return absl::NotFoundError(
+        fmt::format("no token is named `{}`; see `needlepoint token ls`", options.name));
+  }
   NP_ASSIGN_OR_RETURN(const api::Json token,
                       options.remote.Post({"tokens", options.name, "revoke"}, body));
   return Print(options.remote.json ? api::Dump(token) + '\n' : options.name + ": revoked\n");

@@ -19,13 +19,9 @@ std::optional<uint32_t> EitherField(const Packet& packet, Field one, Field other
   return packet.Has(other) ? std::optional(packet.Bits(other)) : std::nullopt;
 }
 
-// A first fragment has its ports, and a rule for those matches it.
 TrafficKind KindWithoutPorts(const Packet& packet) {
-  const bool has_ports = packet.Has(Field::kTcpSrcPort) || packet.Has(Field::kUdpSrcPort);
   TrafficKind kind{.protocol = packet.Bits(Field::kNetProto),
-                   .fragments = packet.Bits(Field::kNetFragment) != 0 && !has_ports};
-  if (kind.fragments) return kind;
-  kind.icmp_type = EitherField(packet, Field::kIcmpType, Field::kIcmpv6Type);
+                   .icmp_type = EitherField(packet, Field::kIcmpType, Field::kIcmpv6Type)};
   if (packet.Has(Field::kTcpFlags)) kind.tcp_flags = packet.Bits(Field::kTcpFlags) & kNamedTcpFlags;
   return kind;
 }
@@ -95,6 +91,11 @@ std::vector<KindOfSample> SortIntoKinds(std::span<const SampledPacket> packets) 
   std::vector<KindOfSample> sorted;
   for (size_t i = 0; i < kinds.size(); ++i) {
     const Prefix source = packets[i].headers.Address(Field::kNetSrc);
+    // A rule for a port matches first fragments too.
+    if (packets[i].headers.Bits(Field::kNetFragment) != 0 && !kinds[i].source_port &&
+        !kinds[i].destination_port) {
+      kinds[i] = {.protocol = kinds[i].protocol, .fragments = true};
+    }
     const auto [place, is_new] = places.try_emplace(kinds[i], sorted.size());
     if (is_new) sorted.push_back({.kind = kinds[i], .sources = source});
     KindOfSample& sample = sorted[place->second];

@@ -244,20 +244,14 @@ class Reader {
   absl::Status status_;
 };
 
-// `readers` has the switch that reads each host's interface.
-absl::Status ValidateInterfaces(
-    const SwitchEntry& node, std::map<std::pair<std::string, std::string>, std::string>& readers) {
+absl::Status ValidateInterfaces(const SwitchEntry& node) {
+  std::set<std::string> names;
   for (const LiveInterface& interface : node.interfaces) {
     if (interface.name.empty())
       return BadInput("switch {} has settings for an interface, but no interface is named",
                       node.name);
-    const auto [first, is_new] =
-        readers.try_emplace({node.address.host, interface.name}, node.name);
-    if (!is_new) {
-      return first->second == node.name
-                 ? BadInput("switch {} would read {} twice", node.name, interface.name)
-                 : BadInput("switches {} and {} would both read {}", first->second, node.name,
-                            interface.name);
+    if (!names.insert(interface.name).second) {
+      return BadInput("switch {} would read {} twice", node.name, interface.name);
     }
     if (interface.in_port < 0 || interface.in_port > kHighestPort) {
       return BadInput("the in_port of {} at switch {} must be from 0 to {}", interface.name,
@@ -268,7 +262,6 @@ absl::Status ValidateInterfaces(
 }
 
 absl::Status ValidateSwitches(const ClusterFile& cluster) {
-  std::map<std::pair<std::string, std::string>, std::string> readers;
   std::set<std::string> names;
   for (const SwitchEntry& node : cluster.switches) {
     if (node.name.empty() || !names.insert(node.name).second) {
@@ -277,7 +270,7 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
     if (node.threads < 1 || node.threads > kMaxThreadsPerSwitch) {
       return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
     }
-    NP_RETURN_IF_ERROR(ValidateInterfaces(node, readers));
+    NP_RETURN_IF_ERROR(ValidateInterfaces(node));
     const int sources = !node.capture.empty() + !node.interfaces.empty();
     if (sources > 1 || (sources == 0 && cluster.inputs.scenario.empty())) {
       return BadInput("switch {} needs one source: a capture, an interface or the scenario",

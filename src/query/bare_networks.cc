@@ -46,6 +46,7 @@ bool BeginNetworks(const TableColumn& addresses, std::span<const TableColumn> co
     bool some_network = false;
     for (size_t row = 0; row < column.codes.size(); ++row) {
       const auto& address = std::get<Prefix>(addresses.values[addresses.codes[row]]);
+      if (column.codes[row] == 0 || (address.high | address.low) == 0) continue;
       const int64_t length = LengthIn(column.values[column.codes[row]], address);
       if (!BeginsNetworkOf(address, length)) return false;
       some_network |= length < address.length;

@@ -55,7 +55,7 @@ TEST(Compile, LimitsWhatLabelsAddToEveryEvent) {
                                            Repeat(letter, 1'024), Repeat("l{0} = v,", labels - 1))};
   };
   EXPECT_TRUE(Compile({labelled("x", 1)}).ok());
-  EXPECT_FALSE(Compile({labelled("x", 16)}).ok());
+  EXPECT_FALSE(Compile({labelled("x", 2)}).ok());
   EXPECT_FALSE(Compile({labelled("\\x01", 1)}).ok());
   EXPECT_TRUE(CompileStored(labelled("x", 16)).ok());
 }

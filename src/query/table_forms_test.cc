@@ -40,8 +40,9 @@ TEST(TableForms, DigitsThatNoNumberIsWrittenAsStayText) {
 
 TEST(TableForms, NetworksAreNotTakenForHosts) {
   for (const char* rows :
-       {"10.0.0.128,25\n10.0.1.7,32", "10.0.0.64,/26", "10.0.0.16,255.255.255.240",
-        "10.0.0.16,0.0.0.15", "10.0.0.16,10.0.0.31", "10.0.0.0,a\n2001:db8::,b"}) {
+       {"10.0.0.128,25\n10.0.1.7,32", "10.0.0.64,/26", "10.0.0.64,26\n0.0.0.0,0\n10.0.0.9,",
+        "10.0.0.16,255.255.255.240", "10.0.0.16,0.0.0.15", "10.0.0.16,10.0.0.31",
+        "10.0.0.0,a\n2001:db8::,b"}) {
     EXPECT_THAT(FaultOf(fmt::format("net,x\n{}\n", rows)), HasSubstr("single host")) << rows;
   }
   for (const char* rows : {"10.0.0.7,24", "10.0.0.0,a\n10.0.0.1,b", "10.0.0.0/32,24", "10.0.0.8,32",
@@ -64,6 +65,11 @@ TEST(TableForms, OdditiesOutsideItsColumnsDoNoHarm) {
     EXPECT_EQ(TableByNet(csv), clean) << csv;
   }
   EXPECT_THAT(FaultOf("net,who\n::/0,\"a\n::/1,\"b\"\n"), HasSubstr("t.csv:2: a quote"));
+}
+
+TEST(TableForms, NoHeaderLiesInsideAQuotedTitle) {
+  EXPECT_EQ(TableByNet("\"List\nby site, net, name\",\nnet,a\n::/0,1\n"),
+            TableByNet("net,a\n::/0,1\n"));
 }
 
 TEST(TableForms, AnUnreadableHeaderIsNamedAsSuch) {

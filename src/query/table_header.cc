@@ -35,8 +35,9 @@ absl::StatusOr<CsvHeader> HeaderFrom(const std::string& path, std::string_view t
   CsvHeader header{separator};
   const absl::Status read =
       ForEachCsvRow(path, text, separator, line, [&](uint32_t at, auto cells) {
-        header.line = at;
+        header.line = header.last_line = at;
         for (const std::string& cell : cells) {
+          header.last_line += std::ranges::count(cell, '\n');
           header.names.push_back(ColumnNameFor(cell, keys));
           if (!cell.empty()) header.headed = header.names.size();
         }
@@ -63,7 +64,7 @@ absl::StatusOr<CsvHeader> FindHeader(const std::string& path, std::string_view t
       absl::StatusOr<CsvHeader> header = HeaderFrom(path, text, separator, from, keys);
       fault.Update(header.status());
       if (!header.ok() || header->line == 0) continue;
-      line = std::max(line, header->line);
+      line = std::max(line, header->last_line);
       divided |= header->names.size() > 1;
       if (!best || merit(*header) > merit(*best)) best = *std::move(header);
     }

@@ -12,6 +12,7 @@ namespace needlepoint::query {
 struct CsvHeader {
   char separator = ',';
   uint32_t line = 0;
+  uint32_t last_line = 0;          // A quoted cell may have several.
   std::vector<std::string> names;  // For each cell. Empty if no query could name its column.
   size_t headed = 0;               // The cells up to the last one that is not empty.
 };

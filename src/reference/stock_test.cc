@@ -48,7 +48,7 @@ TEST_P(StockTest, SlowConnectionsAreFoundOnABusyServer) {
   enum Server : uint8_t { kIdle, kDownloads, kUploads, kRequests, kInnocent };
   for (uint32_t client = 0; client < 150; ++client) {
     for (uint32_t server = kIdle; server <= kInnocent; ++server) Send(0, client, server, 8);
-    Send(0, client, kInnocent, 120);
+    Send(0, client, kInnocent, 500);
   }
   for (uint32_t i = 0; i < 5'000; ++i) {
     Send(0, 1'000, kDownloads, 0);
@@ -58,6 +58,13 @@ TEST_P(StockTest, SlowConnectionsAreFoundOnABusyServer) {
   for (const char* stock : {"slow_connections", "held_connections"}) {
     EXPECT_THAT(NamedBy(stock), testing::ElementsAre(kIdle, kDownloads, kUploads, kRequests));
   }
+}
+
+TEST_P(StockTest, HeldConnectionsAreFoundThoughTheyOpenWithALargerSegment) {
+  for (uint32_t client = 0; client < 150; ++client) {
+    for (const uint32_t bytes : {230, 8}) Send(0, client, 7, bytes);
+  }
+  EXPECT_THAT(NamedBy("held_connections"), testing::ElementsAre(7));
 }
 
 TEST_P(StockTest, AnInstantCrowdIsNamedOnceWhereverInAWindowItBegins) {

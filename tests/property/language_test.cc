@@ -22,6 +22,15 @@ std::vector<query::Query> ManyQueries() {
   return query::CompileAllStored(files).value();
 }
 
+TEST(RandomQueries, AreRefusedOnlyForAnEmptyTable) {
+  Dice dice(1);
+  for (const std::string& text : RandomQueries(1'000, dice)) {
+    const absl::Status compiled = query::Compile({{"random", text}}).status();
+    EXPECT_TRUE(compiled.ok() || compiled.ToString().find("has no rows") != std::string::npos)
+        << compiled;
+  }
+}
+
 TEST(RandomQueries, UseEveryStepAndOperator) {
   std::set<query::StepKind> kinds;
   std::set<query::Op> operators;

@@ -10,6 +10,6 @@
 
 **Test.** `ClaimedTuplesTest.ASwitchCannotSpendMoreOfTheBudgetThanItWasGranted`. It failed before the fix.
 
-**Cost.** A node's count of tuples no longer includes the records of an answer that came too late to be read.
+**Wrong at first.** The node's statistics were capped too, so the fault test's check of the budget could not have seen a switch that sends too much. A model tester found that by reading. They count all tuples again.
 
 **Left.** A switch that sends very many unasked messages still costs a tuple for each.

@@ -337,7 +337,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   const auto found = sent_.find(report.id);
   const bool was_asked = found != sent_.end() && found->second.switch_index == switch_index;
   // What a faulty switch claims beyond its credit must not cost the others theirs.
-  context_.budget.Receive(std::min(tuples, was_asked ? found->second.granted : 1), bytes);
+  context_.budget.Receive(tuples, bytes, was_asked ? found->second.granted : 1);
   if (report.lacks_keys) context_.keys->Forget(switch_index);
   if (!was_asked) return;
   Sent sent = std::move(sent_.extract(found).mapped());

@@ -66,10 +66,10 @@ void TupleBudget::NoteRequest(int64_t items, size_t bytes) {
   usage_.request_bytes += static_cast<int64_t>(bytes);
 }
 
-void TupleBudget::Receive(int64_t tuples, size_t bytes) {
+void TupleBudget::Receive(int64_t tuples, size_t bytes, int64_t granted) {
   const Nanos now = clock_.Steady();
   const Nanos whole_millisecond = (now + kMillisecond - 1) / kMillisecond * kMillisecond;
-  recent_.Add(tuples, whole_millisecond + span_);
+  recent_.Add(std::min(tuples, granted), whole_millisecond + span_);
 
   usage_.tuples += tuples;
   usage_.tuple_bytes += static_cast<int64_t>(bytes);

@@ -51,7 +51,8 @@ class TupleBudget {
   void Release(int64_t tuples) { outstanding_ -= tuples; }
   // Of a grant that was not answered: it is free once no answer can come any more.
   void LetLapse(int64_t tuples);
-  void Receive(int64_t tuples, size_t bytes);
+  // All are counted as used, but only `granted` of them hold back further credit.
+  void Receive(int64_t tuples, size_t bytes, int64_t granted = INT64_MAX);
 
   // Counts a message to a switch, for the statistics.
   void NoteRequest(int64_t items, size_t bytes);

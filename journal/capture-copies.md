@@ -7,10 +7,10 @@
 | evidence | outcome |
 |---|---|
 | Twins are a twentieth of the sample, in the capture or in a window that has 50. | The capture is doubled. |
-| Eight packets with an identification come again with the same ends and fewer hops left. | The capture is doubled. |
+| Eight packets come again with the same ends and fewer hops left, beyond what those with more hops left explain. They have an identification or a sequence number, or come within 1 ms. | The capture is doubled. |
 | The capture goes back to windows that were judged, and repeats eight packets within 1 ms. | The capture is doubled. |
 | Two switches' files begin with the same 1,000 records and times, or all if they have fewer. Eight of the frames differ. | Refused. |
-| Two switches' samples of 16,384 share eight more packets within 0.5 s than further apart. | Refused. |
+| Two switches' samples of 16,384 share eight more packets within 0.5 s than further apart. Packets whose identifications recur are tallied apart. With equal hops and no identification, only TCP counts, and only if most of its flow is shared. | Refused. |
 
 In a doubled capture, a window stays exact only if its sample has no twin, has eight packets that came once, and would have shown as many twins as the other windows have. A further reading keeps one frame of each key in the rest, which gives lower bounds.
 

@@ -155,6 +155,21 @@ class CapturesTest(ClusterTestCase):
         ):
             self.assertEqual(self.outcomes(done, "syns"), [("exact", 1), ("exact", 1)])
 
+    def test_a_switch_counts_nothing_if_its_core_port_may_have_brought_any_frame(self):
+        def block(kind, body):
+            body += bytes(-len(body) % 4)
+            return struct.pack(f"<II{len(body)}sI", kind, len(body) + 12, body, len(body) + 12)
+
+        capture = block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))
+        capture += 2 * block(1, struct.pack("<HHI", 1, 0, 0))
+        for number in range(1, 61):
+            frame = ethernet(segment(number))
+            for port in (0, 1):
+                head = struct.pack("<5I", port, 0, 100 * number + port, len(frame), len(frame))
+                capture += block(6, head + frame)
+        done = self.replay({"edge.pcapng": capture}, config="core_ports.edge = [0]")
+        self.assertEqual(self.outcomes(done, "syns"), [("degraded", 0)])
+
     def start_replay(self, windows):
         traces = self.folder / "traces"
         traces.mkdir()

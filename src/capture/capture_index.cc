@@ -81,14 +81,15 @@ class FrameChecks {
     const std::optional<IpView> ip = IpView::Of(record.frame);
     if (!ip || IsOnLoopback(record, *ip)) return;
     // A SYN sets a limit even if it does not count itself.
-    const bool is_merged = rules_.mtu < kLongestIpPacket && segments_.IsTooLong(*ip);
+    const Fit fit = rules_.mtu < kLongestIpPacket ? segments_.Add(*ip) : Fit::kFits;
     if (!counts) return;
     if (!rules_.counts_repeats) repeats_.Add(*ip, record.frame.in_port, record.time, window);
     const uint32_t length = LengthOverMtu(record);
-    if (length == 0 && !is_merged) return;
+    if (length == 0 && fit == Fit::kFits) return;
     longest_ = std::max(longest_, length);
     has_merged_segments_ |= length == 0;
-    merged_.Add(number);
+    // A flood need not keep to its victim's size, and must still be seen.
+    if (length > 0 || fit == Fit::kHoldsTwo) merged_.Add(number);
     with_merged_.insert(window);
   }
 
@@ -104,14 +105,14 @@ class FrameChecks {
           longest_, rules_.mtu, rules_.switch_name, kTurnOffloadOff));
     }
     if (has_merged_segments_) {
-      index.warnings.push_back(fmt::format(
-          "TCP segments are longer than their handshake allows, so they do not count and their "
-          "windows are degraded. Offload has merged them: {}. To count each as one packet, give "
-          "--mtu {}",
-          kTurnOffloadOff, kLongestIpPacket));
+      index.warnings.push_back(
+          fmt::format("TCP segments are longer than their handshake allows, so their windows are "
+                      "degraded, and those of twice the size do not count. Offload may have merged "
+                      "them: {}. To count each as one packet, give --mtu {}",
+                      kTurnOffloadOff, kLongestIpPacket));
     }
     index.doubled = repeats_.Finish();
-    index.sample = repeats_.singles();
+    index.sample = repeats_.sample();
     for (const Window window : index.doubled) index.lacking.add(window);
     if (!index.doubled.empty()) {
       index.warnings.push_back(fmt::format(
@@ -123,6 +124,8 @@ class FrameChecks {
   }
 
  private:
+  using Fit = SegmentSizes::Fit;
+
   static constexpr uint32_t kLongestIpPacket = 65'535;
   static constexpr std::string_view kTurnOffloadOff =
       "before capturing, run `ethtool -K NAME gro off lro off tso off gso off`";

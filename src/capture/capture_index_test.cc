@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "capture/test_records.h"
 
 namespace needlepoint {
@@ -105,9 +106,26 @@ TEST_F(CaptureIndexTest, ASegmentOverItsReceiversSizeDegradesItsWindow) {
   const std::string segments = data(2, 600) + data(3, 601) + data(4, 1'200, kOtherEnds);
   EXPECT_EQ(Lacking(segments), "........");
   EXPECT_EQ(Lacking(syn + segments), "...x....");
-  EXPECT_THAT(Index(syn + segments).doubtful.words, ElementsAre(0b100));
+  EXPECT_FALSE(Index(syn + segments).doubtful.Has(2));
+  EXPECT_THAT(Index(syn + data(2, 1'199) + data(3, 1'200)).doubtful.words, ElementsAre(0b100));
   rules_.mtu = 65'535;
   EXPECT_EQ(Lacking(syn + segments), "........");
+}
+
+std::string SegmentWhere600AreAllowed(size_t bytes) {
+  const std::string syn = "0050 04d2 00000001 00000000 6002 2000 00000000 02040258";
+  const std::string data = "04d2 0050 00000001 00000002 5010 2000 00000000";
+  return On(kMacs, 1, Ipv4("06", syn, "c6336407 c0000201")) +
+         On(kMacs, 1, Ipv4("06", data + std::string(2 * bytes, '6')));
+}
+
+// Segments of 600 and 100 bytes, of which neither has the frame's length.
+TEST_F(CaptureIndexTest, KnownBugASegmentMergedWithAShortOneCountsWithTheirJointLength) {
+  KNOWN_BUG(EXPECT_TRUE(Index(SegmentWhere600AreAllowed(700)).doubtful.Has(1)));
+}
+
+TEST_F(CaptureIndexTest, KnownBugAFloodOfTwiceItsVictimsSegmentSizeIsLeftOut) {
+  KNOWN_BUG(EXPECT_FALSE(Index(SegmentWhere600AreAllowed(1'200)).doubtful.Has(1)));
 }
 
 TEST_F(CaptureIndexTest, ALostPieceOfSeveralInterfacesReachesIntoItsNeighbours) {

@@ -24,12 +24,15 @@ class PacketSample {
     uint32_t further_hash = 0;
     uint8_t further_bytes = 0;
     uint8_t hops_left = 0;
-    bool is_bare_datagram = false;  // Only its payload tells it from the next.
+    bool has_identification = false;
+    bool is_tcp = false;
 
     auto operator<=>(const Entry&) const = default;
   };
 
   void Add(const Entry& entry);
+
+  std::span<const Entry> entries() const { return entries_; }
 
   // The packets that it has just twice, at most so far apart.
   size_t CountRepeats(Nanos within) const;
@@ -39,15 +42,6 @@ class PacketSample {
       std::span<const PacketSample> samples);
 
  private:
-  struct Match {
-    std::pair<size_t, size_t> samples;
-    Nanos apart = 0;
-    bool may_be_resent = false;
-  };
-
-  static std::vector<Match> FindMatches(std::span<const PacketSample> samples,
-                                        size_t most_sightings);
-
   int halvings_ = 0;
   std::vector<Entry> entries_;
 };

@@ -1,6 +1,8 @@
 #include "capture/repeat_check.h"
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 
 namespace needlepoint {
 namespace {
@@ -29,7 +31,24 @@ bool HasPair(const auto& frames, const auto& related) {
   return false;
 }
 
+// Whether it comes again, however late, with hops left that `compare` so with those before.
+bool HopsChange(const auto& frames, const auto& compare) {
+  return HasPair(frames, [&](const auto& a, const auto& b) {
+    return a.flow == b.flow && compare(std::max(&a, &b)->hops_left, std::min(&a, &b)->hops_left);
+  });
+}
+
 }  // namespace
+
+void RepeatCheck::HopChanges::Add(bool fell, bool rose) {
+  falls += fell ? 1 : 0;
+  rises += rose ? 1 : 0;
+}
+
+bool RepeatCheck::HopChanges::ShowRouter() const {
+  const auto by_chance = static_cast<uint64_t>(6 * std::sqrt(rises));  // Four standard deviations.
+  return falls >= rises + by_chance + kFewestToTell;
+}
 
 // The furthest windows are judged first, as the capture is least likely to come back to them.
 void RepeatCheck::Enter(Window window) {
@@ -71,12 +90,18 @@ bool RepeatCheck::IsQuickTwin(Sightings all) {
   return last_may_be_cut || HasPair(all.subspan(first), may_be_copies);
 }
 
-// It comes again, however late, with a router's mark. A retransmission has as many hops left, and
-// the next probe of `traceroute` has more.
-bool RepeatCheck::IsRoutedTwin(Sightings all) {
-  return HasPair(all, [](const Sighting& a, const Sighting& b) {
-    return a.flow == b.flow && (&a < &b ? a.hops_left > b.hops_left : b.hops_left > a.hops_left);
-  });
+// Leaves out a sighting that follows one with the same ends by less than `copies_within`.
+void RepeatCheck::AddToSample(uint64_t key, Sightings all, Nanos copies_within) {
+  for (size_t i = 0; i < all.size(); ++i) {
+    const Sighting& one = all[i];
+    const auto is_original = [&](const Sighting& earlier) {
+      return earlier.flow == one.flow && one.time - earlier.time < copies_within;
+    };
+    if (std::ranges::any_of(all.first(i), is_original)) continue;
+    sample_.Add({key, one.flow, one.time, static_cast<uint32_t>(HashBytes(one.further)),
+                 static_cast<uint8_t>(one.further.size()), static_cast<uint8_t>(one.hops_left),
+                 one.has_identification, one.is_tcp});
+  }
 }
 
 void RepeatCheck::Judge(std::map<Window, OpenWindow>::iterator open) {
@@ -86,19 +111,30 @@ void RepeatCheck::Judge(std::map<Window, OpenWindow>::iterator open) {
   tally.halvings = std::max(tally.halvings, sample.halvings);
   ++tally.parts;
   for (auto& [key, sightings] : sample.by_key) {
-    if (const Sighting& only = sightings[0]; sightings.size() == 1) {
+    if (sightings.size() == 1) {
       ++tally.singles;
-      singles_.Add({key, only.flow, only.time, static_cast<uint32_t>(HashBytes(only.further)),
-                    static_cast<uint8_t>(only.further.size()), static_cast<uint8_t>(only.hops_left),
-                    !only.has_identification && !only.is_tcp});
+      AddToSample(key, sightings, 0);
       continue;
     }
     std::ranges::sort(sightings, {}, [](const Sighting& s) { return std::pair(s.time, s.place); });
-    const bool is_routed = IsRoutedTwin(sightings);
-    if (!is_routed && !IsQuickTwin(sightings)) continue;
+    const Sighting& first = sightings[0];
+    // A router's copy has fewer hops left, a retransmission as many, and a further probe more.
+    const bool fell = HopsChange(sightings, std::less());
+    const bool rose = HopsChange(sightings, std::greater());
+    const bool is_quick = IsQuickTwin(sightings);
+    const bool is_numbered = first.has_identification || first.is_tcp;
+    (is_quick ? quick_ : tally.late).Add(fell, rose);
+    if (is_numbered) numbered_.Add(fell, rose);
+    if (!fell && !is_quick) {
+      if (first.has_identification && sightings.size() < kMostSightings) {
+        AddToSample(key, sightings, 0);
+      }
+      continue;
+    }
+    AddToSample(key, sightings, is_quick ? kLongestQuickTwin + 1 : INT64_MAX);
     ++tally.twins;
     if (twin_keys_.size() < kFewestToTell) twin_keys_.insert(key);
-    if (is_routed && sightings[0].has_identification && routed_keys_.size() < kFewestToTell) {
+    if (fell && (is_numbered || is_quick) && routed_keys_.size() < kFewestToTell) {
       routed_keys_.insert(key);
     }
   }
@@ -107,23 +143,29 @@ void RepeatCheck::Judge(std::map<Window, OpenWindow>::iterator open) {
 }
 
 bool RepeatCheck::ShowsMirror() const {
-  if (routed_keys_.size() >= kFewestToTell) return true;
+  if (routed_keys_.size() >= kFewestToTell && (quick_.ShowRouter() || numbered_.ShowRouter())) {
+    return true;
+  }
   Tally all;
   for (const auto& [window, tally] : tallies_) {
-    if (tally.twins << tally.halvings >= kFewestTwinsInOneWindow &&
-        tally.twins * kMostFramesPerTwin >= tally.frames) {
+    const uint64_t twins = tally.TwinsBeyondChance();
+    if (twins << tally.halvings >= kFewestTwinsInOneWindow &&
+        twins * kMostFramesPerTwin >= tally.frames) {
       return true;
     }
     all.frames += tally.frames;
     all.twins += tally.twins;
+    all.late.falls += tally.late.falls;
+    all.late.rises += tally.late.rises;
   }
-  return twin_keys_.size() >= kFewestToTell && all.twins * kMostFramesPerTwin >= all.frames;
+  return twin_keys_.size() >= kFewestToTell &&
+         all.TwinsBeyondChance() * kMostFramesPerTwin >= all.frames;
 }
 
 std::set<Window> RepeatCheck::Finish() {
   while (!open_.empty()) Judge(open_.begin());
   const bool parts_repeat =
-      singles_.CountRepeats(kLongestQuickTwin) >= kFewestToTell &&
+      sample_.CountRepeats(kLongestQuickTwin) >= kFewestToTell &&
       std::ranges::any_of(tallies_, [](const auto& entry) { return entry.second.parts > 1; });
   if (!parts_repeat && !ShowsMirror()) return {};
 

@@ -36,8 +36,8 @@ class RepeatCheck {
   // Otherwise each window whose sample does not show that it is free of them.
   std::set<Window> Finish();
 
-  // Of the packets that came once in their window. Complete after Finish.
-  const PacketSample& singles() const { return singles_; }
+  // It has a twin once. Complete after Finish.
+  const PacketSample& sample() const { return sample_; }
 
  private:
   struct Sighting {
@@ -58,11 +58,23 @@ class RepeatCheck {
     absl::flat_hash_map<uint64_t, absl::InlinedVector<Sighting, 1>> by_key;
   };
 
+  // Packets that came again with fewer hops left, and with more. Chance makes as many of each.
+  struct HopChanges {
+    void Add(bool fell, bool rose);
+    bool ShowRouter() const;
+
+    uint64_t falls = 0;
+    uint64_t rises = 0;
+  };
+
   // Of a window's sample.
   struct Tally {
+    uint64_t TwinsBeyondChance() const { return late.ShowRouter() ? twins : twins - late.falls; }
+
     uint64_t frames = 0;
     uint64_t singles = 0;
     uint64_t twins = 0;
+    HopChanges late;  // Of the packets that are no quick twins.
     int halvings = 0;
     int parts = 0;  // Over 1 if the capture came back to the window after it was judged.
   };
@@ -70,7 +82,7 @@ class RepeatCheck {
   void Enter(Window window);
   void Take(const IpView& ip, const Fingerprint& print, uint32_t port, Nanos time);
   static bool IsQuickTwin(Sightings all);
-  static bool IsRoutedTwin(Sightings all);
+  void AddToSample(uint64_t key, Sightings all, Nanos copies_within);
   void Judge(std::map<Window, OpenWindow>::iterator open);
   bool ShowsMirror() const;
 
@@ -82,7 +94,9 @@ class RepeatCheck {
   // Up to as many as show a mirror.
   std::set<uint64_t> twin_keys_;
   std::set<uint64_t> routed_keys_;
-  PacketSample singles_;
+  HopChanges quick_;     // Of quick twins.
+  HopChanges numbered_;  // Of packets with an identification or a sequence number.
+  PacketSample sample_;
 };
 
 }  // namespace needlepoint

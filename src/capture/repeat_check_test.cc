@@ -40,6 +40,25 @@ class RepeatCheckTest : public CaptureIndexTest {
     check_.Add(*IpView::Of({Link::kEthernet, frame}), 0, time, time / kSecond);
   }
 
+  // One of a flow of equal datagrams.
+  static std::string Datagram(int64_t micros, uint64_t identification, int ttl) {
+    return RecordAt(
+        micros,
+        fmt::format("{} 0800 4500 001e {:04x} 0000 {:02x}11 0000 {} 04d2 0009 000a 0000 5858",
+                    kMacs, identification, ttl, kEnds));
+  }
+
+  // Why captures are refused that both have a flood whose 100 identifications wrap so often.
+  std::string RefusalOfWrappingFlood(int64_t micros_per_wrap) {
+    std::string a;
+    std::string b;
+    for (int i = 0; i < 1'000; ++i) {
+      a += Datagram(i * micros_per_wrap / 100, 2 + i % 100, 64);
+      b += Datagram(i * micros_per_wrap / 100 + 4'000, 2 + i % 100, 63);
+    }
+    return Refusal(a, b);
+  }
+
   // Why the captures of two switches are refused.
   std::string Refusal(const std::string& a, const std::string& b) {
     Save("a.pcapng", kBigSection + Interface(1) + a);
@@ -288,6 +307,70 @@ TEST_F(RepeatCheckTest, EqualDatagramsAtTwoSwitchesAreCopiesOnlyIfARouterLiesBet
   };
   EXPECT_EQ(Refusal(datagrams(0, "40"), datagrams(4'000, "40")), "");
   EXPECT_NE(Refusal(datagrams(0, "40"), datagrams(4'000, "3f")), "");
+}
+
+TEST_F(RepeatCheckTest, DoubledCapturesThatShareTheirPacketsAreRefused) {
+  EXPECT_THAT(Refusal(Repeated(1, 20, {0, 50}), Repeated(1, 20, {4'000, 4'050})),
+              testing::HasSubstr("in common"));
+}
+
+TEST_F(RepeatCheckTest, AConnectionThatMovesMayResendSegmentsAtAnotherSwitch) {
+  const auto segments = [](int first, int end, int64_t delay, const std::string& port = "04d2") {
+    std::string blocks;
+    for (int i = first; i < end; ++i) blocks += RecordAt(delay + i, Segment(i, kEnds, "40", port));
+    return blocks;
+  };
+  EXPECT_EQ(Refusal(segments(1, 100, 0), segments(80, 200, 200'000)), "");
+  EXPECT_THAT(Refusal(segments(1, 11, 0) + segments(100, 600, 0, "0001"),
+                      segments(1, 11, 50) + segments(600, 999, 0, "0002")),
+              testing::HasSubstr("in common"));
+}
+
+TEST_F(RepeatCheckTest, AFloodInTransitIsRefusedThoughItsIdentificationsWrap) {
+  EXPECT_THAT(RefusalOfWrappingFlood(2'000'000), testing::HasSubstr("in common"));
+  config_.window_length = 3 * kSecond;
+  EXPECT_THAT(RefusalOfWrappingFlood(600'000), testing::HasSubstr("in common"));
+}
+
+TEST_F(RepeatCheckTest, KnownBugIdentificationsThatWrapWithinHalfASecondHideTransit) {
+  KNOWN_BUG(EXPECT_NE(RefusalOfWrappingFlood(200'000), ""));
+}
+
+TEST_F(RepeatCheckTest, AFloodThatIsSpreadOverTwoSwitchesIsNotInTransit) {
+  for (const uint64_t identifications : {50, 200, 1'000, 5'000}) {
+    std::array<std::string, 2> at;
+    for (int i = 0; i < 4'000; ++i) {
+      const uint64_t dice = HashBytes(std::to_string(i));
+      at[dice >> 63] += Datagram(int64_t{i} * 2'500, 2 + dice % identifications, 64);
+    }
+    EXPECT_EQ(Refusal(at[0], at[1]), "") << identifications;
+  }
+}
+
+TEST_F(RepeatCheckTest, AFloodWithVariedHopsIsNoMirror) {
+  for (Nanos i = 0; i < 60'000; ++i) {
+    const uint64_t dice = HashBytes(std::to_string(i));
+    Show(i * 33'000, dice >> 48, static_cast<char>(48 + dice % 10));
+  }
+  EXPECT_THAT(check_.Finish(), testing::IsEmpty());
+}
+
+TEST_F(RepeatCheckTest, ARoutersFewCopiesAreFoundWithoutIdentifications) {
+  const auto doubled = [&](std::string_view format, int64_t delay) {
+    std::string blocks = Repeated(1, 500, {0});
+    for (const int hop : {0, 1}) {
+      for (int i = 1; i <= 8; ++i) {
+        blocks +=
+            RecordAt(1'100'000 + hop * delay,
+                     kMacs + "86dd 60000000" + fmt::format(fmt::runtime(format), 64 - hop, 2, i));
+      }
+    }
+    return Doubled(blocks);
+  };
+  EXPECT_THAT(doubled("0014 06{:02x} {:064x} 04d2 0050 {:08x} 00000000 5002 2000 00000000", 5'000),
+              testing::ElementsAre(1));
+  EXPECT_THAT(doubled("000a 11{:02x} {:064x} 04d2 0050 000a 0000 {:04x}", 50),
+              testing::ElementsAre(1));
 }
 
 TEST_F(RepeatCheckTest, KnownBugForgedTwinsHideAFloodWithOneSequenceNumber) {

@@ -18,9 +18,9 @@ size_t AnnouncedSize(std::string_view options) {
 
 }  // namespace
 
-bool SegmentSizes::IsTooLong(const IpView& ip) {
+SegmentSizes::Fit SegmentSizes::Add(const IpView& ip) {
   if (ip.protocol != kProtoTcp || ip.IsFragment() || ip.payload.size() < kTcpHeaderBytes) {
-    return false;
+    return Fit::kFits;
   }
   const size_t header_bytes = size_t{Load8(ip.payload, 12) >> 4} * 4;
   if (ip.IsSyn()) {
@@ -28,12 +28,17 @@ bool SegmentSizes::IsTooLong(const IpView& ip) {
     const uint64_t flow = ip.ReverseFlow();
     PlaceOf(flow) = {flow,
                      AnnouncedSize(After(ip.payload.substr(0, header_bytes), kTcpHeaderBytes))};
-    return false;
+    return Fit::kFits;
   }
-  if (limits_.empty() || ip.payload_length <= header_bytes + kAlwaysAllowedBytes) return false;
+  if (limits_.empty() || ip.payload_length <= header_bytes + kAlwaysAllowedBytes) {
+    return Fit::kFits;
+  }
   const uint64_t flow = ip.Flow();
   const Limit& limit = PlaceOf(flow);
-  return limit.flow == flow && ip.payload_length - header_bytes > limit.bytes;
+  if (limit.flow != flow || ip.payload_length - header_bytes <= limit.bytes) return Fit::kFits;
+  // Each of two segments would carry the options, which count towards its size.
+  const size_t each_of_two = (ip.payload_length + header_bytes) / 2 - kTcpHeaderBytes;
+  return each_of_two < limit.bytes ? Fit::kTooLong : Fit::kHoldsTwo;
 }
 
 }  // namespace needlepoint

@@ -9,9 +9,11 @@ namespace needlepoint {
 
 class SegmentSizes {
  public:
-  // Takes the packets in the capture's order. True for a segment that is longer than its receiver's
-  // SYN allowed.
-  bool IsTooLong(const IpView& ip);
+  // How a segment compares with the size that its receiver's SYN allowed.
+  enum class Fit : uint8_t { kFits, kTooLong, kHoldsTwo };
+
+  // Takes the packets in the capture's order.
+  Fit Add(const IpView& ip);
 
  private:
   struct Limit {

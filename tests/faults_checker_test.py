@@ -214,6 +214,10 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("lacks its update in 2", self.faults_of(("start", 1)))
         update = ("update", 2, SUSPECTED | {"values": {"syns": 100}})
         self.assertEqual(self.faults_of(("start", 1), update), "")
+        self.results[3] = row
+        self.assertIn("lacks its update in 3", self.faults_of(("start", 1), update))
+        self.results[2]["suspects"] = ROWS[:1]
+        self.assertIn("after an event", self.faults_of(("start", 1), update, ("update", 3)))
 
     def test_a_suspect_that_may_have_gone_with_a_switch_keeps_its_alert(self):
         self.suspect_in(1)

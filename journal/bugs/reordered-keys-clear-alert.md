@@ -6,6 +6,6 @@
 
 **Cause.** An alert is found by its key's text, which has the columns in order.
 
-**Fix.** The alert moves to the new text, and stores its id, which no longer follows from its key. Other ids are computed as before.
+**Fix.** The alert moves to the new text, and stores its id, which no longer follows from its key. Other ids are computed as before. At first a suspected `update` lost the stored id, which a tester found.
 
-**Test.** `AlertRulesTest.AnAlertKeepsItsIdWhenItsKeyColumnsAreReordered`.
+**Test.** `AlertRulesTest.AnAlertKeepsItsIdWhenItsKeyColumnsAreReordered`, `ASuspectedUpdateHasTheIdOfAReorderedAlert`.

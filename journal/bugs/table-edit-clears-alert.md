@@ -6,6 +6,6 @@
 
 **Cause.** Looked-up columns are part of the key, and any absent key counted as measured. The same held for a version that no longer covers the victim.
 
-**Fix.** Only a version that has had a key can clear it; otherwise it ends as `query_changed`. If a new key has the same packet fields, the old alert ends at once as `regrouped`, before the new one starts. Keeping the id under the new key was rejected, as a receiver that goes by key or by customer would never hear an end.
+**Fix.** Only a version that has had a key can clear it; otherwise it ends as `query_changed`. If it is absent and a new key has the same first column, addresses and packet fields, the old alert ends at once as `regrouped`, before the new one starts. My first rule compared only packet fields, and a tester showed that another victim on the same port then ended an alert. Keeping the id under the new key was rejected, as a receiver that goes by key or by customer would never hear an end.
 
-**Test.** `AlertRulesTest.AVictimWhoseLookedUpColumnIsEditedIsRegrouped`, `OnlyAVersionThatHasHadTheKeyClearsIt`.
+**Test.** `AlertRulesTest.AVictimWhoseLookedUpColumnIsEditedIsRegrouped`, `AnotherVictimOnTheSamePortRegroupsNoAlert`, `OnlyAVersionThatHasHadTheKeyClearsIt`.

@@ -94,7 +94,7 @@ class Step {
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
-    EndRegrouped(result, present);
+    EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
@@ -140,7 +140,8 @@ class Step {
   }
 
   // Before the new keys start, so that an end is not the last word on their victims.
-  void EndRegrouped(const ResultView& result, const std::map<std::string, Sighting>& present) {
+  void EndRegrouped(const ResultView& result, const CoveredKeys& covered,
+                    const std::map<std::string, Sighting>& present) {
     Regrouping regrouping(result);
     for (const auto& [key, sighting] : present) {
       if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
@@ -149,7 +150,8 @@ class Step {
       if (present.contains(key)) return false;
       const Json columns = Json::parse(key, nullptr, false);
       const bool over = regrouping.HasOtherColumns(columns) ||
-                        (alert.of_earlier_version && regrouping.HasSuccessor(columns));
+                        (alert.of_earlier_version && regrouping.HasSuccessor(columns) &&
+                         !InDoubt(result, covered, key));
       if (over && alert.started) Emit("end", key, alert, "regrouped");
       return over;
     });
@@ -317,7 +319,8 @@ class Step {
                   .values = sighting.values.dump(),
                   .suspected = true,
                   .course = alert.course,
-                  .began = alert.began};
+                  .began = alert.began,
+                  .id = alert.id};
     bytes_ -= alert.suspect_values.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();

@@ -424,6 +424,25 @@ TEST_F(AlertRulesTest, AnAlertKeepsItsIdWhenItsKeyColumnsAreReordered) {
   EXPECT_EQ(take(2, R"(["b", "a"])", 4), id);
 }
 
+TEST_F(AlertRulesTest, ASuspectedUpdateHasTheIdOfAReorderedAlert) {
+  ASSERT_THAT(Play("P"), ElementsAre("start 0"));
+  alerts_.by_key.begin()->second.id = "of_its_first_key";
+  EXPECT_THAT(
+      AdvanceAlerts(config_, "q", 1, View(WithSuspects(1, {{"192.0.2.7", 2'000}})), alerts_),
+      ElementsAre(testing::HasSubstr("of_its_first_key")));
+}
+
+TEST_F(AlertRulesTest, AnotherVictimOnTheSamePortRegroupsNoAlert) {
+  for (const Window window : {0, 1}) {
+    query::Result result = InOutage(window, {{443, Prefix::V4(7 + window), 1}});
+    result.version = window + 1;
+    result.affected[0].keys.clear();
+    result.columns[0].name = "victim";
+    result.columns.insert(result.columns.begin(), {"tcp.dstport", Type::kNumber});
+    EXPECT_EQ(Take(result), (Counts{{"start", 1}}));
+  }
+}
+
 TEST_F(AlertRulesTest, AnAlertThatTheLastReleaseStoredKeepsItsId) {
   const std::string key = R"({"ip.dst":"192.0.2.7"})";
   alerts_ = nlohmann::json{

@@ -4,20 +4,21 @@
 
 #include "delivery/groups.h"
 #include "packet/field.h"
+#include "packet/prefix.h"
 
 #include "allocate/past.h"
 
 namespace needlepoint::delivery {
 namespace {
 
-// The key's columns that are fields of packets, or else its first.
+// The key's first column, and those that hold addresses or are fields of packets.
 std::string SubjectOf(const Json& key) {
-  if (key.empty()) return key.dump();
-  Json fields;
+  Json subject;
   for (const auto& [column, value] : key.items()) {
-    if (FindField(column)) fields[column] = value;
+    const bool is_address = value.is_string() && ParsePrefix(value.get_ref<const std::string&>());
+    if (subject.empty() || is_address || FindField(column)) subject[column] = value;
   }
-  return (fields.empty() ? Json::array({key.front()}) : fields).dump();
+  return subject.dump();
 }
 
 }  // namespace

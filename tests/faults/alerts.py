@@ -103,14 +103,19 @@ def _overdue(latest, told, window, rows):
     row = rows[window].by_key.get(key, rows[window].suspected.get(key))
     if row is None or told["window"] == window:
         return None
+    if key in rows[window].keys and _is_suspected(told):
+        return "update"
     values = [(old, row.get(column)) for column, old in told["values"].items()]
     doubled = any(type(old) is type(new) is int and 0 < 2 * old <= new for old, new in values)
     return "update" if doubled or window - told["window"] > UPDATE_GAP_WINDOWS else None
 
 
-def _is_news(event, before):
+def _is_news(event, before, rows):
     """Whether a value has doubled or risen from zero, or five minutes have passed."""
-    values = [(old or 0, event["values"].get(c) or 0) for c, old in before["values"].items()]
+    key, now = _key_of(event), event["values"]
+    if key is not None and event["window"] in rows:
+        now = rows[event["window"]].suspected.get(key, {})
+    values = [(old or 0, now.get(c) or 0) for c, old in before["values"].items()]
     has_grown = any(0 <= 2 * old <= new > 0 for old, new in values)
     return has_grown or event["window"] - before["window"] >= UPDATE_GAP_WINDOWS
 
@@ -178,7 +183,7 @@ def _advance(firing, told, event, rows):
         window = event["window"]
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
         is_back = _is_back(key, window, rows) if key is not None else was_silent
-        if event["event"] == "update" and (is_back or _is_news(event, told[key])):
+        if event["event"] == "update" and (is_back or _is_news(event, told[key], rows)):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import urllib.error
 
+from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, eventually, fetch, needlepoint
 
 BRIEF = '[store]\nretention = "3s"\nnodes = 1\n[planner]\nnodes = 3\n[history]\nkeep = "7d"\n'
@@ -122,6 +123,45 @@ class HistoryTest(ClusterTestCase):
         self.assertIn("has history that the planners have lost", refused.stderr)
         self.assertEqual(backup.read_bytes(), saved)
         self.succeed("backup", self.folder / "other.backup")
+
+    def test_a_backup_keeps_the_last_copy_of_undone_history_and_of_a_lost_store(self):
+        alone = self.write("c", BRIEF.replace("nodes = 3", "nodes = 1"))
+        up = "up", "--scenario", DEMO, "--speed", 3, "--config", alone
+        early, nightly = self.folder / "early.backup", self.folder / "nightly.backup"
+        self.succeed(*up)
+        self.succeed("backup", early, "--no-history")
+        self.record_an_attack()
+        undone = list(self.dir.glob("history-0/*.segment"))
+        self.succeed("restore", early)
+        self.watch("--count", 2)
+        for _ in range(2):
+            self.assertIn("the history", self.succeed("backup", nightly))
+        saved = nightly.read_bytes()
+
+        def assert_refused(words):
+            refused = needlepoint("backup", nightly, "--dir", self.dir)
+            self.assertNotEqual(refused.returncode, 0)
+            self.assertIn(words, refused.stderr)
+            self.assertEqual(nightly.read_bytes(), saved)
+
+        self.succeed("down")
+        max(undone, key=lambda file: file.stat().st_mtime).unlink()
+        self.succeed("up")
+        self.watch("--count", 2)
+        assert_refused("has history that the planners have lost")
+        self.succeed("down", "--purge")
+        self.succeed(*up)
+        assert_refused("has the history of another store")
+
+    def test_KnownBug_a_new_store_replaces_no_backup_that_lacks_history(self):
+        backup = self.folder / "nightly.backup"
+        self.start()
+        self.succeed("backup", backup, "--no-history")
+        self.succeed("down", "--purge")
+        self.start()
+        replaced = needlepoint("backup", backup, "--no-history", "--dir", self.dir)
+        with known_bug():
+            self.assertNotEqual(replaced.returncode, 0)
 
     def test_a_full_disk_is_an_alarm_and_stops_nothing(self):
         disk = self.dir / "history-0"

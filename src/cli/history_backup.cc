@@ -65,17 +65,26 @@ absl::Status FetchWanted(const deploy::ClusterFile& cluster, const WantedWindows
 }
 
 absl::Status CheckIsNoLastCopy(const std::filesystem::path& backup, const archive::Lineage& lineage,
-                               const archive::Windows& lost) {
-  if (lost.empty()) return absl::OkStatus();
-  fmt::print(stderr, "No planner has some of the history before window {}.\n", upper(lost));
+                               const archive::Windows& lost, const archive::Windows& saved_undone) {
+  if (!lost.empty())
+    fmt::print(stderr, "No planner has some of the history before window {}.\n", upper(lost));
   if (!etcd::CheckBackup(backup).ok()) return absl::OkStatus();
+  const auto refuse = [&](std::string_view what, std::string_view cure) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has {}, so nothing was saved: {}, or choose another file", backup.string(),
+                    what, cure));
+  };
   return etcd::ReadAttachments(backup, [&](std::string_view bytes) {
     const auto segment = archive::CheckSegment(std::string(bytes));
-    if (!segment.ok() || !intersects(lost, lineage.ValidIn(segment->id))) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        fmt::format("{} has history that the planners have lost, so nothing was saved: give it "
-                    "back to them with `needlepoint restore --planner`, or choose another file",
-                    backup.string()));
+    if (!segment.ok()) return absl::OkStatus();
+    if (!lineage.Knows(segment->id))
+      return refuse("the history of another store", "bring that back with `needlepoint restore`");
+    if (intersects(lost, lineage.ValidIn(segment->id)) ||
+        !(lineage.ValidIn(segment->id, archive::Layer::kUndone) - saved_undone).empty()) {
+      return refuse("history that the planners have lost",
+                    "give it back to them with `needlepoint restore --planner`");
+    }
+    return absl::OkStatus();
   });
 }
 
@@ -94,6 +103,7 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesys
                           const etcd::TakeAttachment& take) {
   archive::Inventory latest;
   archive::Windows saved;
+  archive::Windows saved_undone;
   const auto wanted = [&](const archive::Inventory& inventory, archive::Layer layer) {
     latest = inventory;
     return inventory.OnlyArchived(layer);
@@ -101,9 +111,11 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesys
   absl::Status fetched =
       FetchWanted(cluster, wanted, [&](const archive::Segment& segment, const auto& /*valid*/) {
         saved += latest.lineage.ValidIn(segment.id);
+        saved_undone += latest.lineage.ValidIn(segment.id, archive::Layer::kUndone);
         return take(segment.bytes);
       });
-  if (fetched.ok()) return CheckIsNoLastCopy(replaced, latest.lineage, latest.Lost() - saved);
+  if (fetched.ok())
+    return CheckIsNoLastCopy(replaced, latest.lineage, latest.Lost() - saved, saved_undone);
   if (!IsUnanswered(fetched)) return fetched;
   return absl::UnavailableError(
       fmt::format("{}, so nothing was saved: see `needlepoint status`, or add --no-history",

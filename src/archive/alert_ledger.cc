@@ -91,16 +91,36 @@ void AlertLedger::Start() {
 }
 
 void AlertLedger::NoteEvents(const delivery::Record& events) {
-  if (const auto lost = orphans_.find(events.query); lost != orphans_.end()) {
-    QueryAlerts ended;
-    for (const std::string& event : events.lines) delivery::ReopenAlert(event, kNever, ended);
-    std::erase_if(lost->second.by_key, [&](const auto& alert) {
-      const auto end = ended.by_key.find(alert.first);
-      return end != ended.by_key.end() && end->second.since == alert.second.since;
-    });
+  if (orphans_.contains(events.query)) {
+    for (const std::string& event : events.lines) DropIfEnded(event);
   }
   stale_ = true;
   Look();
+}
+
+void AlertLedger::DropIfEnded(const std::string& event) {
+  QueryAlerts ended;
+  delivery::ReopenAlert(event, kNever, ended);
+  for (const auto& [key, end] : ended.by_key) {
+    const auto lost = orphans_.find(nlohmann::json::parse(event).value("query", ""));
+    if (lost == orphans_.end()) continue;
+    auto& alerts = lost->second.by_key;
+    if (alerts.contains(key) && alerts.at(key).since == end.since) alerts.erase(key);
+    if (alerts.empty()) orphans_.erase(lost);
+  }
+}
+
+// If the history stays unreadable, a second `end` is better than none.
+void AlertLedger::SearchHistory(const HistoryCursor& from) {
+  ReadHistory(context_, archive_, {events_, {}, from},
+              [this](const absl::StatusOr<HistoryPage>& page) {
+                if (page.ok()) {
+                  for (const std::string& event : page->lines) DropIfEnded(event);
+                  if (page->next && !orphans_.empty()) return SearchHistory(*page->next);
+                }
+                searched_ = page.ok() || beats_ > kMostBeatsToCatchUp;
+                busy_ = false;
+              });
 }
 
 void AlertLedger::Beat() {
@@ -137,9 +157,13 @@ void AlertLedger::Save(const store::TxnResult& read) {
 }
 
 void AlertLedger::EndOrphans(const store::TxnResult& read) {
+  Window earliest = kNever;
   Window latest = 0;
   for (const auto& [query, lost] : orphans_) {
-    for (const auto& [key, alert] : lost.by_key) latest = std::max(latest, alert.announced);
+    for (const auto& [key, alert] : lost.by_key) {
+      if (alert.started) earliest = std::min(earliest, alert.ValuesWindow());
+      latest = std::max(latest, alert.announced);
+    }
   }
   const bool caught_up =
       delivery::DecodeSettled(read.entries[kAlertedTo]) > latest || beats_ > kMostBeatsToCatchUp;
@@ -147,6 +171,7 @@ void AlertLedger::EndOrphans(const store::TxnResult& read) {
       beats_caught_up_++ < kBeatsBetweenPlanners * context_.index)
     return;
   busy_ = true;
+  if (!searched_ && earliest != kNever) return SearchHistory(HistoryCursor::Of(earliest, kNever));
   const Window present = context_.WindowAt(context_.environment.Now());
   context_.Compute(std::bind_front(OwingTxn, orphans_, read, present), [this](store::Txn txn) {
     if (txn.then.empty()) {

@@ -2,18 +2,20 @@
 // open.
 //
 // Each planner keeps a copy of the open alerts beside its archive. In a new epoch, it gives each
-// alert of that copy that is not open any more to the alerter, as an `end` that is owed.
+// alert of that copy that is not open any more to the alerter, as an `end` that is owed. The copy
+// of a planner that was down is old, so it first drops those whose `end` is in the history.
 #pragma once
 
-#include "archive/disk.h"
+#include "archive/history.h"
 #include "delivery/alerter.h"
 
 namespace needlepoint::archive {
 
 class AlertLedger {
  public:
-  AlertLedger(const control::Context& context, std::shared_ptr<Disk> disk)
-      : context_(context), disk_(std::move(disk)) {}
+  AlertLedger(const control::Context& context, std::shared_ptr<Disk> disk, Archive& archive,
+              delivery::Feed& events)
+      : context_(context), disk_(std::move(disk)), archive_(archive), events_(events) {}
 
   void Start();  // Does nothing without a disk.
   void NoteEvents(const delivery::Record& events);
@@ -22,15 +24,20 @@ class AlertLedger {
   void Beat();
   void Look();
   void Save(const store::TxnResult& read);
+  void DropIfEnded(const std::string& event);
+  void SearchHistory(const HistoryCursor& from);
   void EndOrphans(const store::TxnResult& read);
 
   const control::Context& context_;
   const std::shared_ptr<Disk> disk_;
+  Archive& archive_;
+  delivery::Feed& events_;
   std::string epoch_;             // Of the copy that was on the disk at the start,
   delivery::OpenAlerts orphans_;  // and its alerts, until they are known to need no `end`.
   int64_t beats_ = 0;
   int64_t beats_caught_up_ = 0;
   bool stale_ = true;  // The copy on the disk may lack a change.
+  bool searched_ = false;
   bool busy_ = true;
   bool rested_ = true;
 };

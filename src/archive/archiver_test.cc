@@ -484,6 +484,52 @@ TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {
   EXPECT_EQ(ended, started);
 }
 
+TEST_F(RestoredTest, APlannerThatWasDownEndsNoAlertAgain) {
+  Start();
+  Play(15);
+  const Window since = next_++;
+  control::PutResults(
+      database_,
+      {control::TestResult("a", since, {{"192.0.2.1", 1'000}}), RandomResult("b", since)}, next_);
+  Play(1);
+  planners_[2].reset();
+  Play(150);
+  const auto ends = [&] {
+    return std::ranges::count_if(Committed(""), [](const std::string& line) {
+      return line.find("192.0.2.1") != std::string::npos &&
+             nlohmann::json::parse(line)["event"] == "end";
+    });
+  };
+  ASSERT_EQ(ends(), 1);
+  const Backup backup = TakeBackup();
+  Play(5);
+  Restore(backup);
+  Restart(2);
+  Play(45);
+  EXPECT_EQ(ends(), 1);
+}
+
+TEST_F(RestoredTest, KnownBugTheLossOfWhatWasUndoneIsCounted) {
+  Start();
+  Play(45);
+  const Backup backup = TakeBackup();
+  const Window undone = next_ + 15;
+  Play(40);
+  Restore(backup);
+  Play(30);
+  for (const int planner : {0, 1}) {
+    const uint64_t lineage = Node(planner).archive().inventory().lineage.id;
+    const auto has_it = [&](const auto& file) {
+      const SegmentId id = SegmentId::Parse(file.first).value();
+      return id.lineage != lineage && id.first <= undone && undone < id.end;
+    };
+    ASSERT_EQ(std::erase_if(DiskOf(planner).files, has_it), 1);
+  }
+  for (const int planner : {0, 1}) Restart(planner);
+  Play(5);
+  KNOWN_BUG(EXPECT_GT(Node().archiver().standing().lost, 0));
+}
+
 TEST_F(RestoredTest, WhatWasDatedAfterTheRestoreHidesNoResult) {
   Start();
   Play(45);

@@ -75,8 +75,8 @@ class PlannerNode : public runtime::Node {
   delivery::Feed events_{context_.environment, context_.store, delivery::kEventLog};
   delivery::Alerter alerter_{context_, calendar_, latest_, results_};
   delivery::Janitor janitor_;
-  archive::AlertLedger ledger_;
   archive::Archive archive_;
+  archive::AlertLedger ledger_;
   archive::Archiver archiver_;
   UsageBoard usage_;
 

@@ -6,6 +6,6 @@
 
 **Cause.** The new version began with the long window that covers the scheduled one.
 
-**Fix.** It begins with the first long window that starts then or later.
+**Fix.** It begins with the first long window that starts then or later. The tester's script still fails. By reading, its request comes before the cluster's first window, where `SkipWarmUp` moves the version back to the scheduled window.
 
 **Test.** `PastTest.AScheduledVersionCountsNoPacketBeforeItsWindow`.

@@ -414,5 +414,17 @@ TEST_F(PastTest, KnownBugACoarseLongQueryBecomesWholeWhenRoomIsFreed) {
   KNOWN_BUG(EXPECT_FALSE(is_coarse()));
 }
 
+TEST_F(PastTest, KnownBugAVersionThatIsScheduledBeforeTheStartCountsNoEarlierPacket) {
+  workload_.first_queries =
+      query::CompileText("query q every 12s { packets | reduce n = count() }");
+  workload_.cluster.timeline.stretches = {{kFirstWindow + 4, kNever}};
+  world_.emplace(workload_, Dice(1), nullptr);
+  const auto next = query::CompileText("query q every 12s { packets | reduce m = count() }");
+  Submit({.changes = {{"q", next.front()}}, .window = kFirstWindow + 11});
+  RunInto(14);
+  const int64_t version = Results().at(11).at("version");
+  KNOWN_BUG(EXPECT_EQ(version, 1));
+}
+
 }  // namespace
 }  // namespace needlepoint::sim

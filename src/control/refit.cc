@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "allocate/past.h"
 #include "base/wire.h"
 #include "control/last_versions.h"
 #include "control/rebuilt_plan.h"
@@ -24,13 +25,16 @@ std::optional<int64_t> ShareFor(const plan::Members& members, const Config& conf
 
 bool IsUnfit(const Catalog::Failed& query) { return query.why.starts_with(kNoLongerFits); }
 
-// A version must have the same steps in every plan, so a query that is split differently gets a
-// new one.
-void RenumberResplit(const Snapshot& base, Allocation& plan) {
+// Gives the queries what a catalog does not hold. A version must have the same steps in every plan,
+// so a query that is split differently gets a new one.
+void CarryOver(const Snapshot& base, Allocation& plan) {
   std::set<std::string> resplit;
-  for (const AllocatedQuery& query : plan.queries) {
+  for (AllocatedQuery& query : plan.queries) {
     for (const AllocatedQuery& old : base.plan->queries) {
       if (old.name != query.name || old.version != query.version) continue;
+      query.past = old.past;
+      query.on_trial = old.on_trial;
+      query.admission = old.admission;
       if (old.split.leaves.size() != query.split.leaves.size() ||
           wire::Encode(old.split.steps) != wire::Encode(query.split.steps))
         resplit.insert(query.name);
@@ -41,6 +45,8 @@ void RenumberResplit(const Snapshot& base, Allocation& plan) {
     if (!resplit.contains(query.name)) continue;
     query.version = LastVersionOf(base.catalog, query.name) + ++given[query.name];
     query.first_window = std::max(query.first_window, query.split.period.LastOf(plan.from));
+    query.past = allocate::InheritedPast({query.name, query::Query{.labels = query.labels}}, query,
+                                         query.first_window, *base.plan);
   }
 }
 
@@ -56,7 +62,7 @@ Revision PlanAfresh(allocate::Planner& planner, const Snapshot& base, Window fro
   catalog = SetAside(std::move(catalog), rebuilt.failures);
 
   Revision revision{.plan = planner.Admit(Select(rebuilt.all, catalog), {}, from).plan};
-  RenumberResplit(base, *revision.plan);
+  CarryOver(base, *revision.plan);
   revision.catalog = NextCatalog(*revision.plan, base, {});
   for (const auto& [name, failed] : catalog.failed) {
     spdlog::error("the query {} has failed: {}", name, failed.why);

@@ -47,6 +47,24 @@ TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAr
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
+TEST_F(ReplanTriggerTest, PlanningAfreshKeepsAnInheritedPast) {
+  Start();
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  for (const int least : {20, 30}) {
+    Change(TestChange(fmt::format(R"(query q {{
+      let busy = packets | reduce n = count() by ip.dst | filter n > 10;
+      busy | anti join earlier(busy, 20m, 10m) on ip.dst | filter n > {} }})",
+                                  least)));
+    time_.RunFor(3 * kLength);
+  }
+  Change(TestChange("query wide { packets | distinct ipv6.dst }"));
+  ASSERT_TRUE(FindQuery(*Latest()->plan, "q")->past);
+  cluster_.config.limits.parsed_field_bits = 64;
+  RestartAllAndReplan();
+  ASSERT_TRUE(Latest()->catalog.failed.contains("wide"));
+  EXPECT_EQ(FindQuery(*Latest()->plan, "q")->past.value().version, 1);
+}
+
 TEST_F(ReplanTriggerTest, TheLeaderPutsItsShareOfTheBudgetInThePlan) {
   Start();
   Change(TestChange(TestSource("hosts")));

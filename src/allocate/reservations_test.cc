@@ -5,6 +5,7 @@
 
 #include "allocate/budget.h"
 #include "allocate/planner.h"
+#include "base/known_bug.h"
 #include "split/test_inputs.h"
 
 namespace needlepoint::allocate {
@@ -97,6 +98,30 @@ TEST_F(ReservationsTest, AQueryRegainsWhatLaterOnesTookInALull) {
   Run(100, {.throttled = true}, Exact(230));
   EXPECT_GE(Old().reservation, reserved_);
   EXPECT_EQ(WholeLater(), 10);
+}
+
+TEST_F(ReservationsTest, KnownBugEditsOfOlderQueriesLeaveALaterOneItsReservation) {
+  Run(40, Exact(0));
+  AddLater(8);
+  Run(20, Exact(0), Exact(0));
+  Add(Hosts("steady"));
+  std::map<std::string, int64_t> usage = {{"steady", 500}};
+  const auto reservation_of_steady = [&] {
+    for (int i = 0; i < 40; ++i, ++window_) {
+      for (const AllocatedQuery& query : plan_.queries)
+        planner_->Observe(query.name, query.version, window_, Exact(usage[query.name]));
+      plan_ = planner_->Replan(plan_).value_or(plan_);
+    }
+    return std::ranges::find(plan_.queries, "steady", &AllocatedQuery::name)->reservation;
+  };
+  int64_t least = reservation_of_steady();
+  ASSERT_GE(least, 500);
+  for (int i = 7; i >= 0; --i) {
+    Add(Hosts(fmt::format("later_{}", i), 5));
+    usage[fmt::format("later_{}", i)] = kOldTuples;
+    least = std::min(least, reservation_of_steady());
+  }
+  KNOWN_BUG(EXPECT_GE(least, 500));
 }
 
 TEST_F(ReservationsTest, EditsKeepTheReservationAndTheCellsThatWereLearned) {

@@ -70,3 +70,28 @@ The testers of the release's last changes left these. None was looked into.
 | A capture that is kept beside its own `editcap` pieces counts a flood of equal packets twice | Seen once; it is [a bridge's case](bugs/bridge-in-one-interface.md) |
 | A live switch ignores `rx_length_errors` and `rx_crc_errors`; a fast stream node may be confirmed by one switch on its own host | Only read |
 | A stream node with 24 to 80 costly joins peaks at 2.1 to 3.3 GB | Measured; 2.4 to 2.8 GB before it had more threads |
+
+## Leads on 0.7.0
+
+Model testers and the models that made the fixes left these. None has a verdict.
+
+**Seen, but not explained**
+
+- Recorded runs with outages, drains and changes of members had no wrong result. But 23 alerts had an unexpected `last_window`, nine rows had no certain alert, a healthy switch was named in three windows, and a switch exited with 0. The cores were busy.
+- A join of hosts to their prefixes took 6.5 s with two switches mute in a surge. Three cuts of a zone gave 6 to 9 s on busy cores, and none of 30 did with less load.
+- One of three runs with an election among far nodes gave 6.56 s.
+- Without training, a newcomer with a very low threshold kept 32 tuples, and 12 of 20 results were degraded in an idle cluster. The last release had all exact. Its trial is the likely cause.
+- A table that is cut off inside its last cell reads as whole.
+
+**By reading**
+
+- Merged parts may lose suspects, and shared reads may go wrong at a switch that missed a plan.
+- The archiver skips a damaged result, so `history` may have a gap and exit with 0.
+- A `restored` end has the restored labels, which may be another customer's. A query that is removed and added within one window inherits its past.
+- One restarted switch may blank a backlog while the others are briefly silent.
+- Attacks on one query after another may take reservations as [edits do](bugs/edits-take-reservation.md).
+- Planning afresh may drop a query with a scheduled removal, and not list it as failed.
+- After going back to 1f5320cc, a revised template with IPv6 `nets` may be compiled for IPv4 alone.
+- A rename may clear an alert that is keyed by `switch`. A note of a move that is dated in the future may refuse a move back.
+- A cut-off planner serves stale metrics of queries. `init --etcd-hosts A,B` puts a quorum on one disk.
+- The blocker takes a key `net` for the victim even if it is a source's.

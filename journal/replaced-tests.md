@@ -209,3 +209,15 @@ Judged from the diffs, by a model that did not write them. No test was deleted.
 - `messages_fuzz.cc` is stricter. It makes the same round trip in the new encoding, and now also of plans and bulk records.
 - The fixtures of `DistinctCountsTest`, `TestCluster` and the fault test gained parameters, whose defaults do as before.
 - `Compile.AcceptsTheManualsExamples` and `name_errors.txt` only follow a page that moved.
+
+## The fixes for 0.7.0
+
+Model testers who had written none of the fixes read the tests that they changed. These were mended after that: the alert checker's two gaps, the count of tuples behind the budget check, the election's timing test, the blocker's SIGTERM, the withholding of transit, and the compiling of random queries.
+
+These are still less strict than before:
+
+- The property tests skip two checks of suspects for `earlier` queries that lack room or tuples.
+- The simulator's checker lets a change of `every` wait for the first boundary that both lengths share. Results could not cover each window once otherwise.
+- `RestoredTest` does not check the order of events, and the rewind test allows extra events.
+- The test of a read-only disk does not give it the longest log.
+- The test of a rename has sites, and no core ports. A tester's own script showed that fix with core ports.

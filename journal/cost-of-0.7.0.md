@@ -1,0 +1,23 @@
+# What the fixes for 0.7.0 cost
+
+Commits 1f5320cc and fd9eef59 ran in turn on an idle machine with 32 cores, on three fresh seeds. Each cell gives the old figure, and then the new.
+
+```sh
+needlepoint run --scenario scenarios/small-surge.toml --seed 9101 --windows 12 --out o.jsonl
+needlepoint check o.jsonl --scenario scenarios/small-surge.toml --seed 9101 --windows 12 --sample 20
+```
+
+| scenario, seed | exact, of 1,196 | attack rows named | tuples a second | p99 delivery, s |
+|---|---|---|---|---|
+| small-storm 9101 | 1,196; 1,196 | 31; 31 of 31 | 3,929; 4,039 | 0.36; 0.44 |
+| small-storm 9102 | 1,196; 1,196 | 44; 44 of 44 | 4,541; 4,587 | 0.44; 0.44 |
+| small-storm 9103 | 1,195; 1,196 | 38; 38 of 38 | 4,087; 3,962 | 0.68; 0.68 |
+| small-surge 9101 | 1,151; 1,148 | 11,532; 11,545 of 18,369 | 18,108; 18,201 | 2.72; 2.72 |
+| small-surge 9102 | 1,179; 1,179 | 12,538; 12,536 of 12,542 | 14,756; 13,944 | 2.40; 2.24 |
+| small-surge 9103 | 1,178; 1,173 | 17,760; 17,746 of 17,782 | 15,791; 15,118 | 2.60; 2.60 |
+
+No compared result was wrong or missing, and no query was refused. A quarter to a half of the results were compared. Both scenarios with their checks took 25.0 to 30.6 s before, and 25.8 to 28.7 s after.
+
+These runs are small and unpaced, and use the former templates. They say nothing of full size, or of the earlier deadline on the wall clock.
+
+Two other costs were seen in one run each, on a busy machine. Replaying 2.9 million headers took 0.55 s of CPU against 0.34 s. Planning the 66 changes of `kestrel-storm` took 9.3 s against 5.7 s.

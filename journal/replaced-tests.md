@@ -221,3 +221,5 @@ These are still less strict than before:
 - `RestoredTest` does not check the order of events, and the rewind test allows extra events.
 - The test of a read-only disk does not give it the longest log.
 - The test of a rename has sites, and no core ports. A tester's own script showed that fix with core ports.
+
+`capture_fuzz` demanded that every frame be replayed, and failed once doubtful frames were left out on purpose. It now demands every other frame, and a degraded window for each that is left out.

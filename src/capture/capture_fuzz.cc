@@ -11,7 +11,8 @@ namespace needlepoint {
 namespace {
 
 // A file that passes indexing yields each of its packets once, even with little memory.
-// It is given twice, as the pieces of a rotated capture.
+// Only a degraded window may leave out those that are in doubt.
+// The file is given twice, as the pieces of a rotated capture.
 void AsCapture(std::string_view bytes) {
   const Descriptor file(memfd_create("capture", 0));
   NP_CHECK(write(file.number(), bytes.data(), bytes.size()) == std::ssize(bytes));
@@ -22,7 +23,11 @@ void AsCapture(std::string_view bytes) {
   int64_t unread = 0;
   CaptureReader reader = *CaptureReader::Open({path, path});
   for (CaptureReader::Record record; reader.Peek(record); reader.Advance()) {
-    if (index->filter.Counts(record)) ++unread;
+    if (index->doubtful.Has(reader.record())) {
+      NP_CHECK(boost::icl::contains(index->lacking, WindowOf(record.time, kSecond)));
+    } else if (index->filter.Counts(record)) {
+      ++unread;
+    }
   }
   const auto passed_on = DecodeIndex(EncodeIndex(*index), {{path}, {path}}, kSecond, {});
   NP_CHECK(passed_on.has_value());

@@ -192,7 +192,13 @@ TEST_P(FrameQueueTest, ABurstOfSegmentsIsReadWholeOrKnownToBeShort) {
     ASSERT_TRUE(Bind(sender, 0, static_cast<int>(if_nametoindex("far"))));
     const std::string frame = SegmentsToOffload(kSegments);
     send(sender.number(), frame.data(), frame.size(), 0);
-    const size_t read = ReadAll().packets.size();
+    // The kernel leaves the rest of a long burst to a thread of its own, which may run later.
+    size_t read = 0;
+    const Nanos give_up = SystemNow() + 10 * kSecond;
+    while (read < kSegments && Sum(&PacketSource::Lost) == 0 && SystemNow() < give_up) {
+      read += ReadAll().packets.size();
+    }
+    read += ReadAll().packets.size();
     EXPECT_GT(read, 0);
     EXPECT_EQ(Sum(&PacketSource::Lost) == 0, read == kSegments) << read;
   });

@@ -12,10 +12,20 @@ namespace {
 
 using delivery::kDrainAlertsKey;
 
-constexpr size_t kResultsToLookAt = 8;  // Nearly all name a missing switch.
 constexpr Window kWindowsToReturn = 3;  // It has then counted whole ones, also for `previous`.
 constexpr Window kWindowsToAwaitLeader = 2;
 constexpr Nanos kLongestAnswerGap = 3 * control::kBeat;
+
+// The text of a result's first lists of missing switches. Few results differ in it, so few need to
+// be parsed.
+std::string ListsOfSwitches(std::string_view line) {
+  std::string lists;
+  for (const char* field : {R"("switches":[)", R"("partial":[)", R"("missing_earlier":[)"}) {
+    const size_t start = line.find(field);
+    if (start != std::string_view::npos) lists += line.substr(start, line.find(']', start) - start);
+  }
+  return lists;
+}
 
 // They are those of a query whose rows are the drained switches.
 std::vector<std::string> DrainEvents(Config config, const std::set<std::string>& drained,
@@ -44,9 +54,12 @@ void DrainPolicy::Hear(uint32_t switch_index, const protocol::Report& report) {
 }
 
 void DrainPolicy::NoteResult(const delivery::SharedRecord& result) {
-  if (result->IsLarge()) return;
-  if (results_.size() == kResultsToLookAt) results_.pop_front();
-  results_.push_back(result);
+  if (context_.cluster.config.drain_after == 0 || result->IsLarge()) return;
+  std::erase_if(results_, [&](const auto& kept) {
+    return kept.second->window < result->window - kWindowsToReturn;
+  });
+  delivery::SharedRecord& latest = results_[ListsOfSwitches(result->lines.at(0))];
+  if (!latest || latest->window <= result->window) latest = result;
 }
 
 void DrainPolicy::Beat(const control::Snapshot& latest, bool leading) {
@@ -89,7 +102,7 @@ DrainPolicy::Names DrainPolicy::FindSilent(const allocate::Allocation& plan) {
 DrainPolicy::Unheard DrainPolicy::UnheardInResults() const {
   const Window recent = context_.WindowAt(context_.environment.Now()) - kWindowsToReturn;
   Unheard unheard;
-  for (const delivery::SharedRecord& record : results_) {
+  for (const auto& [lists, record] : results_) {
     const auto result = delivery::ResultView::Parse(record->lines.at(0));
     if (!result.ok() || record->window < recent) continue;
     delivery::Outages outages;

@@ -2,7 +2,7 @@
 // journal/drain-policy.md.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "control/scheduler.h"
 #include "delivery/log.h"
@@ -49,9 +49,10 @@ class DrainPolicy {
   control::Scheduler& scheduler_;
   TimeKeeper& time_keeper_;
   std::map<uint32_t, Contact> contacts_;
-  std::deque<delivery::SharedRecord> results_;  // The latest few.
-  std::optional<Names> announced_;              // Known only while this planner leads.
-  Names spared_;                                // As last logged.
+  std::map<std::string, delivery::SharedRecord>
+      results_;                     // The latest to name just those switches.
+  std::optional<Names> announced_;  // Known only while this planner leads.
+  Names spared_;                    // As last logged.
   bool busy_ = false;
 };
 

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "query/test_queries.h"
 #include "sim/world.h"
@@ -161,7 +160,7 @@ TEST_F(DrainPolicyTest, ASwitchThatOnlyAFollowerStillHearsStaysDrained) {
   EXPECT_THAT(Events(), ElementsAre("start s3"));
 }
 
-TEST_F(DrainPolicyTest, KnownBugDrainsASwitchThoughMostResultsAreExactWithoutIt) {
+TEST_F(DrainPolicyTest, DrainsASwitchThoughMostResultsAreExactWithoutIt) {
   for (int i = 0; i < 40; ++i) {
     workload_.first_queries.push_back(query::CompileBody(
         "packets | reduce n = count() | filter n < 2", fmt::format("quiet{}", i)));
@@ -169,7 +168,7 @@ TEST_F(DrainPolicyTest, KnownBugDrainsASwitchThoughMostResultsAreExactWithoutIt)
   Start();
   world_->Kill(kVictim);
   RunInto(20);
-  KNOWN_BUG(EXPECT_THAT(Events(), ElementsAre("start s3")));
+  EXPECT_THAT(Events(), ElementsAre("start s3"));
 }
 
 TEST_F(DrainPolicyTest, DrainsNoneIfMoreThanItsShareAreSilent) {

@@ -164,6 +164,16 @@ TEST_P(FrameQueueTest, AFrameFromAfterASkipIsReadOrCountedAsDropped) {
   });
 }
 
+TEST_P(FrameQueueTest, FramesThatAreShedCountAsDropped) {
+  Capture([&] {
+    for (const auto& lane : lanes_) lane->ShedUntil(kNever);
+    for (int i = 0; i < 10; ++i) Inject("far", UdpFrame("shed"));
+    EXPECT_EQ(ReadAll().packets.size(), 0);
+    EXPECT_EQ(Sum(&PacketSource::Dropped), 10);
+    EXPECT_EQ(Sum(&PacketSource::Lost), 0);
+  });
+}
+
 TEST_P(FrameQueueTest, HoldsABurstAndCountsEachFrameOfAnOverflow) {
   Capture([&] {
     constexpr int kFrames = 30'000;

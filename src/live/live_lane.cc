@@ -77,7 +77,7 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
       ++lost_;
       ++input.merged;
       has_seen_merging_ = true;
-    } else if (received->time >= skip_until_) {
+    } else if (received->time >= std::max(skip_until_, shed_until_)) {
       Frame frame = received->frame;
       frame.in_port = input.in_port;
       input.survey.Add(frame);

@@ -33,6 +33,7 @@ class LiveLane : public PacketSource {
            std::function<Nanos()> clock);
 
   void SkipTo(Nanos time) override;
+  void ShedUntil(Nanos time) override { shed_until_ = time; }
   absl::Status Read(Nanos until, PacketBatch& batch) override;
   uint64_t Lost() override { return lost_; }
   uint64_t Dropped() const override { return dropped_; }
@@ -54,6 +55,7 @@ class LiveLane : public PacketSource {
   std::vector<pollfd> awaited_;
   size_t first_input_ = 0;  // They take turns, so that a busy one does not starve the others.
   Nanos skip_until_ = 0;
+  Nanos shed_until_ = 0;
   Nanos read_until_ = 0;
   Nanos busy_until_ = 0;
   uint64_t lost_ = 0;

@@ -26,6 +26,10 @@ class PacketSource {
   // Discards the packets before `time`. Moves forward only, and is cheap over any distance.
   virtual void SkipTo(Nanos time) = 0;
 
+  // A source that cannot wait then counts its packets before `time` as dropped, which is quicker
+  // than to yield them.
+  virtual void ShedUntil(Nanos /*time*/) {}
+
   // Overwrites `batch` with the next packets from before `until`; size 0 means that none is left.
   // When `until` is a window boundary, every packet before it has been yielded by then. Otherwise
   // some may be held for a later call. Sets the batch's switch and site.

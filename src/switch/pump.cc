@@ -145,7 +145,8 @@ void Pump::Discard(Nanos until, std::function<void(Slice)> done) {
                        [this, done = std::move(done)] { done(shared_->EndSlice()); });
 }
 
-void Pump::Run(Nanos until, std::function<void(Slice)> done) {
+void Pump::Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done) {
+  for (const auto& lane : shared_->lanes) lane->ShedUntil(shed_until);
   if (shared_->status.ok()) shared_->sharer.emplace(shared_->lanes, until, shared_->batches.size());
   shared_->working = shared_->batches.size();
   const auto worker_done = [this, done = std::move(done)] {

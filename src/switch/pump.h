@@ -52,7 +52,8 @@ class Pump {
                std::function<void(absl::Status)> done);
   // With no window open, empties the lanes that cannot wait of their packets before `until`.
   void Discard(Nanos until, std::function<void(Slice)> done);
-  void Run(Nanos until, std::function<void(Slice)> done);
+  // Live lanes drop their packets before `shed_until`.
+  void Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done);
   void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
   void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 

@@ -26,6 +26,7 @@ constexpr int64_t kPreparingFraction = 10;
 constexpr int64_t kPausingFraction = 20;
 // Going back reopens the source, which is not worth it to save one window.
 constexpr Window kWindowsAheadToRewind = 1;
+constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 
 // Its name's packets then go to another host. Only after a restore is it asked about such a window.
@@ -151,6 +152,7 @@ void SwitchNode::NoteClock(Nanos now) {
   }
   // After a step back, packets are stamped with times that were thought to be over.
   if (now >= before) return;
+  shed_until_ = 0;
   spdlog::warn("the clock stepped back by {} ms", (before - now) / kMillisecond);
   archive_.MarkPartialFrom(WindowAt(now));
   MarkGap(WindowAt(before));
@@ -182,7 +184,9 @@ void SwitchNode::StepOnClock() {
   if (window_ == kNever) return StepAfter(length);
 
   const Nanos next_packet = open_ ? open_->read_until : std::max(skip_to_, StartOf(window_));
-  if (now - next_packet > length) {
+  // Frames that are dropped and counted leave upper bounds, which a skip does not.
+  if (now - next_packet > length) shed_until_ = now;
+  if (now - next_packet > (clock_watch_ ? kWindowsBehindToSkipLive : 1) * length) {
     spdlog::warn("{} ms behind the clock in window {}: skipping ahead",
                  (now - next_packet) / kMillisecond, window_);
     MarkGap(WindowAt(now));
@@ -293,7 +297,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
 }
 
 void SwitchNode::Run(Nanos until) {
-  pump_.Run(until, [this, until, before = packets()](const Pump::Slice& slice) {
+  pump_.Run(until, shed_until_, [this, until, before = packets()](const Pump::Slice& slice) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     NoteDrops(slice.dropped);
     // What was lost may be of any time up to now.

@@ -127,7 +127,8 @@ class SwitchNode : public runtime::Node {
   Window down_until_ = kBeforeAll;
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
-  Window gap_through_ = kBeforeAll;                    // Windows up to this one lack packets.
+  Nanos shed_until_ = 0;
+  Window gap_through_ = kBeforeAll;             // Windows up to this one lack packets.
   Window spoiled_through_ = kBeforeAll;         // And up to this one they may hold others' packets.
   std::map<Window, uint64_t> dropped_through_;  // Packets, by the last window that they may be of.
   std::optional<ClockWatch> clock_watch_;

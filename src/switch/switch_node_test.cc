@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
 #include "runtime/virtual_time.h"
@@ -37,8 +36,11 @@ class FaultySource : public PacketSource {
   FaultySource(std::unique_ptr<PacketSource> source, Faults& faults)
       : source_(std::move(source)), faults_(faults) {}
   void SkipTo(Nanos time) override { source_->SkipTo(time); }
+  void ShedUntil(Nanos time) override { shed_until_ = time; }
   absl::Status Read(Nanos until, PacketBatch& batch) override {
     ++faults_.reads;
+    while (source_->Read(std::min(until, shed_until_), batch).ok() && batch.size > 0)
+      faults_.dropped += batch.size;
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
   uint64_t Lost() override { return faults_.lost; }
@@ -49,6 +51,7 @@ class FaultySource : public PacketSource {
  private:
   std::unique_ptr<PacketSource> source_;
   Faults& faults_;
+  Nanos shed_until_ = 0;
 };
 
 class FlakyStore : public store::MemoryStore {
@@ -527,14 +530,21 @@ TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
   EXPECT_EQ(States(0, 4), "CPUPC");
 }
 
-TEST_F(RunningSwitchTest, KnownBugFramesThatItSkipsAreCountedAsDropped) {
+TEST_F(SwitchNodeTest, ALiveSwitchThatIsAWindowBehindCountsWhatItDrops) {
+  live_ = true;
+  Publish(0);
+  Start();
   RunTo(1.5);
   environment_.Pause();
   RunTo(2.8);
   environment_.Resume();
   RunTo(4.1);
-  ASSERT_EQ(States(0, 3), "CPPC");
-  KNOWN_BUG(EXPECT_TRUE(Read(1).dropped.has_value()));
+  EXPECT_EQ(States(0, 3), "CPPC");
+  for (const Window window : {1, 2}) {
+    const program::Section section = Read(window);
+    ASSERT_TRUE(section.dropped && section.summary);
+    EXPECT_GE(section.summary->packets + *section.dropped, kPacketsPerWindow);
+  }
 }
 
 TEST_F(RunningSwitchTest, AStepBackSpoilsTheWindowsThatItTouches) {

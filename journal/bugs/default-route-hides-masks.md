@@ -10,4 +10,4 @@
 
 **Test.** `TableForms.NetworksAreNotTakenForHosts` and `NoHeaderLiesInsideAQuotedTitle`. Both failed before the fix.
 
-**Left.** A few hosts whose limits happen to look like their lengths are refused, and so is a quoted `000` after a number.
+**Left.** A few hosts whose limits happen to look like their lengths are refused. A quoted `000` after a number was too, until the check asked for a bare `,000` in the file.

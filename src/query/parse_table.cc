@@ -202,7 +202,8 @@ std::vector<ColumnReader> ReadersFor(const std::vector<std::string>& names,
 
 // A separator inside a cell moves all that follows it into the next columns.
 absl::Status CheckAlignment(const std::string& path, uint32_t line,
-                            std::span<const std::string> cells, const CsvHeader& header) {
+                            std::span<const std::string> cells, const CsvHeader& header,
+                            bool may_split_numbers) {
   const auto shifted = [&](const std::string& sign) {
     return BadInput("{}:{}: {}; if a cell holds a `{}`, put it in quotes", path, line, sign,
                     header.separator);
@@ -215,7 +216,7 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
     if (i >= header.headed && !cells[i].empty()) {
       return shifted(fmt::format("column {} has no heading on line {}", i + 1, header.line));
     }
-    if (int thousands = 0; header.separator == ',' && cells[i] == "000" &&
+    if (int thousands = 0; may_split_numbers && cells[i] == "000" &&
                            absl::SimpleAtoi(cells[i - 1], &thousands) && thousands < 1'000) {
       return BadInput("{0}:{1}: `{2},000` would be two cells; write one number as `{2}000`", path,
                       line, thousands);
@@ -230,6 +231,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
                                                std::vector<ColumnReader>& readers) {
   std::vector<uint32_t> lines;
   uint32_t first_short = 0;
+  const bool may_split_numbers = header.separator == ',' && text.find(",000") != text.npos;
   const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
     if (line == header.line) return absl::OkStatus();
     if (lines.size() == kMaxTableRows) {
@@ -246,7 +248,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
       return BadInput("{}:{}: this row has no `{}`, which is its key", path, line,
                       readers[i].name());
     }
-    return CheckAlignment(path, line, cells, header);
+    return CheckAlignment(path, line, cells, header, may_split_numbers);
   };
   NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.separator, header.line, add_row));
   if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {

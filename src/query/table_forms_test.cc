@@ -24,6 +24,7 @@ TEST(TableForms, ASurplusSeparatorShiftsNoCell) {
         << row;
   }
   EXPECT_EQ(FaultOf("net,who,most,note\n::/0,a,1\n10.0.0.0/8,b,2,"), "");
+  EXPECT_EQ(FaultOf("net,floor,room\n::/0,\"1\",\"000\"\n"), "");
 }
 
 TEST(TableForms, AFileThatWasCutOffIsRefused) {

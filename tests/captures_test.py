@@ -7,7 +7,6 @@ import struct
 import subprocess
 import tomllib
 
-from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, needlepoint
 
 IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
@@ -195,15 +194,20 @@ class CapturesTest(ClusterTestCase):
         ]
         self.assertEqual(added.get("captured"), first["captured"])
 
-    def test_KnownBug_an_added_capture_is_not_compared_with_the_others(self):
+    def test_an_added_capture_is_compared_with_the_others(self):
         data = frames_by_window([[ethernet(segment(number)) for number in range(1, 101)]])
         for name in ("a.pcap", "copy.pcap"):
             (self.folder / name).write_bytes(data)
         self.succeed("up", "--traces", self.folder / "a.pcap")
         copy = self.folder / "copy.pcap"
         done = needlepoint("node", "add", "switch", "copy", "--capture", copy, "--dir", self.dir)
-        with known_bug():
-            self.assertEqual(done.returncode, 2)
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("count twice", done.stderr)
+        other = self.folder / "other.pcap"
+        other.write_bytes(frames_by_window([[ethernet(segment(n)) for n in range(201, 301)]]))
+        self.succeed("node", "add", "switch", "other", "--capture", other)
+        self.succeed("node", "rm", "switch", "a")
+        self.succeed("node", "add", "switch", "copy", "--capture", copy)
 
     def test_settings_that_do_not_fit_the_captures_are_refused(self):
         frame = struct.pack(">HHH8xH", 0, 1, 6, 0x800) + segment(1)

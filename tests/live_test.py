@@ -77,6 +77,33 @@ class LiveTest(ClusterTestCase):
         log = (self.dir / "logs" / "switch-0.log").read_text()
         self.assertIn(f"near0: {dropped} frames were dropped", log)
 
+    def test_two_switches_never_read_the_same_frames(self):
+        batch = "link add joint type bridge\nlink set near0 master joint\nlink set joint up"
+        subprocess.run(["ip", "-batch", "-"], input=batch, text=True, check=True)
+        subprocess.run(["ethtool", "-K", "joint", "gro", "off"], check=True)
+        self.succeed("up", "--interface", "joint")
+        add = ("node", "add", "switch")
+
+        def refuses(*words):
+            done = needlepoint(*add, *words, "--dir", self.dir)
+            self.assertEqual(done.returncode, 2, done.stderr)
+            self.assertIn("twice", done.stderr)
+
+        refuses("second", "--interface", "joint")
+        refuses("second", "--interface", "near0")
+        self.succeed(*add, "old", "--interface", "near1")
+        self.succeed("node", "rm", "switch", "old")
+        self.succeed(*add, "new", "--interface", "near1")
+        refuses("old")
+        self.succeed("down")
+        self.succeed("up")
+
+        self.succeed("down")
+        file = self.dir / "cluster.toml"
+        file.write_text(file.read_text().replace("near1", "near0"))
+        done = needlepoint("up", "--dir", self.dir)
+        self.assertIn("switch new would count the frames of near0 twice", done.stderr)
+
     def test_starts_nothing_for_bad_interfaces(self):
         config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")
         for options, problem in (

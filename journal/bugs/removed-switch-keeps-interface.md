@@ -8,4 +8,4 @@
 
 **Fix.** The check was undone. It must know the members, which reading the file does not.
 
-**Test.** `ClusterFileTest.KnownBugRefusesTwoSwitchesOnOneInterface` shows what is open again.
+**Test.** `LiveTest.test_two_switches_never_read_the_same_frames`, which came with [a check that does](two-switches-read-one-link.md).

@@ -57,6 +57,15 @@ absl::StatusOr<CaptureIndex> LoadOrMakeIndex(const fs::path& file, std::vector<C
   return IndexCapture(std::move(pieces), window_length, rules, known);
 }
 
+// Also lists its pieces.
+absl::StatusOr<PacketSample> SampleCapture(Capture& capture, const Config& config) {
+  NP_ASSIGN_OR_RETURN(capture.pieces, ListPieces(capture.path));
+  NP_ASSIGN_OR_RETURN(CaptureIndex index,
+                      IndexCapture(capture.pieces, config.window_length,
+                                   CaptureRules::Of(config, capture.switch_name)));
+  return std::move(index.sample);
+}
+
 }  // namespace
 
 absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,
@@ -143,6 +152,17 @@ absl::StatusOr<CaptureExtent> SurveyAddedCapture(const fs::path& path, const Con
                  path.string());
   }
   return index.extent;
+}
+
+absl::Status CheckAddsOtherPackets(Capture added, std::vector<Capture> others,
+                                   const Config& config) {
+  if (others.empty()) return absl::OkStatus();
+  NP_ASSIGN_OR_RETURN(const PacketSample sample, SampleCapture(added, config));
+  return ParallelFor(others.size(), CoreCount(), [&](size_t i, size_t /*thread*/) {
+    const absl::StatusOr<PacketSample> theirs = SampleCapture(others[i], config);
+    if (!theirs.ok()) return absl::OkStatus();
+    return CheckShareNoPackets({others[i], added}, {*theirs, sample}, config);
+  });
 }
 
 absl::StatusOr<Lanes> OpenCapture(const fs::path& path, const Config& config,

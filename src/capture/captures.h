@@ -35,6 +35,11 @@ absl::StatusOr<CaptureExtent> SurveyAddedCapture(const std::filesystem::path& pa
                                                  const std::string& switch_name,
                                                  const Timeline& timeline);
 
+// Bad input if it has packets in common with one of the others that can still be read. They need no
+// `pieces`.
+absl::Status CheckAddsOtherPackets(Capture added, std::vector<Capture> others,
+                                   const Config& config);
+
 // For a switch that reads no capture, but interfaces or a scenario. A scenario's packets all come
 // in at port 0.
 absl::Status CheckNeedsNoCapture(const Config& config, const std::string& switch_name,

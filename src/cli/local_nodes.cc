@@ -4,6 +4,7 @@
 #include "cli/inputs.h"
 #include "cli/standing_cluster.h"
 #include "net/port_reservations.h"
+#include "node/own_packets.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -100,6 +101,10 @@ absl::StatusOr<control::Answer> AddLocalSwitch(const std::string& dir, SwitchEnt
   if (changed && standing->RunsSwitch(entry.name)) {
     return BadInput("switch {} is running with other settings: remove it, and let it stop",
                     entry.name);
+  }
+  const plan::Members& members = standing->self().followed_members();
+  if (changed || members.SwitchesNamed(entry.name, kNever).empty()) {
+    NP_RETURN_IF_ERROR(node::CheckAddsOwnPackets(file, entry, members));
   }
   if (changed) NP_RETURN_IF_ERROR(deploy::WriteClusterFile(file, choice.Path()));
   NP_ASSIGN_OR_RETURN(const auto grown, StandingCluster::Open({dir}));

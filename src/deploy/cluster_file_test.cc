@@ -3,7 +3,6 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "deploy/layout.h"
 #include "node/start_record.h"
 
@@ -130,16 +129,6 @@ TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
   }
   EXPECT_THAT(ErrorOf("mirror1", "mirror0"), HasSubstr("would read mirror0 twice"));
   EXPECT_THAT(ErrorOf("in_port = 5", "in_port = -5"), HasSubstr("in_port of mirror1"));
-}
-
-TEST_F(ClusterFileTest, KnownBugRefusesTwoSwitchesOnOneInterface) {
-  cluster_.timeline = {};
-  cluster_.switches[0].capture.clear();
-  cluster_.switches[0].interfaces = {{"eth1"}};
-  cluster_.switches.push_back(cluster_.switches[0]);
-  cluster_.switches[1].name = "second";
-  cluster_.switches[1].address.port = 9'000;
-  KNOWN_BUG(EXPECT_THAT(ErrorOf("", ""), HasSubstr("eth1")));
 }
 
 TEST_F(ClusterFileTest, ReadsTheShortFormOfOneInterface) {

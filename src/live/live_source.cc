@@ -80,10 +80,24 @@ absl::StatusOr<Lanes> OpenLanes(const std::vector<LiveInterface>& interfaces, si
   return lanes;
 }
 
+// With a list of lower links, a tunnel is not taken to lie on every link.
+bool GetsFramesOf(const LiveInterface& upper, const LiveInterface& lower) {
+  const LinkTable table;
+  const absl::StatusOr<LinkState> above = table.Named(upper.name);
+  const absl::StatusOr<LinkState> below = table.Named(lower.name);
+  if (!above.ok() || !below.ok()) return false;
+  const auto way = LinkLosses::Open(*above, upper.lower_links.value_or(LowerLinks::value_type()));
+  return above->index == below->index || (way.ok() && way->HasBeenBelow(below->index));
+}
+
 }  // namespace
 
 Nanos SystemNow() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+bool HaveFramesInCommon(const LiveInterface& one, const LiveInterface& other) {
+  return GetsFramesOf(one, other) || GetsFramesOf(other, one);
 }
 
 absl::StatusOr<Descriptor> ShareStamps() {

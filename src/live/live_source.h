@@ -28,6 +28,9 @@ absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interface
 absl::StatusOr<Lanes> ReopenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
                                        Nanos window_length);
 
+// Whether they are one link, or one is known to lie below the other. Not if either is absent.
+bool HaveFramesInCommon(const LiveInterface& one, const LiveInterface& other);
+
 // While this is open, the kernel stamps a frame once, so all captures agree on its window.
 // Otherwise it reads the clock for each of them.
 absl::StatusOr<Descriptor> ShareStamps();

@@ -196,7 +196,10 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
     }
     NP_RETURN_IF_ERROR(catalog.status());
     NP_ASSIGN_OR_RETURN(const Window present, PresentWindow(cluster_, *read->present));
-    if (const auto& members = catalog->members) cluster_.Follow(*members, present, moves);
+    if (const auto& members = catalog->members) {
+      followed_members_ = *members;
+      cluster_.Follow(*members, present, moves);
+    }
     nodes_ = NodeAddresses(cluster_);
     NameSwitchesAsInFile();
     for (const NodeId node : cluster_.removed) nodes_.erase(node);

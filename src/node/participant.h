@@ -61,6 +61,7 @@ class Participant {
   // loop. kDeadlineExceeded if the store does not answer in time.
   absl::Status FollowPlans(Nanos timeout,
                            deploy::ClusterFile::Moves moves = deploy::ClusterFile::Moves::kPending);
+  const plan::Members& followed_members() const { return followed_members_; }
 
   // Also to those that join later.
   void ConnectToAll(protocol::Role role);
@@ -128,6 +129,7 @@ class Participant {
   etcd::EtcdAdmin store_admin_;
   std::unique_ptr<store::Store> served_store_;  // In place of those two, if the file says so.
   std::unique_ptr<store::PlanRelay> relay_;
+  plan::Members followed_members_;
   std::unique_ptr<store::RevocationFollower> revocations_;
   runtime::Transport::Receiver receiver_;
   StartRecord start_;

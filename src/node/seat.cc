@@ -4,6 +4,7 @@
 
 #include "net/credentials.h"
 #include "node/fixed_settings.h"
+#include "node/own_packets.h"
 #include "node/stream_seat.h"
 #include "packet/timeline.h"
 #include "program/periods.h"
@@ -15,6 +16,7 @@ using protocol::Role;
 
 constexpr Nanos kSeatNoticeGap = 15 * kSecond;
 constexpr Nanos kSeatCheckPeriod = 500 * kMillisecond;
+constexpr uint32_t kServedSignLevel = 2;
 constexpr Nanos kDialTimeout = 2 * kSecond;
 constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
 constexpr Nanos kTimeToReseat =
@@ -97,12 +99,22 @@ std::string WhyUnseated(const deploy::SwitchEntry& entry, const plan::Plan& plan
   return kAwaitsPlan;
 }
 
+// The first in which a switch of that name served.
+Window FirstWindowOf(const plan::Members& members, const std::string& name) {
+  const std::vector<uint32_t> ids = members.SwitchesNamed(name, 0);
+  return ids.empty() ? kNever : members.switches[ids[0]].terms[0].first;
+}
+
+SeatMemory::Self IdentityOf(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry) {
+  return {file.id, entry.name, entry.address.ToString()};
+}
+
 absl::Status Remember(Participant& self, const deploy::SwitchEntry& entry,
                       const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const auto plan = plans.At(kNever);
   const deploy::ClusterFile& file = self.cluster();
   if (!plan || file.speed == 0) return absl::OkStatus();
-  return memory.Note({file.id, entry.name, entry.address.ToString()}, plan->members, plan->from,
+  return memory.Note(IdentityOf(file, entry), plan->members, plan->from,
                      WindowOf(self.loop().Now(), file.config.window_length),
                      plans.origin().value_or(protocol::Origin{}).epoch);
 }
@@ -202,12 +214,18 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
 }  // namespace
 
 absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
-                              const plan::Members& members) {
+                              const plan::Members& members, bool has_served) {
   const std::string address = entry.address.ToString();
+  const Window joins = FirstWindowOf(members, entry.name);
+  // Switches of an earlier release have left no sign that they served.
+  const bool is_new = !has_served && (joins == kNever || members.level >= kServedSignLevel);
   const auto is_stray = [&](const std::string& name) {
     if (std::ranges::count(file.switches, name, &deploy::SwitchEntry::name) > 0) return false;
     const std::optional<uint32_t> id = plan::FindSwitch(members.topology, name);
-    if (id) return members.switches[*id].address == address;
+    if (id) {
+      return members.switches[*id].address == address ||
+             (is_new && FirstWindowOf(members, name) < joins);
+    }
     // In a local cluster, a switch's settings come before `node add` gives it an entry.
     return !file.credentials.empty() || !plan::FindSwitch(members.topology, entry.name);
   };
@@ -229,8 +247,7 @@ absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::Swi
     if (!is_stray(name)) continue;
     return BadInput(
         "[{0}] names `{1}`, which is not one of the switches in {2}: if it means this one, change "
-        "it "
-        "to `{3}`, or else remove it",
+        "it to `{3}`, or else remove it",
         table, name, file.read_from.string(), entry.name);
   }
   return absl::OkStatus();
@@ -269,7 +286,9 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
                                const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const deploy::ClusterFile& file = self.cluster();
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&] { return plans.At(kNever) ? "" : kAwaitsPlan; }));
-  NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members));
+  NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members,
+                                      memory.HasServed(IdentityOf(file, entry))));
+  NP_RETURN_IF_ERROR(CheckHasOwnInterfaces(file, entry, *plans.At(kNever)));
   Seat seat;
   self.loop().Every(kSeatCheckPeriod, [&] { EnrollIfDue(self, entry, plans, memory); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {

@@ -17,9 +17,10 @@ struct Seat {
 uint32_t SeatIn(const plan::Members& members, uint32_t seat, Window window);
 
 // Bad input if a table of the file, such as [core_ports], lacks this switch and has a name that may
-// be meant for it: a misspelt one, or the one that it had before.
+// be meant for it: a misspelt one, or the one that it had before. Until a switch has served under
+// its name and address, that may be the name of any older one that the file does not list.
 absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
-                              const plan::Members& members);
+                              const plan::Members& members, bool has_served);
 
 // Starts `plans`, and runs the loop until the cluster has started.
 absl::StatusOr<runtime::Cluster> AwaitOrigin(Participant& self, switches::PlanSubscriber& plans);

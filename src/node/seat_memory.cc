@@ -8,6 +8,17 @@
 #include "base/wire.h"
 
 namespace needlepoint::node {
+namespace {
+
+void Record(const std::filesystem::path& file, Window window) {
+  std::error_code ignored;
+  std::filesystem::create_directories(file.parent_path(), ignored);
+  if (const absl::Status kept = ReplaceFile(file, std::to_string(window)); !kept.ok()) {
+    spdlog::warn("cannot record this switch's past: {}", std::string(kept.message()));
+  }
+}
+
+}  // namespace
 
 bool KnowsNothingSince(const plan::Members& members, std::string_view name, Window since) {
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
@@ -33,6 +44,7 @@ absl::Status SeatMemory::Note(const Self& self, const plan::Members& members, Wi
   }
   if (is_member) {
     SetMoved(std::nullopt);
+    if (!seen_ && !dir_.empty() && !HasServed(self)) Record(ServedSign(self), now);
     seen_ = {epoch, from};
   } else if (seen_ &&
              (seen_->epoch == epoch || !KnowsNothingSince(members, self.name, seen_->from))) {
@@ -47,6 +59,15 @@ absl::Status SeatMemory::Note(const Self& self, const plan::Members& members, Wi
   return absl::OkStatus();
 }
 
+bool SeatMemory::HasServed(const Self& self) const {
+  std::error_code ignored;
+  return std::filesystem::exists(ServedSign(self), ignored);
+}
+
+std::filesystem::path SeatMemory::ServedSign(const Self& self) const {
+  return dir_ / fmt::format("served-{:016x}", wire::Fingerprint(self));
+}
+
 // The switch reads its cluster file again when it starts over.
 void SeatMemory::Load(const Self& self) {
   const std::filesystem::path file = dir_ / fmt::format("moved-{:016x}", wire::Fingerprint(self));
@@ -58,15 +79,9 @@ void SeatMemory::Load(const Self& self) {
 
 void SeatMemory::SetMoved(std::optional<Window> window) {
   if (std::exchange(moved_, window) == window || dir_.empty()) return;
+  if (window) return Record(file_, *window);
   std::error_code ignored;
-  if (!window) {
-    std::filesystem::remove(file_, ignored);
-    return;
-  }
-  std::filesystem::create_directories(dir_, ignored);
-  if (const absl::Status kept = ReplaceFile(file_, std::to_string(*window)); !kept.ok()) {
-    spdlog::warn("cannot record that this switch has moved: {}", std::string(kept.message()));
-  }
+  std::filesystem::remove(file_, ignored);
 }
 
 }  // namespace needlepoint::node

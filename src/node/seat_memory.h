@@ -28,6 +28,9 @@ class SeatMemory {
   absl::Status Note(const Self& self, const plan::Members& members, Window from, Window now,
                     const std::string& epoch);
 
+  // Whether any process has been a member under this name and address, with this folder.
+  bool HasServed(const Self& self) const;
+
   // Whether it was a member until a restore undid that.
   bool Returns() const { return returns_; }
 
@@ -37,6 +40,7 @@ class SeatMemory {
     Window from = 0;
   };
 
+  std::filesystem::path ServedSign(const Self& self) const;
   void Load(const Self& self);
   void SetMoved(std::optional<Window> window);
 

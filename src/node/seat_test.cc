@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "base/known_bug.h"
-
 namespace needlepoint::node {
 namespace {
 
@@ -33,7 +31,7 @@ TEST(Seat, ASwitchRefusesSettingsThatMayBeMeantForItUnderAnotherName) {
                               .switches = {{"h:1"}, {"h:2"}}};
   const auto accepts = [&](const Config& config) {
     const deploy::ClusterFile file{.config = config, .switches = {{"s", {"h", 1}}}};
-    return CheckOwnSettings(file, file.switches[0], members).ok();
+    return CheckOwnSettings(file, file.switches[0], members, true).ok();
   };
   for (const std::string name : {"s", "other", "former", "misspelt"}) {
     SCOPED_TRACE(name);
@@ -45,12 +43,22 @@ TEST(Seat, ASwitchRefusesSettingsThatMayBeMeantForItUnderAnotherName) {
   }
 }
 
-TEST(Seat, KnownBugASwitchWithANewNameAndAddressRefusesItsOldNamesSettings) {
-  const plan::Members members{.topology = {.switches = {{"former", 0}}},
-                              .switches = {{"h:2", {{0, 9}}}}};
+TEST(Seat, ASwitchWithANewNameAndAddressRefusesItsOldNamesSettings) {
+  plan::Members members{.topology = {.switches = {{"former", 0}}}, .switches = {{"h:2"}}};
   const deploy::ClusterFile file{.config = {.core_ports = {{"former", {2}}}},
                                  .switches = {{"s", {"h", 1}}}};
-  KNOWN_BUG(EXPECT_FALSE(CheckOwnSettings(file, file.switches[0], members).ok()));
+  const auto accepts = [&](bool has_served) {
+    return CheckOwnSettings(file, file.switches[0], members, has_served).ok();
+  };
+  EXPECT_FALSE(accepts(false)) << "before it joins";
+  members.topology.switches.push_back({"s", 0});
+  members.switches.push_back({"h:1", {{10}}});
+  EXPECT_TRUE(accepts(false)) << "in an upgrade";
+  members.level = 2;
+  EXPECT_FALSE(accepts(false)) << "added before it started";
+  EXPECT_TRUE(accepts(true)) << "the other's entry was deleted later";
+  members.switches[1].terms = members.switches[0].terms;
+  EXPECT_TRUE(accepts(false)) << "both founded the cluster";
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# Two switches of one host counted the same frames
+
+**Found by** an independent model tester of the fixes (`two_switches_read_bridge_and_port`).
+
+**How it showed.** With one switch on a bridge and another on its port, 100 packets were an `exact` 200.
+
+**Cause.** Only one switch's own interfaces were compared. A first fix compared all names in the cluster file. It was undone, as the file keeps removed switches.
+
+**Fix.** `node add`, and each switch as it starts, compare its links with those of the host's other members, by what the kernel says lies below them. Of two members, the younger stays out. Core ports are left out of the comparison, and so is a tunnel that only may lie on the other link.
+
+**Test.** `LiveTest.test_two_switches_never_read_the_same_frames`. It replaces an expected failure which asked that the file be refused, the mistake of the first fix.

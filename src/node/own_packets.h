@@ -1,0 +1,18 @@
+// Keeps two switches of one host from reading the same packets, which would count twice.
+#pragma once
+
+#include "deploy/cluster_file.h"
+#include "plan/plan.h"
+
+namespace needlepoint::node {
+
+// Compares a switch that is to be added with the members on its host. It reads their captures
+// through.
+absl::Status CheckAddsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                                 const plan::Members& members);
+
+// For a switch that starts. A member gives way only to older ones, so that one of two goes on.
+absl::Status CheckHasOwnInterfaces(const deploy::ClusterFile& file,
+                                   const deploy::SwitchEntry& entry, const plan::Plan& plan);
+
+}  // namespace needlepoint::node

@@ -1,4 +1,4 @@
-"""Tables travel with their queries, and last as long as those do."""
+"""Tables travel with their queries, and outlast them for long enough to undo a change."""
 
 import json
 import shutil
@@ -45,6 +45,29 @@ class TablesTest(ClusterTestCase):
             added = needlepoint("query", "add", self.write("q.npq", text), "--dir", self.dir)
             self.assertEqual(added.returncode, 3 if name == "d" else 0, added.stderr)
         self.assertIn("in memory", added.stderr)
+
+    def test_a_dropped_table_still_serves_an_undo_and_a_repeated_request(self):
+        self.succeed("up", "--scenario", DEMO, "--speed", 3, "--queries", self.write_table("first"))
+        address = self.processes("planner")[1]["api"]
+        text = self.succeed("query", "show", "usage").replace("query usage", "query once")
+        request = {"id": "ticket", "sources": [{"text": text}], "windows": 1}
+        answer = fetch(address, "/v1/changes", request)
+        changed = self.add("mistake")["usage"]["first_window"]
+        self.result("other", changed + 2)
+        removed = json.loads(self.succeed("query", "rm", "busy", "--json"))["from"]
+        self.result("other", removed + 18)  # By then the plans with the first table are deleted.
+        self.assertEqual(fetch(address, "/v1/changes", request), answer)
+        change = json.loads(self.succeed("changes", "usage", "--count", 1, "--json"))
+        earlier = self.write("earlier.npq", change["earlier_text"])
+        undone = json.loads(self.succeed("query", "add", "--json", earlier))["verdicts"][0]
+        self.assertEqual(undone["version"], 3)
+        self.assertEqual(
+            self.succeed("query", "show", "usage").strip(), change["earlier_text"].strip()
+        )
+        unknown = self.write("unknown.npq", change["earlier_text"].replace("sha256:", "sha256:0"))
+        refused = needlepoint("query", "add", unknown, "--dir", self.dir)
+        self.assertEqual(refused.returncode, 2)
+        self.assertIn("by its hash", refused.stderr)
 
     def test_a_table_is_changed_and_outlives_its_file_and_the_nodes(self):
         self.succeed("up", "--scenario", DEMO, "--queries", self.write_table("first"))

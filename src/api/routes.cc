@@ -10,6 +10,7 @@
 #include "api/history_routes.h"
 #include "api/limits.h"
 #include "api/metrics.h"
+#include "api/request_compiler.h"
 #include "api/token_routes.h"
 #include "api/views.h"
 #include "api/web_files.h"
@@ -355,10 +356,6 @@ void Routes::Why(const Call& call, const Respond& respond) {
 }
 
 void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
-  const auto compile = [body = call.body]() -> absl::StatusOr<control::Request> {
-    NP_ASSIGN_OR_RETURN(const ChangeRequest change, ParseChangeRequest(body));
-    return CompileChangeRequest(change);
-  };
   const auto submit = [this, dry_run, respond, left = call.client_left, by = call.caller,
                        arrived = node_.latest().revision()](control::Request request) {
     request.arrived = arrived;
@@ -374,7 +371,8 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
                    respond(made.ok() ? Reply::Of(AnswerJson(answer)) : Reply::Error(made));
                  }));
   };
-  node_.context().Compute(compile, OrFail<control::Request>(respond, submit));
+  CompileBody(node_.context(), node_.latest(), call.body,
+              OrFail<control::Request>(respond, submit));
 }
 
 void Routes::Changes(const Call& call, const Respond& respond) { Submit(call, false, respond); }

@@ -136,8 +136,11 @@ void Janitor::DeletePlans() {
   txn.then.push_back(store::Delete({store::PlanHeads().first, store::PlanHeadKey(kept->from)}));
   // This takes the bodies of lost races too: none of them can be published any more.
   txn.then.push_back(store::Delete(store::PlanBodiesBefore(kept->sequence)));
-  Run(std::move(txn),
-      [this, kept] { DeleteTables(store::DeleteTablesBefore(kept->sequence, kept->tables)); });
+  Run(std::move(txn), [this, kept] {
+    DeleteTables(store::DeleteTablesBefore(kept->sequence, kept->tables,
+                                           survey_->heads.back().former_tables,
+                                           context_.max_change_log_bytes));
+  });
 }
 
 void Janitor::DeleteTables(std::vector<store::Operation> left) {

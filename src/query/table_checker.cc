@@ -21,7 +21,7 @@ absl::StatusOr<ParsedTable> FindStoredTable(const syntax::Term& id,
                                             const std::vector<std::string>& keys) {
   TableRef table = TableRef::Find(std::get<std::string>(id.value));
   if (table.empty()) {
-    return ErrorAt(id.span, "only a cluster whose queries use this table knows it by its hash",
+    return ErrorAt(id.span, "only a cluster that has lately used this table knows it by its hash",
                    "write the path of its CSV file here");
   }
   if (KeyNamesOf(*table) != keys) {

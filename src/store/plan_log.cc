@@ -10,7 +10,7 @@
 
 namespace needlepoint::store {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TablePlace, prefix, chunks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TablePlace, prefix, chunks, bytes)
 
 void to_json(nlohmann::json& json, const PlanHead& head) {
   json = {{"from", head.from},
@@ -23,6 +23,7 @@ void to_json(nlohmann::json& json, const PlanHead& head) {
           {"queries_bytes", head.queries_bytes},
           {"catalog_bytes", head.catalog_bytes}};
   if (!head.tables.empty()) json["tables"] = head.tables;
+  if (!head.former_tables.empty()) json["former_tables"] = head.former_tables;
 }
 
 void from_json(const nlohmann::json& json, PlanHead& head) {
@@ -35,7 +36,8 @@ void from_json(const nlohmann::json& json, PlanHead& head) {
           .runs_bytes = json.value("runs_bytes", size_t{0}),
           .queries_bytes = json.at("queries_bytes"),
           .catalog_bytes = json.at("catalog_bytes"),
-          .tables = json.value("tables", TablePlaces{})};
+          .tables = json.value("tables", TablePlaces{}),
+          .former_tables = json.value("former_tables", FormerTables{})};
 }
 
 namespace {
@@ -117,8 +119,7 @@ PlanBytes EncodePlan(plan::Plan plan) {
 }
 
 Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64_t sequence,
-                          uint64_t id, const TablePlaces& tables_before,
-                          const plan::Plan* base = nullptr) {
+                          uint64_t id, const PlanHead& before, const plan::Plan* base = nullptr) {
   const auto [program, runs, tables] = EncodePlan(plan);
   const std::string catalog_text = FormatCatalog(own.catalog);
 
@@ -141,7 +142,8 @@ Publication PrepareWrites(const plan::Plan& plan, const PlannerParts& own, int64
     AddPart(PatchPrefix(head, old.program), MakePatch(old.program, program), publication.body);
     AddPart(PatchPrefix(head, old.runs), MakePatch(old.runs, runs), publication.body);
   }
-  head.tables = PlaceTables(tables, own.catalog, tables_before, sequence, publication.body);
+  head.tables = PlaceTables(tables, own.catalog, before.tables, sequence, publication.body);
+  head.former_tables = RetireTables(before.tables, before.former_tables, head.tables);
   publication.commit.then = {Put(PlanHeadKey(plan.from), FormatRecord(head))};
   return publication;
 }
@@ -249,7 +251,7 @@ Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const P
                         uint64_t id, const plan::Plan* base_plan) {
   NP_CHECK(base == nullptr || plan.from >= base->from);
   Publication publication = PrepareWrites(plan, own, base ? base->sequence + 1 : 1, id,
-                                          base ? base->tables : TablePlaces{}, base_plan);
+                                          base ? *base : PlanHead{}, base_plan);
   publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
@@ -260,7 +262,7 @@ Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const P
 Publication PrepareRewrite(const plan::Plan& plan, const PlannerParts& own, const PlanHead& old,
                            uint64_t id) {
   NP_CHECK(plan.from == old.from);
-  Publication publication = PrepareWrites(plan, own, old.sequence, id, old.tables);
+  Publication publication = PrepareWrites(plan, own, old.sequence, id, old);
   publication.commit.then.push_back(Delete(PrefixRange(old.body)));
   return publication;
 }

@@ -44,6 +44,7 @@ struct PlanHead {
   size_t catalog_bytes = 0;
   Revision published = 0;
   TablePlaces tables;
+  FormerTables former_tables;
 };
 
 // Each includes those before it.

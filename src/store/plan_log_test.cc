@@ -104,6 +104,31 @@ TEST_F(PlanLogTest, ATableIsWrittenOnceAndKeptWhileAnyPlanHasIt) {
   EXPECT_TRUE(Load(other, PlanParts::kProgram).ok());
 }
 
+TEST_F(PlanLogTest, TheTablesThatWereDroppedLastAreKeptWithinACountAndASize) {
+  std::vector<PlanHead> heads;
+  for (int i = 0; i < 300; ++i) {
+    plan::Plan plan = PlanOf(10);  // Each head replaces the one before.
+    plan.queries[0].split.tables = {
+        query::ParseTable("t.csv", fmt::format("n\n{}\n", i), {"n"}).value().table};
+    heads.push_back((heads.empty() ? Put(plan, {}) : Put(plan, heads.back())).value());
+  }
+  const auto keys = [&](const KeyRange& range) {
+    return database_.Apply({.then = {Get(range)}})->entries[0];
+  };
+  const PlanHead last = ParsePlanHead(keys(PlanHeads()).at(0)).value();
+  const auto left_within = [&](int64_t bytes) {
+    for (const Operation& one :
+         DeleteTablesBefore(last.sequence, last.tables, last.former_tables, bytes))
+      EXPECT_TRUE(database_.Apply({.then = {one}}).ok());
+    return keys(PrefixRange("tables/"));
+  };
+  EXPECT_EQ(left_within(1 << 20).size(), 1 + 256);
+  const TablePlace& dropped_last = heads[298].tables.begin()->second;
+  const std::vector<Entry> left = left_within(dropped_last.bytes);
+  ASSERT_EQ(left.size(), 2);
+  EXPECT_TRUE(left[0].key.starts_with(dropped_last.prefix));
+}
+
 TEST_F(PlanLogTest, ANodeWithThePlanBeforeReadsOnlyASmallPatch) {
   std::string text;
   while (text.size() < kPlanChunkBytes) text += fmt::format("{:x}", environment_.Random());

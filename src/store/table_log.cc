@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "query/limits.h"
 #include "query/table.h"
 #include "store/keys.h"
 
@@ -21,6 +22,7 @@ TablePlace WriteTable(const std::string& packed, int64_t sequence, std::vector<T
     body.push_back({.then = {Put(place.prefix + Padded(place.chunks++),
                                  packed.substr(offset, kTableChunkBytes))}});
   }
+  place.bytes = std::ssize(packed);
   return place;
 }
 
@@ -82,6 +84,15 @@ TablePlaces PlaceTables(const Tables& tables, const Catalog& catalog, const Tabl
   return places;
 }
 
+FormerTables RetireTables(const TablePlaces& before, const FormerTables& former,
+                          const TablePlaces& now) {
+  FormerTables retired(before.begin(), before.end());
+  retired.insert(retired.end(), former.begin(), former.end());
+  std::erase_if(retired, [&](const auto& table) { return now.contains(table.first); });
+  retired.resize(std::min(retired.size(), query::kMaxTables));
+  return retired;
+}
+
 void LoadTables(Store& store, runtime::Environment& environment, const TablePlaces& places,
                 const Tables& held, std::function<void(absl::StatusOr<Tables>)> done) {
   const auto loader = std::make_shared<TableLoader>(store, environment);
@@ -96,10 +107,17 @@ void LoadTables(Store& store, runtime::Environment& environment, const TablePlac
   loader->ReadChunk(0);
 }
 
-std::vector<Operation> DeleteTablesBefore(int64_t sequence, const TablePlaces& inherited) {
+std::vector<Operation> DeleteTablesBefore(int64_t sequence, const TablePlaces& inherited,
+                                          const FormerTables& former, int64_t former_bytes) {
   const std::string end = kTablePrefix + Padded(sequence);
   std::set<std::string> kept;
   for (const auto& [id, place] : inherited) {
+    if (place.prefix < end) kept.insert(place.prefix);
+  }
+  for (const auto& [id, place] : former) {
+    const int64_t bytes = place.bytes > 0 ? place.bytes : place.chunks * int64_t{kTableChunkBytes};
+    if (bytes > former_bytes) continue;
+    former_bytes -= bytes;
     if (place.prefix < end) kept.insert(place.prefix);
   }
   std::vector<Operation> deletions;

@@ -1,0 +1,15 @@
+// Turns the body of a change into a request, with the stored tables that it names by hash.
+#pragma once
+
+#include <string>
+
+#include "control/latest_plan.h"
+#include "control/request.h"
+
+namespace needlepoint::api {
+
+// Works off the role's thread, and reads the store only for tables that this planner lacks.
+void CompileBody(const control::Context& context, control::LatestPlan& latest, std::string body,
+                 const control::Callback<control::Request>& done);
+
+}  // namespace needlepoint::api

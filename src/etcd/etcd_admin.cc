@@ -26,7 +26,8 @@ constexpr size_t kEpochBytes = 8;
 // Of the quota.
 constexpr double kRoomyShare = 0.8;
 constexpr double kCrowdedShare = 0.9;
-constexpr double kFullShare = 0.99;  // Of etcd's own limit.
+constexpr double kFullShare = 0.99;           // Of etcd's own limit.
+constexpr int kFullRoundsBeforeWidening = 8;  // Twice what the leader takes to shed its keys.
 
 EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
   EtcdEndpoints endpoints{.tls = tls};
@@ -181,7 +182,14 @@ absl::Status EtcdAdmin::ClearSpaceAlarm() {
     return Call(options_.self, "/v3/maintenance/status").value_or(json());
   };
   const json before = status();
-  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) return absl::OkStatus();
+  if (Child(before, "errors").dump().find("NOSPACE") == std::string::npos) {
+    const auto used = static_cast<int64_t>(NumberField(before, "dbSizeInUse"));
+    if (used > 0 && used < options_.quota_bytes) {
+      may_widen_ = true;
+      full_rounds_ = 0;
+    }
+    return absl::OkStatus();
+  }
   // Only defragmenting shows what is free: etcd's figure for the size in use goes stale while
   // nothing is written. It is slow, so it is done once for each revision.
   if (const store::Revision revision = RevisionOf(before); revision != defragmented_at_) {
@@ -193,13 +201,26 @@ absl::Status EtcdAdmin::ClearSpaceAlarm() {
   if (size == 0) return absl::OkStatus();
   if (size >= kFullShare * static_cast<double>(options_.LimitBytes())) {
     if (IsLeader()) ShedKeys();
+    ++full_rounds_;
     return absl::OkStatus();
   }
+  full_rounds_ = 0;
   LiftSpaceAlarm();
   if (size >= kCrowdedShare * static_cast<double>(options_.quota_bytes)) {
     Put(store::kCrowdedKey, "").IgnoreError();
   }
   return absl::OkStatus();
+}
+
+std::optional<int64_t> EtcdAdmin::WidenSlack() {
+  if (!may_widen_ || full_rounds_ < kFullRoundsBeforeWidening) return std::nullopt;
+  const absl::StatusOr<json> status = Call(options_.self, "/v3/maintenance/status");
+  if (!status.ok()) return std::nullopt;
+  const double full = static_cast<double>(NumberField(*status, "dbSize")) / kFullShare;
+  options_.slack_bytes = std::max(
+      options_.slack_bytes, static_cast<int64_t>(full) - options_.quota_bytes + usual_slack_bytes_);
+  may_widen_ = false;
+  return options_.slack_bytes;
 }
 
 // A full store takes only deletions, so no planner can lead in it, and no query can be removed.

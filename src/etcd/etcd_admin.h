@@ -44,6 +44,10 @@ class EtcdAdmin {
   // After kDataLoss, the member's file cannot be trusted.
   absl::Status ClearSpaceAlarm();
   void LiftSpaceAlarm();  // Whether there is room or not.
+  // Deleting results, or removing a query, takes a put. So if that has left this member full, this
+  // gives a `slack_bytes` with room for puts, with which etcd must start again. It gives no other
+  // until the data has been within the quota.
+  std::optional<int64_t> WidenSlack();
 
   std::optional<int64_t> BytesInUse(size_t member);  // Of its file.
 
@@ -74,12 +78,15 @@ class EtcdAdmin {
   absl::StatusOr<nlohmann::json> Find(size_t member);
 
   runtime::EventLoop& loop_;
-  const EtcdOptions options_;
+  EtcdOptions options_;
   EtcdClient client_;
   net::HttpClient peer_port_;
   EtcdHealth health_;
   size_t healthy_ = 0;
   store::Revision defragmented_at_ = 0;
+  int full_rounds_ = 0;  // Of ClearSpaceAlarm, in a row.
+  const int64_t usual_slack_bytes_ = options_.slack_bytes;
+  bool may_widen_ = true;
 };
 
 // For store::kEpochKey. Every node that meets it starts again.

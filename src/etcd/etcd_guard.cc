@@ -359,6 +359,11 @@ class Guard {
     }
     if (OwesEpoch(options_) && admin_.BeginEpoch().ok()) MarkEpochBegun(options_);
     if (absl::Status cleared = admin_.ClearSpaceAlarm(); absl::IsDataLoss(cleared)) return cleared;
+    if (const std::optional<int64_t> slack = admin_.WidenSlack()) {
+      options_.slack_bytes = *slack;
+      return absl::ResourceExhaustedError(
+          "this member needs a higher limit, so that results can be deleted");
+    }
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > 1) lookout_.Tend(states);
     if (!swelling_.IsHeldByAReader()) return absl::OkStatus();
@@ -399,7 +404,7 @@ class Guard {
   }
 
   runtime::EventLoop& loop_;
-  const EtcdOptions options_;
+  EtcdOptions options_;
   const net::Tls tls_;
   EtcdAdmin admin_;
   LoneEtcd alone_;

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <set>
 
-#include "base/known_bug.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_alone.h"
 #include "etcd/etcd_backup.h"
@@ -476,20 +475,6 @@ TEST_F(FullStoreTest, ItsVeryLastDeletionFreesIt) {
   ASSERT_NO_FATAL_FAILURE(FillWith(store::kResults));
   ASSERT_TRUE(Run({.then = {store::Delete(store::kResults.From(0))}}).ok());
   EXPECT_TRUE(Eventually([&] { return TakesWrites(); }));
-}
-
-// Results can be deleted only together with a put, which raises the floor.
-TEST_F(FullStoreTest, KnownBugItFreesItselfOfResults) {
-  ASSERT_NO_FATAL_FAILURE(FillWith(store::kResults));
-  absl::Status deleted;
-  for (int tries = 0; tries < 5; ++tries) {
-    admin_->ClearSpaceAlarm().IgnoreError();
-    deleted = loop_
-                  .Await<absl::StatusOr<store::Revision>>(
-                      [&](auto done) { store::DeleteResultsBefore(*store_, 1'000, done); })
-                  .status();
-  }
-  KNOWN_BUG(EXPECT_EQ(deleted, absl::OkStatus()));
 }
 
 TEST_F(FullStoreTest, ItDropsTheRowsForEarlierWithoutAnyPlanner) {

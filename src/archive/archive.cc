@@ -25,7 +25,7 @@ void Archive::Survey(Done done, bool for_client, bool with_repeats) {
                          return Survey(done, for_client, true);
                        if (!disk_) next->lineage.start = next->floor;
                        Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
-                       before.start = inventory_.lineage.start;
+                       before.start = std::max(before.start, inventory_.lineage.start);
                        if (before != inventory_.lineage) MakePieces();
                        done(absl::OkStatus());
                      });
@@ -196,50 +196,96 @@ void Archive::Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch) 
 }
 
 void Archive::List(Done done) {
-  context_.ComputeApart(
-      kWritingLane,
-      [disk = disk_]() -> absl::StatusOr<std::map<std::string, File>> {
-        NP_ASSIGN_OR_RETURN(const Disk::Sizes sizes, disk->List());
-        std::map<std::string, File> files;
-        for (const auto& [name, bytes] : sizes) {
-          if (const auto segment = SegmentId::Parse(name)) files[name] = {*segment, bytes};
-        }
-        return files;
-      },
-      [this, done](absl::StatusOr<std::map<std::string, File>> files) {
-        listed_ = true;
-        files_.clear();
-        if (files.ok()) files_.swap(*files);
-        MakePieces();
-        done(files.status());
-      });
+  const auto list = [disk = disk_] {
+    const absl::StatusOr<Disk::Sizes> listed = disk->List();
+    Disk::Sizes sizes = listed.value_or(Disk::Sizes{});
+    sizes.merge(disk->Buffered());
+    std::map<std::string, File> files;
+    for (const auto& [name, bytes] : sizes) {
+      if (const auto segment = SegmentId::Parse(name)) files[name] = {*segment, bytes};
+    }
+    return std::pair(std::move(files), listed.status());
+  };
+  context_.ComputeApart(kWritingLane, list, [this, done](auto listed) {
+    listed_ = true;
+    std::tie(files_, listing_) = std::move(listed);
+    MakePieces();
+    done(listing_);
+  });
 }
 
-void Archive::Add(Segment segment, Done done) {
+void Archive::Add(Segment segment, std::function<void(absl::Status, bool)> done) {
   const File file{segment.id, segment.bytes.size()};
-  context_.ComputeApart(
-      kWritingLane,
-      std::bind_front(&Disk::Write, disk_, file.segment.FileName(), std::move(segment.bytes)),
-      [this, file, done](const absl::Status& written) {
-        if (written.ok()) {
-          files_[file.segment.FileName()] = file;
-          const Lineage& lineage = inventory_.lineage;
-          current_.Add(file.segment, lineage.ValidIn(file.segment, Layer::kCurrent));
-          if (!lineage.ValidIn(file.segment, Layer::kUndone).empty()) MakeUndonePieces();
-        }
-        done(written);
-      });
+  auto write = [disk = disk_, listing = listing_, segment = std::move(segment)] {
+    const std::string name = segment.id.FileName();
+    const absl::Status written = listing.ok() ? disk->Write(name, segment.bytes) : listing;
+    return std::pair(written, written.ok() || disk->Buffer(name, segment.bytes));
+  };
+  context_.ComputeApart(kWritingLane, std::move(write), [this, file, done](const auto& outcome) {
+    const auto& [written, held] = outcome;
+    if (held) {
+      files_[file.segment.FileName()] = file;
+      if (!written.ok()) buffered_.insert(file.segment.FileName());
+      const Lineage& lineage = inventory_.lineage;
+      current_.Add(file.segment, lineage.ValidIn(file.segment, Layer::kCurrent));
+      if (!lineage.ValidIn(file.segment, Layer::kUndone).empty()) MakeUndonePieces();
+    }
+    done(written, held);
+  });
 }
 
-void Archive::RemoveExpired() {
+void Archive::Flush(Done done) {
+  const auto flush = [disk = disk_, listing = listing_] {
+    const absl::Status flushed = listing.ok() ? disk->Flush() : listing;
+    return std::pair(flushed, disk->Buffered());
+  };
+  context_.ComputeApart(kWritingLane, flush, [this, done](const auto& outcome) {
+    buffered_.clear();
+    const size_t files = files_.size();
+    for (const auto& [name, bytes] : outcome.second) {
+      const auto file = files_.find(name);
+      if (file == files_.end()) continue;
+      // One stays, to try the disk with.
+      if (buffered_.empty() ||
+          !contains(inventory_.on_some_disk, inventory_.lineage.ValidIn(file->second.segment))) {
+        buffered_.insert(name);
+      } else {
+        Remove(name);
+        files_.erase(file);
+      }
+    }
+    if (files_.size() < files) MakePieces();
+    done(outcome.first);
+  });
+}
+
+Windows Archive::InMemory() const {
+  Windows windows;
+  for (const std::string& name : buffered_) {
+    if (const auto file = files_.find(name); file != files_.end())
+      windows += inventory_.lineage.ValidIn(file->second.segment);
+  }
+  return windows;
+}
+
+void Archive::Remove(const std::string& name) {
+  context_.environment.OffloadApart(kWritingLane, std::bind_front(&Disk::Remove, disk_, name),
+                                    [] {});
+}
+
+void Archive::RemoveExpired(uint64_t of_spared) {
   const Window start = inventory_.lineage.start;
+  const Window spared = inventory_.lineage.SparedFrom(inventory_.closed);
   for (auto* pieces : {&current_.pieces, &undone_.pieces})
     pieces->erase(pieces->begin(), pieces->upper_bound(start));
   std::erase_if(files_, [&](const auto& file) {
     const SegmentId& segment = file.second.segment;
     if (segment.end > start || !inventory_.lineage.Knows(segment)) return false;
-    context_.environment.OffloadApart(kWritingLane,
-                                      std::bind_front(&Disk::Remove, disk_, file.first), [] {});
+    if (segment.end > spared) {
+      if (of_spared == 0) return false;
+      of_spared -= std::min(of_spared, file.second.bytes);
+    }
+    Remove(file.first);
     return true;
   });
 }

@@ -1,6 +1,7 @@
 // The segments on one planner's disk, and the reading of them. Its disk is used on other threads.
 #pragma once
 
+#include "archive/buffered_disk.h"
 #include "archive/inventory.h"
 #include "archive/segment.h"
 
@@ -8,6 +9,7 @@ namespace needlepoint::archive {
 
 inline constexpr size_t kBatchBytes = 2 << 20;
 inline constexpr size_t kPartBytes = 256 << 10;  // In a SegmentPart, but for a segment's last.
+inline constexpr size_t kMaxBufferedBytes = 256 << 20;  // Of segments that wait for a failing disk.
 
 // Threads of their own, so that a slow disk or a long reading delays neither plans nor alerts.
 inline constexpr size_t kWritingLane = 0;
@@ -19,7 +21,9 @@ class Archive : public delivery::OlderRecords {
 
   // Without a disk, history starts at the store's floor.
   Archive(const control::Context& context, std::shared_ptr<Disk> disk)
-      : context_(context), disk_(std::move(disk)) {}
+      : context_(context),
+        disk_(disk ? std::make_shared<BufferedDisk>(std::move(disk), kMaxBufferedBytes) : nullptr) {
+  }
 
   bool has_disk() const { return disk_ != nullptr; }
 
@@ -30,6 +34,7 @@ class Archive : public delivery::OlderRecords {
   Windows Held(Layer layer = Layer::kCurrent) const {
     return ShelfOf(layer).held & Span(inventory_.lineage.start, kNever);
   }
+  Windows InMemory() const;  // Of the windows held, those that the disk has yet to take.
   // The windows whose history is that from before a restore, on whichever planner's disk.
   Windows Undone() const;
   bool HasOnlyOwnFiles() const;  // As far as the store can show.
@@ -47,10 +52,15 @@ class Archive : public delivery::OlderRecords {
   Window NextKept(Window gone) const override;
   void Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch);
 
-  // Finds what is on the disk now. After an error, nothing is held.
+  // Finds what is on the disk now. After an error, only what is in memory is held, and nothing is
+  // written.
   void List(Done done);
-  void Add(Segment segment, Done done);
-  void RemoveExpired();
+  // A segment that cannot be written is held in memory, if there is room.
+  void Add(Segment segment, std::function<void(absl::Status written, bool held)> done);
+  // Writes what is in memory. If that fails, it drops what other planners have written.
+  void Flush(Done done);
+  // It also removes about so many bytes of the files that are spared, the oldest first.
+  void RemoveExpired(uint64_t of_spared = 0);
   // Reads one segment whole, so that damage is found while another planner has a copy.
   void CheckOne();
 
@@ -76,12 +86,13 @@ class Archive : public delivery::OlderRecords {
   void MakeUndonePieces();
   absl::Status CatchingUp(Layer layer, Window window) const;
   Window Oldest() const;
+  void Remove(const std::string& name);
   void Check(const std::string& name);
   // Forgets a segment that is damaged, so that it is copied again.
   absl::Status Unreadable(const std::string& name, const absl::Status& why);
 
   const control::Context& context_;
-  const std::shared_ptr<Disk> disk_;
+  const std::shared_ptr<BufferedDisk> disk_;
   Inventory inventory_;
   struct File {
     SegmentId segment;
@@ -89,6 +100,8 @@ class Archive : public delivery::OlderRecords {
   };
   std::map<std::string, File> files_;  // By name. Also those of other lineages.
   bool listed_ = false;
+  absl::Status listing_;            // The last.
+  std::set<std::string> buffered_;  // The names of the files that are in memory.
   Shelf current_;
   Shelf undone_;
 };

@@ -14,6 +14,8 @@ constexpr size_t kSegmentRecordBytes = 64 << 20;  // In memory, for each log.
 constexpr size_t kSegmentsPerStore = 16;
 constexpr size_t kSpanningPerRead = 32;
 constexpr Nanos kListingPeriod = 30 * kSecond;
+constexpr Nanos kGraceOfLowerKeep = kSecond * 3'600 * 24 * 7;
+constexpr uint64_t kSparedBytesPerFailure = 64 << 20;  // They make room on a disk that is full.
 
 // Adds the results under those keys, which the store must still have.
 void AddResults(store::Store& store, std::vector<std::string> keys, delivery::Batch batch,
@@ -80,6 +82,7 @@ void Archiver::Beat() {
   archive_.Survey([this](const absl::Status& surveyed) {
     if (surveyed.ok()) {
       Judge();
+      if (!working_ && !saved_.ok()) archive_.RemoveExpired(kSparedBytesPerFailure);
       if (!std::exchange(working_, true)) Work();
     } else if (!store::MayPass(surveyed)) {
       standing_.problems = {
@@ -101,7 +104,7 @@ void Archiver::StepUnlessFailed(const absl::Status& status) {
 // Does the most urgent thing, and then looks again.
 void Archiver::Work() {
   const Inventory& inventory = archive_.inventory();
-  Lineage lineage = inventory.lineage;
+  Lineage lineage = inventory.WithUndoneNoted();
   if (lineage.id == 0) {
     lineage.id = context_.environment.Random() | 1;
     return Write(inventory.PutLineage(lineage));
@@ -110,8 +113,12 @@ void Archiver::Work() {
   if (contains(lineage.Undone(), kNever - 1) && source_.knows_time()) {
     lineage.SetUndone(lineage.Undone() -
                       Span(context_.WindowAt(context_.environment.Now()), kNever));
-    return Write(inventory.PutLineage(lineage));
   }
+  // After a stop, the closed windows are about to catch up.
+  const Window behind =
+      std::max<Window>(context_.WindowAt(context_.environment.Now()) - inventory.closed, 0);
+  lineage.SetKeep(inventory.AgreedKeep(), inventory.closed, behind + WindowsIn(kGraceOfLowerKeep));
+  if (lineage != inventory.lineage) return Write(inventory.PutLineage(lineage));
   if (context_.environment.Steady() >= next_listing_) {
     return archive_.List([this](const absl::Status& listed) {
       next_listing_ = context_.environment.Steady() + kListingPeriod;
@@ -123,17 +130,27 @@ void Archiver::Work() {
   }
   const Windows held = archive_.Held();
   const Windows undone = archive_.Held(Layer::kUndone);
+  const Windows in_memory = archive_.InMemory();
   const Nanos keep = context_.cluster.config.history_keep;
   if (held != inventory.held.at(context_.index) ||
+      in_memory != inventory.in_memory.at(context_.index) ||
       undone != inventory.held_undone.at(context_.index) ||
       keep != inventory.keeps.at(context_.index)) {
-    return Write(inventory.PutHeld(context_.index, held, undone, keep));
+    return Write(inventory.PutHeld(context_.index, held, in_memory, undone, keep));
   }
   const Window kept = Keeps() ? archive_.KeepFrom(WindowsIn(inventory.AgreedKeep())) : kNever;
   lineage.start = std::min(kept, inventory.floor);
   if (lineage.start > inventory.lineage.start) return Write(inventory.PutLineage(lineage));
-  working_ = Keeps() && listed_.ok();
+  working_ = Keeps();
   if (!working_) return;
+  if (saved_.ok()) return Gather();
+  archive_.Flush([this](const absl::Status& flushed) {
+    if (!unsaved_) saved_ = flushed;
+    Gather();
+  });
+}
+
+void Archiver::Gather() {
   if (unsaved_) return Save(*std::exchange(unsaved_, std::nullopt));
   if (const std::optional<Span> due = DueFromStore()) return ArchiveFromStore(*due);
   read_ = absl::OkStatus();
@@ -144,10 +161,19 @@ Windows Archiver::Lacking(Layer layer) const {
   return archive_.inventory().OnlyArchived(layer) - archive_.Held(layer);
 }
 
+// While its disk fails, a planner spends its memory only on the windows that no disk has.
+Windows Archiver::LeftToOthers(Layer layer) const {
+  if (saved_.ok()) return {};
+  const Inventory& inventory = archive_.inventory();
+  return layer == Layer::kCurrent ? inventory.on_some_disk : inventory.undone_anywhere;
+}
+
 // The newest first, as readers want those most. What only a planner that is down has is passed
 // over until the rest is copied, as each try costs seconds.
 void Archiver::CopyFromPeer() {
-  const auto left = [this](Layer one) { return Lacking(one) - passed_over_[one]; };
+  const auto left = [this](Layer one) {
+    return Lacking(one) - passed_over_[one] - LeftToOthers(one);
+  };
   const Layer layer = left(Layer::kCurrent).empty() ? Layer::kUndone : Layer::kCurrent;
   const Windows lacking = left(layer);
   working_ = !lacking.empty();
@@ -174,10 +200,10 @@ void Archiver::Write(store::Txn txn) {
 
 void Archiver::Save(Segment segment) {
   unsaved_ = segment;
-  archive_.Add(std::move(segment), [this](const absl::Status& saved) {
+  archive_.Add(std::move(segment), [this](const absl::Status& saved, bool held) {
     saved_ = saved;
-    if (saved.ok()) unsaved_.reset();
-    StepUnlessFailed(saved);
+    if (held) unsaved_.reset();
+    StepUnlessFailed(held ? absl::OkStatus() : saved);
   });
 }
 
@@ -192,7 +218,8 @@ Window Archiver::SegmentWindows() const {
 
 std::optional<Span> Archiver::DueFromStore() const {
   const Inventory& inventory = archive_.inventory();
-  const Windows waiting = Windows(Span(inventory.floor, inventory.closed)) - archive_.Held();
+  const Windows waiting = Windows(Span(inventory.floor, inventory.closed)) - archive_.Held() -
+                          LeftToOthers(Layer::kCurrent);
   if (waiting.empty()) return std::nullopt;
   const Span span = *waiting.begin();
   const std::map<Window, size_t>& weights = source_.scales.bytes();
@@ -234,6 +261,36 @@ void Archiver::ArchiveFromStore(Span span) {
                       unless_failed(read_results));
 }
 
+std::string Archiver::StartOf(Window window) const {
+  return FormatInstant(window * context_.WindowLength());
+}
+
+void Archiver::NameLosses(const Windows& lost, std::vector<std::string>& problems) {
+  const Inventory& inventory = archive_.inventory();
+  if (const Windows frail = inventory.OnlyArchived(Layer::kCurrent) - inventory.on_some_disk;
+      !frail.empty()) {
+    problems.push_back(
+        fmt::format("Some history from {} on is only in the planners' memory, so do not restart "
+                    "them all until one can archive.",
+                    StartOf(lower(frail))));
+  }
+  // Nothing mends a loss, so it is an alarm only for one retention.
+  if (!lost.empty() &&
+      inventory.floor - upper(lost) < WindowsIn(context_.cluster.config.retention)) {
+    problems.push_back(fmt::format(
+        "History from {} on has a gap: results left the store, and no planner has them.",
+        StartOf(lost.rbegin()->lower())));
+  }
+  const Windows before = std::exchange(lost_undone_, inventory.LostUndone());
+  if (!(lost_undone_ - before).empty()) lost_undone_at_ = inventory.closed;
+  if (!lost_undone_.empty() &&
+      inventory.closed - lost_undone_at_ < WindowsIn(context_.cluster.config.retention)) {
+    problems.push_back(fmt::format(
+        "History from {} on has a gap: a restore undid results, and no planner has them any more.",
+        StartOf(lower(lost_undone_))));
+  }
+}
+
 void Archiver::Judge() {
   if (!Keeps()) {
     standing_ = {.bytes = archive_.Bytes()};
@@ -249,9 +306,6 @@ void Archiver::Judge() {
   const Windows lost = inventory.Lost() & Span(first, kNever);
   const Windows unsafe = Windows(Span(first, overdue_)) - inventory.safe - lost;
   const absl::Status& disk = listed_.ok() ? saved_ : listed_;
-  const auto instant = [&](Window window) {
-    return FormatInstant(window * context_.WindowLength());
-  };
   std::vector<std::string> problems;
   if (!disk.ok()) {
     problems.push_back(fmt::format(
@@ -267,15 +321,9 @@ void Archiver::Judge() {
         fmt::format("Too few planners have archived the results from {} on. The store keeps what "
                     "it has of them "
                     "until it needs the room, so bring back a planner or its disk.",
-                    instant(lower(unsafe))));
+                    StartOf(lower(unsafe))));
   }
-  // Nothing mends a loss, so it is an alarm only for one retention.
-  if (!lost.empty() &&
-      inventory.floor - upper(lost) < WindowsIn(context_.cluster.config.retention)) {
-    problems.push_back(fmt::format(
-        "History from {} on has a gap: results left the store, and no planner has them.",
-        instant(lost.rbegin()->lower())));
-  }
+  NameLosses(lost, problems);
   const auto count = [](const Windows& windows) { return static_cast<Window>(length(windows)); };
   Standing next{
       .problems = std::move(problems),
@@ -283,7 +331,7 @@ void Archiver::Judge() {
       .bytes = archive_.Bytes(),
       .lacking = count((Lacking(Layer::kCurrent) + Lacking(Layer::kUndone)) & Span(first, kNever)),
       .unsafe = count(unsafe),
-      .lost = count(lost)};
+      .lost = count(lost + lost_undone_)};
   if (next.problems.size() != standing_.problems.size()) {
     for (const std::string& problem : next.problems) spdlog::error("{}", problem);
     if (next.problems.empty()) spdlog::info("the archive is in order again");

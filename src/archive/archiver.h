@@ -48,6 +48,7 @@ class Archiver {
  private:
   void Beat();
   void Work();
+  void Gather();
   void StepUnlessFailed(const absl::Status& status);
   void Write(store::Txn txn);
   void Save(Segment segment);
@@ -57,7 +58,10 @@ class Archiver {
   std::optional<Span> DueFromStore() const;
   void ArchiveFromStore(Span span);
   Windows Lacking(Layer layer) const;
+  Windows LeftToOthers(Layer layer) const;
   void CopyFromPeer();
+  std::string StartOf(Window window) const;
+  void NameLosses(const Windows& lost, std::vector<std::string>& problems);
   void Judge();
 
   const control::Context& context_;
@@ -72,8 +76,11 @@ class Archiver {
   Window overdue_ = 0;  // and these were by the last.
   absl::Status listed_;
   absl::Status saved_;
-  absl::Status read_;               // From the store, if it will not pass by itself.
-  std::optional<Segment> unsaved_;  // Kept, so that a full disk costs the store no more reads.
+  absl::Status read_;  // From the store, if it will not pass by itself.
+  // One for which not even the archive's memory has room, so that it costs the store no more reads.
+  std::optional<Segment> unsaved_;
+  Windows lost_undone_;
+  Window lost_undone_at_ = 0;  // What was closed when those last grew.
   Standing standing_;
 };
 

@@ -136,6 +136,8 @@ TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
   for (const int planner : {0, 1, 2}) DiskOf(planner).full = true;
   Play(100);
   ASSERT_GT(Floor(), kFirst + 50);
+  for (const int planner : {0, 1, 2}) Restart(planner);  // They lose what is in their memory.
+  Play(2);
   EXPECT_THAT(Problems(), HasSubstr("has a gap"));
   for (const int planner : {0, 1, 2}) DiskOf(planner).full = false;
   Play(30);
@@ -151,12 +153,53 @@ TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
   EXPECT_EQ(Problems(), "");
 }
 
-TEST_F(ArchivesTest, KnownBugNothingIsLostWhileNoPlannerCanArchive) {
+TEST_F(ArchivesTest, NothingIsLostWhileNoPlannerCanArchive) {
   max_bytes_ = 20'000;
   for (const int planner : {0, 1, 2}) DiskOf(planner).full = true;
   Start();
   Play(100);
+  ASSERT_GT(Floor(), kFirst + 20);
+  EXPECT_EQ(Node().archiver().standing().lost, 0);
+  EXPECT_THAT(Problems(), HasSubstr("only in the planners' memory"));
+  ExpectWholeAt(0);
+  for (const int planner : {0, 1, 2}) {
+    Restart(planner);
+    Play(3);
+  }
+  for (const int planner : {0, 1, 2}) DiskOf(planner).full = false;
+  Play(3);
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  Play(3);
+  ExpectWholeAt(1);
+  EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(ArchivesTest, KnownBugNothingIsLostIfAllRestartWhileNoneCanArchive) {
+  max_bytes_ = 20'000;
+  for (const int planner : {0, 1, 2}) DiskOf(planner).full = true;
+  Start();
+  Play(100);
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  Play(2);
   KNOWN_BUG(EXPECT_EQ(Node().archiver().standing().lost, 0));
+}
+
+TEST_F(ArchivesTest, APlannerSpendsNoMemoryOnWhatAnothersDiskHas) {
+  DiskOf(0).full = true;
+  Start();
+  Play(100);
+  EXPECT_LE(length(Node().archive().InMemory() & Span(kFirst, kNever)), 2 * kRetained);
+  EXPECT_THAT(Problems(), HasSubstr("cannot archive"));
+}
+
+TEST(BufferedDisk, HoldsNoMoreThanItsLimit) {
+  const auto disk = std::make_shared<MemoryDisk>();
+  BufferedDisk buffered(disk, 5);
+  EXPECT_TRUE(buffered.Buffer("a.segment", "123"));
+  EXPECT_FALSE(buffered.Buffer("b.segment", "456"));
+  EXPECT_EQ(buffered.Flush(), absl::OkStatus());
+  EXPECT_EQ(disk->files.at("a.segment"), "123");
+  EXPECT_TRUE(buffered.Buffer("b.segment", "456"));
 }
 
 TEST_F(ArchivesTest, AGapIsNamedForTheEarlierWindowsOfABundleThatItTook) {
@@ -299,16 +342,37 @@ TEST_F(ArchivesTest, OnePlannersSettingDeletesNoHistory) {
   EXPECT_LT(History(2, "a").value().size(), 3 * kRetained);
 }
 
-TEST_F(ArchivesTest, KnownBugHistoryThatALowerKeepDeletedComesBack) {
+TEST_F(ArchivesTest, HistoryThatALowerKeepExpiredComesBack) {
   Start();
   Play(60);
-  for (const Nanos keep : {kLength, Config().history_keep}) {
+  for (const Nanos keep : {kLength, 20 * kLength, Config().history_keep}) {
     cluster_.config.history_keep = keep;
     for (const int planner : {0, 1, 2}) Restart(planner);
-    Play(5);
+    Play(25);
   }
-  const Lines lines = History(0, "a").value();
-  KNOWN_BUG(EXPECT_EQ(lines.size(), Committed("a").size()));
+  ExpectWholeAt(0);
+  EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(ArchivesTest, WhatALowerKeepExpiredIsDeletedAfterAWeekOrForItsRoom) {
+  constexpr Window kWeek = kSecond * 3'600 * 24 * 7 / kLength;
+  Start();
+  Play(60);
+  const std::string oldest = DiskOf(0).files.begin()->first;
+  const std::string of_full_disk = DiskOf(1).files.begin()->first;
+  cluster_.config.history_keep = kLength;
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  DiskOf(1).full = true;
+  Play(25);
+  EXPECT_TRUE(DiskOf(0).files.contains(oldest));
+  EXPECT_FALSE(DiskOf(1).files.contains(of_full_disk));
+  for (const int i : {0, 1, 2}) {
+    clock_errors_[i] = switch_clock_errors_[i] = kWeek * kLength;
+    Restart(i);
+  }
+  Leap(kWeek);
+  Play(25);
+  EXPECT_FALSE(DiskOf(0).files.contains(oldest));
 }
 
 TEST_F(ArchivesTest, PlannersThatHaveNeverRunExpireNothing) {
@@ -509,7 +573,7 @@ TEST_F(RestoredTest, APlannerThatWasDownEndsNoAlertAgain) {
   EXPECT_EQ(ends(), 1);
 }
 
-TEST_F(RestoredTest, KnownBugTheLossOfWhatWasUndoneIsCounted) {
+TEST_F(RestoredTest, TheLossOfWhatWasUndoneIsCounted) {
   Start();
   Play(45);
   const Backup backup = TakeBackup();
@@ -527,7 +591,13 @@ TEST_F(RestoredTest, KnownBugTheLossOfWhatWasUndoneIsCounted) {
   }
   for (const int planner : {0, 1}) Restart(planner);
   Play(5);
-  KNOWN_BUG(EXPECT_GT(Node().archiver().standing().lost, 0));
+  EXPECT_GT(Node().archiver().standing().lost, 0);
+  EXPECT_THAT(Problems(), HasSubstr("a restore undid results"));
+  for (const char* query : {"a", ""}) {
+    ASSERT_EQ(History(0, query).status(), absl::OkStatus());
+    EXPECT_TRUE(contains(lost_, undone));
+    EXPECT_EQ(length(lost_), Node().archiver().standing().lost);
+  }
 }
 
 TEST_F(RestoredTest, WhatWasDatedAfterTheRestoreHidesNoResult) {

@@ -131,10 +131,17 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
 
  private:
   bool OfEvents() const { return request_.feed.log().HoldsEvents(); }
+  Window Reached(const HistoryCursor& at) const { return OfEvents() ? at.stored : at.first; }
+
+  void Finish(Window end) {
+    page_.lost += (archive_.inventory().LostUndone() - archive_.Held(Layer::kUndone)) &
+                  Span(Reached(request_.cursor), end);
+    done_(std::move(page_));
+  }
 
   // A leg is a span of windows that were all undone by a restore, or none of which was.
   void ChooseLeg() {
-    const Window first = OfEvents() ? at_.stored : at_.first;
+    const Window first = Reached(at_);
     const Windows undone = archive_.Undone() & Span(first, kNever);
     leg_is_undone_ = contains(undone, first);
     leg_end_ = undone.empty() ? kNever : leg_is_undone_ ? undone.begin()->upper() : lower(undone);
@@ -173,7 +180,7 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
 
   // Moves on to the next leg if this one is read.
   bool EndLeg() {
-    if (at_.stored < kNever && (OfEvents() ? at_.stored : at_.first) <= LegLast()) return false;
+    if (at_.stored < kNever && Reached(at_) <= LegLast()) return false;
     at_.first = at_.stored = LegLast() + 1;
     return true;
   }
@@ -197,7 +204,7 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     at_.stored = std::max(at_.stored, at_.first);
     bool reads_undone = false;
     do {
-      if (at_.first > at_.last) return done_(std::move(page_));
+      if (at_.first > at_.last) return Finish(at_.last + 1);
       ChooseLeg();
       reads_undone = leg_is_undone_ && !OfEvents() && !AddUndoneResults();
       if (reads_undone) break;
@@ -205,7 +212,7 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     } while (EndLeg());
     if (bytes_ >= kHistoryPageBytes || ++batches_ > kBatchesPerPage) {
       page_.next = at_;
-      return done_(std::move(page_));
+      return Finish(Reached(at_));
     }
     const auto take = std::bind_front(&PageReader::Take, shared_from_this());
     if (reads_undone) return ReadUndoneResults();

@@ -8,7 +8,9 @@
 namespace needlepoint::archive {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ending, window, carried_over, discarded_from)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lineage, id, epoch, start, earlier, undone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lineage, id, epoch, start, earlier, undone,
+                                                undone_archived, backed_up, keep, spared_from,
+                                                spared_until)
 
 namespace {
 
@@ -32,8 +34,9 @@ struct Holding {
   std::vector<std::pair<Window, Window>> spans;
   Nanos keep = kNever;
   std::vector<std::pair<Window, Window>> undone;
+  std::vector<std::pair<Window, Window>> in_memory;  // `spans` lacks these.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lineage, spans, keep, undone)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lineage, spans, keep, undone, in_memory)
 
 Windows FromPairs(const std::vector<std::pair<Window, Window>>& pairs) {
   Windows windows;
@@ -130,6 +133,16 @@ Windows Lineage::Undone() const { return FromPairs(undone); }
 
 void Lineage::SetUndone(const Windows& windows) { undone = ToPairs(windows); }
 
+void Lineage::SetKeep(Nanos agreed, Window now, Window grace) {
+  if (agreed == kNever) return;  // Too few planners have said.
+  if (agreed > keep) start = SparedFrom(now);
+  if (agreed < keep) {
+    spared_from = SparedFrom(now);
+    spared_until = now + grace;
+  }
+  keep = agreed;
+}
+
 store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
   store::Txn txn{.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
                           delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
@@ -150,16 +163,27 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
                                          delivery::DecodeSettled(read.entries[kEventsSettled]))};
   NP_ASSIGN_OR_RETURN(inventory.floor, store::WindowMark::Decode(read.entries[kFloor]));
   NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor));
+  Lineage& lineage = inventory.lineage;
+  std::vector<Windows> written;
   for (size_t planner = 0; planner < planners; ++planner) {
     const Holding holding = HoldingOf(read.entries[kHeld], planner);
     inventory.keeps.push_back(holding.keep);
-    const Windows& held = inventory.held.emplace_back(FromPairs(holding.spans) &
-                                                      inventory.lineage.ValidFor(holding.lineage));
+    const Span valid = lineage.ValidFor(holding.lineage);
+    const Windows& held = written.emplace_back(FromPairs(holding.spans) & valid);
     if (planners == 1) inventory.safe = held;
     for (size_t other = 0; other < planner; ++other) {
-      if (!spread || zones[other] != zones[planner]) inventory.safe += held & inventory.held[other];
+      if (!spread || zones[other] != zones[planner]) inventory.safe += held & written[other];
     }
-    inventory.anywhere += held;
+    inventory.on_some_disk += held;
+    inventory.in_memory.push_back(FromPairs(holding.in_memory) & valid);
+    inventory.anywhere += inventory.held.emplace_back(held + inventory.in_memory.back());
+    inventory.undone_claimed += FromPairs(holding.undone);
+    // Until the lineage has an id, the holdings are those of the backup.
+    if (lineage.id == 0) {
+      const Windows stored = (FromPairs(holding.spans) & Span(inventory.floor, kNever)) -
+                             FromPairs(lineage.undone_archived);
+      lineage.backed_up = ToPairs(FromPairs(lineage.backed_up) + stored);
+    }
     Windows& undone = inventory.held_undone.emplace_back();
     if (holding.lineage != inventory.lineage.id) continue;
     undone = FromPairs(holding.undone) & inventory.lineage.Undone() &
@@ -167,6 +191,18 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
     inventory.undone_anywhere += undone;
   }
   return inventory;
+}
+
+Windows Inventory::LostUndone() const {
+  return (FromPairs(lineage.undone_archived) & lineage.Undone() & Span(lineage.start, kNever)) -
+         undone_claimed;
+}
+
+Lineage Inventory::WithUndoneNoted() const {
+  Lineage noted = lineage;
+  noted.undone_archived = ToPairs(FromPairs(lineage.undone_archived) +
+                                  (undone_anywhere - FromPairs(lineage.backed_up)));
+  return noted;
 }
 
 Nanos Inventory::AgreedKeep() const {
@@ -185,9 +221,10 @@ store::Txn Inventory::PutLineage(Lineage next) const {
           .then = {store::Put(kLineageKey, store::FormatRecord(next))}};
 }
 
-store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, const Windows& undone,
-                              Nanos keep) const {
-  const Holding holding{lineage.id, ToPairs(windows), keep, ToPairs(undone)};
+store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, const Windows& unwritten,
+                              const Windows& undone, Nanos keep) const {
+  const Holding holding{lineage.id, ToPairs(windows - unwritten), keep, ToPairs(undone),
+                        ToPairs(unwritten)};
   return {.conditions = {store::UnchangedSince({HeldKey(planner)}, revision)},
           .then = {store::Put(HeldKey(planner), store::FormatRecord(holding))}};
 }

@@ -39,6 +39,13 @@ struct Lineage {
   Windows Undone() const;
   void SetUndone(const Windows& windows);
 
+  // Notes the `[history] keep` that the planners agree on in window `now`. The files that a lower
+  // one expires are spared for so many windows, and a higher one brings them back meanwhile.
+  void SetKeep(Nanos agreed, Window now, Window grace);
+  Window SparedFrom(Window now) const {
+    return now < spared_until ? std::min(spared_from, start) : start;
+  }
+
   uint64_t id = 0;  // 0 until a planner has given this epoch one.
   std::string epoch;
   Window start = 0;  // Earlier windows have expired, or left the store before it had an archive.
@@ -46,6 +53,12 @@ struct Lineage {
   // From each restored floor to the time of the restore, or to kNever until a planner knows the
   // time.
   std::vector<std::pair<Window, Window>> undone;
+  // Of those, the windows that a planner has had, and those that the backup had itself.
+  std::vector<std::pair<Window, Window>> undone_archived;
+  std::vector<std::pair<Window, Window>> backed_up;
+  Nanos keep = 0;
+  Window spared_from = 0;
+  Window spared_until = 0;
 };
 
 struct Inventory {
@@ -57,14 +70,17 @@ struct Inventory {
 
   // Each fails if what it replaces has changed since this was read.
   store::Txn PutLineage(Lineage next) const;
-  store::Txn PutHeld(uint32_t planner, const Windows& windows, const Windows& undone,
-                     Nanos keep) const;
+  store::Txn PutHeld(uint32_t planner, const Windows& windows, const Windows& unwritten,
+                     const Windows& undone, Nanos keep) const;
 
   // The shortest that two planners accept, so that one host's cluster file deletes nothing.
   Nanos AgreedKeep() const;
 
   Span LeftStore() const { return {lineage.start, floor}; }
   Windows Lost() const { return Windows(LeftStore()) - anywhere; }
+  // The windows that have lost what was first delivered, and have only what followed a restore.
+  Windows LostUndone() const;
+  Lineage WithUndoneNoted() const;  // So that their loss will show.
   const std::vector<Windows>& HeldOf(Layer layer) const {
     return layer == Layer::kCurrent ? held : held_undone;
   }
@@ -80,9 +96,12 @@ struct Inventory {
   std::vector<Windows> held;         // By planner.
   std::vector<Nanos> keeps;          // Likewise.
   std::vector<Windows> held_undone;  // Likewise.
+  std::vector<Windows> in_memory;    // Likewise. Of `held`, what its disk has yet to take.
   Windows anywhere;
+  Windows on_some_disk;
   Windows undone_anywhere;
-  Windows safe;  // On two disks, in two zones if planners are; or on the only planner's.
+  Windows undone_claimed;  // Also by planners that have yet to see the latest restore.
+  Windows safe;            // On two disks, in two zones if planners are; or on the only planner's.
 };
 
 }  // namespace needlepoint::archive

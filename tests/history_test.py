@@ -5,7 +5,6 @@ import shutil
 import subprocess
 import urllib.error
 
-from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, eventually, fetch, needlepoint
 
 BRIEF = '[store]\nretention = "3s"\nnodes = 1\n[planner]\nnodes = 3\n[history]\nkeep = "7d"\n'
@@ -117,11 +116,13 @@ class HistoryTest(ClusterTestCase):
         backup = self.folder / "nightly.backup"
         self.succeed("backup", backup)
         saved = backup.read_bytes()
+        self.succeed("backup", shutil.copy(backup, self.folder / "spare.backup"), "--no-history")
         min(self.dir.glob("history-0/*.segment")).write_bytes(b"damaged")
-        refused = needlepoint("backup", backup, "--dir", self.dir)
-        self.assertNotEqual(refused.returncode, 0)
-        self.assertIn("has history that the planners have lost", refused.stderr)
-        self.assertEqual(backup.read_bytes(), saved)
+        for options in ([], ["--no-history"]):
+            refused = needlepoint("backup", backup, *options, "--dir", self.dir)
+            self.assertNotEqual(refused.returncode, 0)
+            self.assertIn("has history that the planners have lost", refused.stderr)
+            self.assertEqual(backup.read_bytes(), saved)
         self.succeed("backup", self.folder / "other.backup")
 
     def test_a_backup_keeps_the_last_copy_of_undone_history_and_of_a_lost_store(self):
@@ -151,17 +152,17 @@ class HistoryTest(ClusterTestCase):
         assert_refused("has history that the planners have lost")
         self.succeed("down", "--purge")
         self.succeed(*up)
-        assert_refused("has the history of another store")
+        assert_refused("the history of another store")
 
-    def test_KnownBug_a_new_store_replaces_no_backup_that_lacks_history(self):
+    def test_a_new_store_replaces_no_backup_that_lacks_history(self):
         backup = self.folder / "nightly.backup"
         self.start()
         self.succeed("backup", backup, "--no-history")
         self.succeed("down", "--purge")
         self.start()
         replaced = needlepoint("backup", backup, "--no-history", "--dir", self.dir)
-        with known_bug():
-            self.assertNotEqual(replaced.returncode, 0)
+        self.assertNotEqual(replaced.returncode, 0)
+        self.assertIn("of another store", replaced.stderr)
 
     def test_a_full_disk_is_an_alarm_and_stops_nothing(self):
         disk = self.dir / "history-0"

@@ -40,9 +40,9 @@ absl::Status Backup(const BackupOptions& options) {
   NP_ASSIGN_OR_RETURN(std::string text, ReadFile(options.cluster.Path(), kMaxConfigBytes));
   NP_ASSIGN_OR_RETURN(const net::Tls tls, StoreTls(cluster));
   const bool local = options.cluster.file.empty() && deploy::IsLocalCluster(cluster);
-  const etcd::BackupHeader header{cluster.id, std::move(text), local,
-                                  FormatInstant(net::WallNow() / kSecond * kSecond),
-                                  !options.no_history};
+  etcd::BackupHeader header{cluster.id, std::move(text), local,
+                            FormatInstant(net::WallNow() / kSecond * kSecond), !options.no_history};
+  NP_RETURN_IF_ERROR(PrepareBackup(cluster, options.file, header));
   runtime::EventLoop loop;
   loop.StopOnSignals();
   NP_ASSIGN_OR_RETURN(

@@ -64,25 +64,41 @@ absl::Status FetchWanted(const deploy::ClusterFile& cluster, const WantedWindows
   }
 }
 
+absl::Status Refusal(const std::filesystem::path& backup, std::string_view what,
+                     std::string_view cure) {
+  return absl::FailedPreconditionError(fmt::format(
+      "{} has {}, so nothing was saved: {}, or choose another file", backup.string(), what, cure));
+}
+
+absl::StatusOr<std::set<uint64_t>> ReadLineages(const deploy::ClusterFile& cluster) {
+  NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
+  absl::StatusOr<archive::Inventory> inventory = ReadInventory(*self);
+  for (int tries = 1; tries < kHistoryTries && IsUnanswered(inventory.status()); ++tries)
+    inventory = ReadInventory(*self);
+  if (IsUnanswered(inventory.status()))
+    return absl::UnavailableError("the store has no quorum: see `needlepoint status`");
+  std::set<uint64_t> lineages;
+  if (!inventory.ok()) return lineages;  // A damaged record must not prevent a backup.
+  for (const auto& [id, ending] : inventory->lineage.earlier) lineages.insert(id);
+  if (inventory->lineage.id != 0) lineages.insert(inventory->lineage.id);
+  return lineages;
+}
+
 absl::Status CheckIsNoLastCopy(const std::filesystem::path& backup, const archive::Lineage& lineage,
                                const archive::Windows& lost, const archive::Windows& saved_undone) {
   if (!lost.empty())
     fmt::print(stderr, "No planner has some of the history before window {}.\n", upper(lost));
   if (!etcd::CheckBackup(backup).ok()) return absl::OkStatus();
-  const auto refuse = [&](std::string_view what, std::string_view cure) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has {}, so nothing was saved: {}, or choose another file", backup.string(),
-                    what, cure));
-  };
   return etcd::ReadAttachments(backup, [&](std::string_view bytes) {
     const auto segment = archive::CheckSegment(std::string(bytes));
     if (!segment.ok()) return absl::OkStatus();
     if (!lineage.Knows(segment->id))
-      return refuse("the history of another store", "bring that back with `needlepoint restore`");
+      return Refusal(backup, "the history of another store",
+                     "bring that back with `needlepoint restore`");
     if (intersects(lost, lineage.ValidIn(segment->id)) ||
         !(lineage.ValidIn(segment->id, archive::Layer::kUndone) - saved_undone).empty()) {
-      return refuse("history that the planners have lost",
-                    "give it back to them with `needlepoint restore --planner`");
+      return Refusal(backup, "history that the planners have lost",
+                     "give it back to them with `needlepoint restore --planner`");
     }
     return absl::OkStatus();
   });
@@ -120,6 +136,25 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesys
   return absl::UnavailableError(
       fmt::format("{}, so nothing was saved: see `needlepoint status`, or add --no-history",
                   std::string(fetched.message())));
+}
+
+absl::Status PrepareBackup(const deploy::ClusterFile& cluster,
+                           const std::filesystem::path& replaced, etcd::BackupHeader& header) {
+  NP_ASSIGN_OR_RETURN(header.lineages, ReadLineages(cluster));
+  const absl::StatusOr<etcd::BackupHeader> old = etcd::CheckBackup(replaced);
+  if (!old.ok()) return absl::OkStatus();
+  const bool related =
+      old->lineages.empty() ||
+      std::ranges::find_first_of(old->lineages, header.lineages) != old->lineages.end();
+  if (old->cluster_id != header.cluster_id || !related)
+    return Refusal(replaced, "the queries and the history of another store",
+                   "bring that back with `needlepoint restore`");
+  if (header.attached || etcd::AttachedBytes(replaced) == 0) return absl::OkStatus();
+  absl::Status held =
+      FetchHistory(cluster, replaced, [](std::string_view) { return absl::OkStatus(); });
+  if (!IsUnanswered(held)) return held;
+  return Refusal(replaced, "history, and the planners cannot show that they still have it",
+                 "bring them back");
 }
 
 absl::Status RestoreHistory(const std::filesystem::path& backup,

@@ -17,6 +17,11 @@ absl::Status FetchSegmentsFrom(const deploy::ClusterFile& cluster, Window first,
 absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesystem::path& replaced,
                           const etcd::TakeAttachment& take);
 
+// Gives the header its store's lineages. Fails if the backup to be `replaced` is of another store,
+// or if the new one is to have no history and the old one may have the last copy of some.
+absl::Status PrepareBackup(const deploy::ClusterFile& cluster,
+                           const std::filesystem::path& replaced, etcd::BackupHeader& header);
+
 // Adds a checked backup's segments to a planner's folder, whether or not the planner runs.
 absl::Status RestoreHistory(const std::filesystem::path& backup,
                             const std::filesystem::path& folder);

@@ -18,17 +18,19 @@
 namespace needlepoint::etcd {
 
 void to_json(nlohmann::json& json, const BackupHeader& header) {
-  json = {{"cluster_id", header.cluster_id},
-          {"cluster_file", header.cluster_file},
-          {"local", header.local},
-          {"time", header.time},
-          {"attached", header.attached}};
+  json = {{"cluster_id", header.cluster_id}, {"cluster_file", header.cluster_file},
+          {"local", header.local},           {"time", header.time},
+          {"attached", header.attached},     {"lineages", header.lineages}};
 }
 
 // Releases up to 0.6.0 wrote no `attached`.
 void from_json(const nlohmann::json& json, BackupHeader& header) {
-  header = {json.at("cluster_id"), json.at("cluster_file"), json.at("local"), json.at("time"),
-            json.value("attached", false)};
+  header = {json.at("cluster_id"),
+            json.at("cluster_file"),
+            json.at("local"),
+            json.at("time"),
+            json.value("attached", false),
+            json.value("lineages", std::set<uint64_t>())};
 }
 
 namespace {

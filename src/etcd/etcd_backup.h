@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "etcd/etcd_server.h"
@@ -19,6 +20,8 @@ struct BackupHeader {
   bool local = false;        // The cluster was made by `up`.
   std::string time;
   bool attached = false;
+  // The store's, up to then: see archive/inventory.h. Earlier releases wrote none.
+  std::set<uint64_t> lineages;
 };
 
 using TakeAttachment = std::function<absl::Status(std::string_view bytes)>;

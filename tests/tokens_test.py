@@ -70,6 +70,44 @@ class TokensTest(ClusterTestCase):
         self.assertIn(b"# \\x1b[8m\r\n", os.read(ours, 4096))
         self.assertIn(text, self.succeed("query", "show", "sly"))
 
+    def test_an_edit_by_another_is_overwritten_only_with_consent_or_a_warning(self):
+        def edit(n):
+            return "query", "add", self.write(f"{n}.npq", f"query q = syn_flood(n = {n});")
+
+        def at_terminal(typed, *arguments):
+            ours, terminal = pty.openpty()
+            os.write(ours, typed)
+            streams = dict.fromkeys(("stdin", "stdout", "stderr"), terminal)
+            done = subprocess.run(
+                command(*arguments, "--dir", self.dir),
+                check=False,
+                timeout=PATIENCE_SECONDS,
+                **streams,
+            )
+            os.write(terminal, b"<end>")
+            shown = b""
+            while b"<end>" not in shown:
+                shown += os.read(ours, 4096)
+            return done.returncode, shown.decode()
+
+        noc = self.add_token("noc", "--write")
+        self.succeed(*edit(111), *noc)
+        status, shown = at_terminal(b"\n", *edit(222))
+        self.assertEqual(status, 3)
+        self.assertIn("q: noc wrote version 1", shown)
+        other = self.write("other.npq", "query other = syn_flood(n = 5);")
+        self.assertEqual(at_terminal(b"n\n", "query", "apply", other, "--prune")[0], 3)
+        self.assertIn("111", self.succeed("query", "show", "q"))
+        self.assertEqual(at_terminal(b"y\n", *edit(222))[0], 0)
+        self.assertEqual(at_terminal(b"n\n", *edit(333))[0], 0)  # It asks nothing of one's own.
+        by_program = needlepoint(*edit(444), *noc, "--json", "--dir", self.dir)
+        self.assertEqual(by_program.returncode, 0)
+        self.assertIn("overwrites version 3", by_program.stderr)
+        self.assertEqual(
+            [one["version"] for one in json.loads(by_program.stdout)["overwritten"]], [3]
+        )
+        self.assertNotIn("overwritten", self.succeed(*edit(555), "--replaces", "q=4", "--json"))
+
     def assert_refused(self, words, *arguments):
         done = needlepoint(*arguments, "--dir", self.dir)
         self.assertNotEqual(done.returncode, 0)

@@ -197,7 +197,9 @@ Json AnswerJson(const control::Answer& answer) {
     Json& verdict = verdicts.emplace_back(nlohmann::json(answer.verdicts[i]));
     if (i < answer.explanations.size()) verdict["explanation"] = answer.explanations[i];
   }
-  return {{"from", answer.from}, {"verdicts", std::move(verdicts)}};
+  Json json = {{"from", answer.from}, {"verdicts", std::move(verdicts)}};
+  if (!answer.overwritten.empty()) json["overwritten"] = nlohmann::json(answer.overwritten);
+  return json;
 }
 
 absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
@@ -207,6 +209,7 @@ absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
       answer.verdicts.push_back(nlohmann::json(verdict));
       if (verdict.contains("explanation")) answer.explanations.push_back(verdict["explanation"]);
     }
+    nlohmann::json(json.value("overwritten", Json::array())).get_to(answer.overwritten);
     return answer;
   } catch (const Json::exception& error) {
     return absl::InternalError(fmt::format("cannot read the planner's answer: {}", error.what()));

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <iostream>
 
 #include "api/limits.h"
 #include "base/wire.h"
@@ -114,6 +115,28 @@ absl::Status StatusOf(const control::Answer& answer) {
   return absl::OkStatus();
 }
 
+// Asks a person before their change undoes somebody else's, and holds the request to the versions
+// that they were shown. A request that fails as a dry run gives its own error.
+absl::Status ConfirmOverwrites(api::Client& client, api::ChangeRequest& request) {
+  const absl::StatusOr<control::Answer> tried = client.DryRun(request);
+  if (absl::IsUnavailable(tried.status())) return tried.status();
+  if (!tried.ok() || tried->overwritten.empty()) return absl::OkStatus();
+  for (const control::Overwritten& one : tried->overwritten) {
+    fmt::print(stderr, "{}\n",
+               Printable(fmt::format(
+                   "{0}: {1} wrote version {2}, which `needlepoint changes {0} --text` shows",
+                   one.name, one.by, one.version)));
+    const auto verdict = std::ranges::find(tried->verdicts, one.name, &Verdict::name);
+    if (verdict != tried->verdicts.end() && verdict->kind != Verdict::Kind::kRemoved)
+      request.replaces[one.name] = one.version;
+  }
+  fmt::print(stderr, "Overwrite that? [y/N] ");
+  std::string reply;
+  std::getline(std::cin, reply);
+  if (reply.starts_with('y') || reply.starts_with('Y')) return absl::OkStatus();
+  return OverLimit("nothing was changed");
+}
+
 // Tells when to stop waiting for a one-off query's results.
 struct Owed {
   // Fails once the query has left the plan and its last result is overdue.
@@ -171,12 +194,22 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
   }
   NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  const bool is_by_person = IsTerminal(stdin) && IsTerminal(stdout) && IsTerminal(stderr) &&
+                            !options.remote.json && request.id.empty();
+  if (is_by_person && !options.dry_run && !request.sources.empty())
+    NP_RETURN_IF_ERROR(ConfirmOverwrites(*client, request));
   const auto answer = options.dry_run ? client->DryRun(request) : client->Change(request);
   if (api::IsConflict(answer.status()))
     return OverLimit("{}", std::string(answer.status().message()));
   NP_RETURN_IF_ERROR(answer.status());
   NP_RETURN_IF_ERROR(Print(options.remote.json ? api::Dump(api::AnswerJson(*answer)) + '\n'
                                                : AnswerText(*answer, options)));
+  for (const control::Overwritten& one : answer->overwritten) {
+    fmt::print(stderr, "{}\n",
+               Printable(fmt::format("warning: {0}: this overwrites version {2} by {1}, which "
+                                     "`needlepoint changes {0} --text` shows",
+                                     one.name, one.by, one.version)));
+  }
   return StatusOf(*answer);
 }
 

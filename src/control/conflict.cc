@@ -120,4 +120,24 @@ std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapsh
   return answers;
 }
 
+std::vector<Overwritten> OverwrittenBy(const Request& request, const Answer& answer,
+                                       const Snapshot& base) {
+  using Kind = allocate::Verdict::Kind;
+  std::vector<Overwritten> overwritten;
+  for (size_t i = 0; i < answer.verdicts.size(); ++i) {
+    const auto [name, kind] = std::tie(answer.verdicts[i].name, answer.verdicts[i].kind);
+    const bool pruned = kind == Kind::kRemoved && i >= request.changes.size();
+    if (!pruned && kind != Kind::kAdmitted && kind != Kind::kCoarse) continue;
+    const auto author = base.catalog.authors.find(name);
+    if (author == base.catalog.authors.end() || author->second == request.by.name ||
+        request.replaces.contains(name))
+      continue;
+    const auto* query = FindQuery(*base.plan, name);
+    if (query == nullptr || query->last_window != kNever) continue;
+    overwritten.push_back(
+        {name, query->version, request.by.IsLimited() ? "(another token)" : author->second});
+  }
+  return overwritten;
+}
+
 }  // namespace needlepoint::control

@@ -17,4 +17,8 @@ bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& b
 std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapshot& base,
                                     Window from, bool opening);
 
+// What a request with those verdicts overwrites.
+std::vector<Overwritten> OverwrittenBy(const Request& request, const Answer& answer,
+                                       const Snapshot& base);
+
 }  // namespace needlepoint::control

@@ -19,8 +19,10 @@ struct Receipt {
   std::vector<allocate::Verdict> verdicts;
   uint64_t timing = 0;  // Earlier releases stored none.
   std::string conflict;
+  std::vector<Overwritten> overwritten;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing, conflict)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing, conflict,
+                                                overwritten)
 
 uint64_t TimingOf(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.window.value_or(kNever));
@@ -111,7 +113,7 @@ store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + re
 
 std::string FormatReceipt(const Request& request, const Answer& answer) {
   return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts, TimingOf(request),
-                            answer.conflict});
+                            answer.conflict, answer.overwritten});
 }
 
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt) {
@@ -122,7 +124,8 @@ absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view rec
   }
   return Answer{.from = parsed.from,
                 .verdicts = std::move(parsed.verdicts),
-                .conflict = std::move(parsed.conflict)};
+                .conflict = std::move(parsed.conflict),
+                .overwritten = std::move(parsed.overwritten)};
 }
 
 }  // namespace needlepoint::control

@@ -72,6 +72,14 @@ struct Request {
   uint32_t level = 0;  // To raise the protocol level to. Like `nodes`, it goes alone.
 };
 
+// Somebody else's version, which a request replaced or pruned without naming it in `replaces`.
+struct Overwritten {
+  std::string name;
+  int64_t version = 0;
+  std::string by;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Overwritten, name, version, by)
+
 struct Answer {
   Window from = 0;                          // When the switches change.
   std::vector<allocate::Verdict> verdicts;  // For each change, then for each pruned query.
@@ -79,6 +87,7 @@ struct Answer {
   // If not empty, why no part of the request was made. It is stored like any other answer, so that
   // a slower copy of the request cannot be made after all.
   std::string conflict;
+  std::vector<Overwritten> overwritten;
 };
 
 absl::Status Validate(const Request& request);

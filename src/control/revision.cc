@@ -204,6 +204,13 @@ void NoteFirstVersions(const store::Catalog& before, store::Catalog& catalog) {
   }
 }
 
+void NoteVerdicts(const std::vector<Verdict>& verdicts, const Caller& by, store::Catalog& catalog) {
+  for (const Verdict& verdict : verdicts) {
+    if (verdict.kind != Verdict::Kind::kRefused) catalog.failed.erase(verdict.name);
+    if (Installs(verdict)) catalog.authors[verdict.name] = by.name;
+  }
+}
+
 // Moves what was said of the pruned queries behind the rest.
 template <typename T>
 void PutPrunedLast(const Request& request, std::vector<T>& all) {
@@ -229,6 +236,11 @@ store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
   });
   NoteFirstVersions(base.catalog, catalog);
   catalog.failed = base.catalog.failed;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (const auto author = base.catalog.authors.find(query.name);
+        author != base.catalog.authors.end())
+      catalog.authors.insert(*author);
+  }
   ForgetOldNames(catalog);
   return catalog;
 }
@@ -318,12 +330,13 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
   PutPrunedLast(requests[0], revision.answers[0].verdicts);
   PutPrunedLast(requests[0], revision.answers[0].explanations);
   PutPrunedLast(requests[0], revision.drafts[0]);
+  for (size_t i = 0; i < requests.size(); ++i)
+    revision.answers[i].overwritten = OverwrittenBy(requests[i], revision.answers[i], base);
   if (changed && !requests[0].dry_run) {
     revision.catalog = NextCatalog(decision.plan, base, changes);
     revision.catalog.drained_by_policy = std::move(by_policy);
-    for (const Verdict& verdict : decision.verdicts) {
-      if (verdict.kind != Verdict::Kind::kRefused) revision.catalog.failed.erase(verdict.name);
-    }
+    for (size_t i = 0; i < requests.size(); ++i)
+      NoteVerdicts(revision.answers[i].verdicts, requests[i].by, revision.catalog);
     revision.plan = std::move(decision.plan);
   }
   return revision;

@@ -211,6 +211,7 @@ store::Publication ReplacePlans(const Dated& dated, const control::Snapshot& lat
   plan.from = has_past_plan ? present + 1 : owed;
   store::Catalog catalog = control::MakeCatalog(plan, latest.catalog.last_versions);
   catalog.failed = latest.catalog.failed;
+  catalog.authors = latest.catalog.authors;
   catalog.drained_by_policy = latest.catalog.drained_by_policy;
   control::Snapshot base = latest;
   base.head.from = plan.from - 1;

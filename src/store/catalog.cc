@@ -77,6 +77,7 @@ void to_json(nlohmann::json& json, const Catalog& catalog) {
   if (!catalog.failed.empty()) json["failed"] = catalog.failed;
   if (!catalog.drained_by_policy.empty()) json["drained_by_policy"] = catalog.drained_by_policy;
   if (!catalog.first_versions.empty()) json["first_versions"] = catalog.first_versions;
+  if (!catalog.authors.empty()) json["authors"] = catalog.authors;
   if (catalog.members) json["members"] = *catalog.members;
 }
 
@@ -91,6 +92,7 @@ void from_json(const nlohmann::json& json, Catalog& catalog) {
   if (json.contains("failed")) json.at("failed").get_to(catalog.failed);
   catalog.drained_by_policy = json.value("drained_by_policy", std::set<std::string>());
   if (json.contains("first_versions")) json.at("first_versions").get_to(catalog.first_versions);
+  if (json.contains("authors")) json.at("authors").get_to(catalog.authors);
   if (json.contains("members")) json.at("members").get_to(catalog.members.emplace());
 }
 

@@ -40,6 +40,8 @@ struct Catalog {
   std::set<std::string> drained_by_policy;  // The switches that no operator has to undrain.
   // For each query whose name had been removed, the version with which it was added again.
   std::map<std::string, int64_t> first_versions;
+  // Who last added each query. The first plan's have none, nor do those of an earlier release.
+  std::map<std::string, std::string> authors;
 };
 
 std::string FormatCatalog(const Catalog& catalog);

@@ -80,7 +80,6 @@ struct HttpServer::Shared {
   std::map<uint64_t, Connection*> strangers;  // Those that have shown no right yet, by arrival.
   uint64_t arrivals = 0;
   size_t body_bytes = 0;
-  size_t streams = 0;
 };
 
 class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
@@ -111,7 +110,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     closed_ = true;
     server_->connections.erase(this);
     server_->strangers.erase(arrival_);
-    server_->streams -= std::exchange(stream_, nullptr) ? 1 : 0;
+    stream_ = nullptr;
     socket_->Close();
     deadline_.cancel();
     heartbeat_.cancel();
@@ -154,7 +153,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
     call_.from_another_user = net::IsFromAnotherUser(*socket_);
     if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
-    if (!call_.is_public) server_->strangers.erase(arrival_);
+    if (!call_.is_public) {
+      if (!MayHoldConnection()) {
+        return Send(Reply::Error(
+            429,
+            absl::UnavailableError("too many connections are open for this token, or its kind")));
+      }
+      holder_ = call_.caller;
+      server_->strangers.erase(arrival_);
+    }
     if (parser_->is_done() || call_.method == "GET") return Answer();
 
     const size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
@@ -194,6 +201,40 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  struct Held {
+    size_t by_token = 0;
+    size_t by_kind = 0;
+    size_t by_readers = 0;
+  };
+
+  static bool IsReader(const control::Caller& caller) {
+    return !caller.writes || caller.IsLimited();
+  }
+
+  Held CountOthers(bool only_streams) const {
+    Held held;
+    for (const Connection* other : server_->connections) {
+      if (other == this || !other->holder_ || (only_streams && !other->stream_)) continue;
+      held.by_token += other->holder_->name == call_.caller.name ? 1 : 0;
+      held.by_kind += other->holder_->IsLimited() == call_.caller.IsLimited() ? 1 : 0;
+      held.by_readers += IsReader(*other->holder_) ? 1 : 0;
+    }
+    return held;
+  }
+
+  bool IsWithinShare(const Held& held, size_t of_kind) const {
+    return held.by_kind < of_kind &&
+           (!call_.caller.IsLimited() || held.by_token < of_kind / kTokensToFillLabels);
+  }
+
+  // Readers leave room for whoever may revoke them. One that is refused stays a stranger.
+  bool MayHoldConnection() const {
+    if (!IsReader(call_.caller) || (holder_ && holder_->name == call_.caller.name)) return true;
+    const Held held = CountOthers(/*only_streams=*/false);
+    return held.by_readers < kMaxConnectionsOfReaders &&
+           (!call_.caller.IsLimited() || IsWithinShare(held, kMaxConnectionsWithLabels));
+  }
+
   bool HasRoomFor(size_t bytes) const {
     size_t of_token = 0;
     size_t of_kind = 0;
@@ -209,9 +250,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Send(Reply reply) {
     if (closed_) return;
-    if (reply.stream && server_->streams == kMaxStreams) {
+    if (reply.stream && !IsWithinShare(CountOthers(/*only_streams=*/true), kMaxStreams)) {
       reply = Reply::Error(
-          429, absl::UnavailableError(fmt::format("{} streams are open already", kMaxStreams)));
+          429, absl::UnavailableError("too many streams are open for this token, or its kind"));
     }
     // The answer to a change is never withheld, as the change has been made.
     if (reply.body.size() > kSmallReplyBytes && !call_.writes && !HasRoomFor(reply.body.size())) {
@@ -230,7 +271,6 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     }
     if (!reply.stream) return WriteReply();
     stream_ = std::move(reply.stream);
-    ++server_->streams;
     http::async_write_header(*socket_, *serializer_, Then(&Connection::BeginStream));
   }
 
@@ -318,6 +358,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer buffer_{kMaxHeaderBytes};
   std::optional<RequestParser> parser_;
   Call call_;
+  std::optional<control::Caller> holder_;  // Of its last request that needed a token.
   size_t body_bytes_ = 0;
   http::response<http::string_body> response_;
   std::optional<http::response_serializer<http::string_body>> serializer_;

@@ -19,8 +19,12 @@ inline constexpr size_t kMaxReadsOfToken = 2;  // Of results, plans and history,
 inline constexpr size_t kMaxReadsOfKind = 4;
 inline constexpr size_t kMaxWaitingReadsOfToken = 64;
 inline constexpr size_t kMaxConnections = 1'024;
-inline constexpr size_t kMaxStreams = 256;
-inline constexpr int kMaxPlansAtOnce = 4;           // Dry runs, which a read token may ask for.
+inline constexpr size_t kMaxConnectionsOfReaders = 896;  // With those of tokens that have a label.
+inline constexpr size_t kMaxConnectionsWithLabels = 512;
+inline constexpr size_t kMaxStreams = 256;  // Of each kind of token.
+inline constexpr size_t kTokensToFillLabels =
+    4;                                     // One with a label gets this part of the last two.
+inline constexpr int kMaxPlansAtOnce = 4;  // Dry runs, which a read token may ask for.
 inline constexpr int64_t kRequestsPerSecond = 500;  // From one address.
 inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;

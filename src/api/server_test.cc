@@ -405,6 +405,39 @@ TEST_F(ServerTest, ConnectionsThatShowedNoRightGiveWayToNewOnes) {
   EXPECT_THAT(ask(owner, "/v1/status"), Status(200));
 }
 
+TEST_F(ServerTest, ACustomerLeavesConnectionsAndStreamsForOthers) {
+  struct Silence : Stream {
+    void Next(std::function<void(Piece)> /*done*/) override {}
+    Piece Heartbeat() override { return {":\n\n"}; }
+  };
+  const auto screen = [](Call& call) {
+    call.is_public = false;
+    call.caller = {.name = call.Parameter("token"), .writes = false, .label = "customer"};
+    return std::nullopt;
+  };
+  const auto answer = [](const Call& call, const Respond& respond) {
+    respond({.stream = call.path == "/stream" ? std::make_shared<Silence>() : nullptr});
+  };
+  auto server = HttpServer::Open(loop_.io(), {"127.0.0.1", 0}, nullptr, {screen, answer}).value();
+  Start();
+  addresses_[0].port = server->port();
+  std::vector<net::asio::ip::tcp::socket> held;
+  const auto accepted = [&](const std::string& target, int tries) {
+    int count = 0;
+    while (tries-- > 0) {
+      held.push_back(Send("GET " + target + " HTTP/1.1\r\nHost: localhost\r\n\r\n"));
+      std::string head;
+      net::asio::read_until(held.back(), net::asio::dynamic_buffer(head), "\r\n\r\n");
+      count += head.starts_with("HTTP/1.1 200") ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(accepted("/stream?token=acme", 70), 64);
+  EXPECT_EQ(accepted("/plain?token=acme", 70), 128 - 70);
+  EXPECT_EQ(accepted("/stream?token=globex", 1), 1);
+  OnLoop([&] { server.reset(); });
+}
+
 TEST_F(ServerTest, AStreamDoesNotResumeAcrossARestore) {
   Start();
   net::asio::ip::tcp::socket socket = Send("GET /v1/results HTTP/1.1\r\nHost: localhost\r\n\r\n");

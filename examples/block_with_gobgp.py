@@ -100,8 +100,10 @@ class Blocker:
 
     def take(self, event: dict[str, Any]) -> None:
         kind = event.get("labels", {}).get("block")
-        if event["event"] == "end" or not kind:
-            self.attacks.pop(event["id"], None)
+        is_over = event["event"] == "end" or not kind
+        if event["id"] in self.attacks and (is_over or self.attacks[event["id"]].kinds != kind):
+            del self.attacks[event["id"]]
+        if is_over:
             return
         key = event["key"] or {}
         victim = victim_in(key)
@@ -111,8 +113,8 @@ class Blocker:
             logging.info("sparing %s: it is no single victim or net", key)
         elif any(net.version == victim.version and net.overlaps(victim) for net in self.never):
             logging.info("sparing %s: it is on the never-block list", victim)
-        else:
-            self.attacks.setdefault(event["id"], Attack(victim, event["query"], kind))
+        elif event["id"] not in self.attacks:
+            self.attacks[event["id"]] = Attack(victim, event["query"], kind)
 
     def change(self, verb: str, rule: Rule) -> bool:
         family, *match = rule
@@ -185,7 +187,8 @@ def main() -> None:
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     for number in STOP_SIGNALS:
-        signal.signal(number, stop)
+        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As by nohup.
+            signal.signal(number, stop)
 
     blocker = Blocker(options.never_block, options.max_rules, options.gobgp)
     # Events are read during an inspection too, so an alert that ends meanwhile gets no rule.

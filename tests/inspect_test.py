@@ -154,8 +154,15 @@ class InspectTest(ClusterTestCase):
 
         send(alert(first, "end"), f"blocked destination {third}")
         self.assertEqual(rules(), [syn.replace(first, third), dns])
+        send(alert(third, block="UDP"), f"unblocked destination {third}")
+        self.assertEqual(rules(), [dns])
         blocker.terminate()
         while blocker.poll() is None:  # A terminal that closes sends more than one signal.
             time.sleep(0.002)
             blocker.send_signal(signal.SIGHUP)
         self.assertEqual(rules(), [])
+
+        blocker = start("nohup", EXAMPLES / "block_with_gobgp.py", "--gobgp", target, *options)
+        send(alert("11.0.0.0/8"), "11.0.0.0/8")
+        blocker.send_signal(signal.SIGHUP)
+        send(alert(suspected), f"blocked destination {suspected}")

@@ -92,15 +92,24 @@ bool LooksLikeUnixTime(int64_t number) {
   return is_seconds(number) || is_seconds(number / 1'000);
 }
 
+bool IsKeyOfRunning(const control::SharedSnapshot& latest, const std::string& query,
+                    const std::string& key) {
+  const auto* running = latest ? control::FindQuery(*latest->plan, query) : nullptr;
+  if (running == nullptr) return false;
+  std::vector<query::Column> columns = running->split.steps.back().columns;
+  std::erase_if(columns, [](const query::Column& column) { return column.is_value; });
+  return !columns.empty() && delivery::ReadingsOfKey(columns, key).ok();
+}
+
 Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
-                const std::optional<std::string>& key, Nanos window_length,
+                const std::optional<std::string>& key, bool key_fits, Nanos window_length,
                 const control::Caller& caller) {
   if (begun_by) KeepBegunBy(*begun_by, events, window_length, page);
   std::erase_if(page.lines, [&](const std::string& line) { return !SeesLine(caller, line); });
   absl::StatusOr<std::vector<std::string>> lines = std::move(page.lines);
   if (key) {
     lines = events ? archive::EventsForKey(*std::move(lines), *key)
-                   : archive::ResultsForKey(*std::move(lines), *key);
+                   : archive::ResultsForKey(*std::move(lines), *key, key_fits);
   }
   if (!lines.ok()) return Reply::Error(lines.status());
   const auto instant = [&](Window window) { return Json(FormatInstant(window * window_length)); };
@@ -149,13 +158,19 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
         events ? delivery::CheckKeyOfAnyQuery(*key) : delivery::CheckSizeOfKey(*key);
     if (!valid.ok()) return respond(Reply::Error(valid));
   }
+  // A key that names its columns may have fitted the results of an earlier page.
+  const bool was_tried = key && call.parameters.contains("after") && key->find('=') != key->npos &&
+                         delivery::CheckKeyOfAnyQuery(*key).ok();
+  const bool key_fits =
+      key && !events &&
+      (was_tried || IsKeyOfRunning(node.latest().Cached(), *queries.begin(), *key));
   archive::ReadHistory(context, node.archive(), {feed, queries, range->cursor},
                        [=, &context](absl::StatusOr<HistoryPage> page) {
                          if (!page.ok()) return respond(Reply::Error(page.status()));
                          context.ComputeApart(
                              archive::kReadingLane,
                              std::bind_front(PageReply, *std::move(page), range->begun_by, events,
-                                             key, context.WindowLength(), call.caller),
+                                             key, key_fits, context.WindowLength(), call.caller),
                              respond);
                        });
 }

@@ -68,6 +68,41 @@ TEST_F(PastRoutesTest, AKeyThatCanMatchNothingIsAnError) {
   }
 }
 
+TEST_F(PastRoutesTest, AKeyIsFoundThoughAnEditChangedItsColumn) {
+  query::Result former = control::TestResult("q", kFirst + 1, {{"192.0.2.7", 5}, {"192.0.2.8", 6}});
+  query::Result edited = former;
+  ++edited.window;
+  former.columns[0].name = "victim";
+  Commit(former);
+  Commit(edited);
+  const auto rows = [&](const std::string& key, Window last) {
+    const Json page =
+        Get("history/results",
+            {{"query", "q"}, {"from", "1h"}, {"to", std::to_string(last)}, {"key", key}});
+    std::string counts;
+    for (const Json& item : page.value("items", Json()))
+      counts += std::to_string(item["rows"].size());
+    return page.contains("error") ? "error" : counts;
+  };
+  EXPECT_EQ(rows("ip.dst=192.0.2.7", edited.window), "21");
+  EXPECT_EQ(rows("victim=192.0.2.7", edited.window), "12");
+  EXPECT_EQ(rows("ip.dst=192.0.2.7", former.window), "2");
+  EXPECT_EQ(rows("ip.src=192.0.2.7", edited.window), "error");
+}
+
+TEST_F(PastRoutesTest, APageHoldsFewLargeResults) {
+  for (Window window = kFirst + 1; window <= kFirst + 4; ++window) {
+    query::Result result = control::TestResult("q", window, {{"192.0.2.7", window}});
+    result.columns.push_back({"note", Type::kText});
+    result.rows[0].emplace_back(std::string(600'000, 'x'));
+    result.labels["alerts"] = "off";
+    Commit(result);
+  }
+  const Json first = Get("history/results", {{"query", "q"}, {"from", "1h"}});
+  ASSERT_EQ(first["items"].size(), 2);
+  EXPECT_EQ(Get("history/results", {{"query", "q"}, {"after", first["next"]}})["items"].size(), 2);
+}
+
 TEST_F(PastRoutesTest, APrefixKeepsTheDoubtOfAllItsKeys) {
   Commit(control::TestResult("q", kFirst + 1, {}, {"192.0.2.7", "192.0.2.9", "10.0.0.1"}));
   const Asked asked = {{"query", "q"}, {"from", "1h"}, {"key", "192.0.2.0/24"}};

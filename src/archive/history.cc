@@ -13,22 +13,25 @@ namespace {
 
 using delivery::Batch;
 
-constexpr size_t kHistoryPageBytes = 1
-                                     << 20;  // A page ends with the batch that takes it past this.
+// A page ends with the batch that takes it past this.
+constexpr size_t kHistoryPageBytes = 1 << 20;
 constexpr int kBatchesPerPage = 16;
+// A page begins with few, as they may be large.
+constexpr size_t kResultsInFirstRead = 4;
 constexpr size_t kResultsPerRead = 32;
 
 // The next windows from `first` on under which the query may have a result, and the one after them.
 std::vector<Window> StoredWindows(const store::Cursors& cursors,
-                                  const std::vector<store::Entry>& repeats, Window first) {
+                                  const std::vector<store::Entry>& repeats, Window first,
+                                  size_t count) {
   std::vector<Window> windows;
   for (const auto& [name, cursor] : cursors.by_query) {
     for (Window at = std::max(first, cursor.first); at <= cursor.last; ++at) {
-      if (windows.size() < kResultsPerRead) {
+      if (windows.size() < count) {
         at = store::FindRepeated(repeats, name, at).value_or(at);
       }
       windows.push_back(at);
-      if (windows.size() > kResultsPerRead) return windows;
+      if (windows.size() > count) return windows;
     }
   }
   windows.push_back(kNever);
@@ -40,10 +43,15 @@ absl::StatusOr<Batch> DecodeResults(const store::TxnResult& read, Window first, 
   NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[0]));
   if (first < floor) return delivery::PastRetention(first, floor);
   Batch batch{.end = end};
+  size_t bytes = 0;
   for (const std::vector<store::Entry>& found : std::span(read.entries).subspan(1)) {
     if (found.empty()) continue;
     NP_ASSIGN_OR_RETURN(delivery::Record record, delivery::kResultLog.Decode(found[0]));
     batch.records.push_back(std::make_shared<const delivery::Record>(std::move(record)));
+    bytes += batch.records.back()->Bytes();
+    if (bytes < kHistoryPageBytes) continue;
+    batch.end = batch.records.back()->window + 1;
+    break;
   }
   return batch;
 }
@@ -62,7 +70,7 @@ void ReadResultKeys(store::Store& store, const std::string& query, Window first,
 }
 
 // The index of repeats holds every query's, so it is read only to pass windows that have no key.
-void ReadStoredResults(store::Store& store, const std::string& query, Window first,
+void ReadStoredResults(store::Store& store, const std::string& query, Window first, size_t count,
                        const control::Callback<Batch>& done) {
   const store::Txn survey{.then = store::CursorReadsOf({&query, 1})};
   store.Run(survey, [=, &store](const absl::StatusOr<store::TxnResult>& surveyed) {
@@ -70,9 +78,9 @@ void ReadStoredResults(store::Store& store, const std::string& query, Window fir
     if (!cursors.ok()) return done(cursors.status());
     const auto read_past = [=, &store](const absl::StatusOr<std::vector<store::Entry>>& repeats) {
       if (!repeats.ok()) return done(repeats.status());
-      ReadResultKeys(store, query, first, StoredWindows(*cursors, *repeats, first), done);
+      ReadResultKeys(store, query, first, StoredWindows(*cursors, *repeats, first, count), done);
     };
-    ReadResultKeys(store, query, first, StoredWindows(*cursors, {}, first),
+    ReadResultKeys(store, query, first, StoredWindows(*cursors, {}, first, count),
                    [=, &store](absl::StatusOr<Batch> batch) {
                      if (!batch.ok() || !batch->records.empty() || batch->end == kNever)
                        return done(std::move(batch));
@@ -235,7 +243,8 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
       delivery::ReadBatch(request_.feed, request_.queries, at_.stored, LegLast() + 1, kBatchBytes,
                           take);
     } else {
-      ReadStoredResults(context_.store, *request_.queries.begin(), at_.stored, take);
+      const size_t count = batches_ == 1 ? kResultsInFirstRead : kResultsPerRead;
+      ReadStoredResults(context_.store, *request_.queries.begin(), at_.stored, count, take);
     }
   }
 

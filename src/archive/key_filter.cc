@@ -51,19 +51,23 @@ std::string PartWithKey(const std::string& event) {
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> results,
-                                                       const std::string& key) {
+                                                       const std::string& key, bool fits_another) {
   TypedKey typed(key);
+  bool fits = fits_another;
+  absl::Status misfit;
   for (std::string& line : results) {
     // Most results are empty, and need no parsing once the key has been checked.
-    if (&line != results.data() && line.ends_with(R"("rows":[],"affected":[]})")) continue;
+    if (fits && line.ends_with(R"("rows":[],"affected":[]})")) continue;
     NP_ASSIGN_OR_RETURN(const ResultView result, ResultView::Parse(line));
-    const absl::StatusOr<Json> narrowed = typed.Narrow(result);
-    if (!narrowed.ok()) {
-      return BadInput("in the result of {}: {}", result.json().value("start", Json()).dump(),
-                      std::string(narrowed.status().message()));
+    if (const absl::StatusOr<Json> narrowed = typed.Narrow(result); narrowed.ok()) {
+      fits = true;
+      line = narrowed->dump();
+    } else if (misfit.ok()) {
+      misfit = BadInput("in the result of {}: {}", result.json().value("start", Json()).dump(),
+                        std::string(narrowed.status().message()));
     }
-    line = narrowed->dump();
   }
+  if (!fits) NP_RETURN_IF_ERROR(misfit);
   return results;
 }
 

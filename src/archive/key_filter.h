@@ -9,9 +9,11 @@
 namespace needlepoint::archive {
 
 // Each result keeps the key's rows, and the `affected` entries that bound it. It is exact if there
-// is no such entry. Bad input if the text is no key of one of the results.
+// is no such entry. An edit may change a query's key, so a result of which the text is no key stays
+// whole. Bad input if all do, unless it `fits_another` version.
 absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> results,
-                                                       const std::string& key);
+                                                       const std::string& key,
+                                                       bool fits_another = false);
 
 // The events may be of many queries, so one with other key columns is only left out.
 std::vector<std::string> EventsForKey(std::vector<std::string> events, const std::string& key);

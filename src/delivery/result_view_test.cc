@@ -104,6 +104,14 @@ TEST(WhyTest, FindsATextThatLooksLikeANamedColumn) {
   EXPECT_EQ(ViewOf(result).ParseKey("user=eve, 80").value()["user"], "eve");
 }
 
+TEST(WhyTest, FindsATextOfDigitsBesideAColumnOfNumbers) {
+  const query::Result result{.columns = {{"customer", Type::kText}, {"limit", Type::kNumber}},
+                             .rows = {{"1042", int64_t{500}}}};
+  EXPECT_EQ(Ask(result, "1042"), "present");
+  EXPECT_EQ(Ask(result, "500"), "present");
+  EXPECT_EQ(Ask(result, "7"), "absent");
+}
+
 TEST(WhyTest, PrefersTheTextAsItWasTyped) {
   const ResultView result = ViewOf({.columns = {{"word", Type::kText}}, .rows = {{" x"}, {"x"}}});
   EXPECT_EQ(result.ParseKey(" x").value()["word"], " x");

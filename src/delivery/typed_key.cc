@@ -132,8 +132,8 @@ bool IsMistypedAddress(const std::string& typed) {
          !ParsePrefix(text);
 }
 
-// The columns that one part of a key may be for, each with its value. An address or a number is a
-// text only if no other column can hold it.
+// The columns that one part of a key may be for, each with its value. An address is a text only
+// if no other column can hold it.
 std::vector<Json> PlacesOf(const std::vector<query::Column>& columns, const std::string& part) {
   const size_t equals = part.find('=');
   const bool is_named = equals != std::string::npos;
@@ -146,7 +146,9 @@ std::vector<Json> PlacesOf(const std::vector<query::Column>& columns, const std:
          ValuesOf(is_named ? part.substr(equals + 1) : part, column.type))
       (column.type == Type::kText ? texts : others).push_back({{column.name, value}});
   }
-  return others.empty() ? texts : others;
+  if (others.empty() || !ParsePrefix(Trimmed(part)))
+    others.insert(others.end(), texts.begin(), texts.end());
+  return others;
 }
 
 // Here every comma ends a value. It stops once there are too many.

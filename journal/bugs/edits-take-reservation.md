@@ -1,11 +1,12 @@
-# Without training, edits of older queries take a running query's reservation
+# Edits of older queries took a later one's reservation
 
-**Found by** an independent model tester of the fixes.
+**Who found it.** An independent model tester, who reviewed [an earlier fix](outage-forfeits-reservation.md).
 
-**How it showed.** After four edits, a later query had none of its 394 tuples. Its results stayed exact.
+**How it showed.** Without training, eight cheap queries were edited into costly ones, the newest first. A query that came after them went from 394 reserved tuples to none.
 
-**Cause.** Our own fix for reservations that an outage forfeited. It lets a reservation grow as if no later query had come, and an edit skips the trial.
+**Cause.** Each reservation grew to 30% of the budget as if no later query had come. Together they passed what the nodes can serve, and the excess was withheld from the newest.
 
-**Fix.** None yet. It came too late to test one, and the starvation that the first fix cured is worse. The tester suggests letting a reservation regain only what it once had.
+**Fix.** No reservation grows past what the nodes can serve beside all the others, less the margin. That also covers attacks that come one after another.
+We did not put edits on trial, as an edit during an attack would then cost a query its guarantee.
 
-**Test.** `ReservationsTest.KnownBugEditsOfOlderQueriesLeaveALaterOneItsReservation`.
+**Test.** `ReservationsTest.EditsOfOlderQueriesLeaveALaterOneItsReservation`.

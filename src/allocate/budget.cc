@@ -94,6 +94,14 @@ Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const 
   return ledger;
 }
 
+Ledger Ledger::OfGuarantees(const std::vector<AllocatedQuery>& queries, const Config& config) {
+  Ledger ledger(CapacityOf(config).served, CapacityOf(config).margin);
+  for (const AllocatedQuery& query : queries) {
+    if (!query.IsLate()) ledger.Hold(query.name, query.reservation);
+  }
+  return ledger;
+}
+
 Ledger Ledger::OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config) {
   Ledger ledger = OfReservations(queries, config);
   for (const AllocatedQuery& query : queries) {

@@ -33,6 +33,8 @@ class Ledger {
   // Late queries do not count, nor those that were admitted after `last`.
   static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config,
                                int64_t last = std::numeric_limits<int64_t>::max());
+  // Of all that the nodes can serve. Past that, some query's reservation would be withheld.
+  static Ledger OfGuarantees(const std::vector<AllocatedQuery>& queries, const Config& config);
   // Reservations grow only so far, so this also holds what whole queries take beyond them.
   static Ledger OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config);
   // Of the queries that expire, or of the standing ones.

@@ -293,7 +293,8 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Allocation& plan) con
 }
 
 // A reservation grows as if no later query had come, so that it regains what those were given
-// during a lull. Where there is too little, the queries have equal shares.
+// during a lull. But it never takes what they hold. Where there is too little, the queries have
+// equal shares.
 void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& plan) const {
   const Config& config = network_.config;
   const auto lack = [&](const Revised& one) {
@@ -307,8 +308,10 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& pl
   auto waiting = std::ssize(revisions);
   for (const Revised& one : revisions) {
     AllocatedQuery& query = plan.queries[one.index];
-    const int64_t left = Ledger::OfReservations(plan.queries, config, query.admission).left() -
-                         CapacityOf(config).margin;
+    const int64_t left =
+        std::min(Ledger::OfReservations(plan.queries, config, query.admission).left(),
+                 Ledger::OfGuarantees(plan.queries, config).left()) -
+        CapacityOf(config).margin;
     query.reservation += std::max<int64_t>(0, std::min(lack(one), left / waiting--));
   }
 }

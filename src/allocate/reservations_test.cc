@@ -5,7 +5,6 @@
 
 #include "allocate/budget.h"
 #include "allocate/planner.h"
-#include "base/known_bug.h"
 #include "split/test_inputs.h"
 
 namespace needlepoint::allocate {
@@ -100,7 +99,7 @@ TEST_F(ReservationsTest, AQueryRegainsWhatLaterOnesTookInALull) {
   EXPECT_EQ(WholeLater(), 10);
 }
 
-TEST_F(ReservationsTest, KnownBugEditsOfOlderQueriesLeaveALaterOneItsReservation) {
+TEST_F(ReservationsTest, EditsOfOlderQueriesLeaveALaterOneItsReservation) {
   Run(40, Exact(0));
   AddLater(8);
   Run(20, Exact(0), Exact(0));
@@ -121,7 +120,7 @@ TEST_F(ReservationsTest, KnownBugEditsOfOlderQueriesLeaveALaterOneItsReservation
     usage[fmt::format("later_{}", i)] = kOldTuples;
     least = std::min(least, reservation_of_steady());
   }
-  KNOWN_BUG(EXPECT_GE(least, 500));
+  EXPECT_GE(least, 500);
 }
 
 TEST_F(ReservationsTest, EditsKeepTheReservationAndTheCellsThatWereLearned) {

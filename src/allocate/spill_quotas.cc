@@ -19,6 +19,7 @@ constexpr double kLowestWorth = 1.0 / 4'096;
 
 constexpr int64_t kReserveDivisor = 5;   // Reserves take at most this part of what is not needed.
 constexpr int64_t kShelterDivisor = 16;  // Of the spare budget.
+constexpr int64_t kLentHeadroomDivisor = 16;
 
 // A flood that begins can empty the switch's pool for a moment. A quota of so many spills, and this
 // part of its peak, takes a region through that.
@@ -204,6 +205,25 @@ void Shelter(Claims& claims, const std::vector<bool>& shares, int64_t budget) {
   }
 }
 
+// On a small network each claim asks for room for every packet, so a few leave nothing unclaimed,
+// however idle the switch is. Late claims of that kind are lent a part of such headroom.
+void LendGuessedHeadroom(Claims& claims, int64_t budget) {
+  int64_t guessed = 0;
+  int64_t spare = Unneeded(claims, budget);
+  std::vector<SpillClaim*> late;
+  for (SpillClaim& claim : claims | std::views::join) {
+    if (claim.late) {
+      if (claim.unpaced && claim.peak > claim.need) late.push_back(&claim);
+      continue;
+    }
+    spare -= Usual(claim) + (claim.unpaced ? 0 : Headroom(claim));
+    if (claim.unpaced) guessed += Headroom(claim);
+  }
+  const int64_t lent = std::clamp<int64_t>(spare, 0, guessed) / kLentHeadroomDivisor;
+  for (SpillClaim* claim : late)
+    claim->need = std::min(claim->peak, claim->need + lent / std::ssize(late));
+}
+
 // In a table with earlier claims, a late one gets a quota of its own, out of what nobody claims.
 void KeepLateOutOfPools(Claims& claims, int64_t left) {
   for (const SpillClaim& claim : claims | std::views::join)
@@ -294,6 +314,7 @@ void DivideSpills(std::vector<std::vector<SpillClaim>> claims, int64_t budget,
   budget -= SetReserves(claims, budget, program);
   const std::vector<bool> shares = ChooseSharers(claims, budget, program);
   Shelter(claims, shares, budget);
+  LendGuessedHeadroom(claims, budget);
   KeepLateOutOfPools(claims, budget);
   const std::vector<Pool> pools = GrantPools(claims, Unneeded(claims, budget), shares);
   program.spill_pool = 0;

@@ -83,6 +83,16 @@ TEST(DivideSpills, ALateClaimGetsOnlyWhatIsUnclaimed) {
   EXPECT_THAT(Divide({{late}, {{0, 5'000, 5'000}}}, 1'000), ElementsAre(Pool(0), Pool(1'000)));
 }
 
+TEST(DivideSpills, GuessesAtASmallNetworksPeaksLeaveALateClaimSomeSpills) {
+  const SpillClaim guess{.usual = 100, .peak = 65'536, .unpaced = true};
+  SpillClaim late = guess;
+  late.late = true;
+  const auto tables = Lay({{late}, {guess, late}, {guess}}, 64'200).tables;
+  EXPECT_EQ(tables[0].regions[0].spill_quota, 2'000);
+  EXPECT_EQ(tables[1].regions[1].spill_quota, 2'000);
+  EXPECT_THAT(tables, ElementsAre(Pool(0), Pool(30'100), Pool(30'100)));
+}
+
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {
   const auto tables = Divide({{{80, 90, 90}, {80, 90, 90}}}, 100);
   EXPECT_THAT(tables[0].regions, testing::Each(Field(&Region::spill_quota, 80)));

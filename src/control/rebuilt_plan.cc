@@ -32,7 +32,8 @@ void PlanAfresh(allocate::Planner& planner, const Catalog& catalog, uint64_t sec
        queries, rebuilt);
 }
 
-// Drops the texts that the catalog lacks, and adds those that it has in the room that is left.
+}  // namespace
+
 void PlanRest(allocate::Planner& planner, const Catalog& catalog, Window from, Rebuilt& rebuilt) {
   std::map<std::string_view, Window> ends;
   for (const Catalog::Query& query : catalog.queries) ends[query.text] = query.last_window;
@@ -48,8 +49,6 @@ void PlanRest(allocate::Planner& planner, const Catalog& catalog, Window from, R
   }
   Take(planner.Admit(rebuilt.all, changes, from), queries, rebuilt);
 }
-
-}  // namespace
 
 std::vector<query::Query> CompileMissing(const std::vector<Catalog::Query>& listed,
                                          Rebuilt& rebuilt) {

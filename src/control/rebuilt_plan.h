@@ -26,7 +26,11 @@ std::vector<query::Query> CompileMissing(const std::vector<store::Catalog::Query
 // Plans the standing queries as a cluster's first ones.
 Rebuilt PlanStanding(allocate::Planner& planner, store::Catalog catalog, uint64_t secret);
 
-// Adds the catalog's other texts, and drops those that it lacks. Results are due for `owed`.
+// Drops the texts that the catalog lacks, and adds those that it has in the room that is left.
+void PlanRest(allocate::Planner& planner, const store::Catalog& catalog, Window from,
+              Rebuilt& rebuilt);
+
+// The same, if results are due for `owed`.
 void PlanOwed(allocate::Planner& planner, const store::Catalog& catalog, Window from,
               Timeline::Stretch owed, Rebuilt& rebuilt);
 

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "allocate/past.h"
+#include "allocate/search.h"
 #include "base/wire.h"
 #include "control/last_versions.h"
 #include "control/rebuilt_plan.h"
@@ -17,6 +19,9 @@ namespace {
 using allocate::AllocatedQuery;
 using allocate::Allocation;
 using store::Catalog;
+
+// Each admission is a layout of all the queries, so neighbours in age share one if there are more.
+constexpr size_t kMostAdmissions = 32;
 
 std::optional<int64_t> ShareFor(const plan::Members& members, const Config& config) {
   if (members.level < plan::kShareLevel) return std::nullopt;
@@ -50,14 +55,72 @@ void CarryOver(const Snapshot& base, Allocation& plan) {
   }
 }
 
+// The standing queries, by the request that admitted them, the oldest first and the late ones last.
+class Generations {
+ public:
+  Generations(const Catalog& catalog, const Allocation& plan) : members_(catalog.members) {
+    for (const Catalog::Query& query : catalog.queries) {
+      if (query.last_window == kNever)
+        ranked_[FindQuery(plan, query.name)->Rank()].push_back(query);
+    }
+  }
+
+  size_t size() const { return ranked_.size(); }
+  size_t Guaranteed() const {
+    return std::distance(ranked_.begin(), ranked_.lower_bound({/*late=*/true, 0}));
+  }
+
+  // The queries of the first `count`, but for those that have failed.
+  Catalog First(size_t count, const std::map<std::string, std::string>& failures) const {
+    Catalog catalog{.members = members_};
+    for (const auto& [rank, queries] : ranked_ | std::views::take(count)) {
+      std::ranges::copy_if(queries, std::back_inserter(catalog.queries),
+                           [&](const auto& query) { return !failures.contains(query.text); });
+    }
+    return catalog;
+  }
+
+ private:
+  std::optional<plan::Members> members_;
+  std::map<allocate::Seniority, std::vector<Catalog::Query>> ranked_;
+};
+
+// Queries that are sized together need less room, but there the cheapest win and not the oldest. So
+// only the oldest that all fit are planned like that, and the others then come in their turn.
+Rebuilt PlanByAge(allocate::Planner& planner, const Generations& generations, uint64_t secret,
+                  Window from) {
+  const size_t guaranteed = generations.Guaranteed();
+  const Catalog all = generations.First(guaranteed, {});
+  Rebuilt rebuilt = PlanStanding(planner, all, secret);
+  size_t planned = guaranteed;
+  if (!rebuilt.failures.empty() && guaranteed > 1) {
+    std::map<std::string, std::string> hopeless;  // They fail even alone.
+    for (const Catalog::Query& query : all.queries) {
+      if (!rebuilt.failures.contains(query.text)) continue;
+      const Catalog alone{.queries = {query}, .members = all.members};
+      hopeless.merge(PlanStanding(planner, alone, secret).failures);
+    }
+    rebuilt = PlanStanding(planner, generations.First(0, {}), secret);
+    planned = allocate::MostThatFit(guaranteed, [&](size_t count) {
+      Rebuilt tried = PlanStanding(planner, generations.First(count, hopeless), secret);
+      if (!tried.failures.empty()) return false;
+      rebuilt = std::move(tried);
+      return true;
+    });
+    rebuilt.failures = std::move(hopeless);
+  }
+  const size_t step = (generations.size() - planned) / kMostAdmissions + 1;
+  for (; planned < generations.size(); planned += step)
+    PlanRest(planner, generations.First(planned + step, rebuilt.failures), from, rebuilt);
+  return rebuilt;
+}
+
 Revision PlanAfresh(allocate::Planner& planner, const Snapshot& base, Window from) {
   Catalog catalog = MakeCatalog(*base.plan);
   std::erase_if(catalog.queries, [from](const auto& query) { return query.last_window < from; });
   std::ranges::stable_sort(catalog.queries, {}, &Catalog::Query::version);
-  Catalog guaranteed = catalog;
-  std::erase_if(guaranteed.queries,
-                [&](const auto& query) { return FindQuery(*base.plan, query.name)->IsLate(); });
-  Rebuilt rebuilt = PlanStanding(planner, std::move(guaranteed), base.plan->program.secret);
+  Rebuilt rebuilt =
+      PlanByAge(planner, Generations(catalog, *base.plan), base.plan->program.secret, from);
   PlanOwed(planner, catalog, from, {from, kNever}, rebuilt);
   catalog = SetAside(std::move(catalog), rebuilt.failures);
 

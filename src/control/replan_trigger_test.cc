@@ -47,6 +47,25 @@ TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAr
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
+TEST_F(ReplanTriggerTest, UnderLoweredLimitsTheNewerOfTwoRivalsFails) {
+  Start();
+  const auto add = [&](const char* name, const char* keys) {
+    Change(TestChange(fmt::format(
+        "query {} {{ packets | reduce n = count() by {} | filter n > 9 }}", name, keys)));
+  };
+  add("hopeless", "ipv6.src, ipv6.dst");
+  add("z_old", "ipv6.dst");
+  add("a_new", "ipv6.src");
+  add("b_new", "ipv6.src");
+  add("y_newest", "ipv6.dst");
+  cluster_.config.limits.parsed_field_bits = 200;
+  RestartAllAndReplan();
+  EXPECT_TRUE(Fits());
+  using testing::Key;
+  EXPECT_THAT(Latest()->catalog.failed,
+              testing::ElementsAre(Key("a_new"), Key("b_new"), Key("hopeless")));
+}
+
 TEST_F(ReplanTriggerTest, PlanningAfreshKeepsAnInheritedPast) {
   Start();
   ASSERT_TRUE(Submit({.level = 2}).ok());

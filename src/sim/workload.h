@@ -54,6 +54,9 @@ struct Workload {
   std::vector<query::Query> first_queries;
   std::vector<store::Entry> stored;       // What an earlier cluster left, in place of a first plan.
   std::vector<std::string> stream_zones;  // By node, or empty.
+  // In place of `packets` and `training`, for traffic that is too large to hold.
+  std::optional<Traffic> traffic;
+  std::function<TrafficSample()> sample;
 };
 
 Workload MakeWorkload(Dice dice, bool spans_time = false);

@@ -23,6 +23,7 @@ const T* PeerSays(const protocol::Message& message) {
 World::World(const Workload& workload, Dice dice, Tamper tamper)
     : workload_(workload),
       traffic_([&] {
+        if (workload.traffic) return *workload.traffic;
         Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, workload.packets);
         traffic.timeline = workload.cluster.timeline;
         return traffic;
@@ -44,7 +45,8 @@ std::shared_ptr<allocate::Planner> World::MakePlanner() const {
   const runtime::Cluster& cluster = workload_.cluster;
   return allocate::Planner::Create(
       cluster.config, cluster.topology,
-      MemorySample(cluster.topology, kWindowLength, workload_.training));
+      workload_.sample ? workload_.sample()
+                       : MemorySample(cluster.topology, kWindowLength, workload_.training));
 }
 
 void World::PublishFirstPlan() {

@@ -1,0 +1,68 @@
+// One twin of `python3 -m faults twins` on virtual time, where the machine's load plays no part.
+// Prints each result, and what it took, as JSON Lines.
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "base/file.h"
+#include "query/compile.h"
+#include "sim/world.h"
+#include "traffic/scenario.h"
+
+namespace needlepoint::sim {
+namespace {
+
+constexpr size_t kNewcomersPerWindow = 20;
+constexpr size_t kMaxQueryBytes = 1 << 20;
+
+void PrintUsage(const History&, Nanos, protocol::Message& message) {
+  const auto* report = std::get_if<protocol::UsageReport>(&message);
+  if (report == nullptr) return;
+  for (const protocol::UsageReport::Entry& entry : report->entries) {
+    fmt::print("{{\"query\":\"{}\",\"window\":{},\"tuples\":{}}}\n", entry.query, report->window,
+               entry.usage.tuples);
+  }
+}
+
+absl::Status Run(const std::vector<std::string>& args) {
+  uint64_t seed = 0;
+  if (args.size() < 2 || !absl::SimpleAtoi(args[1], &seed))
+    return BadInput("usage: twins_bench SCENARIO SEED [NEWCOMERS.npq]");
+  NP_ASSIGN_OR_RETURN(const auto scenario,
+                      traffic::Scenario::Load(args[0], {.first_window = kFirstWindow}));
+  const Traffic traffic = scenario->traffic();
+  Workload workload{.cluster = {scenario->config(), traffic.topology, traffic.timeline},
+                    .traffic = traffic,
+                    .sample = [&] { return scenario->SampleTraining(kMaxTrainingPackets); }};
+  NP_ASSIGN_OR_RETURN(workload.first_queries, query::Compile({scenario->Queries()}));
+  std::vector<query::Query> newcomers;
+  if (args.size() > 2) {
+    NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(args[2], kMaxQueryBytes));
+    NP_ASSIGN_OR_RETURN(newcomers, query::Compile({{args[2], text}}));
+  }
+
+  World world(workload, Dice(seed), PrintUsage);
+  world.conditions().one_way = 2 * kMillisecond;
+  size_t added = 0;
+  for (Window window = kFirstWindow; window <= traffic.timeline.stretches.back().last; ++window) {
+    world.time().RunUntil(CloseOf(window));
+    control::Request request{.id = std::to_string(window)};
+    for (; added < newcomers.size() && request.changes.size() < kNewcomersPerWindow; ++added)
+      request.changes.push_back({newcomers[added].name, newcomers[added]});
+    if (!request.changes.empty())
+      world.Find({Role::kPlanner, 0})->AsPlanner().Submit(std::move(request), [](const auto&) {});
+  }
+  world.time().RunFor(2 * kWindowLength);
+  for (const History::Commit& commit : world.history().commits)
+    fmt::print("{}\n", commit.result.line);
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace needlepoint::sim
+
+int main(int argc, char** argv) {
+  spdlog::set_level(spdlog::level::off);
+  const absl::Status status = needlepoint::sim::Run({argv + 1, argv + argc});
+  if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());
+  return status.ok() ? 0 : 1;
+}

@@ -29,12 +29,6 @@ constexpr Window kWindowsAheadToRewind = 1;
 constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 
-// Its name's packets then go to another host. Only after a restore is it asked about such a window.
-bool HasMovedAway(const plan::Members& members, uint32_t id, Window window) {
-  return id < members.switches.size() && !members.switches[id].ServesFrom(window) &&
-         !members.SwitchesNamed(members.topology.switches[id].name, window).empty();
-}
-
 }  // namespace
 
 SwitchNode::SwitchNode(const runtime::Cluster& cluster, uint32_t index,
@@ -177,6 +171,7 @@ void SwitchNode::StepOnClock() {
     gap_through_ = WindowAt(now);
     spoiled_through_ = std::min(spoiled_through_, gap_through_);
     dropped_through_.clear();
+    moved_after_ = kNever;
     must_reopen_ = true;
     skip_to_ = now;
     MoveTo(WindowAt(now));
@@ -333,8 +328,20 @@ void SwitchNode::Peek() {
   });
 }
 
+// Its name's packets then go to another host. Only after a restore is it asked about such a window,
+// and the restored plans may have reached it by then.
+bool SwitchNode::HasMovedAway(const plan::Members& members) {
+  if (index_ >= members.switches.size() || members.switches[index_].terms.empty()) return false;
+  const plan::Member::Term& term = members.switches[index_].terms.back();
+  if (moved_after_ < term.first && term.first <= window_) moved_after_ = kNever;
+  if (term.last < window_ &&
+      !members.SwitchesNamed(members.topology.switches[index_].name, window_).empty())
+    moved_after_ = term.last;
+  return window_ > moved_after_;
+}
+
 void SwitchNode::Seal(Window next) {
-  if (offered_ && HasMovedAway(offered_->members, index_, window_)) MarkGap(window_);
+  if (offered_ && HasMovedAway(offered_->members)) MarkGap(window_);
   pump_.Seal(
       [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
         const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);

@@ -100,6 +100,7 @@ class SwitchNode : public runtime::Node {
                std::optional<Pump::Opening> opening);
   void Run(Nanos until);
   void Peek();
+  bool HasMovedAway(const plan::Members& members);
   void Seal(Window next);
 
   void NoteClock(Nanos now);
@@ -128,6 +129,7 @@ class SwitchNode : public runtime::Node {
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
   Nanos shed_until_ = 0;
+  Window moved_after_ = kNever;
   Window gap_through_ = kBeforeAll;             // Windows up to this one lack packets.
   Window spoiled_through_ = kBeforeAll;         // And up to this one they may hold others' packets.
   std::map<Window, uint64_t> dropped_through_;  // Packets, by the last window that they may be of.

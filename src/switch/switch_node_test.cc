@@ -84,7 +84,8 @@ class SwitchNodeTest : public testing::Test {
     Publish(from, program);
   }
   void Publish(Window from, const program::Program& program) {
-    const plan::Plan plan{kFirst + from, *emulator::Placed(program)};
+    plan::Plan plan{kFirst + from, *emulator::Placed(program)};
+    plan.members = members_;
     const store::Publication publication =
         store::PreparePlan(plan, {}, head_ ? &*head_ : nullptr, from + 100);
     for (const store::Txn& txn : publication.body) ASSERT_TRUE(database_.Apply(txn).ok());
@@ -158,6 +159,7 @@ class SwitchNodeTest : public testing::Test {
   std::optional<store::PlanHead> head_;
   uint64_t pulls_ = 0;
   bool live_ = false;
+  plan::Members members_;
   Faults faults_;
   Traffic traffic_;
   runtime::Cluster cluster_;
@@ -545,6 +547,19 @@ TEST_F(SwitchNodeTest, ALiveSwitchThatIsAWindowBehindCountsWhatItDrops) {
     ASSERT_TRUE(section.dropped && section.summary);
     EXPECT_GE(section.summary->packets + *section.dropped, kPacketsPerWindow);
   }
+}
+
+TEST_F(RunningSwitchTest, AfterAMoveItVouchesForNothingUntilItIsMovedBack) {
+  const auto publish = [&](Window from, std::vector<plan::Member> switches) {
+    members_ = {{.switches = {switches.size(), {"s", 0}}, .sites = {"s"}}, std::move(switches)};
+    Publish(from);
+    RunTo(static_cast<double>(from) + 1.1);
+  };
+  publish(2, {{"here:1", {{0, kFirst + 1}}}, {"there:1", {{kFirst + 2}}}});
+  publish(4, {{"here:1"}});  // As a restore has it.
+  publish(6,
+          {{"here:1", {{0, kFirst + 1}, {kFirst + 6}}}, {"there:1", {{kFirst + 2, kFirst + 5}}}});
+  EXPECT_EQ(States(0, 6), "CCPPPPC");
 }
 
 TEST_F(RunningSwitchTest, AStepBackSpoilsTheWindowsThatItTouches) {

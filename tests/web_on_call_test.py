@@ -139,6 +139,14 @@ class HistoryTest(OnCallTestCase):
         self.see("#graph h2", "/1the sums")
         self.see("#graph h3", "n peak ")
 
+    def test_a_graph_has_the_long_window_around_its_times(self):
+        self.start_quiet()
+        self.add("query long every 4s { packets | reduce n = count() }")
+        last = json.loads(self.succeed("watch", "long", "--count=1", "--json"))["window"]
+        place = f"view=history&graph=long&from={last - 2}&to={last - 1}"
+        self.browser.execute_script("location.hash = arguments[0]", place)
+        self.see("#graph h3", "n peak ")
+
     def answer_history_with(self, pages, place):
         """Each request gets the next of its kind's pages, and fails once there is none."""
         script = """

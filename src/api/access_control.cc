@@ -34,6 +34,10 @@ bool NamesLoopback(const std::string& host) {
 
 }  // namespace
 
+bool HasNamedToken(const Call& call) {
+  return absl::StrContains(call.Header("authorization"), ' ' + kSecretPrefix);
+}
+
 std::string NewSecret() { return kSecretPrefix + net::RandomHex(kSecretBytes); }
 
 std::string Sha256Of(std::string_view secret) {

@@ -15,6 +15,7 @@ enum class Access : uint8_t { kAnyone, kRead, kWrite, kManage };
 
 // Of a named token. It is random, so a plain hash hides it.
 std::string NewSecret();
+bool HasNamedToken(const Call& call);  // Valid or not.
 std::string Sha256Of(std::string_view secret);
 
 // By the labels of that result or alert event, which are those that its query had then.

@@ -29,6 +29,8 @@ struct Call {
   bool writes = false;
   bool is_public = true;  // It needs no token.
   control::Caller caller;
+  // With a refusal that may rest on old news. Once it calls back, the call is screened once more.
+  std::function<void(std::function<void()>)> catch_up;
 
   // Empty if it is not there.
   std::string Header(const std::string& name) const;

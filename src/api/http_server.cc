@@ -152,7 +152,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     ErrorCode gone;
     call_.peer = socket_->tcp().remote_endpoint(gone).address().to_string();
     call_.from_another_user = net::IsFromAnotherUser(*socket_);
-    if (std::optional<Reply> refusal = server_->handlers.screen(call_)) return Send(*refusal);
+    std::optional<Reply> refusal = server_->handlers.screen(call_);
+    if (!call_.catch_up) return Admit(std::move(refusal));
+    std::exchange(call_.catch_up, nullptr)([self = shared_from_this()] {
+      if (!self->closed_) self->Admit(self->server_->handlers.screen(self->call_));
+    });
+  }
+
+  void Admit(std::optional<Reply> refusal) {
+    if (refusal) return Send(*std::move(refusal));
     if (!call_.is_public) {
       if (!MayHoldConnection()) {
         return Send(Reply::Error(

@@ -122,8 +122,11 @@ std::optional<Reply> Routes::Screen(Call& call) {
   const Nanos now =
       std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
   if (auto refusal =
-          access_control_.Check(call, route ? route->access : Access::kRead, now, &tokens_))
+          access_control_.Check(call, route ? route->access : Access::kRead, now, &tokens_)) {
+    if (refusal->status == 401 && HasNamedToken(call))
+      call.catch_up = std::bind_front(&control::TokenBook::CatchUp, &tokens_);
     return refusal;
+  }
   if (route == nullptr) return NotFound("there is no such route; /openapi.json lists them");
   if (call.caller.IsLimited() && !route->heeds_label) {
     return Reply::Error(

@@ -438,6 +438,23 @@ TEST_F(ServerTest, ACustomerLeavesConnectionsAndStreamsForOthers) {
   OnLoop([&] { server.reset(); });
 }
 
+TEST_F(ServerTest, ANewTokenWorksAtAPlannerWhoseCopyLags) {
+  Start();
+  const auto ask = [&](const std::string& secret) {
+    return Http("GET /v1/queries", "Authorization: Bearer " + secret + "\r\n");
+  };
+  ASSERT_THAT(Http("GET /v1/queries"), Status(200));
+  const std::string secret = NewSecret();
+  OnLoop([&] { planners_[0]->store.waits_lag = 600 * kSecond; });
+  std::swap(addresses_[0], addresses_[1]);
+  ASSERT_THAT(Http("POST /v1/tokens/new", "Content-Type: application/json\r\n",
+                   Json({{"sha256", Sha256Of(secret)}}).dump()),
+              Status(200));
+  std::swap(addresses_[0], addresses_[1]);
+  EXPECT_THAT(ask(secret), Status(200));
+  EXPECT_THAT(ask(NewSecret()), Status(401));
+}
+
 TEST_F(ServerTest, AStreamDoesNotResumeAcrossARestore) {
   Start();
   net::asio::ip::tcp::socket socket = Send("GET /v1/results HTTP/1.1\r\nHost: localhost\r\n\r\n");

@@ -93,6 +93,30 @@ absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
                     : absl::UnavailableError("this planner cannot read the tokens from the store");
 }
 
+void TokenBook::CatchUp(std::function<void()> done) {
+  waiting_.push_back(std::move(done));
+  if (!catching_up_) CatchUpForWaiting();
+}
+
+// Anybody can cause this, so one reading serves many, and takes all tokens only after a change.
+void TokenBook::CatchUpForWaiting() {
+  catching_up_ = !waiting_.empty();
+  if (!catching_up_) return;
+  const auto finish = [this, served = std::exchange(waiting_, {})] {
+    for (const std::function<void()>& done : served) done();
+    CatchUpForWaiting();
+  };
+  const auto take_log = [this, finish](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok() || read->entries[0].empty() || read->entries[0][0].modified <= caught_up_)
+      return finish();
+    List([this, finish, revision = read->revision](const auto& tokens) {
+      if (tokens.ok()) caught_up_ = revision;
+      finish();
+    });
+  };
+  context_.store.Run({.then = {ChangeLog::Read()}, .for_client = true}, take_log);
+}
+
 void TokenBook::Take(const std::vector<store::Entry>& entries) {
   const size_t revoked_before = revoked_.size();
   for (const store::Entry& entry : entries) {

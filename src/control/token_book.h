@@ -46,6 +46,9 @@ class TokenBook {
   // cannot, and otherwise kUnauthenticated.
   absl::StatusOr<Caller> Find(const std::string& sha256) const;
 
+  // Calls back once the copy has every token that was made before now, or the store has failed.
+  void CatchUp(std::function<void()> done);
+
   // The names of the labels that its tokens are or were limited to. None if it may be out of date.
   std::optional<std::set<std::string>> Labels() const;
 
@@ -63,6 +66,7 @@ class TokenBook {
 
   void Load();
   void CheckContact();
+  void CatchUpForWaiting();
   void Follow(store::Revision after);
   void Take(const std::vector<store::Entry>& entries);
   void RevokeAgain(const Caller& caller);
@@ -74,6 +78,9 @@ class TokenBook {
   const std::filesystem::path revoked_file_;
   std::set<std::string> revoked_;  // Hashes.
   bool following_ = false;
+  std::vector<std::function<void()>> waiting_;  // For the next reading.
+  bool catching_up_ = false;
+  store::Revision caught_up_ = 0;
   Nanos last_contact_ = 0;  // On the steady clock.
   std::map<std::string, std::pair<store::Revision, Token>> by_name_;
   std::map<std::string, Caller> valid_;  // By hash.

@@ -9,7 +9,8 @@ const MAX_SLICES = 100;
 const DRAWING_GAP_MS = 500;
 
 // The API gives the oldest first, so this asks for slices of the time, the newest first.
-// `sink` has `add(item)`, and may have `isFull()`. `changed` is called as it fills, and at the end.
+// `sink` has `add(item)`, and may have `isFull()`. If it has an `endTime`, it also gets a long window
+// that was still open then. `changed` is called as it fills, and at the end.
 export class Reading {
   isDone = false;
   isCancelled = false;
@@ -40,7 +41,8 @@ export class Reading {
         this.stoppedAt = to + 1;
         return;
       }
-      await this.readSlice({ from: Math.max(first, to - length + 1), to });
+      const from = Math.max(first, to - length + 1);
+      await this.readSlice({ from, to: (to === last && this.sink.endTime) || to });
     }
   }
 

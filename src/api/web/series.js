@@ -31,6 +31,10 @@ export class Series {
     return this.isGroup || pairs.length === 0 ? {} : { key: pairs.join(",") };
   }
 
+  get endTime() {
+    return new Date((this.range.last + 0.5) * this.windowSeconds * 1000).toJSON();
+  }
+
   stepOf(window) {
     return Math.floor((window - this.range.first) / this.stepWindows);
   }
@@ -61,7 +65,8 @@ export class Series {
     const entries = own.length > 0 ? own : covering;
     const bounds = this.boundsIn(result, rows, entries);
     const windows = Math.round((result.seconds ?? this.windowSeconds) / this.windowSeconds);
-    for (let i = Math.max(0, this.stepOf(window - windows + 1)); i <= this.stepOf(window); ++i) {
+    const lastStep = this.stepOf(Math.min(window, this.range.last));
+    for (let i = Math.max(0, this.stepOf(window - windows + 1)); i <= lastStep; ++i) {
       const step = (this.steps[i] ??= { results: 0, present: 0, inDoubt: 0, window, peaks: new Map() });
       ++step.results;
       if (rows.length > 0 && step.present++ === 0) step.window = window;

@@ -128,6 +128,7 @@ class Blocker:
         for rule in self.announced - set(wanted):
             if self.change("del", rule):
                 self.announced.remove(rule)
+        reported, self.over_cap = self.over_cap, set()
         for rule in wanted:
             if rule in self.announced:
                 continue
@@ -135,9 +136,10 @@ class Blocker:
                 self.announced.add(rule)  # First, so that a stop in between withdraws it.
                 if not self.change("add", rule):
                     self.announced.remove(rule)
-            elif rule not in self.over_cap:
-                logging.warning("over the cap: %s", " ".join(rule[1:]))
-        self.over_cap = set(wanted) - self.announced
+            else:
+                self.over_cap.add(rule)
+        for rule in self.over_cap - reported:
+            logging.warning("over the cap: %s", " ".join(rule[1:]))
 
     def step(self) -> None:
         attacks = list(self.attacks.values())

@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import runpy
 import signal
 import subprocess
 import time
+import unittest
 from collections import Counter
 from pathlib import Path
 
@@ -166,3 +168,13 @@ class InspectTest(ClusterTestCase):
         send(alert("11.0.0.0/8"), "11.0.0.0/8")
         blocker.send_signal(signal.SIGHUP)
         send(alert(suspected), f"blocked destination {suspected}")
+
+
+class BlockerTest(unittest.TestCase):
+    def test_a_rule_that_gobgp_refuses_keeps_no_other_victim_waiting(self):
+        blocker = runpy.run_path(EXAMPLES / "block_with_gobgp.py")["Blocker"]([], 1, "")
+        blocker.change = lambda verb, rule: rule != ("ipv4", "bad")
+        blocker.announce_only([("ipv4", "bad")])
+        self.assertEqual(blocker.over_cap, set())
+        blocker.announce_only([("ipv4", "first"), ("ipv4", "second")])
+        self.assertEqual(blocker.over_cap, {("ipv4", "second")})

@@ -5,6 +5,7 @@
 
 #include "archive/disk.h"
 #include "base/file.h"
+#include "base/hash.h"
 
 namespace needlepoint::deploy {
 namespace {
@@ -17,6 +18,18 @@ struct HistoryOwner {
   std::string address;
   std::string cluster_id;
 };
+
+std::string FormatMark(const HistoryOwner& owner) {
+  const std::string lines = owner.address + '\n' + owner.cluster_id + '\n';
+  return fmt::format("{}{:016x}", lines, HashBytes(lines));
+}
+
+// A damaged mark is as none.
+std::optional<HistoryOwner> ParseMark(const std::string& mark) {
+  const std::pair<std::string, std::string> lines = absl::StrSplit(mark, '\n');
+  const HistoryOwner owner{lines.first, lines.second};
+  return mark == FormatMark(owner) ? std::optional(owner) : std::nullopt;
+}
 
 fs::path NumberedHistory(const fs::path& dir, size_t number) {
   return dir / fmt::format("history-{}", number);
@@ -32,13 +45,8 @@ std::map<size_t, std::optional<HistoryOwner>> HistoryOwnersIn(const fs::path& di
     if (!absl::SimpleAtoi(name.substr(name.find('-') + 1), &number) ||
         NumberedHistory(dir, number).filename() != name)
       continue;
-    std::optional<HistoryOwner>& owner = owners[number];
-    if (const auto mark = ReadFile(entry.path() / archive::kOwnerFile, kMaxHistoryMarkBytes);
-        mark.ok()) {
-      const std::pair<std::string, std::string> lines =
-          absl::StrSplit(*mark, absl::MaxSplits('\n', 1));
-      owner = {lines.first, lines.second};
-    }
+    owners[number] =
+        ParseMark(ReadFile(entry.path() / archive::kOwnerFile, kMaxHistoryMarkBytes).value_or(""));
   }
   return owners;
 }
@@ -54,7 +62,7 @@ absl::StatusOr<HistoryFolder> HistoryFolder::Find(const ClusterFile& cluster, ui
     const fs::path path = NumberedHistory(dir, number);
     const bool unmarked = owners.contains(number) && !owners.at(number);
     const auto files = unmarked ? archive::OpenFolder(path, 0)->List() : archive::Disk::Sizes{};
-    return HistoryFolder{path, address + '\n' + cluster.id, has_run,
+    return HistoryFolder{path, FormatMark({address, cluster.id}), has_run,
                          !files.ok() || !files->empty()};
   };
   const auto is_free = [&](const std::optional<HistoryOwner>& owner) {

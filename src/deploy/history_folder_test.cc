@@ -35,6 +35,21 @@ TEST_F(HistoryFolderTest, AnotherClustersIsRefusedAndNeverCleared) {
   EXPECT_TRUE(std::filesystem::is_empty(dir_.path()));
 }
 
+TEST_F(HistoryFolderTest, ADamagedMarkLeavesItToTheStoreWhoseItIs) {
+  const HistoryFolder folder = Find(0);
+  Start(0);
+  ASSERT_TRUE(ReplaceFile(folder.path / "old.segment", "").ok());
+  std::string flipped = folder.mark;
+  flipped[flipped.find("real")] ^= 4;
+  for (const std::string& mark : {flipped, std::string()}) {
+    ASSERT_TRUE(ReplaceFile(folder.path / "owner", mark).ok());
+    const auto found = HistoryFolder::Find(cluster_, 0, dir_.path());
+    ASSERT_EQ(found.status(), absl::OkStatus());
+    EXPECT_EQ(found->path, folder.path);
+    EXPECT_TRUE(found->in_doubt);
+  }
+}
+
 TEST_F(HistoryFolderTest, ItFollowsItsPlannerThroughTheClusterFile) {
   EXPECT_EQ(Start(1), "history-1");
   cluster_.planners.erase(cluster_.planners.begin());

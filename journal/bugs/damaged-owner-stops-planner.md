@@ -4,7 +4,7 @@
 
 **How it showed.** With one bit of `history-N/owner` flipped, the planner did not start, and advised deleting the folder.
 
-**Cause.** The mark, which [our own fix](other-cluster-wipes-history.md) added, had no checksum.
+**Cause.** The mark, which [our own fix](history-folder-by-number.md) added, had no checksum.
 
 **Fix.** It has one. A folder with a damaged mark is treated as one of an earlier release, whose files the store must know.
 

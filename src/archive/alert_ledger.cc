@@ -16,7 +16,7 @@ constexpr int64_t kBeatsBetweenPlanners = 5;
 constexpr int64_t kMostBeatsToCatchUp = 30;
 constexpr int64_t kBeatsBetweenCopies = 60;  // Events are missed while the store is away.
 
-enum LedgerRead : uint8_t { kStoreEpoch, kOpenStates, kAlerterCursor, kAlertedTo };
+enum LedgerRead : uint8_t { kStoreEpoch, kOpenStates, kAlerterCursor, kAlertedTo, kDrainState };
 
 struct LedgerFile {
   std::string epoch;
@@ -25,6 +25,17 @@ struct LedgerFile {
 
 std::string EpochIn(const store::TxnResult& read) {
   return read.entries[kStoreEpoch].empty() ? "" : read.entries[kStoreEpoch][0].value;
+}
+
+std::vector<store::Entry> StatesIn(const store::TxnResult& read) {
+  std::vector<store::Entry> states = read.entries[kOpenStates];
+  std::ranges::copy(read.entries[kDrainState], std::back_inserter(states));
+  return states;
+}
+
+std::string StateKeyOf(const std::string& query) {
+  const std::string drains = delivery::kDrainAlertsKey;
+  return drains.ends_with('/' + query) ? drains : std::string(delivery::kAlertStatePrefix) + query;
 }
 
 OpenAlerts UnpackStates(const std::vector<store::Entry>& states) {
@@ -44,6 +55,13 @@ bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
     if (!alert.started ||
         (open != alerts.by_key.end() && open->second.started && open->second.since == alert.since))
       continue;
+    // Receivers have seen the backup's alert end and this one start, so this one goes on.
+    if (open != alerts.by_key.end() && open->second.started && open->second.since < alert.since &&
+        alerts.labels == lost.labels) {
+      open->second = alert;
+      added = true;
+      continue;
+    }
     added |= alerts.owed_ends.try_emplace(key, alert, "restored").second;
     alerts.owed_labels = lost.labels;
     if (!alerts.by_key.empty()) continue;
@@ -57,19 +75,19 @@ bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
 
 // As many as fit. Writing the alerter's cursor makes it read the states again.
 store::Txn OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read, Window present) {
-  OpenAlerts open = UnpackStates(read.entries[kOpenStates]);
+  OpenAlerts open = UnpackStates(StatesIn(read));
   store::Txn txn;
   size_t bytes = 0;
   for (const auto& [query, lost] : orphans) {
     if (bytes > store::kMaxTxnBytes / 2 || txn.then.size() > store::kMaxTxnOperations / 2) break;
     if (!OweEnds(lost, present, open[query])) continue;
-    txn.then.push_back(store::Put(std::string(delivery::kAlertStatePrefix) + query,
-                                  control::PackRecord(open[query])));
+    txn.then.push_back(store::Put(StateKeyOf(query), control::PackRecord(open[query])));
     bytes += txn.then.back().value.size();
   }
   if (txn.then.empty()) return txn;
   const store::Entry& cursor = read.entries[kAlerterCursor].at(0);
-  txn.conditions = {store::UnchangedSince({cursor.key}, read.revision)};
+  txn.conditions = {store::UnchangedSince({cursor.key}, read.revision),
+                    store::UnchangedSince({delivery::kDrainAlertsKey}, read.revision)};
   txn.then.push_back(store::Put(cursor.key, cursor.value));
   return txn;
 }
@@ -137,7 +155,8 @@ void AlertLedger::Look() {
   const store::Txn reads{
       .then = {store::Get({store::kEpochKey}),
                store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
-               store::Get({delivery::kAlertCursorKey}), delivery::kEventLog.settled.Read()}};
+               store::Get({delivery::kAlertCursorKey}), delivery::kEventLog.settled.Read(),
+               store::Get({delivery::kDrainAlertsKey})}};
   context_.store.Run(reads, [this](const absl::StatusOr<store::TxnResult>& read) {
     if (read.ok() && EpochIn(*read) == epoch_) orphans_.clear();
     if (read.ok() && orphans_.empty()) return Save(*read);
@@ -149,7 +168,7 @@ void AlertLedger::Look() {
 
 // The archiver reports a disk that fails.
 void AlertLedger::Save(const store::TxnResult& read) {
-  const LedgerFile file{EpochIn(read), read.entries[kOpenStates]};
+  const LedgerFile file{EpochIn(read), StatesIn(read)};
   context_.ComputeApart(
       kWritingLane,
       std::bind_front(&Disk::Write, disk_, std::string(kLedgerFile), wire::Encode(file)),

@@ -10,25 +10,43 @@ namespace {
 
 constexpr size_t kSegmentsPerBatch = 64;
 
+// The window after the last that had a result at that revision, or 0 if the store cannot tell.
+void ReadResultsEnd(store::Store& store, store::Revision revision,
+                    const control::Callback<Window>& done) {
+  if (revision == 0) return done(0);
+  store::Txn txn{.then = store::CursorReads()};
+  for (store::Operation& get : txn.then) get.as_of = revision;
+  store.Run(std::move(txn), [done](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok()) return absl::IsOutOfRange(read.status()) ? done(0) : done(read.status());
+    const store::Cursors cursors = store::DecodeCursors(*read).value_or(store::Cursors{});
+    Window end = 0;
+    for (const auto& [query, cursor] : cursors.by_query) end = std::max(end, cursor.last + 1);
+    done(end);
+  });
+}
+
 }  // namespace
 
-void Archive::Survey(Done done, bool for_client, bool with_repeats) {
-  context_.store.Run(Inventory::Reads(for_client, with_repeats),
-                     [=, this](const absl::StatusOr<store::TxnResult>& read) {
-                       if (!read.ok() || read->revision < inventory_.revision)
-                         return done(read.status());
-                       absl::StatusOr<Inventory> next =
-                           Inventory::Decode(*read, context_.cluster.config.planner_nodes,
-                                             context_.cluster.planner_zones);
-                       if (!next.ok()) return done(next.status());
-                       if (disk_ && next->lineage.id == 0 && !with_repeats)
-                         return Survey(done, for_client, true);
-                       if (!disk_) next->lineage.start = next->floor;
-                       Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
-                       before.start = std::max(before.start, inventory_.lineage.start);
-                       if (before != inventory_.lineage) MakePieces();
-                       done(absl::OkStatus());
-                     });
+void Archive::Survey(Done done, bool for_client, std::optional<Window> backup_end) {
+  const auto take = [=, this](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok() || read->revision < inventory_.revision) return done(read.status());
+    absl::StatusOr<Inventory> next =
+        Inventory::Decode(*read, context_.cluster.config.planner_nodes,
+                          context_.cluster.planner_zones, backup_end.value_or(0));
+    if (!next.ok()) return done(next.status());
+    if (disk_ && next->lineage.id == 0 && !backup_end) {
+      return ReadResultsEnd(context_.store, next->epoch_revision,
+                            [=, this](const absl::StatusOr<Window>& end) {
+                              end.ok() ? Survey(done, for_client, *end) : done(end.status());
+                            });
+    }
+    if (!disk_) next->lineage.start = next->floor;
+    Lineage before = std::exchange(inventory_, *std::move(next)).lineage;
+    before.start = std::max(before.start, inventory_.lineage.start);
+    if (before != inventory_.lineage) MakePieces();
+    done(absl::OkStatus());
+  };
+  context_.store.Run(Inventory::Reads(for_client, /*with_repeats=*/backup_end.has_value()), take);
 }
 
 uint64_t Archive::Bytes() const {

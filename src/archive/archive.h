@@ -27,8 +27,8 @@ class Archive : public delivery::OlderRecords {
 
   bool has_disk() const { return disk_ != nullptr; }
 
-  // Reads the inventory again.
-  void Survey(Done done, bool for_client = false, bool with_repeats = false);
+  // Reads the inventory again. It finds `backup_end` by itself, when a new lineage needs that.
+  void Survey(Done done, bool for_client = false, std::optional<Window> backup_end = std::nullopt);
   const Inventory& inventory() const { return inventory_; }
 
   Windows Held(Layer layer = Layer::kCurrent) const {

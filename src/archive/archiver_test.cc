@@ -1,6 +1,7 @@
 #include "archive/test_archives.h"
 #include "base/known_bug.h"
 #include "base/time_format.h"
+#include "control/packed_record.h"
 #include "planner/archived_ends.h"
 #include "planner/rewind.h"
 #include "timekeeping/stored_time.h"
@@ -433,7 +434,7 @@ class RestoredTest : public ArchivesTest {
 
   // Planner 2 sleeps through it.
   void Restore(const Backup& backup) {
-    const Window archived = upper(Node().archive().Held());
+    const Window archived = upper(Node().archive().Held() + Span(0, 1));
     first_results_.insert(results_.begin(), results_.lower_bound({archived, ""}));
     for (const std::string& event : Committed("", 0, archived - 1)) all_events_.insert(event);
     planners_ = {};
@@ -546,6 +547,72 @@ TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {
       ended.insert(event["id"].dump());
   }
   EXPECT_EQ(ended, started);
+}
+
+TEST_F(RestoredTest, GoingBackToALaterBackupGivesItsOwnResults) {
+  cluster_.config.retention = 60 * kLength;
+  Start();
+  Play(5);
+  const Backup early = TakeBackup();
+  Play(20);
+  const Backup late = TakeBackup();
+  const Lines delivered = Committed("a");
+  Restore(early);
+  Play(70);
+  Restore(late);
+  for (int turn = 0; turn < 2; ++turn) {
+    Play(5 + 80 * turn);
+    EXPECT_EQ(History(0, "a", kFirst, kFirst + 24).value(), delivered);
+  }
+}
+
+TEST_F(RestoredTest, ASecondAttackOnAVictimKeepsItsAlertThoughTheBackupHasTheFirstOnes) {
+  Start();
+  attacked_ = true;
+  Play(5);
+  const Backup backup = TakeBackup();
+  attacked_ = false;
+  Play(40);
+  const Window second = next_;
+  attacked_ = true;
+  Play(3);
+  Restore(backup);
+  Play(15);
+  attacked_ = false;
+  const Window over = next_;
+  Play(30);
+  std::vector<Window> ended;
+  for (const std::string& line : Committed("", second)) {
+    const auto event = nlohmann::json::parse(line);
+    if (event["event"] != "end" || line.find("192.0.2.1") == std::string::npos) continue;
+    ended.push_back(event["since_window"]);
+    EXPECT_GE(event["window"], over);
+  }
+  EXPECT_EQ(ended, std::vector{second});
+}
+
+TEST_F(RestoredTest, ADrainThatBeganSinceTheBackupGetsAnEnd) {
+  cluster_.config.drain_after = 3'600 * kSecond;
+  Start();
+  Play(5);
+  const Backup backup = TakeBackup();
+  Play(15);
+  const delivery::QueryAlerts drained{
+      .by_key = {{R"({"switch":"edge"})",
+                  {.since = next_, .announced = next_, .started = true, .values = "{}"}}}};
+  ASSERT_TRUE(
+      database_
+          .Apply({.then = {store::Put(delivery::kDrainAlertsKey, control::PackRecord(drained))}})
+          .ok());
+  Restart(1);  // It then copies the open alerts.
+  time_.RunFor(50 * kMillisecond);
+  Restore(backup);
+  Play(25);
+  Lines ends = Committed("");
+  std::erase_if(ends, [](const std::string& line) {
+    return line.find("switch-drained") == std::string::npos;
+  });
+  EXPECT_THAT(ends, testing::ElementsAre(HasSubstr(R"("reason":"restored")")));
 }
 
 TEST_F(RestoredTest, APlannerThatWasDownEndsNoAlertAgain) {

@@ -74,7 +74,8 @@ Ending EndingAt(Window floor, Window discarded_from, const store::TxnResult& rea
   return ending;
 }
 
-absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor) {
+absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor,
+                                      Window backup_end) {
   const std::string epoch = read.entries[kEpoch].empty() ? "" : read.entries[kEpoch][0].value;
   if (read.entries[kLineage].empty()) return Lineage{.epoch = epoch, .start = floor};
   NP_ASSIGN_OR_RETURN(Lineage lineage,
@@ -86,6 +87,9 @@ absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor
     ending.discarded_from = std::min(ending.discarded_from, discarded);
     if (ending.window >= floor) ending = EndingAt(floor, ending.discarded_from, read);
   }
+  if (discarded == kNever)
+    lineage.backed_up = ToPairs(FromPairs(lineage.backed_up) +
+                                (Windows(Span(floor, backup_end)) - lineage.Undone()));
   lineage.SetUndone(discarded == kNever ? lineage.Undone() + Span(floor, kNever)
                                         : lineage.Undone() - Span(discarded, kNever));
   lineage.start = std::min(lineage.start, floor);
@@ -113,13 +117,16 @@ Span Lineage::ValidFor(uint64_t lineage) const {
   return {start, end == earlier.end() ? start : end->second.window};
 }
 
-// A lineage that the store has never heard of began after its backup was taken.
+// A lineage that the store has never heard of began after its backup was taken, so it saw none of
+// the backup's own windows.
 Windows Lineage::ValidIn(const SegmentId& segment, Layer layer) const {
   if (layer == Layer::kCurrent) return Windows(ValidIn(segment));
   if (segment.lineage == id) return {};
   Windows windows = Undone() & Span(std::max(start, segment.first), segment.end);
   if (const auto ending = earlier.find(segment.lineage); ending != earlier.end()) {
     windows &= Span(ending->second.window, ending->second.discarded_from);
+  } else {
+    windows -= FromPairs(backed_up);
   }
   return windows;
 }
@@ -156,13 +163,15 @@ store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
 }
 
 absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t planners,
-                                            const std::vector<std::string>& zones) {
+                                            const std::vector<std::string>& zones,
+                                            Window backup_end) {
   const bool spread = std::ranges::adjacent_find(zones, std::not_equal_to()) != zones.end();
   Inventory inventory{.revision = read.revision,
                       .closed = std::min(delivery::DecodeSettled(read.entries[kResultsSettled]),
                                          delivery::DecodeSettled(read.entries[kEventsSettled]))};
   NP_ASSIGN_OR_RETURN(inventory.floor, store::WindowMark::Decode(read.entries[kFloor]));
-  NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor));
+  NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor, backup_end));
+  for (const store::Entry& epoch : read.entries[kEpoch]) inventory.epoch_revision = epoch.modified;
   Lineage& lineage = inventory.lineage;
   std::vector<Windows> written;
   for (size_t planner = 0; planner < planners; ++planner) {
@@ -178,12 +187,6 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
     inventory.in_memory.push_back(FromPairs(holding.in_memory) & valid);
     inventory.anywhere += inventory.held.emplace_back(held + inventory.in_memory.back());
     inventory.undone_claimed += FromPairs(holding.undone);
-    // Until the lineage has an id, the holdings are those of the backup.
-    if (lineage.id == 0) {
-      const Windows stored = (FromPairs(holding.spans) & Span(inventory.floor, kNever)) -
-                             FromPairs(lineage.undone_archived);
-      lineage.backed_up = ToPairs(FromPairs(lineage.backed_up) + stored);
-    }
     Windows& undone = inventory.held_undone.emplace_back();
     if (holding.lineage != inventory.lineage.id) continue;
     undone = FromPairs(holding.undone) & inventory.lineage.Undone() &

@@ -64,9 +64,10 @@ struct Lineage {
 struct Inventory {
   // See store::Txn. Only a lineage that has no id yet needs the store's repeats and discards.
   static store::Txn Reads(bool for_client, bool with_repeats);
-  // `zones` are by planner, or empty.
+  // `zones` are by planner, or empty. A restored backup had results up to `backup_end`.
   static absl::StatusOr<Inventory> Decode(const store::TxnResult& read, size_t planners,
-                                          const std::vector<std::string>& zones = {});
+                                          const std::vector<std::string>& zones = {},
+                                          Window backup_end = 0);
 
   // Each fails if what it replaces has changed since this was read.
   store::Txn PutLineage(Lineage next) const;
@@ -90,6 +91,7 @@ struct Inventory {
   }
 
   store::Revision revision = 0;
+  store::Revision epoch_revision = 0;
   Window floor = 0;
   Window closed = 0;  // Earlier windows have all their results and events.
   Lineage lineage;

@@ -50,6 +50,7 @@ class ArchivesTest : public planner::PlannersTest {
 
   query::Result RandomResult(const std::string& name, Window window) {
     std::map<std::string, int64_t> rows;
+    if (attacked_ && name == "a") rows["192.0.2.1"] = 1'000;
     for (int64_t i = dice_.Percent(30) ? dice_.Between(1, most_rows_) : 0; i > 0; --i) {
       rows[fmt::format("10.0.{}.{}", dice_.Below(256), dice_.Below(256))] =
           dice_.Between(1, 1 << 30);
@@ -170,6 +171,7 @@ class ArchivesTest : public planner::PlannersTest {
   bool lossy_ = false;
   std::function<void(const absl::Status&)> on_gap_;  // For Watch.
   int64_t most_rows_ = 3;
+  bool attacked_ = false;
   Window next_ = kFirst;
   std::map<std::pair<Window, std::string>, Lines> results_;
   std::map<std::pair<Window, std::string>, Lines> events_;

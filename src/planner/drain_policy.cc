@@ -74,6 +74,9 @@ void DrainPolicy::Beat(const control::Snapshot& latest, bool leading) {
   if (announced_ != latest.catalog.drained_by_policy)
     return Announce(latest.catalog.drained_by_policy, latest.head);
   Change(latest, silent, returned);
+  // After a restore, any planner's archive::AlertLedger may add an `end` that is owed.
+  if (!busy_ && context_.cluster.config.drain_after > 0)
+    Announce(latest.catalog.drained_by_policy, latest.head);
 }
 
 // This planner alone may be cut off from a switch, so the stream nodes must not have heard it

@@ -203,6 +203,7 @@ LogEnd EndOfLog(const EtcdOptions& options) {
 absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
                          const fs::path& file) {
   const Nanos began = net::WallNow();
+  const Nanos since_boot = SinceBoot();
   const LogEnd old = EndOfLog(options);
   EtcdOptions staged = options;
   staged.folder = options.folder / "restoring";
@@ -224,7 +225,7 @@ absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, c
   LoneEtcd alone(loop, staged, tls);
   NP_RETURN_IF_ERROR(alone.Found());
   NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old.term, options.self)));
-  NP_RETURN_IF_ERROR(MarkRestored(staged, began));
+  NP_RETURN_IF_ERROR(MarkRestored(staged, began, since_boot));
   // An earlier restore that never served must not displace the data that it replaced.
   if (IsAsRestored(options, old)) fs::remove_all(options.DataFolder());
   SetDataAside(options);

@@ -27,6 +27,12 @@ constexpr char kOvertaken[] = "overtaken";
 constexpr size_t kMaxMarkBytes = 4'096;
 constexpr size_t kMostMembers = 3;
 
+std::string BootId() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 // The place that the cluster file gives to the member whose log this is.
 std::optional<size_t> PlaceOf(const LogState& log, const EtcdOptions& options) {
   const LoggedMember* own = log.Find(log.id);
@@ -143,15 +149,32 @@ void MarkEpochBegun(const EtcdOptions& options) { fs::remove(options.DataFolder(
 
 bool OwesEpoch(const EtcdOptions& options) { return fs::exists(options.DataFolder() / kOwesEpoch); }
 
-absl::Status MarkRestored(const EtcdOptions& options, Nanos wall) {
+absl::Status MarkRestored(const EtcdOptions& options, Nanos wall, Nanos since_boot) {
   const LogEnd end = ReadLog(options.DataFolder()).end;
-  return ReplaceFile(options.DataFolder() / kRestoredMark,
-                     fmt::format("{} {} {}", wall, end.term, end.index));
+  return ReplaceFile(
+      options.DataFolder() / kRestoredMark,
+      fmt::format("{} {} {} {} {}", wall, end.term, end.index, since_boot, BootId()));
 }
 
-std::optional<Nanos> RestoredAt(const EtcdOptions& options) {
-  if (Nanos wall = 0; std::ifstream(options.DataFolder() / kRestoredMark) >> wall) return wall;
-  return std::nullopt;
+Nanos SinceBoot() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
+
+std::optional<RestoreTime> RestoredAt(const EtcdOptions& options) {
+  std::ifstream mark(options.DataFolder() / kRestoredMark);
+  Nanos wall = 0;
+  if (!(mark >> wall)) return std::nullopt;
+  LogEnd end;
+  Nanos since_boot = 0;
+  std::string boot;
+  mark >> end.term >> end.index >> since_boot >> boot;
+  const Nanos booted = net::WallNow() - SinceBoot();
+  const bool same_boot = boot == BootId();
+  const Nanos latest = boot.empty() ? net::WallNow() : booted + (same_boot ? since_boot : 0);
+  if (wall <= latest + kSecond) return RestoreTime{wall};
+  return RestoreTime{same_boot && !boot.empty() ? latest : 0, /*is_guess=*/true};
 }
 
 // Guards of level 1 leave the mark when they serve.

@@ -48,8 +48,14 @@ absl::Status MarkEpochOwed(const EtcdOptions& options);
 void MarkEpochBegun(const EtcdOptions& options);
 bool OwesEpoch(const EtcdOptions& options);
 
-absl::Status MarkRestored(const EtcdOptions& options, Nanos wall);
-std::optional<Nanos> RestoredAt(const EtcdOptions& options);
+Nanos SinceBoot();
+absl::Status MarkRestored(const EtcdOptions& options, Nanos wall, Nanos since_boot);
+// By this host's clock as it is now. It errs on the early side.
+struct RestoreTime {
+  Nanos time = 0;
+  bool is_guess = false;  // The clock was set back since.
+};
+std::optional<RestoreTime> RestoredAt(const EtcdOptions& options);
 bool IsAsRestored(const EtcdOptions& options, LogEnd end);  // Nothing was logged since.
 absl::Status MarkOvertaken(const EtcdOptions& options);
 bool IsOvertaken(const EtcdOptions& options);

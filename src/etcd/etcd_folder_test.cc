@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -19,6 +20,18 @@ class EtcdFolderTest : public testing::Test {
   const fs::path wal_ = options_.DataFolder() / "member" / "wal";
   const fs::path segment_ = wal_ / "0000000000000000-0000000000000000.wal";
 };
+
+TEST_F(EtcdFolderTest, ARestoreUnderAClockThatWasAheadPrecedesLaterChanges) {
+  constexpr Nanos kAgo = 5 * kSecond;
+  const Nanos began = net::WallNow() - kAgo;
+  const Nanos since_boot = SinceBoot() - kAgo;
+  ASSERT_TRUE(MarkRestored(options_, began, since_boot).ok());
+  EXPECT_EQ(RestoredAt(options_).value().time, began);
+  ASSERT_TRUE(MarkRestored(options_, began + 3'600 * kSecond, since_boot).ok());
+  const Nanos corrected = RestoredAt(options_).value().time;
+  EXPECT_LT(corrected, net::WallNow() - kAgo / 2);
+  EXPECT_GT(corrected, began - 600 * kSecond);
+}
 
 // Root can read any file, but not a folder as a file, or a file as a folder.
 TEST_F(EtcdFolderTest, ADiskThatCannotBeReadIsNotEmpty) {

@@ -146,14 +146,15 @@ class Guard {
 
   // The others stop before they give up their data, so this sees the last change that they took.
   absl::Status CheckRestore(const GuardStates& states) {
-    const std::optional<Nanos> restored = RestoredAt(options_);
+    const std::optional<RestoreTime> restored = RestoredAt(options_);
     for (const size_t other : everyone_) {
       if (!restored || !states[other] || !Supersedes(state_.term, states[other]->term)) continue;
       const GuardNotes& notes = admin_.health().NotesOf(other);
       // Members that still count on this one cannot have started without it.
       const bool waits =
           IsStopped(states[other]) && MayVoteAt(states[other]->disk.log, peer_urls_[options_.self]);
-      if (notes.changed <= restored || (notes.is_guess && waits)) continue;
+      if (notes.changed <= restored->time || ((notes.is_guess || restored->is_guess) && waits))
+        continue;
       NP_RETURN_IF_ERROR(MarkOvertaken(options_));
       return Overtaken(options_);
     }

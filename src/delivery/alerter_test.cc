@@ -1,6 +1,5 @@
 #include <random>
 
-#include "base/known_bug.h"
 #include "control/token_book.h"
 #include "planner/test_planners.h"
 
@@ -250,20 +249,31 @@ TEST_F(AlerterTest, ALargeResultIsReadOffTheEventLoop) {
   EXPECT_EQ(Events().size(), kMaxAlertsPerQuery + 1);
 }
 
-TEST_F(AlerterTest, KnownBugALargeResultIsUnpackedOffTheEventLoop) {
+TEST_F(AlerterTest, ALargeResultIsUnpackedOffTheEventLoop) {
   Start();
   Change(control::TestChange(control::TestSource("q")));
   time_.RunFor(2 * kLength);
   bool unpacked = false;
   Node().results().Observe([&](const SharedRecord& record) { unpacked |= record->IsLarge(); });
   query::Result result = control::TestResult("q", kFirst + 1);
-  for (uint32_t i = 0; i < 20'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
-  planners_[0]->environment.next_work_takes = 4 * control::kBeat;
+  for (uint32_t i = 0; i < 80'000; ++i) result.rows.push_back({Prefix::V4(i), 1});
+  result.labels["alerts"] = "off";
+  planners_[0]->environment.SetLaneTime(2, 4 * control::kBeat);
+  const auto expect_unpacked_late = [&] {
+    time_.RunFor(control::kBeat);
+    EXPECT_FALSE(unpacked);
+    time_.RunFor(4 * control::kBeat);
+    EXPECT_TRUE(std::exchange(unpacked, false));
+  };
   control::PutResults(database_, {result});
-  time_.RunFor(control::kBeat);
-  KNOWN_BUG(EXPECT_FALSE(unpacked));
+  expect_unpacked_late();
+  Restart(0);  // It must then read the result from the store.
   time_.RunFor(4 * control::kBeat);
-  EXPECT_TRUE(unpacked);
+  planners_[0]->environment.SetLaneTime(2, 4 * control::kBeat);
+  ReadBatch(Node().results(), {}, kFirst, kFirst + 2, 1, [&](const absl::StatusOr<Batch>& read) {
+    unpacked = read.value().records.size() == 1;
+  });
+  expect_unpacked_late();
 }
 
 TEST_F(AlerterTest, AThousandEventsWithTheLongestLabelsAreStored) {

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Nanos kLeastAbsence = 3 * control::kBeat;
 constexpr Nanos kDamageShown = 300 * kSecond;  // Nothing mends it, so it is shown for a time.
+constexpr size_t kMostBytesToInflateOnLoop = 2 << 20;  // A few milliseconds' worth.
+constexpr size_t kDecodingLane = 2;                    // The archive has those before it.
 
 }  // namespace
 
@@ -80,32 +82,57 @@ void Feed::Tail() {
     }
     if (!changes.ok()) return environment_.After(control::kRetryDelay, [this] { Tail(); });
     Take(*std::move(changes));
-    Tail();
-    Wake();
   });
+}
+
+bool Feed::IsSlowToDecode(std::span<const store::Entry> entries) const {
+  size_t bytes = 0;
+  for (const store::Entry& entry : entries)
+    bytes += log_.HoldsEvents() ? 0 : store::InflatedBytes(entry);
+  return bytes > kMostBytesToInflateOnLoop;
+}
+
+void Feed::Decode(std::vector<store::Entry> entries, std::function<void(Decoded)> done) {
+  const bool slow = IsSlowToDecode(entries);
+  const auto decoded = std::make_shared<Decoded>();
+  auto work = [log = log_, entries = std::move(entries), decoded] {
+    for (const store::Entry& entry : entries) decoded->push_back(log.Decode(entry));
+  };
+  auto finish = [decoded, done = std::move(done)] { done(std::move(*decoded)); };
+  if (slow) return environment_.OffloadApart(kDecodingLane, std::move(work), std::move(finish));
+  work();
+  finish();
 }
 
 void Feed::Take(store::Changes changes) {
   std::ranges::sort(changes.puts, {},
                     [](const store::Entry& put) { return std::tie(put.modified, put.key); });
-  for (const store::Entry& entry : changes.puts) {
-    absl::StatusOr<Record> decoded = log_.Decode(entry);
-    if (!decoded.ok()) {
-      // Readers then go to the store for this revision, and meet the error themselves.
-      NoteUnreadable(decoded.status());
-      start_ = entry.modified;
-      continue;
-    }
-    const SharedRecord& record =
-        recent_.emplace_back(std::make_shared<const Record>(*std::move(decoded)));
-    recent_bytes_ += record->Bytes();
-    for (const auto& observer : observers_) observer(record);
+  std::vector<store::Revision> revisions;
+  revisions.reserve(changes.puts.size());
+  for (const store::Entry& put : changes.puts) revisions.push_back(put.modified);
+  Decode(std::move(changes.puts),
+         [this, revisions = std::move(revisions), through = changes.through](Decoded records) {
+           for (size_t i = 0; i < records.size(); ++i) Add(revisions[i], std::move(records[i]));
+           through_ = std::max(through_, through);
+           for (; recent_bytes_ > kMaxRecentBytes; recent_.pop_front()) {
+             recent_bytes_ -= recent_.front()->Bytes();
+             start_ = std::max(start_, recent_.front()->revision);
+           }
+           Tail();
+           Wake();
+         });
+}
+
+void Feed::Add(store::Revision revision, absl::StatusOr<Record> decoded) {
+  if (!decoded.ok()) {
+    // Readers then go to the store for this revision, and meet the error themselves.
+    start_ = revision;
+    return NoteUnreadable(decoded.status());
   }
-  through_ = std::max(through_, changes.through);
-  for (; recent_bytes_ > kMaxRecentBytes; recent_.pop_front()) {
-    recent_bytes_ -= recent_.front()->Bytes();
-    start_ = std::max(start_, recent_.front()->revision);
-  }
+  const SharedRecord& record =
+      recent_.emplace_back(std::make_shared<const Record>(*std::move(decoded)));
+  recent_bytes_ += record->Bytes();
+  for (const auto& observer : observers_) observer(record);
 }
 
 void Feed::Wake() {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "control/context.h"
@@ -50,7 +51,12 @@ class Feed {
   std::vector<store::Operation> MarkReads() const;
   void TakeMarks(const store::TxnResult& read);
   void Tail();
+  using Decoded = std::vector<absl::StatusOr<Record>>;
+  bool IsSlowToDecode(std::span<const store::Entry> entries) const;
+  // On another thread if that is slow, and otherwise at once.
+  void Decode(std::vector<store::Entry> entries, std::function<void(Decoded)> done);
   void Take(store::Changes changes);
+  void Add(store::Revision revision, absl::StatusOr<Record> decoded);
   void ReadMark();
   void Wake();
   void Read(store::Txn txn, control::Callback<store::TxnResult> done);

@@ -194,7 +194,7 @@ void Subscription::ContinueScan(const control::Callback<Page>& done) {
   const store::Txn txn{.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}};
   Read(txn, done, [=, this](const store::TxnResult& read) {
     const absl::Status kept = CheckKept(at_.window, read.entries[0]);
-    if (kept.ok()) return done(TakeScanned(read, end));
+    if (kept.ok()) return DecodeAndTake(read, end, done);
     // A sweep has passed the reader, but the store remembers what it held for a few sweeps more.
     floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
     store::Txn earlier = txn;
@@ -240,6 +240,25 @@ Subscription::Page Subscription::TakeOlder() {
   return page;
 }
 
+// A page ends with its first large record, so only that one needs decoding.
+void Subscription::DecodeAndTake(const store::TxnResult& read, Window end,
+                                 const control::Callback<Page>& done) {
+  const auto large = std::ranges::find_if(read.entries[1], [&](const store::Entry& entry) {
+    const absl::StatusOr<Record> record = feed_.log_.DecodeKey(entry);
+    return record.ok() && InPass(*record) && Wants(record->query) && entry.key != last_scanned_ &&
+           feed_.IsSlowToDecode({&entry, 1});
+  });
+  if (large == read.entries[1].end()) return done(TakeScanned(read, end));
+  feed_.Decode({*large}, [=, key = large->key, weak = weak_from_this()](Feed::Decoded records) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->decoded_.emplace(key, std::move(records[0]));
+    absl::StatusOr<Page> page = self->TakeScanned(read, end);
+    self->decoded_.clear();
+    done(std::move(page));
+  });
+}
+
 absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnResult& read,
                                                              Window end) {
   NP_RETURN_IF_ERROR(CheckKept(at_.window, read.entries[0]));
@@ -252,7 +271,13 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
       at_.MoveTo(record.window, record.query);
       continue;
     }
-    absl::StatusOr<Record> whole = feed_.log_.Decode(entry);
+    if (entry.key == last_scanned_) continue;
+    if (bytes >= kPageBytes) {
+      span_ = 1;
+      return page;
+    }
+    const auto ready = decoded_.extract(entry.key);
+    absl::StatusOr<Record> whole = ready ? std::move(ready.mapped()) : feed_.log_.Decode(entry);
     if (skips_damaged_ && absl::IsDataLoss(whole.status())) {
       feed_.NoteUnreadable(absl::DataLossError(entry.key + " is damaged, and was skipped"));
       at_.MoveTo(record.window, record.query);
@@ -263,6 +288,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
       span_ = 1;
       return page;
     }
+    last_scanned_ = entry.key;
   }
   if (std::ssize(read.entries[1]) == limit) {
     span_ = 1;

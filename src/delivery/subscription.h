@@ -90,6 +90,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   void FromRecent(const control::Callback<Page>& done);
   void BeginScan(const control::Callback<Page>& done);
   void ContinueScan(const control::Callback<Page>& done);
+  void DecodeAndTake(const store::TxnResult& read, Window end, const control::Callback<Page>& done);
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
   void ScanOlder(const control::Callback<Page>& done);
   Page TakeOlder();
@@ -115,7 +116,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
   Window span_ = 1;             // Windows that the next page of a scan covers.
-  int64_t scan_limit_ = 0;      // And the most records in it.
+  std::string last_scanned_;    // The key of the last record that a scan has delivered whole.
+  std::map<std::string, absl::StatusOr<Record>> decoded_;  // For TakeScanned, by key.
+  int64_t scan_limit_ = 0;                                 // And the most records in it.
 };
 
 // Reads the store's records of the windows in [first, end), or of as many as it takes to have

@@ -289,6 +289,11 @@ absl::StatusOr<Window> WindowMark::Decode(const std::vector<Entry>& found) {
   return found.empty() ? 0 : DecodeValue<Window>(found.front());
 }
 
+size_t InflatedBytes(const Entry& result) {
+  const absl::StatusOr<PeriodicRecord> stored = DecodeRecord(result);
+  return stored.ok() ? stored->repeated.record.line.inflated_bytes : 0;
+}
+
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry) {
   NP_ASSIGN_OR_RETURN(PeriodicRecord stored, DecodeRecord(entry));
   auto& [record, count, window_length] = stored.repeated;

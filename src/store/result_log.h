@@ -148,6 +148,7 @@ inline constexpr char kCrowdedKey[] = "crowded";
 inline constexpr WindowMark kSwept{"swept"};
 
 absl::StatusOr<StoredResult> DecodeResult(const Entry& entry);
+size_t InflatedBytes(const Entry& result);  // What that has to decompress.
 
 // The reads that can start a transaction's branch, and what they found there: the floor, the
 // settled mark, and then the cursors that have moved since revision `known`, or those of the

@@ -54,6 +54,8 @@ class Stream {
 
   // What to send when Next has given nothing for kHeartbeatInterval.
   virtual Piece Heartbeat() = 0;
+
+  virtual size_t HeldBytes() const { return 0; }  // In memory, for the pieces to come.
 };
 
 struct Reply {
@@ -61,6 +63,8 @@ struct Reply {
   std::string content_type = "application/json";
   std::string body;
   std::shared_ptr<Stream> stream;  // In place of the body.
+  // In place of either, for a reply that several clients get.
+  std::function<std::shared_ptr<Stream>()> open_stream;
 
   static Reply Of(const Json& json) { return {.body = Dump(json) + '\n'}; }
   static Reply Error(const absl::Status& status) { return Error(HttpStatusOf(status), status); }

@@ -21,6 +21,7 @@ namespace http = boost::beast::http;
 using net::ErrorCode;
 using RequestParser = net::HttpParser</*IsRequest=*/true>;
 
+constexpr Nanos kStallWithoutRoom = 2 * kSecond;
 constexpr Nanos kLingerTime = 2 * kSecond;
 constexpr std::chrono::milliseconds kClientCheckInterval{250};
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -243,13 +244,35 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
            (!call_.caller.IsLimited() || IsWithinShare(held, kMaxConnectionsWithLabels));
   }
 
+  size_t UnsentBytes() const {
+    return response_.body().size() + unsent_.size() + sending_.size() +
+           (stream_ ? stream_->HeldBytes() : 0);
+  }
+
+  bool IsStalledStream() const {
+    const auto left = deadline_.expiry() - std::chrono::steady_clock::now();
+    return stream_ && !sending_.empty() &&
+           left < std::chrono::nanoseconds(kIdleTimeout - kStallWithoutRoom);
+  }
+
+  // A stream's client loses nothing when it is dropped, as it resumes from its last id.
+  bool MakeRoomFor(size_t bytes) {
+    if (HasRoomFor(bytes)) return true;
+    for (Connection* other : std::set(server_->connections)) {
+      if (other != this && other->IsStalledStream() &&
+          other->call_.caller.IsLimited() == call_.caller.IsLimited())
+        other->Close();
+    }
+    return HasRoomFor(bytes);
+  }
+
   bool HasRoomFor(size_t bytes) const {
     size_t of_token = 0;
     size_t of_kind = 0;
     for (const Connection* other : server_->connections) {
       const control::Caller& caller = other->call_.caller;
-      if (caller.name == call_.caller.name) of_token += other->response_.body().size();
-      if (caller.IsLimited() == call_.caller.IsLimited()) of_kind += other->response_.body().size();
+      if (caller.name == call_.caller.name) of_token += other->UnsentBytes();
+      if (caller.IsLimited() == call_.caller.IsLimited()) of_kind += other->UnsentBytes();
     }
     // However large it is, it can be sent alone.
     bytes = std::min(bytes, kMaxUnsentBytesOfToken / 2);
@@ -258,12 +281,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Send(Reply reply) {
     if (closed_) return;
+    if (reply.open_stream) reply.stream = reply.open_stream();
     if (reply.stream && !IsWithinShare(CountOthers(/*only_streams=*/true), kMaxStreams)) {
       reply = Reply::Error(
           429, absl::UnavailableError("too many streams are open for this token, or its kind"));
     }
     // The answer to a change is never withheld, as the change has been made.
-    if (reply.body.size() > kSmallReplyBytes && !call_.writes && !HasRoomFor(reply.body.size())) {
+    const size_t bytes = reply.stream ? reply.stream->HeldBytes() : reply.body.size();
+    if (bytes > kSmallReplyBytes && !call_.writes && !MakeRoomFor(bytes)) {
       reply = Reply::Error(429, absl::UnavailableError("too many large replies are still unread"));
     }
     if (call_.opens_stream && call_.Header("accept") == kEventStreamType) {
@@ -311,6 +336,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Queue(Stream::Piece piece) {
+    if (piece.text.size() > kSmallPieceBytes && !MakeRoomFor(piece.text.size()))
+      piece = {.last = true};
     unsent_ += piece.text;
     ending_ |= piece.last;
     if (sending_.empty()) Flush();
@@ -321,7 +348,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     const bool last = unsent_.empty();
     sending_ =
         response_.chunked() ? fmt::format("{:x}\r\n{}\r\n", unsent_.size(), unsent_) : unsent_;
-    unsent_.clear();
+    std::string().swap(unsent_);
     beating_ = false;
     heartbeat_.cancel();
     const auto while_it_takes = [this](ErrorCode error, size_t written) {
@@ -339,7 +366,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Flushed() {
-    sending_.clear();
+    std::string().swap(sending_);
     Flush();
   }
 

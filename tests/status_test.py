@@ -3,9 +3,11 @@
 import base64
 import http.client
 import json
+import os
 import ssl
 import subprocess
 import tomllib
+from unittest import mock
 
 from captures_test import pcap
 from local_cluster import ClusterTestCase, command, eventually, fetch, needlepoint
@@ -26,6 +28,15 @@ class StatusTest(ClusterTestCase):
         self.add_query("total")
         eventually(lambda: "or drained: switch edge" in " ".join(self.status()["problems"]))
         self.assertEqual(self.processes("switch")[0]["state"], "up")
+
+    def test_an_older_release_says_that_it_cannot_run_the_cluster(self):
+        with mock.patch.dict(os.environ, NEEDLEPOINT=os.environ["NEEDLEPOINT"] + "_next"):
+            self.start({"edge.pcap": pcap([10, 11])})
+            self.succeed("down")
+        refused = needlepoint("up", "--dir", self.dir)
+        self.assertEqual(refused.returncode, 2)
+        self.assertIn("use the later release", refused.stderr)
+        eventually(lambda: "use the later release" in self.status()["problems"][0])
 
     def test_collect_says_that_its_windows_are_past_the_retention(self):
         brief = SMALL.replace("[store]", '[store]\nretention = "3s"')

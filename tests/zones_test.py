@@ -1,9 +1,12 @@
 """`init` and `status` with zones. The fault test loses one under load."""
 
+import http.client
+import json
 import os
 import random
 import re
 import signal
+import ssl
 import unittest
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint
@@ -32,6 +35,16 @@ class ZonesTest(ClusterTestCase):
 
     def harms(self):
         return {zone["name"]: zone["why_not"] for zone in self.status()["zones"] if zone["why_not"]}
+
+    def ask_planner(self, path):
+        token = next(self.file.parent.rglob("read.token"))
+        trust = ssl.create_default_context(cafile=token.with_name("ca.pem"))
+        connection = http.client.HTTPSConnection(self.processes("planner")[2]["api"], context=trust)
+        self.addCleanup(connection.close)
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {token.read_text().strip()}"}
+        )
+        return connection.getresponse().read().decode()
 
     def test_init_refuses_zones_that_would_not_help(self):
         a, b, c = self.hosts.values()
@@ -62,11 +75,24 @@ class ZonesTest(ClusterTestCase):
         said = needlepoint("status", "--cluster", plain).stdout
         self.assertIn("The cluster would survive the loss of zone c.", said)
 
+        before = self.processes("planner")[2]["pid"]
+        os.kill(before, signal.SIGKILL)  # So that it reads the zones too.
+        eventually(lambda: self.processes("planner")[2]["pid"] not in (None, before))
+        eventually(lambda: not self.status()["problems"])
+
         running["a"].terminate()
         no_quorum = dict.fromkeys("bc", ["the store would have no quorum"])
         eventually(lambda: self.harms() == no_quorum)
         problems = " ".join(self.status()["problems"])
         self.assertIn("would not survive the loss of zone b", problems)
+
+        def harms_in_api():
+            health = json.loads(self.ask_planner("/v1/status"))["health"]
+            named = "would not survive the loss of zone b" in " ".join(health["problems"])
+            return named and {z["name"]: z["why_not"] for z in health["zones"] if z["why_not"]}
+
+        eventually(lambda: harms_in_api() == no_quorum)
+        self.assertIn('survives_zone_loss{zone="b"} 0', self.ask_planner("/metrics"))
 
 
 if __name__ == "__main__":

@@ -24,8 +24,17 @@ struct NodeHealth {
 
 using NodeSource = std::function<std::vector<NodeHealth>()>;
 
+struct ZoneHealth {
+  std::string name;
+  std::vector<std::string> harms;  // Of its loss. None if the cluster would survive that.
+  std::string sentence;
+};
+
+using ZoneSource = std::function<std::vector<ZoneHealth>()>;
+
 struct Health {
   std::vector<NodeHealth> nodes;
+  std::vector<ZoneHealth> zones;
   bool results_stopped = false;
   int64_t overdue_queries = 0;
   int64_t failing_outputs = 0;

@@ -46,6 +46,10 @@ void AddHealth(Families& out, const Health& health) {
   out.Add("overdue_queries", "Queries whose result is past its deadline.", health.overdue_queries);
   out.Add("outputs_failing", "Webhooks, Alertmanagers and databases that are failing.",
           health.failing_outputs);
+  for (const ZoneHealth& zone : health.zones) {
+    out.Add("survives_zone_loss", "0 if the cluster could not go on without the zone.",
+            zone.harms.empty(), {{"zone", zone.name}});
+  }
   for (const NodeHealth& node : health.nodes) {
     if (node.role == "switch") continue;  // They have `switch_missing`.
     const Labels labels = {{"role", node.role}, {"node", node.id}, {"address", node.address}};

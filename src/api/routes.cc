@@ -102,10 +102,11 @@ const std::vector<Routes::Route>& Routes::All() {
 }
 
 Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
-               const Outputs& outputs, std::filesystem::path revoked_tokens)
+               const Outputs& outputs, std::filesystem::path revoked_tokens, ZoneSource zones)
     : node_(node),
       access_control_(std::move(access_control)),
       nodes_(std::move(nodes)),
+      zones_(std::move(zones)),
       outputs_(outputs),
       started_(node.calendar().Current()),
       tokens_(node.context(), std::move(revoked_tokens)) {
@@ -215,6 +216,10 @@ Health Routes::JudgeCluster(const control::Snapshot* snapshot) const {
   const std::vector<std::string> of_outputs = ProblemsOf(outputs_);
   std::ranges::copy(of_outputs, std::back_inserter(health.problems));
   health.failing_outputs = std::ssize(of_outputs);
+  if (zones_) health.zones = zones_();
+  for (const ZoneHealth& zone : health.zones) {
+    if (cluster.config.spare_zone && !zone.harms.empty()) health.problems.push_back(zone.sentence);
+  }
   return health;
 }
 
@@ -434,7 +439,7 @@ void Routes::ListAlerts(const control::Caller& caller, const Respond& respond) {
     }
     node_.context().Compute(
         [config = node_.context().cluster.config, open = std::move(open),
-         latest = std::move(latest)] { return Reply{.body = FormatFiring(config, open, latest)}; },
+         latest = std::move(latest)] { return FiringReply(config, open, latest); },
         respond);
   };
   ReadAlerts(caller, OrFail<delivery::OpenAlerts>(respond, answer));

@@ -29,7 +29,8 @@ class Routes {
   static const std::vector<Route>& All();
 
   Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
-         const Outputs& outputs, std::filesystem::path revoked_tokens = {});
+         const Outputs& outputs, std::filesystem::path revoked_tokens = {},
+         ZoneSource zones = nullptr);
 
   // See HttpServer::Handlers.
   std::optional<Reply> Screen(Call& call);
@@ -75,6 +76,7 @@ class Routes {
   planner::PlannerNode& node_;
   AccessControl access_control_;
   const NodeSource nodes_;
+  const ZoneSource zones_;
   const Outputs& outputs_;
   const Window started_;
   Window seen_from_ = started_;  // This planner has seen every result from this window on.

@@ -44,15 +44,15 @@ absl::Status Server::ServeEarly(uint32_t planner) {
   return Listen();
 }
 
-absl::Status Server::Serve(planner::PlannerNode& node,
-                           const std::filesystem::path& revoked_tokens) {
+absl::Status Server::Serve(planner::PlannerNode& node, const std::filesystem::path& revoked_tokens,
+                           ZoneSource zones) {
   for (const delivery::Destination& to : delivery::DestinationsOf(node.context().cluster.config)) {
     NP_ASSIGN_OR_RETURN(outputs_.emplace_back(), Output::Create(io_, node, to));
   }
   NP_RETURN_IF_ERROR(Listen());
   // Nothing may fail from here on, as the node keeps callbacks into these.
-  routes_ =
-      std::make_unique<Routes>(node, std::move(access_control_), nodes_, outputs_, revoked_tokens);
+  routes_ = std::make_unique<Routes>(node, std::move(access_control_), nodes_, outputs_,
+                                     revoked_tokens, std::move(zones));
   for (const auto& output : outputs_) output->Start();
   return absl::OkStatus();
 }

@@ -29,7 +29,8 @@ class Server {
   absl::Status ServeEarly(uint32_t planner);
 
   // For that file, see control::TokenBook.
-  absl::Status Serve(planner::PlannerNode& node, const std::filesystem::path& revoked_tokens = {});
+  absl::Status Serve(planner::PlannerNode& node, const std::filesystem::path& revoked_tokens = {},
+                     ZoneSource zones = nullptr);
 
   uint16_t port() const { return http_->port(); }
   const Outputs& outputs() const { return outputs_; }

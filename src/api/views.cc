@@ -99,9 +99,14 @@ Json HealthJson(const Health& health) {
     nodes.push_back(
         {{"role", node.role}, {"id", node.id}, {"address", node.address}, {"state", node.state}});
   }
+  Json zones = Json::array();
+  for (const ZoneHealth& zone : health.zones)
+    zones.push_back(
+        {{"name", zone.name}, {"survives_loss", zone.harms.empty()}, {"why_not", zone.harms}});
   return {{"results_stopped", health.results_stopped},
           {"overdue_queries", health.overdue_queries},
           {"problems", health.problems},
+          {"zones", std::move(zones)},
           {"nodes", std::move(nodes)}};
 }
 

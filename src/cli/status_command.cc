@@ -229,6 +229,12 @@ absl::Status Status(const StatusOptions& options) {
   if (!read.ok()) {
     health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
   }
+  if (const absl::Status known =
+          node::CheckLevel(progress.catalog.members.value_or(plan::Members{}));
+      !known.ok()) {
+    health.problems.insert(health.problems.begin(), fmt::format("This program is too old, as {}.",
+                                                                std::string(known.message())));
+  }
   const auto losses = JudgeZonesNow(self->cluster(), processes, progress);
   for (const deploy::ZoneLoss& loss : losses) {
     if (cluster.config.spare_zone && !loss.harms.empty())

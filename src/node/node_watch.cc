@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "allocate/budget.h"
 #include "deploy/node_name.h"
+#include "deploy/zones.h"
 #include "packet/timeline.h"
 
 namespace needlepoint::node {
@@ -89,6 +91,30 @@ std::vector<api::NodeHealth> NodeWatch::Nodes() const {
                      states[node], reaching_store.contains(node)});
   }
   return nodes;
+}
+
+std::vector<api::ZoneHealth> NodeWatch::Zones() const {
+  const control::SharedSnapshot snapshot = latest_ != nullptr ? latest_->Cached() : nullptr;
+  if (!snapshot || self_.cluster().zones.empty()) return {};
+  deploy::ClusterFile cluster = self_.cluster();
+  const Window now = WindowOf(self_.loop().Now(), cluster.config.window_length);
+  cluster.Follow(snapshot->plan->members, snapshot->Present(now),
+                 deploy::ClusterFile::Moves::kPast);
+  std::set<std::pair<std::string, std::string>> failed;
+  for (const api::NodeHealth& node : Nodes()) {
+    if (node.state != "up") failed.emplace(node.role, node.id);
+  }
+  allocate::Ledger ledger(0, 0);
+  for (const allocate::AllocatedQuery& query : snapshot->plan->queries)
+    ledger.Hold(query.name, query.reservation);
+  const auto is_up = [&](const deploy::NodeName& node) {
+    return !failed.contains({node.role, node.id});
+  };
+  std::vector<api::ZoneHealth> zones;
+  for (const deploy::ZoneLoss& loss :
+       JudgeZones(cluster, snapshot->plan->members, -ledger.left(), is_up))
+    zones.push_back({loss.zone, loss.harms, loss.ToString()});
+  return zones;
 }
 
 }  // namespace needlepoint::node

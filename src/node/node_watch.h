@@ -21,6 +21,7 @@ class NodeWatch {
 
   // Leaves out the nodes that have not had time to answer yet.
   std::vector<api::NodeHealth> Nodes() const;
+  std::vector<api::ZoneHealth> Zones() const;  // It takes those to be up.
 
  private:
   std::map<protocol::NodeId, std::string> Addresses() const;

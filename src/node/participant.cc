@@ -146,11 +146,15 @@ void Participant::Identify(NodeId self) {
   transport_.Identify(self);
 }
 
+absl::Status CheckLevel(const plan::Members& members) {
+  if (members.level <= protocol::BuildLevel()) return absl::OkStatus();
+  return BadInput(
+      "the cluster is at protocol level {}, and this release has level {}: use the later release",
+      members.level, protocol::BuildLevel());
+}
+
 void Participant::Learn(const plan::Members& members) {
-  if (members.level > protocol::BuildLevel()) {
-    return loop_.Stop(BadInput("the cluster is at protocol level {}, and this release has level {}",
-                               members.level, protocol::BuildLevel()));
-  }
+  if (absl::Status known = CheckLevel(members); !known.ok()) return loop_.Stop(std::move(known));
   const auto before = nodes_;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     transport_.SetSwitchName(id, members.topology.switches[id].name);
@@ -204,7 +208,7 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
     NameSwitchesAsInFile();
     for (const NodeId node : cluster_.removed) nodes_.erase(node);
     for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);
-    return absl::OkStatus();
+    return catalog->members ? CheckLevel(*catalog->members) : absl::OkStatus();
   }
 }
 

@@ -143,4 +143,7 @@ class Participant {
   };
 };
 
+// Fails if the cluster has gone on to a later release's protocol.
+absl::Status CheckLevel(const plan::Members& members);
+
 }  // namespace needlepoint::node

@@ -248,7 +248,8 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   watch.Follow(node.latest());
   RaiseLevelWhenAllHaveIt(*self, node);
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
-  NP_RETURN_IF_ERROR(server->Serve(node, dir / fmt::format("revoked-tokens-{}-{}", own.id, index)));
+  NP_RETURN_IF_ERROR(server->Serve(node, dir / fmt::format("revoked-tokens-{}-{}", own.id, index),
+                                   [&watch] { return watch.Zones(); }));
   const Window first = self->start().first_window;
   ChangePlayer player(node, own.inputs, scenario, first);
   const auto fill = [&](protocol::Vitals& vitals) {

@@ -32,7 +32,9 @@ function showTrouble(sentences, isStale) {
 
 function troubleOf({ planner, health }) {
   const cutOff = "This planner cannot reach the store, so the page is stale.";
-  return [...health.problems, ...(planner.store_reachable ? [] : [cutOff])];
+  const risks = (health.zones ?? []).filter((zone) => !zone.survives_loss).map(({ name, why_not }) =>
+    `The cluster would not survive the loss of zone ${name}: ${why_not.join(", and ")}.`);
+  return [...new Set([...health.problems, ...risks]), ...(planner.store_reachable ? [] : [cutOff])];
 }
 
 function showStatus(status) {

@@ -25,6 +25,7 @@ constexpr size_t kWatchQueueMessages = 128;
 constexpr size_t kMessagesBetweenChecks = kWatchQueueMessages / 4;
 
 constexpr char kRestored[] = "the store was restored from an earlier state, or replaced";
+constexpr char kNoRoom[] = "the store has no room for results";
 
 bool PutsAResult(const store::Operation& operation) {
   return operation.kind == store::Operation::Kind::kPut &&
@@ -254,6 +255,7 @@ bool IsRestoredStore(const absl::Status& status) { return status.message() == kR
 
 void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
   const bool needs_room = !txn.makes_room && std::ranges::any_of(txn.then, PutsAResult);
+  if (needs_room && crowded_) return RunIfRoomy(std::move(txn), std::move(done));
   if (needs_room) {
     txn.conditions.push_back(store::NoKeyIn({store::kCrowdedKey}));
     txn.otherwise.push_back(store::Get({store::kCrowdedKey}));
@@ -280,12 +282,24 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
                    if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
                  }
                  if (needs_room && !result.succeeded && !result.entries.empty()) {
-                   if (!result.entries.back().empty())
-                     return done(absl::ResourceExhaustedError("the store has no room for results"));
+                   crowded_ = !result.entries.back().empty();
+                   if (crowded_) return done(absl::ResourceExhaustedError(kNoRoom));
                    result.entries.pop_back();
                  }
                  done(std::move(result));
                });
+}
+
+// etcd logs a transaction whole even if its conditions fail, so results wait for room by reading.
+void EtcdStore::RunIfRoomy(store::Txn txn,
+                           std::function<void(absl::StatusOr<store::TxnResult>)> done) {
+  Run({.then = {store::Get({store::kCrowdedKey})}},
+      [this, txn = std::move(txn),
+       done = std::move(done)](const absl::StatusOr<store::TxnResult>& read) mutable {
+        if (!read.ok()) return done(read.status());
+        crowded_ = !read->entries.at(0).empty();
+        crowded_ ? done(absl::ResourceExhaustedError(kNoRoom)) : Run(std::move(txn), done);
+      });
 }
 
 // A store that was founded anew has no epoch to show it. But etcd before 3.4.42 may also answer a

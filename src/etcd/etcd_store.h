@@ -44,6 +44,7 @@ class EtcdStore : public store::Store {
 
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(store::TxnResult& result);
+  void RunIfRoomy(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
   void ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done);
   absl::Status StartAgain();
   void NoteOutcome(const absl::Status& status);
@@ -54,6 +55,7 @@ class EtcdStore : public store::Store {
   std::list<std::shared_ptr<Watch>> watches_;
   std::optional<std::string> epoch_;
   store::Revision latest_ = 0;  // Of the answers and puts so far.
+  bool crowded_ = false;        // The last results were refused for that.
   bool cut_off_ = false;        // The latest transaction got no answer.
 };
 

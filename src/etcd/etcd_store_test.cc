@@ -451,6 +451,22 @@ TEST_F(EtcdStoreTest, ABurstPastTheQuotaStopsNoWriteThatMakesRoom) {
   }));
 }
 
+TEST_F(EtcdStoreTest, ResultsThatWaitForRoomAreNotLoggedAtEachTry) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  Create(store::kCrowdedKey);
+  const store::Txn commit{
+      .then = {store::Put(store::kResults.Key(1, "q"), std::string(1'000'000, 'x'))}};
+  for (int tries = 0; tries < 80; ++tries)
+    ASSERT_TRUE(Eventually([&] { return absl::IsResourceExhausted(Run(commit).status()); }));
+  // Each has 64 MB.
+  const auto is_segment = [](const auto& file) { return file.path().extension() == ".wal"; };
+  const std::filesystem::directory_iterator log(etcd_.options.DataFolder() / "member" / "wal");
+  EXPECT_EQ(std::ranges::count_if(log, is_segment), 1);
+  ASSERT_TRUE(
+      Eventually([&] { return Run({.then = {store::Delete({store::kCrowdedKey})}}).ok(); }));
+  EXPECT_TRUE(Eventually([&] { return Run(commit).ok(); }));
+}
+
 class FullStoreTest : public EtcdStoreTest {
  protected:
   void FillWith(const store::WindowKeys& keys) {

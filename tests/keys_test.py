@@ -161,22 +161,26 @@ class KeysTest(DeploymentTestCase):
         restore = "restore", backup, "--dir", self.folder / "state"
         eventually(lambda: self.call(*restore).returncode == 0)  # etcd ends after its guard.
 
-    def test_KnownBug_an_old_process_that_never_saw_its_move_stays_out_after_a_restore(self):
+    def test_KnownBug_an_old_process_that_never_saw_its_move_counts_until_the_new_one_asks(self):
         backup = self.folder / "backup"
         self.call("backup", backup).check_returncode()
         self.stop("b")
         self.start_second_b()
+        seats = self.folder / "state" / "history-0" / "switch-addresses"
+        before = eventually(lambda: seats.exists() and seats.read_bytes())
         self.move_b()
+        eventually(lambda: seats.read_bytes() != before)
         self.stop_store_and_restore(backup)
         self.running["second"].send_signal(signal.SIGSTOP)  # So that the old one is first.
         for label in "planner", "stream", "b", "etcd":
             self.restart(label)
         self.await_counts(BOTH)
+        meanwhile = eventually(lambda: [counts for counts in self.counts() if counts])
         self.running["second"].send_signal(signal.SIGCONT)
-        eventually(lambda: "has its name is not counted" in self.call("status").stderr)
+        self.await_counts({"a": 1, "b": 2})
+        self.assertNotIn(BOTH, self.counts(6))
         with known_bug():
-            for _ in range(30):
-                self.assertNotIn(BOTH, self.counts())
+            self.assertNotIn(BOTH, meanwhile)
 
     def test_a_move_outlasts_a_restore_though_the_old_process_still_runs(self):
         backup = self.folder / "backup"

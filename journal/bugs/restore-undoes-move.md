@@ -9,13 +9,15 @@
 **Fix.**
 - The old process marks every window after the move as partial, since it may be asked before it hears of the restore. It notes the move in its `--dir`, and ends with an error if a store that knows nothing of it gives it the name.
 - The new process keeps its memory when it starts over, and so gets the name once the old address is vacant.
+- Each planner keeps the switches' addresses beside its archive. If the new process and a planner both say where the switch was until the restore, it gets its name though the old address answers. This came later, for an old process that never saw the move.
 - `status` reports any second process that asks for a member's name.
 
 | option | why not |
 |---|---|
 | Believe a process that says it was the member, though the old one answers | Anyone with the key could then take a working switch's name. |
 | Keep the new process's memory on disk too | A host that was stopped before the switch moved on would later claim the name, and get it at the real one's next restart. |
+| Let a planner redo the move unasked, or for any process at that address | A planner that was down during a later move would take the name from the real switch. |
 
-**What stays.** An old process that was stopped before the move, and runs again before the new one has returned, knows nothing and is counted. `status` then reports the two.
+**What stays.** An old process that was stopped before the move, and runs again before the new one has returned, knows nothing and is counted until the new one asks. If the new one has restarted too, `status` reports the two until an operator decides.
 
 **Tests.** `SeatMemoryTest`, `KeysTest.test_a_move_outlasts_a_restore_though_the_old_process_still_runs` and `MembershipTest.ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver`.

@@ -16,7 +16,7 @@ constexpr std::chrono::hours kDraftLife{1};
 bool IsOfArchive(const fs::path& file) {
   const std::string name = file.filename();
   return name.find(kSegmentSuffix) != std::string::npos || name == kOwnerFile ||
-         name.starts_with(kLedgerFile);
+         name.starts_with(kLedgerFile) || name.starts_with(kSeatsFile);
 }
 
 class FolderDisk : public Disk {

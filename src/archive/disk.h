@@ -12,8 +12,9 @@
 namespace needlepoint::archive {
 
 inline constexpr std::string_view kSegmentSuffix = ".segment";
-inline constexpr std::string_view kOwnerFile = "owner";         // See deploy/history_folder.h.
-inline constexpr std::string_view kLedgerFile = "open-alerts";  // See alert_ledger.h.
+inline constexpr std::string_view kOwnerFile = "owner";             // See deploy/history_folder.h.
+inline constexpr std::string_view kLedgerFile = "open-alerts";      // See alert_ledger.h.
+inline constexpr std::string_view kSeatsFile = "switch-addresses";  // See seat_ledger.h.
 
 // Calls block. Reads may run beside any other call.
 class Disk {

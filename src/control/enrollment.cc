@@ -30,6 +30,10 @@ void Enrollment::CheckName(NodeChange change) {
   if (const auto holder = HeldElsewhere(members, change, latest->plan->from)) {
     rivals_[change.id] = {change.address, context_.environment.Steady()};
     if (change.only_if_new) return;
+    if (before_restore_(change.id, change.address)) {
+      change.vacated.value().insert(*holder);
+      return CheckName(std::move(change));
+    }
     return addresses_.Ask(*holder, latest->StreamNodes(now),
                           std::bind_front(&Enrollment::JudgeHolder, this, change));
   }

@@ -11,11 +11,17 @@ namespace needlepoint::control {
 
 // Only a request gives a member switch another address or name, as nothing tells a move or a rename
 // from a mistake. One whose move a restore undid gets it back if the earlier address is found
-// vacant.
+// vacant, or if this planner remembers the move.
 class Enrollment {
  public:
-  Enrollment(const Context& context, const LatestPlan& latest, Scheduler& scheduler)
-      : context_(context), latest_(latest), scheduler_(scheduler) {}
+  using WasAt = std::function<bool(const std::string& name, const std::string& address)>;
+
+  Enrollment(const Context& context, const LatestPlan& latest, Scheduler& scheduler,
+             WasAt before_restore)
+      : context_(context),
+        latest_(latest),
+        scheduler_(scheduler),
+        before_restore_(std::move(before_restore)) {}
 
   void Receive(const protocol::Enroll& enroll);
   void Receive(protocol::NodeId from, const protocol::Sighting& sighting) {
@@ -39,6 +45,7 @@ class Enrollment {
   const Context& context_;
   const LatestPlan& latest_;
   Scheduler& scheduler_;
+  const WasAt before_restore_;
   AddressCheck addresses_{context_};
   std::map<std::string, NodeChange> waiting_;  // By address.
   std::map<std::string, Rival> rivals_;        // By name.

@@ -20,6 +20,7 @@ PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
                static_cast<int64_t>(max_retained_bytes / kRetainedPerLoggedByte)},
       janitor_(context_, latest_, max_retained_bytes),
       archive_(context_, disk),
+      seats_(context_, disk, archive_),
       ledger_(context_, std::move(disk), archive_, events_),
       archiver_(context_, archive_,
                 {results_, events_, janitor_.scales(), max_retained_bytes,
@@ -39,6 +40,7 @@ void PlannerNode::Start() {
   leadership_.Start();
   archiver_.Start();
   ledger_.Start();
+  seats_.Start();
   Beat();
 }
 
@@ -71,6 +73,7 @@ void PlannerNode::Beat() {
     if (latest.ok()) {
       const allocate::Allocation& plan = *(*latest)->plan;
       clock_.Follow(plan.members, plan.drains, plan.from);
+      seats_.Note(plan.members);
       drain_policy_.Beat(**latest, leadership_.Leading() && clock_.Sure());
     }
     scheduler_.WarmUp();

@@ -5,6 +5,7 @@
 
 #include "archive/alert_ledger.h"
 #include "archive/archiver.h"
+#include "archive/seat_ledger.h"
 #include "control/enrollment.h"
 #include "control/rebuilder.h"
 #include "control/replan_trigger.h"
@@ -68,7 +69,8 @@ class PlannerNode : public runtime::Node {
   control::LatestPlan latest_{context_};
   control::Rebuilder rebuilder_{context_};
   control::Scheduler scheduler_{context_, latest_, calendar_, clock_};
-  control::Enrollment enrollment_{context_, latest_, scheduler_};
+  control::Enrollment enrollment_{context_, latest_, scheduler_,
+                                  std::bind_front(&archive::SeatLedger::WasAt, &seats_)};
   DrainPolicy drain_policy_{context_, scheduler_, time_keeper_};
   control::ReplanTrigger replan_trigger_{context_, latest_, scheduler_, calendar_};
   delivery::Feed results_{context_.environment, context_.store, delivery::kResultLog};
@@ -76,6 +78,7 @@ class PlannerNode : public runtime::Node {
   delivery::Alerter alerter_{context_, calendar_, latest_, results_};
   delivery::Janitor janitor_;
   archive::Archive archive_;
+  archive::SeatLedger seats_;
   archive::AlertLedger ledger_;
   archive::Archiver archiver_;
   UsageBoard usage_;

@@ -7,6 +7,7 @@ import struct
 import subprocess
 import tomllib
 
+from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, needlepoint
 
 IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
@@ -203,11 +204,31 @@ class CapturesTest(ClusterTestCase):
         done = needlepoint("node", "add", "switch", "copy", "--capture", copy, "--dir", self.dir)
         self.assertEqual(done.returncode, 2)
         self.assertIn("count twice", done.stderr)
+        entry = f'name = "copy"\naddress = "127.0.0.1:7499"\ncapture = "{copy}"\n'
+        edited = self.dir / "edited.toml"
+        text = (self.dir / "cluster.toml").read_text()
+        edited.write_text(f"{text}\n[[cluster.nodes.switch]]\n{entry}")
+        done = needlepoint("switch", "--cluster", edited, "--id", "copy", "--dir", self.dir)
+        self.assertIn("count twice", done.stderr)
         other = self.folder / "other.pcap"
         other.write_bytes(frames_by_window([[ethernet(segment(n)) for n in range(201, 301)]]))
         self.succeed("node", "add", "switch", "other", "--capture", other)
         self.succeed("node", "rm", "switch", "a")
         self.succeed("node", "add", "switch", "copy", "--capture", copy)
+
+    def test_KnownBug_a_member_that_is_given_a_copy_by_hand_is_refused(self):
+        traces = self.folder / "traces"
+        traces.mkdir()
+        for name, first in ("a", 1), ("b", 201):
+            frames = [ethernet(segment(number)) for number in range(first, first + 100)]
+            (traces / f"{name}.pcap").write_bytes(frames_by_window([frames]))
+        self.succeed("up", "--traces", traces)
+        self.succeed("down")
+        file = self.dir / "cluster.toml"
+        file.write_text(file.read_text().replace("b.pcap", "a.pcap"))
+        done = needlepoint("up", "--dir", self.dir)
+        with known_bug():
+            self.assertIn("count twice", done.stderr)
 
     def test_settings_that_do_not_fit_the_captures_are_refused(self):
         frame = struct.pack(">HHH8xH", 0, 1, 6, 0x800) + segment(1)

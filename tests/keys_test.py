@@ -195,6 +195,18 @@ class KeysTest(DeploymentTestCase):
         self.await_counts({"a": 1, "b": 2})
         self.assertNotIn(BOTH, self.counts(4, "--from", moved))
 
+    def test_KnownBug_a_stream_nodes_key_cannot_act_as_a_switch(self):
+        self.stop("b")
+        file = self.tap("second", "b", lambda text: text.replace("traces/b.pcap", "spare.pcap"))
+        keys = file.parent / "credentials"
+        (keys / "switch-b.pem").unlink()
+        for name in "node.pem", "node-key.pem":
+            shutil.copy(self.keys / name, keys)
+        self.start("second", "switch", "b", file)
+        with known_bug():
+            for _ in range(30):
+                self.assertNotIn({"a": 1, "b": 2}, self.counts())
+
     def test_a_name_that_answers_is_taken_only_on_request(self):
         self.start_second_b()
         eventually(lambda: "stays out" in self.log("second"))

@@ -11,6 +11,7 @@ import time
 import unittest
 from pathlib import Path
 
+from known_bug import known_bug
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
 
 CLONE_NEWNET = 0x40000000
@@ -103,6 +104,23 @@ class LiveTest(ClusterTestCase):
         file.write_text(file.read_text().replace("near1", "near0"))
         done = needlepoint("up", "--dir", self.dir)
         self.assertIn("switch new would count the frames of near0 twice", done.stderr)
+
+    def test_KnownBug_transit_by_an_unlisted_core_port_is_not_an_exact_double(self):
+        query = self.write("q.npq", "query q { packets | reduce n = count() }")
+        self.succeed("up", "--interface", "near0", "--queries", query)
+        added = self.succeed("node", "add", "switch", "next", "--interface", "near1", "--json")
+        self.succeed("watch", "--from", json.loads(added)["from"], "--count", 1)
+        first = sleep_into_next_window()
+        for link, hops_left in ("far0", 64), ("far1", 63):
+            with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+                sender.bind((link, 0))
+                for number in range(100):
+                    frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
+                    frame[19], frame[22] = 2 + number, hops_left
+                    sender.send(frame)
+        exact = [result for result in self.results_since(first) if result["status"] == "exact"]
+        with known_bug():
+            self.assertLessEqual(sum(row["n"] for one in exact for row in one["rows"]), 100)
 
     def test_starts_nothing_for_bad_interfaces(self):
         config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")

@@ -386,6 +386,16 @@ TEST_F(RepeatCheckTest, ACopyOfAFileIsRefusedThoughItsPacketsHaveNoNumbers) {
   EXPECT_EQ(Refusal(Record(1) + Record(2), Record(1) + Record(2)), "");
 }
 
+TEST_F(RepeatCheckTest, KnownBugClocksThatDifferByASecondHideTransit) {
+  std::string first;
+  std::string second;
+  for (int i = 1; i <= 100; ++i) {
+    first += RecordAt(i, Segment(i));
+    second += RecordAt(1'000'000 + i, Segment(i, kEnds, "3f"));
+  }
+  KNOWN_BUG(EXPECT_NE(Refusal(first, second), ""));
+}
+
 TEST_F(RepeatCheckTest, KnownBugTranslationBetweenSwitchesHidesWhatTheyShare) {
   std::string inside;
   std::string outside;

@@ -59,10 +59,12 @@ absl::Status CheckAddsOwnPackets(const deploy::ClusterFile& file, const deploy::
   return CheckAddsOtherPackets({entry.name, entry.capture}, std::move(captures), file.config);
 }
 
-absl::Status CheckHasOwnInterfaces(const deploy::ClusterFile& file,
-                                   const deploy::SwitchEntry& entry, const plan::Plan& plan) {
+absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
+                                       const deploy::SwitchEntry& entry, const plan::Plan& plan) {
   const std::optional<uint32_t> id = plan::FindSwitch(plan.members.topology, entry.name);
   if (id && !plan.members.switches[*id].ServesFrom(plan.from)) return absl::OkStatus();
+  // `node add` has compared a capture whose extent the file gives.
+  if (!id && !entry.captured) return CheckAddsOwnPackets(file, entry, plan.members);
   return CheckInterfacesDiffer(
       file, entry,
       Neighbours(file, entry, plan.members, plan.from, id.value_or(plan.members.switches.size())));

@@ -288,7 +288,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&] { return plans.At(kNever) ? "" : kAwaitsPlan; }));
   NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members,
                                       memory.HasServed(IdentityOf(file, entry))));
-  NP_RETURN_IF_ERROR(CheckHasOwnInterfaces(file, entry, *plans.At(kNever)));
+  NP_RETURN_IF_ERROR(CheckStartsWithOwnPackets(file, entry, *plans.At(kNever)));
   Seat seat;
   self.loop().Every(kSeatCheckPeriod, [&] { EnrollIfDue(self, entry, plans, memory); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {

@@ -1,6 +1,7 @@
 // Tables as people and their tools write them: each is read rightly, or refused with its cause.
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "query/parse_table.h"
 #include "query/test_queries.h"
 
@@ -25,6 +26,10 @@ TEST(TableForms, ASurplusSeparatorShiftsNoCell) {
   }
   EXPECT_EQ(FaultOf("net,who,most,note\n::/0,a,1\n10.0.0.0/8,b,2,"), "");
   EXPECT_EQ(FaultOf("net,floor,room\n::/0,\"1\",\"000\"\n"), "");
+}
+
+TEST(TableForms, KnownBugHostsAreReadThoughTheirLimitsLookLikeLengths) {
+  KNOWN_BUG(EXPECT_EQ(FaultOf("net,limit\n198.51.100.8,30\n198.51.100.20,30\n"), ""));
 }
 
 TEST(TableForms, AFileThatWasCutOffIsRefused) {

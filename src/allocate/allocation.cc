@@ -43,7 +43,8 @@ plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
 int64_t Allocation::Lookback() const {
   int64_t windows = 0;
   for (const AllocatedQuery& query : queries)
-    windows = std::max(windows, bounds::Lookback(query.split) * query.split.period.windows);
+    windows =
+        std::max(windows, (bounds::Lookback(query.split) + 1) * query.split.period.windows - 1);
   return windows;
 }
 

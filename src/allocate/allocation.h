@@ -77,7 +77,7 @@ struct Allocation {
   std::vector<uint32_t> DrainedIn(Window window) const {
     return plan::DrainedIn(drains, members, window);
   }
-  // How many of the cluster's windows back its queries read through `previous`.
+  // How many of the cluster's windows back its results reach, by `every` and `previous`.
   int64_t Lookback() const;
 };
 

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "allocate/lending.h"
 #include "base/wire.h"
@@ -124,6 +126,30 @@ void FixLongTables(Allocation& plan) {
       if (std::ranges::any_of(table.views, is_read)) query.long_tables.push_back(table);
     }
   }
+}
+
+bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running) {
+  if (running.long_tables.empty()) return false;
+  std::map<program::Match, program::Match> new_matches;  // By the old ones.
+  std::set<program::Match> distinct;
+  std::map<uint64_t, uint64_t> ids;
+  for (size_t i = 0; i < running.taps.size(); ++i) {
+    split::Source source = running.taps[i].source;
+    const program::Match& match = form.taps[i].source.shape.match;
+    const auto known = new_matches.emplace(std::exchange(source.shape.match, match), match).first;
+    if (known->second != match || wire::Encode(source) != wire::Encode(form.taps[i].source))
+      return false;
+    distinct.insert(match);
+    ids[form.taps[i].id] = running.taps[i].id;
+  }
+  const auto old_tap = [&](const bounds::Leaf& leaf) { return ids.at(leaf.tap); };
+  if (distinct.size() != new_matches.size() ||
+      !std::ranges::equal(form.split.leaves, running.split.leaves, {}, old_tap, &bounds::Leaf::tap))
+    return false;
+  for (Tap& tap : running.taps) tap.source.shape.match = new_matches.at(tap.source.shape.match);
+  for (program::Program& own : running.long_tables)
+    own.tables[0].match = new_matches.at(own.tables[0].match);
+  return true;
 }
 
 bool CanBeResized(const AllocatedQuery& query) {

@@ -32,6 +32,11 @@ std::vector<program::Table> TakeLongTables(const std::vector<SharedTable>& share
 // Gives each long query its tables of the plan's program.
 void FixLongTables(Allocation& plan);
 
+// Gives a running long query the lists of switches and sites that `form` has, in the tables that it
+// has. Their views keep their ids, as each earlier switch counts what it did. Returns false, and
+// changes nothing, if the two differ in more than that.
+bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running);
+
 // A long query that uses `previous` reads several periods by one layout, so it keeps that for good.
 bool CanBeResized(const AllocatedQuery& query);
 

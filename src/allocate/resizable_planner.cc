@@ -7,6 +7,7 @@
 #include "allocate/candidates.h"
 #include "allocate/explain.h"
 #include "allocate/lending.h"
+#include "allocate/long_tables.h"
 #include "allocate/reservations.h"
 #include "allocate/trained_planner.h"
 #include "base/wire.h"
@@ -191,7 +192,7 @@ class ResizablePlanner : public Planner {
             running.name);
       }
       const bool alone = std::ranges::count(plan.queries, running.name, &AllocatedQuery::name) == 1;
-      CountAs(std::move(*form), alone, running);
+      if (!MatchInPlace(*form, running)) CountAs(std::move(*form), alone, running);
       changed = true;
     }
     return changed ? Lender(Claim::kGrowth, plan, training_, network).LayOut(plan)

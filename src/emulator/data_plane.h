@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -26,7 +27,7 @@ struct LongSnapshot {
 
   std::shared_ptr<Snapshot> snapshot;
   std::vector<uint64_t> views;
-  Window first = 0;         // Of the period.
+  Window first = 0;         // Of the period's windows in which the switch was a member.
   Window counted_from = 0;  // The first window that had the table. It may be an earlier period's.
   Window kept_for = 0;      // The last window whose result reads it.
 };
@@ -69,6 +70,11 @@ class DataPlane {
 
   // Stages a program for the next Begin. Refuses one that breaks a limit, and keeps the old one.
   virtual absl::Status Install(std::shared_ptr<const program::Program> program) = 0;
+
+  // Called after Install: the windows in which the switch is a member, by that program's plan. Long
+  // tables count only in those.
+  using Serves = std::function<bool(Window)>;
+  virtual void SetMembership(const Serves& /*serves*/) {}
 
   // Takes effect at the next Begin, as far as the rate of table writes allows.
   virtual void Apply(const program::Focus& focus) = 0;

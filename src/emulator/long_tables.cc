@@ -3,12 +3,39 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/wire.h"
+#include "program/match.h"
 #include "program/periods.h"
 
 namespace needlepoint::emulator {
 namespace {
+
+// See program::MarkOfAbsence.
+class SnapshotWithAbsences final : public Snapshot {
+ public:
+  SnapshotWithAbsences(std::unique_ptr<Snapshot> counts, uint64_t absences)
+      : counts_(std::move(counts)), absences_(absences) {}
+
+  std::optional<program::Section> Answer(const program::Ask& ask) override {
+    program::Ask plain = ask;
+    plain.view ^= absences_;
+    return counts_->Answer(plain);
+  }
+  std::vector<RegisterRun> TotalsOf(uint64_t view) const override {
+    return counts_->TotalsOf(view ^ absences_);
+  }
+  void MarkPartial() override { counts_->MarkPartial(); }
+  void MarkDropped(uint64_t packets) override { counts_->MarkDropped(packets); }
+  int64_t LargestTableBytes() const override { return counts_->LargestTableBytes(); }
+  void DropLargestTable() override { counts_->DropLargestTable(); }
+  int64_t Bytes() const override { return counts_->Bytes(); }
+
+ private:
+  const std::unique_ptr<Snapshot> counts_;
+  const uint64_t absences_;
+};
 
 class SnapshotWithLongTables final : public Snapshot {
  public:
@@ -56,6 +83,7 @@ class PlaneWithLongTables final : public DataPlane {
     long_.Install(*program);
     return absl::OkStatus();
   }
+  void SetMembership(const Serves& serves) override { long_.SetMembership(serves); }
   void Apply(const program::Focus& focus) override {
     others_->Apply(focus);
     long_.Apply(focus);
@@ -94,7 +122,30 @@ struct LongTables::Table {
   std::unique_ptr<DataPlane> plane;
   Window counted_from = kNever;
   std::optional<Window> open;  // The last window of the period that it is counting.
+  Window first = kNever;       // Of those that it is to count in that period.
+  uint64_t absences = 0;       // The marks of the others so far.
+  Window next = 0;             // The first that those two do not cover.
 };
+
+// Tests of `switch` and `site` are settled first, so that the table counts on when another switch
+// joins their lists.
+uint64_t LongTables::LayoutOf(program::Program own) const {
+  const auto is_of_origin = [](const program::Test& test) {
+    return Info(test.field).storage == Storage::kOrigin;
+  };
+  const auto fails = [&, index = setup_.switch_index](const program::Test& test) {
+    const uint32_t id = test.field == Field::kSwitch ? index : setup_.topology.switches[index].site;
+    return is_of_origin(test) && program::InRanges(test.ranges, id & test.mask) == test.negated;
+  };
+  std::set<program::Rule> rules;
+  for (program::Rule& rule : std::exchange(own.tables[0].match, {})) {
+    if (std::ranges::any_of(rule, fails)) continue;
+    std::erase_if(rule, is_of_origin);
+    rules.insert(std::move(rule));
+  }
+  own.tables[0].match.assign(rules.begin(), rules.end());
+  return wire::Fingerprint(own);
+}
 
 auto LongTables::Make(program::Program own, const program::Program& whole) const
     -> absl::StatusOr<std::shared_ptr<Table>> {
@@ -120,7 +171,7 @@ void LongTables::Install(const program::Program& checked) {
   Tables known = std::exchange(staged_, {});
   known.insert(running_.begin(), running_.end());
   for (program::Program& own : program::LongTablesOf(checked)) {
-    const uint64_t layout = wire::Fingerprint(own);
+    const uint64_t layout = LayoutOf(own);
     const auto table = known.contains(layout) ? known[layout] : Make(std::move(own), checked);
     if (table.ok()) {
       staged_[layout] = *table;
@@ -152,16 +203,29 @@ void LongTables::Prepare() {
 void LongTables::Begin(Window window) {
   const bool went_back = window <= std::exchange(window_, window);
   running_ = staged_;
+  counts_ = serves_(window);
   for (const auto& [layout, table] : running_) {
     if (went_back || table->counted_from == kNever) table->counted_from = window;
     const Window last = table->period().LastOf(window);
-    if (table->open == last && !went_back) continue;
-    if (std::exchange(table->open, last)) table->plane->Seal();
-    table->plane->Begin(last);
+    if (table->open != last || went_back) {
+      if (std::exchange(table->open, last)) table->plane->Seal();
+      table->plane->Begin(last);
+      table->first = kNever;
+      table->absences = 0;
+      table->next = table->period().FirstOf(window);
+    }
+    for (; table->next <= window; ++table->next) {
+      if (serves_(table->next)) {
+        table->first = std::min(table->first, table->next);
+      } else {
+        table->absences ^= program::MarkOfAbsence(table->next);
+      }
+    }
   }
 }
 
 void LongTables::Process(const PacketBatch& batch, int worker) {
+  if (!counts_) return;
   for (const auto& [layout, table] : running_) table->plane->Process(batch, worker);
 }
 
@@ -171,12 +235,16 @@ std::unique_ptr<Snapshot> LongTables::Seal(std::unique_ptr<Snapshot> others) {
     if (table->open != window_) continue;
     table->open.reset();
     const Period period = table->period();
+    std::unique_ptr<Snapshot> counts = table->plane->Seal();
+    if (table->absences != 0)
+      counts = std::make_unique<SnapshotWithAbsences>(std::move(counts), table->absences);
     LongSnapshot& sealed = ended.emplace_back(LongSnapshot{
-        .snapshot = table->plane->Seal(),
-        .first = period.FirstOf(window_),
+        .snapshot = std::move(counts),
+        .first = std::min(table->first, window_),
         .counted_from = table->counted_from,
         .kept_for = window_ + table->program->tables[0].periods_kept * period.windows});
-    for (const program::View& view : table->program->views) sealed.views.push_back(view.id);
+    for (const program::View& view : table->program->views)
+      sealed.views.push_back(view.id ^ table->absences);
   }
   if (ended.empty()) return others;
   return std::make_unique<SnapshotWithLongTables>(std::move(others), std::move(ended));

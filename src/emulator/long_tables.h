@@ -28,6 +28,7 @@ class LongTables {
   explicit LongTables(PlaneSetup setup) : setup_(std::move(setup)) {}
 
   void Install(const program::Program& checked);
+  void SetMembership(const DataPlane::Serves& serves) { serves_ = serves; }
   void Apply(const program::Focus& focus);
   void AddWanted(std::vector<program::Focus>& wanted) const;
   void Prepare();
@@ -42,6 +43,7 @@ class LongTables {
   struct Table;
   using Tables = std::map<uint64_t, std::shared_ptr<Table>>;  // By a hash of the layout.
 
+  uint64_t LayoutOf(program::Program own) const;
   absl::StatusOr<std::shared_ptr<Table>> Make(program::Program own,
                                               const program::Program& whole) const;
 
@@ -49,6 +51,8 @@ class LongTables {
   Tables staged_;
   Tables running_;
   Window window_ = 0;
+  DataPlane::Serves serves_ = [](Window) { return true; };
+  bool counts_ = true;  // In the open window.
 };
 
 // `plane` runs the other tables.

@@ -98,6 +98,7 @@ class Run : public QueryRun {
     Round round = Build(grant, false).Finish();
     for (size_t s = 0; s < round.asks.size(); ++s) {
       if (!round.asks[s].empty()) asked_[s] = true;
+      if (WasAbsent(s)) ToggleAbsences(s, round.asks[s]);
     }
     began_triage_ = triage_;
     triage_rounds_ += triage_ && 2 * grant >= price_ - 1 ? 1 : 0;
@@ -126,11 +127,14 @@ class Run : public QueryRun {
       if (section.ask < asks.size()) section_of[section.ask] = &section;
     }
     const program::Section silence;
+    std::vector<program::Ask> unmarked;
+    if (WasAbsent(switch_index)) ToggleAbsences(switch_index, unmarked = asks);
     for (size_t i = 0; i < asks.size(); ++i) {
+      const program::Ask& ask = unmarked.empty() ? asks[i] : unmarked[i];
       if (KeyedReader* leader = readers_.leader())
-        leader->packets().Absorb(switch_index, asks[i], section_of[i] ? *section_of[i] : silence);
+        leader->packets().Absorb(switch_index, ask, section_of[i] ? *section_of[i] : silence);
       for (const auto& reader : readers_.all()) {
-        if (reader->Reads(asks[i])) reader->Absorb(switch_index, asks[i], section_of[i]);
+        if (reader->Reads(ask)) reader->Absorb(switch_index, ask, section_of[i]);
       }
     }
   }
@@ -224,6 +228,19 @@ class Run : public QueryRun {
   }
 
  private:
+  bool WasAbsent(uint32_t s) const {
+    return std::ranges::any_of(setup_.layouts,
+                               [s](const Layout& layout) { return layout.absences.contains(s); });
+  }
+
+  // Turns the views' ids into those that the switch knows them by, or back.
+  void ToggleAbsences(uint32_t s, std::vector<program::Ask>& asks) const {
+    for (program::Ask& ask : asks) {
+      const auto& absences = setup_.layouts.at(setup_.LagOf(ask.window)).absences;
+      if (const auto marks = absences.find(s); marks != absences.end()) ask.view ^= marks->second;
+    }
+  }
+
   bool PastIsInDoubt() const { return setup_.earlier && !setup_.earlier->known.empty(); }
 
   bounds::Relation Answer(Assume assume) {

@@ -1,6 +1,7 @@
 // Answers one query for one window, by asking switches round after round until the bounds decide.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -19,11 +20,10 @@ namespace needlepoint::fetch {
 struct Layout {
   std::shared_ptr<const program::Program> program;
   std::shared_ptr<const bounds::SplitQuery> query;
-  std::vector<bool> outsiders;  // By switch, or empty: drained, or not members, in that window.
+  std::vector<bool> outsiders;  // By switch, or empty: drained, or no member, in all of it.
   bool before_start = false;    // The window is earlier than the timeline's first.
-  // By switch, or empty: members for only a part of a long window. They are missing and not read,
-  // as they also count outside that part, where another may have counted the same packets.
-  std::vector<bool> transients;
+  // For each switch that was a member in only a part of a long window: see program::MarkOfAbsence.
+  std::map<uint32_t, uint64_t> absences;
   bool unknown = false;  // It has no program, as a replay skipped it, but it may have had packets.
 
   bool MayHaveThreshold() const;  // For some keys at least: see bounds/threshold.h.
@@ -40,8 +40,9 @@ struct RunSetup {
   Window window = 0;
   // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline.
   std::vector<Layout> layouts;
-  std::vector<bool> drained;  // By switch, or empty. In the window itself, which leaves them out.
-  bool coarse = false;        // Admitted at coarser refinement.
+  // By switch, or empty: at the close. A long window leaves out only its layout's outsiders.
+  std::vector<bool> drained;
+  bool coarse = false;  // Admitted at coarser refinement.
   // The node cannot afford a summary from every switch for all its queries at once.
   bool sparing = false;
   std::shared_ptr<const Hints> hints;

@@ -53,18 +53,16 @@ bool Reader::IsLeftOut(uint32_t s) const {
     return id < some.size() && some[id];
   };
   const RunSetup& run = *setup_.run;
-  return (run.window == setup_.window && lists(run.drained)) ||
+  return (run.window == setup_.window && !run.layouts[0].query->period.IsLong() &&
+          lists(run.drained)) ||
          lists(run.layouts[run.LagOf(setup_.window)].outsiders);
 }
 
 void Reader::SetReach(const std::vector<bool>& silent, const std::vector<bool>& unreachable) {
-  const RunSetup& run = *setup_.run;
-  const std::vector<bool>& transients = run.layouts[run.LagOf(setup_.window)].transients;
   askable_.clear();
   for (uint32_t s = 0; s < switches(); ++s) {
     const uint32_t id = switch_ids()[s];
-    absent_[s] = silent[id] || states_[s] == State::kUnknown || IsLeftOut(s) ||
-                 (id < transients.size() && transients[id]);
+    absent_[s] = silent[id] || states_[s] == State::kUnknown || IsLeftOut(s);
     is_askable_[s] = !absent_[s] && !unreachable[id] && !lost_[s];
     if (is_askable_[s]) askable_.push_back(s);
   }

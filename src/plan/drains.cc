@@ -40,6 +40,19 @@ std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members,
   return drains;
 }
 
+bool CountsIn(const std::vector<Drain>& drains, const Members& members, uint32_t id, Window first,
+              Window last) {
+  const Member& member = members.switches[id];
+  const std::string& name = members.topology.switches[id].name;
+  for (const Drain& drain : std::ranges::equal_range(drains, name, std::less(), &Drain::name)) {
+    if (drain.last < first || drain.first > last) continue;
+    if (drain.first > first && member.ServesIn(first, drain.first - 1)) return true;
+    if (drain.last >= last) return false;
+    first = drain.last + 1;
+  }
+  return member.ServesIn(first, last);
+}
+
 std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
                                 Window window) {
   if (drains.empty()) return {};

@@ -27,6 +27,11 @@ void SetDrained(std::vector<Drain>& drains, const std::string& name, bool draine
 std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from,
                               int64_t lookback);
 
+// Whether the switch is a member, and not drained, in any of those windows. A long window counts it
+// if so, as a switch cannot take some windows' packets out of its long tables again.
+bool CountsIn(const std::vector<Drain>& drains, const Members& members, uint32_t id, Window first,
+              Window last);
+
 // The ids of the window's members that are drained in it, in order.
 std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
                                 Window window);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
+
 namespace needlepoint::program {
 namespace {
 
@@ -47,6 +49,8 @@ int64_t WindowsKept(const Program& program) {
     windows = std::max<int64_t>(windows, table.periods_kept * table.period.windows);
   return windows;
 }
+
+uint64_t MarkOfAbsence(Window window) { return wire::Fingerprint(window); }
 
 int64_t MirrorsPerSecond(const Table& table, Nanos window_length) {
   return (MostSpills(table) * kSecond + window_length - 1) / window_length;

@@ -17,6 +17,11 @@ std::vector<Program> LongTablesOf(const Program& program);
 // For how many windows after its period a long table may still be read.
 int64_t WindowsKept(const Program& program);
 
+// A switch's long tables leave out the windows in which it is no member. A view's id for a period
+// is then XORed with this for each of them, so a switch that has counted other windows than the
+// asker means does not know the view.
+uint64_t MarkOfAbsence(Window window);
+
 // What a long table has to itself of the rates that a switch's tables share.
 int64_t MirrorsPerSecond(const Table& table, Nanos window_length);
 int64_t PinWritesPerWindow(const Table& table);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "program/periods.h"
+
 namespace needlepoint::stream {
 namespace {
 
@@ -35,13 +37,15 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   layout.before_start = window < timeline.stretches.front().first;
   const Window first = pending.query->split.period.FirstOf(window);
   layout.unknown = !layout.program && !timeline.IsEmpty(first, window);
-  for (const plan::Member& member : pending.plan->members.switches) {
-    const bool serves = member.ServesIn(first, window);
-    layout.outsiders.push_back(!serves);
-    layout.transients.push_back(serves && !member.ServesThroughout(first, window));
-  }
-  for (const uint32_t index : plan->DrainedIn(window)) {
-    if (index < layout.outsiders.size()) layout.outsiders[index] = true;
+  const plan::Members& members = pending.plan->members;
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    const plan::Member& member = members.switches[id];
+    const bool counts = plan::CountsIn(plan->drains, members, id, first, window);
+    layout.outsiders.push_back(!counts);
+    if (!counts || member.ServesThroughout(first, window)) continue;
+    for (Window one = first; one <= window; ++one) {
+      if (!member.Serves(one)) layout.absences[id] ^= program::MarkOfAbsence(one);
+    }
   }
   return layout;
 }

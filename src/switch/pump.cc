@@ -130,6 +130,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
   Offload(
       [shared = shared_, installed, change = std::move(change), opening] {
         if (change.program) *installed = shared->plane->Install(change.program);
+        if (change.serves && installed->ok()) shared->plane->SetMembership(change.serves);
         for (const program::Focus& focus : change.focus) shared->plane->Apply(focus);
         if (!opening) return shared->plane->Prepare();
         if (opening->reopen) shared->Reopen();

@@ -20,6 +20,7 @@ class Pump {
   struct Change {
     std::shared_ptr<const program::Program> program;  // Null keeps the last one.
     std::vector<program::Focus> focus;
+    emulator::DataPlane::Serves serves;  // With a program.
   };
   struct Opening {
     Window window = 0;

@@ -29,6 +29,11 @@ constexpr Window kWindowsAheadToRewind = 1;
 constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 
+// A plan from before a switch joined does not list it.
+plan::Member MemberOf(const plan::Members& members, uint32_t id) {
+  return id < members.switches.size() ? members.switches[id] : plan::Member{.terms = {}};
+}
+
 }  // namespace
 
 SwitchNode::SwitchNode(const runtime::Cluster& cluster, uint32_t index,
@@ -272,7 +277,10 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
                          std::optional<Pump::Opening> opening) {
   Pump::Change change{.focus = TakeFocus(window)};
   const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
-  if (changes) change.program = {plan, &plan->program};
+  if (changes) {
+    change.program = {plan, &plan->program};
+    change.serves = std::bind_front(&plan::Member::Serves, MemberOf(plan->members, index_));
+  }
   preparing_ = true;
   const Nanos began = environment_.Now();
   pump_.Prepare(std::move(change), opening, [=, this](const absl::Status& installed) {
@@ -283,6 +291,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
                     std::string(installed.message()));
     } else if (changes) {
       installed_ = {offered_->from, program::ReadTime(offered_->program, cluster_.config.limits)};
+      installed_.self = MemberOf(offered_->members, index_);
       for (const program::Table& table : offered_->program.tables)
         installed_.periods.insert(table.period.windows);
     }
@@ -341,34 +350,36 @@ bool SwitchNode::HasMovedAway(const plan::Members& members) {
 }
 
 void SwitchNode::Seal(Window next) {
-  if (offered_ && HasMovedAway(offered_->members)) MarkGap(window_);
-  pump_.Seal(
-      [this, next, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
-        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
-        if (!whole) sealed->MarkPartial();
-        if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
-        MarkLongTables(*sealed, whole);
-        const Nanos now = environment_.Now();
-        if (!cluster_.unpaced) {
-          spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
-                        packets() - open_->packets_before, whole ? "" : " (partial)",
-                        (now - StartOf(window_ + 1)) / kMillisecond);
-        }
-        if (window_ > spoiled_through_) {
-          archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
-                       cluster_.unpaced ? 0 : running_.read_time);
-        }
-        const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
-        open_.reset();
-        MoveTo(next);
-        if (cluster_.unpaced && window_ > allowed_) {
-          environment_.Send(conductor_, protocol::Done{allowed_, packets()});
-        }
-        // The first answers then have the CPU to themselves.
-        const Nanos pause =
-            std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
-        packets_can_wait ? StepAfter(pause) : Step();
-      });
+  const bool moved_away = offered_ && HasMovedAway(offered_->members);
+  // Long tables lack nothing of a window that they have left out.
+  if (moved_away && running_.self.Serves(window_)) MarkGap(window_);
+  pump_.Seal([this, next, moved_away,
+              swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
+    const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+    if (!whole || moved_away) sealed->MarkPartial();
+    if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
+    MarkLongTables(*sealed, whole);
+    const Nanos now = environment_.Now();
+    if (!cluster_.unpaced) {
+      spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
+                    packets() - open_->packets_before, whole ? "" : " (partial)",
+                    (now - StartOf(window_ + 1)) / kMillisecond);
+    }
+    if (window_ > spoiled_through_) {
+      archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
+                   cluster_.unpaced ? 0 : running_.read_time);
+    }
+    const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
+    open_.reset();
+    MoveTo(next);
+    if (cluster_.unpaced && window_ > allowed_) {
+      environment_.Send(conductor_, protocol::Done{allowed_, packets()});
+    }
+    // The first answers then have the CPU to themselves.
+    const Nanos pause =
+        std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
+    packets_can_wait ? StepAfter(pause) : Step();
+  });
 }
 
 }  // namespace needlepoint::switches

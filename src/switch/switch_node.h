@@ -86,6 +86,7 @@ class SwitchNode : public runtime::Node {
     Window plan_from = 0;
     Nanos read_time = 0;
     std::set<Window> periods = {1};
+    plan::Member self;
   };
 
   // Each of these ends by calling Step, at once or later.

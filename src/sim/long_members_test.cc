@@ -1,0 +1,134 @@
+// What a long window counts when switches join, leave or are drained in the middle of it.
+#include "sim/test_past.h"
+
+namespace needlepoint::sim {
+namespace {
+
+using nlohmann::json;
+
+// Each switch gets a packet in each window, and so does s3, which is no member at first.
+class LongMembersTest : public PastTest {
+ protected:
+  static constexpr const char* kCounts =
+      "query short { packets | reduce n = count() }"
+      "query q every 30s { packets | reduce n = count() }"
+      "query before every 30s { let x = packets | reduce n = count(); previous(x) }";
+
+  LongMembersTest() {
+    Send(1, 0, 29);
+    for (Window w = 0; w < 30; ++w) {
+      workload_.packets.push_back(workload_.packets[3 * w]);
+      workload_.packets.back().switch_index = 3;
+    }
+    runtime::Cluster& cluster = workload_.cluster;
+    workload_.founders = cluster;
+    cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2", "s3"});
+  }
+
+  void Remove(const char* name) {
+    Submit({.nodes = {{.role = Role::kSwitch, .id = name, .remove = true}}});
+  }
+  void Add(const char* name) { Submit({.nodes = {{Role::kSwitch, name, "192.0.2.1:1"}}}); }
+
+  int64_t Count(const char* name, Window window) {
+    return Results(name).at(window).at("rows").at(0).at("n");
+  }
+  int64_t ShortCounts(Window first, Window last) {
+    int64_t sum = 0;
+    for (Window w = first; w <= last; ++w) sum += Count("short", w);
+    return sum;
+  }
+  void ExpectFirstWindowIsExactly(int64_t count) {
+    EXPECT_EQ(Results()[9]["status"], "exact") << Results()[9];
+    EXPECT_EQ(Count("q", 9), count);
+    EXPECT_EQ(Results("before")[19]["status"], "exact");
+    EXPECT_EQ(Count("before", 19), count);
+  }
+};
+
+TEST_F(LongMembersTest, ASwitchCountsUntilItLeaves) {
+  Start(kCounts);
+  RunInto(4);
+  Remove("s0");
+  RunInto(21);
+  ASSERT_LT(ShortCounts(0, 9), 30);
+  ExpectFirstWindowIsExactly(ShortCounts(0, 9));
+}
+
+TEST_F(LongMembersTest, ASwitchCountsInEachOfItsTerms) {
+  Start(kCounts);
+  Add("s3");
+  RunInto(3);
+  Remove("s3");
+  RunInto(6);
+  Add("s3");
+  RunInto(21);
+  ASSERT_GT(ShortCounts(0, 9), 33);
+  ExpectFirstWindowIsExactly(ShortCounts(0, 9));
+}
+
+TEST_F(LongMembersTest, ASwitchThatMovesCountsOnce) {
+  Start(kCounts);
+  RunInto(4);
+  Add("s0");
+  RunInto(21);
+  ExpectFirstWindowIsExactly(30);
+}
+
+TEST_F(LongMembersTest, ASwitchThatHearsLateOfItsRemovalIsMissing) {
+  Start(kCounts);
+  RunInto(2);
+  for (const Role role : {Role::kPlanner, Role::kStream}) {
+    for (const NodeId node : world_->Nodes(role))
+      world_->conditions().cuts.insert({node, {Role::kSwitch, 0}});
+  }
+  Remove("s0");
+  RunInto(6);
+  world_->conditions().cuts.clear();
+  RunInto(11);
+  EXPECT_EQ(Count("q", 9), 20);
+  EXPECT_EQ(Results()[9]["affected"][0]["switches"], json::array({"s0"}));
+}
+
+TEST_F(LongMembersTest, ADrainLeavesASwitchOutOfTheWindowsThatItCoversWholly) {
+  Start(kCounts);
+  RunInto(3);
+  Submit({.drain = {"s0"}});
+  RunInto(6);
+  Submit({.changes = {{"short"}}});  // A later plan must still know when the drain began.
+  RunInto(21);
+  ExpectFirstWindowIsExactly(30);
+  EXPECT_EQ(Count("q", 19), 20);
+  for (const Window w : {9, 19}) EXPECT_EQ(Results()[w]["drained"], json::array({"s0"}));
+}
+
+TEST_F(LongMembersTest, ADrainDoesNotHideThatEarlierCountsAreLost) {
+  Start("query q every 30s { packets | reduce n = count() }");
+  RunInto(3);
+  world_->Kill({Role::kSwitch, 0});
+  Submit({.drain = {"s0"}});
+  RunInto(6);
+  Add("s3");
+  RunInto(21);
+  EXPECT_EQ(Results()[9]["affected"][0]["switches"], json::array({"s0"}));
+  EXPECT_EQ(Results()[19]["status"], "exact");
+}
+
+TEST_F(LongMembersTest, ASwitchThatJoinsAFilterCostsTheOthersNoCounts) {
+  for (const char* test : {R"(site in {"s1", "s2", "s3"})", R"(switch contains "s")",
+                           R"(switch != "s3")", R"(site == "s3" or ip.proto == 6)"}) {
+    SCOPED_TRACE(test);
+    Start(
+        fmt::format("query short {{ {0} }} query q every 30s {{ {0} }}"
+                    "query before every 30s {{ let x = {0}; previous(x) }}",
+                    fmt::format("packets | filter {} | reduce n = count()", test)));
+    RunInto(5);
+    Add("s3");
+    RunInto(21);
+    ExpectFirstWindowIsExactly(ShortCounts(0, 9));
+    EXPECT_EQ(Count("q", 19), ShortCounts(10, 19));
+  }
+}
+
+}  // namespace
+}  // namespace needlepoint::sim

@@ -27,6 +27,7 @@ plan::PlannedQuery PlannedQueryOf(const AllocatedQuery& query) {
                              .worth = WorthOf(query),
                              .admission = query.admission};
   planned.past = query.past;
+  planned.former_tables = query.former_tables;
   if (const Tap* leader = LeaderOf(query)) {
     planned.leader = {MainLeafOf(*leader, query), {leader->measure, leader->threshold}};
   }

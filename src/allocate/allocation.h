@@ -53,6 +53,7 @@ struct AllocatedQuery {
   Window revised_for = kNeverRevised;  // Usage from before this window is of an older layout.
   std::optional<bool> on_trial;        // Set only if so, and from level 2; see trials.h.
   std::optional<plan::Past> past;
+  std::optional<std::vector<plan::FormerTables>> former_tables;
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }

@@ -24,6 +24,8 @@ constexpr uint8_t kWideCountBits = 40;
 constexpr int64_t kLongSpillsDivisor = 2;
 constexpr int64_t kNewLongTableDivisor = 8;
 
+constexpr uint32_t kFormerTablesLevel = 2;
+
 // Of one snapshot's part of the agent's memory.
 int64_t BytesPerSpill(const program::Table& table) {
   return program::SpillBytes(table) * (program::kSnapshotsHeld + table.periods_kept) /
@@ -39,6 +41,22 @@ program::Table WithSpills(program::Table table, std::vector<SpillClaim> claims, 
   program::Program alone{.tables = {std::move(table)}};
   DivideSpills({claims}, spare, alone);
   return std::move(alone.tables[0]);
+}
+
+// A second plan from the same window replaces tables that have counted nothing.
+void RetireTables(Window from, AllocatedQuery& query) {
+  const std::vector<program::Program> tables = std::exchange(query.long_tables, {});
+  if (bounds::Lookback(query.split) == 0) return;
+  auto& former = query.former_tables ? *query.former_tables : query.former_tables.emplace();
+  if (former.empty() || former.back().last < from - 1)
+    former.push_back({from - 1, program::Together(tables)});
+}
+
+void ForgetUnreadTables(Window from, AllocatedQuery& query) {
+  if (!query.former_tables) return;
+  const Window earliest = from - bounds::Lookback(query.split) * query.split.period.windows;
+  std::erase_if(*query.former_tables, [&](const auto& former) { return former.last < earliest; });
+  if (query.former_tables->empty()) query.former_tables.reset();
 }
 
 }  // namespace
@@ -152,19 +170,16 @@ bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running) {
   return true;
 }
 
-bool CanBeResized(const AllocatedQuery& query) {
-  return std::ranges::all_of(query.taps,
-                             [](const Tap& tap) { return tap.source.shape.periods_kept == 0; });
-}
-
-bool CanChangeTables(const AllocatedQuery& query, Window from) {
-  return query.split.period.FirstOf(from) == from && CanBeResized(query);
+bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level) {
+  return query.split.period.FirstOf(from) == from &&
+         (level >= kFormerTablesLevel || bounds::Lookback(query.split) == 0);
 }
 
 void RenewLongTables(Allocation& plan, const Training& training, const Network& network) {
   const auto is_due = [&](const AllocatedQuery& query) {
-    return query.outgrown && CanChangeTables(query, plan.from);
+    return query.outgrown && CanChangeTables(query, plan.from, plan.members.level);
   };
+  for (AllocatedQuery& query : plan.queries) ForgetUnreadTables(plan.from, query);
   if (std::ranges::none_of(plan.queries, is_due)) return;
   Allocation renewed = plan;
   for (size_t i = 0; i < plan.queries.size(); ++i) {
@@ -172,7 +187,7 @@ void RenewLongTables(Allocation& plan, const Training& training, const Network& 
     plan.queries[i].outgrown = false;
     plan.queries[i].revised_for = plan.from;
     AllocatedQuery& query = renewed.queries[i] = plan.queries[i];
-    query.long_tables.clear();
+    RetireTables(plan.from, query);
     while (KeepLess(query)) continue;  // It has never had that room.
   }
   if (Lender(Claim::kGrowth, plan, training, network).LayOut(renewed).ok())

@@ -37,11 +37,8 @@ void FixLongTables(Allocation& plan);
 // changes nothing, if the two differ in more than that.
 bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running);
 
-// A long query that uses `previous` reads several periods by one layout, so it keeps that for good.
-bool CanBeResized(const AllocatedQuery& query);
-
-// Whether a plan from that window on can give the query other long tables.
-bool CanChangeTables(const AllocatedQuery& query, Window from);
+// Whether a plan from that window on, and at that protocol level, can give the query other tables.
+bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level);
 
 // Lays out anew the outgrown queries whose tables the plan can change, if there is room for that.
 void RenewLongTables(Allocation& plan, const Training& training, const Network& network);

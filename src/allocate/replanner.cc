@@ -325,7 +325,7 @@ bool Replanner::Refine(Allocation& plan) const {
   for (size_t i = 0; i < plan.queries.size(); ++i) {
     // Reservations grow only so far, so what is free on paper may be in use.
     tuples.Hold(plan.queries[i].name, plan.queries[i].expected_tuples);
-    if (plan.queries[i].coarse && !plan.queries[i].split.period.IsLong())
+    if (plan.queries[i].coarse)
       coarse.emplace_back(i, FormsFromWhole(plan.queries[i], plan.from, network_));
   }
   std::ranges::stable_sort(coarse, {}, [&](const auto& one) {
@@ -347,6 +347,7 @@ bool Replanner::Refine(Allocation& plan) const {
     // What was reserved for it stays, for a fallback to the form that it had.
     form->fallback = now.fallback.value_or(plan::ThresholdsOf(now.split));
     form->reservation = now.reservation;
+    form->long_tables.clear();  // It needs room for new ones.
     finer.emplace_back(index, std::move(*form));
   }
   const auto with = [&](size_t count) {
@@ -358,7 +359,12 @@ bool Replanner::Refine(Allocation& plan) const {
     const bool late = finer[tried - 1].second.IsLate();
     return HasRoom(plan, with(tried), late ? Claim::kLateNewcomers : Claim::kNewcomers);
   });
-  if (count > 0) plan.queries = with(count);
+  for (auto& [index, form] : std::span(finer).first(count)) {
+    // Those that it has count on until their period ends.
+    form.long_tables = std::move(plan.queries[index].long_tables);
+    form.outgrown = form.split.period.IsLong();
+    plan.queries[index] = std::move(form);
+  }
   return count > 0;
 }
 

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "allocate/close_hosts.h"
-#include "allocate/long_tables.h"
 #include "allocate/tuple_prices.h"
 
 namespace needlepoint::allocate {
@@ -237,8 +236,7 @@ double BusiestPackets(const History& history) {
 
 std::optional<Revision> Revise(const AllocatedQuery& query, const History& history, bool small,
                                const program::Program& program, const Network& network) {
-  if (history.recent.empty() || history.recent.back().window < query.revised_for ||
-      query.outgrown || !CanBeResized(query))
+  if (history.recent.empty() || history.recent.back().window < query.revised_for || query.outgrown)
     return std::nullopt;
   const bool struggling = !query.coarse && IsStruggling(query, history);
   Revision revision{query, struggling};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocate/long_tables.h"
 #include "control/refit.h"
 
 namespace needlepoint::control {
@@ -25,7 +26,9 @@ std::optional<Window> NextRenewal(const allocate::Allocation& plan, const Calend
   for (const allocate::AllocatedQuery& query : plan.queries) {
     // A replay's switches wait for the plan, and the others need time to load it.
     const Window start = query.split.period.FirstOf(unpaced ? open : open + 1);
-    if (query.outgrown && start >= std::max(open, plan.from)) return start;
+    if (query.outgrown && start >= std::max(open, plan.from) &&
+        allocate::CanChangeTables(query, start, plan.members.level))
+      return start;
   }
   return std::nullopt;
 }

@@ -134,9 +134,17 @@ void RefuseAllIfCrowded(allocate::Planner& planner, const Snapshot& base,
   decision.plan = planner.Admit(*base.plan, {}, from).plan;
 }
 
-void SkipWarmUp(allocate::Decision& decision, Window first_window) {
+// A long window that is open by then may have earlier packets, so its query keeps its verdict.
+void SkipWarmUp(const Request& request, Window first_window, allocate::Decision& decision) {
+  const bool follows_packets = std::ranges::any_of(request.changes, [&](const Change& change) {
+    return change.timeline.AtOrAfter(decision.plan.from) < first_window;
+  });
   for (Verdict& verdict : decision.verdicts) {
     if (!Installs(verdict) || verdict.first_window <= first_window) continue;
+    const auto is_long = [&](const AllocatedQuery& query) {
+      return query.name == verdict.name && query.split.period.IsLong();
+    };
+    if (follows_packets && std::ranges::any_of(decision.plan.queries, is_long)) continue;
     verdict.first_window = first_window;
     for (AllocatedQuery& query : decision.plan.queries) {
       if (query.name != verdict.name) continue;
@@ -306,7 +314,7 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
   for (const Request& request : requests) NoteWhoDrained(request, by_policy);
   const int64_t lookback = decision.plan.Lookback();
   decision.plan.drains = NextDrains(*base.plan, requests, from, lookback);
-  if (opening && requests[0].window) SkipWarmUp(decision, start);
+  if (opening && requests[0].window) SkipWarmUp(requests[0], start, decision);
 
   Revision revision{.answers = std::move(answers),
                     .drafted_for = wire::Fingerprint(base.plan->members)};
@@ -382,7 +390,7 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
     if (found == kept.end() || (found->second->IsCoarse() && !may_be_coarse) ||
         wire::Encode(found->second->split.steps) != wire::Encode(query->split.steps) ||
         (wire::Encode(found->second->long_tables) != wire::Encode(query->long_tables) &&
-         !allocate::CanChangeTables(*query, from))) {
+         !allocate::CanChangeTables(*query, from, plan.members.level))) {
       return {};
     }
   }

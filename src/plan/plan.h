@@ -36,6 +36,12 @@ struct Past {
   Window first_window = 0;
 };
 
+// The long tables that a query had up to that window, for as long as `previous` reads them.
+struct FormerTables {
+  Window last = 0;
+  program::Program program;
+};
+
 struct PlannedQuery {
   std::string name;
   int64_t version = 1;
@@ -61,6 +67,7 @@ struct PlannedQuery {
   std::optional<Leader> leader;
   int64_t admission = 0;     // Lower is older. The queries of one request have the same.
   std::optional<Past> past;  // If it goes on with the rows that earlier versions kept.
+  std::optional<std::vector<FormerTables>> former_tables;  // The oldest first. From level 2.
 };
 
 struct Plan {

@@ -43,6 +43,15 @@ std::vector<Program> LongTablesOf(const Program& program) {
   return all;
 }
 
+Program Together(const std::vector<Program>& long_tables) {
+  Program all;
+  for (const Program& own : long_tables) {
+    all.secret = own.secret;
+    CopyTable(own, 0, all);
+  }
+  return all;
+}
+
 int64_t WindowsKept(const Program& program) {
   int64_t windows = 0;
   for (const Table& table : program.tables)

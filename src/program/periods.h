@@ -13,6 +13,7 @@ std::shared_ptr<const Program> TablesOf(Period period, std::shared_ptr<const Pro
 // Each long table as a program of its own, without seats or first pins. So those of two programs
 // are the same if the table can count on from the one into the other.
 std::vector<Program> LongTablesOf(const Program& program);
+Program Together(const std::vector<Program>& long_tables);
 
 // For how many windows after its period a long table may still be read.
 int64_t WindowsKept(const Program& program);

@@ -219,17 +219,23 @@ TEST_F(PastTest, ALongQueryIsRefusedIfTheReplayWouldCutOneOfItsWindowsShort) {
   EXPECT_EQ(Planner().latest().Cached()->plan->queries.size(), 2);
 }
 
-TEST_F(PastTest, KnownBugALongTableGrowsThoughItsQueryUsesPrevious) {
-  for (uint32_t host = 0; host < 3'000; ++host) Send(host, 0, 24);
+TEST_F(PastTest, ALongTableGrowsThoughItsQueryUsesPrevious) {
+  for (uint32_t host = 0; host < 3'000; ++host) Send(host, 0, 47);
   Start(
       "query q every 24s { let x = packets | reduce n = count() by ip.dst;"
-      " x | anti join previous(x) on ip.dst }");
+      " previous(x) | reduce all = sum(n) }");
+  Submit({.level = 2});
   const auto cells = [this] {
     return Planner().latest().Cached()->plan->program.tables.at(0).regions.at(0).cells;
   };
   const int64_t at_first = cells();
-  RunInto(41);
-  KNOWN_BUG(EXPECT_GT(cells(), at_first));
+  RunInto(49);
+  EXPECT_GT(cells(), at_first);
+  auto results = Results();
+  for (Window w = 15; w < 48; w += 8) {
+    EXPECT_EQ(results[w]["status"], "exact") << results[w];
+    EXPECT_EQ(results[w]["rows"][0]["all"], 3'000 * 3 * 8);
+  }
 }
 
 TEST_F(PastTest, KnownBugANewcomerIsSuspectedThoughItNeedsARestartedSwitch) {
@@ -297,12 +303,13 @@ TEST_F(PastTest, ThePastOutlastsAnEditThatIsCalledOffButNoChangeOfHands) {
   EXPECT_FALSE(inherits({{"desk", "east"}}, std::nullopt));
 }
 
-TEST_F(PastTest, KnownBugACoarseLongQueryBecomesWholeWhenRoomIsFreed) {
+TEST_F(PastTest, ACoarseLongQueryBecomesWholeWhenRoomIsFreed) {
   workload_.cluster.config.budget = 2'000;
   for (uint32_t host = 0; host < 500; ++host) Send(host, 0, 1, 5);
   std::string queries;
   control::Request removal;
   workload_.training = workload_.packets;
+  Send(1, 2, 44, 2);
   for (int i = 0; i < 40; ++i) {
     queries +=
         fmt::format("query f{0} {{ packets | reduce n = count() by net.dst | filter n > {0} }}", i);
@@ -316,19 +323,22 @@ TEST_F(PastTest, KnownBugACoarseLongQueryBecomesWholeWhenRoomIsFreed) {
   ASSERT_TRUE(is_coarse());
   Submit(removal);
   RunInto(45);
-  KNOWN_BUG(EXPECT_FALSE(is_coarse()));
+  EXPECT_FALSE(is_coarse());
+  for (auto& [window, result] : Results()) EXPECT_FALSE(result.contains("suspects")) << window;
+  EXPECT_EQ(Results()[41]["status"], "exact");
+  EXPECT_EQ(Results()[41]["rows"].size(), 1);
 }
 
-TEST_F(PastTest, KnownBugAVersionThatIsScheduledBeforeTheStartCountsNoEarlierPacket) {
+TEST_F(PastTest, AVersionThatIsScheduledBeforeTheStartCountsNoEarlierPacket) {
   workload_.first_queries =
       query::CompileText("query q every 12s { packets | reduce n = count() }");
   workload_.cluster.timeline.stretches = {{kFirstWindow + 4, kNever}};
   world_.emplace(workload_, Dice(1), nullptr);
   const auto next = query::CompileText("query q every 12s { packets | reduce m = count() }");
   Submit({.changes = {{"q", next.front()}}, .window = kFirstWindow + 11});
-  RunInto(14);
-  const int64_t version = Results().at(11).at("version");
-  KNOWN_BUG(EXPECT_EQ(version, 1));
+  RunInto(18);
+  EXPECT_EQ(Results()[11]["version"], 1);
+  EXPECT_EQ(Results()[15]["version"], 2);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr int64_t kLightParts = 5;
 constexpr int64_t kSurprisingGrowth = 3;
 
 // The result's own plan stands in for one that is no longer kept, and for all of a long query's, as
-// its tables stay the same. Null while it is being loaded.
+// it lists the former tables. Null while it is being loaded.
 std::shared_ptr<const plan::Plan> PlanIn(Window window, const Context& context,
                                          store::PlanFollower& plans, const Pending& pending) {
   const bool own = !context.cluster.timeline.Contains(window) || window >= pending.plan->from ||
@@ -21,11 +21,26 @@ std::shared_ptr<const plan::Plan> PlanIn(Window window, const Context& context,
   return own ? pending.plan : plans.At(window);
 }
 
+// By the result's own plan.
+fetch::Layout OwnLayoutIn(Window window, const Pending& pending) {
+  const plan::PlannedQuery& query = *pending.query;
+  if (!query.former_tables || window > query.former_tables->back().last)
+    return {{pending.plan, &pending.plan->program}, {pending.plan, &query.split}};
+  const program::Program& former =
+      std::ranges::lower_bound(*query.former_tables, window, {}, &plan::FormerTables::last)
+          ->program;
+  auto split = std::make_shared<bounds::SplitQuery>(query.split);
+  for (bounds::Leaf& leaf : split->leaves) {
+    const auto view = std::ranges::find(former.views, leaf.tap, &program::View::tap);
+    if (view != former.views.end()) leaf.view = view->id;
+  }
+  return {{pending.plan, &former}, std::move(split)};
+}
+
 fetch::Layout LayoutIn(Window window, const Timeline& timeline,
                        const std::shared_ptr<const plan::Plan>& plan, const Pending& pending) {
   // Without the layout of that window, switches say which views they do not know.
-  fetch::Layout layout = {{pending.plan, &pending.plan->program},
-                          {pending.plan, &pending.query->split}};
+  fetch::Layout layout = OwnLayoutIn(window, pending);
   if (plan != pending.plan) {
     for (const plan::PlannedQuery& query : plan->queries) {
       if (query.name == pending.query->name && query.version == pending.query->version) {

@@ -65,6 +65,19 @@ std::optional<Window> FirstResultAfter(const store::Catalog& catalog, const std:
   return std::nullopt;
 }
 
+// Whether the catalog has only later versions, which followed that one with no removal in between.
+bool WasOnlyReplaced(const store::Catalog& catalog, const std::string& name, int64_t version) {
+  const auto first = catalog.first_versions.find(name);
+  if (first != catalog.first_versions.end() && first->second > version) return false;
+  bool runs = false;
+  for (const store::Catalog::Query& query : catalog.queries) {
+    if (query.name != name) continue;
+    if (query.version <= version) return false;
+    runs = true;
+  }
+  return runs;
+}
+
 std::set<std::string> RunningIn(const store::Catalog& catalog, Window window) {
   std::set<std::string> names;
   for (const store::Catalog::Query& query : catalog.queries) {
@@ -379,6 +392,11 @@ void Alerter::End(const std::vector<std::string>& queries) {
     if (const auto first =
             latest ? FirstResultAfter(latest->catalog, query, window) : std::nullopt) {
       awaited_.at(query) = *first;
+      continue;
+    }
+    // If this planner is behind, such a version may have come and gone.
+    if (latest && WasOnlyReplaced(latest->catalog, query, open_.at(query).version)) {
+      awaited_.at(query) = WindowAfter(query, window);
       continue;
     }
     const bool failed = latest && latest->catalog.failed.contains(query);

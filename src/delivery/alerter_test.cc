@@ -104,6 +104,27 @@ TEST_F(AlerterTest, ABacklogOfOneAttackTakesFewWrites) {
   EXPECT_EQ(writes, 1);
 }
 
+TEST_F(AlerterTest, AnAlertOutlastsALongVersionThatIsGoneWhenItsResultIsRead) {
+  Start();
+  const auto replace = [this](const char* every) {
+    Change(control::TestChange(fmt::format(
+        "query q {} {{ packets | reduce n = count() by ip.dst | filter n > 9 }}", every)));
+  };
+  replace("");
+  const Window last = Period{4}.LastOf(kFirst + 12);
+  for (Window window = kFirst + 1; window <= last - 4; ++window) Commit(window, kOneVictim);
+  replace("every 12s");
+  time_.RunFor(12 * kLength);
+  replace("");
+  time_.RunFor(12 * kLength);
+  Change(control::TestChange(control::TestSource("other")));
+  query::Result result = control::TestResult("q", last, kOneVictim);
+  result.version = 2;
+  result.length = 4 * kLength;
+  control::PutResults(database_, {result}, last);
+  EXPECT_THAT(Story(), ElementsAre("start 1"));
+}
+
 TEST_F(AlerterTest, AnAlertOutlastsTheWindowsOfARepeatedResult) {
   Start();
   Change(control::TestChange(control::TestSource("q")));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bounds/keep.h"
+#include "bounds/looked_up_keys.h"
 #include "bounds/operators.h"
 #include "query/table.h"
 
@@ -148,7 +149,8 @@ void MakeCountsSmall(const Growth& growth, Relation& relation) {
 class SmallCounts {
  public:
   SmallCounts(const SplitQuery& query, const program::Program& program)
-      : steps_(query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps)),
+      : written_(query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps)),
+        steps_(written_),
         leaves_(UnknownLeaves(query)) {
     for (uint32_t i = 0; i < steps_.size(); ++i) {
       query::Step& step = steps_[i];
@@ -180,7 +182,11 @@ class SmallCounts {
       const auto trend = growths_[source].columns.find(origin.second);
       return trend == growths_[source].columns.end() || !trend->second.fixed;
     });
-    steps_.push_back(AddLeaf(WithKeysOf(rows, origins, leaves_[steps_[source].limit])));
+    Relation confined = WithKeysOf(rows, origins, leaves_[steps_[source].limit]);
+    ColumnSet known;
+    for (const auto& [column, name] : origins) known.push_back(confined.IndexOf(name));
+    NarrowLookedUp(written_, source, known, confined);
+    steps_.push_back(AddLeaf(std::move(confined)));
     for (query::Step& step : path) {
       step.inputs[0] = steps_.size() - 1;
       steps_.push_back(std::move(step));
@@ -232,6 +238,7 @@ class SmallCounts {
             .limit = std::ssize(leaves_) - 1};
   }
 
+  const std::vector<query::Step> written_;  // Before any became a leaf.
   std::vector<query::Step> steps_;
   std::vector<Relation> leaves_;
   std::vector<Growth> growths_;  // By step.

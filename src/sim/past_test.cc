@@ -165,6 +165,25 @@ TEST_F(PastTest, ALimitOfZeroMutesOnlyItsOwnKeys) {
   }
 }
 
+TEST_F(PastTest, ALimitOfZeroMutesOnlyItsOwnKeysThoughItIsGroupedByAndDropped) {
+  Send(1, 0, 10, 20);
+  Send(0x101, 0, 10, 20);
+  for (const auto& [key, suspect] : {std::pair("ip.dst", "0.0.0.1"), std::pair("name", "a")}) {
+    Start({query::CompileWithTable(
+        fmt::format("let ends = packets | filter tcp.flags == 1 | lookup t on ip.dst"
+                    " | reduce ends = count() by {0};"
+                    "packets | lookup t on ip.dst | reduce n = count() by {0}, most"
+                    " | left join ends on {0} | filter n - ends > most | map {0}",
+                    key),
+        "prefix,name,most\n0.0.0.0/24,a,10\n0.0.1.0/24,b,0\n0.0.2.0/24,b,10\n")});
+    world_->Kill({Role::kSwitch, 0});
+    RunInto(8);
+    json result = Results()[5];
+    EXPECT_EQ(result["suspects"], json::array({{{key, suspect}}})) << result;
+    EXPECT_EQ(result["suspects_over_threshold"], true);
+  }
+}
+
 TEST_F(PastTest, ANewVersionGoesOnWithThePastIfItKeepsTheSameRows) {
   const auto version = [](int kept_over, int shown_over, const std::string& prefix) {
     return query::CompileWithTable(

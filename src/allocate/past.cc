@@ -1,5 +1,8 @@
 #include "allocate/past.h"
 
+#include <algorithm>
+#include <set>
+
 #include "base/wire.h"
 #include "query/compile.h"
 
@@ -8,9 +11,28 @@ namespace {
 
 constexpr uint32_t kInheritedPastLevel = 2;
 
-void ForgetTableRows(query::Expr& expr) {
+// Adds the columns that it reads to `read`.
+void ForgetTableRows(query::Expr& expr, std::set<std::string>& read) {
   expr.table = {};
-  for (query::Expr& arg : expr.args) ForgetTableRows(arg);
+  if (expr.op == query::Op::kColumn) read.insert(expr.column);
+  for (query::Expr& arg : expr.args) ForgetTableRows(arg, read);
+}
+
+// Leaves of the tables only the columns that a step reads, or that are `read` afterwards.
+std::vector<query::Step> WithoutTables(std::vector<query::Step> steps, std::set<std::string> read) {
+  for (query::Step& step : steps) {
+    ForgetTableRows(step.condition, read);
+    for (query::Item& item : step.items) ForgetTableRows(item.expr, read);
+    for (query::Aggregate& aggregate : step.aggregates) ForgetTableRows(aggregate.argument, read);
+    read.insert(step.on.begin(), step.on.end());
+    step.columns.clear();
+  }
+  for (query::Step& step : steps) {
+    if (step.kind != query::StepKind::kLookup) continue;
+    std::erase_if(step.items, [&](const query::Item& item) { return !read.contains(item.name); });
+    std::ranges::sort(step.items, {}, &query::Item::name);
+  }
+  return steps;
 }
 
 // A hash of what the query's kept rows mean, and of how they are stored.
@@ -18,20 +40,18 @@ std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   auto compiled = query::CompileStored({query.name, query.text});
   if (!compiled.ok()) return std::nullopt;
   uint64_t hash = query.split.period.windows;
-  std::vector<query::Step>& steps = compiled->at(0).steps;
-  for (uint32_t i = 0; i < steps.size(); ++i) {
-    query::Step& step = steps[i];
-    ForgetTableRows(step.condition);
-    for (query::Item& item : step.items) ForgetTableRows(item.expr);
-    for (query::Aggregate& aggregate : step.aggregates) ForgetTableRows(aggregate.argument);
-    if (step.kind == query::StepKind::kEarlier)
-      hash = wire::Fingerprint(hash, query::StepsLeadingTo(i, steps));
-  }
+  const std::vector<query::Step>& steps = compiled->at(0).steps;
+  std::set<std::string> kept;
   for (const query::Step& step : query.split.steps) {
     if (step.kind != query::StepKind::kEarlier) continue;
     hash = wire::Fingerprint(hash, step);
+    for (const query::Column& column : step.columns) kept.insert(column.name);
     // Several lists are numbered in the order of their use, which any other step can change.
-    if (step.limit > 0) hash = wire::Fingerprint(hash, steps);
+    if (step.limit > 0) hash = wire::Fingerprint(hash, WithoutTables(steps, kept));
+  }
+  for (uint32_t i = 0; i < steps.size(); ++i) {
+    if (steps[i].kind == query::StepKind::kEarlier)
+      hash = wire::Fingerprint(hash, WithoutTables(query::StepsLeadingTo(i, steps), kept));
   }
   return hash;
 }

@@ -216,6 +216,27 @@ TEST_F(PastTest, ANewVersionGoesOnWithThePastIfItKeepsTheSameRows) {
   EXPECT_TRUE(fresh_from);
 }
 
+TEST_F(PastTest, ThePastOutlastsEditsOfATablesUnusedColumns) {
+  const auto version = [](const char* table) {
+    return query::CompileWithTable(
+        "let x = packets | reduce n = count() by ip.dst | lookup t on ip.dst | filter n > least;"
+        "earlier(x, 1h, 3s) | reduce all = sum(n)",
+        table);
+  };
+  Send(1, 0, 20);
+  Start({version("prefix,least,note\n0.0.0.0/8,1,\n")});
+  Submit({.level = 2});
+  Window now = 1;
+  for (const char* table : {"prefix,least,note\n0.0.0.0/8,1,call first\n",
+                            "prefix,note,vlan,least\n0.0.0.0/8,call first,7,1\n"}) {
+    RunInto(now += 4);
+    Submit({.changes = {{"q", version(table)}}});
+  }
+  RunInto(17);
+  EXPECT_EQ(Results()[15]["version"], 3);
+  EXPECT_EQ(Results()[15]["rows"][0]["all"], 3 * 15);
+}
+
 TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
   Start("query q every 12s { packets | reduce n = count() }");
   Submit({.changes = {{"q", query::CompileText("query q every 12s { packets | reduce m = count() }")

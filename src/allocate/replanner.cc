@@ -144,7 +144,10 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   changed |= LendFreeRoom(plan, training_, network_);
   if (!changed) return std::nullopt;
   const absl::Status laid_out = Lender(Claim::kGrowth, current, training_, network_).LayOut(plan);
-  if (laid_out.ok()) return plan;
+  if (laid_out.ok()) {
+    if (RosterOf(plan) != RosterOf(current)) last_roster_ = 0;  // It may never be published.
+    return plan;
+  }
   spdlog::warn("the plan stays as it is, as its revision does not fit: {}",
                std::string(laid_out.message()));
   return std::nullopt;

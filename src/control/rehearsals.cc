@@ -1,6 +1,7 @@
 #include "control/rehearsals.h"
 
 #include <algorithm>
+#include <set>
 
 namespace needlepoint::control {
 namespace {
@@ -16,6 +17,20 @@ absl::StatusOr<Revision> Try(allocate::Planner& planner, const Snapshot& base, R
     revision = Revise(planner, base, {std::move(request)}, from, /*opening=*/false);
   if (left.stop_requested()) return absl::UnavailableError("the client closed its connection");
   return revision;
+}
+
+// It renews no long table, as the plan may then be published from a window that cannot do that.
+std::optional<allocate::Allocation> RebaseAhead(allocate::Planner& planner, const Snapshot& base,
+                                                allocate::Allocation layout, Window from) {
+  std::set<std::pair<std::string, uint64_t>> outgrown;
+  for (allocate::AllocatedQuery& query : layout.queries) {
+    if (std::exchange(query.outgrown, false)) outgrown.emplace(query.name, query.meaning);
+  }
+  std::optional<allocate::Allocation> plan = Rebase(planner, base, std::move(layout), from).plan;
+  if (!plan) return plan;
+  for (allocate::AllocatedQuery& query : plan->queries)
+    query.outgrown = outgrown.contains({query.name, query.meaning});
+  return plan;
 }
 
 }  // namespace
@@ -52,7 +67,7 @@ void Rehearsals::CatchUp(allocate::Allocation layout,
                          std::function<void(std::shared_ptr<const allocate::Allocation>)> done) {
   auto work = [planner = context_.planner, layout = std::move(layout), done](const Snapshot& base,
                                                                              Window from) {
-    std::optional<allocate::Allocation> plan = Rebase(*planner, base, layout, from).plan;
+    std::optional<allocate::Allocation> plan = RebaseAhead(*planner, base, layout, from);
     return [done, rebased = plan ? std::make_shared<const allocate::Allocation>(*std::move(plan))
                                  : nullptr] { done(rebased); };
   };

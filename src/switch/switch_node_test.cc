@@ -159,7 +159,7 @@ class SwitchNodeTest : public testing::Test {
   std::optional<store::PlanHead> head_;
   uint64_t pulls_ = 0;
   bool live_ = false;
-  plan::Members members_;
+  plan::Members members_ = plan::FirstMembers({.switches = {{"s", 0}}, .sites = {"s"}}, 0);
   Faults faults_;
   Traffic traffic_;
   runtime::Cluster cluster_;

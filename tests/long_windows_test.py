@@ -173,18 +173,28 @@ class LongWindowsTest(ClusterTestCase):
         ends = [e for e in events() if e["event"] == "end" and e["key"] == {"customer": "six"}]
         self.assertEqual(ends, [])
 
-    def test_a_switch_that_leaves_in_mid_window_is_missing_though_it_counts_on(self):
-        query = "query long every 24s { packets | reduce n = count() by switch }"
-        self.succeed("up", "--scenario", DEMO, "--queries", self.write("q.npq", query))
+    def test_a_switch_that_leaves_in_mid_window_counts_until_then(self):
+        queries = """
+            query long every 24s { packets | reduce n = count() by switch }
+            query short { packets | reduce n = count() by switch }"""
+        self.succeed("up", "--scenario", DEMO, "--queries", self.write("q.npq", queries))
         eventually(lambda: self.status()["window"] % 8 < 3)
         answer = self.succeed("node", "rm", "switch", "switch-1")
         gone = int(re.search(r"from window (\d+)", answer)[1])
         result = self.result("long", gone)
-        self.assertNotIn("switch-1", [row["switch"] for row in result["rows"]])
-        self.assertEqual(
-            {name for a in result["affected"] for name in a["switches"]},
-            {"switch-1"} if gone % 8 else set(),
-        )
+        self.assertEqual(result["affected"], [])
+
+        def counted(results):
+            return sum(
+                row["n"] for r in results for row in r["rows"] if row["switch"] == "switch-1"
+            )
+
+        self.result("short", result["window"])
+        shorts = self.lines("history", "short", "--from", "1h")
+        shorts = [r for r in shorts if r["window"] // 8 == gone // 8]
+        if all(r["status"] == "exact" for r in shorts):
+            self.assertEqual(counted([result]), counted(shorts))
+        self.assertGreaterEqual(counted([result]), counted(shorts))
 
     def test_a_removed_switch_stays_for_a_long_previous(self):
         queries = """

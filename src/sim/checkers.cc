@@ -3,21 +3,14 @@
 #include <algorithm>
 
 #include "query/windows.h"
-#include "reference/evaluator.h"
 #include "reference/judge.h"
+#include "sim/truth.h"
 #include "stream/timing.h"
 
 namespace needlepoint::sim {
 namespace {
 
-using allocate::Verdict;
-using Slot = std::pair<std::string, Window>;
-
 constexpr Window kMaxStartDelayWindows = 10;  // From an acknowledgement to the change.
-
-bool Installs(const Verdict& verdict) {
-  return verdict.kind == Verdict::Kind::kAdmitted || verdict.kind == Verdict::Kind::kCoarse;
-}
 
 // A version with another `every` waits until no window of the one before is open.
 class Handovers {
@@ -41,36 +34,10 @@ class Handovers {
   std::map<Window, Period> periods_ = {{0, {}}};  // By the window from which each is in force.
 };
 
-// The versions that the acknowledgements promise, and their windows.
-std::vector<reference::Assignment> Promised(const History& history) {
-  std::vector<reference::Assignment> promised;
-  for (const auto& [query, verdict, time] : history.changes) {
-    const bool installs = Installs(verdict);
-    if (!installs && verdict.kind != Verdict::Kind::kRemoved) continue;
-    // The older versions end where the first window of the new one begins.
-    const Period period = installs ? query::PeriodOf(*query, kWindowLength) : Period{};
-    for (reference::Assignment& older : promised) {
-      if (older.query.name != verdict.name) continue;
-      older.windows.last = std::min(older.windows.last, period.FirstOf(verdict.first_window) - 1);
-    }
-    if (installs) promised.push_back({*query, verdict.version, {verdict.first_window, kNever}});
-  }
-  return promised;
-}
-
 class Checker {
  public:
   Checker(const Workload& workload, Severity severity, const History& history)
       : workload_(workload), severity_(severity), history_(history), promised_(Promised(history)) {
-    Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, workload.packets);
-    traffic.timeline.stretches = {{kFirstWindow, kLastWindow}};
-    const absl::Status evaluated =
-        reference::Evaluate(traffic, promised_, {.threads = 1}, [&](query::Result truth) {
-          const Slot slot{truth.query, truth.window};
-          truths_.emplace(slot, std::move(truth));
-          return absl::OkStatus();
-        });
-    NP_CHECK(evaluated.ok());
     for (const History::Commit& commit : history.commits) {
       commits_.emplace(Slot{commit.result.query, commit.result.window}, &commit);
     }
@@ -117,7 +84,7 @@ class Checker {
       if (const auto fault = reference::FindFault(*result, truth)) {
         Fail(Promise::kExactOrMarked, slot, *fault);
       }
-      const query::Query& query = QueryOf(truth);
+      const query::Query& query = VersionOf(truth, promised_).query;
       if (query.every > 0) Count("every", *result, counters);
       if (query::UsesEarlier(query.steps)) Count("earlier", *result, counters);
       const bool spans_time = query.every > 0 || query::UsesEarlier(query.steps);
@@ -212,15 +179,6 @@ class Checker {
         "{}: {}", kind, result.affected.empty() ? exact : ReasonName(result.affected[0].reason))];
   }
 
-  const query::Query& QueryOf(const query::Result& truth) const {
-    return std::ranges::find_if(promised_,
-                                [&](const reference::Assignment& one) {
-                                  return one.query.name == truth.query &&
-                                         one.version == truth.version;
-                                })
-        ->query;
-  }
-
   // None unless a result of the promised version was committed.
   std::optional<query::Result> ResultFor(const Slot& slot) const {
     const auto commit = commits_.find(slot);
@@ -255,14 +213,14 @@ class Checker {
     violations_.push_back({promise, std::move(what)});
   }
   void Fail(Promise promise, const Slot& slot, const std::string& what) {
-    Fail(promise, fmt::format("{}, window {}: {}", slot.first, slot.second - kFirstWindow, what));
+    Fail(promise, fmt::format("{}: {}", Describe(slot), what));
   }
 
   const Workload& workload_;
   const Severity severity_;
   const History& history_;
   const std::vector<reference::Assignment> promised_;
-  std::map<Slot, query::Result> truths_;
+  const std::map<Slot, query::Result> truths_ = TrueResults(workload_, history_, promised_);
   std::map<Slot, const History::Commit*> commits_;
   std::vector<Violation> violations_;
 };

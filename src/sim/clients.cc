@@ -3,21 +3,19 @@
 namespace needlepoint::sim {
 namespace {
 
-constexpr Nanos kRequestTimeout = 1'500 * kMillisecond;
 constexpr Nanos kWatchTimeout = 3 * kSecond;
 constexpr int kNamesPerOperator = 3;
 constexpr int kLostAnswerPercent = 15;
 constexpr int kCutPagePercent = 5;
 
-// Runs `call` in a planner's process, if it is up, and once it is not paused.
+}  // namespace
+
 void CallAnyPlanner(World& world, Dice& dice, std::function<void(World::Process&)> call) {
   World::Process* process = world.Find(dice.Pick(world.Nodes(Role::kPlanner)));
   if (process == nullptr) return;
   process->environment->After(world.conditions().one_way,
                               [process, call = std::move(call)] { call(*process); });
 }
-
-}  // namespace
 
 Operator::Operator(World& world, std::string name, Dice dice)
     : world_(world), name_(std::move(name)), dice_(dice) {
@@ -46,7 +44,7 @@ void Operator::Attempt() {
       if (answer.ok() && !answer_is_lost) Acknowledge(request.id, *answer);
     });
   });
-  world_.time().After(kRequestTimeout, [this, attempt = ++attempts_] {
+  world_.time().After(kRetryGap, [this, attempt = ++attempts_] {
     if (!request_ || attempt != attempts_) return;
     ++world_.history().counters["requests retried"];
     Attempt();
@@ -79,8 +77,10 @@ void Watcher::Connect() {
   delivery::Subscription::Options options{.position = position_};
   if (!position_) options.from = kFirstWindow;
   CallAnyPlanner(world_, dice_, [=, this, connection = ++connection_](World::Process& process) {
+    delivery::Subscription::Options own = options;
+    if (world_.workload().archives) own.older = &process.AsPlanner().archive();
     delivery::Subscription::Open(
-        process.AsPlanner().results(), options,
+        process.AsPlanner().results(), own,
         [=, this, &process](absl::StatusOr<std::shared_ptr<delivery::Subscription>> opened) {
           if (!opened.ok()) return;
           process.connections.push_back(*opened);

@@ -6,6 +6,11 @@
 
 namespace needlepoint::sim {
 
+inline constexpr Nanos kRetryGap = 1'500 * kMillisecond;  // Of a request that has no answer.
+
+// Runs `call` in a planner's process, if it is up, and once it is not paused.
+void CallAnyPlanner(World& world, Dice& dice, std::function<void(World::Process&)> call);
+
 // Adds, replaces and removes queries of its own, one request at a time, until the faults end.
 class Operator {
  public:

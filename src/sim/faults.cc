@@ -120,7 +120,10 @@ class Scheduler {
   void Strike(NodeId node, Span span, bool clocks_too) {
     const std::string name =
         fmt::format("{} {}", kRoleNames[static_cast<size_t>(node.role)], node.index);
-    switch (dice_.Below(clocks_too ? 8 : 7)) {
+    const uint32_t way = dice_.Below(clocks_too ? 8 : 7);
+    const bool slow_link = way == 6 && schedule_.severity != Severity::kNodes;
+    if (span.start < span.end) schedule_.faults.push_back({node, span.start, span.end, slow_link});
+    switch (way) {
       case 0:
       case 1:
         return Crash(node, span, name);
@@ -132,7 +135,7 @@ class Scheduler {
       case 5:
         return Hold(span, "cut from the store", name, &Conditions::cut_from_store, {node});
       case 6:
-        if (schedule_.severity == Severity::kNodes) return Crash(node, span, name);
+        if (!slow_link) return Crash(node, span, name);
         return Hold(span, "slow link", name, &Conditions::slow, {node});
       default:
         const Nanos error = dice_.Pick(kClockErrors) * (dice_.Percent(50) ? 1 : -1);

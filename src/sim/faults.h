@@ -16,8 +16,16 @@ enum class Severity : uint8_t {
 };
 
 struct Schedule {
+  struct Fault {
+    NodeId node;
+    Nanos start = 0;
+    Nanos end = 0;
+    bool slow_link = false;
+  };
+
   Severity severity = Severity::kNodes;
   std::vector<std::string> log;  // A line for each fault.
+  std::vector<Fault> faults;     // Those that strike one node.
 };
 
 // Every fault has ended when kHealWindow starts.

@@ -3,7 +3,7 @@
 
 #include <map>
 #include <optional>
-
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +34,10 @@ struct History {
     Nanos time = 0;
     int64_t tuples = 0;
   };
+  struct Recalled {
+    std::map<std::string, std::vector<std::string>> results;  // By query.
+    std::vector<std::string> events;
+  };
 
   std::vector<Acknowledged> changes;                  // Each name's in order.
   std::multimap<std::string, Window> switch_changes;  // The first window in or out of the cluster.
@@ -42,6 +46,11 @@ struct History {
   std::vector<store::StoredResult> watched;                  // What a client of `watch` got.
   std::vector<std::vector<Intake>> intake;                   // By stream node.
   std::map<std::pair<std::string, Window>, int64_t> tuples;  // As runs reported them.
+
+  // Only in mixed seeds.
+  std::map<Window, std::set<std::string>> drained;  // From each window on, as acknowledged.
+  std::map<std::pair<std::string, Window>, Nanos> arrivals;  // At the first of any readers.
+  std::vector<Recalled> recalled;  // The history that each planner gave in the end.
 
   std::vector<Plan> plans;
   std::vector<Nanos> stream_crashes;

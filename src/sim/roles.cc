@@ -69,10 +69,12 @@ void Roles::StartStream(const runtime::Cluster& cluster, uint32_t index,
 
 void Roles::StartPlanner(const runtime::Cluster& cluster, uint32_t index,
                          runtime::Environment& environment, store::Store& store,
-                         std::shared_ptr<allocate::Planner> planner) {
+                         std::shared_ptr<allocate::Planner> planner,
+                         std::shared_ptr<archive::Disk> disk) {
   relay = StartRelay(store, environment);
-  node = std::make_unique<planner::PlannerNode>(cluster, index, environment, store,
-                                                std::move(planner));
+  node =
+      std::make_unique<planner::PlannerNode>(cluster, index, environment, store, std::move(planner),
+                                             delivery::kMaxRetainedBytes, std::move(disk));
   node->Start();
 }
 

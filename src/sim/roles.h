@@ -27,7 +27,8 @@ struct Roles {
                    runtime::Environment& environment, store::Store& store);
   void StartPlanner(const runtime::Cluster& cluster, uint32_t index,
                     runtime::Environment& environment, store::Store& store,
-                    std::shared_ptr<allocate::Planner> planner);
+                    std::shared_ptr<allocate::Planner> planner,
+                    std::shared_ptr<archive::Disk> disk = nullptr);
 
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) const;
 

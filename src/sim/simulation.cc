@@ -1,5 +1,6 @@
 #include "sim/simulation.h"
 
+#include <list>
 #include <mutex>
 
 #include "base/parallel.h"
@@ -7,12 +8,23 @@
 #include "control/request.h"
 #include "sim/clients.h"
 #include "sim/peak.h"
+#include "sim/staff.h"
+#include "sim/strict_checkers.h"
 
 namespace needlepoint::sim {
 namespace {
 
-std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule,
-                              const History& history) {
+constexpr Window kMixedRetention = 4;
+constexpr int64_t kBitsForEveryLongQuery = 2'000'000;  // They share no tables.
+
+void Mix(Workload& workload) {
+  Config& config = workload.cluster.config;
+  workload.archives = true;
+  config.retention = kMixedRetention * kWindowLength;
+  if (!workload.tight) config.limits.register_bits_per_stage = kBitsForEveryLongQuery;
+}
+
+std::vector<std::string> TellSetting(const Workload& workload, const Schedule& schedule) {
   const Config& config = workload.cluster.config;
   std::vector<std::string> story = {fmt::format(
       "{} switches, {} stream nodes, budget {}, {} register bits a stage, {}, severity {}",
@@ -20,6 +32,19 @@ std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule
       config.limits.register_bits_per_stage, workload.training.empty() ? "untrained" : "trained",
       static_cast<int>(schedule.severity))};
   story.insert(story.end(), schedule.log.begin(), schedule.log.end());
+  return story;
+}
+
+uint64_t DigestOfDraws(const Workload& workload, const Schedule& schedule) {
+  std::vector<std::string> drawn = TellSetting(workload, schedule);
+  drawn.push_back(fmt::format("{} {} {}", workload.surge, workload.packets.back().time,
+                              workload.first_queries.size()));
+  return wire::Fingerprint(drawn);
+}
+
+std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule,
+                              const History& history) {
+  std::vector<std::string> story = TellSetting(workload, schedule);
   for (const auto& [query, verdict, time] : history.changes) {
     story.push_back(fmt::format("{:6.3f} {} {}", Seconds(time), nlohmann::json(verdict).dump(),
                                 query ? query->text : ""));
@@ -36,24 +61,40 @@ std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule
 
 }  // namespace
 
-Run Simulate(uint64_t seed, const Tamper& tamper) {
+Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor) {
   Dice dice(seed);
-  const Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
+  const bool mixed = seed >= kFirstMixedSeed;
+  Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
+  if (mixed) Mix(workload);
   World world(workload, dice.Fork(), tamper);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
   Operator first(world, "north", dice.Fork());
   Operator second(world, "south", dice.Fork());
   Watcher watcher(world, dice.Fork());
+  std::optional<Drainer> drainer;
+  std::list<TimedReader> readers;
+  if (mixed) {
+    drainer.emplace(world, dice.Fork());
+    for (const NodeId planner : world.Nodes(Role::kPlanner)) readers.emplace_back(world, planner);
+    ScheduleLossOfADisk(world, dice.Fork());
+  }
   world.time().RunUntil(CloseOf(kLastWindow + 2));
+  if (mixed) ReadHistories(world);
+  if (doctor) doctor(world.history());
 
   const History& history = world.history();
   Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
   run.violations = Check(workload, schedule.severity, history, run.counters);
+  if (mixed) {
+    std::ranges::move(CheckStrictly(workload, schedule, history, run.counters),
+                      std::back_inserter(run.violations));
+  }
   if (workload.tight && !tamper && !workload.spans_time) {
     std::ranges::move(CheckPeak(workload, dice.Fork(), run.counters),
                       std::back_inserter(run.violations));
   }
   run.digest = wire::Fingerprint(run.story);
+  run.drawn = DigestOfDraws(workload, schedule);
   return run;
 }
 

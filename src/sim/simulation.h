@@ -9,13 +9,21 @@ struct Run {
   std::vector<Violation> violations;
   Counters counters;
   uint64_t digest = 0;             // Of every commit and its time: equal for equal runs.
+  uint64_t drawn = 0;              // A digest of the cluster, the traffic and the faults alone.
   std::vector<std::string> story;  // The cluster, the faults, the changes and the results.
 };
 
 // From this seed on, queries have windows of their own and look far back.
 inline constexpr uint64_t kFirstSeedToSpanTime = 1'000'000;
 
-Run Simulate(uint64_t seed, const Tamper& tamper = nullptr);
+// From this one on, switches are also drained, results leave the store for the planners' archives,
+// and the checks are stricter.
+inline constexpr uint64_t kFirstMixedSeed = 2'000'000;
+
+// Falsifies what the clients saw, to test a check.
+using Doctor = std::function<void(History&)>;
+
+Run Simulate(uint64_t seed, const Tamper& tamper = nullptr, const Doctor& doctor = nullptr);
 
 struct Campaign {
   std::map<uint64_t, std::vector<Violation>> failures;  // By seed.

@@ -48,6 +48,7 @@ struct Workload {
       founders;             // If only the first of its nodes are members at the start.
   bool tight = false;       // Registers and budget are so small that the surge overruns them.
   bool spans_time = false;  // Its queries use `every` and `earlier`.
+  bool archives = false;    // Its planners have disks.
   Window surge = 0;         // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.

@@ -1,5 +1,6 @@
 #include "sim/world.h"
 
+#include "archive/test_disk.h"
 #include "store/keys.h"
 #include "store/plan_log.h"
 #include "stream/timing.h"
@@ -95,6 +96,10 @@ void World::NotePut(const store::Entry& put) {
 void World::Boot(NodeId node) {
   Host& host = hosts_[node];
   if (host.process) return;
+  if (workload_.archives && node.role == Role::kPlanner && !host.disk) {
+    host.disk = std::make_shared<archive::MemoryDisk>();
+    if (!history_.commits.empty()) ++history_.counters["planners that lost their disk"];
+  }
   host.process = std::make_unique<Process>();
   Process& process = *host.process;
   process.environment = std::make_unique<runtime::VirtualEnvironment>(
@@ -115,7 +120,8 @@ void World::StartRole(NodeId id, Process& process) const {
   } else if (id.role == Role::kStream) {
     process.StartStream(cluster, id.index, environment, *process.store);
   } else {
-    process.StartPlanner(cluster, id.index, environment, *process.store, MakePlanner());
+    process.StartPlanner(cluster, id.index, environment, *process.store, MakePlanner(),
+                         hosts_.at(id).disk);
   }
 }
 

@@ -38,11 +38,13 @@ class World {
   void Kill(NodeId node) { hosts_.at(node).process.reset(); }
   void Boot(NodeId node);  // Unless it is up.
   void SetClockError(NodeId node, Nanos error);
+  void ReplaceDiskAtNextBoot(NodeId planner) { hosts_.at(planner).disk.reset(); }
 
  private:
   struct Host {
     std::unique_ptr<Process> process;
     Nanos clock_error = 0;
+    std::shared_ptr<archive::Disk> disk;
   };
 
   std::shared_ptr<allocate::Planner> MakePlanner() const;

@@ -9,13 +9,14 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import checker, churn, live, nemesis, network, steadiness, truth, twin, upgrade, witness
+from . import checker, churn, live, mixed, nemesis, network, steadiness, truth, twin, upgrade, witness
 from .clocks import Clocks
 from .cluster import Cluster, scenario_inputs
 from .deployment import Deployment
 from .distance import Distance
 from .history import History
 from .members import Members
+from .mixed_checker import MixedChecker
 from .record import Record, read_lines
 from .recorder import Recorder
 
@@ -30,6 +31,7 @@ class Form(NamedTuple):
     greedy: bool = False
     zones: bool = False  # Then the rounds are of their losses.
     hold_seconds: tuple = nemesis.HOLD_SECONDS
+    mixed: bool = False  # Then it has the faults and the further clients of mixed.py.
 
 
 FORMS = {
@@ -39,6 +41,7 @@ FORMS = {
     "ample": Form(rounds=0, burst_gap_seconds=30),
     "zones": Form(rounds=1, burst_gap_seconds=30, zones=True),
     "zones-full": Form(rounds=2, zones=True, hold_seconds=(10, 30)),
+    "mixed": Form(rounds=0, mixed=True),
 }
 
 
@@ -54,11 +57,15 @@ def run(options):
         distance = Distance(
             options.round_trip / 1000, options.loss / 100, options.everywhere, form.zones
         )
+    if form.mixed and (not own_network or options.members or options.clocks or options.restarts):
+        sys.exit("`mixed` needs root, nft and ip, and takes no --members, --clocks or --restarts.")
     if not own_network:
         print("Pauses stand in for cuts, which need root, nft and ip.", file=sys.stderr)
     plan = nemesis.full_plan(options.seed, form.rounds) or nemesis.SHORT_PLAN
     if form.zones:
         plan = nemesis.ZONES_PLAN * form.rounds
+    if form.mixed:
+        plan = mixed.plan(options.seed)
     if options.restarts:
         plan = nemesis.RESTARTS_PLAN
     options.out.mkdir(parents=True, exist_ok=True)
@@ -78,14 +85,19 @@ def run(options):
         cluster.await_ready()
         clients = options.seed, form.burst_gap_seconds, form.greedy
         members = Members(cluster, events, options.seed) if options.members else None
-        with Recorder(options.program, cluster.deployment, events, *clients):
+        staff = mixed.Staff(cluster.deployment, events, options.seed) if form.mixed else None
+        breaker = mixed.OverlappingNemesis if form.mixed else nemesis.Nemesis
+        recorder = Recorder(options.program, cluster.deployment, events, *clients)
+        with recorder, staff or contextlib.nullcontext():
             if options.upgrade_to:
                 plan = []
                 upgrade.run(cluster, link, options.program, options.upgrade_to, options.faults)
-            nemesis.Nemesis(cluster, events, options.faults, options.seed, members).run(
+            breaker(cluster, events, options.faults, options.seed, members).run(
                 plan, form.hold_seconds
             )
         cluster.await_ready()
+        if staff:
+            staff.read_all_history()
     return check(options)
 
 
@@ -173,7 +185,12 @@ def check(options):
             options.program, deployment, options.threads, history, partial, options.sample
         )
         partial.rename(kept)
-    report = checker.check(events, faults, truth.read(kept), read_lines(control))
+    evidence = events, faults, truth.read(kept), read_lines(control)
+    if any(event["event"] == "probe" for event in events):
+        counts = truth.count(options.program, deployment, options.threads, history)
+        report = MixedChecker(*evidence, counts).run()
+    else:
+        report = checker.check(*evidence)
     print(report)
     return 1 if report.failures else 0
 

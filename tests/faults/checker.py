@@ -43,10 +43,10 @@ class Report:
 
 def check(events, fault_lines, true_results, control_lines):
     """`true_results` is None for live traffic, whose rows live.py judges."""
-    return _Checker(events, fault_lines, true_results, control_lines).run()
+    return Checker(events, fault_lines, true_results, control_lines).run()
 
 
-class _Checker:
+class Checker:
     def __init__(self, events, fault_lines, true_results, control_lines):
         self._report = Report()
         self._fail = self._report.fail
@@ -123,10 +123,18 @@ class _Checker:
                 self._fail("off_boundary", f"{key} has version {result.get('version')}, not {due}")
                 del self._results[key]
 
+    def _timed_watchers(self):
+        return list(self._arrivals)
+
+    def _windows_read(self, name, window):
+        """Besides the one before, which the assumptions allow for."""
+        return range(window, window + 1)
+
     def _check_times(self):
         assumed = self._assumed
         delays = []
-        for watcher, arrivals in self._arrivals.items():
+        for watcher in self._timed_watchers():
+            arrivals = self._arrivals[watcher]
             due = {window: assumed.due(window) for window in self._history.windows}
             for (name, window), arrived in arrivals.items():
                 if window not in due or assumed.close(window) < self._begin["time"]:
@@ -188,20 +196,23 @@ class _Checker:
             reasons = {entry.get("reason") for entry in entries}
             named = {f"switch/{s}" for entry in entries for s in entry.get("switches", [])}
             seen.update(reasons)
-            if result.get("drained"):
-                self._fail("wrong", f"{key} leaves out {result['drained']}, which nobody drained")
+            if (drained := result.get("drained", [])) != (due := self._history.drained(window)):
+                self._fail("wrong", f"{key} leaves out {drained}, though {due} are drained")
+            read = [w for w in self._windows_read(name, window) if w in windows]
             absent = set(self._history.absent_switches(window))
-            if strangers := named & absent & set(self._history.absent_switches(window - 1)):
+            gone = absent.intersection(*(self._history.absent_switches(w - 1) for w in read))
+            if strangers := named & gone:
                 self._fail("needlessly_degraded", f"{key} names the removed {sorted(strangers)}")
             if name in queries.CANARIES:
                 arrived = min(times.get(key, math.inf) for times in self._arrivals.values())
                 if unnamed := self._assumed.surely_unheard(window, arrived) - named - absent:
                     self._fail("switch_unnamed", f"{key} does not name {sorted(unnamed)}")
-            if outage[window]:
+            if any(outage[w] for w in read):
                 continue
-            if blameless := named - excused[window]:
+            at_fault = set().union(*(excused[w] for w in read))
+            if blameless := named - at_fault:
                 self._fail("needlessly_degraded", f"{key} names {sorted(blameless)}")
-            elif not excused[window] and (
+            elif not at_fault and (
                 "deadline" in reasons or (reasons and name in queries.CANARIES)
             ):
                 self._fail("needlessly_degraded", f"{key} is degraded by {sorted(reasons)}")

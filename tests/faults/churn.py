@@ -23,11 +23,12 @@ RETRY_GAP_SECONDS = 0.2
 GIVE_UP_SECONDS = 120
 
 
-def submit(deployment, record, changes, dice):
+def submit(deployment, record, changes, dice, **fields):
     """Makes `changes`, a text or None for each name. Gives the verdicts; none if it gave up."""
     body = {
         "sources": [{"path": name, "text": text} for name, text in changes.items() if text],
         "remove": [name for name, text in changes.items() if not text],
+        **fields,
     }
     return send_until_answered(deployment, record, body, {"changes": changes}, dice)
 

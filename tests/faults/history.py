@@ -10,10 +10,11 @@ from .record import of_role
 
 @dataclass(frozen=True)
 class Version:
-    first_window: int
+    first_window: int  # That it counts.
     number: int
     text: str | None  # None from a removal on.
     coarse: bool
+    period: int = 1  # The windows that one result covers.
 
 
 @dataclass
@@ -21,6 +22,7 @@ class Request:
     sent: float
     changes: dict
     member: dict | None = None  # The `verb` and `node` of a change of members.
+    drained: list | None = None  # For a drain or its end: all that are drained then.
     answer: dict | None = None
     answered: float | None = None
     attempts: int = 0
@@ -42,9 +44,10 @@ class History:
             self.versions[name].append(first)
         self.requests = {}
         self.member_changes = []  # Each has a first window, a verb and a node.
+        self._drains = []  # Each has a first window, and the switches that are drained from it on.
         for event in events:
             if event["event"] == "request":
-                request = Request(event["time"], event["changes"], event.get("member"))
+                request = Request(event["time"], event["changes"], event.get("member"), event.get("drained"))
                 self.requests[event["id"]] = request
             elif event["event"] == "answer":
                 self._take_answer(self.requests[event["id"]], event)
@@ -59,11 +62,16 @@ class History:
     def owed(self, name, window):
         """The version that must answer for the window, or None."""
         begun = [v for v in self.versions.get(name, []) if v.first_window <= window]
-        return begun[-1] if begun and begun[-1].text else None
+        closes = begun and (window + 1) % begun[-1].period == 0
+        return begun[-1] if closes and begun[-1].text else None
+
+    def drained(self, window):
+        return next((names for first, names in reversed(self._drains) if first <= window), [])
 
     def absent_switches(self, window):
         verbs = {node: verb for first, verb, node in self.member_changes if first <= window}
-        return of_role([node for node, verb in verbs.items() if verb == "remove"], "switch")
+        removed = [node for node, verb in verbs.items() if verb == "remove"]
+        return of_role(removed + [f"switch/{name}" for name in self.drained(window)], "switch")
 
     def answered(self):
         return [request for request in self.requests.values() if request.answer]
@@ -84,6 +92,8 @@ class History:
                 self._fail("repeated_change", f"{event['id']}: {request.answer}, then {answer}")
             return
         request.answer, request.answered = answer, event["time"]
+        if request.drained is not None:
+            self._drains.append((answer["from"], request.drained))
         if request.member:
             self._take_member(answer, **request.member)
             return
@@ -122,10 +132,12 @@ class History:
         boundary = request.answer["from"]
         if self.opening(boundary) < request.sent or verdict["first_window"] < boundary:
             self._fail("off_boundary", f"{verdict} reaches back before its request")
-        if verdict["first_window"] > boundary + LOOKBACK_WINDOWS:
+        period = queries.period(text or "", self.begin["window_seconds"])
+        first = verdict["first_window"] - period + 1
+        if first >= boundary + (1 + LOOKBACK_WINDOWS) * period:
             self._fail("off_boundary", f"{verdict} starts after its request's boundary, {boundary}")
         versions.append(
-            Version(verdict["first_window"], verdict["version"], text, kind == "coarse")
+            Version(first, verdict["version"], text, kind == "coarse", period)
         )
 
     def _compare_listing(self, listed):

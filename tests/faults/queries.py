@@ -40,8 +40,13 @@ def renamed(text, name):
 
 
 def definition(text):
-    """The same for all queries that differ only in name."""
-    return renamed(text, "_").strip()
+    """The same for all queries that differ only in name, or in how they refer to a table."""
+    return re.sub(r'^table (\w+) from "[^"]*"(.*;)\s*', r"table \1\2", renamed(text, "_").strip())
+
+
+def period(text, window_seconds):
+    every = re.search(r"\bevery (\d+)s", text)
+    return round(int(every[1]) / window_seconds) if every else 1
 
 
 def with_threshold_scaled(text, factor):

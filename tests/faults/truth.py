@@ -6,7 +6,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from . import queries
+from . import probes, queries
 from .record import read_lines
 
 
@@ -16,7 +16,7 @@ def name_of(text):
 
 def evaluate(program, deployment, threads, history, out, sample_percent=100):
     """Evaluates each definition that ran once, whatever its names, over all the windows."""
-    texts = {name_of(text): text for text in history.texts()}
+    texts = {name_of(text): text for text in history.texts() if not probes.is_probe(text)}
     canaries = {name_of(text) for text in queries.CANARIES.values()}
     with tempfile.TemporaryDirectory() as folder:
         for name, text in texts.items():
@@ -33,6 +33,18 @@ def evaluate(program, deployment, threads, history, out, sample_percent=100):
                 options = ["--from", str(windows[0]), "--windows", str(windows[-1] + 1)]
                 options += deployment.traffic_options(scenario)
                 subprocess.run(command + options, stdout=lines, check=True)
+
+
+def count(program, deployment, threads, history):
+    """What the probes' answers are worked out from."""
+    first = history.begin["traffic_window"]
+    with tempfile.TemporaryDirectory() as folder:
+        query, out = Path(folder, "counts.npq"), Path(folder, "counts.jsonl")
+        query.write_text(probes.COUNTS_QUERY)
+        command = [program, "reference", "--queries", query, "--threads", str(threads)]
+        command += ["--first-window", str(first), "--windows", str(history.windows.stop - first)]
+        subprocess.run([*command, "--out", out, *deployment.traffic_options()], check=True)
+        return probes.Counts(read_lines(out))
 
 
 def _scenario_without(switches, scenario, folder):

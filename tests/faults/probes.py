@@ -1,0 +1,130 @@
+"""Queries with tables, `every`, `previous` and `earlier`, whose answers are worked out here.
+
+The reference supplies only plain counts, so it cannot share a mistake in those features.
+"""
+
+import ipaddress
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+_BY_NET = "by net = prefix(ip.dst, 12)"
+COUNTS_QUERY = f"query counts {{ packets | reduce pkts = count() {_BY_NET}, switch, ip.proto }}\n"
+UDP = 17
+EARLIER_WINDOWS = 3
+
+# For each shape: how many of its own windows it looks back, and the steps after `let all`.
+_BUSY = "let busy = all | filter pkts > {limit}; "
+SHAPES = {
+    "table": (0, "all | lookup limits on net | filter pkts > most"),
+    "gap": (
+        0,
+        f"let some = packets | filter ip.proto == {UDP} | reduce udps = count() {_BY_NET};"
+        " all | left join some on net | filter pkts - udps > {limit}",
+    ),
+    "previous": (1, _BUSY + "busy | anti join previous(busy) on net"),
+    "earlier": (
+        EARLIER_WINDOWS,
+        _BUSY + "let usual = earlier(busy, {far}s, {near}s) | reduce most = max(pkts) by net;"
+        " busy | left join usual on net | filter pkts > most",
+    ),
+}
+# The table's prefixes, longest first, with their multiples of the limit. A quarter has no row.
+_TABLE = {"64.0.0.0/3": 2, "0.0.0.0/1": 1, "128.0.0.0/2": 3}
+
+
+def is_probe(text):
+    return "query probe_" in text
+
+
+class Counts:
+    """The reference's results for COUNTS_QUERY."""
+
+    def __init__(self, results):
+        self.starts = {result["window"]: result["start"] for result in results}
+        self._rows = {result["window"]: result["rows"] for result in results}
+
+    def by_net(self, windows, left_out, protocol=None):
+        totals = Counter()
+        for window in windows:
+            for row in self._rows[window]:
+                if row["switch"] not in left_out and protocol in (None, row["ip.proto"]):
+                    totals[row["net"]] += row["pkts"]
+        return totals
+
+
+@dataclass(frozen=True)
+class Probe:
+    """One version of a query."""
+
+    shape: str
+    period: int  # In the cluster's windows.
+    window_seconds: int
+    limit: int
+    edit: int  # A label, which makes each version's text its own.
+
+    @property
+    def name(self):
+        return f"probe_{self.shape}_{self.period}"
+
+    @property
+    def text(self):
+        seconds = self.period * self.window_seconds
+        table = f'table limits from "{self.name}.csv" by prefix;\n' * (self.shape == "table")
+        every = f"every {seconds}s " * (self.period > 1)
+        steps = SHAPES[self.shape][1]
+        steps = steps.format(limit=self.limit, near=seconds, far=EARLIER_WINDOWS * seconds)
+        body = f"let all = packets | reduce pkts = count() {_BY_NET}; {steps}"
+        return f'{table}query {self.name} {every}[edit = "{self.edit}"] {{ {body} }}\n'
+
+    @property
+    def table(self):
+        return "prefix,most\n" + "".join(f"{p},{n * self.limit}\n" for p, n in _TABLE.items())
+
+    @property
+    def looks_back(self):
+        return SHAPES[self.shape][0]
+
+    def span(self, window):
+        return range(window - self.period + 1, window + 1)
+
+    def reach(self, window):
+        return range(window - (1 + self.looks_back) * self.period + 1, window + 1)
+
+    def limit_of(self, net):
+        if self.shape != "table":
+            return self.limit
+        inside = ipaddress.ip_network(net).subnet_of
+        limits = (n * self.limit for p, n in _TABLE.items() if inside(ipaddress.ip_network(p)))
+        return next(limits, float("inf"))
+
+    def busy(self, counts, window, left_out):
+        """`left_out` gives the switches that do not count in a span of windows."""
+        totals = counts.by_net(self.span(window), left_out(self.span(window)))
+        return {net: n for net, n in totals.items() if n > self.limit and n > self.limit_of(net)}
+
+    def answer(self, counts, window, left_out, since):
+        """The true result. `since` is the first result in the past that `earlier` reads."""
+        rows = [{"net": net, "pkts": n} for net, n in self.busy(counts, window, left_out).items()]
+        past = defaultdict(list)
+        for back in range(1, self.looks_back + 1):
+            then = window - back * self.period
+            if self.shape == "previous" or then >= since:
+                for net, n in self.busy(counts, then, left_out).items():
+                    past[net].append(n)
+        if self.shape == "table":
+            rows = [row | {"most": self.limit_of(row["net"])} for row in rows]
+        elif self.shape == "gap":
+            udps = counts.by_net(self.span(window), left_out(self.span(window)), UDP)
+            rows = [row | {"udps": udps[row["net"]]} for row in rows]
+            rows = [row for row in rows if row["pkts"] - row["udps"] > self.limit]
+        elif self.shape == "previous":
+            rows = [row for row in rows if not past[row["net"]]]
+        else:
+            rows = [row | {"most": max(past[row["net"]], default=0)} for row in rows]
+            rows = [row for row in rows if row["pkts"] > row["most"]]
+        return {
+            "start": counts.starts[self.span(window).start],
+            "labels": {"edit": str(self.edit)},
+            "keys": ["net", "most"] if self.shape == "table" else ["net"],
+            "rows": rows,
+        }

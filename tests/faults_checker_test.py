@@ -366,6 +366,23 @@ class CheckerTest(unittest.TestCase):
         self.results["changed", 110]["drained"] = ["a"]
         self.expect("wrong")
 
+    def test_drain_that_a_result_does_not_name(self):
+        answer = {"from": LAST, "verdicts": []}
+        self.more_events = [
+            {
+                "event": "request",
+                "id": "d",
+                "time": close(LAST - 2),
+                "changes": {},
+                "drained": ["a"],
+            },
+            {"event": "answer", "id": "d", "time": close(LAST - 2), "status": 200, "body": answer},
+        ]
+        self.expect("wrong")
+        for name in self.listed:
+            self.results[name, LAST]["drained"] = ["a"]
+        self.expect()
+
     def test_change_that_lags_its_request(self):
         self.answers[0]["from"] -= 2
         self.sent -= 2 * WINDOW_SECONDS

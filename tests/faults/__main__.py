@@ -9,7 +9,19 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import checker, churn, live, mixed, nemesis, network, steadiness, truth, twin, upgrade, witness
+from . import (
+    checker,
+    churn,
+    live,
+    mixed,
+    nemesis,
+    network,
+    steadiness,
+    truth,
+    twin,
+    upgrade,
+    witness,
+)
 from .clocks import Clocks
 from .cluster import Cluster, scenario_inputs
 from .deployment import Deployment
@@ -98,6 +110,8 @@ def run(options):
         cluster.await_ready()
         if staff:
             staff.read_all_history()
+        if options.upgrade_to:
+            upgrade.note_stored_texts(cluster.deployment, events)
     return check(options)
 
 

@@ -179,6 +179,8 @@ class Checker:
             for (name, window), result in self._results.items():
                 results[name][window] = result
         for name in events.keys() | results.keys():
+            if any(version.period > 1 for version in self._history.versions.get(name, [])):
+                continue  # Its holds differ. truthfulness.py judges its events.
             for why in alerts.find_faults(events[name], results[name]):
                 self._fail("wrong_alert", f"{name}: {why}")
         kinds = Counter(event["event"] for own in events.values() for event in own)
@@ -212,9 +214,7 @@ class Checker:
             at_fault = set().union(*(excused[w] for w in read))
             if blameless := named - at_fault:
                 self._fail("needlessly_degraded", f"{key} names {sorted(blameless)}")
-            elif not at_fault and (
-                "deadline" in reasons or (reasons and name in queries.CANARIES)
-            ):
+            elif not at_fault and ("deadline" in reasons or (reasons and name in queries.CANARIES)):
                 self._fail("needlessly_degraded", f"{key} is degraded by {sorted(reasons)}")
         self._figures["results_by_reason"] = dict(seen)
         self._figures["windows_near_switch_faults"] = sum(map(bool, excused.values()))

@@ -42,12 +42,19 @@ class History:
         for name, query in self.begin["queries"].items():
             first = Version(self.windows.start, query["version"], query["text"], query["coarse"])
             self.versions[name].append(first)
+        self._stored_texts = {
+            (event["name"], event["version"]): event["text"]
+            for event in events
+            if event["event"] == "stored_text"
+        }
         self.requests = {}
         self.member_changes = []  # Each has a first window, a verb and a node.
         self._drains = []  # Each has a first window, and the switches that are drained from it on.
         for event in events:
             if event["event"] == "request":
-                request = Request(event["time"], event["changes"], event.get("member"), event.get("drained"))
+                request = Request(
+                    event["time"], event["changes"], event.get("member"), event.get("drained")
+                )
                 self.requests[event["id"]] = request
             elif event["event"] == "answer":
                 self._take_answer(self.requests[event["id"]], event)
@@ -110,14 +117,24 @@ class History:
         else:
             self._fail("wrong_verdict", f"{answer}, to {verb} {node}")
 
+    def _text_of(self, verdict, sent):
+        """In an upgrade, a stock template's meaning depends on the planner that read the text."""
+        if sent is None or verdict["kind"] not in ("admitted", "coarse"):
+            return sent
+        stored = self._stored_texts.get((verdict["name"], verdict["version"]), sent)
+        if queries.as_sent(stored) != queries.as_sent(sent):
+            self._fail("lost_query", f"{verdict} is logged with another text: {stored}")
+        return stored
+
     def _take_verdict(self, request, verdict):
         name, kind = verdict["name"], verdict["kind"]
-        text = request.changes[name]
+        text = self._text_of(verdict, request.changes[name])
         versions = self.versions[name]
         running = versions[-1].text if versions else None
+        same = queries.as_sent if kind == "unchanged" else queries.definition
         if text is None:
             expected = ["removed" if running else "not_found"]
-        elif running and queries.definition(running) == queries.definition(text):
+        elif running and same(running) == same(text):
             expected = ["unchanged"]
         else:
             expected = ["admitted", "coarse", "refused"]
@@ -134,11 +151,10 @@ class History:
             self._fail("off_boundary", f"{verdict} reaches back before its request")
         period = queries.period(text or "", self.begin["window_seconds"])
         first = verdict["first_window"] - period + 1
-        if first >= boundary + (1 + LOOKBACK_WINDOWS) * period:
+        lookback = LOOKBACK_WINDOWS + queries.looks_back_further(text or "")
+        if first >= boundary + (1 + lookback) * period:
             self._fail("off_boundary", f"{verdict} starts after its request's boundary, {boundary}")
-        versions.append(
-            Version(first, verdict["version"], text, kind == "coarse", period)
-        )
+        versions.append(Version(first, verdict["version"], text, kind == "coarse", period))
 
     def _compare_listing(self, listed):
         found = {name: (q["version"], queries.definition(q["text"])) for name, q in listed.items()}

@@ -15,7 +15,7 @@ EARLIER_WINDOWS = 3
 # For each shape: how many of its own windows it looks back, and the steps after `let all`.
 _BUSY = "let busy = all | filter pkts > {limit}; "
 SHAPES = {
-    "table": (0, "all | lookup limits on net | filter pkts > most"),
+    "table": (0, "all | lookup {name}_limits on net | filter pkts > most"),
     "gap": (
         0,
         f"let some = packets | filter ip.proto == {UDP} | reduce udps = count() {_BY_NET};"
@@ -69,10 +69,13 @@ class Probe:
     @property
     def text(self):
         seconds = self.period * self.window_seconds
-        table = f'table limits from "{self.name}.csv" by prefix;\n' * (self.shape == "table")
-        every = f"every {seconds}s " * (self.period > 1)
+        table = f'table {self.name}_limits from "{self.name}.csv" by prefix;\n'
+        table = table if self.shape == "table" else ""
+        every = f"every {seconds}s " if self.period > 1 else ""
         steps = SHAPES[self.shape][1]
-        steps = steps.format(limit=self.limit, near=seconds, far=EARLIER_WINDOWS * seconds)
+        steps = steps.format(
+            name=self.name, limit=self.limit, near=seconds, far=EARLIER_WINDOWS * seconds
+        )
         body = f"let all = packets | reduce pkts = count() {_BY_NET}; {steps}"
         return f'{table}query {self.name} {every}[edit = "{self.edit}"] {{ {body} }}\n'
 

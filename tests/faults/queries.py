@@ -34,6 +34,19 @@ KINDS_MISSED_BY_SURGE = {
 # The stock queries that also read the window before.
 KINDS_THAT_LOOK_BACK = {"suddenly_popular", "telnet_payload_after_brute_force"}
 
+# A planner copies a revised stock template into the text that it stores. Without that copy, a
+# stored text has the meaning that the template had at first.
+_COPIED_TEMPLATE = re.compile(r"^# The stock template\.\ntemplate (\w+).*?^}\n\n", re.M | re.S)
+
+
+def as_sent(stored_text):
+    return definition(_COPIED_TEMPLATE.sub("", stored_text))
+
+
+def looks_back_further(stored_text):
+    """By so many windows, than the first stock templates did."""
+    return _COPIED_TEMPLATE.findall(stored_text).count("suddenly_popular")
+
 
 def renamed(text, name):
     return re.sub(r"^query \w+", f"query {name}", text, count=1, flags=re.MULTILINE)

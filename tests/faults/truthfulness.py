@@ -41,7 +41,8 @@ def of_alerts(events, pairs):
                 del firing[event["id"]]
             if true and event["key"] is not None and (why := _untruth(event, pairs)):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
-        if true and result["status"] == "exact" and None not in firing.values():
+        must_alert = true and result["status"] == "exact" and true["labels"].get("alerts") != "off"
+        if must_alert and None not in firing.values():
             for row in true["rows"]:
                 if (key := {c: row[c] for c in true["keys"]}) not in firing.values():
                     yield f"{key} is a true row in {window}, and has no alert"

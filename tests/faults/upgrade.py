@@ -8,6 +8,7 @@ from .record import of_role
 
 PATIENCE_SECONDS = 60
 WINDOWS_HALFWAY = 2
+NEWEST_CHANGE = 2**63 - 1
 
 
 def install(program, link):
@@ -36,6 +37,17 @@ def run(cluster, link, old, new, faults_path):
     move(half, old)
     move([node for nodes in roles for node in nodes], new)
     _await_status(cluster, "protocol_level", first_level + 1)
+
+
+def note_stored_texts(deployment, record):
+    """From the log of changes, as the two builds may store one text in different ways."""
+    after = NEWEST_CHANGE
+    while after:
+        page = deployment.get(f"/v1/change-log?after={after}")
+        for change in page["items"]:
+            if change["subject"] == "query" and change.get("text"):
+                record.note("stored_text", **{f: change[f] for f in ("name", "version", "text")})
+        after = page["next"]
 
 
 def _await_windows(cluster, count):

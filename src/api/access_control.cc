@@ -11,6 +11,7 @@
 #include "api/limits.h"
 #include "net/address.h"
 #include "net/credentials.h"
+#include "program/packet_sample.h"
 #include "query/result.h"
 
 namespace needlepoint::api {
@@ -46,9 +47,16 @@ std::string Sha256Of(std::string_view secret) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+bool IsInspectionsResult(std::string_view line) {
+  static const std::string kLabel = fmt::format(R"("{}":")", program::kInspectionLabel);
+  const size_t rows = line.find(R"("rows":[)");
+  return rows != line.npos && line.substr(0, rows).find(kLabel) != line.npos;
+}
+
 // The labels come before all that a user names, and only they are parsed.
 bool SeesLine(const control::Caller& caller, std::string_view line) {
   constexpr std::string_view kMember = R"("labels":)";
+  if (!caller.writes && IsInspectionsResult(line)) return false;
   if (!caller.IsLimited()) return true;
   const size_t found = line.find(kMember);
   if (found == std::string_view::npos) return false;

@@ -18,6 +18,9 @@ std::string NewSecret();
 bool HasNamedToken(const Call& call);  // Valid or not.
 std::string Sha256Of(std::string_view secret);
 
+// It may hold packets' payloads, so it is only for those who may inspect.
+bool IsInspectionsResult(std::string_view line);
+
 // By the labels of that result or alert event, which are those that its query had then.
 bool SeesLine(const control::Caller& caller, std::string_view line);
 

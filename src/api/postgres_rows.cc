@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "api/access_control.h"
 #include "delivery/result_view.h"
 
 namespace needlepoint::api {
@@ -125,6 +126,7 @@ absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nano
                   !within);
   };
   for (const delivery::SharedRecord& record : results) {
+    if (IsInspectionsResult(record->lines[0])) continue;
     const auto parsed = delivery::ResultView::Parse(record->lines[0]);
     if (!parsed.ok()) continue;  // The alerter reports it.
     const delivery::ResultView& result = *parsed;

@@ -1,6 +1,7 @@
 // Every route, with every kind of token.
 #include <absl/strings/match.h>
 
+#include "api/postgres_rows.h"
 #include "api/routes.h"
 #include "base/known_bug.h"
 #include "planner/test_planners.h"
@@ -174,13 +175,37 @@ TEST_P(RightsTest, KnownBugALimitedWriterCannotAskAboutAnothersTraffic) {
   KNOWN_BUG(EXPECT_EQ(status, 403));
 }
 
-TEST_P(RightsTest, KnownBugAReaderCannotGetThePayloadsOfAnothersInspection) {
-  control::PutResults(database_, {{.query = "run_0123abcd",
-                                   .window = time_.Now() / kLength,
-                                   .columns = {{"payload", Type::kText}},
-                                   .rows = {{"password"}}}});
-  const Reply reply = Ask('r', {.method = "GET", .path = "/v1/queries/run_0123abcd/result"});
-  KNOWN_BUG(EXPECT_THAT(reply.body, Not(testing::HasSubstr("password"))));
+query::Result SampledPassword(Window window) {
+  query::Result sample{.query = "run_0123abcd",
+                       .window = window,
+                       .columns = {{"payload", Type::kText}},
+                       .rows = {{"password"}}};
+  sample.labels = {{"alerts", "off"}, {"customer", "acme"}, {"inspect_one_in", "8"}};
+  return sample;
+}
+
+TEST_P(RightsTest, OnlyThoseWhoMayInspectGetItsPayloads) {
+  const query::Result sample = SampledPassword(time_.Now() / kLength);
+  control::PutResults(database_, {sample});
+  time_.RunFor(2 * control::kBeat);
+  std::map<char, int> showing;
+  for (const Routes::Route& route : Routes::All()) {
+    for (const char kind : std::string_view(kValidKinds)) {
+      if (absl::StrContains(Try(route, kind, sample.query).body, "password")) ++showing[kind];
+    }
+  }
+  EXPECT_THAT(showing, testing::UnorderedElementsAre(testing::Key('W'), testing::Key('w'),
+                                                     testing::Key('m')));
+}
+
+TEST(PostgresRights, AnInspectionsPayloadsStayOut) {
+  const delivery::SharedRecord record = std::make_shared<delivery::Record>(
+      delivery::Record{.lines = {query::FormatResult(SampledPassword(1))}});
+  const auto insert = [](const auto& parameters, bool /*is_last*/) {
+    EXPECT_THAT(parameters, Each(Not(testing::HasSubstr("password"))));
+    return absl::OkStatus();
+  };
+  EXPECT_TRUE(InsertResults({&record, 1}, kSecond, insert).ok());
 }
 
 }  // namespace

@@ -343,7 +343,7 @@ void Routes::WithResult(const Call& call, const Respond& respond,
                // The reason would tell whether there is such a query.
                if (line.ok() ? !SeesLine(caller, *line)
                              : caller.IsLimited() && absl::IsNotFound(line.status())) {
-                 return respond(NotFound("there is no such result with this token's label"));
+                 return respond(NotFound("there is no such result that this token may read"));
                }
                line.ok() ? then(*line) : respond(Reply::Error(line.status()));
              });

@@ -23,6 +23,8 @@ class DeploymentTestCase(ClusterTestCase):
     """Switches a and b see one packet in each window. The spare capture has two."""
 
     host = "127.0.0.1"
+    settings = SETTINGS
+    switches_file = "cluster.toml"
     enter = ()  # Goes before each command.
 
     def setUp(self):
@@ -34,7 +36,7 @@ class DeploymentTestCase(ClusterTestCase):
             (self.folder / "traces" / f"{name}.pcap").write_bytes(pcap(WINDOWS))
         (self.folder / "spare.pcap").write_bytes(pcap(sorted([*WINDOWS, *WINDOWS])))
         inputs = ["--traces", self.folder / "traces", "--queries", self.write("q.npq", QUERY)]
-        inputs += ["--config", self.write("settings.toml", SETTINGS), "--speed", 3]
+        inputs += ["--config", self.write("settings.toml", self.settings), "--speed", 3]
         hosts = [f"--{role}-hosts={self.host}" for role in ("switch", "stream", "planner", "etcd")]
         needlepoint("init", "--out", self.file, *inputs, *hosts).check_returncode()
         self.running = {}
@@ -50,7 +52,7 @@ class DeploymentTestCase(ClusterTestCase):
         keys.mkdir(parents=True)
         for file in "ca.pem", f"switch-{key}.pem":
             shutil.copy(self.keys / "for-switches" / file, keys)
-        text = self.file.read_text().replace('"traces/', '"../traces/')
+        text = (self.folder / self.switches_file).read_text().replace('"traces/', '"../traces/')
         return self.write(f"{label}/cluster.toml", edit(text))
 
     def start(self, label, role, name, file, enter=None):
@@ -107,6 +109,15 @@ class DeploymentTestCase(ClusterTestCase):
 
     def await_verdict_on_second_b(self):
         eventually(lambda: "stays out" in self.log("second") or self.counts() != [None])
+
+
+class PasswordsTest(DeploymentTestCase):
+    settings = SETTINGS + '[alerts]\nwebhooks = ["http://noc:hunter2@127.0.0.1:7498/"]\n'
+    switches_file = "cluster-for-switches.toml"
+
+    def test_switches_run_on_a_file_without_the_outputs_passwords(self):
+        self.assertIn("hunter2", self.file.read_text())
+        self.assertNotIn("hunter2", (self.folder / "a" / "cluster.toml").read_text())
 
 
 class KeysTest(DeploymentTestCase):

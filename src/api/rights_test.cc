@@ -179,7 +179,7 @@ query::Result SampledPassword(Window window) {
   query::Result sample{.query = "run_0123abcd",
                        .window = window,
                        .columns = {{"payload", Type::kText}},
-                       .rows = {{"password"}}};
+                       .rows = {{"hunter2"}}};
   sample.labels = {{"alerts", "off"}, {"customer", "acme"}, {"inspect_one_in", "8"}};
   return sample;
 }
@@ -191,7 +191,7 @@ TEST_P(RightsTest, OnlyThoseWhoMayInspectGetItsPayloads) {
   std::map<char, int> showing;
   for (const Routes::Route& route : Routes::All()) {
     for (const char kind : std::string_view(kValidKinds)) {
-      if (absl::StrContains(Try(route, kind, sample.query).body, "password")) ++showing[kind];
+      if (absl::StrContains(Try(route, kind, sample.query).body, "hunter2")) ++showing[kind];
     }
   }
   EXPECT_THAT(showing, testing::UnorderedElementsAre(testing::Key('W'), testing::Key('w'),
@@ -202,7 +202,7 @@ TEST(PostgresRights, AnInspectionsPayloadsStayOut) {
   const delivery::SharedRecord record = std::make_shared<delivery::Record>(
       delivery::Record{.lines = {query::FormatResult(SampledPassword(1))}});
   const auto insert = [](const auto& parameters, bool /*is_last*/) {
-    EXPECT_THAT(parameters, Each(Not(testing::HasSubstr("password"))));
+    EXPECT_THAT(parameters, Each(Not(testing::HasSubstr("hunter2"))));
     return absl::OkStatus();
   };
   EXPECT_TRUE(InsertResults({&record, 1}, kSecond, insert).ok());

@@ -107,6 +107,21 @@ void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   for (deploy::SwitchEntry& node : cluster.switches) shorten(node.capture);
 }
 
+// An output's URL often holds its password, and only planners need it.
+absl::Status WriteFileForSwitches(deploy::ClusterFile cluster, fs::path path) {
+  if (!cluster.HasOutputs()) return absl::OkStatus();
+  Config& config = cluster.config;
+  config.webhooks = config.batch_webhooks = config.alertmanagers = {};
+  config.postgresql.clear();
+  path.replace_filename(path.stem().string() + "-for-switches.toml");
+  NP_RETURN_IF_ERROR(deploy::WriteClusterFile(std::move(cluster), path));
+  fmt::print(
+      "On a host that runs only switches, use {} as the cluster file. It lacks the outputs' "
+      "URLs.\n",
+      path.string());
+  return absl::OkStatus();
+}
+
 absl::Status Init(InitOptions options) {
   if (fs::exists(options.out)) return BadInput("{} already exists", options.out);
   if (options.live.empty() == options.hosts.switches.empty()) {
@@ -149,7 +164,7 @@ absl::Status Init(InitOptions options) {
       "  needlepoint host --cluster {0} --name HOST --dir STATE\n",
       options.out, deploy::ListNodes(cluster).size(), hosts.size(), kCredentialsFolder,
       net::kAuthorityKeyFile, net::kSwitchFolder, net::kAuthorityFile);
-  return absl::OkStatus();
+  return WriteFileForSwitches(std::move(cluster), options.out);
 }
 
 }  // namespace

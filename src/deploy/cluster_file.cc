@@ -506,9 +506,7 @@ absl::Status WriteClusterFile(ClusterFile cluster, const fs::path& path) {
   text << FormatConfig(cluster.config) << '\n'
        << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
   // An output's URL often holds its password.
-  const Config& config = cluster.config;
-  const bool secret = !config.webhooks.empty() || !config.batch_webhooks.empty() ||
-                      !config.alertmanagers.empty() || !config.postgresql.empty();
+  const bool secret = cluster.HasOutputs();
   return ReplaceFile(path, text.str(), secret ? Readers::kOwner : Readers::kAnyone);
 }
 

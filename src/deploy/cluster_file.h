@@ -102,6 +102,10 @@ struct ClusterFile {
   const std::string& StoreCredentials() const {
     return credentials.empty() ? store_credentials : credentials;
   }
+  bool HasOutputs() const {
+    return !config.webhooks.empty() || !config.batch_webhooks.empty() ||
+           !config.alertmanagers.empty() || !config.postgresql.empty();
+  }
   std::vector<net::Address> AllAddresses() const;
 };
 

@@ -23,13 +23,13 @@ namespace {
 
 using Ends = absl::flat_hash_map<std::string_view, Window>;
 
-// Ends every version of each query before its window, and drops those with no result left.
+// Ends every version of each query before its window, and drops those that are over or never begin.
+// A long one counts on in a period that it will not finish, as its removal may be called off.
 void EndBefore(const Ends& ends, Window from, std::vector<AllocatedQuery>& queries) {
   for (AllocatedQuery& query : queries) {
     const auto end = ends.find(query.name);
     if (end == ends.end()) continue;
-    query.last_window =
-        std::min(query.last_window, query.split.period.LastThrough(end->second - 1));
+    query.last_window = std::min(query.last_window, end->second - 1);
   }
   std::erase_if(queries, [&](const AllocatedQuery& query) {
     return query.last_window < std::max(from, query.first_window);
@@ -73,6 +73,19 @@ bool HasSteps(const AllocatedQuery* latest, const Change& change) {
          latest->last_window == kNever && change.windows == 0;
 }
 
+// Lifts each scheduled removal that one of the additions comes no later than. Returns them.
+Ends CallOffRemovals(std::span<const Change> changes, const Versions& latest, Allocation& plan) {
+  Ends ends;
+  for (const Change& change : changes) {
+    const auto found = latest.find(change.name);
+    if (found == latest.end() || change.windows > 0) continue;
+    AllocatedQuery& query = plan.queries[found->second - plan.queries.data()];
+    if (!query.expires && query.last_window != kNever && change.not_before <= query.last_window + 1)
+      ends[change.name] = std::exchange(query.last_window, kNever) + 1;
+  }
+  return ends;
+}
+
 // One query on its way in.
 struct Addition {
   const Change* change = nullptr;
@@ -99,8 +112,8 @@ bool HasWindowCutShort(Period period, Window first_result, const Timeline& timel
   return false;
 }
 
-Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocation& plan,
-               const Training& training, const Network& network) {
+Addition Begin(const Change& change, const AllocatedQuery* latest, bool was_to_end,
+               const Allocation& plan, const Training& training, const Network& network) {
   const query::Query& query = *change.query;
   Addition addition{.change = &change, .verdict = {change.name}};
   const Nanos length = network.config.window_length;
@@ -117,7 +130,7 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, const Allocat
   if (latest != nullptr)
     first_window = AfterHandover(first_window, period, change.name, plan.queries);
   const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
-  if (same_steps && latest->labels == query.labels) {
+  if (same_steps && latest->labels == query.labels && !was_to_end) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
     return addition;
@@ -395,15 +408,17 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
                 Decision& decision) {
   std::vector<Addition> additions(changes.size());
   const Versions running = LatestVersions(decision.plan.queries);
+  Ends removals = CallOffRemovals(changes, running, decision.plan);
   ForEach(changes.size(), [&](size_t i) {
     if (changes.front().abandoned.stop_requested()) return;
     const auto latest = running.find(changes[i].name);
     additions[i] = Begin(changes[i], latest == running.end() ? nullptr : latest->second,
-                         decision.plan, training, network);
+                         removals.contains(changes[i].name), decision.plan, training, network);
   });
   if (changes.front().abandoned.stop_requested()) {
     for (const Change& change : changes)
       decision.verdicts.push_back({change.name, Verdict::Kind::kRefused});
+    EndBefore(removals, decision.plan.from, decision.plan.queries);
     return decision.drafts.resize(decision.verdicts.size());
   }
   Admission admission(additions, decision.plan, training, network);
@@ -411,10 +426,12 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
   if (!admission.laid_out()) LayOutAgain(decision.plan, training, network);
   const Versions planned = LatestVersions(decision.plan.queries);
   for (Addition& addition : additions) {
-    decision.verdicts.push_back(VerdictOn(addition, planned));
+    const Verdict& verdict = decision.verdicts.emplace_back(VerdictOn(addition, planned));
+    if (verdict.kind != Verdict::Kind::kRefused) removals.erase(verdict.name);
     decision.drafts.push_back(
         addition.draft ? std::make_shared<const Draft>(*std::move(addition.draft)) : nullptr);
   }
+  EndBefore(removals, decision.plan.from, decision.plan.queries);
 }
 
 }  // namespace needlepoint::allocate

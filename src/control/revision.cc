@@ -202,8 +202,13 @@ void NoteFirstVersions(const store::Catalog& before, store::Catalog& catalog) {
   std::map<std::string_view, Window> last_windows;
   for (const store::Catalog::Query& query : before.queries)
     last_windows[query.name] = std::max(last_windows[query.name], query.last_window);
+  std::set<std::pair<std::string_view, Window>> ends;
+  for (const store::Catalog::Query& query : catalog.queries)
+    ends.emplace(query.name, query.last_window);
   for (const store::Catalog::Query& query : catalog.queries) {
-    if (query.version > 1 && last_windows[query.name] < query.first_window &&
+    const bool takes_over =
+        ends.contains({query.name, query.period.FirstOf(query.first_window) - 1});
+    if (query.version > 1 && last_windows[query.name] < query.first_window && !takes_over &&
         query.first_window <= query.last_window) {
       catalog.first_versions[query.name] = query.version;
     } else if (before.first_versions.contains(query.name)) {

@@ -9,6 +9,18 @@ namespace {
 
 using nlohmann::json;
 
+std::multiset<std::string> EventsIn(World& world) {
+  const auto stored =
+      world.database().Apply({.then = {store::Get(delivery::kEventLog.keys.From(0))}});
+  std::multiset<std::string> events;
+  for (const store::Entry& entry : stored->entries[0]) {
+    const delivery::Record record = delivery::kEventLog.Decode(entry).value();
+    for (const std::string& line : record.lines)
+      events.insert(json::parse(line)["event"].get<std::string>());
+  }
+  return events;
+}
+
 TEST_F(PastTest, ALongPreviousIsTheEarlierResultAcrossDrains) {
   Send(1, 0, 30);
   Start(
@@ -297,16 +309,41 @@ TEST_F(PastTest, AnAlertLastsAcrossAChangeToALongerWindow) {
   Replace("query q every 30s { packets | reduce n = count() by ip.dst | filter n > 2 }");
   RunInto(24);
   EXPECT_EQ(Results()[19]["version"], 2);
-  const auto stored =
-      world_->database().Apply({.then = {store::Get(delivery::kEventLog.keys.From(0))}});
-  std::multiset<std::string> events;
-  for (const store::Entry& entry : stored->entries[0]) {
-    const delivery::Record record = delivery::kEventLog.Decode(entry).value();
-    for (const std::string& line : record.lines)
-      events.insert(json::parse(line)["event"].get<std::string>());
-  }
+  const std::multiset<std::string> events = EventsIn(*world_);
   EXPECT_EQ(events.count("start"), 1);
   EXPECT_EQ(events.count("end"), 0);
+}
+
+TEST_F(PastTest, ARemovalThatIsCalledOffCostsNoResultAndEndsNoAlert) {
+  Send(1, 0, 30);
+  for (const char* last_step : {"x", "x | join previous(x) on ip.dst"}) {
+    for (const Window due : {17, 18}) {
+      const std::string text =
+          fmt::format("query q every 18s {{ let x = packets | distinct ip.dst; {} }}", last_step);
+      SCOPED_TRACE(fmt::format("{} from {}", text, due));
+      Start(text);
+      RunInto(12);
+      Submit({.changes = {{"q"}}, .window = kFirstWindow + due});
+      RunInto(13);
+      Replace(text);
+      RunInto(31);
+      auto results = Results();
+      for (const Window w : {11, 17, 23, 29}) EXPECT_EQ(results[w]["rows"], Only("0.0.0.1")) << w;
+      EXPECT_EQ(EventsIn(*world_).count("end"), 0);
+    }
+  }
+}
+
+TEST_F(PastTest, ARefusedVersionCallsOffNoRemoval) {
+  Start("query q { packets | reduce n = count() }");
+  Submit({.changes = {{"q"}}, .window = kFirstWindow + 8});
+  RunInto(2);
+  const auto next = query::CompileText(
+      "query q every 4s { packets | reduce n = count() } query r { packets | reduce n = count() }");
+  Submit({.changes = {{"q", next[0]}, {"r", next[1]}}});
+  RunInto(12);
+  EXPECT_EQ(Results().rbegin()->first, 7);
+  EXPECT_TRUE(Results("r").contains(10));
 }
 
 TEST_F(PastTest, AChangeOfEveryCannotBeScheduledInsideALongWindow) {

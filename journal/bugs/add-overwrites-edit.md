@@ -6,7 +6,7 @@
 
 **Cause.** A file does not say which version it was copied from, and `--replaces` is optional.
 
-**Fix.** The catalog records who last added each query. An answer lists the versions by others that it replaced or pruned without `replaces`. At a terminal, the commands first make a dry run, ask, and then send the versions shown as `replaces`. Elsewhere they print a warning. The web page already asked.
+**Fix.** The catalog records who last added each query. An answer lists the versions by others that it replaced or pruned without `replaces`. At a terminal, the commands first make a dry run, ask, check with a second dry run that nothing has changed meanwhile, and then send the versions shown as `replaces`. Elsewhere they print a warning. The web page already asked.
 
 **What is left.** A program's change is still made. Each rule that I tried for refusing it breaks something that the manual teaches:
 

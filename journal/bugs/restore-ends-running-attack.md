@@ -6,6 +6,6 @@
 
 **Cause.** The restored store still had the first alert open, and carried it on, though receivers had seen it end. The second was ended as one that the store had forgotten.
 
-**Fix.** If the planners' copy has a later alert for the same key and labels, it takes the restored one's place. I did not end the earlier one again, as a receiver that goes by keys would then unblock the victim. So a webhook that was down from the first `end` until the restore never gets that `end`.
+**Fix.** If the planners' copy has a later alert for the same key and labels, it takes the restored one's place. The restored one ends again. I first left that out, and another tester found that its last event was then an `update`. If the labels differ, the later one ends and the restored one is dropped, so that a new one starts. That case has no test here.
 
 **Test.** `RestoredTest.ASecondAttackOnAVictimKeepsItsAlertThoughTheBackupHasTheFirstOnes`.

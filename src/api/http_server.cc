@@ -12,6 +12,7 @@
 #include "api/limits.h"
 #include "net/http_parser.h"
 #include "net/local_peer.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -263,6 +264,17 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
           other->call_.caller.IsLimited() == call_.caller.IsLimited())
         other->Close();
     }
+    // Then the token's slow streams go, but those that have come furthest last.
+    std::multimap<Nanos, Connection*> slow;
+    for (Connection* other : server_->connections) {
+      const Nanos taken = net::SteadyNow() - other->sending_since_;
+      if (other != this && other->call_.caller.name == call_.caller.name &&
+          other->sending_.size() > kSmallPieceBytes && taken > kStallWithoutRoom)
+        slow.emplace(taken, other);
+    }
+    for (const auto& [taken, other] : slow) {
+      if (!HasRoomFor(bytes)) other->Close();
+    }
     return HasRoomFor(bytes);
   }
 
@@ -349,6 +361,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     sending_ =
         response_.chunked() ? fmt::format("{:x}\r\n{}\r\n", unsent_.size(), unsent_) : unsent_;
     std::string().swap(unsent_);
+    sending_since_ = net::SteadyNow();
     beating_ = false;
     heartbeat_.cancel();
     const auto while_it_takes = [this](ErrorCode error, size_t written) {
@@ -403,6 +416,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer heartbeat_;
   std::string unsent_;
   std::string sending_;
+  Nanos sending_since_ = 0;
   bool asking_ = false;
   bool beating_ = false;
   bool ending_ = false;

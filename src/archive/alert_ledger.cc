@@ -55,12 +55,15 @@ bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
     if (!alert.started ||
         (open != alerts.by_key.end() && open->second.started && open->second.since == alert.since))
       continue;
-    // Receivers have seen the backup's alert end and this one start, so this one goes on.
-    if (open != alerts.by_key.end() && open->second.started && open->second.since < alert.since &&
-        alerts.labels == lost.labels) {
-      open->second = alert;
+    // Receivers have seen the backup's alert end, so it must not be the one that goes on.
+    if (open != alerts.by_key.end() && open->second.started && open->second.since < alert.since) {
       added = true;
-      continue;
+      if (alerts.labels == lost.labels) {
+        alerts.owed_ends.try_emplace(key, std::exchange(open->second, alert), "restored");
+        alerts.owed_labels = lost.labels;
+        continue;
+      }
+      alerts.by_key.erase(open);
     }
     added |= alerts.owed_ends.try_emplace(key, alert, "restored").second;
     alerts.owed_labels = lost.labels;

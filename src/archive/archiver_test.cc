@@ -566,8 +566,28 @@ TEST_F(RestoredTest, GoingBackToALaterBackupGivesItsOwnResults) {
   }
 }
 
+TEST_F(RestoredTest, ABackupFromAfterARestoreKeepsTheResultsThatThisGave) {
+  cluster_.config.retention = 60 * kLength;
+  Start();
+  Play(5);
+  const Backup early = TakeBackup();
+  Play(10);
+  attacked_ = true;
+  Restore(early);
+  Play(5);
+  const Backup late = TakeBackup();
+  const Lines delivered = Committed("a");
+  attacked_ = false;
+  Restore(early);
+  Play(70);
+  Restore(late);
+  Play(5);
+  EXPECT_EQ(History(0, "a", kFirst, kFirst + 19).value(), delivered);
+}
+
 TEST_F(RestoredTest, ASecondAttackOnAVictimKeepsItsAlertThoughTheBackupHasTheFirstOnes) {
   Start();
+  Change(control::TestChange(control::TestSource("a")));
   attacked_ = true;
   Play(5);
   const Backup backup = TakeBackup();
@@ -586,9 +606,9 @@ TEST_F(RestoredTest, ASecondAttackOnAVictimKeepsItsAlertThoughTheBackupHasTheFir
     const auto event = nlohmann::json::parse(line);
     if (event["event"] != "end" || line.find("192.0.2.1") == std::string::npos) continue;
     ended.push_back(event["since_window"]);
-    EXPECT_GE(event["window"], over);
+    EXPECT_EQ(event["window"] >= over, ended.back() == second);
   }
-  EXPECT_EQ(ended, std::vector{second});
+  EXPECT_THAT(ended, testing::ElementsAre(kFirst, second));
 }
 
 TEST_F(RestoredTest, ADrainThatBeganSinceTheBackupGetsAnEnd) {

@@ -88,8 +88,9 @@ absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor
     if (ending.window >= floor) ending = EndingAt(floor, ending.discarded_from, read);
   }
   if (discarded == kNever)
-    lineage.backed_up = ToPairs(FromPairs(lineage.backed_up) +
-                                (Windows(Span(floor, backup_end)) - lineage.Undone()));
+    lineage.backed_up =
+        ToPairs(FromPairs(lineage.backed_up) +
+                (Windows(Span(0, backup_end)) - FromPairs(lineage.undone_archived)));
   lineage.SetUndone(discarded == kNever ? lineage.Undone() + Span(floor, kNever)
                                         : lineage.Undone() - Span(discarded, kNever));
   lineage.start = std::min(lineage.start, floor);

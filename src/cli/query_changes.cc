@@ -118,6 +118,7 @@ absl::Status StatusOf(const control::Answer& answer) {
 // Asks a person before their change undoes somebody else's, and holds the request to the versions
 // that they were shown. A request that fails as a dry run gives its own error.
 absl::Status ConfirmOverwrites(api::Client& client, api::ChangeRequest& request) {
+  const api::ChangeRequest asked = request;
   const absl::StatusOr<control::Answer> tried = client.DryRun(request);
   if (absl::IsUnavailable(tried.status())) return tried.status();
   if (!tried.ok() || tried->overwritten.empty()) return absl::OkStatus();
@@ -133,8 +134,13 @@ absl::Status ConfirmOverwrites(api::Client& client, api::ChangeRequest& request)
   fmt::print(stderr, "Overwrite that? [y/N] ");
   std::string reply;
   std::getline(std::cin, reply);
-  if (reply.starts_with('y') || reply.starts_with('Y')) return absl::OkStatus();
-  return OverLimit("nothing was changed");
+  if (!reply.starts_with('y') && !reply.starts_with('Y')) return OverLimit("nothing was changed");
+  // `replaces` cannot hold what is pruned, nor what was not in question.
+  const absl::StatusOr<control::Answer> again = client.DryRun(asked);
+  if (absl::IsUnavailable(again.status())) return again.status();
+  if (!again.ok() || nlohmann::json(again->overwritten) == nlohmann::json(tried->overwritten))
+    return absl::OkStatus();
+  return OverLimit("nothing was changed, as somebody has made another edit meanwhile");
 }
 
 // Tells when to stop waiting for a one-off query's results.

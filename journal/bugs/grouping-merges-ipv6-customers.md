@@ -1,11 +1,11 @@
-# One length groups IPv6 victims by /24 too
+# One length on a renamed `net` column grouped a whole IPv6 /24
 
-**Found by** an independent model tester of the clients.
+**Found by.** An independent model tester.
 
-**How it showed.** With `group_alerts_by` on a renamed column, IPv6 customers shared an alert.
+**How it showed.** With `victim = net.dst` and `group_alerts_by = "victim/24"`, attacks on two IPv6 networks had one alert.
 
-**Cause.** The demand for two lengths goes by the column's name.
+**Cause.** The check for a length for each IP version went by the column's name.
 
-**Fix.** None has been tried.
+**Fix.** The check follows the column back to its field. A query that is already stored keeps running as it is.
 
-**Test.** `KnownBugOneLengthIsRefusedForARenamedColumnOfBothVersions`.
+**Test.** `AlertRulesTest.OneLengthIsRefusedForARenamedColumnOfBothVersions`.

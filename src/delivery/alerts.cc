@@ -73,6 +73,12 @@ class Step {
  public:
   Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
       : config_(config), query_(query), window_(window), alerts_(alerts) {
+    for (auto& [key, alert] : alerts_.by_key) {
+      if (alert.course.window > 0 || alert.began != kNever) continue;
+      // 0.6.0 stored no course.
+      const Window gone = std::min({alert.unseen_since, alert.absent_since, window_});
+      alert.course.window = std::max(alert.since, gone - 1);
+    }
     if (alerts_.owed_ends.empty()) return;
     std::string labels = alerts_.labels;
     if (!alerts_.owed_labels.empty()) alerts_.labels = std::exchange(alerts_.owed_labels, {});
@@ -433,6 +439,8 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   if (std::exchange(alerts.version, result.Version()) != result.Version()) {
     for (auto& [key, alert] : alerts.by_key) alert.of_earlier_version = true;
   }
+  for (auto& [key, alert] : alerts.by_key)
+    alert.behind_drain |= alert.course.window < circumstances.last_removal;
   alerts.labels = result.Labels().dump();
   if (std::exchange(alerts.own_window, result.Length()) != result.Length())
     alerts.period_since = window;

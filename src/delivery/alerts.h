@@ -86,6 +86,8 @@ struct Circumstances {
   int64_t skipped = 0;        // The empty windows that a replay has left out just before it.
   int64_t first_version = 0;  // Any earlier one is of a query that was removed.
   std::set<std::string> token_labels;  // The names of those that tokens are limited to.
+  Window last_removal =
+      0;  // The latest window, up to this one, that was the first without a switch.
 };
 
 // False if a label turns them off.

@@ -368,6 +368,37 @@ TEST_F(AlertRulesTest, OnlyAVersionThatHasHadTheKeyClearsIt) {
                                   Counts{{"cleared", 1}}));
 }
 
+TEST_F(AlertRulesTest, AKeyThatWentWithARemovedSwitchIsNotCleared) {
+  config_.alert_end_hold = 0;
+  for (const auto& [removal, reason] : {std::pair(2, "switch_drained"), std::pair(1, "cleared")}) {
+    ASSERT_THAT(Play("PP"), ElementsAre("start 0"));
+    EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2)), alerts_,
+                              {.last_removal = removal}),
+                ElementsAre(testing::HasSubstr(reason)));
+  }
+}
+
+TEST_F(AlertRulesTest, AnAlertWithNoStoredCourseLastsUntilItsKeyWent) {
+  ASSERT_THAT(Play("PPPP."), ElementsAre("start 0"));
+  Alert& alert = alerts_.by_key.begin()->second;
+  alert.course = {};
+  alert.began = kNever;
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 5, View(control::TestResult("q", 5)), alerts_),
+              ElementsAre(testing::HasSubstr(R"("last_window":3,"duration_seconds":12,)")));
+}
+
+TEST_F(AlertRulesTest, ALookedUpValueMayComeBeforeTheVictim) {
+  const auto of_customer = [](Window window, const std::string& customer) {
+    query::Result result = control::TestResult("q", window, kFlood);
+    result.version = window + 1;
+    result.columns.insert(result.columns.begin(), query::Column{"customer", Type::kText});
+    result.rows[0].insert(result.rows[0].begin(), Value(customer));
+    return result;
+  };
+  Take(of_customer(0, "acme"));
+  EXPECT_EQ(Take(of_customer(1, "apex")), (Counts{{"regrouped", 1}, {"start", 1}}));
+}
+
 TEST_F(AlertRulesTest, ADrainSinceAnAlertBeganKeepsItFromClearing) {
   const auto drained = [](Window window, const std::map<std::string, int64_t>& rows) {
     query::Result result = control::TestResult("q", window, rows);
@@ -594,10 +625,14 @@ TEST_F(AlertRulesTest, KnownBugEachVictimOfAWideAttackHasAnAlert) {
   KNOWN_BUG(EXPECT_EQ(named, 1'500));
 }
 
-TEST_F(AlertRulesTest, KnownBugOneLengthIsRefusedForARenamedColumnOfBothVersions) {
+TEST_F(AlertRulesTest, OneLengthIsRefusedForARenamedColumnOfBothVersions) {
   const auto compiled = query::Compile({{"q.npq", R"(query q [group_alerts_by = "victim/24"] {
       packets | reduce n = count() by victim = net.dst })"}});
-  KNOWN_BUG(EXPECT_FALSE(compiled.ok()));
+  EXPECT_THAT(std::string(compiled.status().message()),
+              testing::HasSubstr("a length for each IP version"));
+  const auto of_one = query::Compile({{"q.npq", R"(query q [group_alerts_by = "victim/24"] {
+      packets | reduce n = count() by victim = ip.dst, net.src })"}});
+  EXPECT_EQ(of_one.status(), absl::OkStatus());
 }
 
 }  // namespace

@@ -11,12 +11,17 @@
 namespace needlepoint::delivery {
 namespace {
 
-// The key's first column, and those that hold addresses or are fields of packets.
+bool HoldsAddress(const Json& value) {
+  return value.is_string() && ParsePrefix(value.get_ref<const std::string&>());
+}
+
+// The columns that hold addresses or are fields of packets. With no address, also the first.
 std::string SubjectOf(const Json& key) {
+  const bool has_address = std::any_of(key.begin(), key.end(), HoldsAddress);
   Json subject;
   for (const auto& [column, value] : key.items()) {
-    const bool is_address = value.is_string() && ParsePrefix(value.get_ref<const std::string&>());
-    if (subject.empty() || is_address || FindField(column)) subject[column] = value;
+    if ((subject.empty() && !has_address) || HoldsAddress(value) || FindField(column))
+      subject[column] = value;
   }
   return subject.dump();
 }

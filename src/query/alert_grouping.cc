@@ -28,6 +28,28 @@ absl::StatusOr<GroupColumn> ParseGroupColumn(const std::string& text) {
   return column;
 }
 
+// Whether that column of the last step is made from a `net` field.
+bool HasBothIpVersions(const std::vector<Step>& steps, const std::string& name) {
+  std::vector<std::set<std::string>> of_step;
+  for (const Step& step : steps) {
+    std::set<std::string> columns;
+    for (const Column& column : step.columns) {
+      const auto item = std::ranges::find(step.items, column.name, &Item::name);
+      const Expr* from = item == step.items.end() ? nullptr : &item->expr;
+      while (from != nullptr && from->op == Op::kPrefix) from = from->args.data();
+      const std::string& source = from == nullptr ? column.name : from->column;
+      const auto input = std::ranges::find_if(step.inputs, [&](uint32_t index) {
+        return std::ranges::count(steps[index].columns, source, &Column::name) > 0;
+      });
+      if (input == step.inputs.end() ? source.starts_with("net.")
+                                     : of_step[*input].contains(source))
+        columns.insert(column.name);
+    }
+    of_step.push_back(std::move(columns));
+  }
+  return of_step.back().contains(name);
+}
+
 }  // namespace
 
 absl::StatusOr<Grouping> ParseGrouping(std::string_view text) {
@@ -44,7 +66,8 @@ absl::StatusOr<Grouping> ParseGrouping(std::string_view text) {
   return grouping;
 }
 
-absl::Status CheckGrouping(std::string_view text, const std::vector<Column>& columns) {
+absl::Status CheckGrouping(std::string_view text, const std::vector<Step>& steps) {
+  const std::vector<Column>& columns = steps.back().columns;
   NP_ASSIGN_OR_RETURN(const Grouping grouping, ParseGrouping(EscapeText(text)));
   std::vector<std::string> keys;
   for (const Column& column : columns) {
@@ -58,6 +81,12 @@ absl::Status CheckGrouping(std::string_view text, const std::vector<Column>& col
     if (lengths && column->type != Type::kAddress && column->type != Type::kPrefix) {
       return BadInput("`{}` holds no addresses, so it has no prefix", name);
     }
+  }
+  const std::vector<std::string> items =
+      absl::StrSplit(EscapeText(text), ',', absl::SkipWhitespace());
+  for (size_t i = 0; i < grouping.size(); ++i) {
+    if (std::ranges::count(items[i], '/') == 1 && HasBothIpVersions(steps, grouping[i].name))
+      return BadInput("`{}` needs a length for each IP version", grouping[i].name);
   }
   return absl::OkStatus();
 }

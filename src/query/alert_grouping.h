@@ -23,6 +23,6 @@ using Grouping = std::vector<GroupColumn>;  // With none, all rows are one group
 absl::StatusOr<Grouping> ParseGrouping(std::string_view text);
 
 // Whether a query with this output can be grouped so.
-absl::Status CheckGrouping(std::string_view text, const std::vector<Column>& columns);
+absl::Status CheckGrouping(std::string_view text, const std::vector<Step>& steps);
 
 }  // namespace needlepoint::query

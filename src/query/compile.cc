@@ -90,8 +90,7 @@ absl::StatusOr<std::map<std::string, std::string>> CheckLabels(const syntax::Que
 absl::Status CheckGroupingLabel(const syntax::Query& written, const Query& query) {
   for (const syntax::Item& label : written.labels) {
     if (label.name.Text() != kGroupingLabel) continue;
-    const absl::Status checked =
-        CheckGrouping(query.labels.at(kGroupingLabel), query.steps.back().columns);
+    const absl::Status checked = CheckGrouping(query.labels.at(kGroupingLabel), query.steps);
     if (checked.ok()) continue;
     return ErrorAt(label.term.span, std::string(checked.message()),
                    R"(list key columns, as in "customer", "ip.dst/24" or "site, net.dst/24/48")");

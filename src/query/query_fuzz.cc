@@ -9,7 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   namespace wire = needlepoint::wire;
   const std::string text(data, size);
   query::ParseResult(text, {{"a", needlepoint::Type::kAddress}, {"n"}}).IgnoreError();
-  query::CheckGrouping(text, {{"a", needlepoint::Type::kAddress}, {"n"}}).IgnoreError();
+  query::CheckGrouping(text, {query::Step{.columns = {{"a", needlepoint::Type::kAddress}, {"n"}}}})
+      .IgnoreError();
   const auto queries = query::Compile({{"fuzz.npq", text}});
   if (!queries.ok()) return 0;
   for (const query::Query& first : *queries) {

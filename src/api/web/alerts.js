@@ -24,7 +24,7 @@ const END_REASONS = {
   query_removed: "The query was removed, so it may still be going on.",
   query_failed: "The query failed, so it may still be going on.",
   query_changed: "The query's new version never had the key, so it may still be going on.",
-  switch_drained: "It may still be going on at a switch that was drained.",
+  switch_drained: "It may still be going on at a switch that was drained or removed.",
   regrouped: "The query's keys or groups changed, so it may go on as another alert.",
   relabelled: "The query's labels changed, so it may go on as another alert.",
   restored: "The store was restored from before this alert, so it may still be going on.",

@@ -49,6 +49,13 @@ class DoubtTest(OnCallTestCase):
         result["suspects"] = [{"port": 80, "n": 900}]
         self.assertIn("peak 900 or more", self.drawn("graph", graph, result))
 
+    def test_an_alert_that_was_open_but_in_doubt_is_listed(self):
+        self.start_quiet()
+        listed = "`${new m.Attacks({first: 10, last: 20}, 1).list(data).length}`"
+        for window, count in (25, "1"), (9, "0"):
+            ended = {**alert("q", 0), "event": "end", "last_window": 4, "window": window}
+            self.assertEqual(self.drawn("attacks", listed, [ended]), count)
+
     def test_a_long_querys_windows_have_their_own_length(self):
         self.start_quiet()
         listed = "`${new m.Attacks({first: 10, last: 20}, 1).list(data).length}`"

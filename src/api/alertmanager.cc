@@ -11,6 +11,8 @@ namespace {
 
 using delivery::Json;
 
+constexpr Nanos kTimeToPage = 7 * kSecond;  // Over the `group_interval` that the manual gives.
+
 WebhookUrl AlertsRoute(WebhookUrl url) {
   constexpr std::string_view kRoute = "api/v2/alerts";
   const std::string path = url.target.substr(0, url.target.find('?'));
@@ -72,7 +74,7 @@ Alertmanager::Alertmanager(net::asio::io_context& io, const control::Context& co
                            const WebhookUrl& url)
     : Webhook(io, AlertsRoute(url), /*batched=*/true), context_(context) {}
 
-// It also takes a firing alert. Alertmanager goes by its own clock, so no time is in the future.
+// It also takes a firing alert. Alertmanager goes by its own clock, so no start is in the future.
 std::string Alertmanager::Format(const std::string& event) {
   const Json alert = Json::parse(event);
   const std::string id = alert.value("id", "");
@@ -93,10 +95,14 @@ std::string Alertmanager::Format(const std::string& event) {
   posted["labels"] = labels;
   if (alert.value("event", "") == "end") {
     const Nanos end = (alert.value("window", Window{0}) + 1) * context_.WindowLength();
-    posted["endsAt"] = FormatInstant(std::clamp(end, start, now));
+    const Nanos paged = paging_.contains(id) ? paging_[id] : 0;
+    posted["endsAt"] =
+        FormatInstant(std::max(std::clamp(end, start, now), paged > now ? paged : 0));
     labels = nullptr;
   } else {
     posted.erase("endsAt");
+    if (old_labels != labels || alert.value("event", "") == "start")
+      paging_[id] = now + kTimeToPage;
   }
   return replaced + posted.dump();
 }
@@ -117,18 +123,17 @@ void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
 
 void Alertmanager::Refresh(bool is_first, std::function<void(absl::Status)> done) {
   if (is_first) posted_.clear();
+  std::erase_if(paging_, [now = net::WallNow()](const auto& one) { return one.second < now; });
+  described_.clear();
   delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {
     if (!open.ok()) return done(open.status());
     firing_ = *std::move(open);
-    PostFiring(done);
+    PostFiring(kMaxBatchEvents, done);
   });
 }
 
-// Even with none, so that a server that is away is noticed before an attack.
-void Alertmanager::PostFiring(const std::function<void(absl::Status)>& done) {
-  std::string body;
-  size_t count = 0;
-  while (!firing_.empty() && count < kMaxBatchEvents && body.size() < kMaxBatchBytes) {
+void Alertmanager::DescribeMore(size_t most) {
+  for (size_t bytes = 0; !firing_.empty() && described_.size() < most && bytes < kMaxBatchBytes;) {
     auto& [query, alerts] = *firing_.begin();
     if (alerts.by_key.empty()) {
       firing_.erase(firing_.begin());
@@ -137,15 +142,29 @@ void Alertmanager::PostFiring(const std::function<void(absl::Status)>& done) {
     const auto next = alerts.by_key.extract(alerts.by_key.begin());
     if (!next.mapped().started) continue;
     next.mapped().TakeLastValues();
-    if (count++ > 0) body += ',';
-    body += Format(
+    described_.push_back(
         '{' + DescribeAlert(context_.cluster.config, query, alerts, next.key(), next.mapped()) +
         '}');
+    bytes += described_.back().size();
   }
-  Post('[' + body + ']', count, [this, done](const absl::StatusOr<net::HttpResponse>& response) {
+}
+
+// Even with none, so that a server that is away is noticed before an attack.
+void Alertmanager::PostFiring(size_t most, const std::function<void(absl::Status)>& done) {
+  if (described_.empty()) DescribeMore(most);
+  std::string body;
+  size_t count = 0;
+  while (count < std::min(most, described_.size()) && body.size() < kMaxBatchBytes) {
+    if (count > 0) body += ',';
+    body += Format(described_[count++]);
+  }
+  Post('[' + body + ']', count, [=, this](const absl::StatusOr<net::HttpResponse>& response) {
     const absl::Status failure = FailureOf(response);
     EndPost(failure.ok());
-    failure.ok() && !firing_.empty() ? PostFiring(done) : done(failure);
+    if (Rejects(response) && count > 1) return PostFiring(count / 2, done);
+    described_.erase(described_.begin(), described_.begin() + static_cast<ptrdiff_t>(count));
+    const bool has_more = !described_.empty() || !firing_.empty();
+    failure.ok() && has_more ? PostFiring(most, done) : done(failure);
   });
 }
 

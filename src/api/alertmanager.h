@@ -20,15 +20,18 @@ class Alertmanager : public Webhook {
 
  private:
   std::string Format(const std::string& event) override;
-  void PostFiring(const std::function<void(absl::Status)>& done);
+  void DescribeMore(size_t most);
+  void PostFiring(size_t most, const std::function<void(absl::Status)>& done);
   void EndPost(bool taken);
 
   const control::Context& context_;
   // Alertmanager knows an alert by its labels, so when they change, it must end under the old ones.
   std::map<std::string, delivery::Json> posted_;  // The labels, by id.
   std::map<std::string, delivery::Json>
-      posting_;                  // What the post under way changes; null ends one.
-  delivery::OpenAlerts firing_;  // That the refresh has yet to post.
+      posting_;                          // What the post under way changes; null ends one.
+  delivery::OpenAlerts firing_;          // That the refresh has yet to post.
+  std::vector<std::string> described_;   // Those that come before them.
+  std::map<std::string, Nanos> paging_;  // By id, until when an alert must fire to be sure to page.
 };
 
 }  // namespace needlepoint::api

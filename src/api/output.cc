@@ -127,9 +127,11 @@ void Output::ReadPage() {
 
 // Its failure holds up no line.
 void Output::Refresh(bool is_first) {
-  sink_->Refresh(is_first, [this, began = net::SteadyNow()](const absl::Status& failure) {
+  sink_->Refresh(is_first, [this, is_first, began = net::SteadyNow()](const absl::Status& failure) {
     next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
-    NoteTry(failure, began);
+    // What failed under the last leader has yet to be tried.
+    if (!is_first || !failure.ok() || !problem().starts_with(Failing(*sink_)))
+      NoteTry(failure, began);
     ReadPage();
   });
 }

@@ -1,6 +1,10 @@
+#include <absl/time/clock.h>
+#include "api/alertmanager.h"
 #include "api/postgres_rows.h"
 #include "api/test_server.h"
 #include "base/known_bug.h"
+#include "base/time_format.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -87,6 +91,73 @@ TEST_F(ServerTest, AnEmptyCellIsNoLabelAtAlertmanager) {
   Commit({result});
   EXPECT_EQ(posted.get_future().get()["severity"], "high");
   TearDown();
+}
+
+TEST_F(ServerTest, AnAlertThatHasEndedWhenItIsPostedFiresLongEnoughToPage) {
+  std::promise<Nanos> ends;
+  bool first = true;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    for (const Json& alert : Json::parse(call.body)) {
+      if (alert.contains("endsAt") && std::exchange(first, false))
+        ends.set_value(ParseInstant(alert["endsAt"].get<std::string>()).value_or(0));
+    }
+    respond({});
+  });
+  cluster_.config.alertmanagers = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  cluster_.config.alert_end_hold = 0;
+  const Nanos began = net::WallNow();
+  Start();
+  Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}})});
+  Commit({control::TestResult("q", first_ + 1, {})});
+  EXPECT_GT(ends.get_future().get(), began + 5 * kSecond);
+  TearDown();
+}
+
+TEST_F(ServerTest, FiringAlertsArePostedAgainInPartsThatTheReceiverTakes) {
+  std::set<std::string> taken;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    const Json alerts = Json::parse(call.body);
+    if (alerts.size() > 2) return respond({.status = 413});
+    for (const Json& alert : alerts) taken.insert(alert["labels"]["ip_dst"].get<std::string>());
+    respond({});
+  });
+  Start();
+  std::map<std::string, int64_t> victims;
+  for (int i = 1; i <= 9; ++i) victims[fmt::format("192.0.2.{}", i)] = 500;
+  Commit({control::TestResult("q", first_, victims)});
+  while (Http("GET /v1/alerts").find("192.0.2.9") == std::string::npos)
+    absl::SleepFor(absl::Milliseconds(20));
+  std::promise<absl::Status> refreshed;
+  std::optional<Alertmanager> manager;
+  OnLoop([&] {
+    const auto url = ParseWebhookUrl(fmt::format("http://127.0.0.1:{}", receiver->port()));
+    manager.emplace(loop_.io(), planners_[0]->node.context(), url.value_or(WebhookUrl{}))
+        .Refresh(true, [&](const absl::Status& status) { refreshed.set_value(status); });
+  });
+  EXPECT_EQ(refreshed.get_future().get(), absl::OkStatus());
+  TearDown();
+  EXPECT_EQ(taken.size(), victims.size());
+}
+
+TEST_F(ServerTest, ANewLeaderKeepsAWebhooksFailureUntilItHasTakenAnEvent) {
+  std::promise<void> retried;
+  int posts = 0;
+  const auto receiver = Receiver([&](const Call&, const Respond& respond) {
+    if (++posts == 2) retried.set_value();
+    respond({.status = 401});
+  });
+  const std::string url = fmt::format("http://127.0.0.1:{}", receiver->port());
+  cluster_.config.webhooks = {url};
+  const std::string key = "output-problems/" + delivery::Destination{.url = url}.Id();
+  ASSERT_TRUE(
+      database_.Apply({.then = {store::Put(key, "The webhook at " + url + " is failing: 401.")}})
+          .ok());
+  Start();
+  Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}})});
+  retried.get_future().wait();
+  TearDown();
+  EXPECT_THAT(database_.Apply({.then = {store::Get({key})}})->entries[0].at(0).value,
+              testing::HasSubstr("is failing"));
 }
 
 TEST_F(ServerTest, KnownBugAnEventThatAWebhookRefusesForASecondStillReachesIt) {

@@ -10,9 +10,6 @@ constexpr Nanos kPatience = 10 * kSecond;
 constexpr Nanos kPatiencePerEvent = 40 * kMillisecond;
 constexpr int kMaxRejections = 3;
 
-// Only these blame the event itself; sending it for ever would hold up all the later ones.
-bool Rejects(int status) { return status == 400 || status == 413 || status == 422; }
-
 }  // namespace
 
 Webhook::Webhook(net::asio::io_context& io, const WebhookUrl& to, bool batched)
@@ -39,6 +36,11 @@ void Webhook::Post(std::string body, size_t events, net::HttpClient::Done done) 
                std::move(done));
 }
 
+bool Webhook::Rejects(const absl::StatusOr<net::HttpResponse>& response) {
+  return response.ok() &&
+         (response->status == 400 || response->status == 413 || response->status == 422);
+}
+
 absl::Status Webhook::FailureOf(const absl::StatusOr<net::HttpResponse>& response) {
   if (!response.ok() || response->status / 100 == 2) return response.status();
   return absl::UnavailableError(fmt::format("it answers {}", response->status));
@@ -46,7 +48,7 @@ absl::Status Webhook::FailureOf(const absl::StatusOr<net::HttpResponse>& respons
 
 Sink::Outcome Webhook::Judge(size_t events, Nanos took,
                              const absl::StatusOr<net::HttpResponse>& response) {
-  const bool rejects = response.ok() && Rejects(response->status);
+  const bool rejects = Rejects(response);
   if ((rejects || absl::IsDeadlineExceeded(response.status())) && events > 1) {
     batch_events_ = events / 2;
     return {.failure = response.status()};

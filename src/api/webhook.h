@@ -23,6 +23,8 @@ class Webhook : public Sink {
 
   void Post(std::string body, size_t events, net::HttpClient::Done done);
   std::string Origin() const { return client_.Origin(); }
+  // It then blames the body itself; sending that for ever would hold up all the later ones.
+  static bool Rejects(const absl::StatusOr<net::HttpResponse>& response);
   static absl::Status FailureOf(const absl::StatusOr<net::HttpResponse>& response);
 
  private:

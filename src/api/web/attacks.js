@@ -37,7 +37,7 @@ export class Attacks {
     // A long window has the number of its end, so the time says when an alert began.
     const end = 1000 * (last + 1) * this.windowSeconds;
     return [...all.values()]
-      .filter((one) => Date.parse(one.since) < end && (one.event !== "end" || one.last_window >= first))
+      .filter((one) => Date.parse(one.since) < end && (one.event !== "end" || one.window >= first))
       .sort(newestFirst);
   }
 }
@@ -62,8 +62,9 @@ function stateView(attack) {
   return attack.event === "end" ? reasonView(attack) : badge("plain", "went on");
 }
 
-function lastedText({ duration_seconds: seconds, reason }) {
-  return seconds === undefined ? "unknown" : `${reason === "cleared" ? "" : "≥ "}${duration(seconds)}`;
+function lastedText({ duration_seconds: seconds, reason, peak_exact: wasSure }) {
+  const isWhole = reason === "cleared" && wasSure !== false;
+  return seconds === undefined ? "unknown" : `${isWhole ? "" : "≥ "}${duration(seconds)}`;
 }
 
 export function filterAttacks(attacks, filter) {

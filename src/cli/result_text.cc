@@ -120,6 +120,9 @@ std::string EventText(const Json& event) {
                             Pairs(event["peak"]), last);
     }
   }
+  const char* separator = ", cannot see ";
+  for (const Json& keys : event.value("unseen", Json::array()))
+    detail += std::exchange(separator, "; ") + (keys.empty() ? "any key" : Pairs(keys));
   detail += DrainedText(event, ", ", "");
   return Printable(fmt::format("{}  {:<6}  {}  {}  {}  [{}]", Plain(event.at("start")),
                                Plain(event.at("event")), Plain(event.at("query")),

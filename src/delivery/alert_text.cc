@@ -32,15 +32,15 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
   const Window last = alert.course.window > 0 ? alert.course.window : alert.since;
   const Nanos began = std::min(alert.began, alert.since * config.window_length);
   const Nanos duration = std::max((last + 1) * config.window_length - began, config.window_length);
-  return fmt::format(R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
-                     R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
-                     R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{})",
-                     IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels,
-                     key, alert.values, alert.exact, alert.suspected ? "suspected" : "certain",
-                     alert.since, FormatInstant(began), last,
-                     static_cast<double>(duration) / kSecond,
-                     alert.course.peak.empty() ? "null" : alert.course.peak,
-                     alert.course.peak_exact, ScopeMembers(alerts));
+  return fmt::format(
+      R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
+      R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
+      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{})",
+      IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels, key, alert.values,
+      alert.exact, alert.suspected ? "suspected" : "certain", alert.since, FormatInstant(began),
+      last, static_cast<double>(duration) / kSecond,
+      alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact,
+      ScopeMembers(alerts), alert.unseen.empty() ? "" : R"(,"unseen":)" + alert.unseen);
 }
 
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {

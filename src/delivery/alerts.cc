@@ -6,6 +6,7 @@
 #include "base/time_format.h"
 #include "delivery/groups.h"
 #include "delivery/query_change.h"
+#include "delivery/unseen.h"
 #include "store/store.h"
 
 namespace needlepoint::delivery {
@@ -52,8 +53,12 @@ std::string_view ReasonForAbsence(const Alert& alert) {
 
 // What one result says of a key that is in its rows, or suspected.
 struct Sighting {
+  std::string UnseenText() const { return unseen.empty() ? "" : unseen.dump(); }
+
   Json values;
   bool suspected = false;
+  Json unseen;  // Only for the alert with no key, like the next.
+  bool only_unseen = false;
 };
 
 // What some alerts take of their query's limits.
@@ -94,8 +99,7 @@ class Step {
   }
 
   void Take(const ResultView& result) {
-    if (result.rows().empty() && result.AlarmingSuspects().empty() && alerts_.by_key.empty())
-      return;
+    if (result.rows().empty() && result.exact() && alerts_.by_key.empty()) return;
     ReorderKeys(query_, result, alerts_);
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
@@ -215,8 +219,22 @@ class Step {
         present.emplace(kOverflowKey, Sighting{{{"rows_without_alert", left_out}}, suspected});
     };
     take(result.rows(), false);
-    if (config_.suspected_alerts) take(result.AlarmingSuspects(), true);
+    if (!config_.suspected_alerts) return present;
+    take(result.AlarmingSuspects(), true);
+    AddUnseen(result, present);
     return present;
+  }
+
+  void AddUnseen(const ResultView& result, std::map<std::string, Sighting>& present) const {
+    Unseen unseen = FindUnseen(result, [&](const std::string& key) {
+      const auto open = alerts_.by_key.find(key);
+      return present.contains(key) || (open != alerts_.by_key.end() && open->second.started);
+    });
+    if (unseen.entries == 0) return;
+    const Sighting alone{.suspected = true, .only_unseen = true};
+    Sighting& keyless = present.emplace(kOverflowKey, alone).first->second;
+    keyless.values["entries_in_doubt"] = unseen.entries;
+    keyless.unseen = std::move(unseen.patterns);
   }
 
   // Ends alerts until the new keys fit: first those that have gone longest without being a row or
@@ -263,11 +281,15 @@ class Step {
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
     alert.of_earlier_version = alert.behind_drain = false;
+    const bool sees_less =
+        !sighting.unseen.empty() &&
+        (alert.unseen.empty() || !CoversAll(Json::parse(alert.unseen), sighting.unseen));
     // An alert that has been announced as certain stays so, and takes its values only from rows.
     if (alert.started && !alert.suspected && sighting.suspected) {
       const bool again = !alert.suspect_values.empty();
-      if (is_back || IsStale(again ? alert.suspect_values : alert.values,
-                             again ? alert.suspect_window : alert.announced, sighting))
+      if (is_back || sees_less ||
+          IsStale(again ? alert.suspect_values : alert.values,
+                  again ? alert.suspect_window : alert.announced, sighting))
         SuspectAgain(key, alert, sighting);
       return;
     }
@@ -275,10 +297,11 @@ class Step {
         std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
     if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     Follow(alert.course, sighting.values, exact);
-    const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back;
+    const bool is_news =
+        std::exchange(alert.awaits_row, false) || confirmed || is_back || sees_less;
     bytes_ -= std::exchange(alert.suspect_values, {}).size();
     const bool due = alert.started ? is_news || IsStale(alert.values, alert.announced, sighting)
-                                   : Span(alert.since) >= config_.alert_start_hold;
+                                   : Span(alert.since) >= StartHold(sighting);
     if (!due && !added) return;
     std::string text = sighting.values.dump();
     const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
@@ -289,7 +312,14 @@ class Step {
     } else if (alert.started && !is_news) {
       return;
     }
-    if (due) Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+    if (!due) return;
+    alert.unseen = sighting.UnseenText();
+    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+  }
+
+  // Any takeover can leave one window in doubt.
+  Nanos StartHold(const Sighting& sighting) const {
+    return std::max(config_.alert_start_hold, sighting.only_unseen ? 2 * config_.window_length : 0);
   }
 
   // Whether an event of that window, with those values, needs an update. It lies in the future only
@@ -321,12 +351,14 @@ class Step {
   // Only this event is suspected, so a receiver that drops those still gets the alert's `end`.
   void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting) {
     alert.awaits_row = true;
+    alert.unseen = sighting.UnseenText();
     Alert suspect{.since = alert.since,
                   .values = sighting.values.dump(),
                   .suspected = true,
                   .course = alert.course,
                   .began = alert.began,
-                  .id = alert.id};
+                  .id = alert.id,
+                  .unseen = alert.unseen};
     bytes_ -= alert.suspect_values.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();

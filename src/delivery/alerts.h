@@ -13,7 +13,7 @@
 namespace needlepoint::delivery {
 
 // Alerts whose keys a result lacks give way to new ones. Its own keys past this many raise one
-// alert between them, which has no key.
+// alert between them, which has no key. So do the keys that it cannot see: see unseen.h.
 inline constexpr size_t kMaxAlertsPerQuery = 1'000;
 inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
 inline constexpr size_t kMaxDrainedInEvent = 10;
@@ -54,6 +54,7 @@ struct Alert {
   bool behind_drain =
       false;       // Since it was last seen, a result has left out a switch that counted for it.
   std::string id;  // Only if it does not follow from its present key.
+  std::string unseen;  // Of the alert with no key: any Unseen::patterns of its latest event.
   bool operator==(const Alert&) const = default;
 };
 
@@ -76,7 +77,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
                                                 unseen_since, quiet_since, values, exact, suspected,
                                                 awaits_row, course, began, suspect_values,
                                                 suspect_window, of_earlier_version, behind_drain,
-                                                id)
+                                                unseen, id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since, owed_labels,
                                                 drained_since)

@@ -106,7 +106,8 @@ std::optional<Groups> GroupRows(const ResultView& result) {
                {"suspects", SumGroups(result, *grouping, suspects)}};
   for (const query::GroupColumn& column : *grouping) json["keys"].push_back(column.name);
   for (const Json& entry : result.json()["affected"]) {
-    json["affected"].push_back({{"keys", GroupKeyOf(*grouping, entry["keys"])}});
+    json["affected"].push_back({{"keys", GroupKeyOf(*grouping, entry["keys"])},
+                                {"reason", entry.value("reason", Json())}});
   }
   if (!result.exact()) json["affected"][0]["switches"] = result.MissingSwitches();
   for (const auto& [name, value] : result.json().items()) {

@@ -70,13 +70,6 @@ bool MayCover(const Json& patterns, const Json& key) {
   return true;
 }
 
-bool AllHold(const Json& patterns, const Json& inner) {
-  for (const auto& [column, pattern] : patterns.items()) {
-    if (!inner.contains(column) || !Holds(pattern, inner[column])) return false;
-  }
-  return true;
-}
-
 // Each column has [low, high], where null is open.
 void Widen(Json& bounds, const Json& others) {
   for (auto& [column, range] : bounds.items()) {
@@ -134,6 +127,13 @@ std::string ValuesIn(const std::map<std::string, int>& shape, const Json& cells)
 }
 
 }  // namespace
+
+bool AllHold(const Json& patterns, const Json& inner) {
+  for (const auto& [column, pattern] : patterns.items()) {
+    if (!inner.contains(column) || !Holds(pattern, inner[column])) return false;
+  }
+  return true;
+}
 
 Json LargerOfEach(Json values, const Json& others) {
   for (auto& [column, value] : values.items()) {

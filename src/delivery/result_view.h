@@ -16,6 +16,9 @@ namespace needlepoint::delivery {
 
 using Json = nlohmann::ordered_json;
 
+// Whether the `keys` of an `affected` entry cover all that `inner`, a key or another's, does.
+bool AllHold(const Json& patterns, const Json& inner);
+
 // The columns of `values`, each with the larger of its values in the two.
 Json LargerOfEach(Json values, const Json& others);
 

@@ -33,6 +33,17 @@ class _Rows:
             if key not in self.keys and self.may_hold(dict(key))
         }
 
+    def unseen(self, firing):
+        """The `keys` of the entries that may hide a row from whoever reads only these alerts."""
+        excused = {"refining"} if self.keys or self.suspects else {"refining", "switch_missing"}
+        return [
+            entry["keys"]
+            for entry in self._affected
+            if not self.suspects_complete
+            and entry["reason"] not in excused
+            and (_has_range(entry["keys"]) or frozenset(entry["keys"].items()) not in firing)
+        ]
+
     def _by_key(self, rows):
         return {frozenset((c, row[c]) for c in self._columns): row for row in rows}
 
@@ -66,6 +77,7 @@ def find_faults(events, results):
         yield "its events are out of window order"
     firing = {}  # The latest events, by key. Rows past the limit share the key None.
     told = {}  # The same, with the suspected updates of certain alerts.
+    blind = set()  # The windows with unseen keys, each with its version.
     for window in sorted(by_window.keys() | rows.keys()):
         for (_, kind), count in Counter((e["id"], e["event"]) for e in by_window[window]).items():
             if count > 1:
@@ -79,7 +91,12 @@ def find_faults(events, results):
                 yield f"{dict(key)} is back in {window}, and has no event"
         if len(firing) < MAX_ALERTS and "displaced" in (e.get("reason") for e in by_window[window]):
             yield f"an alert is displaced in {window}, though there is room"
-        if window in rows and rows[window].raises_alerts and None not in firing:
+        alerting = window in rows and rows[window].raises_alerts
+        if alerting and rows[window].unseen(firing.keys() | map(_key_of, by_window[window])):
+            blind.add((window, results[window]["version"]))
+            if (window - 1, results[window]["version"]) in blind and None not in firing:
+                yield f"keys stay unseen in {window}, and no alert says so"
+        if alerting and "rows_without_alert" not in firing.get(None, {}).get("values", {}):
             certain = {key for key, event in firing.items() if not _is_suspected(event)}
             for key in rows[window].keys - certain:
                 yield f"{dict(key)} is in the rows of {window}, and has no alert that is certain"
@@ -183,7 +200,8 @@ def _advance(firing, told, event, rows):
         window = event["window"]
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
         is_back = _is_back(key, window, rows) if key is not None else was_silent
-        if event["event"] == "update" and (is_back or _is_news(event, told[key], rows)):
+        is_news = _is_news(event, told[key], rows) or event.get("unseen") != told[key].get("unseen")
+        if event["event"] == "update" and (is_back or is_news):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event
@@ -194,8 +212,11 @@ def _advance(firing, told, event, rows):
 
 def _lacks_cause(event, rows):
     key, window = _key_of(event), event["window"]
-    if key is None or window not in rows:
+    if window not in rows:
         return None
+    if key is None:
+        is_needless = event["event"] != "end" and "unseen" in event and not rows[window].unseen(())
+        return "calls keys unseen, though none is" if is_needless else None
     if event["event"] != "end" and key not in rows[window].rows_for(event):
         return "has no row"
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
@@ -211,6 +232,10 @@ def _lacks_cause(event, rows):
         if any(_keeps_alive(event, w, rows) for w in held):
             return "comes while the key is suspected"
     return None
+
+
+def _has_range(keys):
+    return any(isinstance(cell, list) for cell in keys.values())
 
 
 def _is_suspected(event):

@@ -43,8 +43,11 @@ export function graphLink({ query, key, labels = {} }, content, more = {}) {
   return html("a", { href: linkTo(parts), title: "Show its graph" }, content);
 }
 
-export const keyView = ({ key }) =>
-  (key ? code(pairsText(key, keyText) || "the whole query") : "too many keys to list");
+const unseenText = (unseen) => unseen.map((keys) => pairsText(keys, keyText) || "any key").join("; ");
+export function keyView({ key, unseen }) {
+  if (key) return code(pairsText(key, keyText) || "the whole query");
+  return unseen ? html("span", {}, "cannot see ", code(unseenText(unseen))) : "too many keys to list";
+}
 export const moreLink = ({ query, more }, parts = { view: "history" }) =>
   more > 0 && [" ", html("a", { class: "more", href: linkTo({ ...parts, query }) }, `and ${whole(more)} more`)];
 
@@ -94,7 +97,7 @@ export function alertsView(alerts, status) {
     status.switches?.drained.length > 0 &&
       note(`No alert covers the drained switches: ${status.switches.drained.join(", ")}.`),
     table(columns, fewOfEach(sorted, 1), { limit: Infinity, empty: !isBlind && "No alert is firing." }),
-    alerts.some(isSuspected) &&
+    alerts.some((alert) => alert.key && isSuspected(alert)) &&
       note("A switch is missing, so a suspected alert and its values rest on the others."),
   ];
 }

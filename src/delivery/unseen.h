@@ -1,0 +1,27 @@
+// The keys that a degraded result can neither name nor rule out, so that no alert is about them.
+#pragma once
+
+#include <functional>
+
+#include "delivery/result_view.h"
+
+namespace needlepoint::delivery {
+
+inline constexpr size_t kMaxUnseenPatterns = 32;
+inline constexpr size_t kMaxUnseenBytes = 2'000;
+
+struct Unseen {
+  size_t entries = 0;  // Of `affected`.
+  // Like those entries' `keys`, and covering them all. Past the limits, they are made wider.
+  Json patterns = Json::array();
+};
+
+// `has_alert` takes a key as JSON text. Left out are keys that are about to be pinned, and doubts
+// that only come from a missing switch or past, as suspects stand in for those.
+Unseen FindUnseen(const ResultView& result,
+                  const std::function<bool(const std::string&)>& has_alert);
+
+// Whether each pattern in `inner` lies within one in `outer`.
+bool CoversAll(const Json& outer, const Json& inner);
+
+}  // namespace needlepoint::delivery

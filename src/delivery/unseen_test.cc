@@ -1,0 +1,101 @@
+#include "delivery/unseen.h"
+
+#include <gmock/gmock.h>
+
+#include "control/test_support.h"
+#include "delivery/alerts.h"
+
+namespace needlepoint::delivery {
+namespace {
+
+using query::Reason;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class UnseenTest : public testing::Test {
+ protected:
+  // The next window's events that have no key.
+  std::vector<std::string> Doubt(const std::vector<std::string>& prefixes,
+                                 Reason reason = Reason::kThrottled) {
+    query::Result result = control::TestResult("q", ++window_, rows_, prefixes);
+    for (query::Affected& entry : result.affected) entry.reason = reason;
+    result.labels = labels_;
+    result.suspects_complete = suspects_complete_;
+    const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
+    std::vector<std::string> events;
+    for (const std::string& line : AdvanceAlerts(config_, "q", window_, view, alerts_)) {
+      const Json event = Json::parse(line);
+      if (!event["key"].is_null()) continue;
+      EXPECT_EQ(event["certainty"], "suspected");
+      std::string& text = events.emplace_back(event["event"].get<std::string>());
+      for (const Json& pattern : event["unseen"]) text += ' ' + pattern.value("ip.dst", "any");
+    }
+    return events;
+  }
+
+  Config config_;
+  QueryAlerts alerts_;
+  Window window_ = 0;
+  std::map<std::string, int64_t> rows_;
+  decltype(query::Result::labels) labels_;
+  bool suspects_complete_ = false;
+};
+
+TEST_F(UnseenTest, KeysThatStayInDoubtRaiseOneAlertThatListsThem) {
+  EXPECT_THAT(Doubt({"10.0.0.0/16"}), IsEmpty());
+  EXPECT_THAT(Doubt({"10.0.0.7", "10.0.0.0/16"}), ElementsAre("start 10.0.0.0/16"));
+  EXPECT_THAT(Doubt({"10.0.1.0/24"}), IsEmpty());
+  EXPECT_THAT(Doubt({"10.0.1.0/24", "10.1.0.9"}), ElementsAre("update 10.0.1.0/24 10.1.0.9"));
+  EXPECT_THAT(Doubt({}), IsEmpty());
+  EXPECT_THAT(Doubt({}), ElementsAre("end 10.0.1.0/24 10.1.0.9"));
+  EXPECT_EQ(alerts_, QueryAlerts{});
+}
+
+TEST_F(UnseenTest, SingleWindowsRaiseNone) {
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_THAT(Doubt({"0.0.0.0/0"}), IsEmpty());
+    EXPECT_THAT(Doubt({}), IsEmpty());
+  }
+}
+
+TEST_F(UnseenTest, NorDoRowsOrKeysThatWillBePinnedOrMissingSwitches) {
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), IsEmpty());
+  rows_ = {{"10.0.0.7", 5}};
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"10.0.0.7"}), IsEmpty());
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"10.0.0.8"}, Reason::kRefining), IsEmpty());
+  suspects_complete_ = true;
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), IsEmpty());
+}
+
+TEST_F(UnseenTest, AMissingSwitchDoesNotHideThatTheOthersAreInDoubt) {
+  rows_ = {{"10.0.0.7", 5}};
+  Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing);
+  EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), ElementsAre("start 0.0.0.0/0"));
+}
+
+TEST_F(UnseenTest, AGroupWithAnAlertIsSeen) {
+  labels_ = {{"group_alerts_by", "ip.dst/24"}};
+  rows_ = {{"10.0.0.7", 5}};
+  Doubt({"10.0.0.8", "10.0.1.8"});
+  EXPECT_THAT(Doubt({"10.0.0.8", "10.0.1.8"}), ElementsAre("start 10.0.1.0/24"));
+}
+
+TEST_F(UnseenTest, ALongListIsWidenedAndNotCut) {
+  std::vector<std::string> hosts;
+  std::vector<std::string> scattered;
+  for (int i = 0; i < 200; ++i) {
+    hosts.push_back(fmt::format("10.0.{}.{}", i / 100, i));
+    scattered.push_back(fmt::format("{}.0.0.1", i));
+  }
+  Doubt(hosts);
+  EXPECT_THAT(Doubt(hosts), ElementsAre("start 10.0.0.0/24 10.0.1.0/24"));
+  EXPECT_THAT(Doubt(scattered), ElementsAre("update any"));
+}
+
+TEST_F(UnseenTest, TheSettingForSuspectedAlertsTurnsItOff) {
+  config_.suspected_alerts = false;
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"0.0.0.0/0"}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace needlepoint::delivery

@@ -19,6 +19,7 @@
 #include "fetch/shares.h"
 #include "fetch/skipper.h"
 #include "fetch/spill_fetcher.h"
+#include "fetch/sweep.h"
 
 namespace needlepoint::fetch {
 
@@ -57,6 +58,8 @@ class KeyedReader : public Reader {
   // keyed_triage.cc
   int64_t ScanPrice() const;  // Of the entries that switches have said they still hold.
   void SetTriage(bool triage);
+  void PlanSweep();  // Once it is confined.
+  void AskForSweep(RoundBuilder& round);
   // Its cells are full of small keys, as from spoofed sources. No scan can clear them.
   bool IsFlooded() const { return flooded_; }
 
@@ -140,6 +143,9 @@ class KeyedReader : public Reader {
 
   void Take(uint32_t switch_index, const program::Ask& ask,
             const program::Section& section) override;
+  void TakeAsHint(uint32_t switch_index, const program::Section& section) override {
+    sweep_.Absorb(switch_index, section);
+  }
 
   // The largest count of samples in the cell's region that is within the quiet bound; -1 if none.
   int64_t QuietIn(const CellRecord& cell) const { return quiet_by_shift_.at(cell.shift); }
@@ -274,6 +280,7 @@ class KeyedReader : public Reader {
   Draws draws_{ledger_};
   PacketCounts packets_{*setup_.program, map_.table(), *setup_.run->topology, window()};
   PrefixBounds prefixes_{*setup_.program, map_, style_.measure, switches()};
+  Sweep sweep_;
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;

@@ -342,6 +342,7 @@ Proposal KeyedReader::ProposeForKey(const KeyRecord& key) {
                     .urgency = static_cast<double>(key.weight),
                     .decisive = key.fewest < enough_};
   if (naming_ != Naming::kOver) proposal.urgency = std::ldexp(entrances_.Guess(key), key.shift);
+  proposal.has_turn = sweep_.turn() != 0 && (map_.SliceOf(key.cell->id) & sweep_.turn()) != 0;
   const auto [act, fetch] = PlanFor(key);
   ledger_.keys()[key.index].awaits_draw = act == KeyPlan::Act::kDraw;
   proposal.lossy = !ledger_.IsDistinct() && fetcher_.HasLoss(key);

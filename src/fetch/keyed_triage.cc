@@ -36,6 +36,23 @@ void KeyedReader::SetTriage(bool triage) {
   CheckForFlood();
 }
 
+void KeyedReader::PlanSweep() {
+  // Only the largest keys matter to a `top`, and anonymous cells list no names.
+  if (allowance_ > 0 && style_.top == 0 && !map_.table().anonymous)
+    sweep_.Plan(setup_, map_, slices());
+}
+
+void KeyedReader::AskForSweep(RoundBuilder& round) {
+  sweep_.List(blank_, askable_, round);
+  if (!triage_ || flooded_) return;
+  const auto is_known = [&](uint32_t s, const program::Key& key) {
+    if (!IsAskable(s) || !NeedsScan(s) || !ledger_.table().IsKey(key)) return true;
+    const KeyRecord* record = ledger_.table().FindRecord(key);
+    return record != nullptr && record->at.Find(s) != nullptr;
+  };
+  sweep_.Read(blank_, is_known, round);
+}
+
 void KeyedReader::CheckForFlood() {
   // Anonymous cells name no key, however few they hold. The keys that their table does list are
   // pinned, and say nothing of them.

@@ -379,6 +379,7 @@ class Run : public QueryRun {
         !(answer_ && std::ranges::all_of(answer_->rows, &bounds::Row::IsExact))) {
       leader->SeekHotElements(round.Among(leader->switch_ids()));
       leader->AskByPrefix(round);
+      if (!proposals_.empty()) leader->AskForSweep(round);
     }
     for (const Proposal& proposal : proposals_) {
       if (round.room() <= 0 && !(triage_ && proposal.remedy == Remedy::kTighten)) {

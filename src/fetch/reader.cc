@@ -29,6 +29,7 @@ void Reader::Absorb(uint32_t switch_index, const program::Ask& ask,
     if (place == switch_ids().end() || *place != switch_index) return;
     switch_index = place - switch_ids().begin();
   }
+  if (ask.slices != blank_.slices && section != nullptr) TakeAsHint(switch_index, *section);
   // Another run's ask proves nothing here unless it is about the same things.
   if (ask.measure != blank_.measure || ask.slices != blank_.slices) return;
   const program::Section silence;

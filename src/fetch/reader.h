@@ -54,6 +54,7 @@ struct Proposal {
   bool decisive = false;     // No row that it serves can be certain while this doubt stands.
   bool lossy = false;  // Some of the key's packets are beyond recall, so its value cannot be exact.
   bool dear = false;   // It fetches many spills.
+  bool has_turn = false;  // It goes before those of any urgency: see sweep.h.
 };
 
 // What a keyed reader leaves for the next window's.
@@ -110,6 +111,7 @@ class Hints {
   std::vector<ReaderHints> readers;
   bool exact = false;
   bool throttled = false;
+  int64_t named_of_more = 0;  // Its certain rows, if it had no tuples to decide the others.
   std::vector<std::shared_ptr<const Hints>> bands;  // In place of all else. Some may be null.
   Window window = kNever;  // Of the run, which these switches were missing from.
   std::vector<uint32_t> missing;
@@ -176,6 +178,8 @@ class Reader {
  protected:
   virtual void Take(uint32_t switch_index, const program::Ask& ask,
                     const program::Section& section) = 0;
+  // The answer to an ask about other slices than the reader's, which proves nothing.
+  virtual void TakeAsHint(uint32_t /*switch_index*/, const program::Section& /*section*/) {}
 
   uint32_t switches() const { return states_.size(); }
   bool IsAskable(uint32_t s) const { return s < is_askable_.size() && is_askable_[s]; }

@@ -113,6 +113,7 @@ ReaderSet::ReaderSet(const RunSetup& setup, int64_t top_floor, std::optional<uin
     divided_leaf_ = IfDivisible(lead ? lead->leaf : 0);
   }
   if (divided_leaf_) OnlyReader(*divided_leaf_)->Confine(setup.slices);
+  if (leader_ != nullptr) leader_->PlanSweep();
 }
 
 std::optional<uint32_t> ReaderSet::IfDivisible(uint32_t leaf) const {
@@ -418,6 +419,8 @@ void ReaderSet::Conclude(const bounds::Relation& answer, Outcome& outcome) {
   auto hints = std::make_shared<Hints>();
   hints->exact = outcome.usage.exact;
   hints->throttled = outcome.usage.throttled;
+  const auto unnamed = std::ranges::count(answer.rows, 0, &bounds::Row::fewest);
+  if (hints->throttled && unnamed > 0) hints->named_of_more = std::ssize(answer.rows) - unnamed;
   hints->window = setup_.window;
   hints->missing = Missing();
   for (const auto& reader : readers_) hints->readers.push_back(reader->Lessons());

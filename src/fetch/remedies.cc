@@ -14,7 +14,7 @@ namespace {
 // earlier read began.
 auto Precedence(const Proposal& proposal) {
   return std::tuple(proposal.remedy != Remedy::kScan, proposal.only_values, proposal.doubt.about,
-                    proposal.remedy == Remedy::kRead, -proposal.urgency);
+                    proposal.remedy == Remedy::kRead, !proposal.has_turn, -proposal.urgency);
 }
 
 // Where tuples are short, a row's other doubts wait for those that keep it from being named. In
@@ -42,6 +42,7 @@ std::optional<std::vector<Proposal>> Gather(const bounds::Relation& answer, Read
       if (offer->second.remedy == Remedy::kWiden && readers.HasCrowd(row)) continue;
       options.push_back(&offer->second);
     }
+    const bool has_turn = std::ranges::any_of(options, &Proposal::has_turn);
     if (triage || readers.IsDivided()) KeepDecisive(triage, options);
     Remedy first = Remedy::kNone;
     for (const Proposal* option : options) first = std::min(first, option->remedy);
@@ -54,6 +55,7 @@ std::optional<std::vector<Proposal>> Gather(const bounds::Relation& answer, Read
       const bool rides = !triage && first == Remedy::kRead && option->remedy == Remedy::kFetch;
       if ((option->remedy != first && !rides) || first == Remedy::kNone) continue;
       const auto [entry, is_new] = chosen.try_emplace(option->doubt.Pack(), *option);
+      entry->second.has_turn |= has_turn;
       entry->second.only_values = row.fewest > 0 && (is_new || entry->second.only_values);
     }
   }

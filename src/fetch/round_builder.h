@@ -32,8 +32,8 @@ class RoundBuilder {
     return *this;
   }
 
-  // The switch's ask for the view and window of `blank`, with room for `records` more. Null if the
-  // grant does not stretch to it.
+  // The switch's ask for the view, window and slices of `blank`, with room for `records` more.
+  // Null if the grant does not stretch to it.
   program::Ask* Buy(uint32_t switch_index, const program::Ask& blank, int64_t records) {
     Booking& booking = BookingOf(switch_index, blank);
     const int64_t price = records + (booking.place ? 0 : 1);
@@ -109,15 +109,17 @@ class RoundBuilder {
   struct OfView {
     uint64_t view = 0;
     Window window = 0;
+    program::Slices slices = 0;
     std::vector<Booking> by_switch;
   };
 
   Booking& BookingOf(uint32_t switch_index, const program::Ask& blank) {
     const uint32_t s = among_[switch_index];
     for (OfView& one : views_) {
-      if (one.view == blank.view && one.window == blank.window) return one.by_switch[s];
+      if (one.view == blank.view && one.window == blank.window && one.slices == blank.slices)
+        return one.by_switch[s];
     }
-    views_.push_back({blank.view, blank.window, std::vector<Booking>(switches_)});
+    views_.push_back({blank.view, blank.window, blank.slices, std::vector<Booking>(switches_)});
     return views_.back().by_switch[s];
   }
 

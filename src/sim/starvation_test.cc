@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/known_bug.h"
 #include "packet/make_packet.h"
@@ -42,7 +43,7 @@ class Starvation : public testing::Test {
   void AddFloodedQuery(const std::string& name, uint32_t victims) {
     const auto network = static_cast<uint32_t>(workload_.first_queries.size());
     workload_.first_queries.push_back(query::CompileBody(BodyOfFlooded(network), name));
-    for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
+    for (Window window = kFloodStart; window < kFloodStart + flood_windows_; ++window) {
       for (uint32_t i = 0; i < victims * sources_per_victim_; ++i) {
         const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())),
                         Prefix::V4(10 << 24 | network << 16 | i % victims), 40'000, 80};
@@ -55,10 +56,10 @@ class Starvation : public testing::Test {
 
   void RunFlood() {
     World world(workload_, dice_, nullptr);
-    world.time().RunUntil(CloseOf(kFloodStart + kFloodWindows + 1));
+    world.time().RunUntil(CloseOf(kFloodStart + flood_windows_ + 1));
     for (const History::Commit& commit : world.history().commits) {
       const Window window = commit.result.window;
-      if (window >= kFloodStart && window < kFloodStart + kFloodWindows)
+      if (window >= kFloodStart && window < kFloodStart + flood_windows_)
         results_[commit.result.query].push_back(nlohmann::json::parse(commit.result.line));
     }
   }
@@ -70,6 +71,7 @@ class Starvation : public testing::Test {
   }
 
   std::map<std::string, std::vector<nlohmann::json>> results_;  // Of the flood's windows, by query.
+  int flood_windows_ = kFloodWindows;
   int threshold_ = 600;
   uint32_t sources_per_victim_ = 4'000;
   Dice dice_{1};
@@ -102,22 +104,40 @@ TEST_F(Starvation, KnownBugAResultKeyedBySourceListsItsAffectedKeysInAFloodsFirs
   KNOWN_BUG(EXPECT_EQ(std::count_if(affected.begin(), affected.end(), covers_all), 0));
 }
 
-// A key that is never a row raises no alert.
-TEST_F(Starvation, KnownBugASmallerAttackBesideAFloodIsNamedInSomeWindow) {
-  AddFloodedQuery("a", 24);
-  for (Window window = kFloodStart; window < kFloodStart + kFloodWindows; ++window) {
-    for (uint32_t i = 0; i < 4U * threshold_; ++i) {
-      const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())), Prefix::V4(10 << 24 | 200),
-                      40'000, 80};
-      workload_.packets.push_back(
-          {i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1), MakeTcp(flow, 0x02)});
-    }
+class LastingFlood : public Starvation {
+ protected:
+  LastingFlood() {
+    flood_windows_ = 17;
+    threshold_ = 300;
+    sources_per_victim_ = 2'000;
   }
-  RunFlood();
-  std::string rows;
-  for (const nlohmann::json& result : results_.at("a")) rows += result["rows"].dump();
-  ASSERT_THAT(rows, testing::HasSubstr("10.0.0."));
-  KNOWN_BUG(EXPECT_THAT(rows, testing::HasSubstr("10.0.0.200")));
+
+  void ExpectSmallerAttackToBeNamedBeside(uint32_t victims) {
+    AddFloodedQuery("a", victims);
+    for (Window window = kFloodStart; window < kFloodStart + flood_windows_; ++window) {
+      for (uint32_t i = 0; i < 4U * threshold_; ++i) {
+        const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())), Prefix::V4(10 << 24 | 200),
+                        40'000, 80};
+        workload_.packets.push_back(
+            {i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1), MakeTcp(flow, 0x02)});
+      }
+    }
+    RunFlood();
+    std::set<std::string> named;
+    for (const nlohmann::json& result : results_.at("a")) {
+      EXPECT_LT(result["rows"].size(), victims);
+      for (const nlohmann::json& row : result["rows"])
+        named.insert(row["ip.dst"].get<std::string>());
+    }
+    EXPECT_THAT(named, AllOf(testing::Contains("10.0.0.200"), SizeIs(victims + 1)));
+  }
+};
+
+TEST_F(LastingFlood, ASmallerAttackIsNamedInSomeWindow) { ExpectSmallerAttackToBeNamedBeside(24); }
+
+TEST_F(LastingFlood, SoIsOneThatNoListOfTheLargestKeysReaches) {
+  workload_.cluster.config.budget = 1'500;
+  ExpectSmallerAttackToBeNamedBeside(100);
 }
 
 // The sample that proves a count over 600 is about 205 tuples.

@@ -95,7 +95,7 @@ class AlertsTest(unittest.TestCase):
     """A key is in the rows of window 1, and absent from 2 and 3."""
 
     def setUp(self):
-        empty = {"labels": {}, "keys": ["ip.dst"], "rows": [], "affected": []}
+        empty = {"version": 1, "labels": {}, "keys": ["ip.dst"], "rows": [], "affected": []}
         self.results = {1: empty | {"rows": ROWS[:1]}, 2: empty, 3: empty}
 
     def faults_of(self, *events):
@@ -113,6 +113,7 @@ class AlertsTest(unittest.TestCase):
         """A switch is missing throughout, and no key is in the rows."""
         blind = self.results[2] | {"affected": [missing("a")], "suspects": []}
         suspect = blind | {"suspects": ROWS[:1], "suspects_over_threshold": True}
+        suspect["suspects_complete"] = True
         self.results = {w: suspect if w in windows else blind for w in self.results}
 
     def test_each_event_comes_once_and_in_order(self):
@@ -131,6 +132,16 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("lacks its end in 3", self.faults_of(("start", 1)))
         self.results[2] = self.results[2] | {"affected": [missing("a")]}
         self.assertEqual(self.faults_of(("start", 1)), "")
+
+    def test_keys_that_stay_unseen_need_an_alert_which_excuses_no_row(self):
+        self.results = dict.fromkeys((1, 2), self.results[1])
+        keyless = SUSPECTED | {"id": "b", "key": None, "unseen": [{}]}
+        events = ("start", 1), ("start", 2, keyless)
+        self.assertIn("though none is", self.faults_of(*events))
+        self.results[1]["affected"] = [entry({}) | {"reason": "throttled"}]
+        self.assertEqual(self.faults_of(*events), "")
+        self.assertIn("keys stay unseen in 2", self.faults_of(events[0]))
+        self.assertIn("is in the rows of 2, and has no alert", self.faults_of(events[1]))
 
     def test_a_doubled_value_must_update(self):
         self.results[2] = self.results[1] | {"rows": [ROWS[0] | {"syns": 99}]}

@@ -1,5 +1,4 @@
 // Whose word counts when a stream node judges its own clock and its own links.
-#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -62,14 +61,17 @@ TEST_F(WitnessesTest, SwitchesWhoseMachineWasFrozenDoNotDragTheTimeBack) {
   EXPECT_GE(Results("q").size(), 99);
 }
 
-TEST_F(WitnessesTest, KnownBugANodeThatStartsAfterTheFreezeDoesNotFollowThemEither) {
+TEST_F(WitnessesTest, ANodeThatStartsAfterTheFreezeDoesNotFollowThemEither) {
   Publish(kFirst, {Query("q", 0)});
   Launch(1, 3);
   time_.RunUntil(Close(kFirst + 1) + kSecond);
   switches_[0].clock_error = switches_[1].clock_error = -20 * kSecond;
+  // As a planner stored it a moment ago.
+  const timekeeping::StoredTime stored{Close(kFirst + 1) + kSecond - 100 * kMillisecond};
+  ASSERT_TRUE(database_.Apply({.then = {stored.Put()}}).ok());
   Boot(0);
   time_.RunUntil(Close(kFirst + 30));
-  KNOWN_BUG(EXPECT_GE(Results("q").size(), 29));
+  EXPECT_GE(Results("q").size(), 29);
 }
 
 TEST_F(WitnessesTest, NodesStillRunPartsWhenDrainedSwitchesAreOff) {

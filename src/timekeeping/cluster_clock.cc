@@ -109,14 +109,17 @@ void ClusterClock::Judge() {
   const bool steps = std::abs(own - std::exchange(own_offset_, own)) > kTolerance;
   stepped_ = agreed_ && (steps || (stepped_ && !carried));
   if (agreed_ && steps) readings_.clear();
+  // The store and this host's clock both say that a later time has come: see FollowCarried.
+  const bool lags = carried && stored_ && stored_->time > 0 &&
+                    carried->high + kTolerance < floor_ && floor_ <= own + kTolerance;
   if (agreed_) {
     if (carried) FollowCarried(*carried, own);
   } else if (!stored_) {
     return;
-  } else if (IsOwnClockRight()) {
+  } else if (IsOwnClockRight() || (lags && own <= floor_ + kTolerance)) {
     offset_ = own;
     agreed_ = true;
-  } else if (carried && Margin(carried->low, kCarried) > 0) {
+  } else if (carried && !lags && Margin(carried->low, kCarried) > 0) {
     offset_ = carried->low;
     agreed_ = true;
   } else if (offset_ < floor_ || (!NotAhead() && Steady() - began_ >= Real(kPatience))) {

@@ -1,11 +1,11 @@
-# A node that starts after a freeze takes the frozen time
+# A node that started after a freeze took the frozen switches' time
 
-**Found by** an independent model tester of the fixes.
+**Found by** an independent model tester (`restart_follows_frozen_switches`).
 
-**How it showed.** Results were 20 s late.
+**How it showed.** Most switches' machine was frozen for 20 s, and a stream node restarted before NTP acted. Its results were 20 s late, and named the healthy switch.
 
-**Cause.** [The fix](frozen-switches-drag-time.md) protects only nodes that were running before the switches' machine was frozen.
+**Cause.** Only a node that already knew the time refused to follow switches back.
 
-**Fix.** None has been tried.
+**Fix.** A starting node ignores the switches' time if the store and its own clock both say that a later one has come. It takes its own clock if that agrees with the store, and otherwise counts on from the stored time.
 
-**Test.** `WitnessesTest.KnownBugANodeThatStartsAfterTheFreezeDoesNotFollowThemEither`.
+**Test.** `WitnessesTest.ANodeThatStartsAfterTheFreezeDoesNotFollowThemEither`. It now stores the time as a planner does. Without that, no node could tell the freeze from its own clock being ahead.

@@ -111,6 +111,7 @@ LinesByQuery StoredEvents(World& world) {
   for (const auto& [query, lines] : StoredLines(world)) {
     for (const std::string& line : lines) {
       const nlohmann::json event = nlohmann::json::parse(line);
+      if (event.contains("unseen")) continue;  // It names no key.
       const Window window = event["window"].get<Window>() - kFirstWindow;
       if (window < 4) continue;
       events[query].push_back(fmt::format("{} {} {} {}", window, event["event"].get<std::string>(),

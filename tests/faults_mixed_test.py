@@ -2,7 +2,7 @@
 
 import unittest
 
-from faults import truthfulness
+from faults import alerts, truthfulness
 from faults.history import History
 from faults.probes import UDP, Counts, Probe
 
@@ -94,6 +94,18 @@ class TruthfulnessTest(unittest.TestCase):
         self.assertIn("lacks [2]", fault_of(items[:1]))
         for given in items[1:], items + items[2:], [items[0] | {"rows": []}]:
             self.assertIn("not the next", fault_of(given))
+
+
+class GapsTest(unittest.TestCase):
+    def test_a_switch_that_only_the_past_lacks_can_go_missing_again(self):
+        blind = {"version": 1, "labels": {}, "keys": ["net"], "rows": [], "suspects_complete": True}
+        blind["affected"] = [{"keys": {}, "reason": "switch_missing", "switches": ["a"]}]
+        results = {1: blind | {"rows": [KEY], "missing_earlier": ["a"]}, 2: blind, 3: blind}
+        start = {"event": "start", "id": "x", "window": 1, "since_window": 1, "key": KEY}
+        start |= {"certainty": "certain", "values": {}}
+        end = start | {"event": "end", "window": 3, "reason": "no_longer_seen"}
+        self.assertEqual(list(alerts.find_faults([start], results)), [])
+        self.assertIn("where it was seen", " ".join(alerts.find_faults([start, end], results)))
 
 
 class ChangesTest(unittest.TestCase):

@@ -23,6 +23,7 @@ class _Rows:
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
         missing = {name for entry in self._affected for name in entry.get("switches", [])}
+        missing -= set(result.get("missing_earlier", []))
         silent = missing - set(result.get("partial", []))
         self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
         self.knows_gaps = bool(missing or self.keys or not self._affected)

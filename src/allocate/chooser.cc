@@ -78,7 +78,21 @@ class Chooser {
     if (tuples.left() >= 0) tuples_ = std::move(tuples);
     if (applicants_.size() == 1) return;
     for (const Candidates& forms : candidates_) coarsest_.push_back(forms.back());
-    if (!vacancy_.room(FormsWith({})).ok()) coarsest_.clear();
+    if (!vacancy_.room(FormsWith({})).ok()) KeepRoomForLeanest();
+  }
+
+  // Another method, such as a mirror, may take fewer registers than the coarsest count does.
+  void KeepRoomForLeanest() {
+    Ledger tuples = tuples_;
+    for (size_t i = 0; i < candidates_.size(); ++i) {
+      coarsest_[i] = *std::ranges::min_element(candidates_[i], {}, [&](const AllocatedQuery& form) {
+        return CandidateRegisterBits(form, network_.config);
+      });
+      if (!CheckTuples(coarsest_[i], tuples).ok()) return coarsest_.clear();
+      tuples.Hold(coarsest_[i].name, coarsest_[i].reservation);
+    }
+    if (!vacancy_.room(FormsWith({})).ok()) return coarsest_.clear();
+    tuples_ = std::move(tuples);
   }
 
   // Where registers are short, the needs are cut evenly. If no cut is enough, as many as fit are
@@ -161,7 +175,7 @@ class Chooser {
 
   // If a coarse query lacks only registers, it is still run with its own threshold too.
   AllocatedQuery AsOffered(size_t applicant, AllocatedQuery form) const {
-    if (CheckTuples(DraftOf(applicant).best, tuples_).ok())
+    if (form.coarse && CheckTuples(DraftOf(applicant).best, tuples_).ok())
       form.fallback = plan::ThresholdsOf(form.split);
     return form;
   }

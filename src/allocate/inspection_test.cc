@@ -143,9 +143,9 @@ class InspectionRoom : public testing::Test {
   Allocation plan_;
 };
 
-std::vector<query::Query> LongQueriesOfCustomers() {
+std::vector<query::Query> LongQueriesOfCustomers(int count = 24) {
   std::string text;
-  for (int i = 0; i < 24; ++i)
+  for (int i = 0; i < count; ++i)
     text += fmt::format("query c{0} every 30s = syn_flood(10.{0}.0.0/16);", i);
   return query::CompileText(text);
 }
@@ -168,7 +168,9 @@ TEST_F(InspectionRoom, IsLeftOnTheSmallestProfile) {
 
 TEST_F(InspectionRoom, IsLeftByTheFirstRequest) {
   Start(LongQueriesOfCustomers());
-  EXPECT_LT(plan_.queries.size(), 24);
+  ExpectRoom();
+  Start(LongQueriesOfCustomers(96));
+  EXPECT_LT(plan_.queries.size(), 96);
   ExpectRoom();
 }
 

@@ -393,7 +393,18 @@ TEST_F(PlannerTest, ASmallLackOfTuplesAmidALackOfRegistersMakesFewQueriesCoarse)
   EXPECT_THAT(whole(), testing::AllOf(testing::Ge(24), testing::Lt(32)));
 }
 
-TEST_F(PlannerTest, KnownBugLargerSwitchesRefuseNoMoreQueries) {
+TEST_F(PlannerTest, ATableOfFewBusyKeysNeedsAPinForEach) {
+  const auto needed_pins = [&](const char* key) {
+    Start({query::CompileBody(fmt::format("packets | reduce n = count() by {}", key), "q")});
+    return static_cast<double>(Find("q").taps[0].need.pins);
+  };
+  const double of_rare_keys = needed_pins("ip.dst");
+  const double of_busy_keys = needed_pins("rest = frame.len % 16");
+  EXPECT_LT(of_rare_keys, 16);
+  EXPECT_GE(of_busy_keys, 16);
+}
+
+TEST_F(PlannerTest, LargerSwitchesRefuseNoMoreQueries) {
   config_.stream_nodes = 1;
   std::vector<query::Query> queries;
   for (int i = 0; i < 128; ++i) {
@@ -407,7 +418,7 @@ TEST_F(PlannerTest, KnownBugLargerSwitchesRefuseNoMoreQueries) {
     config_.limits.register_bits_per_stage = bits;
     refused.push_back(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind));
   }
-  KNOWN_BUG(EXPECT_TRUE(std::ranges::is_sorted(refused, std::greater())));
+  EXPECT_THAT(refused, testing::Each(0));
 }
 
 TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {

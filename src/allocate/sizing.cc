@@ -44,6 +44,9 @@ constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills
 
 constexpr int64_t kFewestPins = 8;
 constexpr int64_t kFewestWantedPins = 24;
+// At one switch. Where such keys share cells, fetching their spills costs more than the whole
+// table.
+constexpr double kPacketsOfBusyKey = 256;
 constexpr double kNeededPins = 64;  // For a query that has rows: its next ones are among these.
 constexpr double kNeededWidePins = 1'024;
 constexpr int64_t kMostPins = 4'096;
@@ -141,9 +144,13 @@ void SizeWhole(Tap& tap) {
   tap.want.pins = kFewestWantedPins;
   // Without these, newcomers could take all that tells apart two keys in one cell.
   if (tap.source.shape.keys.empty()) return;
-  if (tap.load.busiest_keys <= kFewKeys) tap.want.pins += Whole(1.5 * tap.load.busiest_keys);
   tap.need.pins = kFewestPins;
   tap.need.burst = kFewestSpills;
+  const double keys = tap.load.busiest_keys;
+  if (keys > kFewKeys) return;
+  tap.want.pins += Whole(1.5 * keys);
+  if (tap.load.packets * tap.load.busiest_share >= kPacketsOfBusyKey * keys)
+    tap.need.pins += Whole(keys);
 }
 
 // Each zoomed prefix takes a block of cells.

@@ -6,7 +6,6 @@
 #include <array>
 #include <set>
 
-#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -128,10 +127,9 @@ TEST_F(Simulation, AQueryThatHasJustTurnedLightIsPromptInAFailure) {
   for (const Violation& violation : Simulate(2'544).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
+TEST_F(Simulation, ALightResultIsPromptWhenANodePausesAtTheClose) {
   for (const uint64_t seed : {6'853, 9'781}) {
-    const auto violations = Simulate(seed).violations;
-    KNOWN_BUG(EXPECT_TRUE(violations.empty()));
+    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
   }
 }
 

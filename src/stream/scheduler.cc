@@ -149,7 +149,8 @@ std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Rati
     const Claim& claim = claims[step.claim];
     const bool prompt = IsAssured(step) && IsPrompt(claim, part_size);
     const bool first = claim.inspects && step.kind == Kind::kReserved;
-    return std::tuple(claim.late, !first, !prompt, std::max(step.kind, Kind::kUsual), step.cost);
+    const Kind kind = prompt ? step.kind : std::max(step.kind, Kind::kUsual);
+    return std::tuple(claim.late, !first, !prompt, kind, step.cost);
   });
   std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
     return claims[bid.claim].may_name && bid.tuples > rations[bid.claim].allowance;

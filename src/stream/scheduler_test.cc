@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -61,11 +60,11 @@ TEST(Schedule, AnInspectionIsAskedForBeforeCheaperResults) {
   EXPECT_EQ(Each(&Ration::grant, claims).back(), 600);
 }
 
-// If those then take far more than their prices, its time runs out.
-TEST(Schedule, KnownBugALightReservationIsAskedForBeforeCheaperResultsThatHaveNone) {
+// Those may take far more than their prices, and its time would then run out.
+TEST(Schedule, ALightReservationIsAskedForBeforeCheaperResultsThatHaveNone) {
   std::vector claims(20, Ready(100));
   claims.push_back(Ready(400, 400));
-  KNOWN_BUG(EXPECT_EQ(Each(&Ration::grant, claims).back(), 400));
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), 400);
 }
 
 TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {

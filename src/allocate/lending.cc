@@ -193,8 +193,13 @@ absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>&
   NP_ASSIGN_OR_RETURN(program::Program program, BuildProgram(shared, network_));
   if (claim_ == Claim::kInspections) return program;
   double share = ShareToLeave(shared, program, lends);
-  if (program.tables.size() > tables_) share = std::max(share, left_by_new_tables_);
+  const bool adds_table = program.tables.size() > tables_;
+  if (adds_table) share = std::max(share, left_by_new_tables_);
   if (claim_ == Claim::kLateNewcomers) NP_RETURN_IF_ERROR(CheckLateSpills(shared, network_));
+  if (adds_table || UsedShare(program, network_) > used_) {
+    const auto check = claim_ == Claim::kLateNewcomers ? CheckAllSlots : CheckKeptSlots;
+    if (claim_ != Claim::kFirstQueries) NP_RETURN_IF_ERROR(check(plan_, shared, network_, program));
+  }
   if (share == 0) return program;
   program::Program trial = claim_ == Claim::kGrowth ? WithoutLateTables(program, shared) : program;
   NP_RETURN_IF_ERROR(program::Place(trial, Leaving(share, network_.config.limits)));

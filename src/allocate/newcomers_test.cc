@@ -128,6 +128,32 @@ TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
   EXPECT_GT(late, 0);
 }
 
+TEST(Newcomers, TheyLeaveACountWithRowsSomeSlots) {
+  const auto storm = Storm();
+  const auto count_over = [](int length, int threshold) {
+    return query::CompileBody(
+        fmt::format(
+            "packets | filter frame.len > {} | reduce n = count() by ip.dst | filter n > {}",
+            length, threshold),
+        fmt::format("over_{}", length));
+  };
+  TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(100'000),
+                      {count_over(127, 3'000)});
+  const auto slots = [&] {
+    const Allocation& plan = cluster.latest_plan();
+    const auto view =
+        std::ranges::find(plan.program.views, plan.queries[0].taps[0].id, &program::View::tap);
+    return plan.program.tables[view->table].shared_slots;
+  };
+  ASSERT_GT(slots(), 0);
+  int added = 0;
+  while (cluster.Add({count_over(added, 100'000)}).at(0).kind != Verdict::Kind::kRefused) {
+    ASSERT_GT(slots(), 0) << added;
+    ASSERT_LT(++added, 127);
+  }
+  EXPECT_GT(added, 20);
+}
+
 int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {
   cluster.RunWindow();
   const auto cells_by_tap = [&] {

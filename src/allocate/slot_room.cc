@@ -1,11 +1,16 @@
 #include "allocate/slot_room.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "allocate/layout.h"
 #include "allocate/surge_room.h"
 #include "program/resources.h"
+#include "program/zoom_rows.h"
 
 namespace needlepoint::allocate {
 namespace {
@@ -30,10 +35,12 @@ constexpr double kMostSlotShare = 0.3;  // Of the registers.
 // Where slots do not all fit, each try has this part of the last one's.
 constexpr double kSlotCut = 0.8;
 constexpr double kLeastSlotScale = 0.1;
+// A table's slots take four units, so those that are guaranteed take at most a quarter of all.
+constexpr int64_t kUnitsPerKeepingTable = 16;
 
 struct SlotWish {
   uint32_t table = 0;
-  double worth = 0;
+  bool wanted = false;
   double shared = 0;
   std::vector<double> own;  // By region.
 };
@@ -67,7 +74,7 @@ SlotWish WishOf(const SharedTable& shared, uint32_t index, const Network& networ
     wish.own.push_back(wanted ? kFewestOwnSlots + kOwnSlotsPerSpill * own_spills : 0);
     spills += own_spills;
     nets += wanted ? atom.net_share : 0;
-    if (wanted) wish.worth = static_cast<double>(shared.taps.size());
+    wish.wanted |= wanted;
   }
   for (const Tap* tap : shared.taps) {
     wish.shared = std::max(wish.shared, std::sqrt(nets) * SurgeSlots(*tap, network));
@@ -77,7 +84,6 @@ SlotWish WishOf(const SharedTable& shared, uint32_t index, const Network& networ
   return wish;
 }
 
-// The worthiest first.
 std::vector<SlotWish> WishesOf(const std::vector<SharedTable>& shared, const Network& network) {
   std::vector<SlotWish> wishes;
   if (network.IsBaseline() || !network.config.levers.slots) return wishes;
@@ -85,9 +91,25 @@ std::vector<SlotWish> WishesOf(const std::vector<SharedTable>& shared, const Net
     if (!shared[t].IsLate() && std::ranges::all_of(shared[t].taps, SuitsSlots))
       wishes.push_back(WishOf(shared[t], t, network));
   }
-  std::erase_if(wishes, [](const SlotWish& wish) { return wish.worth == 0; });
-  std::ranges::stable_sort(wishes, std::greater(), &SlotWish::worth);
+  std::erase_if(wishes, [](const SlotWish& wish) { return !wish.wanted; });
   return wishes;
+}
+
+// By each table's oldest readers, and then by how many those are. So no later query can change the
+// order.
+void SortBySeniority(const std::vector<SharedTable>& shared,
+                     const std::vector<AllocatedQuery>& queries, std::vector<SlotWish>& wishes) {
+  absl::flat_hash_map<const Tap*, Seniority> ranks;
+  for (const AllocatedQuery& query : queries) {
+    for (const Tap& tap : query.taps) ranks[&tap] = query.Rank();
+  }
+  std::vector<std::pair<Seniority, int>> places;
+  for (const SharedTable& table : shared) {
+    std::map<Seniority, int> readers;
+    for (const Tap* tap : table.taps) ++readers[ranks[tap]];
+    places.emplace_back(readers.begin()->first, -readers.begin()->second);
+  }
+  std::ranges::stable_sort(wishes, {}, [&](const SlotWish& wish) { return places[wish.table]; });
 }
 
 Program WithSlots(std::span<const SlotWish> wishes, double scale, Program program) {
@@ -96,6 +118,42 @@ Program WithSlots(std::span<const SlotWish> wishes, double scale, Program progra
     program::Table& table = program.tables[wish.table];
     table.shared_slots = program::kSharedWays * scaled(wish.shared / program::kSharedWays);
     for (size_t r = 0; r < wish.own.size(); ++r) table.regions[r].own_slots = scaled(wish.own[r]);
+  }
+  return program;
+}
+
+using SlotsByTap = absl::flat_hash_map<uint64_t, double>;
+
+// The shared slots of the first tables with a tap that `keeps` them. A small network has spills
+// enough to do without.
+SlotsByTap SlotsIn(const Allocation& plan, int64_t most_tables, bool (*keeps)(const Tap&)) {
+  absl::flat_hash_map<uint64_t, uint32_t> table_of;
+  for (const program::View& view : plan.program.views) {
+    if (plan.program.tables[view.table].shared_slots > 0) table_of[view.tap] = view.table;
+  }
+  SlotsByTap slots;
+  std::set<uint32_t> tables;
+  for (const AllocatedQuery& query : plan.queries) {
+    for (const Tap& tap : query.taps) {
+      const auto table = table_of.find(tap.id);
+      if (table == table_of.end() || tap.late || tap.load.small || !keeps(tap)) continue;
+      if (std::ssize(tables) < most_tables) tables.insert(table->second);
+      if (tables.contains(table->second))
+        slots[tap.id] = plan.program.tables[table->second].shared_slots;
+    }
+  }
+  return slots;
+}
+
+Program WithSlotsOf(const SlotsByTap& slots, double most_scale,
+                    const std::vector<SharedTable>& shared, const Network& network,
+                    Program program) {
+  for (const SlotWish& wish : WishesOf(shared, network)) {
+    const std::vector<const Tap*>& taps = shared[wish.table].taps;
+    const auto tap = std::ranges::find_if(taps, [&](auto* one) { return slots.contains(one->id); });
+    if (tap == taps.end()) continue;
+    const double scale = std::min(most_scale, slots.at((*tap)->id) / wish.shared);
+    program = WithSlots({&wish, 1}, scale, std::move(program));
   }
   return program;
 }
@@ -140,9 +198,11 @@ double SlotShare(const std::vector<SharedTable>& shared, const Program& program,
   return std::min(ShareOf(WishesOf(shared, network), program, network), kMostSlotShare);
 }
 
-Program LendSlots(const std::vector<SharedTable>& shared, const Network& network,
+Program LendSlots(const std::vector<SharedTable>& shared,
+                  const std::vector<AllocatedQuery>& queries, const Network& network,
                   const Finisher& finish, Program program) {
-  const std::vector<SlotWish> wishes = WishesOf(shared, network);
+  std::vector<SlotWish> wishes = WishesOf(shared, network);
+  SortBySeniority(shared, queries, wishes);
   // Units and stages decide which tables have any, and bits how many.
   std::vector<SlotWish> granted = wishes;
   const auto fit = [&](double scale) {
@@ -161,6 +221,27 @@ Program LendSlots(const std::vector<SharedTable>& shared, const Network& network
       return *std::move(with);
   }
   return program;
+}
+
+absl::Status CheckKeptSlots(const Allocation& before, const std::vector<SharedTable>& shared,
+                            const Network& network, const Program& program) {
+  const SwitchLimits& limits = network.config.limits;
+  const int64_t most_tables = limits.stages * limits.stateful_per_stage / kUnitsPerKeepingTable;
+  const SlotsByTap kept =
+      SlotsIn(before, most_tables, [](const Tap& tap) { return tap.load.rows > 0; });
+  if (kept.empty()) return absl::OkStatus();
+  Program with = WithSlotsOf(kept, kLeastSlotScale, shared, network, program);
+  return program::PlaceAround(before.program.zoom.hosts, with, limits);
+}
+
+absl::Status CheckAllSlots(const Allocation& before, const std::vector<SharedTable>& shared,
+                           const Network& network, const Program& program) {
+  const SlotsByTap all =
+      SlotsIn(before, std::ssize(before.program.tables), [](const Tap&) { return true; });
+  if (all.empty()) return absl::OkStatus();
+  const bool adds_table = program.tables.size() > before.program.tables.size();
+  Program with = WithSlotsOf(all, adds_table ? 1 : kLeastSlotScale, shared, network, program);
+  return program::PlaceAround(before.program.zoom.hosts, with, network.config.limits);
 }
 
 Program WithoutSlots(Program program) {

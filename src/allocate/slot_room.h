@@ -25,11 +25,23 @@ double SlotShare(const std::vector<SharedTable>& shared, const program::Program&
 // Gives a program its spill quotas and its seats, and checks it.
 using Finisher = std::function<absl::Status(program::Program&)>;
 
-// The finished program with as many of the slots that its tables want as fit.
-program::Program LendSlots(const std::vector<SharedTable>& shared, const Network& network,
+// The finished program with as many of the slots that its tables want as fit. The tables of the
+// oldest queries come first.
+program::Program LendSlots(const std::vector<SharedTable>& shared,
+                           const std::vector<AllocatedQuery>& queries, const Network& network,
                            const Finisher& finish, program::Program program);
 
 // Also drops Program::zoom. It needs new seats afterwards.
 program::Program WithoutSlots(program::Program program);
+
+// Whether `program`, which is of `shared`, leaves room for the slots that are guaranteed in
+// `before`, and for its host rows. A count that usually has rows is seldom exact with none, so the
+// first few such tables keep a tenth of what they want.
+absl::Status CheckKeptSlots(const Allocation& before, const std::vector<SharedTable>& shared,
+                            const Network& network, const program::Program& program);
+
+// The same for every table that has slots. A new table must leave them all that they have.
+absl::Status CheckAllSlots(const Allocation& before, const std::vector<SharedTable>& shared,
+                           const Network& network, const program::Program& program);
 
 }  // namespace needlepoint::allocate

@@ -1,5 +1,5 @@
 // One twin of `python3 -m faults twins` on virtual time, where the machine's load plays no part.
-// Prints each result, and what it took, as JSON Lines.
+// Prints each result, and what it took, as JSON Lines, and explains the last plan on stderr.
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -54,6 +54,10 @@ absl::Status Run(const std::vector<std::string>& args) {
   world.time().RunFor(2 * kWindowLength);
   for (const History::Commit& commit : world.history().commits)
     fmt::print("{}\n", commit.result.line);
+  const auto plan = world.Find({Role::kPlanner, 0})->AsPlanner().latest().Cached()->plan;
+  const auto planner = allocate::Planner::Create(scenario->config(), traffic.topology, {});
+  for (const allocate::AllocatedQuery& query : plan->queries)
+    fmt::print(stderr, "{}", planner->Explain(*plan, query));
   return absl::OkStatus();
 }
 

@@ -401,7 +401,7 @@ void Adopt(const std::vector<SharedTable>& shared, Program program, const Networ
   Program lent = program;
   const program::ZoomRows zoom = MakeRoomToZoom(shared, network, lent);
   const auto finish = [&](Program& with) { return Finish(shared, network, zoom.hosts, with); };
-  lent = LendSlots(shared, plan.queries, network, finish, std::move(lent));
+  lent = LendSlots(shared, plan, network, finish, std::move(lent));
   lent = LendZoomRows(shared, network, zoom, std::move(lent));
   // In their new seats other arrays share units, which can make the bank larger.
   if (program::Check(lent, network.config.limits, network.config.window_length).ok())

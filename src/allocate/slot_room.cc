@@ -145,6 +145,12 @@ SlotsByTap SlotsIn(const Allocation& plan, int64_t most_tables, bool (*keeps)(co
   return slots;
 }
 
+SlotsByTap KeptSlots(const Allocation& plan, const Network& network) {
+  const SwitchLimits& limits = network.config.limits;
+  const int64_t most_tables = limits.stages * limits.stateful_per_stage / kUnitsPerKeepingTable;
+  return SlotsIn(plan, most_tables, [](const Tap& tap) { return tap.load.rows > 0; });
+}
+
 Program WithSlotsOf(const SlotsByTap& slots, double most_scale,
                     const std::vector<SharedTable>& shared, const Network& network,
                     Program program) {
@@ -198,11 +204,14 @@ double SlotShare(const std::vector<SharedTable>& shared, const Program& program,
   return std::min(ShareOf(WishesOf(shared, network), program, network), kMostSlotShare);
 }
 
-Program LendSlots(const std::vector<SharedTable>& shared,
-                  const std::vector<AllocatedQuery>& queries, const Network& network,
-                  const Finisher& finish, Program program) {
+Program LendSlots(const std::vector<SharedTable>& shared, const Allocation& plan,
+                  const Network& network, const Finisher& finish, Program program) {
   std::vector<SlotWish> wishes = WishesOf(shared, network);
-  SortBySeniority(shared, queries, wishes);
+  SortBySeniority(shared, plan.queries, wishes);
+  std::ranges::stable_partition(wishes, [&, kept = KeptSlots(plan, network)](const SlotWish& wish) {
+    return std::ranges::any_of(shared[wish.table].taps,
+                               [&](const Tap* tap) { return kept.contains(tap->id); });
+  });
   // Units and stages decide which tables have any, and bits how many.
   std::vector<SlotWish> granted = wishes;
   const auto fit = [&](double scale) {
@@ -225,13 +234,10 @@ Program LendSlots(const std::vector<SharedTable>& shared,
 
 absl::Status CheckKeptSlots(const Allocation& before, const std::vector<SharedTable>& shared,
                             const Network& network, const Program& program) {
-  const SwitchLimits& limits = network.config.limits;
-  const int64_t most_tables = limits.stages * limits.stateful_per_stage / kUnitsPerKeepingTable;
-  const SlotsByTap kept =
-      SlotsIn(before, most_tables, [](const Tap& tap) { return tap.load.rows > 0; });
+  const SlotsByTap kept = KeptSlots(before, network);
   if (kept.empty()) return absl::OkStatus();
   Program with = WithSlotsOf(kept, kLeastSlotScale, shared, network, program);
-  return program::PlaceAround(before.program.zoom.hosts, with, limits);
+  return program::PlaceAround(before.program.zoom.hosts, with, network.config.limits);
 }
 
 absl::Status CheckAllSlots(const Allocation& before, const std::vector<SharedTable>& shared,

@@ -25,11 +25,11 @@ double SlotShare(const std::vector<SharedTable>& shared, const program::Program&
 // Gives a program its spill quotas and its seats, and checks it.
 using Finisher = std::function<absl::Status(program::Program&)>;
 
-// The finished program with as many of the slots that its tables want as fit. The tables of the
-// oldest queries come first.
-program::Program LendSlots(const std::vector<SharedTable>& shared,
-                           const std::vector<AllocatedQuery>& queries, const Network& network,
-                           const Finisher& finish, program::Program program);
+// The finished program with as many of the slots that its tables want as fit. Those that are
+// guaranteed in `plan`, which still has its last program, come first, and then the oldest queries'.
+program::Program LendSlots(const std::vector<SharedTable>& shared, const Allocation& plan,
+                           const Network& network, const Finisher& finish,
+                           program::Program program);
 
 // Also drops Program::zoom. It needs new seats afterwards.
 program::Program WithoutSlots(program::Program program);

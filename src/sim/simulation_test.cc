@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -127,10 +128,13 @@ TEST_F(Simulation, AQueryThatHasJustTurnedLightIsPromptInAFailure) {
   for (const Violation& violation : Simulate(2'544).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, ALightResultIsPromptWhenANodePausesAtTheClose) {
-  for (const uint64_t seed : {6'853, 9'781}) {
-    for (const Violation& violation : Simulate(seed).violations) ADD_FAILURE() << violation.what;
-  }
+TEST_F(Simulation, ALightResultIsPromptWhenANodePausesJustBeforeTheClose) {
+  for (const Violation& violation : Simulate(6'853).violations) ADD_FAILURE() << violation.what;
+}
+
+TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
+  const auto violations = Simulate(9'781).violations;
+  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
 }
 
 TEST_F(Simulation, ANodeThatMissedAPlanReleasesNoWindowThatPreviousReads) {

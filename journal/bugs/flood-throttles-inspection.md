@@ -8,6 +8,6 @@
 
 **Fix.** An inspection that is within its reservation is asked for first.
 
-**What I tried first.** I put every light result within its reservation before the other light ones. The simulator's canary was then starved in two seeds, and I wrongly blamed that order: the cause was [another change](full-cluster-refuses-inspect.md). The wider fix still needs a run of the fault tests, so other queries can still wait like this.
+**What I tried first.** I put every light result within its reservation before the other light ones. The simulator's canary was then starved in two seeds, and I wrongly blamed that order: the cause was [another change](full-cluster-refuses-inspect.md). That wider fix has since been made too.
 
-**Test.** `Schedule.AnInspectionIsAskedForBeforeCheaperResults`. `Schedule.KnownBugALightReservationIsAskedForBeforeCheaperResultsThatHaveNone` shows what is left.
+**Test.** `Schedule.AnInspectionIsAskedForBeforeCheaperResults`. `Schedule.ALightReservationIsAskedForBeforeCheaperResultsThatHaveNone` is for the wider fix.

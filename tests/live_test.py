@@ -99,11 +99,12 @@ class LiveTest(ClusterTestCase):
         self.succeed("down")
         self.succeed("up")
 
-        self.succeed("down")
         file = self.dir / "cluster.toml"
-        file.write_text(file.read_text().replace("near1", "near0"))
-        done = needlepoint("up", "--dir", self.dir)
-        self.assertIn("switch new would count the frames of near0 twice", done.stderr)
+        text = file.read_text()
+        for name, own, taken in ("local", "joint", "near1"), ("new", "near1", "near0"):
+            file.write_text(text.replace(own, taken))
+            done = needlepoint("node", "restart", name, "--dir", self.dir)
+            self.assertIn(f"switch {name} would count the frames of {taken} twice", done.stdout)
 
     def test_KnownBug_transit_by_an_unlisted_core_port_is_not_an_exact_double(self):
         query = self.write("q.npq", "query q { packets | reduce n = count() }")

@@ -6,15 +6,15 @@
 namespace needlepoint::node {
 namespace {
 
-// The other switches on its host that serve in that window or later, and have an id under `ids`.
+// The other switches on its host that serve in that window or later.
 std::vector<deploy::SwitchEntry> Neighbours(const deploy::ClusterFile& file,
                                             const deploy::SwitchEntry& entry,
-                                            const plan::Members& members, Window from, size_t ids) {
+                                            const plan::Members& members, Window from) {
   std::vector<deploy::SwitchEntry> found;
   for (const deploy::SwitchEntry& other : file.switches) {
     if (other.name == entry.name || other.address.host != entry.address.host) continue;
     const auto id = members.FindSwitchAt(other.name, other.address.ToString(), "");
-    if (id && *id < ids && members.switches[*id].ServesFrom(from)) found.push_back(other);
+    if (id && members.switches[*id].ServesFrom(from)) found.push_back(other);
   }
   return found;
 }
@@ -50,7 +50,7 @@ absl::Status CheckInterfacesDiffer(const deploy::ClusterFile& file,
 
 absl::Status CheckAddsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                                  const plan::Members& members) {
-  const auto others = Neighbours(file, entry, members, kNever, members.switches.size());
+  const auto others = Neighbours(file, entry, members, kNever);
   if (entry.capture.empty()) return CheckInterfacesDiffer(file, entry, others);
   std::vector<Capture> captures;
   for (const deploy::SwitchEntry& other : others) {
@@ -65,9 +65,7 @@ absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
   if (id && !plan.members.switches[*id].ServesFrom(plan.from)) return absl::OkStatus();
   // `node add` has compared a capture whose extent the file gives.
   if (!id && !entry.captured) return CheckAddsOwnPackets(file, entry, plan.members);
-  return CheckInterfacesDiffer(
-      file, entry,
-      Neighbours(file, entry, plan.members, plan.from, id.value_or(plan.members.switches.size())));
+  return CheckInterfacesDiffer(file, entry, Neighbours(file, entry, plan.members, plan.from));
 }
 
 }  // namespace needlepoint::node

@@ -11,8 +11,7 @@ namespace needlepoint::node {
 absl::Status CheckAddsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                                  const plan::Members& members);
 
-// For a switch that starts. A member gives way only to older ones, so that one of two goes on,
-// and compares no captures.
+// For a switch that starts. A member compares no captures.
 absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
                                        const deploy::SwitchEntry& entry, const plan::Plan& plan);
 

@@ -77,14 +77,19 @@ Model testers and the models that made the fixes left these. None has a verdict.
 
 **Seen, but not explained**
 
-- Recorded runs with outages, drains and changes of members had no wrong result. But 23 alerts had an unexpected `last_window`, nine rows had no certain alert, a healthy switch was named in three windows, and a switch exited with 0. The cores were busy.
+- Four of 159 timed faults gave results after 6.3 to 16.2 s, all with the store's leader failing on an overloaded machine. Two of those clusters then seemed stuck, and their logs were not kept. None of 51 further tries was late.
+- A table of 19 MB, compressed, could not be added under a quota of 64 MiB.
+- A stored query with the label `inspect_one_in` survives the upgrade, but fails when the queries are planned afresh.
 - A join of hosts to their prefixes took 6.5 s with two switches mute in a surge. Three cuts of a zone gave 6 to 9 s on busy cores, and none of 30 did with less load.
 - One of three runs with an election among far nodes gave 6.56 s.
-- Without training, a newcomer with a very low threshold kept 32 tuples, and 12 of 20 results were degraded in an idle cluster. The last release had all exact. Its trial is the likely cause.
 - A table that is cut off inside its last cell reads as whole.
 
 **By reading**
 
+- `history --events --key VICTIM` misses alerts that are grouped by customer. `history --to TIME` hides a lost stretch after that time, though it may hold the long result that covers it.
+- A new webhook takes over the place of a failing one with its origin that was removed long ago.
+- After a restore, an alert whose `start` was archived but whose `end` was not has no end in the history.
+- The past of a version that has left the plan may be swept while it still owes results.
 - Merged parts may lose suspects, and shared reads may go wrong at a switch that missed a plan.
 - The archiver skips a damaged result, so `history` may have a gap and exit with 0.
 - A `restored` end has the restored labels, which may be another customer's. A query that is removed and added within one window inherits its past.

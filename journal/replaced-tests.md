@@ -223,3 +223,5 @@ These are still less strict than before:
 - The test of a rename has sites, and no core ports. A tester's own script showed that fix with core ports.
 
 `capture_fuzz` demanded that every frame be replayed, and failed once doubtful frames were left out on purpose. It now demands every other frame, and a degraded window for each that is left out.
+
+The test that a dropped table goes no longer checks that the old plans are gone. The test of a large result has 80,000 rows, where 20,000 did.

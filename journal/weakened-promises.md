@@ -55,3 +55,34 @@ This is where each stands. **Inherent** means that no program could keep the str
 | W12, W23 | The surge ran in real time only at a fortieth of the full rate. | A **figure**: the full rate takes about 700 cores. |
 | W24 | More tuples a second than in 0.3.0. | A **figure**, at under half of the budget. |
 | W25 | "Faults have never made a result wrong" was dropped. | Rightly: testers have since found wrong answers, each with its file here. |
+
+## What 1f5320cc promised
+
+A model that read the manual of 1f5320cc found 19 promises that were weaker than the brief's or 0.6.0's, and 15 places where two pages disagreed. Their numbers are not those above.
+**Open** means that the system still falls short, and that [the known issues](../docs/known-issues.md) say so.
+
+| | 1f5320cc said | now |
+|---|---|---|
+| W1 | Results are on time only under six assumptions, and one slow switch delays them all. | A slow switch is now named at one hard deadline. A quorum and enough CPU are **inherent**. Slow links and slow elections are **open**. |
+| W2 | Restores and `--discard` give windows second results, and some queries give none. | **Inherent** for an operator's repair, though the history keeps the first result after a restore. A query that does not run now shows as `failed`. |
+| W3 | An entry may cover all keys. | **Inherent** for a missing switch, which may have seen any key. In floods it is **open**. |
+| W4 | Results are `exact` despite unrecorded drops, small clock errors and drains. | The first two are **inherent**. Every reader of results now names drained switches. |
+| W5 | A switch that joins, leaves or moves loses its long window. | **Restored**, but **open** for a change of site. |
+| W6 | Only reservations are safe from starvation. | That a surge throttles what it hits is **inherent**. Newcomers' harm beyond a reservation, and the price of CPU time, are **open**. |
+| W7, W14 | Messages that nobody grants can exceed a node's share. | Unchanged. No fix was tried, and none was shown to be impossible. |
+| W8, W17, W18 | Rates and exact shares are lower than were claimed. | **Figures.** |
+| W9, W10 | Work goes on until 4 s, and a flooded run stops at 2.6 s. | The deadline is 3.5 s, which leaves time for a failover. The earlier stop stays, as that run must ask for its pins. |
+| W11 | After a full stop, most switches must be up. | **Open.** |
+| W12 | Flooded queries name victims "in equal steps". | The same fair share in other words. Keys now also take turns. |
+| W13 | A burst gets a fortieth of the pool of spills. | **Open.** |
+| W15, W16 | A policy can drain, and alerts can be suspected. | These describe features. |
+| W19 | Several known issues have no failing test. | **Open** for those marked †. |
+
+| | the pages disagreed on | now |
+|---|---|---|
+| X1, X4, X5, X9 | starvation, the meaning of `throttled`, light results after a pause, and a change of site | The promises stand, and the bugs that break them are **open**. |
+| X2 | how much of the budget is reserved | Results names the first request's larger share too. |
+| X3 | the order in which victims are named | No conflict: steps are of equal size, and are taken by price for worth. |
+| X6, X7, X8, X10, X15 | revocations after a restore, clocks, second results, and the store's quorum | The broader sentence now has the other page's condition. |
+| X11 | the room for inspections | **Restored:** no other query can take it. |
+| X12, X13, X14 | exit status 3, status 410, and `in_port` | The wrong sentence is corrected. |

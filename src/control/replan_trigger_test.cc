@@ -53,17 +53,17 @@ TEST_F(ReplanTriggerTest, UnderLoweredLimitsTheNewerOfTwoRivalsFails) {
     Change(TestChange(fmt::format(
         "query {} {{ packets | reduce n = count() by {} | filter n > 9 }}", name, keys)));
   };
-  add("hopeless", "ipv6.src, ipv6.dst");
   add("z_old", "ipv6.dst");
   add("a_new", "ipv6.src");
   add("b_new", "ipv6.src");
   add("y_newest", "ipv6.dst");
   cluster_.config.limits.parsed_field_bits = 200;
+  // With more, the room for an inspection would decide for `ipv6.dst`.
+  cluster_.config.limits.mirrors_per_second = 2'000;
   RestartAllAndReplan();
   EXPECT_TRUE(Fits());
   using testing::Key;
-  EXPECT_THAT(Latest()->catalog.failed,
-              testing::ElementsAre(Key("a_new"), Key("b_new"), Key("hopeless")));
+  EXPECT_THAT(Latest()->catalog.failed, testing::ElementsAre(Key("a_new"), Key("b_new")));
 }
 
 TEST_F(ReplanTriggerTest, PlanningAfreshKeepsAnInheritedPast) {

@@ -73,7 +73,7 @@ A model that read the manual of 1f5320cc found 19 promises that were weaker than
 | W8, W17, W18 | Rates and exact shares are lower than were claimed. | **Figures.** |
 | W9, W10 | Work goes on until 4 s, and a flooded run stops at 2.6 s. | The deadline is 3.5 s, which leaves time for a failover. The earlier stop stays, as that run must ask for its pins. |
 | W11 | After a full stop, most switches must be up. | **Open.** |
-| W12 | Flooded queries name victims "in equal steps". | The same fair share in other words. Keys now also take turns. |
+| W12 | Flooded queries name victims "in equal steps". | Each step doubles what a run has had, so a run that has had little comes first. Keys now also take turns. |
 | W13 | A burst gets a fortieth of the pool of spills. | **Open.** |
 | W15, W16 | A policy can drain, and alerts can be suspected. | These describe features. |
 | W19 | Several known issues have no failing test. | **Open** for those marked †. |
@@ -82,7 +82,7 @@ A model that read the manual of 1f5320cc found 19 promises that were weaker than
 |---|---|---|
 | X1, X4, X5, X9 | starvation, the meaning of `throttled`, light results after a pause, and a change of site | The promises stand, and the bugs that break them are **open**. |
 | X2 | how much of the budget is reserved | Results names the first request's larger share too. |
-| X3 | the order in which victims are named | No conflict: steps are of equal size, and are taken by price for worth. |
+| X3 | the order in which victims are named | It is by price for worth, and both pages say so. |
 | X6, X7, X8, X10, X15 | revocations after a restore, clocks, second results, and the store's quorum | The broader sentence now has the other page's condition. |
 | X11 | the room for inspections | **Restored:** no other query can take it. |
 | X12, X13, X14 | exit status 3, status 410, and `in_port` | The wrong sentence is corrected. |

@@ -1,6 +1,6 @@
 """The page shows a live attack first, and no doubtful figure as a certain one."""
 
-from known_bug import known_bug
+from local_cluster import eventually
 from page import QUIET_SCENARIO
 from web_on_call_test import OnCallTestCase
 
@@ -82,5 +82,20 @@ class DoubtTest(OnCallTestCase):
         self.see("#trouble", "Enter the cluster")
         self.type("#token", token("read.token") + "\n")
         self.see("#detail", "version 1")
-        with known_bug():
-            self.assertNotIn("Remove", self.texts("#detail")[0])
+        self.assertNotIn("Remove", self.shown("#detail"))
+        self.assertIn("Switches", self.shown("nav"))
+        self.type("#token", token("write.token") + "\n")
+        eventually(lambda: "Remove" in self.shown("#detail"))
+
+    def shown(self, selector):
+        script = "return document.querySelector(arguments[0]).innerText"
+        return self.browser.execute_script(script, selector)
+
+    def test_a_customer_is_offered_only_the_views_that_it_may_see(self):
+        self.start_quiet()
+        secret = self.succeed("token", "add", "acme", "--label", "customer=acme").strip()
+        self.browser.execute_script("document.getElementById('token-form').hidden = false")
+        self.type("#token", secret + "\n")
+        eventually(lambda: self.shown("nav").split() == ["Live", "History"])
+        self.browser.execute_script("location.hash = 'view=switches'")
+        eventually(lambda: self.browser.current_url.endswith("#view=live"))

@@ -1,11 +1,11 @@
-# A restarted planner lacks a long query's metrics
+# A long query's metrics vanished when a planner restarted
 
-**Found by** an independent model tester of the clients.
+**Found by** an independent model tester.
 
-**How it showed.** They were missing until the next result.
+**How it showed.** They were missing for up to an hour, as was the result in `query ls`.
 
-**Cause.** It was not sought.
+**Cause.** A planner knew only the results that had come since its start.
 
-**Fix.** None has been tried.
+**Fix.** As it starts, it reads each long query's latest result from the store.
 
-**Test.** `KnownBugARestartedPlannerHasTheMetricsOfALongQuery`.
+**Test.** `PastRoutesTest.ARestartedPlannerHasTheMetricsOfALongQuery`. It replaces an expected failure whose query had no `every`.

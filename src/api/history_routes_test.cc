@@ -1,5 +1,4 @@
 #include "api/routes.h"
-#include "base/known_bug.h"
 #include "base/time_format.h"
 #include "planner/test_planners.h"
 
@@ -168,8 +167,10 @@ TEST_F(PastRoutesTest, OneTokensReadsWaitForEachOtherAndEndWithTheirClient) {
   EXPECT_EQ(statuses, (std::map<int, int>{{200, 2}, {429, 98}}));
 }
 
-TEST_F(PastRoutesTest, KnownBugARestartedPlannerHasTheMetricsOfALongQuery) {
-  query::Result result = control::TestResult("q", kFirst + 19, {{"192.0.2.7", 5}});
+TEST_F(PastRoutesTest, ARestartedPlannerHasTheMetricsOfALongQuery) {
+  Change(control::TestChange(
+      "query long every 1m { packets | reduce n = count() by ip.dst | filter n > 1000 }"));
+  query::Result result = control::TestResult("long", kFirst + 39, {{"192.0.2.7", 5}});
   result.length = 20 * kLength;
   Commit(result);
   Restart(0);
@@ -177,7 +178,7 @@ TEST_F(PastRoutesTest, KnownBugARestartedPlannerHasTheMetricsOfALongQuery) {
   time_.RunFor(3 * kLength);
   const Call scrape{.method = "GET", .path = "/metrics"};
   const Reply reply = Await<Reply>([&](auto done) { routes_->Answer(scrape, done); }).value();
-  KNOWN_BUG(EXPECT_THAT(reply.body, testing::HasSubstr("query_rows")));
+  EXPECT_THAT(reply.body, testing::HasSubstr(R"(query_rows{query="long"} 1)"));
 }
 
 }  // namespace

@@ -16,6 +16,7 @@
 #include "api/web_files.h"
 #include "base/suggest.h"
 #include "delivery/typed_key.h"
+#include "store/keys.h"
 
 namespace needlepoint::api {
 namespace {
@@ -111,6 +112,29 @@ Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSou
       started_(node.calendar().Current()),
       tokens_(node.context(), std::move(revoked_tokens)) {
   node.results().Observe([this](const delivery::SharedRecord& record) { feeder_.Note(record); });
+  RecallLongResults();
+}
+
+// Or they would be missing from the metrics until their next windows close.
+void Routes::RecallLongResults() {
+  const SharedSnapshot& latest = node_.latest().Cached();
+  if (!latest)
+    return node_.context().environment.After(control::kBeat, [this] { RecallLongResults(); });
+  for (const allocate::AllocatedQuery& query : latest->plan->queries) {
+    if (!query.split.period.IsLong()) continue;
+    const std::string key = store::kResults.Key(
+        query.split.period.LastThrough(node_.calendar().Current() - 1), query.name);
+    node_.context().store.Run(
+        {.then = {store::Get({key})}}, [this](const absl::StatusOr<store::TxnResult>& read) {
+          if (!read.ok() || read->entries[0].empty()) return;
+          node_.context().Compute(
+              [entry = read->entries[0][0]] { return delivery::kResultLog.Decode(entry); },
+              [this](absl::StatusOr<delivery::Record> record) {
+                if (record.ok())
+                  feeder_.NoteEarlier(std::make_shared<const delivery::Record>(*std::move(record)));
+              });
+        });
+  }
 }
 
 std::optional<Reply> Routes::Screen(Call& call) {

@@ -66,6 +66,7 @@ class Routes {
   void ReadAlerts(const control::Caller& caller, control::Callback<delivery::OpenAlerts> done);
   void ListAlerts(const control::Caller& caller, const Respond& respond);
   void WithHistory(std::function<void()> then);
+  void RecallLongResults();
   void RecallPage();
   void EndRecall();
   void AnswerWithHistorySoFar();

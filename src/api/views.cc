@@ -136,6 +136,7 @@ Json Views::Status() const {
   return {{"window", node_.calendar().Current()},
           {"window_seconds", ToSeconds(config().window_length)},
           {"retention_seconds", ToSeconds(config().retention)},
+          {"token", {{"writes", caller_.writes}, {"limited", caller_.IsLimited()}}},
           {"planner",
            {{"id", node_.context().index},
             {"leading", node_.leadership().Leading()},

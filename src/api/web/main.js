@@ -42,6 +42,10 @@ function showStatus(status) {
   render(byId("clock"),
     `${windowStart(status.window, status)} UTC · window ${status.window} · `,
     `planner ${id}${leading ? ", leading" : ""}`);
+  const { writes = true, limited = false } = status.token ?? {};
+  document.body.classList.toggle("reads-only", !writes);
+  document.querySelector("nav [data-view=switches]").hidden = limited;
+  document.querySelector("nav [data-view=editor]").hidden = limited && !writes;
   const trouble = troubleOf(status);
   if (viewFailure && store_reachable) trouble.push(`Not up to date: ${viewFailure.message}`);
   showTrouble(trouble, status.health.results_stopped || !store_reachable || viewFailure !== null);
@@ -79,6 +83,7 @@ async function refresh() {
     if (mine !== turn) return;
     if (status.plan) {
       showStatus(status);
+      if (document.querySelector(`nav [data-view=${place.view}]`).hidden) return location.replace("#view=live");
       views[place.view].showStatus?.(status);
       loadView(status, place);
     } else {

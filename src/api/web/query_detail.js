@@ -118,8 +118,8 @@ function titleView({ name, query, result }) {
       query?.failure && badge("alarm", "failed"),
       !query && badge("alarm", "not running")),
     query && [
-      html("a", { href: linkTo({ view: "editor", query: name }) }, "Edit"),
-      html("button", { type: "button", "data-remove": name, "data-version": query.version },
+      html("a", { class: "change", href: linkTo({ view: "editor", query: name }) }, "Edit"),
+      html("button", { class: "change", type: "button", "data-remove": name, "data-version": query.version },
         "Remove"),
     ]);
 }
@@ -137,8 +137,10 @@ function planView(query, result) {
       + `The query is now at version ${query.version}.`);
   }
   return [
-    html("h3", {}, "Zoom tree"),
-    html("div", { class: "scroll tall" }, zoomTree(query.leaves, result)),
+    query.leaves?.length > 0 && [
+      html("h3", {}, "Zoom tree"),
+      html("div", { class: "scroll tall" }, zoomTree(query.leaves, result)),
+    ],
     folded("Plan", query.explanation),
     folded("Source", query.text),
   ];

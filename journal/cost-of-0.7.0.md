@@ -21,3 +21,22 @@ No compared result was wrong or missing, and no query was refused. A quarter to 
 These runs are small and unpaced, and use the former templates. They say nothing of full size, or of the earlier deadline on the wall clock.
 
 Two other costs were seen in one run each, on a busy machine. Replaying 2.9 million headers took 0.55 s of CPU against 0.34 s. Planning the 66 changes of `kestrel-storm` took 9.3 s against 5.7 s.
+
+## With the later fixes
+
+Commits 1f5320cc and 56063c37 ran in the same way, on three more seeds.
+
+| scenario, seed | exact, of 1,196 | attack rows named |
+|---|---|---|
+| small-storm 9104, 9105 and 9106 | all; all | all; all |
+| small-surge 9104 | 1,170; 1,166 | 7,433; 7,431 of 7,518 |
+| small-surge 9105 | 1,131; 1,132 | 18,389; 18,585 of 24,892 |
+| small-surge 9106 | 1,156; 1,158 | 12,154; 12,192 of 17,652 |
+
+No compared result was wrong or missing, and no query was refused. On seed 9104, the queries that the surge misses had 86 exact results of 88, where they had 87.
+Both scenarios with their checks took 22.4, 25.4 and 26.7 s before, and 22.8, 27.9 and 28.8 s after. Tuples and delays were not recorded.
+
+Keeping [running queries' slots](bugs/newcomers-take-slots.md) costs admissions. In one run each, against the commit before it:
+
+- Kestrel's 500 queries, in 50 requests, gave 426 whole, 73 coarse and 1 refused, where they gave 439, 61 and none.
+- On `small-calm`, 7 of 17 small newcomers were refused, where none was.

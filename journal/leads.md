@@ -77,6 +77,7 @@ Model testers and the models that made the fixes left these. None has a verdict.
 
 **Seen, but not explained**
 
+- With 400,000 bits a stage, seeds 2000135 and 2000444 of the simulator had refusals for want of registers. Those seeds were given more, and the refusals may have been needless.
 - Four of 159 timed faults gave results after 6.3 to 16.2 s, all with the store's leader failing on an overloaded machine. Two of those clusters then seemed stuck, and their logs were not kept. None of 51 further tries was late.
 - A table of 19 MB, compressed, could not be added under a quota of 64 MiB.
 - A stored query with the label `inspect_one_in` survives the upgrade, but fails when the queries are planned afresh.

@@ -9,3 +9,5 @@
 **Fix.** `node add`, and each switch as it starts, compare its links with those of the host's other members, by what the kernel says lies below them. At first only the younger of two members stayed out, so that one would go on. A new independent model tester then gave the older one the link of a younger that was running, and restarted it. Now each refuses. Core ports are left out of the comparison, and so is a tunnel that only may lie on the other link.
 
 **Test.** `LiveTest.test_two_switches_never_read_the_same_frames`. It replaces an expected failure which asked that the file be refused, the mistake of the first fix.
+
+**A restore showed it too,** to an independent model tester of the operator's tools. It brought back a switch whose link another had taken since. That is now refused, but only as the switches start, after the store was replaced. A small cluster then has no results until its file is edited.

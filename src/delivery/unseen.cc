@@ -61,7 +61,9 @@ Unseen FindUnseen(const ResultView& result,
   for (const Json& entry : result.json()["affected"]) {
     const Json reason = entry.value("reason", Json());
     if (reason == "refining" || (reason == "switch_missing" && !has_found)) continue;
-    if (!has_alert(result.KeyOf(entry["keys"]).dump())) patterns.push_back(&entry["keys"]);
+    const bool is_one_key = entry["keys"].size() == result.json()["keys"].size();
+    if (!is_one_key || !has_alert(result.KeyOf(entry["keys"]).dump()))
+      patterns.push_back(&entry["keys"]);
   }
   for (const Detail& detail : kDetails) {
     if (std::optional<Json> list = ListIn(detail, patterns))

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "control/test_support.h"
 #include "delivery/alerts.h"
 
@@ -78,6 +79,34 @@ TEST_F(UnseenTest, AGroupWithAnAlertIsSeen) {
   rows_ = {{"10.0.0.7", 5}};
   Doubt({"10.0.0.8", "10.0.1.8"});
   EXPECT_THAT(Doubt({"10.0.0.8", "10.0.1.8"}), ElementsAre("start 10.0.1.0/24"));
+}
+
+TEST_F(UnseenTest, AnAlertForAnAbsentValueIsNoneForAllValues) {
+  query::Result result = control::TestResult("q", 0, {{"10.0.0.7", 5}}, {"0.0.0.0/0"});
+  result.rows[0][0] = {};
+  result.affected[0].keys.clear();
+  result.affected[0].reason = Reason::kThrottled;
+  const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
+  AdvanceAlerts(config_, "q", 0, view, alerts_);
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 1, view, alerts_),
+              ElementsAre(testing::HasSubstr("unseen")));
+}
+
+TEST_F(UnseenTest, KnownBugASuspectThatHasHadItsTurnKeepsItsAlert) {
+  std::vector<std::string> events;
+  for (Window window = 0; window < 4; ++window) {
+    query::Result result =
+        control::TestResult("q", window, {{fmt::format("10.0.0.{}", window), 5}}, {"0.0.0.0/0"});
+    result.affected[0].reason = Reason::kSwitchMissing;
+    result.affected[0].switches = {"a"};
+    result.suspects = std::exchange(result.rows, {});
+    result.suspects_over_threshold = true;
+    const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
+    std::ranges::move(AdvanceAlerts(config_, "q", window, view, alerts_),
+                      std::back_inserter(events));
+  }
+  ASSERT_THAT(events, testing::SizeIs(testing::Ge(4)));
+  KNOWN_BUG(EXPECT_THAT(events, Each(Not(testing::HasSubstr("no_longer_suspected")))));
 }
 
 TEST_F(UnseenTest, ALongListIsWidenedAndNotCut) {

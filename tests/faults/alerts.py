@@ -68,6 +68,14 @@ class _Rows:
         return frozenset(key.items()) in self.keys or bool(self._cover.narrowest(key))
 
 
+def find_disorder(events):
+    windows = [event["window"] for event in events]
+    if windows != sorted(windows):
+        yield "its events are out of window order"
+    if len({(event["id"], event["window"], event["event"]) for event in events}) < len(events):
+        yield "an event came twice"
+
+
 def find_faults(events, results):
     """`events` are in the order of delivery, and `results` are by window."""
     rows = {window: _Rows(result) for window, result in results.items()}

@@ -180,8 +180,11 @@ class Checker:
                 results[name][window] = result
         for name in events.keys() | results.keys():
             if any(version.period > 1 for version in self._history.versions.get(name, [])):
-                continue  # Its holds differ. truthfulness.py judges its events.
-            for why in alerts.find_faults(events[name], results[name]):
+                # Its holds differ, so truthfulness.py judges the rest.
+                faults = alerts.find_disorder(events[name])
+            else:
+                faults = alerts.find_faults(events[name], results[name])
+            for why in faults:
                 self._fail("wrong_alert", f"{name}: {why}")
         kinds = Counter(event["event"] for own in events.values() for event in own)
         self._figures["alert_events"] = dict(kinds) or "none recorded"

@@ -47,47 +47,70 @@ OpenAlerts UnpackStates(const std::vector<store::Entry>& states) {
   return open;
 }
 
-// Returns whether any was not yet open or owed.
-bool OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
+// A query owes one end a key at a time, all under the same labels. Others wait until those are
+// sent.
+struct Owing {
+  bool Add(const std::string& key, const delivery::Alert& alert, const std::string& labels,
+           QueryAlerts& alerts) {
+    const auto owed = alerts.owed_ends.find(key);
+    if (owed != alerts.owed_ends.end() && owed->second.first.since == alert.since) return false;
+    const std::string& theirs = alerts.owed_labels.empty() ? alerts.labels : alerts.owed_labels;
+    if (owed != alerts.owed_ends.end() || (!alerts.owed_ends.empty() && theirs != labels)) {
+      waits = true;
+      return false;
+    }
+    alerts.owed_ends.try_emplace(key, alert, "restored");
+    alerts.owed_labels = labels;
+    added = true;
+    return true;
+  }
+
   bool added = false;
+  bool waits = false;
+};
+
+Owing OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
+  Owing owing;
   for (const auto& [key, alert] : lost.by_key) {
     const auto open = alerts.by_key.find(key);
-    if (!alert.started ||
-        (open != alerts.by_key.end() && open->second.started && open->second.since == alert.since))
-      continue;
+    const bool is_open = open != alerts.by_key.end() && open->second.started;
+    if (!alert.started || (is_open && open->second.since == alert.since)) continue;
     // Receivers have seen the backup's alert end, so it must not be the one that goes on.
-    if (open != alerts.by_key.end() && open->second.started && open->second.since < alert.since) {
-      added = true;
+    if (is_open && open->second.since < alert.since) {
+      if (!owing.Add(key, open->second, alerts.labels, alerts)) continue;
       if (alerts.labels == lost.labels) {
-        alerts.owed_ends.try_emplace(key, std::exchange(open->second, alert), "restored");
-        alerts.owed_labels = lost.labels;
+        open->second = alert;
         continue;
       }
       alerts.by_key.erase(open);
     }
-    added |= alerts.owed_ends.try_emplace(key, alert, "restored").second;
-    alerts.owed_labels = lost.labels;
+    if (!owing.Add(key, alert, lost.labels, alerts)) continue;
     if (!alerts.by_key.empty()) continue;
     alerts.version = lost.version;
     alerts.labels = lost.labels;
     // If the query is gone, this dates the `end` after the `start`.
     alerts.period_since = std::max(alerts.period_since, std::min(alert.announced, present));
   }
-  return added;
+  return owing;
 }
 
-// As many as fit. Writing the alerter's cursor makes it read the states again.
-store::Txn OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read, Window present) {
+// As many as fit and need not wait, or nothing once none is left. Writing the alerter's cursor
+// makes it read the states again.
+std::optional<store::Txn> OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read,
+                                   Window present) {
   OpenAlerts open = UnpackStates(StatesIn(read));
   store::Txn txn;
   size_t bytes = 0;
+  bool waits = false;
   for (const auto& [query, lost] : orphans) {
     if (bytes > store::kMaxTxnBytes / 2 || txn.then.size() > store::kMaxTxnOperations / 2) break;
-    if (!OweEnds(lost, present, open[query])) continue;
+    const Owing owing = OweEnds(lost, present, open[query]);
+    waits |= owing.waits;
+    if (!owing.added) continue;
     txn.then.push_back(store::Put(StateKeyOf(query), control::PackRecord(open[query])));
     bytes += txn.then.back().value.size();
   }
-  if (txn.then.empty()) return txn;
+  if (txn.then.empty()) return waits ? std::optional(txn) : std::nullopt;
   const store::Entry& cursor = read.entries[kAlerterCursor].at(0);
   txn.conditions = {store::UnchangedSince({cursor.key}, read.revision),
                     store::UnchangedSince({delivery::kDrainAlertsKey}, read.revision)};
@@ -195,15 +218,16 @@ void AlertLedger::EndOrphans(const store::TxnResult& read) {
   busy_ = true;
   if (!searched_ && earliest != kNever) return SearchHistory(HistoryCursor::Of(earliest, kNever));
   const Window present = context_.WindowAt(context_.environment.Now());
-  context_.Compute(std::bind_front(OwingTxn, orphans_, read, present), [this](store::Txn txn) {
-    if (txn.then.empty()) {
-      orphans_.clear();
+  const auto write = [this](std::optional<store::Txn> txn) {
+    if (!txn) orphans_.clear();
+    if (!txn || txn->then.empty()) {
       busy_ = false;
     } else {
-      context_.store.Run(std::move(txn),
+      context_.store.Run(*std::move(txn),
                          [this](const auto& /*seen_at_the_next_look*/) { busy_ = false; });
     }
-  });
+  };
+  context_.Compute(std::bind_front(OwingTxn, orphans_, read, present), write);
 }
 
 }  // namespace needlepoint::archive

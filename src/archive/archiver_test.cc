@@ -611,6 +611,39 @@ TEST_F(RestoredTest, ASecondAttackOnAVictimKeepsItsAlertThoughTheBackupHasTheFir
   EXPECT_THAT(ended, testing::ElementsAre(kFirst, second));
 }
 
+TEST_F(RestoredTest, AfterAnEditOfLabelsBothAlertsEndUnderTheirOwnAndANewOneStarts) {
+  Start();
+  Change(control::TestChange(control::TestSource("a")));
+  labels_["team"] = "old";
+  attacked_ = true;
+  Play(5);
+  const Backup backup = TakeBackup();
+  attacked_ = false;
+  Play(40);
+  const Window second = next_;
+  labels_["team"] = "new";
+  attacked_ = true;
+  Play(3);
+  labels_["team"] = "old";
+  Restore(backup);
+  Play(15);
+  attacked_ = false;
+  const Window over = next_;
+  Play(30);
+  std::map<Window, Lines> courses;
+  for (const std::string& line : Committed("", second)) {
+    const auto event = nlohmann::json::parse(line);
+    if (event["event"] == "update" || line.find("192.0.2.1") == std::string::npos) continue;
+    const std::string what = event.value("reason", "start");
+    courses[event["since_window"]].push_back(what + ' ' + event["labels"].value("team", ""));
+    EXPECT_EQ(event["window"] >= over, what == "cleared");
+  }
+  EXPECT_THAT(courses, testing::ElementsAre(
+                           testing::Pair(kFirst, Lines{"restored old"}),
+                           testing::Pair(second, Lines{"restored new"}),
+                           testing::Pair(testing::Gt(second), Lines{"start old", "cleared old"})));
+}
+
 TEST_F(RestoredTest, ADrainThatBeganSinceTheBackupGetsAnEnd) {
   cluster_.config.drain_after = 3'600 * kSecond;
   Start();

@@ -58,6 +58,7 @@ class ArchivesTest : public planner::PlannersTest {
     query::Result result =
         control::TestResult(name, window, rows, Lines(dice_.Percent(10), "192.0.2.0/24"));
     result.start = window * kLength;
+    result.labels = labels_;
     return result;
   }
 
@@ -172,6 +173,7 @@ class ArchivesTest : public planner::PlannersTest {
   std::function<void(const absl::Status&)> on_gap_;  // For Watch.
   int64_t most_rows_ = 3;
   bool attacked_ = false;
+  std::map<std::string, std::string> labels_;
   Window next_ = kFirst;
   std::map<std::pair<Window, std::string>, Lines> results_;
   std::map<std::pair<Window, std::string>, Lines> events_;

@@ -54,6 +54,7 @@ struct AllocatedQuery {
   std::optional<bool> on_trial;        // Set only if so, and from level 2; see trials.h.
   std::optional<plan::Past> past;
   std::optional<std::vector<plan::FormerTables>> former_tables;
+  std::optional<int64_t> most_reserved;  // Set once its reservation has shrunk, from level 2.
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }

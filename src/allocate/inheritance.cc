@@ -50,6 +50,7 @@ void Inherit(const AllocatedQuery& running, const Network& network, AllocatedQue
   };
   next.reservation = carried(running.reservation);
   next.expected_tuples = carried(running.expected_tuples);
+  next.most_reserved = running.most_reserved;
   next.on_trial = running.on_trial;
 }
 

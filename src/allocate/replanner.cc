@@ -21,6 +21,7 @@ constexpr int64_t kRegisterGrowthPercent = 65;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
 constexpr int64_t kTemperedGrowth = 2;
 constexpr int64_t kModestAmount = 128;
+constexpr uint32_t kMostReservedLevel = 2;  // Earlier releases cannot read `most_reserved`.
 
 // In a surge, this many queries' traffic grows so many times at once, though most queries' does
 // not. If it goes on for longer, it is the new normal.
@@ -276,6 +277,9 @@ std::vector<AllocatedQuery> Replanner::Grown(const Allocation& plan,
     AllocatedQuery& query = queries[revisions[i].index];
     query = i < count && !before.IsLate() ? revised : WithinNeeds(revised, before);
     query.reservation = std::min(revised.reservation, before.reservation);
+    if (query.reservation < before.reservation && !before.IsLate() &&
+        plan.members.level >= kMostReservedLevel)
+      query.most_reserved = std::max(before.most_reserved.value_or(0), before.reservation);
   }
   return queries;
 }
@@ -296,8 +300,8 @@ bool Replanner::ApplyRooms(std::vector<Revised> revisions, Allocation& plan) con
 }
 
 // A reservation grows as if no later query had come, so that it regains what those were given
-// during a lull. But it never takes what they hold. Where there is too little, the queries have
-// equal shares.
+// during a lull. Beyond the most that it has had, it never takes what they hold; a plan that cannot
+// record that favours the older query. Where there is too little, the queries have equal shares.
 void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& plan) const {
   const Config& config = network_.config;
   const auto lack = [&](const Revised& one) {
@@ -309,13 +313,19 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& pl
                 [&](const Revised& one) { return one.revision.query.on_trial || lack(one) <= 0; });
   std::ranges::stable_sort(revisions, {}, lack);
   auto waiting = std::ssize(revisions);
+  const auto share_of = [&](const Ledger& ledger) {
+    return (ledger.left() - CapacityOf(config).margin) / waiting;
+  };
   for (const Revised& one : revisions) {
     AllocatedQuery& query = plan.queries[one.index];
-    const int64_t left =
-        std::min(Ledger::OfReservations(plan.queries, config, query.admission).left(),
-                 Ledger::OfGuarantees(plan.queries, config).left()) -
-        CapacityOf(config).margin;
-    query.reservation += std::max<int64_t>(0, std::min(lack(one), left / waiting--));
+    const int64_t regained = plan.members.level < kMostReservedLevel
+                                 ? lack(one)
+                                 : query.most_reserved.value_or(0) - query.reservation;
+    const int64_t more = std::min(
+        {lack(one), share_of(Ledger::OfReservations(plan.queries, config, query.admission)),
+         std::max(regained, share_of(Ledger::OfGuarantees(plan.queries, config)))});
+    query.reservation += std::max<int64_t>(0, more);
+    --waiting;
   }
 }
 

@@ -99,6 +99,25 @@ TEST_F(ReservationsTest, AQueryRegainsWhatLaterOnesTookInALull) {
   EXPECT_EQ(WholeLater(), 10);
 }
 
+TEST_F(ReservationsTest, TheOldestRegainsItsReservationWhileNewerOnesAreWithheld) {
+  const auto set_share = [&](int64_t share) {
+    plan_.members.share = share;
+    plan_ = planner_->Admit(plan_, {}, window_).plan;
+  };
+  set_share(20'000);
+  AddLater(10);
+  Run(40, Exact(kOldTuples), Exact(600));
+  set_share(4'000);
+  ASSERT_GT(plan_.queries.back().withheld, 0);
+  for (const bool edited : {false, true}) {
+    Run(40, Exact(0), Exact(600));
+    ASSERT_LT(Old().reservation, 100);
+    if (edited) Add(Hosts("old", 10));
+    Run(40, Exact(kOldTuples), Exact(600));
+    EXPECT_GE(Old().reservation, kOldTuples) << edited;
+  }
+}
+
 TEST_F(ReservationsTest, EditsOfOlderQueriesLeaveALaterOneItsReservation) {
   Run(40, Exact(0));
   AddLater(8);

@@ -1,2 +1,2 @@
 needlepoint_module(control USES allocate timekeeping)
-target_link_libraries(control_test np_planner)
+target_link_libraries(control_test np_planner np_traffic)

@@ -39,6 +39,7 @@ void CarryOver(const Snapshot& base, Allocation& plan) {
       if (old.name != query.name || old.version != query.version) continue;
       query.past = old.past;
       query.on_trial = old.on_trial;
+      query.most_reserved = old.most_reserved;
       query.admission = old.admission;
       if (old.split.leaves.size() != query.split.leaves.size() ||
           wire::Encode(old.split.steps) != wire::Encode(query.split.steps))
@@ -85,15 +86,28 @@ class Generations {
   std::map<allocate::Seniority, std::vector<Catalog::Query>> ranked_;
 };
 
+// Plans the first `count` generations. The late ones share what the others leave, unless one would
+// then fail.
+Rebuilt PlanTogether(allocate::Planner& planner, const Generations& generations, size_t count,
+                     const std::map<std::string, std::string>& left_out, uint64_t secret,
+                     Window from) {
+  const Catalog all = generations.First(count, left_out);
+  if (const size_t guaranteed = generations.Guaranteed(); guaranteed < count) {
+    Rebuilt rebuilt = PlanStanding(planner, generations.First(guaranteed, left_out), secret);
+    if (rebuilt.failures.empty()) PlanRest(planner, all, from, rebuilt);
+    if (rebuilt.failures.empty()) return rebuilt;
+  }
+  return PlanStanding(planner, all, secret);
+}
+
 // Queries that are sized together need less room, but there the cheapest win and not the oldest. So
 // only the oldest that all fit are planned like that, and the others then come in their turn.
 Rebuilt PlanByAge(allocate::Planner& planner, const Generations& generations, uint64_t secret,
                   Window from) {
-  const size_t guaranteed = generations.Guaranteed();
-  const Catalog all = generations.First(guaranteed, {});
-  Rebuilt rebuilt = PlanStanding(planner, all, secret);
-  size_t planned = guaranteed;
-  if (!rebuilt.failures.empty() && guaranteed > 1) {
+  size_t planned = generations.size();
+  const Catalog all = generations.First(planned, {});
+  Rebuilt rebuilt = PlanTogether(planner, generations, planned, {}, secret, from);
+  if (!rebuilt.failures.empty() && planned > 1) {
     std::map<std::string, std::string> hopeless;  // They fail even alone.
     for (const Catalog::Query& query : all.queries) {
       if (!rebuilt.failures.contains(query.text)) continue;
@@ -101,8 +115,8 @@ Rebuilt PlanByAge(allocate::Planner& planner, const Generations& generations, ui
       hopeless.merge(PlanStanding(planner, alone, secret).failures);
     }
     rebuilt = PlanStanding(planner, generations.First(0, {}), secret);
-    planned = allocate::MostThatFit(guaranteed, [&](size_t count) {
-      Rebuilt tried = PlanStanding(planner, generations.First(count, hopeless), secret);
+    planned = allocate::MostThatFit(generations.size(), [&](size_t count) {
+      Rebuilt tried = PlanTogether(planner, generations, count, hopeless, secret, from);
       if (!tried.failures.empty()) return false;
       rebuilt = std::move(tried);
       return true;

@@ -196,6 +196,30 @@ class LongWindowsTest(ClusterTestCase):
             self.assertEqual(counted([result]), counted(shorts))
         self.assertGreaterEqual(counted([result]), counted(shorts))
 
+    def up_at_the_start_of_a_long_window(self):
+        queries = """
+            query long every 24s { packets | reduce n = count() by switch }
+            query short { packets | reduce n = count() }"""
+        scenario = 'window = "500ms"\nnetwork = {switches = 2, packets_per_second = 2_000}'
+        inputs = ["--scenario", self.write("s.toml", scenario), "--first-window", 2 * START]
+        self.succeed("up", *inputs, "--windows=1000", "--queries", self.write("q.npq", queries))
+        self.succeed("watch", "short", "--count=1")
+
+    def test_a_drain_names_the_end_of_the_open_long_window(self):
+        self.up_at_the_start_of_a_long_window()
+        answer = self.succeed("drain", "switch-1")
+        first, until = map(int, re.findall(r"window (\d+)", answer))
+        self.assertEqual(until, (first - 1) // 48 * 48 + 47)
+
+    def test_a_removed_switch_exits_after_the_open_long_window(self):
+        self.up_at_the_start_of_a_long_window()
+        (pid,) = (p["pid"] for p in self.processes("switch") if p["id"] == "switch-1")
+        answer = self.succeed("node", "rm", "switch", "switch-1")
+        gone = int(re.search(r"from window (\d+)", answer)[1])
+        result = self.result("long", gone - 1)
+        self.assertIn("switch-1", [row["switch"] for row in result["rows"]])
+        eventually(lambda: pid not in processes_using(self.dir))
+
     def test_a_removed_switch_stays_for_a_long_previous(self):
         queries = """
             query q every 10m { let x = packets | reduce n = count(); previous(x) }

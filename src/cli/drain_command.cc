@@ -1,5 +1,8 @@
 #include <absl/strings/str_join.h>
 
+#include <cmath>
+
+#include "base/period.h"
 #include "cli/remote.h"
 
 namespace needlepoint::cli {
@@ -10,8 +13,20 @@ struct DrainOptions {
   api::ChangeRequest request;
 };
 
+absl::StatusOr<std::vector<Period>> PeriodsOfQueries(api::Client& client) {
+  NP_ASSIGN_OR_RETURN(const api::Json status, client.Get({"status"}));
+  NP_ASSIGN_OR_RETURN(const api::Json list, client.Get({"queries"}));
+  const double window = status.at("window_seconds");
+  std::vector<Period> periods;
+  for (const api::Json& query : list.at("queries"))
+    periods.push_back({std::llround(query.value("seconds", window) / window)});
+  return periods;
+}
+
 absl::Status Drain(const DrainOptions& options) {
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  // First, so that no failure can follow the change.
+  NP_ASSIGN_OR_RETURN(const std::vector<Period> periods, PeriodsOfQueries(*client));
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(options.request));
   const auto& [drain, undrain] = std::tie(options.request.drain, options.request.undrain);
   if (options.remote.json) {
@@ -22,9 +37,11 @@ absl::Status Drain(const DrainOptions& options) {
     return Print(
         fmt::format("{}: in service from window {}\n", absl::StrJoin(undrain, ", "), answer.from));
   }
+  Window needed = answer.from - 1;
+  for (const Period period : periods) needed = std::max(needed, period.LastOf(answer.from - 1));
   return Print(
       fmt::format("{}: drained from window {}; keep it running until window {} has its results\n",
-                  absl::StrJoin(drain, ", "), answer.from, answer.from - 1));
+                  absl::StrJoin(drain, ", "), answer.from, needed));
 }
 
 void AddDrainVerb(CLI::App& program, const std::string& name, const std::string& description,

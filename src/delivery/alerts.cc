@@ -104,6 +104,10 @@ class Step {
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
+    // An alert that begins now may rest on what a switch counted before its drain.
+    for (auto& [name, since] : alerts_.drained_since) {
+      if (since == window_ && !result.WhollyDrained().contains(name)) ++since;
+    }
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
@@ -471,8 +475,9 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   if (std::exchange(alerts.version, result.Version()) != result.Version()) {
     for (auto& [key, alert] : alerts.by_key) alert.of_earlier_version = true;
   }
+  const Period period = Period::Of(alerts.own_window, config.window_length);
   for (auto& [key, alert] : alerts.by_key)
-    alert.behind_drain |= alert.course.window < circumstances.last_removal;
+    alert.behind_drain |= period.FirstOf(alert.course.window) < circumstances.last_removal;
   alerts.labels = result.Labels().dump();
   if (std::exchange(alerts.own_window, result.Length()) != result.Length())
     alerts.period_since = window;

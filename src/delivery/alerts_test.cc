@@ -415,6 +415,34 @@ TEST_F(AlertRulesTest, ADrainSinceAnAlertBeganKeepsItFromClearing) {
   EXPECT_EQ(Take(drained(5, {})), (Counts{{"cleared", 1}}));
 }
 
+TEST_F(AlertRulesTest, AKeyIsNotClearedIfASwitchWasRemovedInItsLastLongWindow) {
+  config_.alert_end_hold = 0;
+  for (const auto& [removal, reason] :
+       {std::pair(11, "switch_drained"), std::pair(10, "cleared")}) {
+    const auto take = [&](query::Result result) {
+      result.length = 10 * config_.window_length;
+      return AdvanceAlerts(config_, "q", result.window, View(result), alerts_,
+                           {.last_removal = removal});
+    };
+    ASSERT_EQ(take(control::TestResult("q", 19, kFlood)).size(), 1);
+    EXPECT_THAT(take(control::TestResult("q", 29)), ElementsAre(testing::HasSubstr(reason)));
+  }
+}
+
+TEST_F(AlertRulesTest, ADrainInAnAlertsFirstWindowNeitherMutesNorClearsIt) {
+  query::Result result = control::TestResult("q", 0, kFlood);
+  result.columns[0] = {"switch", Type::kText};
+  result.rows = {{std::string("a"), 100}};
+  result.drained = result.partly_drained = {"a"};
+  EXPECT_EQ(Take(result), (Counts{{"start", 1}}));
+  result.rows.clear();
+  result.partly_drained.clear();
+  result.window = 1;
+  EXPECT_THAT(Take(result), IsEmpty());
+  result.window = 2;
+  EXPECT_EQ(Take(result), (Counts{{"switch_drained", 1}}));
+}
+
 TEST_F(AlertRulesTest, ASilentPortIsSuspectedAtAMissingSwitchAndIsNoAlertAtADrainedOne) {
   for (const bool grouped : {false, true}) {
     query::Result result = Lacking({"a"}, 0);

@@ -163,6 +163,10 @@ ResultView::ResultView(Json json) : json_(std::move(json)) {
   for (const Json& name : json_.value("drained", Json::array())) {
     if (name.is_string()) drained_.insert(name.get<std::string>());
   }
+  wholly_drained_ = drained_;
+  for (const Json& name : json_.value("partly_drained", Json::array())) {
+    if (name.is_string()) wholly_drained_.erase(name.get<std::string>());
+  }
   if (Suspects().empty() || !Suspects().front().contains(kSwitchColumn)) return;
   const std::set<std::string> missing = MissingSwitches();
   for (const Json& row : Suspects()) {
@@ -174,7 +178,7 @@ ResultView::ResultView(Json json) : json_(std::move(json)) {
 }
 
 bool ResultView::IsOfDrainedSwitch(const Json& row) const {
-  return !drained_.empty() && IsAtOneOf(drained_, row);
+  return !wholly_drained_.empty() && IsAtOneOf(wholly_drained_, row);
 }
 
 const Json& ResultView::AlarmingSuspects() const {

@@ -42,6 +42,7 @@ class ResultView {
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
+  const std::set<std::string>& WhollyDrained() const { return wholly_drained_; }
   // Such a row comes only from the lack of that switch's packets.
   bool IsOfDrainedSwitch(const Json& row) const;
   int64_t Version() const { return json_.value("version", int64_t{0}); }
@@ -80,6 +81,7 @@ class ResultView {
 
   Json json_;
   std::set<std::string> drained_;
+  std::set<std::string> wholly_drained_;
   Json silent_suspects_ = Json::array();
   std::vector<query::Column> columns_;
 };

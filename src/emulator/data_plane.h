@@ -71,8 +71,8 @@ class DataPlane {
   // Stages a program for the next Begin. Refuses one that breaks a limit, and keeps the old one.
   virtual absl::Status Install(std::shared_ptr<const program::Program> program) = 0;
 
-  // Called after Install: the windows in which the switch is a member, by that program's plan. Long
-  // tables count only in those.
+  // Called after Install: the windows in which the switch is in service, by that program's plan.
+  // Long tables count only in those.
   using Serves = std::function<bool(Window)>;
   virtual void SetMembership(const Serves& /*serves*/) {}
 

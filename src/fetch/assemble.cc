@@ -135,13 +135,28 @@ class Assembly {
     outcome.kept = TakeKept(seen, bounded);
     outcome.result = Describe(seen, bounded, max_rows);
     outcome.result.window = setup_.window;
-    for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
-      if (setup_.drained[s]) outcome.result.drained.push_back(setup_.topology->switches[s].name);
-    }
+    NameDrained(outcome.result);
     return outcome;
   }
 
  private:
+  // A switch that has moved in a long window has several ids.
+  void NameDrained(query::Result& result) const {
+    const auto& switches = setup_.topology->switches;
+    for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
+      if (setup_.drained[s] && std::ranges::count(result.drained, switches[s].name) == 0)
+        result.drained.push_back(switches[s].name);
+    }
+    if (!query_.period.IsLong()) return;
+    const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
+    for (const std::string& name : result.drained) {
+      bool counts = false;
+      for (uint32_t s = 0; s < outsiders.size(); ++s)
+        counts |= !outsiders[s] && switches[s].name == name;
+      if (counts) result.partly_drained.push_back(name);
+    }
+  }
+
   // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.
   bounds::Relation Answer(bool bounded) const {
     bounds::Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,

@@ -22,7 +22,8 @@ struct Layout {
   std::shared_ptr<const bounds::SplitQuery> query;
   std::vector<bool> outsiders;  // By switch, or empty: drained, or no member, in all of it.
   bool before_start = false;    // The window is earlier than the timeline's first.
-  // For each switch that was a member in only a part of a long window: see program::MarkOfAbsence.
+  // For each switch that was in service in only a part of a long window: see
+  // program::MarkOfAbsence.
   std::map<uint32_t, uint64_t> absences;
   bool unknown = false;  // It has no program, as a replay skipped it, but it may have had packets.
 
@@ -40,7 +41,8 @@ struct RunSetup {
   Window window = 0;
   // By lag, from 0 to the query's lookback. No program: the window lies outside the timeline.
   std::vector<Layout> layouts;
-  // By switch, or empty: at the close. A long window leaves out only its layout's outsiders.
+  // By switch, or empty: in any part of the window. A long window leaves out only its layout's
+  // outsiders.
   std::vector<bool> drained;
   bool coarse = false;  // Admitted at coarser refinement.
   // The node cannot afford a summary from every switch for all its queries at once.

@@ -18,7 +18,8 @@ constexpr Nanos kSeatNoticeGap = 15 * kSecond;
 constexpr Nanos kSeatCheckPeriod = 500 * kMillisecond;
 constexpr uint32_t kServedSignLevel = 2;
 constexpr Nanos kDialTimeout = 2 * kSecond;
-constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
+constexpr Window kWindowsToReseat = 3;   // A change that is not scheduled starts within so many.
+constexpr Window kWindowsToBeRead = 20;  // About as long as a plan outlives its windows.
 constexpr Nanos kTimeToReseat =
     2 * kSecond;  // To notice that it is due, start again and load a plan.
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
@@ -136,7 +137,17 @@ void EnrollIfDue(Participant& self, const deploy::SwitchEntry& entry,
 // A node that starts after its removal stays, or its supervisor would start it for ever.
 class Retirement {
  public:
-  // Planners delete a plan only when no result can need its windows, but for a long `previous`.
+  // What an earlier program needed still holds, as the latest plan may not have begun yet.
+  bool AwaitsLongWindows(const plan::Member& member, const program::Program& program, Window now) {
+    if (!member.IsRemoved() || member.terms.empty()) return false;
+    const Window left = member.terms.back().last;
+    if (const Window read = program::LastToRead(program, left); read > left)
+      needed_until_ = std::max(needed_until_, read + kWindowsToBeRead);
+    was_needed_ |= now < needed_until_;
+    return now < needed_until_;
+  }
+
+  // Planners delete a plan only when no result can need its windows, but for a long one.
   void Check(runtime::EventLoop& loop, const plan::Member& member, Window oldest_plan) {
     if (!member.IsRemoved() || member.ServesFrom(oldest_plan)) {
       was_needed_ = true;
@@ -148,6 +159,7 @@ class Retirement {
   }
 
  private:
+  Window needed_until_ = 0;
   bool was_needed_ = false;
   bool warned_ = false;
 };
@@ -353,8 +365,10 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
     const bool start_moved = origin.first_window != self.start().first_window;
     if (start_moved || IsDueToReseat(self, entry, id, plans))
       return self.loop().Stop(absl::AbortedError(kReseated));
-    retirement->Check(self.loop(), plan->members.switches[id],
-                      plans.FirstFrom() - program::WindowsKept(plan->program));
+    const plan::Member& member = plan->members.switches[id];
+    const Window now = WindowOf(self.loop().Now(), self.cluster().config.window_length);
+    if (!retirement->AwaitsLongWindows(member, plan->program, now))
+      retirement->Check(self.loop(), member, plans.FirstFrom());
   });
 }
 

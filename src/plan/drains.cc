@@ -40,26 +40,38 @@ std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members,
   return drains;
 }
 
-bool CountsIn(const std::vector<Drain>& drains, const Members& members, uint32_t id, Window first,
-              Window last) {
-  const Member& member = members.switches[id];
+Member InService(const std::vector<Drain>& drains, const Members& members, uint32_t id) {
+  Member rest{.terms = {}};
+  if (id >= members.switches.size()) return rest;
   const std::string& name = members.topology.switches[id].name;
-  for (const Drain& drain : std::ranges::equal_range(drains, name, std::less(), &Drain::name)) {
-    if (drain.last < first || drain.first > last) continue;
-    if (drain.first > first && member.ServesIn(first, drain.first - 1)) return true;
-    if (drain.last >= last) return false;
-    first = drain.last + 1;
+  for (Member::Term term : members.switches[id].terms) {
+    bool remains = true;
+    for (const Drain& drain : std::ranges::equal_range(drains, name, std::less(), &Drain::name)) {
+      if (drain.last < term.first || drain.first > term.last) continue;
+      if (drain.first > term.first) rest.terms.push_back({term.first, drain.first - 1});
+      remains = drain.last < term.last;
+      if (!remains) break;
+      term.first = drain.last + 1;
+    }
+    if (remains) rest.terms.push_back(term);
   }
-  return member.ServesIn(first, last);
+  return rest;
 }
 
 std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
-                                Window window) {
+                                Window last, int64_t windows) {
   if (drains.empty()) return {};
-  std::vector<uint32_t> ids = members.SwitchesIn(window);
-  std::erase_if(ids, [&](uint32_t id) {
-    return !IsDrained(drains, members.topology.switches[id].name, window);
-  });
+  std::vector<uint32_t> ids;
+  for (uint32_t id = 0; id < members.switches.size(); ++id) {
+    const auto applies = [&](const Drain& drain) {
+      const Window from = std::max(drain.first, last - windows + 1);
+      const Window to = std::min(drain.last, last);
+      return from <= to && members.switches[id].ServesIn(from, to);
+    };
+    const std::string& name = members.topology.switches[id].name;
+    const auto own = std::ranges::equal_range(drains, name, std::less(), &Drain::name);
+    if (std::ranges::any_of(own, applies)) ids.push_back(id);
+  }
   return ids;
 }
 

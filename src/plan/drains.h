@@ -8,13 +8,8 @@
 
 namespace needlepoint::plan {
 
-// By name, so that it follows a switch that moves. Lists of them are in order.
-struct Drain {
-  std::string name;
-  Window first = 0;  // 0 once it is in force in the earliest window that its plan reads.
-  Window last = kNever;
-  auto operator<=>(const Drain&) const = default;
-};
+// From this level on, switches hear of drains, and leave drained windows out of their long tables.
+inline constexpr uint32_t kHeardDrainLevel = 2;
 
 bool IsDrained(const std::vector<Drain>& drains, std::string_view name, Window window);
 bool HasDrain(const std::vector<Drain>& drains, std::string_view name, Window from);  // Or later.
@@ -27,13 +22,13 @@ void SetDrained(std::vector<Drain>& drains, const std::string& name, bool draine
 std::vector<Drain> DrainsFrom(std::vector<Drain> drains, const Members& members, Window from,
                               int64_t lookback);
 
-// Whether the switch is a member, and not drained, in any of those windows. A long window counts it
-// if so, as a switch cannot take some windows' packets out of its long tables again.
-bool CountsIn(const std::vector<Drain>& drains, const Members& members, uint32_t id, Window first,
-              Window last);
+// The switch with its drains cut out of its terms. Its long tables count in the windows that
+// remain.
+Member InService(const std::vector<Drain>& drains, const Members& members, uint32_t id);
 
-// The ids of the window's members that are drained in it, in order.
+// The ids of the switches that are drained members in any of so many windows up to `last`, in
+// order.
 std::vector<uint32_t> DrainedIn(const std::vector<Drain>& drains, const Members& members,
-                                Window window);
+                                Window last, int64_t windows = 1);
 
 }  // namespace needlepoint::plan

@@ -31,6 +31,14 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// By name, so that it follows a switch that moves. Lists of them are in order.
+struct Drain {
+  std::string name;
+  Window first = 0;  // 0 once it is in force in the earliest window that its plan reads.
+  Window last = kNever;
+  auto operator<=>(const Drain&) const = default;
+};
+
 inline constexpr uint32_t kShareLevel = 2;
 
 // A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
@@ -42,6 +50,8 @@ struct Members {
   uint32_t level = 1;  // Of the protocol that they all speak.
   // Tuples a second for each stream node, from kShareLevel on. Without it, each node's file says.
   std::optional<int64_t> share;
+  std::optional<std::vector<Drain>>
+      drains;  // Only in the bytes that switches get: see Plan::drains.
 
   // The ids of those that serve in the window, in order.
   std::vector<uint32_t> SwitchesIn(Window window) const;

@@ -52,11 +52,11 @@ Program Together(const std::vector<Program>& long_tables) {
   return all;
 }
 
-int64_t WindowsKept(const Program& program) {
-  int64_t windows = 0;
+Window LastToRead(const Program& program, Window window) {
+  Window last = window;
   for (const Table& table : program.tables)
-    windows = std::max<int64_t>(windows, table.periods_kept * table.period.windows);
-  return windows;
+    last = std::max(last, table.period.LastOf(window) + table.periods_kept * table.period.windows);
+  return last;
 }
 
 uint64_t MarkOfAbsence(Window window) { return wire::Fingerprint(window); }

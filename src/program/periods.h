@@ -15,12 +15,12 @@ std::shared_ptr<const Program> TablesOf(Period period, std::shared_ptr<const Pro
 std::vector<Program> LongTablesOf(const Program& program);
 Program Together(const std::vector<Program>& long_tables);
 
-// For how many windows after its period a long table may still be read.
-int64_t WindowsKept(const Program& program);
+// The last window whose result reads what the program's tables count in `window`.
+Window LastToRead(const Program& program, Window window);
 
-// A switch's long tables leave out the windows in which it is no member. A view's id for a period
-// is then XORed with this for each of them, so a switch that has counted other windows than the
-// asker means does not know the view.
+// A switch's long tables leave out the windows in which it is drained or no member. A view's id for
+// a period is then XORed with this for each of them, so a switch that has counted other windows
+// than the asker means does not know the view.
 uint64_t MarkOfAbsence(Window window);
 
 // What a long table has to itself of the rates that a switch's tables share.

@@ -144,6 +144,7 @@ Result ReadResult(const Json& json, const Columns& columns) {
           "it lacks its `suspects`");
   result.partial = ReadNames(json, "partial");
   result.drained = ReadNames(json, "drained");
+  result.partly_drained = ReadNames(json, "partly_drained");
   return result;
 }
 

@@ -128,6 +128,7 @@ std::string FormatResult(const Result& result) {
   if (!result.partial.empty()) json["partial"] = NamesJson(result.partial);
   if (!result.missing_earlier.empty()) json["missing_earlier"] = NamesJson(result.missing_earlier);
   if (!result.drained.empty()) json["drained"] = NamesJson(result.drained);
+  if (!result.partly_drained.empty()) json["partly_drained"] = NamesJson(result.partly_drained);
   return json.dump();
 }
 

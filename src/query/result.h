@@ -60,6 +60,7 @@ struct Result {
   std::vector<std::string> drained;
   Nanos length = 0;                          // Only with `every`.
   std::vector<std::string> missing_earlier;  // Missing switches that only `earlier` lacks.
+  std::vector<std::string> partly_drained;  // Drained switches that count for a part of the window.
 };
 
 std::string_view ReasonName(Reason reason);

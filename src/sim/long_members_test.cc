@@ -15,6 +15,7 @@ class LongMembersTest : public PastTest {
       "query before every 30s { let x = packets | reduce n = count(); previous(x) }";
 
   LongMembersTest() {
+    workload_.level = plan::kHeardDrainLevel;
     Send(1, 0, 29);
     for (Window w = 0; w < 30; ++w) {
       workload_.packets.push_back(workload_.packets[3 * w]);
@@ -90,16 +91,59 @@ TEST_F(LongMembersTest, ASwitchThatHearsLateOfItsRemovalIsMissing) {
   EXPECT_EQ(Results()[9]["affected"][0]["switches"], json::array({"s0"}));
 }
 
-TEST_F(LongMembersTest, ADrainLeavesASwitchOutOfTheWindowsThatItCoversWholly) {
+TEST_F(LongMembersTest, ASwitchCountsUntilItIsDrained) {
   Start(kCounts);
   RunInto(3);
   Submit({.drain = {"s0"}});
   RunInto(6);
   Submit({.changes = {{"short"}}});  // A later plan must still know when the drain began.
   RunInto(21);
-  ExpectFirstWindowIsExactly(30);
+  ASSERT_EQ(Count("short", 5), 2);
+  ExpectFirstWindowIsExactly(ShortCounts(0, 4) + 10);
   EXPECT_EQ(Count("q", 19), 20);
   for (const Window w : {9, 19}) EXPECT_EQ(Results()[w]["drained"], json::array({"s0"}));
+  EXPECT_EQ(Results()[9]["partly_drained"], json::array({"s0"}));
+  EXPECT_FALSE(Results()[19].contains("partly_drained"));
+}
+
+TEST_F(LongMembersTest, AFailoverToADrainedSwitchCountsEachWindowOnce) {
+  Start(kCounts);
+  Submit({.drain = {"s1"}});
+  RunInto(13);
+  Submit({.drain = {"s0"}, .undrain = {"s1"}});
+  RunInto(31);
+  EXPECT_EQ(Results()[19]["status"], "exact");
+  EXPECT_EQ(Results()[19]["drained"], json::array({"s0", "s1"}));
+  EXPECT_EQ(Count("q", 19), 20);
+  EXPECT_EQ(Count("before", 29), 20);
+}
+
+TEST_F(LongMembersTest, ASwitchThatWasDownOnlyWhileDrainedLacksNothing) {
+  Start(kCounts);
+  Submit({.drain = {"s0"}});
+  RunInto(11);
+  world_->Kill({Role::kSwitch, 0});
+  RunInto(12);
+  world_->Boot({Role::kSwitch, 0});
+  RunInto(15);
+  Submit({.undrain = {"s0"}});
+  RunInto(21);
+  EXPECT_EQ(Results()[19]["status"], "exact");
+  EXPECT_EQ(Count("q", 19), ShortCounts(10, 19));
+}
+
+TEST_F(LongMembersTest, InAnUpgradeADrainAtTheCloseDecidesAndASwitchThatLeftIsMissing) {
+  workload_.level = 1;
+  Start(kCounts);
+  RunInto(3);
+  Submit({.drain = {"s0"}});
+  RunInto(13);
+  Remove("s0");
+  RunInto(21);
+  ExpectFirstWindowIsExactly(20);
+  EXPECT_EQ(Results()[9]["drained"], json::array({"s0"}));
+  EXPECT_EQ(Count("q", 19), 20);
+  EXPECT_EQ(Results()[19]["affected"][0]["switches"], json::array({"s0"}));
 }
 
 TEST_F(LongMembersTest, ADrainDoesNotHideThatEarlierCountsAreLost) {

@@ -20,6 +20,7 @@ constexpr int64_t kBitsForEveryLongQuery = 2'000'000;  // They share no tables.
 void Mix(Workload& workload) {
   Config& config = workload.cluster.config;
   workload.archives = true;
+  workload.level = plan::kHeardDrainLevel;
   config.retention = kMixedRetention * kWindowLength;
   if (!workload.tight) config.limits.register_bits_per_stage = kBitsForEveryLongQuery;
 }

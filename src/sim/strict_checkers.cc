@@ -55,7 +55,7 @@ class StrictChecker {
     if (!result.ok()) return;
     const reference::Assignment& version = VersionOf(truth->second, promised_);
     CheckArrival(slot);
-    CheckDrains(slot, *result);
+    CheckDrains(slot, *result, query::PeriodOf(version.query, kWindowLength));
     CheckBlame(slot, *result, version.query);
     CheckSuspects(slot, *result, version);
     if (std::ranges::count(result->affected, query::Reason::kCoarse, &query::Affected::reason) >
@@ -71,9 +71,12 @@ class StrictChecker {
       Fail(Promise::kOneResultPerWindow, slot, "reached no reader within two windows");
   }
 
-  void CheckDrains(const Slot& slot, const query::Result& result) {
+  void CheckDrains(const Slot& slot, const query::Result& result, Period period) {
     if (!result.drained.empty()) ++counters_["results with a switch drained"];
-    if (std::set(result.drained.begin(), result.drained.end()) != DrainedIn(history_, slot.second))
+    std::set<std::string> due;
+    for (Window window = period.FirstOf(slot.second); window <= slot.second; ++window)
+      due.merge(DrainedIn(history_, window));
+    if (std::set(result.drained.begin(), result.drained.end()) != due)
       Fail(Promise::kChangesAtBoundaries, slot, "`drained` is not what was acknowledged");
   }
 

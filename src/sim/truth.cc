@@ -9,19 +9,12 @@
 namespace needlepoint::sim {
 namespace {
 
-// A drain leaves a switch out of a query's window only if it covers all of it.
-std::vector<MemoryPacket> Counted(const Workload& workload, const History& history, Period period,
+std::vector<MemoryPacket> Counted(const Workload& workload, const History& history,
                                   const std::set<std::string>& absent) {
-  std::map<std::pair<std::string, Window>, int64_t> windows_drained;  // By a period's first.
-  for (Window window = period.FirstOf(kFirstWindow); window <= kLastWindow; ++window) {
-    for (const std::string& name : DrainedIn(history, window))
-      ++windows_drained[{name, period.FirstOf(window)}];
-  }
   std::vector<MemoryPacket> packets = workload.packets;
   std::erase_if(packets, [&](const MemoryPacket& packet) {
     const std::string& name = workload.cluster.topology.switches[packet.switch_index].name;
-    return absent.contains(name) ||
-           windows_drained[{name, period.FirstOf(packet.time / kWindowLength)}] == period.windows;
+    return absent.contains(name) || DrainedIn(history, packet.time / kWindowLength).contains(name);
   });
   return packets;
 }
@@ -68,22 +61,16 @@ std::set<std::string> DrainedIn(const History& history, Window window) {
 std::map<Slot, query::Result> TrueResults(const Workload& workload, const History& history,
                                           const std::vector<reference::Assignment>& assignments,
                                           const std::set<std::string>& absent) {
-  std::map<int64_t, std::vector<reference::Assignment>> by_period;
-  for (const reference::Assignment& one : assignments)
-    by_period[query::PeriodOf(one.query, kWindowLength).windows].push_back(one);
   std::map<Slot, query::Result> truths;
   const auto keep = [&](query::Result truth) {
     const Slot slot{truth.query, truth.window};
     truths.emplace(slot, std::move(truth));
     return absl::OkStatus();
   };
-  for (const auto& [windows, alike] : by_period) {
-    const std::vector<MemoryPacket> packets =
-        Counted(workload, history, query::PeriodOf(alike[0].query, kWindowLength), absent);
-    Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, packets);
-    traffic.timeline.stretches = {{kFirstWindow, kLastWindow}};
-    NP_CHECK(reference::Evaluate(traffic, alike, {.threads = 1}, keep).ok());
-  }
+  const std::vector<MemoryPacket> packets = Counted(workload, history, absent);
+  Traffic traffic = MemoryTraffic(workload.cluster.topology, kWindowLength, packets);
+  traffic.timeline.stretches = {{kFirstWindow, kLastWindow}};
+  NP_CHECK(reference::Evaluate(traffic, assignments, {.threads = 1}, keep).ok());
   return truths;
 }
 

@@ -49,6 +49,7 @@ struct Workload {
   bool tight = false;       // Registers and budget are so small that the surge overruns them.
   bool spans_time = false;  // Its queries use `every` and `earlier`.
   bool archives = false;    // Its planners have disks.
+  uint32_t level = 1;       // Of the protocol, at the start.
   Window surge = 0;         // Its first.
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.

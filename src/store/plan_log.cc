@@ -113,6 +113,8 @@ void ReadPlan(std::shared_ptr<const PlanBytes> base, const Tables& tables, Store
 }
 
 PlanBytes EncodePlan(plan::Plan plan) {
+  if (plan.members.level >= plan::kHeardDrainLevel && !plan.drains.empty())
+    plan.members.drains = plan.drains;
   std::string program =
       protocol::EncodeProgram({std::exchange(plan.program, {}), std::exchange(plan.members, {})});
   return {std::move(program), proto::Encode(plan), TablesOf(plan)};
@@ -160,6 +162,7 @@ absl::Status OfAnotherRelease(const PlanHead& head) {
 absl::Status DecodeProgramPart(std::string_view bytes, plan::Plan& plan) {
   NP_ASSIGN_OR_RETURN(protocol::ProgramPart part, protocol::DecodeProgram(bytes));
   std::tie(plan.program, plan.members) = std::move(part);
+  if (auto drains = std::exchange(plan.members.drains, {})) plan.drains = std::move(*drains);
   return absl::OkStatus();
 }
 

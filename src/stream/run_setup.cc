@@ -53,14 +53,23 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   const Window first = pending.query->split.period.FirstOf(window);
   layout.unknown = !layout.program && !timeline.IsEmpty(first, window);
   const plan::Members& members = pending.plan->members;
+  const bool heard = members.level >= plan::kHeardDrainLevel;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
-    const plan::Member& member = members.switches[id];
-    const bool counts = plan::CountsIn(plan->drains, members, id, first, window);
+    std::optional<plan::Member> in_service;
+    if (heard && !plan->drains.empty()) in_service = plan::InService(plan->drains, members, id);
+    const plan::Member& member = in_service ? *in_service : members.switches[id];
+    const bool counts = member.ServesIn(first, window);
     layout.outsiders.push_back(!counts);
     if (!counts || member.ServesThroughout(first, window)) continue;
+    // An older planner forgets that a switch which has left was drained. No switch has this mark.
+    if (!heard && !member.Serves(window)) layout.absences[id] = program::MarkOfAbsence(kNever);
     for (Window one = first; one <= window; ++one) {
       if (!member.Serves(one)) layout.absences[id] ^= program::MarkOfAbsence(one);
     }
+  }
+  if (heard) return layout;
+  for (const uint32_t id : plan->DrainedIn(window)) {
+    if (id < layout.outsiders.size()) layout.outsiders[id] = true;
   }
   return layout;
 }
@@ -90,7 +99,10 @@ std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollo
       coarser->leaves[i].threshold = pending.query->fallback->at(i);
     setup.layouts[0].query = std::move(coarser);
   }
-  for (const uint32_t index : pending.plan->DrainedIn(pending.window)) {
+  const int64_t windows =
+      members.level >= plan::kHeardDrainLevel ? pending.query->split.period.windows : 1;
+  for (const uint32_t index :
+       plan::DrainedIn(pending.plan->drains, members, pending.window, windows)) {
     setup.drained.resize(members.switches.size());
     setup.drained[index] = true;
   }

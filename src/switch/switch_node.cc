@@ -279,7 +279,8 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
   const bool changes = plan != nullptr && std::exchange(offered_, plan) != plan;
   if (changes) {
     change.program = {plan, &plan->program};
-    change.serves = std::bind_front(&plan::Member::Serves, MemberOf(plan->members, index_));
+    change.serves = std::bind_front(&plan::Member::Serves,
+                                    plan::InService(plan->drains, plan->members, index_));
   }
   preparing_ = true;
   const Nanos began = environment_.Now();

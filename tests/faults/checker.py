@@ -126,6 +126,9 @@ class Checker:
     def _timed_watchers(self):
         return list(self._arrivals)
 
+    def _drained(self, name, window):
+        return sorted(self._history.drained(window))
+
     def _windows_read(self, name, window):
         """Besides the one before, which the assumptions allow for."""
         return range(window, window + 1)
@@ -201,7 +204,7 @@ class Checker:
             reasons = {entry.get("reason") for entry in entries}
             named = {f"switch/{s}" for entry in entries for s in entry.get("switches", [])}
             seen.update(reasons)
-            if (drained := result.get("drained", [])) != (due := self._history.drained(window)):
+            if (drained := sorted(result.get("drained", []))) != (due := self._drained(*key)):
                 self._fail("wrong", f"{key} leaves out {drained}, though {due} are drained")
             read = [w for w in self._windows_read(name, window) if w in windows]
             absent = set(self._history.absent_switches(window))

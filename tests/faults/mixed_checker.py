@@ -44,8 +44,12 @@ class MixedChecker(checker.Checker):
                 answer = probe.answer(self._counts, window, self._left_out, since)
                 self._truth.setdefault(truth.name_of(probe.text), {})[window] = answer
 
-    def _left_out(self, windows):
-        return set.intersection(*(set(self._history.drained(window)) for window in windows))
+    def _left_out(self, window):
+        return set(self._history.drained(window))
+
+    def _drained(self, name, window):
+        probe = self._probe(name, window)
+        return sorted(set().union(*map(self._left_out, probe.span(window) if probe else [window])))
 
     def _windows_read(self, name, window):
         probe = self._probe(name, window)

@@ -46,8 +46,9 @@ class Counts:
     def by_net(self, windows, left_out, protocol=None):
         totals = Counter()
         for window in windows:
+            out = left_out(window)
             for row in self._rows[window]:
-                if row["switch"] not in left_out and protocol in (None, row["ip.proto"]):
+                if row["switch"] not in out and protocol in (None, row["ip.proto"]):
                     totals[row["net"]] += row["pkts"]
         return totals
 
@@ -101,8 +102,8 @@ class Probe:
         return next(limits, float("inf"))
 
     def busy(self, counts, window, left_out):
-        """`left_out` gives the switches that do not count in a span of windows."""
-        totals = counts.by_net(self.span(window), left_out(self.span(window)))
+        """`left_out` gives the switches that do not count in one of the cluster's windows."""
+        totals = counts.by_net(self.span(window), left_out)
         return {net: n for net, n in totals.items() if n > self.limit and n > self.limit_of(net)}
 
     def answer(self, counts, window, left_out, since):
@@ -117,7 +118,7 @@ class Probe:
         if self.shape == "table":
             rows = [row | {"most": self.limit_of(row["net"])} for row in rows]
         elif self.shape == "gap":
-            udps = counts.by_net(self.span(window), left_out(self.span(window)), UDP)
+            udps = counts.by_net(self.span(window), left_out, UDP)
             rows = [row | {"udps": udps[row["net"]]} for row in rows]
             rows = [row for row in rows if row["pkts"] - row["udps"] > self.limit]
         elif self.shape == "previous":

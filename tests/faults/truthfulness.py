@@ -15,7 +15,7 @@ def of_suspects(result, probe, counts, left_out):
     if result.get("partial") or probe.looks_back:
         return
     missing = {name for entry in result["affected"] for name in entry.get("switches", [])}
-    known = probe.answer(counts, window, lambda span: left_out(span) | missing, window)
+    known = probe.answer(counts, window, lambda w: left_out(w) | missing, window)
     rows = {row["net"] for row in known["rows"]}
     if false := suspects - rows:
         yield f"{sorted(false)} are no rows on the switches that reported"

@@ -11,3 +11,5 @@
 **Cost.** If the switch stops before the open window closes, that result is degraded.
 
 **Test.** `LongMembersTest.ADrainLeavesASwitchOutOfTheWindowsThatItCoversWholly` and `ADrainDoesNotHideThatEarlierCountsAreLost`.
+
+This fix [counted the drained time too](failover-doubles-long-window.md), and that entry has the rule and the tests that replaced it.

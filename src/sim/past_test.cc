@@ -249,6 +249,24 @@ TEST_F(PastTest, ThePastOutlastsEditsOfATablesUnusedColumns) {
   EXPECT_EQ(Results()[15]["rows"][0]["all"], 3 * 15);
 }
 
+TEST_F(PastTest, KnownBugThePastOutlastsASwapOfTwoKeptColumns) {
+  const auto version = [](const char* table) {
+    return query::CompileWithTable(
+        "let x = packets | reduce n = count() by ip.dst | lookup t on ip.dst | filter n > 1;"
+        "x | anti join earlier(x, 1h, 3s) on customer, region | map customer, region",
+        table);
+  };
+  Send(1, 0, 3);
+  Send(1, 10, 10);
+  workload_.level = 2;
+  Start({version("prefix,customer,region\n0.0.0.0/8,acme,west\n")});
+  RunInto(5);
+  Submit({.changes = {{"q", version("prefix,region,customer\n0.0.0.0/8,west,acme\n")}}});
+  RunInto(12);
+  ASSERT_EQ(Results()[10]["status"], "exact");
+  KNOWN_BUG(EXPECT_EQ(Results()[10]["rows"], json::array()));
+}
+
 TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
   Start("query q every 12s { packets | reduce n = count() }");
   Submit({.changes = {{"q", query::CompileText("query q every 12s { packets | reduce m = count() }")

@@ -40,3 +40,5 @@ Keeping [running queries' slots](bugs/newcomers-take-slots.md) costs admissions.
 
 - Kestrel's 500 queries, in 50 requests, gave 426 whole, 73 coarse and 1 refused, where they gave 439, 61 and none.
 - On `small-calm`, 7 of 17 small newcomers were refused, where none was.
+
+A switch that is drained in a long window now counts until then. So that window lacks it if it stops before the close, or hears late of its drain, where the window was exact without it.

@@ -87,6 +87,7 @@ Model testers and the models that made the fixes left these. None has a verdict.
 
 **By reading**
 
+- After stream nodes are removed, a query may not regain its reservation if it and the older ones hold 30% of the smaller budget.
 - `history --events --key VICTIM` misses alerts that are grouped by customer. `history --to TIME` hides a lost stretch after that time, though it may hold the long result that covers it.
 - A new webhook takes over the place of a failing one with its origin that was removed long ago.
 - After a restore, an alert whose `start` was archived but whose `end` was not has no end in the history.

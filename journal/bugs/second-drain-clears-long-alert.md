@@ -1,0 +1,11 @@
+# A second drain ends a long query's alert as `cleared`
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** A switch was undrained, and drained again in the next long window while another alert was open. The alert of an attack through it ended as `cleared`.
+
+**Cause.** Both windows name the switch under `drained`, so `drained_since` keeps the first drain's date. Our fix of drains in long windows caused this.
+
+**Fix.** None has been tried.
+
+**Test.** None yet.

@@ -28,3 +28,5 @@ Guarding slots against newcomers alone was not enough, as growth then took them.
 **Cost.** The test's cluster admits about 90 greedy queries, where it took 130 to 150.
 
 **Test.** `Newcomers.TheyLeaveACountWithRowsSomeSlots`.
+
+**On real processes, `twins` still fails.** In one run of ec4fd132, on cores of its own, `heavy_hitters_bytes_9` was degraded six times, and never in the twin. So the simulated twin's pass on exactness does not carry over.

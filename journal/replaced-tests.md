@@ -227,4 +227,4 @@ These are still less strict than before:
 The test that a dropped table goes no longer checks that the old plans are gone. The test of a large result has 80,000 rows, where 20,000 did.
 The test of an old process after a restore no longer checks what `status` says. The alerts' checker excuses a suspected update for any change of `unseen`, though only a longer list needs one.
 The test of an attack beside a flood allows 17 windows, where it allowed 4, but demands every victim. The test of a switch that leaves a long window compares sums only if all the short results are exact.
-The simulator's random drains no longer run at protocol level 1. The fault checker ignores the order of `drained`, and no checker verifies `partly_drained`.
+The simulator's random drains no longer run at protocol level 1. The fault checker ignores the order of `drained`. No checker verified `partly_drained` at first, and the simulator's now does.

@@ -6,6 +6,6 @@
 
 **Cause.** Both windows name the switch under `drained`, so `drained_since` keeps the first drain's date. Our fix of drains in long windows caused this.
 
-**Fix.** None has been tried.
+**Fix.** A drain dates from the end of the last window in which its switch counted at all. The date moves only after that window is judged, so an alert that began and ended behind one drain still clears in the window of the undrain.
 
-**Test.** None yet.
+**Test.** `AlertRulesTest.ADrainDatesFromTheLastWindowInWhichItsSwitchCounted`.

@@ -112,13 +112,15 @@ Growth GrowthOfJoin(const query::Step& step, Growth left, const Growth& right) {
   return left;
 }
 
+Growth NoGrowth(const query::Step& step) {
+  Growth growth{.constant = true, .keeps_rows = true};
+  for (const query::Column& column : step.columns) growth.columns[column.name] = {.fixed = true};
+  return growth;
+}
+
 // `earlier` is by step.
 Growth GrowthOfStep(const query::Step& step, const std::vector<Growth>& earlier) {
-  if (step.kind == StepKind::kRows || step.kind == StepKind::kEarlier) {
-    Growth listed{.constant = true, .keeps_rows = true};
-    for (const query::Column& column : step.columns) listed.columns[column.name] = {.fixed = true};
-    return listed;
-  }
+  if (step.kind == StepKind::kRows || step.kind == StepKind::kEarlier) return NoGrowth(step);
   Growth input = earlier[step.inputs[0]];
   if (step.inputs.size() == 2) return GrowthOfJoin(step, input, earlier[step.inputs[1]]);
   if (step.kind == StepKind::kFilter) {
@@ -145,18 +147,21 @@ void MakeCountsSmall(const Growth& growth, Relation& relation) {
   }
 }
 
-// The query as it runs while each of its counts and sums is 0 or 1.
+// The query as it runs while each of its counts and sums is 0 or 1. With `only_present`, those of
+// `previous` may be anything.
 class SmallCounts {
  public:
-  SmallCounts(const SplitQuery& query, const program::Program& program)
+  SmallCounts(const SplitQuery& query, const program::Program& program, bool only_present = false)
       : written_(query::StepsLeadingTo(AnswerStepOf(query.steps), query.steps)),
         steps_(written_),
         leaves_(UnknownLeaves(query)) {
     for (uint32_t i = 0; i < steps_.size(); ++i) {
       query::Step& step = steps_[i];
-      const Growth& growth = growths_.emplace_back(
-          step.kind == StepKind::kLeaf ? GrowthOfLeaf(step, query.leaves[step.limit], program)
-                                       : GrowthOfStep(step, growths_));
+      const Leaf* leaf = step.kind == StepKind::kLeaf ? &query.leaves[step.limit] : nullptr;
+      const Growth& growth = growths_.emplace_back(leaf == nullptr ? GrowthOfStep(step, growths_)
+                                                   : only_present && leaf->lag > 0
+                                                       ? NoGrowth(step)
+                                                       : GrowthOfLeaf(step, *leaf, program));
       // Counts that the stream side makes are then read from a further leaf.
       if (step.kind == StepKind::kReduce && growth.keeps_rows && !growth.constant)
         step = AddLeaf(Evaluate(query::StepsLeadingTo(i, steps_), leaves_));
@@ -167,6 +172,8 @@ class SmallCounts {
   Relation Answer() const {
     return Evaluate(query::StepsLeadingTo(steps_.size() - 1, steps_), leaves_);
   }
+
+  bool KeepsRows() const { return growths_.back().keeps_rows; }
 
   // Makes the answer one about the keys of these rows alone. Returns its columns that hold a key.
   ColumnSet ConfineTo(const std::vector<query::Row>& rows) {
@@ -248,6 +255,11 @@ class SmallCounts {
 
 bool HasThreshold(const SplitQuery& query, const program::Program& program) {
   return SmallCounts(query, program).Answer().rows.empty();
+}
+
+bool RowsNeedPackets(const SplitQuery& query, const program::Program& program) {
+  const SmallCounts small(query, program, /*only_present=*/true);
+  return small.KeepsRows() || small.Answer().rows.empty();
 }
 
 std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program::Program& program,

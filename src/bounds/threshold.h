@@ -17,4 +17,8 @@ bool HasThreshold(const SplitQuery& query, const program::Program& program);
 std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program::Program& program,
                                           std::vector<query::Row> rows);
 
+// Whether no row comes from a lack of packets in the present window: either more of them take no
+// row away, or each row has passed a threshold on them.
+bool RowsNeedPackets(const SplitQuery& query, const program::Program& program);
+
 }  // namespace needlepoint::bounds

@@ -104,10 +104,6 @@ class Step {
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
-    // An alert that begins now may rest on what a switch counted before its drain.
-    for (auto& [name, since] : alerts_.drained_since) {
-      if (since == window_ && !result.WhollyDrained().contains(name)) ++since;
-    }
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
@@ -127,6 +123,9 @@ class Step {
       course_bytes_ += alert.course.Bytes();
     }
     for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
+    // Any alert that is open now may rest on what these counted, however old their drain is.
+    for (const std::string& name : result.PartlyDrained())
+      alerts_.drained_since[name] = window_ + 1;
   }
 
   // The windows from `first` up to this one had no packets, and so no results.
@@ -204,7 +203,7 @@ class Step {
         if (const auto kept = alerts_.by_key.find(key); kept != alerts_.by_key.end()) {
           load.Add(key, kept->second.values);
           present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
-        } else {
+        } else if (!result.IsCutShort(row)) {
           fresh.emplace_back(std::move(key), &row);
         }
       }

@@ -443,6 +443,36 @@ TEST_F(AlertRulesTest, ADrainInAnAlertsFirstWindowNeitherMutesNorClearsIt) {
   EXPECT_EQ(Take(result), (Counts{{"switch_drained", 1}}));
 }
 
+TEST_F(AlertRulesTest, ADrainDatesFromTheLastWindowInWhichItsSwitchCounted) {
+  config_.alert_end_hold = 0;
+  const auto take = [&](Window window, const std::map<std::string, int64_t>& rows, bool partly) {
+    query::Result result = control::TestResult("q", window, rows);
+    result.drained = {"a"};
+    if (partly) result.partly_drained = {"a"};
+    return Take(result);
+  };
+  take(0, {{"192.0.2.1", 100}, {"192.0.2.2", 100}}, false);
+  EXPECT_EQ(take(1, {{"192.0.2.1", 100}, {"192.0.2.3", 100}}, true),
+            (Counts{{"cleared", 1}, {"start", 1}}));
+  take(2, {{"192.0.2.1", 100}, {"192.0.2.3", 100}}, true);
+  EXPECT_EQ(take(3, {{"192.0.2.1", 100}}, false), (Counts{{"switch_drained", 1}}));
+}
+
+TEST_F(AlertRulesTest, ARowThatIsCutShortStartsNoAlertAndEndsNone) {
+  config_.alert_end_hold = 0;
+  query::Result result = control::TestResult("q", 0, kFlood);
+  result.columns[0] = {"switch", Type::kText};
+  result.rows = {{std::string("a"), 1}};
+  ASSERT_EQ(Take(result), (Counts{{"start", 1}}));
+  result.window = 1;
+  result.rows.push_back({std::string("b"), 1});
+  result.cut_short = {"a", "b"};
+  EXPECT_THAT(Take(result), IsEmpty());
+  alerts_ = {};
+  result.labels["group_alerts_by"] = "switch";
+  EXPECT_THAT(Take(result), IsEmpty());
+}
+
 TEST_F(AlertRulesTest, ASilentPortIsSuspectedAtAMissingSwitchAndIsNoAlertAtADrainedOne) {
   for (const bool grouped : {false, true}) {
     query::Result result = Lacking({"a"}, 0);

@@ -90,7 +90,8 @@ std::optional<Groups> GroupRows(const ResultView& result) {
   if (!grouping || !std::ranges::all_of(*grouping, is_key)) return std::nullopt;
   GroupMembers rows;
   for (const Json& row : result.rows()) {
-    if (!result.IsOfDrainedSwitch(row)) rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
+    if (!result.IsOfDrainedSwitch(row) && !result.IsCutShort(row))
+      rows[GroupKeyOf(*grouping, row).dump()].push_back(&row);
   }
   // A suspect that is ruled out must not count through another key's doubt.
   GroupMembers suspects;

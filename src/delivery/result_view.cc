@@ -17,6 +17,14 @@ constexpr const char* kOverThreshold = "suspects_over_threshold";
 constexpr const char* kSwitchColumn = "switch";
 const Json kNoRows = Json::array();
 
+std::set<std::string> NamesIn(const Json& result, const char* field) {
+  std::set<std::string> names;
+  for (const Json& name : result.value(field, Json::array())) {
+    if (name.is_string()) names.insert(name.get<std::string>());
+  }
+  return names;
+}
+
 bool IsAtOneOf(const std::set<std::string>& switches, const Json& row) {
   const auto cell = row.find(kSwitchColumn);
   return cell != row.end() && cell->is_string() &&
@@ -159,14 +167,11 @@ absl::StatusOr<ResultView> ResultView::Of(Json json) {
   return ResultView(std::move(json));
 }
 
-ResultView::ResultView(Json json) : json_(std::move(json)) {
-  for (const Json& name : json_.value("drained", Json::array())) {
-    if (name.is_string()) drained_.insert(name.get<std::string>());
-  }
-  wholly_drained_ = drained_;
-  for (const Json& name : json_.value("partly_drained", Json::array())) {
-    if (name.is_string()) wholly_drained_.erase(name.get<std::string>());
-  }
+ResultView::ResultView(Json json)
+    : json_(std::move(json)),
+      drained_(NamesIn(json_, "drained")),
+      partly_drained_(NamesIn(json_, "partly_drained")),
+      cut_short_(NamesIn(json_, "cut_short")) {
   if (Suspects().empty() || !Suspects().front().contains(kSwitchColumn)) return;
   const std::set<std::string> missing = MissingSwitches();
   for (const Json& row : Suspects()) {
@@ -178,7 +183,11 @@ ResultView::ResultView(Json json) : json_(std::move(json)) {
 }
 
 bool ResultView::IsOfDrainedSwitch(const Json& row) const {
-  return !wholly_drained_.empty() && IsAtOneOf(wholly_drained_, row);
+  return !drained_.empty() && IsAtOneOf(drained_, row) && !IsAtOneOf(partly_drained_, row);
+}
+
+bool ResultView::IsCutShort(const Json& row) const {
+  return !cut_short_.empty() && IsAtOneOf(cut_short_, row);
 }
 
 const Json& ResultView::AlarmingSuspects() const {

@@ -42,9 +42,11 @@ class ResultView {
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
-  const std::set<std::string>& WhollyDrained() const { return wholly_drained_; }
+  const std::set<std::string>& PartlyDrained() const { return partly_drained_; }
   // Such a row comes only from the lack of that switch's packets.
   bool IsOfDrainedSwitch(const Json& row) const;
+  // Such a row may come from the lack of that switch's packets in a part of a long window.
+  bool IsCutShort(const Json& row) const;
   int64_t Version() const { return json_.value("version", int64_t{0}); }
   Json Labels() const { return json_.value("labels", Json::object()); }
   Nanos Length() const;  // Of a window of the query's own, or else 0.
@@ -81,7 +83,8 @@ class ResultView {
 
   Json json_;
   std::set<std::string> drained_;
-  std::set<std::string> wholly_drained_;
+  std::set<std::string> partly_drained_;
+  std::set<std::string> cut_short_;
   Json silent_suspects_ = Json::array();
   std::vector<query::Column> columns_;
 };

@@ -136,11 +136,20 @@ class Assembly {
     outcome.result = Describe(seen, bounded, max_rows);
     outcome.result.window = setup_.window;
     NameDrained(outcome.result);
+    NameCutShort(outcome.result);
     return outcome;
   }
 
  private:
   // A switch that has moved in a long window has several ids.
+  int CountingIds(const std::string& name) const {
+    const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
+    int count = 0;
+    for (uint32_t s = 0; s < outsiders.size(); ++s)
+      count += !outsiders[s] && setup_.topology->switches[s].name == name;
+    return count;
+  }
+
   void NameDrained(query::Result& result) const {
     const auto& switches = setup_.topology->switches;
     for (uint32_t s = 0; s < setup_.drained.size(); ++s) {
@@ -148,13 +157,23 @@ class Assembly {
         result.drained.push_back(switches[s].name);
     }
     if (!query_.period.IsLong()) return;
-    const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
     for (const std::string& name : result.drained) {
-      bool counts = false;
-      for (uint32_t s = 0; s < outsiders.size(); ++s)
-        counts |= !outsiders[s] && switches[s].name == name;
-      if (counts) result.partly_drained.push_back(name);
+      if (CountingIds(name) > 0) result.partly_drained.push_back(name);
     }
+  }
+
+  void NameCutShort(query::Result& result) const {
+    const Layout& layout = setup_.layouts[0];
+    if (layout.absences.empty() || !layout.program ||
+        std::ranges::count(result.columns, Info(Field::kSwitch).name, &query::Column::name) == 0 ||
+        bounds::RowsNeedPackets(query_, *layout.program))
+      return;
+    std::set<std::string> names(result.partly_drained.begin(), result.partly_drained.end());
+    for (const uint32_t s : layout.absences | std::views::keys) {
+      const std::string& name = setup_.topology->switches[s].name;
+      if (CountingIds(name) == 1) names.insert(name);
+    }
+    result.cut_short.assign(names.begin(), names.end());
   }
 
   // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.

@@ -145,6 +145,7 @@ Result ReadResult(const Json& json, const Columns& columns) {
   result.partial = ReadNames(json, "partial");
   result.drained = ReadNames(json, "drained");
   result.partly_drained = ReadNames(json, "partly_drained");
+  result.cut_short = ReadNames(json, "cut_short");
   return result;
 }
 

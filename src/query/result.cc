@@ -129,6 +129,7 @@ std::string FormatResult(const Result& result) {
   if (!result.missing_earlier.empty()) json["missing_earlier"] = NamesJson(result.missing_earlier);
   if (!result.drained.empty()) json["drained"] = NamesJson(result.drained);
   if (!result.partly_drained.empty()) json["partly_drained"] = NamesJson(result.partly_drained);
+  if (!result.cut_short.empty()) json["cut_short"] = NamesJson(result.cut_short);
   return json.dump();
 }
 

@@ -61,6 +61,8 @@ struct Result {
   Nanos length = 0;                          // Only with `every`.
   std::vector<std::string> missing_earlier;  // Missing switches that only `earlier` lacks.
   std::vector<std::string> partly_drained;  // Drained switches that count for a part of the window.
+  // Switches that count for only a part of the window, which may be why they have rows.
+  std::vector<std::string> cut_short;
 };
 
 std::string_view ReasonName(Reason reason);

@@ -106,6 +106,34 @@ TEST_F(LongMembersTest, ASwitchCountsUntilItIsDrained) {
   EXPECT_FALSE(Results()[19].contains("partly_drained"));
 }
 
+TEST_F(LongMembersTest, ASwitchIsCutShortWhereTooFewPacketsCanMakeARow) {
+  const std::map<std::string, std::string> tails = {
+      {"quiet", "x | filter n < 8"},
+      {"fall",
+       "let p = previous(x) | map switch, was = n | filter was > 8;"
+       "x | join p on switch | filter n < was"},
+      {"flood", "x | filter n > 2 | top 3 by n"},
+      {"any", "x"}};
+  std::string queries;
+  for (const auto& [name, tail] : tails) {
+    queries += fmt::format(
+        "query {} every 30s {{ let x = packets | reduce n = count() by switch; {} }}", name, tail);
+  }
+  Start(queries);
+  RunInto(13);
+  Submit({.drain = {"s0"}});
+  Remove("s1");
+  Add("s2");  // It moves, and so counts throughout.
+  Submit({.nodes = {{Role::kSwitch, "s3", "192.0.2.3:1"}}});
+  RunInto(31);
+  for (const char* name : {"quiet", "fall"}) {
+    EXPECT_EQ(Results(name)[19]["cut_short"], json::array({"s0", "s1", "s3"})) << name;
+    EXPECT_FALSE(Results(name).at(29).contains("cut_short"));
+  }
+  for (const char* name : {"flood", "any"})
+    EXPECT_FALSE(Results(name).at(19).contains("cut_short")) << name;
+}
+
 TEST_F(LongMembersTest, AFailoverToADrainedSwitchCountsEachWindowOnce) {
   Start(kCounts);
   Submit({.drain = {"s1"}});

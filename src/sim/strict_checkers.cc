@@ -78,6 +78,13 @@ class StrictChecker {
       due.merge(DrainedIn(history_, window));
     if (std::set(result.drained.begin(), result.drained.end()) != due)
       Fail(Promise::kChangesAtBoundaries, slot, "`drained` is not what was acknowledged");
+    std::set<std::string> partly;
+    for (Window window = period.FirstOf(slot.second); window <= slot.second; ++window)
+      std::ranges::set_difference(due, DrainedIn(history_, window),
+                                  std::inserter(partly, partly.end()));
+    if (!partly.empty()) ++counters_["results with a switch partly drained"];
+    if (std::set(result.partly_drained.begin(), result.partly_drained.end()) != partly)
+      Fail(Promise::kChangesAtBoundaries, slot, "`partly_drained` is not what was acknowledged");
   }
 
   void CheckBlame(const Slot& slot, const query::Result& result, const query::Query& query) {

@@ -1,5 +1,6 @@
 #include "api/output.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include "api/alertmanager.h"
@@ -20,10 +21,10 @@ constexpr Nanos kFailedRefreshGap = 2 * kSecond;
 constexpr Nanos kHarmlessFailure = 5 * kSecond;  // As when a receiver restarts.
 constexpr Nanos kLossShown = 300 * kSecond;      // Nothing mends one, so it is shown for a time.
 
-std::string Failing(const Sink& sink) { return sink.Name() + " is failing"; }
+std::string Failing(const Sink& sink) { return sink.Name().append(delivery::kIsFailing); }
 
 constexpr const char* kHasGap = " has a gap: ";
-constexpr const char* kRefusedEvent = " refused an event, which was skipped: ";
+constexpr const char* kRefusedEvent = " refused an event, which was skipped";
 
 // A stored problem tells of a failure, of a loss, or of both in that order.
 std::string LossIn(const std::string& problem, const Sink& sink) {
@@ -63,15 +64,16 @@ Output::Output(net::asio::io_context& io, planner::PlannerNode& node,
               }),
       timer_(io) {}
 
-// A planner that does not lead loads the cursor too, for its problem.
 void Output::Start() {
   if (!node_.leadership().Leading() && net::SteadyNow() < next_load_) return Restart();
   next_load_ = net::SteadyNow() + control::kBeat;
+  if (!node_.leadership().Leading()) {
+    failing_since_ = loss_shown_until_ = kNever;
+    return cursor_.LoadProblem([this] { Restart(); });
+  }
   cursor_.Load(Failing(*sink_), [this](absl::StatusOr<std::optional<Position>> position) {
-    if (!position.ok() || !node_.leadership().Leading()) {
-      failing_since_ = loss_shown_until_ = kNever;
-      return Restart();
-    }
+    if (!position.ok() || !node_.leadership().Leading()) return Restart();
+    refused_ = delivery::RefusedEvents(cursor_.notes().refused);
     // A new output starts with what the store holds, and not with months of history.
     Subscribe({.position = *position, .older = *position ? &node_.archive() : nullptr});
   });
@@ -102,17 +104,38 @@ void Output::Subscribe(Subscription::Options options) {
 void Output::Pump() {
   if (!node_.leadership().Leading() || cursor_.lost()) return Restart();
   const Nanos now = net::SteadyNow();
-  if (pending_.empty()) return now < next_refresh_ ? ReadPage() : Refresh(/*is_first=*/false);
+  ChooseLines();
+  if (pending_.empty() && !is_retry_)
+    return now < next_refresh_ ? ReadPage() : Refresh(/*is_first=*/false);
   awaits_cursor_ = cursor_.unsaved() + kMaxBatchEvents > kMaxUnsavedEvents;
   if (awaits_cursor_) return;
   if (sink_->IsMisledByRepeats() && !node_.leadership().SurelyLeading())
     return After(control::kRetryDelay, &Output::Pump);
   sending_since_ = now;
   if (sink_->MayHang()) After(kHarmlessFailure, &Output::NoteHang);
-  sink_->Send(pending_, [this, now](const Sink::Outcome& outcome) { Sent(outcome, now); });
+  sink_->Send(chosen_.empty() ? pending_ : chosen_,
+              [this, now](const Sink::Outcome& outcome) { Sent(outcome, now); });
+}
+
+void Output::ChooseLines() {
+  chosen_.clear();
+  const std::string* again =
+      refused_.Next(pending_.empty() ? std::string_view() : pending_[0].line());
+  is_retry_ = again != nullptr;
+  if (is_retry_) {
+    chosen_.push_back({std::make_shared<delivery::Record>(delivery::Record{.lines = {*again}})});
+  } else if (!refused_.kept().empty()) {
+    for (const delivery::Delivery& next : pending_) {
+      if (chosen_.size() == sink_->MostLines() ||
+          (!chosen_.empty() && refused_.HasAlertOf(next.line())))
+        break;
+      chosen_.push_back(next);
+    }
+  }
 }
 
 void Output::ReadPage() {
+  refused_.BeginTurn();
   const Position& at = subscription_->position();
   if (at.Oldest() > saved_.Oldest() || at.EndsPassOf(saved_)) cursor_.Advance(saved_ = at, 0);
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
@@ -127,6 +150,7 @@ void Output::ReadPage() {
 
 // Its failure holds up no line.
 void Output::Refresh(bool is_first) {
+  refused_.BeginRound();
   sink_->Refresh(is_first, [this, is_first, began = net::SteadyNow()](const absl::Status& failure) {
     next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
     // What failed under the last leader has yet to be tried.
@@ -136,19 +160,42 @@ void Output::Refresh(bool is_first) {
   });
 }
 
-void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
-  sending_since_ = kNever;
-  Nanos pause = outcome.pause;
-  if (outcome.finished > 0) {
-    failures_ = 0;
+void Output::Finish(const Sink::Outcome& outcome, Nanos began) {
+  const std::string why(outcome.failure.message());
+  size_t given_up = 0;
+  for (size_t i = 0; i < outcome.finished; ++i) {
+    const std::string& line = (is_retry_ ? chosen_ : pending_)[i].line();
+    given_up += outcome.failure.ok() ? refused_.NoteTaken(line)
+                                     : refused_.NoteRefused(line, net::WallNow());
+  }
+  cursor_.SetRefused(refused_.kept());
+  if (!outcome.failure.ok()) refusal_ = ": " + why;
+  if (!is_retry_ || outcome.failure.ok()) failures_ = 0;
+  if (!is_retry_) {
     saved_ = std::move(pending_[outcome.finished - 1].after);
     pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(outcome.finished));
     cursor_.Advance(saved_, outcome.finished);
-    NoteTry(absl::OkStatus(), began);
-    if (!outcome.failure.ok()) {
-      NoteLoss(kRefusedEvent + std::string(outcome.failure.message()));
+    if (!outcome.failure.ok()) next_refresh_ = std::min(next_refresh_, began + kFailedRefreshGap);
+  }
+  NoteTry(absl::OkStatus(), began);
+  if (given_up > 0) NoteLoss(kRefusedEvent + refusal_);
+}
+
+void Output::Sent(const Sink::Outcome& outcome, Nanos began) {
+  sending_since_ = kNever;
+  Nanos pause = outcome.pause;
+  const bool must_wait = outcome.finished > 0 && !outcome.failure.ok() && !is_retry_ &&
+                         !refused_.CanKeep(pending_[0].line());
+  // A pause for each of many bad events would hold up the good ones.
+  const bool hurries = outcome.blames_line && !refused_.kept().empty() && !must_wait;
+  if (outcome.finished > 0 && !must_wait) {
+    Finish(outcome, began);
+  } else if (!outcome.failure.ok() && !hurries) {
+    if (must_wait) {
+      refused_.BeginRound();
+      refused_.BeginTurn();
     }
-  } else if (!outcome.failure.ok()) {
+    refused_.NoteFailure();
     NoteTry(outcome.failure, began - pause);  // It will last as long as the sink asks.
     pause = std::max(pause, kFirstRetry << std::min(failures_++, kMaxRetryDoublings));
   }
@@ -161,7 +208,14 @@ void Output::NoteTry(const absl::Status& failure, Nanos began) {
   const std::string loss = LossIn(problem(), *sink_);
   if (failure.ok()) {
     loss_shown_until_ = std::min(loss_shown_until_, now + kLossShown);
-    return cursor_.SetProblem(now < loss_shown_until_ ? loss : "");
+    std::vector<std::string> sentences;
+    if (const size_t kept = refused_.kept().size(); kept > 0) {
+      sentences.push_back(
+          fmt::format("{}: it has refused {}, which will be posted again{}.", Failing(*sink_),
+                      kept == 1 ? "an event" : fmt::format("{} events", kept), refusal_));
+    }
+    if (now < loss_shown_until_ && !loss.empty()) sentences.push_back(loss);
+    return cursor_.SetProblem(absl::StrJoin(sentences, " "));
   }
   const std::string why(failure.message());
   spdlog::warn("{} failed ({}); will retry", sink_->Name(), why);
@@ -179,8 +233,10 @@ void Output::NoteHang() {
 }
 
 void Output::NoteLoss(const std::string& what) {
-  cursor_.SetProblem(fmt::format("{}{}.", sink_->Name(), what));
-  spdlog::error("{}", problem());
+  std::string failure = problem().substr(0, problem().size() - LossIn(problem(), *sink_).size());
+  if (!failure.empty() && !failure.ends_with(' ')) failure += ' ';
+  cursor_.SetProblem(fmt::format("{}{}{}.", failure, sink_->Name(), what));
+  spdlog::error("{}{}.", sink_->Name(), what);
   loss_shown_until_ = kNever;
 }
 

@@ -30,6 +30,8 @@ class Output {
   void Pump();
   void ReadPage();
   void Refresh(bool is_first);
+  void ChooseLines();
+  void Finish(const Sink::Outcome& outcome, Nanos began);
   void Sent(const Sink::Outcome& outcome, Nanos began);
   void NoteTry(const absl::Status& failure, Nanos began);
   void NoteHang();
@@ -44,6 +46,10 @@ class Output {
   net::asio::steady_timer timer_;  // The node's timers follow trace time, and a sink does not.
   std::shared_ptr<delivery::Subscription> subscription_;
   Sink::Lines pending_;
+  delivery::RefusedEvents refused_;
+  Sink::Lines chosen_;        // If they are sent in place of those: the first few,
+  bool is_retry_ = false;     // or one that was refused.
+  std::string refusal_;       // The latest, to end a sentence.
   delivery::Position saved_;  // The last that the cursor was given.
   bool awaits_cursor_ = false;
   int failures_ = 0;                 // Of the first pending line.

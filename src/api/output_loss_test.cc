@@ -4,51 +4,146 @@
 namespace needlepoint::api {
 namespace {
 
-// It gives these outcomes in turn, and then takes every line.
-class ScriptedSink : public Sink {
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// It knows an event by its kind and its victim, as in "start 192.0.2.1".
+struct PickyReceiver {
+  testing::Matcher<std::string> refuses = testing::Not(testing::_);
+  testing::Matcher<std::string> is_away_for = testing::Not(testing::_);
+  std::vector<std::string> taken;
+};
+
+class PickySink : public Sink {
  public:
-  explicit ScriptedSink(std::deque<Outcome>& outcomes) : outcomes_(outcomes) {}
+  PickySink(PickyReceiver& receiver, runtime::Environment& environment)
+      : receiver_(receiver), environment_(environment) {}
 
   std::string Name() const override { return "The sink"; }
-  void Send(const Lines& /*lines*/, std::function<void(Outcome)> done) override {
-    const Outcome next = outcomes_.empty() ? Outcome{.finished = 1} : outcomes_.front();
-    if (!outcomes_.empty()) outcomes_.pop_front();
-    done(next);
+  size_t MostLines() const override { return 1; }
+  void Send(const Lines& lines, std::function<void(Outcome)> done) override {
+    const auto event = nlohmann::json::parse(lines[0].line());
+    const std::string name = event.value("event", "") + ' ' + event["key"].value("ip.dst", "");
+    environment_.After(0, std::bind_front(done, Answer(name)));
   }
   void Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) override {
     done(absl::OkStatus());
   }
 
  private:
-  std::deque<Outcome>& outcomes_;
+  Outcome Answer(const std::string& event) {
+    if (receiver_.is_away_for.Matches(event))
+      return {.failure = absl::UnavailableError("away"), .pause = 60 * kSecond};
+    if (receiver_.refuses.Matches(event)) return {1, BadInput("too large"), 0, true};
+    receiver_.taken.push_back(event);
+    return {.finished = 1};
+  }
+
+  PickyReceiver& receiver_;
+  runtime::Environment& environment_;
 };
 
 class OutputLossTest : public planner::PlannersTest {
  protected:
-  // Each stands for the output of a new leader.
-  std::string ProblemOfNewOutput() {
-    Output& output = outputs_.emplace_back(io_, Node(), delivery::Destination{},
-                                           std::make_unique<ScriptedSink>(outcomes_));
-    output.Start();
-    time_.RunFor(3 * kSecond);
-    return output.problem();
+  void SetUp() override {
+    cluster_.config.alert_end_hold = 0;
+    Start();
   }
 
+  // Each stands for the output of a new leader, so the one before must have come to a pause.
+  void StartOutput(const std::string& url = "") {
+    outputs_
+        .emplace_back(io_, Node(), delivery::Destination{.url = url},
+                      std::make_unique<PickySink>(receiver_, Node().context().environment))
+        .Start();
+    time_.RunFor(3 * kSecond);
+  }
+
+  void Attack(const std::vector<std::string>& victims,
+              const std::vector<std::string>& queries = {"q"}) {
+    std::map<std::string, int64_t> rows;
+    for (const std::string& victim : victims) rows[victim] = 500;
+    for (const std::string& query : queries)
+      control::PutResults(database_, {control::TestResult(query, next_, rows)});
+    ++next_;
+    time_.RunFor(kSecond);
+  }
+
+  const std::string& Problem() const { return outputs_.back().problem(); }
+
   net::asio::io_context io_;  // It never runs, so an output that pauses stays so.
-  std::deque<Sink::Outcome> outcomes_;
+  PickyReceiver receiver_;
   std::deque<Output> outputs_;
+  Window next_ = kFirst;
 };
 
 TEST_F(OutputLossTest, ALossStaysNamedThroughAFailureAndANewLeader) {
-  Start();
-  control::PutResults(database_,
-                      {control::TestResult("q", kFirst, {{"192.0.2.1", 500}, {"192.0.2.2", 500}})});
-  time_.RunFor(2 * kSecond);
-  outcomes_ = {{.finished = 1, .failure = BadInput("too large")},
-               {.failure = absl::UnavailableError("away"), .pause = 60 * kSecond}};
+  receiver_ = {.refuses = "start 192.0.2.1", .is_away_for = "start 192.0.2.2"};
+  StartOutput();
+  Attack({"192.0.2.1"});
+  Attack({"192.0.2.2"});
   const std::string loss = "The sink refused an event, which was skipped: too large.";
-  EXPECT_EQ(ProblemOfNewOutput(), "The sink is failing: away. " + loss);
-  EXPECT_EQ(ProblemOfNewOutput(), loss);
+  EXPECT_EQ(Problem(), "The sink is failing: away. " + loss);
+  EXPECT_THAT(receiver_.taken, ElementsAre("end 192.0.2.1"));
+  receiver_ = {};
+  StartOutput();
+  EXPECT_EQ(Problem(), loss);
+  EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.2"));
+}
+
+TEST_F(OutputLossTest, ARefusedEventHoldsUpNoOtherAndComesBeforeItsAlertsNext) {
+  receiver_.refuses = "start 192.0.2.1";
+  StartOutput();
+  Attack({"192.0.2.1", "192.0.2.2"});
+  EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.2"));
+  EXPECT_THAT(Problem(),
+              HasSubstr("is failing: it has refused an event, which will be posted again"));
+  receiver_ = {};
+  Attack({"192.0.2.2"});
+  EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.1", "end 192.0.2.1"));
+  EXPECT_THAT(Problem(), IsEmpty());
+}
+
+class SuccessorTest : public OutputLossTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(SuccessorTest, PostsWhatWasRefused) {
+  receiver_ = {.refuses = "start 192.0.2.1", .is_away_for = "start 192.0.2.3"};
+  StartOutput("same");
+  Attack({"192.0.2.1", "192.0.2.2", "192.0.2.3"});
+  receiver_ = {};
+  StartOutput(GetParam());
+  EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.1", "start 192.0.2.3"));
+  EXPECT_THAT(Problem(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Url, SuccessorTest, testing::Values("same", "other"));
+
+class ManyRefusalsTest : public OutputLossTest {
+ protected:
+  void AttackWidely() {
+    std::vector<std::string> victims(600);
+    for (int i = 0; i < 600; ++i) victims[i] = fmt::format("10.0.{}.{}", i / 200, i % 200);
+    Attack(victims, {"q", "r"});
+    StartOutput();
+  }
+};
+
+TEST_F(ManyRefusalsTest, AReceiverThatRefusesEverythingLosesNothing) {
+  receiver_.refuses = testing::_;
+  AttackWidely();
+  EXPECT_THAT(Problem(), HasSubstr("is failing"));
+  receiver_ = {};
+  StartOutput();
+  EXPECT_EQ(receiver_.taken.size(), 1'200);
+  EXPECT_THAT(Problem(), IsEmpty());
+}
+
+TEST_F(ManyRefusalsTest, OneThatTakesSomeIsNotHeldUpByTheRest) {
+  receiver_.refuses = testing::Not(testing::EndsWith(".99"));
+  AttackWidely();
+  EXPECT_EQ(receiver_.taken.size(), 6);
+  EXPECT_THAT(Problem(), testing::ContainsRegex("refused 1000 events.*was skipped"));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include "api/alertmanager.h"
 #include "api/postgres_rows.h"
 #include "api/test_server.h"
-#include "base/known_bug.h"
 #include "base/time_format.h"
 #include "net/trace_clock.h"
 
@@ -160,19 +159,22 @@ TEST_F(ServerTest, ANewLeaderKeepsAWebhooksFailureUntilItHasTakenAnEvent) {
               testing::HasSubstr("is failing"));
 }
 
-TEST_F(ServerTest, KnownBugAnEventThatAWebhookRefusesForASecondStillReachesIt) {
-  std::promise<std::string> taken;
+TEST_F(ServerTest, AnEventThatAWebhookRefusesForASecondStillReachesIt) {
+  std::vector<std::string> taken;
+  std::promise<void> ended;
   int posts = 0;
   const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
-    if (++posts == 4) taken.set_value(call.body);
-    respond({.status = posts < 4 ? 400 : 200});
+    if (++posts < 4) return respond({.status = 400});
+    taken.push_back(Json::parse(call.body)["key"]["ip.dst"]);
+    respond({});
+    if (taken.size() == 2) ended.set_value();
   });
   cluster_.config.webhooks = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}, {"192.0.2.8", 500}})});
-  const std::string first = taken.get_future().get();
+  ended.get_future().wait_for(std::chrono::minutes(1));
   TearDown();
-  KNOWN_BUG(EXPECT_THAT(first, testing::HasSubstr("192.0.2.7")));
+  EXPECT_THAT(taken, testing::IsSupersetOf({"192.0.2.7", "192.0.2.8"}));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "api/limits.h"
 #include "delivery/subscription.h"
 
 namespace needlepoint::api {
@@ -12,9 +13,10 @@ class Sink {
  public:
   using Lines = std::deque<delivery::Delivery>;
   struct Outcome {
-    size_t finished = 0;  // Of the first lines. With a failure, they are given up.
+    size_t finished = 0;  // Of the first lines. With a failure, it is one that was refused.
     absl::Status failure;
     Nanos pause = 0;  // At least this long, before the next call.
+    bool blames_line = false;
   };
   virtual ~Sink() = default;
 
@@ -27,7 +29,10 @@ class Sink {
   // Whether a call may hang for much longer than an operator should wait to hear of it.
   virtual bool MayHang() const { return false; }
 
-  // Sends some of the first lines, and at most kMaxBatchEvents. A line may come a second time.
+  // That the next call would send.
+  virtual size_t MostLines() const { return kMaxBatchEvents; }
+
+  // Sends some of the first lines. A line may come a second time.
   virtual void Send(const Lines& lines, std::function<void(Outcome)> done) = 0;
 
   // Called now and then while no line waits, and first when this planner takes over.

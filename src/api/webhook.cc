@@ -55,13 +55,13 @@ Sink::Outcome Webhook::Judge(size_t events, Nanos took,
   }
   const absl::Status failure = FailureOf(response);
   if (!failure.ok() && (!rejects || ++rejections_ < kMaxRejections)) {
-    return {0, failure, response.ok() ? RetryAfter(*response, net::WallNow()) : 0};
+    return {0, failure, response.ok() ? RetryAfter(*response, net::WallNow()) : 0, rejects};
   }
   rejections_ = 0;
   if (batched_ && events == batch_events_ && took < kPatience) {
     batch_events_ = std::min(2 * batch_events_, kMaxBatchEvents);
   }
-  return {events, failure};
+  return {events, failure, 0, rejects};
 }
 
 }  // namespace needlepoint::api

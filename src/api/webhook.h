@@ -12,6 +12,7 @@ class Webhook : public Sink {
   Webhook(net::asio::io_context& io, const WebhookUrl& to, bool batched);
 
   std::string Name() const override { return "The webhook at " + Origin(); }
+  size_t MostLines() const override { return batch_events_; }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) override {
     done(absl::OkStatus());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "control/packed_record.h"
 #include "store/keys.h"
 
 namespace needlepoint::delivery {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr const char* kCursorPrefix = "webhooks/";
 constexpr const char* kProblemPrefix = "output-problems/";
+constexpr const char* kNotesPrefix = "output-notes/";
+constexpr Nanos kFailureDatingGap = 600 * kSecond;
+constexpr Nanos kLongestSuccession = 86'400 * kSecond;
 
 std::optional<Position> PositionOf(const std::string& id,
                                    const std::vector<store::Entry>& entries) {
@@ -17,6 +21,12 @@ std::optional<Position> PositionOf(const std::string& id,
   if (found == entries.end()) return std::nullopt;
   const absl::StatusOr<Position> position = Position::Parse(found->value);
   return position.ok() ? std::optional(*position) : std::nullopt;
+}
+
+OutputNotes NotesOf(const std::string& id, const std::vector<store::Entry>& entries) {
+  const auto found = std::ranges::find(entries, kNotesPrefix + id, &store::Entry::key);
+  if (found == entries.end()) return {};
+  return control::UnpackRecord<OutputNotes>(found->value).value_or(OutputNotes{});
 }
 
 }  // namespace
@@ -30,6 +40,10 @@ std::string Destination::Id() const {
 
 std::optional<Position> Destination::PositionIn(const std::vector<store::Entry>& entries) const {
   return PositionOf(Id(), entries);
+}
+
+bool Destination::HasRefusedIn(const std::vector<store::Entry>& entries) const {
+  return !NotesOf(Id(), entries).refused.empty();
 }
 
 std::vector<Destination> DestinationsOf(const Config& config) {
@@ -46,6 +60,7 @@ std::vector<Destination> DestinationsOf(const Config& config) {
 }
 
 store::KeyRange OutputCursors() { return store::PrefixRange(kCursorPrefix); }
+store::KeyRange AllOutputNotes() { return store::PrefixRange(kNotesPrefix); }
 
 OutputCursor::OutputCursor(const control::Context& context, Destination to,
                            std::function<void()> on_change)
@@ -54,11 +69,22 @@ OutputCursor::OutputCursor(const control::Context& context, Destination to,
       key_(kCursorPrefix + to_.Id()),
       on_change_(std::move(on_change)) {}
 
+void OutputCursor::LoadProblem(std::function<void()> done) {
+  ++loads_;
+  lost_ = true;
+  context_.store.Run({.then = {store::Get({kProblemPrefix + to_.Id()})}},
+                     [this, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
+                       if (read.ok())
+                         problem_ = read->entries[0].empty() ? "" : read->entries[0][0].value;
+                       done();
+                     });
+}
+
 void OutputCursor::Load(const std::string& failing,
                         control::Callback<std::optional<Position>> done) {
   ++loads_;
   unsaved_ = 0;
-  writing_ = lost_ = changed_ = false;
+  writing_ = lost_ = changed_ = notes_changed_ = false;
   context_.store.Run(
       {.then = {store::Get({key_}), store::Get({kProblemPrefix + to_.Id()}),
                 store::Get(OutputCursors()), store::Get(store::PrefixRange(kProblemPrefix))}},
@@ -66,26 +92,54 @@ void OutputCursor::Load(const std::string& failing,
         if (!read.ok()) return done(read.status());
         const std::vector<store::Entry>& found = read->entries[0];
         revision_ = found.empty() ? 0 : found[0].modified;
-        position_ = to_.PositionIn(found);
         problem_ = read->entries[1].empty() ? "" : read->entries[1][0].value;
+        position_.reset();
+        notes_ = {};
         taken_over_.clear();
-        if (!position_) TakeOver(failing, *read);
-        done(position_);
+        if (to_.PositionIn(found)) return LoadNotes(found, {to_.Id()}, false, done);
+        const std::vector<std::string> mended = Predecessors(failing, *read);
+        if (mended.empty())
+          return LoadNotes(read->entries[2], Predecessors(kIsFailing, *read), true, done);
+        taken_over_ = mended.front();
+        LoadNotes(read->entries[2], mended, false, done);
       });
 }
 
-void OutputCursor::TakeOver(const std::string& failing, const store::TxnResult& read) {
+// The one that is furthest behind comes first. Ids of one kind have one length.
+std::vector<std::string> OutputCursor::Predecessors(std::string_view failing,
+                                                    const store::TxnResult& read) const {
   const std::vector<Destination> configured = DestinationsOf(context_.cluster.config);
+  std::vector<std::string> ids;
   for (const store::Entry& problem : read.entries[3]) {
-    const std::string id = problem.key.substr(std::string_view(kProblemPrefix).size());
-    if (!problem.value.starts_with(failing) ||
-        std::ranges::count(configured, id, &Destination::Id) > 0)
-      continue;
-    const std::optional<Position> left = PositionOf(id, read.entries[2]);
-    if (!left || (position_ && position_->done <= left->done)) continue;
-    position_ = left;
-    taken_over_ = problem.key;
+    std::string id = problem.key.substr(std::string_view(kProblemPrefix).size());
+    if (problem.value.find(failing) != std::string::npos && id.size() == to_.Id().size() &&
+        std::ranges::count(configured, id, &Destination::Id) == 0 &&
+        PositionOf(id, read.entries[2]))
+      ids.push_back(std::move(id));
   }
+  std::ranges::stable_sort(ids, {}, [&](const std::string& id) {
+    return PositionOf(id, read.entries[2]).value_or(Position{}).done;
+  });
+  return ids;
+}
+
+// Goes on as the first of those outputs that will do.
+void OutputCursor::LoadNotes(const std::vector<store::Entry>& cursors, std::vector<std::string> ids,
+                             bool must_be_recent,
+                             const control::Callback<std::optional<Position>>& done) {
+  if (ids.empty()) return done(std::optional<Position>());
+  const auto take = [=, this](const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok()) return done(read.status());
+    OutputNotes notes = NotesOf(ids[0], read->entries[0]);
+    const Position left = PositionOf(ids[0], cursors).value_or(Position{});
+    const Window earliest = context_.WindowAt(context_.environment.Now() - kLongestSuccession);
+    if (must_be_recent && std::max(context_.WindowAt(notes.failed), left.Oldest()) < earliest)
+      return LoadNotes(cursors, {ids.begin() + 1, ids.end()}, must_be_recent, done);
+    notes_ = std::move(notes);
+    notes_changed_ = ids[0] != to_.Id();
+    done(position_ = left);
+  };
+  context_.store.Run({.then = {store::Get({kNotesPrefix + ids[0]})}}, take);
 }
 
 void OutputCursor::Advance(Position position, size_t events) {
@@ -97,27 +151,50 @@ void OutputCursor::Advance(Position position, size_t events) {
 
 void OutputCursor::SetProblem(const std::string& problem) {
   changed_ |= std::exchange(problem_, problem) != problem;
+  const Nanos now = context_.environment.Now();
+  if (problem.find(kIsFailing) != std::string::npos &&
+      std::abs(now - notes_.failed) > kFailureDatingGap) {
+    notes_.failed = now;
+    notes_changed_ = true;
+  }
   WriteNext();
 }
 
-void OutputCursor::WriteNext() {
-  if (writing_ || lost_ || !position_ || !std::exchange(changed_, false)) return;
-  writing_ = true;
-  Write(position_->ToString(), problem_, unsaved_);
+void OutputCursor::SetRefused(const std::vector<RefusedEvent>& refused) {
+  if (refused == notes_.refused) return;
+  notes_.refused = refused;
+  notes_changed_ = true;
 }
 
-void OutputCursor::Write(const std::string& value, const std::string& problem, size_t events) {
+void OutputCursor::WriteNext() {
+  if (writing_ || lost_ || !position_ || !(changed_ || notes_changed_)) return;
+  store::Txn txn{.conditions = {{.range = {key_}, .revision = revision_}},
+                 .then = {store::Put(key_, position_->ToString()),
+                          store::Put(kProblemPrefix + to_.Id(), problem_)},
+                 .otherwise = {store::Get({key_})}};
+  if (notes_changed_)
+    txn.then.push_back(store::Put(kNotesPrefix + to_.Id(), control::PackRecord(notes_)));
+  for (const char* prefix : {kProblemPrefix, kNotesPrefix}) {
+    if (!taken_over_.empty()) txn.then.push_back(store::Delete({prefix + taken_over_}));
+  }
+  writing_ = true;
+  changed_ = notes_changed_ = false;
+  Write(txn, unsaved_);
+}
+
+void OutputCursor::Write(const store::Txn& txn, size_t events) {
   const auto on_written = [=, this, load = loads_](absl::StatusOr<store::TxnResult> result) {
     if (load != loads_) return;
     if (!result.ok()) {
       return context_.environment.After(control::kRetryDelay, [=, this] {
-        if (load == loads_) Write(value, problem, events);
+        if (load == loads_) Write(txn, events);
       });
     }
     writing_ = false;
     if (result->succeeded) {
       revision_ = result->revision;
-    } else if (const auto& found = result->entries[0]; !found.empty() && found[0].value == value) {
+    } else if (const auto& found = result->entries[0];
+               !found.empty() && found[0].value == txn.then[0].value) {
       revision_ = found[0].modified;  // An earlier try went through, though its answer was lost.
     } else {
       lost_ = true;
@@ -126,11 +203,7 @@ void OutputCursor::Write(const std::string& value, const std::string& problem, s
     WriteNext();
     on_change_();
   };
-  store::Txn txn{.conditions = {{.range = {key_}, .revision = revision_}},
-                 .then = {store::Put(key_, value), store::Put(kProblemPrefix + to_.Id(), problem)},
-                 .otherwise = {store::Get({key_})}};
-  if (!taken_over_.empty()) txn.then.push_back(store::Delete({taken_over_}));
-  context_.store.Run(std::move(txn), on_written);
+  context_.store.Run(txn, on_written);
 }
 
 }  // namespace needlepoint::delivery

@@ -2,6 +2,7 @@
 //
 //   webhooks/<id>            the position after the last line that it took, for any kind of output
 //   output-problems/<id>     why it is failing, or nothing
+//   output-notes/<id>        what else its next leader must know
 //   discards/<first>/<last>  the last of those windows, which `set-time --discard` took back
 #pragma once
 
@@ -9,10 +10,14 @@
 
 #include "control/context.h"
 #include "delivery/log.h"
+#include "delivery/refused_events.h"
 
 namespace needlepoint::delivery {
 
 inline constexpr store::WindowKeys kDiscards{"discards/"};
+
+// In the problem of an output that has lines waiting, after its name.
+inline constexpr std::string_view kIsFailing = " is failing";
 
 struct Destination {
   enum class Kind : uint8_t { kWebhook, kBatchWebhook, kAlertmanager, kPostgres };
@@ -21,6 +26,8 @@ struct Destination {
   std::string Id() const;
   // Given the entries of OutputCursors.
   std::optional<Position> PositionIn(const std::vector<store::Entry>& entries) const;
+  // Given those of AllOutputNotes.
+  bool HasRefusedIn(const std::vector<store::Entry>& entries) const;
 
   Kind kind = Kind::kWebhook;
   std::string url;
@@ -28,6 +35,14 @@ struct Destination {
 
 std::vector<Destination> DestinationsOf(const Config& config);
 store::KeyRange OutputCursors();
+store::KeyRange AllOutputNotes();
+
+struct OutputNotes {
+  std::vector<RefusedEvent> refused;  // Of those before its position.
+  Nanos failed = 0;                   // About when it last did, by the cluster's time.
+  bool operator==(const OutputNotes&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, failed)
 
 // Stores positions in the background, one write at a time, so that no event waits for a commit.
 // Each write checks the one before, which stops a planner that has lost the lead without knowing.
@@ -37,8 +52,12 @@ class OutputCursor {
   OutputCursor(const control::Context& context, Destination to, std::function<void()> on_change);
 
   // Forgets what is not saved, and gives the stored position, if there is one. Or else it takes
-  // over from an output that is no longer configured, and whose problem begins with `failing`.
+  // over from an output that is no longer configured, and whose problem has `failing` in it.
+  // Without one, it takes any of its kind that was failing in the last day.
   void Load(const std::string& failing, control::Callback<std::optional<Position>> done);
+
+  // Only that, for a planner that does not lead.
+  void LoadProblem(std::function<void()> done);
 
   // The receiver has taken `events` more, and is at `position`.
   void Advance(Position position, size_t events);
@@ -47,15 +66,22 @@ class OutputCursor {
   const std::string& problem() const { return problem_; }
   void SetProblem(const std::string& problem);
 
+  // Likewise, but they are stored only with the next position or problem, changed or not.
+  const OutputNotes& notes() const { return notes_; }
+  void SetRefused(const std::vector<RefusedEvent>& refused);
+
   // The events that a successor would post again.
   size_t unsaved() const { return unsaved_; }
   // Another planner has written the cursor since Load.
   bool lost() const { return lost_; }
 
  private:
-  void Write(const std::string& value, const std::string& problem, size_t events);
+  void Write(const store::Txn& txn, size_t events);
   void WriteNext();
-  void TakeOver(const std::string& failing, const store::TxnResult& read);
+  void LoadNotes(const std::vector<store::Entry>& cursors, std::vector<std::string> ids,
+                 bool must_be_recent, const control::Callback<std::optional<Position>>& done);
+  std::vector<std::string> Predecessors(std::string_view failing,
+                                        const store::TxnResult& read) const;
 
   const control::Context& context_;
   const Destination to_;
@@ -65,8 +91,10 @@ class OutputCursor {
   store::Revision revision_ = 0;
   std::optional<Position> position_;
   std::string problem_;
-  bool changed_ = false;    // Either of those, since the last write began.
-  std::string taken_over_;  // The key of that output's problem.
+  bool changed_ = false;  // Either of those, since the last write began.
+  OutputNotes notes_;
+  bool notes_changed_ = false;
+  std::string taken_over_;  // That output's id, if it had the same origin.
   size_t unsaved_ = 0;
   bool writing_ = false;
   bool lost_ = false;

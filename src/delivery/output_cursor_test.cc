@@ -25,9 +25,18 @@ TEST_F(OutputCursorTest, AMendedUrlGoesOnWhereTheFailingOneWas) {
   Start();
   RunWebhook("http://a/stays", "a is failing", "a is failing: 500");
   EXPECT_EQ(RunWebhook("http://old@a", "a is failing", "a is failing: 401"), std::nullopt);
-  EXPECT_EQ(RunWebhook("http://b", "b is failing", ""), std::nullopt);
   EXPECT_EQ(RunWebhook("http://new@a", "a is failing", ""), 7);
   EXPECT_EQ(RunWebhook("http://a/added", "a is failing", ""), std::nullopt);
+}
+
+TEST_F(OutputCursorTest, SoDoesOneWithAnotherHostForADay) {
+  Start();
+  RunWebhook("http://well", "well is failing", "");
+  ASSERT_EQ(RunWebhook("http://a", "a is failing", "a is failing: no route"), std::nullopt);
+  EXPECT_EQ(RunWebhook("http://b", "b is failing", ""), 7);
+  EXPECT_EQ(RunWebhook("http://c", "c is failing", ""), 7);
+  time_.RunFor(25 * (3'600 * kSecond));
+  EXPECT_EQ(RunWebhook("http://d", "d is failing", ""), std::nullopt);
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ absl::StatusOr<store::TxnResult> Run(node::Participant& self, store::Txn txn) {
 absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
   NP_ASSIGN_OR_RETURN(const store::TxnResult read,
                       Run(self, {.then = {store::Get({delivery::kAlertCursorKey}),
-                                          store::Get(delivery::OutputCursors())}}));
+                                          store::Get(delivery::OutputCursors()),
+                                          store::Get(delivery::AllOutputNotes())}}));
   if (read.entries[0].empty()) return Progress{};
   Progress progress;
   store::Txn check;
@@ -37,11 +38,13 @@ absl::StatusOr<Progress> ReadProgress(node::Participant& self) {
   };
   NP_ASSIGN_OR_RETURN(const Position alerted, Position::Parse(read.entries[0][0].value));
   require(delivery::kResultLog, alerted);
+  bool refused = false;
   for (const delivery::Destination& output : delivery::DestinationsOf(self.cluster().config)) {
     require(output.log(), output.PositionIn(read.entries[1]).value_or(Position{}));
+    refused |= output.HasRefusedIn(read.entries[2]);
   }
   NP_ASSIGN_OR_RETURN(const store::TxnResult checked, Run(self, std::move(check)));
-  progress.done = checked.succeeded;
+  progress.done = checked.succeeded && !refused;
   return progress;
 }
 

@@ -76,7 +76,7 @@ class InspectTest(ClusterTestCase):
     def test_the_counts_and_the_sample_are_those_of_the_traffic(self):
         self.start()
         first = json.loads(self.succeed("watch", "--from=oldest", "--count=1"))["window"]
-        secret = self.succeed("token", "add", "noc", "--write", "--label", "team=noc")
+        secret = self.succeed("token", "add", "noc", "--write", "--label", "team=noc", "--net=all")
         token = ("--token-file", self.write("token", secret))
         pcap = self.folder / "sample.pcapng"
         report = self.exact_report("0.0.0.0/0", "--pcap", pcap, "--label", "team=noc", *token)

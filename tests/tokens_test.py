@@ -145,7 +145,11 @@ class TokensTest(ClusterTestCase):
         self.assert_refused("only read", "query", "apply", self.source("q"), "--dry-run", *acme)
 
     def test_a_limited_writer_changes_only_its_own_and_is_logged(self):
-        team = self.add_token("team", "--write", "--label", "customer=acme")
+        team = self.add_token("team", "--write", "--label", "customer=acme", "--net=all")
+        own = self.add_token("own", "--write", "--label", "customer=acme", "--net=192.0.2.0/24")
+        self.assertRegex(self.succeed("token", "ls"), r"own .* 192.0.2.0/24\n")
+        self.assert_refused("within 192.0.2.0/24", "query", "add", self.source("q"), *own)
+        self.assert_refused("--net all", "inspect", "192.0.2.1", "--label=customer=acme", *own)
         self.assert_refused("needs the label", "query", "add", self.source("q", ""), *team)
         self.assert_refused("lacks this token's", "query", "add", self.source("zeta_all"), *team)
         self.assert_refused("lacks this token's", "query", "rm", "zeta_all", *team)

@@ -3,7 +3,7 @@
 
 #include "api/postgres_rows.h"
 #include "api/routes.h"
-#include "base/known_bug.h"
+#include "control/token_nets.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::api {
@@ -54,7 +54,7 @@ class RightsTest : public planner::PlannersTest, public testing::WithParamInterf
     AddToken('r', {{"write", false}});
     AddToken('w', {{"write", true}});
     AddToken('l', {{"label", "customer=acme"}});
-    AddToken('m', {{"label", "customer=acme"}, {"write", true}});
+    AddToken('m', {{"label", "customer=acme"}, {"write", true}, {"nets", {"all"}}});
     AddToken('x', {{"write", true}});
     Ask('W', {.method = "POST", .path = "/v1/tokens/x/revoke"});
     secrets_['?'] = secrets_['w'].substr(0, 30);
@@ -166,13 +166,40 @@ TEST_P(RightsTest, ACustomersDryRunIsRefusedBeforeItsBodyIsLookedAt) {
   EXPECT_EQ(Ask('l', {.method = "POST", .path = "/v1/plans", .body = "no JSON"}).status, 403);
 }
 
-TEST_P(RightsTest, KnownBugALimitedWriterCannotAskAboutAnothersTraffic) {
-  Json change = Json::parse(R"({"sources": [{}]})");
-  change["sources"][0]["text"] = R"(query spy [customer = "acme"] = syn_flood(203.0.113.0/24);)";
-  const int status =
-      Ask('m', {.method = "POST", .path = "/v1/changes", .body = change.dump()}).status;
-  ASSERT_THAT(status, testing::AnyOf(200, 403));
-  KNOWN_BUG(EXPECT_EQ(status, 403));
+TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
+  AddToken('n', Json::parse(R"({"label": "customer=acme", "write": true,
+                                "nets": ["192.0.2.0/24", "2001:db8::/32"]})"));
+  const auto status = [&](const std::string& rest, const char* path = "/v1/changes") {
+    Json change = Json::parse(R"({"sources": [{}]})");
+    change["sources"][0]["text"] = R"(query spy [customer = "acme")" + rest;
+    return Ask('n', {.method = "POST", .path = path, .body = change.dump()}).status;
+  };
+  EXPECT_EQ(status("] = syn_flood(192.0.2.0/25);"), 200);
+  EXPECT_EQ(status("] = syn_flood(203.0.113.0/24);"), 403);
+  EXPECT_EQ(status("] = syn_flood();", "/v1/plans"), 403);
+  EXPECT_EQ(status(R"(, inspect_one_in = "8"] = syn_flood(192.0.2.0/25);)"), 403);
+  for (const auto& [steps, expected] : std::map<std::string, int>{
+           {"filter tcp.dstport == 80 | filter ip.src == 192.0.2.7 and ip.ttl > 3", 200},
+           {"filter ip.dst in 192.0.2.0/24 or ipv6.dst in 2001:db8:1::/48", 200},
+           {"filter ip.dst in 192.0.2.0/23", 403},
+           {"filter not ip.dst in 192.0.2.0/24", 403},
+           {"filter ip.dst in 192.0.2.0/24 or tcp.dstport == 80", 403},
+           {"map ip.src, own = 192.0.2.7 | filter own in 192.0.2.0/24", 403}})
+    EXPECT_EQ(status("] { packets | " + steps + " | reduce n = count() }"), expected) << steps;
+  EXPECT_EQ(status(R"(] {
+      let others = packets | reduce m = count() by in_port;
+      packets | filter ip.dst in 192.0.2.0/24 | reduce n = count() by in_port
+        | join others on in_port })"),
+            403);
+}
+
+TEST_P(RightsTest, ALimitedWriterHasNoTrafficByDefault) {
+  for (const char* body :
+       {R"({"label": "a=b", "write": true})", R"({"write": true, "nets": ["192.0.2.0/24"]})",
+        R"({"label": "a=b", "write": true, "nets": [""]})"})
+    EXPECT_EQ(Ask('W', {.method = "POST", .path = "/v1/tokens/new", .body = body}).status, 400);
+  const control::Caller of_last_release{.label = "customer", .label_value = "acme"};
+  EXPECT_TRUE(absl::IsPermissionDenied(control::CheckNetsOf(of_last_release, {})));
 }
 
 query::Result SampledPassword(Window window) {

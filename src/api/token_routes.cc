@@ -6,6 +6,8 @@
 #include "api/access_control.h"
 #include "base/suggest.h"
 #include "control/change_log.h"
+#include "control/token_nets.h"
+#include "packet/prefix.h"
 
 namespace needlepoint::api {
 namespace {
@@ -20,7 +22,8 @@ Json TokenJson(const control::Token& token) {
           {"label", caller.IsLimited() ? Json(caller.label + '=' + caller.label_value) : Json()},
           {"created", token.created},
           {"revoked", token.revoked.empty() ? Json() : Json(token.revoked)},
-          {"id", token.Id()}};
+          {"id", token.Id()},
+          {"nets", caller.nets}};
 }
 
 // An empty one is refused, so that a script's unset variable cannot lift the limit.
@@ -32,6 +35,17 @@ absl::Status ReadTokenLabel(const std::string& text, control::Caller& to) {
     return BadInput("a token's label is NAME=VALUE, as in customer=acme");
   }
   to.label_value = text.substr(equals + 1);
+  return absl::OkStatus();
+}
+
+absl::Status ReadTokenNets(const Json& nets, control::Caller& to) {
+  const auto is_net = [](const Json& net) {
+    return net.is_string() &&
+           (net.get<std::string>() == control::kAllNets || ParsePrefix(net.get<std::string>()));
+  };
+  if (!nets.is_array() || !std::all_of(nets.begin(), nets.end(), is_net))
+    return BadInput("a token's nets are a list of prefixes, such as 198.51.100.0/24, or of `all`");
+  nets.get_to(to.nets);
   return absl::OkStatus();
 }
 
@@ -49,14 +63,23 @@ absl::StatusOr<control::Caller> ParseTokenRequest(const std::string& body) {
       caller.writes = value;
     } else if (name == "label") {
       NP_RETURN_IF_ERROR(ReadTokenLabel(text, caller));
+    } else if (name == "nets") {
+      NP_RETURN_IF_ERROR(ReadTokenNets(value, caller));
     } else if (name == "sha256") {
       caller.sha256 = absl::AsciiStrToLower(text);
       if (text.size() != kSha256Digits || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
         return BadInput("`sha256` has {} hexadecimal digits", kSha256Digits);
       }
     } else {
-      return BadInput("{}", DescribeUnknown("field", name, {"write", "label", "sha256"}));
+      return BadInput("{}", DescribeUnknown("field", name, {"write", "label", "nets", "sha256"}));
     }
+  }
+  if ((caller.writes && caller.IsLimited()) == caller.nets.empty()) {
+    return BadInput("{}",
+                    caller.nets.empty()
+                        ? "a token that writes and has a label needs the nets that it may ask "
+                          "about: give `--net PREFIX`, or `--net all` for anybody's traffic"
+                        : "only a token that writes and has a label takes nets");
   }
   return caller;
 }

@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include "api/access_control.h"
 #include "cli/remote.h"
 #include "cli/result_text.h"
@@ -10,6 +12,7 @@ struct TokenOptions {
   Remote remote;
   std::string name;
   std::vector<std::string> label;  // At most one. An optional would take an empty text for none.
+  std::vector<std::string> nets;
   bool write = false;
 };
 
@@ -18,6 +21,7 @@ absl::Status AddToken(const TokenOptions& options) {
   const std::string secret = api::NewSecret();
   api::Json body = {{"write", options.write}, {"sha256", api::Sha256Of(secret)}};
   if (!options.label.empty()) body["label"] = options.label[0];
+  if (!options.nets.empty()) body["nets"] = options.nets;
   NP_ASSIGN_OR_RETURN(api::Json token, options.remote.Post({"tokens", options.name}, body));
   token["secret"] = secret;
   return Print((options.remote.json ? api::Dump(token) : secret) + '\n');
@@ -43,8 +47,10 @@ absl::Status ListTokens(const TokenOptions& options) {
   NP_ASSIGN_OR_RETURN(api::Json listed, options.remote.Get({"tokens"}));
   if (options.remote.json) return Print(api::Dump(listed) + '\n');
   std::vector<std::vector<std::string>> rows = {
-      {"NAME", "WRITE", "LABEL", "CREATED", "REVOKED", "ID"}};
-  for (const api::Json& token : listed["tokens"]) {
+      {"NAME", "WRITE", "LABEL", "CREATED", "REVOKED", "ID", "NETS"}};
+  for (api::Json& token : listed["tokens"]) {
+    const auto nets = token.value("nets", std::vector<std::string>());
+    token["nets"] = nets.empty() ? api::Json() : api::Json(absl::StrJoin(nets, ","));
     std::ranges::transform(token, std::back_inserter(rows.emplace_back()), Plain);
   }
   return Print(FormatTable(rows));
@@ -65,6 +71,10 @@ void AddTokenCommand(CLI::App& program) {
   add.add_option("--label", options->label, "It reaches only the queries with this label")
       ->type_name("NAME=VALUE")
       ->expected(1)
+      ->allow_extra_args(false);
+  add.add_option("--net", options->nets,
+                 "With both of those: a prefix that its queries may ask about, or `all`")
+      ->type_name("PREFIX")
       ->allow_extra_args(false);
   CLI::App& list = AddCommand(token, "ls", "List the tokens", "needlepoint token ls",
                               [options] { return ListTokens(*options); });

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 namespace needlepoint::control {
 
@@ -19,6 +20,7 @@ struct Caller {
   bool writes = true;
   std::string label;  // If set, it reaches only the queries that have this label, with that value.
   std::string label_value;
+  std::vector<std::string> nets;  // If it also writes: see token_nets.h.
 };
 
 }  // namespace needlepoint::control

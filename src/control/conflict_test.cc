@@ -143,7 +143,7 @@ TEST_F(ConflictTest, PruningSparesAQueryThatIsAboutToBeAnothers) {
   ASSERT_EQ(ConflictOf({.changes = {of("given", "blue")}, .window = kFirst + 50}), "");
   const Answer answer = Submit({.changes = {of("kept", "red")},
                                 .prune = true,
-                                .by = {.label = "team", .label_value = "red"}})
+                                .by = {.label = "team", .label_value = "red", .nets = {"all"}}})
                             .value();
   std::vector<std::string> names;
   std::ranges::transform(answer.verdicts, std::back_inserter(names), &allocate::Verdict::name);

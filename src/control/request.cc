@@ -4,6 +4,7 @@
 
 #include "control/membership.h"
 #include "control/packed_record.h"
+#include "control/token_nets.h"
 #include "query/stock_templates.h"
 #include "store/keys.h"
 
@@ -59,10 +60,13 @@ absl::Status CheckCallersLimit(const Request& request) {
         "this token can only {} the queries with its label", by.writes ? "change" : "read"));
   }
   for (const allocate::Change& change : request.changes) {
-    if (!change.query || by.Sees(change.query->labels)) continue;
-    return absl::PermissionDeniedError(
-        fmt::format(R"(with this token, {} needs the label [{} = "{}"])", change.name, by.label,
-                    by.label_value));
+    if (!change.query) continue;
+    if (!by.Sees(change.query->labels)) {
+      return absl::PermissionDeniedError(
+          fmt::format(R"(with this token, {} needs the label [{} = "{}"])", change.name, by.label,
+                      by.label_value));
+    }
+    NP_RETURN_IF_ERROR(CheckNetsOf(by, *change.query));
   }
   return absl::OkStatus();
 }

@@ -12,7 +12,8 @@
 
 namespace needlepoint::control {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Caller, name, sha256, writes, label, label_value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Caller, name, sha256, writes, label, label_value,
+                                                nets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Token, caller, created, revoked)
 
 namespace {
@@ -44,7 +45,8 @@ bool IsTokenName(const std::string& name) {
 std::string DescribeRights(const Caller& caller) {
   const std::string limit =
       caller.IsLimited() ? ", " + caller.label + '=' + caller.label_value : "";
-  return (caller.writes ? "write" : "read") + limit;
+  return (caller.writes ? "write" : "read") + limit +
+         (caller.nets.empty() ? "" : ", nets " + absl::StrJoin(caller.nets, " "));
 }
 
 store::Operation ReadTokenOf(const Caller& caller) {

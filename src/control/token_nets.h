@@ -1,0 +1,17 @@
+// Which traffic a token that is limited to a label may ask about.
+#pragma once
+
+#include "base/status.h"
+#include "control/caller.h"
+#include "query/query.h"
+
+namespace needlepoint::control {
+
+// In place of a prefix. Only such a token may inspect, as the room for that is everybody's.
+inline constexpr std::string_view kAllNets = "all";
+
+// Unless the token has all nets, the query must filter its packets to those from or to the token's,
+// before it does anything else with them.
+absl::Status CheckNetsOf(const Caller& by, const query::Query& query);
+
+}  // namespace needlepoint::control

@@ -23,4 +23,4 @@ In a doubled capture, a window stays exact only if its sample has no twin, has e
 - A mirror that doubles SYNs without an identification or a sequence number, and a tool that sends each such SYN twice.
 - A mirror that doubles a few packets unchanged, and a link that duplicates as few.
 
-**Still open.** Translation between two switches hides what they share, as does translation with a delay of over 1 ms within one capture. Without the addresses, a flood's packets are equal by chance too often. A capture that `node add` or a cluster file gives is not compared with the others.
+[A steady delay](bugs/steady-delay-shows-transit.md) was added later as evidence, for wrong clocks and translation.

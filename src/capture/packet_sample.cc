@@ -32,12 +32,16 @@ void ForEachStretch(Sightings all, const auto& parts, const auto& visit) {
   }
 }
 
-void ForEachPacket(std::span<const PacketSample> samples, const auto& visit) {
+std::vector<Sighting> Gather(std::span<const PacketSample> samples) {
   std::vector<Sighting> all;
   for (size_t i = 0; i < samples.size(); ++i) {
     for (const PacketSample::Entry& entry : samples[i].entries()) all.push_back({entry, i});
   }
   std::ranges::sort(all);
+  return all;
+}
+
+void ForEachPacket(Sightings all, const auto& visit) {
   const auto differ = [](const auto& a, const auto& b) {
     return a.key != b.key || a.flow != b.flow;
   };
@@ -134,6 +138,63 @@ class SharingPoll {
   absl::flat_hash_map<std::pair<size_t, uint64_t>, int64_t> flow_sizes_;  // By sample and flow.
 };
 
+// Packets in transit take about equally long from one capture to the next, however far its clock is
+// off. Those that are equal by chance do not.
+class DelayPoll {
+ public:
+  void Add(Sightings all) {
+    all = all.first(std::min(all.size(), kMostSightings));
+    std::set<Pair> ways;
+    for (const Sighting& from : all) {
+      for (const Sighting& to : all) {
+        if (from.sample == to.sample || from.entry.hops_left <= to.entry.hops_left ||
+            !HaveSameBytes(from.entry, to.entry))
+          continue;
+        const Pair way = *ways.emplace(from.sample, to.sample).first;
+        ways_[way].delays.push_back(to.entry.time - from.entry.time);
+      }
+    }
+    const auto count = [&](size_t at) { return std::ranges::count(all, at, &Sighting::sample); };
+    for (const Pair& way : ways) {
+      ++ways_[way].different;
+      ways_[way].possible += std::min(count(way.first), count(way.second));
+    }
+  }
+
+  std::optional<Pair> Finish() {
+    for (auto& [pair, way] : ways_) {
+      if (way.different >= kFewestShared && 2 * HighestPeak(way.delays) > way.possible)
+        return std::minmax(pair.first, pair.second);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr size_t kMostSightings = 16;
+  static constexpr Nanos kJitter = 20 * kMillisecond;
+
+  struct Way {
+    int64_t different = 0;  // Packets.
+    int64_t possible = 0;   // Passages.
+    std::vector<Nanos> delays;
+  };
+
+  // The most by which those within kJitter outnumber those of the spans on either side.
+  static int64_t HighestPeak(std::vector<Nanos>& delays) {
+    std::ranges::sort(delays);
+    const auto from = [&](Nanos low) {
+      return std::ranges::lower_bound(delays, low + kJitter) -
+             std::ranges::lower_bound(delays, low);
+    };
+    int64_t highest = 0;
+    for (const Nanos low : delays)
+      highest = std::max(highest, from(low) - std::max(from(low - kJitter), from(low + kJitter)));
+    return highest;
+  }
+
+  std::map<Pair, Way> ways_;  // By the samples before and after a router.
+};
+
 }  // namespace
 
 void PacketSample::Add(const Entry& entry) {
@@ -146,7 +207,7 @@ void PacketSample::Add(const Entry& entry) {
 
 size_t PacketSample::CountRepeats(Nanos within) const {
   size_t repeats = 0;
-  ForEachPacket({this, 1}, [&](Sightings all) {
+  ForEachPacket(Gather({this, 1}), [&](Sightings all) {
     if (all.size() == 2 && HaveSameBytes(all[0].entry, all[1].entry) &&
         all[1].entry.time - all[0].entry.time <= within) {
       ++repeats;
@@ -157,9 +218,20 @@ size_t PacketSample::CountRepeats(Nanos within) const {
 
 std::optional<std::pair<size_t, size_t>> PacketSample::FindSharing(
     std::span<const PacketSample> samples) {
+  const std::vector<Sighting> gathered = Gather(samples);
   SharingPoll poll;
-  ForEachPacket(samples, [&](Sightings all) { poll.Add(all); });
-  return poll.Finish();
+  ForEachPacket(gathered, [&](Sightings all) { poll.Add(all); });
+  if (const auto pair = poll.Finish()) return pair;
+  DelayPoll routed;
+  ForEachPacket(gathered, [&](Sightings all) { routed.Add(all); });
+  if (const auto pair = routed.Finish()) return pair;
+  // Without their ends, only TCP's packets have enough to be told apart.
+  DelayPoll translated;
+  const auto differ = [](const auto& a, const auto& b) { return a.key != b.key; };
+  ForEachStretch(gathered, differ, [&](Sightings all) {
+    if (all.size() > 1 && all[0].entry.is_tcp && !RecursInASample(all)) translated.Add(all);
+  });
+  return translated.Finish();
 }
 
 }  // namespace needlepoint

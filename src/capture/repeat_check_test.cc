@@ -332,18 +332,21 @@ TEST_F(RepeatCheckTest, AFloodInTransitIsRefusedThoughItsIdentificationsWrap) {
   EXPECT_THAT(RefusalOfWrappingFlood(600'000), testing::HasSubstr("in common"));
 }
 
-TEST_F(RepeatCheckTest, KnownBugIdentificationsThatWrapWithinHalfASecondHideTransit) {
-  KNOWN_BUG(EXPECT_NE(RefusalOfWrappingFlood(200'000), ""));
+TEST_F(RepeatCheckTest, SoIsOneWhoseIdentificationsWrapWithinHalfASecond) {
+  EXPECT_THAT(RefusalOfWrappingFlood(200'000), testing::HasSubstr("in common"));
 }
 
 TEST_F(RepeatCheckTest, AFloodThatIsSpreadOverTwoSwitchesIsNotInTransit) {
   for (const uint64_t identifications : {50, 200, 1'000, 5'000}) {
     std::array<std::string, 2> at;
+    std::string further;
     for (int i = 0; i < 4'000; ++i) {
       const uint64_t dice = HashBytes(std::to_string(i));
       at[dice >> 63] += Datagram(int64_t{i} * 2'500, 2 + dice % identifications, 64);
+      if (dice >> 63 == 1) further += Datagram(int64_t{i} * 2'500, 2 + dice % identifications, 60);
     }
     EXPECT_EQ(Refusal(at[0], at[1]), "") << identifications;
+    EXPECT_EQ(Refusal(at[0], further), "") << identifications;
   }
 }
 
@@ -386,24 +389,41 @@ TEST_F(RepeatCheckTest, ACopyOfAFileIsRefusedThoughItsPacketsHaveNoNumbers) {
   EXPECT_EQ(Refusal(Record(1) + Record(2), Record(1) + Record(2)), "");
 }
 
-TEST_F(RepeatCheckTest, KnownBugClocksThatDifferByASecondHideTransit) {
+TEST_F(RepeatCheckTest, TransitIsFoundThoughTheClocksDiffer) {
   std::string first;
   std::string second;
   for (int i = 1; i <= 100; ++i) {
     first += RecordAt(i, Segment(i));
     second += RecordAt(1'000'000 + i, Segment(i, kEnds, "3f"));
   }
-  KNOWN_BUG(EXPECT_NE(Refusal(first, second), ""));
+  EXPECT_THAT(Refusal(first, second), testing::HasSubstr("in common"));
+  second.clear();
+  for (int i = 1; i <= 100; ++i) second += RecordAt(1'000'000 + i * 9'000, Segment(i, kEnds, "3f"));
+  EXPECT_EQ(Refusal(first, second), "");
 }
 
-TEST_F(RepeatCheckTest, KnownBugTranslationBetweenSwitchesHidesWhatTheyShare) {
+TEST_F(RepeatCheckTest, TransitIsFoundThoughItsAddressesAreTranslated) {
   std::string inside;
   std::string outside;
   for (int i = 1; i <= 100; ++i) {
     inside += RecordAt(i, Segment(i));
     outside += RecordAt(4'000 + i, Segment(i, kOtherEnds, "3f"));
   }
-  KNOWN_BUG(EXPECT_NE(Refusal(inside, outside), ""));
+  EXPECT_THAT(Refusal(inside, outside), testing::HasSubstr("in common"));
+}
+
+TEST_F(RepeatCheckTest, KnownBugTranslatedDatagramsAreFoundInTransit) {
+  const auto datagrams = [](int64_t delay, const std::string& ends, const std::string& ttl) {
+    std::string blocks;
+    for (int i = 1; i <= 100; ++i) {
+      const std::string udp = fmt::format("04d2 0035 000a 0000 {:04x}", i);
+      blocks += RecordAt(delay + i, kMacs + "0800" + Ipv4("11", udp, ends, ttl));
+    }
+    return blocks;
+  };
+  const std::string refusal =
+      Refusal(datagrams(0, kEnds, "40"), datagrams(4'000, kOtherEnds, "3f"));
+  KNOWN_BUG(EXPECT_NE(refusal, ""));
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# Wrong clocks, translation and fast floods hid transit between two captures
+
+**Found by** independent model testers of the check for packets in two captures.
+
+**How it showed.** Two captures with the same packets were accepted, and counted twice in `exact` results, if their clocks were a second apart, if addresses were translated between them, or if one flood's identifications wrapped within half a second.
+
+**Cause.** The only evidence was a packet with the same ends, once at each switch, within half a second.
+
+**Fix.** `DelayPoll` takes the delays between equal packets that have lost hops on the way. If most of the possible passages have one delay to within 20 ms, beyond what the spans beside it have, the captures are refused. TCP packets are also matched without their ends.
+
+**Test.** `TransitIsFoundThoughTheClocksDiffer`, `TransitIsFoundThoughItsAddressesAreTranslated` and `SoIsOneWhoseIdentificationsWrapWithinHalfASecond`, which were all expected to fail before.
+
+**Still open.** Translated datagrams are not matched (`KnownBugTranslatedDatagramsAreFoundInTransit`): two senders of one flood that count their identifications at one pace give the same bytes. Nor are packets with equal hops under a wrong clock, which look like SYNs that are resent after a second.

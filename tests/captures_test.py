@@ -7,7 +7,6 @@ import struct
 import subprocess
 import tomllib
 
-from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, needlepoint
 
 IPV4 = bytes.fromhex("4500 0028 0000 0000 4006 0000 c0000201 c6336407")
@@ -216,7 +215,7 @@ class CapturesTest(ClusterTestCase):
         self.succeed("node", "rm", "switch", "a")
         self.succeed("node", "add", "switch", "copy", "--capture", copy)
 
-    def test_KnownBug_a_member_that_is_given_a_copy_by_hand_is_refused(self):
+    def test_a_member_that_is_given_a_copy_by_hand_is_refused(self):
         traces = self.folder / "traces"
         traces.mkdir()
         for name, first in ("a", 1), ("b", 201):
@@ -227,8 +226,7 @@ class CapturesTest(ClusterTestCase):
         file = self.dir / "cluster.toml"
         file.write_text(file.read_text().replace("b.pcap", "a.pcap"))
         done = needlepoint("up", "--dir", self.dir)
-        with known_bug():
-            self.assertIn("count twice", done.stderr)
+        self.assertIn("count twice", done.stderr)
 
     def test_settings_that_do_not_fit_the_captures_are_refused(self):
         frame = struct.pack(">HHH8xH", 0, 1, 6, 0x800) + segment(1)

@@ -11,7 +11,6 @@ import time
 import unittest
 from pathlib import Path
 
-from known_bug import known_bug
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
 
 CLONE_NEWNET = 0x40000000
@@ -106,22 +105,38 @@ class LiveTest(ClusterTestCase):
             done = needlepoint("node", "restart", name, "--dir", self.dir)
             self.assertIn(f"switch {name} would count the frames of {taken} twice", done.stdout)
 
-    def test_KnownBug_transit_by_an_unlisted_core_port_is_not_an_exact_double(self):
+    def test_transit_by_an_unlisted_core_port_is_marked_and_counts_once(self):
         query = self.write("q.npq", "query q { packets | reduce n = count() }")
         self.succeed("up", "--interface", "near0", "--queries", query)
         added = self.succeed("node", "add", "switch", "next", "--interface", "near1", "--json")
         self.succeed("watch", "--from", json.loads(added)["from"], "--count", 1)
-        first = sleep_into_next_window()
-        for link, hops_left in ("far0", 64), ("far1", 63):
-            with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
-                sender.bind((link, 0))
+
+        def pass_both():
+            first = sleep_into_next_window()
+            with (
+                socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as one,
+                socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as other,
+            ):
+                one.bind(("far0", 0))
+                other.bind(("far1", 0))
                 for number in range(100):
-                    frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
-                    frame[19], frame[22] = 2 + number, hops_left
-                    sender.send(frame)
-        exact = [result for result in self.results_since(first) if result["status"] == "exact"]
-        with known_bug():
-            self.assertLessEqual(sum(row["n"] for one in exact for row in one["rows"]), 100)
+                    for sender, hops_left in (one, 64), (other, 63):
+                        frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
+                        frame[19], frame[22] = 2 + number, hops_left
+                        sender.send(frame)
+            return self.results_since(first)[0]
+
+        result = pass_both()
+        self.assertEqual((result["status"], result["rows"]), ("degraded", [{"n": 100}]))
+        self.assertEqual(result["affected"][0]["switches"], ["next"])
+        complaint = needlepoint("status", "--dir", self.dir).stderr
+        self.assertIn("Switch next counts packets that switch local counts too", complaint)
+
+        with (self.dir / "cluster.toml").open("a") as file:
+            file.write("\n[core_ports]\nnext = [0]\n")
+        self.succeed("node", "restart", "next")
+        result = pass_both()
+        self.assertEqual((result["status"], result["rows"]), ("exact", [{"n": 100}]))
 
     def test_starts_nothing_for_bad_interfaces(self):
         config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")

@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kMaxIndexBytes = 1 << 30;
+
 void Warn(const fs::path& path, const CaptureIndex& index) {
   for (const std::string& warning : index.warnings) spdlog::warn("{}: {}", path.string(), warning);
 }
@@ -50,7 +52,6 @@ std::vector<Timeline::Stretch> AddLostWindows(const WindowSet& lost, std::set<Wi
 absl::StatusOr<CaptureIndex> LoadOrMakeIndex(const fs::path& file, std::vector<CapturePiece> pieces,
                                              Nanos window_length, const CaptureRules& rules,
                                              const CaptureExtent& known) {
-  constexpr size_t kMaxIndexBytes = 1 << 30;
   std::optional<CaptureIndex> saved =
       DecodeIndex(ReadFile(file, kMaxIndexBytes).value_or(""), pieces, window_length, rules);
   if (saved && saved->extent == known) return *std::move(saved);
@@ -130,6 +131,14 @@ absl::StatusOr<Traffic> OpenCaptures(const fs::path& path, const Config& config,
     return Replay(indexes[i], i, switches[i].site);
   };
   return traffic;
+}
+
+bool IsIndexOutdated(const fs::path& path, const Config& config, const std::string& switch_name,
+                     const fs::path& index_file) {
+  const absl::StatusOr<std::string> saved = ReadFile(index_file, kMaxIndexBytes);
+  const absl::StatusOr<std::vector<CapturePiece>> pieces = ListPieces(path);
+  return saved.ok() && pieces.ok() &&
+         !DecodeIndex(*saved, *pieces, config.window_length, CaptureRules::Of(config, switch_name));
 }
 
 absl::StatusOr<CaptureExtent> SurveyAddedCapture(const fs::path& path, const Config& config,

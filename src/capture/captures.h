@@ -28,6 +28,10 @@ absl::StatusOr<Lanes> OpenCapture(const std::filesystem::path& path, const Confi
                                   const std::string& switch_name, CaptureExtent& known,
                                   const std::filesystem::path& index_file = {});
 
+// Whether `index_file` was saved for other files, or for other rules, than the switch has now.
+bool IsIndexOutdated(const std::filesystem::path& path, const Config& config,
+                     const std::string& switch_name, const std::filesystem::path& index_file);
+
 // What the capture of a switch that joins a replay holds. Bad input if it has packets in windows
 // that the replay skips, as those are taken to be empty.
 absl::StatusOr<CaptureExtent> SurveyAddedCapture(const std::filesystem::path& path,

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "capture/fingerprint.h"
+#include "packet/fingerprint.h"
 #include "packet/timeline.h"
 
 namespace needlepoint {

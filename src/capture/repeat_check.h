@@ -10,8 +10,8 @@
 #include <span>
 #include <string>
 
-#include "capture/fingerprint.h"
 #include "capture/packet_sample.h"
+#include "packet/fingerprint.h"
 
 namespace needlepoint {
 

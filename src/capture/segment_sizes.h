@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "capture/ip_view.h"
+#include "packet/ip_view.h"
 
 namespace needlepoint {
 

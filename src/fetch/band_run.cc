@@ -124,6 +124,10 @@ class BandRun : public QueryRun {
     TellAll(&QueryRun::Withdraw, switch_index);
   }
 
+  void NoteRecounts(uint32_t switch_index) override {
+    TellAll(&QueryRun::NoteRecounts, switch_index);
+  }
+
   Demand Outlook() override {
     Demand all;
     size_t asking = 0;

@@ -433,7 +433,6 @@ bool Layout::MayHaveThreshold() const {
 
 std::unique_ptr<QueryRun> QueryRun::Create(RunSetup setup) {
   if (!setup.layouts[0].query->bands.empty()) return RunByBand(setup);
-  if (setup.layouts[0].query->leaves.size() < 2) return std::make_unique<Run>(std::move(setup));
   return WithSecondPass(std::move(setup),
                         [](const RunSetup& pass) { return std::make_unique<Run>(pass); });
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bounds/test_queries.h"
+#include "fetch/assemble.h"
 #include "fetch/local_run.h"
 #include "packet/make_packet.h"
 #include "program/limits.h"
@@ -103,6 +104,37 @@ TEST_F(QueryRunTest, ASparingRunTakesSummariesOnlyInItsTurn) {
     summarized += usage.leaves.at(0).measured ? 1 : 0;
   }
   EXPECT_EQ(summarized, 1);
+}
+
+TEST_F(QueryRunTest, ASwitchThatCountsPacketsAgainGivesOnlySuspects) {
+  Install("filter n > 1000");
+  for (const int packets : {105, 200}) {
+    Count([=](uint32_t) { return packets; });
+    for (const bool has_time : {true, false}) {
+      const RunSetup setup{.topology = &topology_, .window = window_, .layouts = {layout_}};
+      const auto run = QueryRun::Create(setup);
+      const SnapshotAt snapshot_at = [&](uint32_t s, Window) { return snapshots_[s].get(); };
+      const auto ask = [&] {
+        while (const int64_t wanted = run->Wanted(kAmpleBudget)) {
+          const Round round = run->Next(wanted);
+          for (uint32_t s = 0; s < round.asks.size(); ++s) {
+            if (!round.asks[s].empty())
+              run->Absorb(s, round.asks[s], AnswerLocally(snapshot_at, s, round.asks[s]));
+          }
+        }
+      };
+      ask();
+      run->NoteRecounts(3);
+      if (has_time) ask();
+      const query::Result result =
+          Assemble(setup, std::array{run->Finish(std::nullopt).findings}, 100).result;
+      ASSERT_FALSE(result.affected.empty());
+      EXPECT_EQ(result.affected[0].switches, std::vector<std::string>{"s3"});
+      EXPECT_EQ(result.suspects.value().size(), 1);
+      ASSERT_EQ(result.rows.size(), has_time && packets == 200 ? 1 : 0);
+      for (const query::Row& row : result.rows) EXPECT_LE(std::get<int64_t>(row[1]), 1'800);
+    }
+  }
 }
 
 TEST_F(QueryRunTest, ARunThatTakesTooMuchWorkEndsDegraded) {

@@ -54,7 +54,12 @@ class TwoPassRun : public QueryRun {
   void Withdraw(uint32_t switch_index) override {
     given_up_.erase(switch_index);
     first_->Withdraw(switch_index);
-    if (second_ && !uneven_.contains(switch_index)) second_->Withdraw(switch_index);
+    if (second_ && !uneven_.contains(switch_index) && !recounting_.contains(switch_index))
+      second_->Withdraw(switch_index);
+  }
+
+  void NoteRecounts(uint32_t switch_index) override {
+    if (recounting_.insert(switch_index).second) BeginSecond();
   }
 
   size_t SliceCount() const override { return first_->SliceCount(); }
@@ -66,7 +71,8 @@ class TwoPassRun : public QueryRun {
     if (!PrepareSecond()) return conclusion;
     Findings& findings = conclusion.findings;
     Findings even = second_->Finish(stopped).findings;
-    findings.seen = std::move(even.seen);
+    if (!recounting_.empty()) TakeBounds(even, findings);
+    if (!uneven_.empty() || !findings.HasBounded()) findings.seen = std::move(even.seen);
     if (findings.key != even.key) findings.key.reset();
     if (!findings.stopped) findings.stopped = even.stopped;
     findings.usage.rounds += even.usage.rounds;
@@ -74,6 +80,16 @@ class TwoPassRun : public QueryRun {
   }
 
  private:
+  static void TakeBounds(Findings& second, Findings& first) {
+    std::set<uint32_t> partial(second.partial.begin(), second.partial.end());
+    for (const uint32_t s : second.missing) {
+      if (first.HasSomeOf(s)) partial.insert(s);
+    }
+    first.partial = {partial.begin(), partial.end()};
+    first.missing = std::move(second.missing);
+    first.bounded = std::move(second.bounded);
+  }
+
   Round NoteAsker(Round round) {
     for (uint32_t s = 0; s < round.asks.size(); ++s) {
       if (!round.asks[s].empty()) asked_by_second_[s] = second_asks_;
@@ -87,16 +103,16 @@ class TwoPassRun : public QueryRun {
     for (const QueryRun* run : {first_.get(), second_.get()}) {
       if (run != nullptr) uneven_.merge(run->UnevenSwitches());
     }
-    if (uneven_.empty()) return false;
-    if (!has_threshold_) has_threshold_ = setup_.layouts[0].MayHaveThreshold();
-    if (!*has_threshold_) return false;
-    if (second_ && uneven_.size() == known) return true;
+    if (uneven_.size() > known && (second_ || setup_.layouts[0].MayHaveThreshold())) BeginSecond();
+    return second_ != nullptr;
+  }
+
+  void BeginSecond() {
     asked_by_second_.assign(asked_by_second_.size(), false);
     second_ = create_(setup_);
-    for (const std::set<uint32_t>* switches : {&uneven_, &given_up_}) {
+    for (const std::set<uint32_t>* switches : {&uneven_, &recounting_, &given_up_}) {
       for (const uint32_t s : *switches) second_->GiveUp(s);
     }
-    return true;
   }
 
   const RunSetup setup_;
@@ -107,8 +123,8 @@ class TwoPassRun : public QueryRun {
   // By switch: its latest question was the second run's.
   std::vector<bool> asked_by_second_ = std::vector<bool>(setup_.topology->switches.size());
   std::set<uint32_t> uneven_;
+  std::set<uint32_t> recounting_;
   std::set<uint32_t> given_up_;
-  std::optional<bool> has_threshold_;
 };
 
 }  // namespace

@@ -15,6 +15,9 @@ using RunFactory = std::function<std::unique_ptr<QueryRun>(const RunSetup&)>;
 // Runs the query, and if it has a threshold, again without any such switches. The second run gives
 // the findings' `seen` rows, and so the result's suspects. It has no say in rows or bounds. It is
 // served before the first, which can seldom prove a row while it lacks a switch.
+//
+// A switch that counts another's packets again is left out too, whatever the query. Then the second
+// run gives the rows and bounds, and the first gives the suspects, unless some switch is uneven.
 std::unique_ptr<QueryRun> WithSecondPass(RunSetup setup, RunFactory create);
 
 }  // namespace needlepoint::fetch

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "packet/frame_parser.h"
+#include "packet/transit_sample.h"
 
 namespace needlepoint {
 namespace {
@@ -81,6 +82,7 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
       Frame frame = received->frame;
       frame.in_port = input.in_port;
       input.survey.Add(frame);
+      if (sample_ != nullptr) sample_->Add(received->time, frame);
       if (received->time < boundary_) [[unlikely]]
         carried_over_ += Mix(received->time);
       AddFrame(std::max(received->time, read_until_), frame, batch);

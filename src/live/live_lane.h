@@ -35,6 +35,7 @@ class LiveLane : public PacketSource {
   void SkipTo(Nanos time) override;
   void ShedUntil(Nanos time) override { shed_until_ = time; }
   absl::Status Read(Nanos until, PacketBatch& batch) override;
+  void SampleInto(TransitSample* sample) override { sample_ = sample; }
   uint64_t Lost() override { return lost_; }
   uint64_t Dropped() const override { return dropped_; }
   uint64_t CarriedOver() const override { return carried_over_; }
@@ -53,6 +54,7 @@ class LiveLane : public PacketSource {
   const std::function<Nanos()> clock_;
   const Nanos opened_;
   std::vector<pollfd> awaited_;
+  TransitSample* sample_ = nullptr;
   size_t first_input_ = 0;  // They take turns, so that a busy one does not starve the others.
   Nanos skip_until_ = 0;
   Nanos shed_until_ = 0;

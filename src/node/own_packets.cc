@@ -68,4 +68,14 @@ absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
   return CheckInterfacesDiffer(file, entry, Neighbours(file, entry, plan.members, plan.from));
 }
 
+absl::Status CheckKeepsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                                  const plan::Members& members, const CaptureExtent& found) {
+  if (entry.capture.empty() || members.SwitchesNamed(entry.name, kNever).empty())
+    return absl::OkStatus();
+  const bool is_same =
+      entry.captured == found &&
+      !IsIndexOutdated(entry.capture, file.config, entry.name, file.IndexFileOf(entry));
+  return is_same ? absl::OkStatus() : CheckAddsOwnPackets(file, entry, members);
+}
+
 }  // namespace needlepoint::node

@@ -16,6 +16,7 @@
 #include "node/first_plan.h"
 #include "node/level_raiser.h"
 #include "node/node_watch.h"
+#include "node/own_packets.h"
 #include "node/participant.h"
 #include "node/seat.h"
 #include "packet/timeline.h"
@@ -132,8 +133,10 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
     return Serve(*self, host);
   }
   stream::StreamNode node(cluster, index, self->loop(), self->store());
-  return Serve(*self, node,
-               [&](protocol::Vitals& vitals) { vitals.time_problem = node.TimeProblem(); });
+  return Serve(*self, node, [&](protocol::Vitals& vitals) {
+    vitals.time_problem = node.TimeProblem();
+    vitals.problems = node.Problems();
+  });
 }
 
 }  // namespace
@@ -169,6 +172,8 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   SeatMemory brief;
   SeatMemory& memory = restarts != nullptr ? restarts->seat : brief;
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans, memory));
+  NP_RETURN_IF_ERROR(
+      CheckKeepsOwnPackets(self->cluster(), entry, plans.At(kNever)->members, known));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
   if (!entry.HasSource()) {

@@ -10,6 +10,8 @@
 
 namespace needlepoint {
 
+class TransitSample;
+
 // Marks a Read's failure after which the packets already read give no lower bounds, as some may
 // have been doubled or altered.
 inline absl::Status AsMiscount(const absl::Status& status) {
@@ -44,6 +46,10 @@ class PacketSource {
   // A digest of the packets from before the last SkipTo that came too late, and were yielded since.
   // Those of several lanes add up.
   virtual uint64_t CarriedOver() const { return 0; }
+
+  // A source that cannot be compared with others beforehand, as a capture is, adds the packets that
+  // it yields from now on to `sample`, unless that is null.
+  virtual void SampleInto(TransitSample* /*sample*/) {}
 
   // Whether Read may be given a time that is a little ahead, and then yields packets as they come.
   virtual bool AwaitsPackets() const { return false; }

@@ -52,8 +52,9 @@ struct Pull {
   std::vector<Turn> turns;  // By rank.
   // If the switch's clock is before this or past `expires` on arrival, it reports only its clock.
   Nanos earliest = std::numeric_limits<Nanos>::min();
-  bool time_agreed = false;  // `sent` is the cluster's time, and not the sender's best guess.
-  std::string packed_asks;   // In place of `asks`: see key_book.h.
+  bool time_agreed = false;        // `sent` is the cluster's time, and not the sender's best guess.
+  std::string packed_asks;         // In place of `asks`: see key_book.h.
+  std::optional<bool> has_sample;  // Set if the sender has the switch's of `window`.
 };
 
 // One tuple, besides its sections.
@@ -76,6 +77,8 @@ struct Report {
   // The cluster's time, carried forward from when the switch's clock last agreed with it.
   std::optional<Nanos> carried_time;
   bool lacks_keys = false;  // Of the node's KeyBook.
+  // Of a live switch's packets in `window`: see packet/transit_sample.h. From level 2 on.
+  std::optional<std::vector<uint64_t>> sample;
 };
 
 // Stream node to switch, after a window's runs or an audit.
@@ -328,7 +331,7 @@ struct Vitals {
   std::string name;                   // A switch's, as in its cluster file.
   std::string address;                // Likewise.
 
-  std::vector<std::string> problems;  // A planner's, for a person.
+  std::vector<std::string> problems;  // For a person.
 
   uint64_t restart = 0;         // The last that it was asked for.
   std::string restart_problem;  // Why that was called off.

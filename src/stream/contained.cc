@@ -57,6 +57,7 @@ class ContainedRun : public fetch::QueryRun {
   }
   void GiveUp(uint32_t index) override { Call(&QueryRun::GiveUp, index); }
   void Withdraw(uint32_t index) override { Call(&QueryRun::Withdraw, index); }
+  void NoteRecounts(uint32_t index) override { Call(&QueryRun::NoteRecounts, index); }
   fetch::Demand Outlook() override { return Call(&QueryRun::Outlook); }
   size_t SliceCount() const override { return std::max<size_t>(Call(&QueryRun::SliceCount), 1); }
   bool IsCostly() const override { return Call(&QueryRun::IsCostly); }

@@ -93,6 +93,7 @@ void Job::Advance() {
   if (worker_.busy()) return;
   if (awaited_ > 0) DropStragglers();
   if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
+  NoteRecounts();
   worker_.Compute(
       IsHeavy(), [](fetch::QueryRun& run) { return run.Outlook(); },
       [this](fetch::Demand demand) {
@@ -102,6 +103,15 @@ void Job::Advance() {
         priced_ = true;
         parked_at_.reset();
       });
+}
+
+void Job::NoteRecounts() {
+  const bounds::SplitQuery& query = pending_.query->split;
+  const Window oldest = pending_.window - bounds::Lookback(query) * query.period.windows;
+  for (const uint32_t index : puller_.recounts().Since(query.period.FirstOf(oldest))) {
+    if (index < questions_.size())
+      worker_.Apply([index](fetch::QueryRun& run) { run.NoteRecounts(index); });
+  }
 }
 
 void Job::DropStragglers() {
@@ -376,6 +386,7 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   if (stopped && !waited && !puller_.Laggards().empty()) stopped = query::Reason::kDeadline;
   // A run that is finished takes no more answers.
   DropRequests();
+  NoteRecounts();
   worker_.Compute(
       IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); }, std::move(done));
 }

@@ -141,6 +141,7 @@ class Job {
   bool AwaitsTurn() const;
   void Overhear();
   void DropStragglers();
+  void NoteRecounts();
   void DropRequests();
   void AskFollowers(int64_t budget, int64_t limit, int64_t expected);
   void Ask(fetch::Round round, int64_t expected);

@@ -259,6 +259,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.expires = sent.clock + context_.timing.pull_life + sent.grace;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
+  if (recounts_.HasSample(sent.window, sent.switch_index)) pull.has_sample = true;
   context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
                                      : 0);
@@ -353,6 +354,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     return;
   }
   if (report.only_clock) return;
+  if (report.sample) recounts_.AddSample(sent.window, switch_index, *std::move(report.sample));
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();

@@ -7,6 +7,7 @@
 
 #include "stream/context.h"
 #include "stream/credits.h"
+#include "stream/recounts.h"
 #include "timekeeping/cluster_clock.h"
 
 namespace needlepoint::stream {
@@ -81,6 +82,8 @@ class Puller {
   // A peer has lately heard one of them, though perhaps not yet for long.
   bool PeersHearMore() const;
 
+  Recounts& recounts() { return recounts_; }
+
  private:
   struct Link {
     std::vector<std::weak_ptr<SwitchRequest>> requests;
@@ -140,6 +143,7 @@ class Puller {
 
   const Context& context_;
   timekeeping::ClusterClock& time_;
+  Recounts recounts_{context_.cluster.config.window_length};
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
   uint64_t lapsed_before_ = 0;  // No earlier pull has any credit.

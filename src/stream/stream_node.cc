@@ -147,6 +147,13 @@ Window StreamNode::Closing() const {
   return WindowOf(clock_.Trace() + timing_.place_lead, timing_.window) - 1;
 }
 
+std::vector<std::string> StreamNode::Problems() {
+  constexpr Window kWindowsToComplain = 5;
+  const auto plan = results_.plans().LatestLoaded(kNever);
+  if (!plan) return {};
+  return puller_.recounts().Problems(Closing() - kWindowsToComplain, plan->members.topology);
+}
+
 void StreamNode::FollowMembers(Window closing) {
   const auto latest = cluster_.unpaced ? nullptr : results_.plans().LatestLoaded(kNever);
   if (const RosterSource source(closing, latest.get());

@@ -22,6 +22,7 @@ class StreamNode : public runtime::Node {
   Nanos QuietUntil() const;
 
   std::string TimeProblem() { return time_.Problem(); }
+  std::vector<std::string> Problems();  // Any others, for a person.
 
  private:
   using RosterSource = std::pair<Window, const plan::Plan*>;

@@ -210,6 +210,8 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
     report.plan_from = held->second.sealed.plan_from;
     report.counting_since = held->second.sealed.counting_since;
+    if (const auto& sample = held->second.sealed.sample; !sample.empty() && !pull.has_sample)
+      report.sample = sample;
   } else {
     report.counting_since = environment_.Now();
   }

@@ -30,6 +30,7 @@ class Archive {
     std::unique_ptr<emulator::Snapshot> snapshot;
     Window plan_from = 0;
     Nanos counting_since = 0;
+    std::vector<uint64_t> sample;  // See protocol::Report.
   };
   struct Holdings {
     std::map<Window, Sealed> windows;

@@ -5,6 +5,7 @@
 
 #include "base/process.h"
 #include "packet/lane_sharer.h"
+#include "packet/transit_sample.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -21,6 +22,11 @@ struct Pump::Shared {
     status = opened.status();
     if (opened.ok()) lanes = *std::move(opened);
     lost = dropped = 0;
+  }
+
+  void BeginSamples(std::optional<uint64_t> seed) {
+    samples.assign(seed ? lanes.size() : 0, {seed.value_or(0), core_ports});
+    for (size_t i = 0; i < lanes.size(); ++i) lanes[i]->SampleInto(seed ? &samples[i] : nullptr);
   }
 
   void Work(int worker) {
@@ -78,7 +84,9 @@ struct Pump::Shared {
   bool unpaced = false;
   Lanes lanes;
   OpenLanes reopen;
-  std::vector<PacketBatch> batches;  // By worker.
+  std::vector<uint32_t> core_ports;
+  std::vector<TransitSample> samples;  // By lane.
+  std::vector<PacketBatch> batches;    // By worker.
   std::unique_ptr<emulator::DataPlane> plane;
   Window window = 0;                   // The open one.
   std::optional<Window> last_lacking;  // The latest that a lane lacked packets of.
@@ -98,6 +106,7 @@ Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment
   shared_->unpaced = cluster.unpaced;
   shared_->lanes = std::move(lanes);
   shared_->reopen = std::move(reopen);
+  shared_->core_ports = cluster.topology.switches[index].core_ports;
   shared_->batches.resize(workers);
   shared_->plane =
       plane ? std::move(plane)
@@ -114,6 +123,12 @@ bool Pump::HasSeveralLanes() const { return shared_->lanes.size() > 1; }
 int64_t Pump::packets() const { return shared_->packets; }
 
 std::vector<program::Focus> Pump::Wanted() const { return shared_->plane->Wanted(); }
+
+std::vector<uint64_t> Pump::SampledPackets() const {
+  TransitSample all(0, {});
+  for (const TransitSample& sample : shared_->samples) all.Add(sample);
+  return all.Marks();
+}
 
 void Pump::Offload(std::function<void()> work, std::function<void()> done) {
   if (!light_) return environment_.Offload(std::move(work), std::move(done));
@@ -135,6 +150,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
         if (!opening) return shared->plane->Prepare();
         if (opening->reopen) shared->Reopen();
         for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
+        shared->BeginSamples(opening->sample_seed);
         shared->window = opening->window;
         shared->plane->Begin(opening->window);
       },

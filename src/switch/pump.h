@@ -26,6 +26,7 @@ class Pump {
     Window window = 0;
     Nanos from = 0;  // Earlier packets are discarded.
     bool reopen = false;
+    std::optional<uint64_t> sample_seed;  // Without one, it takes no TransitSample.
   };
   struct Slice {
     absl::Status status;        // After an error, each slice has it until the lanes are reopened.
@@ -44,7 +45,8 @@ class Pump {
   bool CanReopen() const;
   bool HasSeveralLanes() const;
   int64_t packets() const;
-  std::vector<program::Focus> Wanted() const;  // Only while none of its work runs.
+  std::vector<program::Focus> Wanted() const;    // Only while none of its work runs.
+  std::vector<uint64_t> SampledPackets() const;  // Of the last window, between slices.
 
   // Makes the change for the next window, and then opens that if there is an `opening`. `done` is
   // told why, if the program was refused; the last one then stays. Without an `opening`, it may

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "packet/timeline.h"
+#include "program/key.h"
 #include "program/limits.h"
 
 namespace needlepoint::switches {
@@ -28,6 +29,12 @@ constexpr int64_t kPausingFraction = 20;
 constexpr Window kWindowsAheadToRewind = 1;
 constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
+constexpr uint32_t kTransitSampleLevel = 2;
+
+bool CountsRepeats(const Config& config) {
+  const auto common = config.captures.find(kEveryCapture);
+  return common != config.captures.end() && common->second.counts_repeats.value_or(false);
+}
 
 // A plan from before a switch joined does not list it.
 plan::Member MemberOf(const plan::Members& members, uint32_t id) {
@@ -267,7 +274,9 @@ std::vector<program::Focus> SwitchNode::TakeFocus(Window window) {
 }
 
 void SwitchNode::Begin(Nanos from, const std::shared_ptr<const plan::Plan>& plan) {
-  const Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
+  Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
+  if (plan && plan->members.level >= kTransitSampleLevel && !CountsRepeats(cluster_.config))
+    opening.sample_seed = program::SampleSeed(plan->program.secret, window_);
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
   open_ = {from, packets()};
   Prepare(window_, plan, opening);
@@ -367,8 +376,9 @@ void SwitchNode::Seal(Window next) {
                     (now - StartOf(window_ + 1)) / kMillisecond);
     }
     if (window_ > spoiled_through_) {
-      archive_.Add(window_, {std::move(sealed), running_.plan_from, counting_since_}, swapped,
-                   cluster_.unpaced ? 0 : running_.read_time);
+      archive_.Add(window_,
+                   {std::move(sealed), running_.plan_from, counting_since_, pump_.SampledPackets()},
+                   swapped, cluster_.unpaced ? 0 : running_.read_time);
     }
     const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
     open_.reset();

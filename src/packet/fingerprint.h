@@ -1,7 +1,7 @@
 // What routing and translation leave of an IP packet.
 #pragma once
 
-#include "capture/ip_view.h"
+#include "packet/ip_view.h"
 
 namespace needlepoint {
 

@@ -1,0 +1,90 @@
+#include "stream/recounts.h"
+
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "base/known_bug.h"
+#include "packet/transit_sample.h"
+
+namespace needlepoint::stream {
+namespace {
+
+class RecountsTest : public testing::Test {
+ protected:
+  static constexpr Nanos kLength = 3 * kSecond;
+  static constexpr uint32_t kCorePort = 9;
+
+  // The low half of `number` is a UDP packet's identification, and the rest tells its source.
+  void Pass(uint32_t switch_index, uint32_t number, Nanos time, uint8_t hops_left = 64,
+            uint32_t port = 0) {
+    std::string bytes(60, '\0');
+    const auto put = [&](size_t at, uint32_t word) {
+      bytes[at] = static_cast<char>(word >> 8);
+      bytes[at + 1] = static_cast<char>(word);
+    };
+    put(12, kEtherIpv4);
+    put(14, 0x4500);
+    put(16, 46);
+    put(18, number);
+    put(22, hops_left << 8 | kProtoUdp);
+    put(28, number >> 16);
+    samples_[switch_index].Add(time, {.bytes = bytes, .wire_length = 60, .in_port = port});
+  }
+
+  // Of the packets that enter at switch 2, one in so many goes on to switch 0.
+  void PassTraffic(uint32_t one_in, uint32_t port = 0) {
+    for (uint32_t i = 0; i < 10'000; ++i) {
+      const Nanos time = kLength / 10'000 * i;
+      for (uint32_t s = 0; s < samples_.size(); ++s) Pass(s, s << 16 | i, time);
+      if (i % one_in == 0) Pass(0, 2 << 16 | i, time + 200 * kMillisecond, 61, port);
+    }
+  }
+
+  std::set<uint32_t> Close() {
+    ++window_;
+    for (uint32_t s = 0; s < samples_.size(); ++s) {
+      recounts_.AddSample(window_, s, samples_[s].Marks());
+      samples_[s] = {Mix(window_), {kCorePort}};
+    }
+    return recounts_.Since(window_);
+  }
+
+  std::vector<TransitSample> samples_{3, {1, {kCorePort}}};
+  Recounts recounts_{kLength};
+  Window window_ = 0;
+};
+
+TEST_F(RecountsTest, NamesTheLaterSwitchUntilItsCorePortIsListed) {
+  for (int i = 0; i < 20; ++i) {
+    PassTraffic(i == 0 ? 5 : 15);
+    EXPECT_THAT(Close(), testing::ElementsAre(0));
+  }
+  PassTraffic(1, kCorePort);
+  EXPECT_THAT(Close(), testing::IsEmpty());
+  EXPECT_THAT(recounts_.Since(window_ - 1), testing::ElementsAre(0));
+}
+
+TEST_F(RecountsTest, AFloodWithFewDifferentPacketsIsNoTransit) {
+  for (uint64_t window = 0; window < 200; ++window) {
+    for (uint64_t i = 0; i < 100 * window; ++i) {
+      const uint64_t drawn = Mix(window, i);
+      Pass(i % 3, drawn % 1'000, static_cast<Nanos>(Mix(drawn) % kLength), 64 - i % 3);
+    }
+    EXPECT_THAT(Close(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RecountsTest, AFewForgedTwinsAmongOtherTrafficAreNoTransit) {
+  for (int i = 0; i < 20; ++i) {
+    PassTraffic(200);
+    EXPECT_THAT(Close(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RecountsTest, KnownBugTransitOfAHundredthOfASwitchsPacketsIsFound) {
+  PassTraffic(100);
+  KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
+}
+
+}  // namespace
+}  // namespace needlepoint::stream

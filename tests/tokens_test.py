@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import select
 import subprocess
 import urllib.error
 import urllib.request
@@ -70,37 +71,64 @@ class TokensTest(ClusterTestCase):
         self.assertIn(b"# \\x1b[8m\r\n", os.read(ours, 4096))
         self.assertIn(text, self.succeed("query", "show", "sly"))
 
-    def test_an_edit_by_another_is_overwritten_only_with_consent_or_a_warning(self):
+    def at_terminal(self, typed, *arguments, while_asked=None):
+        ours, terminal = pty.openpty()
+        shown = b""
+
+        def has_shown(words):
+            nonlocal shown
+            while select.select([ours], [], [], 0)[0]:
+                shown += os.read(ours, 4096)
+            return words in shown
+
+        streams = dict.fromkeys(("stdin", "stdout", "stderr"), terminal)
+        process = subprocess.Popen(command(*arguments, "--dir", self.dir), **streams)
+        self.addCleanup(process.kill)
+        if while_asked:
+            eventually(lambda: has_shown(b"[y/N]"))
+            while_asked()
+        os.write(ours, typed)
+        process.wait(PATIENCE_SECONDS)
+        os.write(terminal, b"<end>")
+        eventually(lambda: has_shown(b"<end>"))
+        return process.returncode, shown.decode()
+
+    def test_a_prune_removes_only_what_the_person_was_asked_about(self):
+        noc = self.add_token("noc", "--write")
+
+        def add(name, n):
+            file = self.write("noc.npq", f"query {name} = syn_flood(n = {n});")
+            self.succeed("query", "add", file, *noc)
+
+        add("b", 111)
+        prune = "query", "apply", self.write("a.npq", "query a = syn_flood(n = 5);"), "--prune"
+        for name in "b", "c":
+            status, _ = self.at_terminal(b"y\n", *prune, while_asked=lambda n=name: add(n, 222))
+            self.assertEqual(status, 3)
+            self.assertNotIn("removed", self.succeed("changes"))
+        status, shown = self.at_terminal(b"y\n", *prune)
+        self.assertEqual(status, 0)
+        self.assertIn("c: removed", shown)
+
+    def test_an_edit_by_another_is_overwritten_only_with_consent(self):
         def edit(n):
             return "query", "add", self.write(f"{n}.npq", f"query q = syn_flood(n = {n});")
 
-        def at_terminal(typed, *arguments):
-            ours, terminal = pty.openpty()
-            os.write(ours, typed)
-            streams = dict.fromkeys(("stdin", "stdout", "stderr"), terminal)
-            done = subprocess.run(
-                command(*arguments, "--dir", self.dir),
-                check=False,
-                timeout=PATIENCE_SECONDS,
-                **streams,
-            )
-            os.write(terminal, b"<end>")
-            shown = b""
-            while b"<end>" not in shown:
-                shown += os.read(ours, 4096)
-            return done.returncode, shown.decode()
-
         noc = self.add_token("noc", "--write")
         self.succeed(*edit(111), *noc)
-        status, shown = at_terminal(b"\n", *edit(222))
+        status, shown = self.at_terminal(b"\n", *edit(222))
         self.assertEqual(status, 3)
         self.assertIn("q: noc wrote version 1", shown)
         other = self.write("other.npq", "query other = syn_flood(n = 5);")
-        self.assertEqual(at_terminal(b"n\n", "query", "apply", other, "--prune")[0], 3)
+        self.assertEqual(self.at_terminal(b"n\n", "query", "apply", other, "--prune")[0], 3)
         self.assertIn("111", self.succeed("query", "show", "q"))
-        self.assertEqual(at_terminal(b"y\n", *edit(222))[0], 0)
-        self.assertEqual(at_terminal(b"n\n", *edit(333))[0], 0)  # It asks nothing of one's own.
-        by_program = needlepoint(*edit(444), *noc, "--json", "--dir", self.dir)
+        self.assertEqual(self.at_terminal(b"y\n", *edit(222))[0], 0)
+        self.assertEqual(
+            self.at_terminal(b"n\n", *edit(333))[0], 0
+        )  # It asks nothing of one's own.
+        for options in (), ("--dry-run",):
+            self.assert_refused("(owner) wrote version 3", *edit(444), *noc, *options)
+        by_program = needlepoint(*edit(444), *noc, "--overwrite", "--json", "--dir", self.dir)
         self.assertEqual(by_program.returncode, 0)
         self.assertIn("overwrites version 3", by_program.stderr)
         self.assertEqual(

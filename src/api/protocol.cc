@@ -99,8 +99,8 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
     for (const auto& [query, version] : value.get_ref<const nlohmann::json::object_t&>()) {
       to.replaces[query] = Whole(version);
     }
-  } else if (name == "prune") {
-    value.get_to(to.prune);
+  } else if (name == "prune" || name == "overwrite") {
+    value.get_to(name == "prune" ? to.prune : to.overwrite);
   } else if (name == "windows") {
     to.windows = Whole(value);
   } else if (name == "window") {
@@ -108,10 +108,10 @@ absl::Status ReadField(const std::string& name, const nlohmann::json& value, Cha
   } else if (name == "tables") {
     GiveTables(value, to.sources);  // Fields come in name order.
   } else {
-    return BadInput(
-        "unknown field `{}`. {}", name,
-        DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain", "undrain",
-                          "window", "add_nodes", "remove_nodes", "replaces", "tables"}));
+    return BadInput("unknown field `{}`. {}", name,
+                    DidYouMean(name, {"id", "sources", "remove", "prune", "windows", "drain",
+                                      "undrain", "window", "add_nodes", "remove_nodes", "replaces",
+                                      "overwrite", "tables"}));
   }
   return absl::OkStatus();
 }
@@ -142,6 +142,7 @@ std::string FormatChangeRequest(const ChangeRequest& request) {
   }
   if (request.window) json["window"] = *request.window;
   if (!request.replaces.empty()) json["replaces"] = request.replaces;
+  if (request.overwrite) json["overwrite"] = true;
   return Dump(json);
 }
 
@@ -170,7 +171,8 @@ absl::StatusOr<control::Request> CompileChangeRequest(const ChangeRequest& chang
                            .undrain = change.undrain,
                            .window = change.window,
                            .nodes = change.nodes,
-                           .replaces = change.replaces};
+                           .replaces = change.replaces,
+                           .overwrite = change.overwrite};
   std::vector<query::Query> queries;
   if (!change.sources.empty()) {
     NP_ASSIGN_OR_RETURN(queries, query::Compile(change.sources));

@@ -26,6 +26,7 @@ struct ChangeRequest {
   std::optional<Window> window;
   std::vector<control::NodeChange> nodes;
   std::map<std::string, int64_t> replaces;
+  bool overwrite = false;
 };
 
 // Bytes that are not UTF-8 become U+FFFD.

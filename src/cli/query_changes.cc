@@ -10,6 +10,7 @@
 #include "base/wire.h"
 #include "cli/expression.h"
 #include "cli/text_table.h"
+#include "control/conflict.h"
 #include "net/credentials.h"
 #include "net/trace_clock.h"
 #include "split/warnings.h"
@@ -118,7 +119,6 @@ absl::Status StatusOf(const control::Answer& answer) {
 // Asks a person before their change undoes somebody else's, and holds the request to the versions
 // that they were shown. A request that fails as a dry run gives its own error.
 absl::Status ConfirmOverwrites(api::Client& client, api::ChangeRequest& request) {
-  const api::ChangeRequest asked = request;
   const absl::StatusOr<control::Answer> tried = client.DryRun(request);
   if (absl::IsUnavailable(tried.status())) return tried.status();
   if (!tried.ok() || tried->overwritten.empty()) return absl::OkStatus();
@@ -127,20 +127,13 @@ absl::Status ConfirmOverwrites(api::Client& client, api::ChangeRequest& request)
                Printable(fmt::format(
                    "{0}: {1} wrote version {2}, which `needlepoint changes {0} --text` shows",
                    one.name, one.by, one.version)));
-    const auto verdict = std::ranges::find(tried->verdicts, one.name, &Verdict::name);
-    if (verdict != tried->verdicts.end() && verdict->kind != Verdict::Kind::kRemoved)
-      request.replaces[one.name] = one.version;
+    request.replaces[one.name] = one.version;
   }
   fmt::print(stderr, "Overwrite that? [y/N] ");
   std::string reply;
   std::getline(std::cin, reply);
   if (!reply.starts_with('y') && !reply.starts_with('Y')) return OverLimit("nothing was changed");
-  // `replaces` cannot hold what is pruned, nor what was not in question.
-  const absl::StatusOr<control::Answer> again = client.DryRun(asked);
-  if (absl::IsUnavailable(again.status())) return again.status();
-  if (!again.ok() || nlohmann::json(again->overwritten) == nlohmann::json(tried->overwritten))
-    return absl::OkStatus();
-  return OverLimit("nothing was changed, as somebody has made another edit meanwhile");
+  return absl::OkStatus();
 }
 
 // Tells when to stop waiting for a one-off query's results.
@@ -202,7 +195,7 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   const bool is_by_person = IsTerminal(stdin) && IsTerminal(stdout) && IsTerminal(stderr) &&
                             !options.remote.json && request.id.empty();
-  if (is_by_person && !options.dry_run && !request.sources.empty())
+  if (is_by_person && !request.overwrite && !options.dry_run && !request.sources.empty())
     NP_RETURN_IF_ERROR(ConfirmOverwrites(*client, request));
   const auto answer = options.dry_run ? client->DryRun(request) : client->Change(request);
   if (api::IsConflict(answer.status()))
@@ -216,6 +209,8 @@ absl::Status ChangeQueries(const ChangeOptions& options) {
                                      "`needlepoint changes {0} --text` shows",
                                      one.name, one.by, one.version)));
   }
+  if (options.dry_run && !request.overwrite && !answer->overwritten.empty())
+    return OverLimit("{}", control::OverwriteConflict(answer->overwritten));
   return StatusOf(*answer);
 }
 

@@ -103,6 +103,10 @@ CLI::App& AddChange(CLI::App& query, const std::shared_ptr<ChangeOptions>& optio
                   "Change nothing unless the query is at this version; 0 if it must be new")
       ->type_name("NAME=VERSION")
       ->allow_extra_args(false);
+  if (name != "rm") {
+    command.add_flag("--overwrite", options->request.overwrite,
+                     "Also replace or prune the versions that other tokens wrote");
+  }
   AddRemoteOptions(command, options->remote);
   return command;
 }

@@ -124,13 +124,14 @@ std::vector<Overwritten> OverwrittenBy(const Request& request, const Answer& ans
                                        const Snapshot& base) {
   using Kind = allocate::Verdict::Kind;
   std::vector<Overwritten> overwritten;
+  if (request.by.name == Caller().name) return overwritten;
   for (size_t i = 0; i < answer.verdicts.size(); ++i) {
     const auto [name, kind] = std::tie(answer.verdicts[i].name, answer.verdicts[i].kind);
     const bool pruned = kind == Kind::kRemoved && i >= request.changes.size();
     if (!pruned && kind != Kind::kAdmitted && kind != Kind::kCoarse) continue;
     const auto author = base.catalog.authors.find(name);
     if (author == base.catalog.authors.end() || author->second == request.by.name ||
-        request.replaces.contains(name))
+        author->second == Caller().name || request.replaces.contains(name))
       continue;
     const auto* query = FindQuery(*base.plan, name);
     if (query == nullptr || query->last_window != kNever) continue;
@@ -138,6 +139,18 @@ std::vector<Overwritten> OverwrittenBy(const Request& request, const Answer& ans
         {name, query->version, request.by.IsLimited() ? "(another token)" : author->second});
   }
   return overwritten;
+}
+
+std::string OverwriteConflict(const std::vector<Overwritten>& overwritten) {
+  if (overwritten.empty()) return "";
+  const Overwritten& first = overwritten.front();
+  return fmt::format(
+      "nothing was changed, as {2} wrote version {1} of {0}, which `needlepoint changes {0} "
+      "--text` "
+      "shows{3}. To go on, give `--replaces {0}={1}` or `--overwrite`, or those fields in the API",
+      first.name, first.version, first.by,
+      overwritten.size() > 1 ? fmt::format(", and a dry run lists {} more", overwritten.size() - 1)
+                             : "");
 }
 
 }  // namespace needlepoint::control

@@ -21,4 +21,7 @@ std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapsh
 std::vector<Overwritten> OverwrittenBy(const Request& request, const Answer& answer,
                                        const Snapshot& base);
 
+// The conflict of a request that may not do that. Empty if it overwrites nothing.
+std::string OverwriteConflict(const std::vector<Overwritten>& overwritten);
+
 }  // namespace needlepoint::control

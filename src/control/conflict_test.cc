@@ -29,6 +29,46 @@ TEST_F(ConflictTest, AStaleVersionStopsTheWholeRequest) {
   EXPECT_EQ(Latest()->head.published, published);
 }
 
+TEST_F(ConflictTest, AnothersVersionIsOverwrittenOnlyOnPurpose) {
+  const Caller ann{"ann"};
+  const Caller job{"job"};
+  const allocate::Change own = TestChange(TestSource("own"));
+  EXPECT_EQ(ConflictOf({.changes = {Edit(2)}, .by = job}), "");
+  EXPECT_EQ(ConflictOf({.changes = {Edit(3)}, .by = job}), "");
+  EXPECT_EQ(ConflictOf({.changes = {Edit(4)}, .replaces = {{"q", 3}}, .by = ann}), "");
+  const store::Revision published = Latest()->head.published;
+  const auto names_ann = testing::HasSubstr("ann wrote version 4 of q");
+  EXPECT_THAT(ConflictOf({.changes = {own, Edit(3)}, .by = job}), names_ann);
+  EXPECT_THAT(ConflictOf({.changes = {own}, .prune = true, .by = job}), names_ann);
+  EXPECT_EQ(Latest()->head.published, published);
+  EXPECT_EQ(ConflictOf({.changes = {own, Edit(4)}, .prune = true, .by = job}), "");
+  EXPECT_EQ(ConflictOf({.changes = {Edit(5)}, .by = job, .overwrite = true}), "");
+  EXPECT_EQ(Version(), 5);
+  EXPECT_EQ(ConflictOf({.changes = {own}, .prune = true, .replaces = {{"q", 5}}, .by = ann}), "");
+}
+
+TEST_F(ConflictTest, ARefusedOverwriteCostsTheOthersOfItsBatchNothing) {
+  ASSERT_EQ(ConflictOf({.changes = {Edit(2)}, .by = {"ann"}}), "");
+  std::map<std::string, bool> made;
+  for (const std::string name : {"first", "before", "q", "after"}) {
+    Node().Submit({.id = name, .changes = {TestChange(TestSource(name, 7))}, .by = {"job"}},
+                  [&made, name](const absl::StatusOr<Answer>& answer) {
+                    made[name] = answer.value().conflict.empty();
+                  });
+  }
+  time_.RunFor(kLength);
+  EXPECT_EQ(made,
+            (decltype(made){{"first", true}, {"before", true}, {"q", false}, {"after", true}}));
+  EXPECT_EQ(Version(), 2);
+}
+
+// The second request is the same bytes as an undo by the author of the first.
+TEST_F(ConflictTest, PeopleWhoShareATokenAreOneAuthor) {
+  for (const int threshold : {2, 1})
+    EXPECT_EQ(ConflictOf({.changes = {Edit(threshold)}, .by = {"noc"}}), "");
+  EXPECT_EQ(Version(), 3);
+}
+
 TEST_F(ConflictTest, ALargeRequestIsCheckedToo) {
   Request request{.changes = {Edit(2)}, .replaces = {{"q", 5}}};
   for (int i = 0; i < 20; ++i) request.changes.push_back(Filler("new", i));

@@ -42,6 +42,7 @@ uint64_t Fingerprint(const Request& request) {
   for (const auto& [name, version] : request.replaces) {
     hash = wire::Fingerprint(hash, name, version);
   }
+  if (request.overwrite) hash = wire::Fingerprint(hash, request.overwrite);
   if (request.nodes.empty()) return hash;
   std::string bytes = wire::Encode(hash, request.nodes.size());
   for (const NodeChange& node : request.nodes) {
@@ -87,7 +88,7 @@ absl::Status Validate(const Request& request) {
     if (!names.insert(change.name).second) return BadInput("{} is named twice", change.name);
   }
   for (const auto& [name, version] : request.replaces) {
-    if (names.contains(name)) continue;
+    if (request.prune || names.contains(name)) continue;
     return BadInput("`replaces` names {}, which the request neither adds nor removes", name);
   }
   const bool others = !request.changes.empty() || request.prune || request.dry_run ||

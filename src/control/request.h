@@ -69,7 +69,8 @@ struct Request {
   // Only from the policy for silent switches: the most of them all that may then be drained.
   std::optional<int64_t> policy_percent;
   Caller by;
-  uint32_t level = 0;  // To raise the protocol level to. Like `nodes`, it goes alone.
+  uint32_t level = 0;      // To raise the protocol level to. Like `nodes`, it goes alone.
+  bool overwrite = false;  // Without it, what would be Overwritten is a conflict, but in a dry run.
 };
 
 // Somebody else's version, which a request replaced or pruned without naming it in `replaces`.

@@ -298,8 +298,10 @@ void KeepDrafts(const Revision& revision, size_t index, Request& request) {
   request.drafted_for = revision.drafted_for;
 }
 
-Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Request> requests,
-                Window from, bool opening) {
+namespace {
+
+Revision ReviseOverwriting(allocate::Planner& planner, const Snapshot& base,
+                           std::vector<Request> requests, Window from, bool opening) {
   std::vector<Answer> answers = RefuseConflicts(requests, base, from, opening);
   const Window start = StartOf(requests[0], from);  // One that is scheduled goes alone.
   if (!requests[0].nodes.empty() || requests[0].level > 0) {
@@ -353,6 +355,27 @@ Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Re
     revision.plan = std::move(decision.plan);
   }
   return revision;
+}
+
+}  // namespace
+
+// Only the verdicts show what is overwritten, as a text that means the same changes nothing.
+Revision Revise(allocate::Planner& planner, const Snapshot& base, std::vector<Request> requests,
+                Window from, bool opening) {
+  std::map<size_t, std::string> conflicts;
+  while (true) {
+    Revision revision = ReviseOverwriting(planner, base, requests, from, opening);
+    const size_t known = conflicts.size();
+    for (size_t i = 0; i < requests.size(); ++i) {
+      const std::vector<Overwritten>& overwritten = revision.answers[i].overwritten;
+      if (requests[i].overwrite || requests[i].dry_run || overwritten.empty()) continue;
+      conflicts[i] = OverwriteConflict(overwritten);
+      requests[i] = {};
+    }
+    if (conflicts.size() > known) continue;
+    for (const auto& [i, conflict] : conflicts) revision.answers[i].conflict = conflict;
+    return revision;
+  }
 }
 
 Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation layout, Window from,

@@ -172,7 +172,7 @@ class KeysTest(DeploymentTestCase):
         restore = "restore", backup, "--dir", self.folder / "state"
         eventually(lambda: self.call(*restore).returncode == 0)  # etcd ends after its guard.
 
-    def test_KnownBug_an_old_process_that_never_saw_its_move_counts_until_the_new_one_asks(self):
+    def restore_a_move_that_the_old_process_never_saw(self):
         backup = self.folder / "backup"
         self.call("backup", backup).check_returncode()
         self.stop("b")
@@ -185,13 +185,22 @@ class KeysTest(DeploymentTestCase):
         self.running["second"].send_signal(signal.SIGSTOP)  # So that the old one is first.
         for label in "planner", "stream", "b", "etcd":
             self.restart(label)
-        self.await_counts(BOTH)
-        meanwhile = eventually(lambda: [counts for counts in self.counts() if counts])
+        eventually(self.counts)
+        self.assertEqual(self.counts(8), [None] * 8)
+        eventually(lambda: "Switch b moved away" in self.call("status").stderr)
+
+    def test_an_old_process_that_never_saw_its_move_is_not_counted_after_a_restore(self):
+        self.restore_a_move_that_the_old_process_never_saw()
         self.running["second"].send_signal(signal.SIGCONT)
         self.await_counts({"a": 1, "b": 2})
         self.assertNotIn(BOTH, self.counts(6))
-        with known_bug():
-            self.assertNotIn(BOTH, meanwhile)
+
+    def test_an_operator_can_give_a_switch_back_to_its_old_host_after_a_restore(self):
+        self.restore_a_move_that_the_old_process_never_saw()
+        self.stop("second")
+        self.call("node", "add", "switch", "b", self.address_of_b()).check_returncode()
+        self.await_counts(BOTH)
+        self.assertNotIn("moved away", self.call("status").stderr)
 
     def test_a_move_outlasts_a_restore_though_the_old_process_still_runs(self):
         backup = self.folder / "backup"

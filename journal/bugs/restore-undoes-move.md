@@ -18,6 +18,10 @@
 | Keep the new process's memory on disk too | A host that was stopped before the switch moved on would later claim the name, and get it at the real one's next restart. |
 | Let a planner redo the move unasked, or for any process at that address | A planner that was down during a later move would take the name from the real switch. |
 
-**What stays.** An old process that was stopped before the move, and runs again before the new one has returned, knows nothing and is counted until the new one asks. If the new one has restarted too, `status` reports the two until an operator decides.
+**The rest.** An old process that never saw the move was still counted until the new one asked, or until `node add` if that had restarted too. A planner cannot prevent that, as no result waits for one.
 
-**Tests.** `SeatMemoryTest`, `KeysTest.test_a_move_outlasts_a_restore_though_the_old_process_still_runs` and `MembershipTest.ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver`.
+So every planner and stream node now keeps in a file the terms that a move has ended. Only a store that has gone back can have such a term for longer. A stream node takes nothing but the time from that id in those windows, so results name the switch as missing. It still takes the time, as a small cluster could otherwise not even accept the `node add`. A node that finds such a term also puts it in the store, for those that have lost their disks. `node add` with the old address gives the switch a new id there.
+
+A node that was down while the switch moved back errs the other way, and the switch is then missing until `node add`. A stream node with an empty disk knows nothing until one node that remembers has started. If none does, the cluster is in the very state that it had before the move, so nothing can show it.
+
+**Tests.** `VacatedSeatsTest`, `KeysTest.test_an_old_process_that_never_saw_its_move_is_not_counted_after_a_restore` and the next, `SeatMemoryTest`, `KeysTest.test_a_move_outlasts_a_restore_though_the_old_process_still_runs` and `MembershipTest.ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver`.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/membership.h"
+#include "net/address.h"
 
 namespace needlepoint::control {
 namespace {
@@ -40,8 +41,36 @@ void Enrollment::CheckName(NodeChange change) {
   Queue(change);
 }
 
+std::map<std::string, std::string> Enrollment::VacatedAddresses() const {
+  std::map<std::string, std::string> addresses;
+  const SharedSnapshot latest = latest_.Cached();
+  if (vacated_ == nullptr || !latest) return addresses;
+  const plan::Members& members = latest->plan->members;
+  for (const uint32_t id : vacated_->StillRefilled()) {
+    if (id < members.switches.size() && !members.switches[id].IsRemoved())
+      addresses[members.topology.switches[id].name] = members.switches[id].address;
+  }
+  return addresses;
+}
+
+void Enrollment::RenewVacated(Request& request) const {
+  for (const auto& [name, address] : VacatedAddresses()) {
+    for (NodeChange& change : request.nodes) {
+      if (change.role != protocol::Role::kSwitch || change.id != name) continue;
+      const absl::StatusOr<net::Address> asked = net::Address::Parse(change.address);
+      change.renews = asked.ok() && asked->ToString() == address;
+    }
+  }
+}
+
 std::vector<std::string> Enrollment::Problems() const {
   std::vector<std::string> problems;
+  for (const auto& [name, address] : VacatedAddresses()) {
+    problems.push_back(fmt::format(
+        "Switch {0} moved away from {1} after the backup that was restored, so it is not counted "
+        "there. Say where it is now with `needlepoint node add switch {0} ADDRESS`.",
+        name, address));
+  }
   const SharedSnapshot latest = latest_.Cached();
   const auto memory = static_cast<Nanos>(kRivalMemory * context_.cluster.speed);
   for (const auto& [name, rival] : rivals_) {

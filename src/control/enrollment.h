@@ -6,6 +6,7 @@
 
 #include "control/address_check.h"
 #include "control/scheduler.h"
+#include "store/vacated_seats.h"
 
 namespace needlepoint::control {
 
@@ -28,7 +29,11 @@ class Enrollment {
     addresses_.Receive(from, sighting);
   }
 
-  // A sentence for each member whose name another process asks for.
+  void Follow(const store::VacatedSeats& vacated) { vacated_ = &vacated; }
+  // An operator who adds a switch where it had moved from says that its packets are there again.
+  void RenewVacated(Request& request) const;
+
+  // A sentence for each member whose name another process asks for, or that had moved away.
   std::vector<std::string> Problems() const;
 
  private:
@@ -37,6 +42,7 @@ class Enrollment {
     Nanos heard = 0;  // In steady time.
   };
 
+  std::map<std::string, std::string> VacatedAddresses() const;  // That members have, by name.
   void CheckName(NodeChange change);
   void JudgeHolder(NodeChange change, const protocol::Sighting& sighting);
   void Queue(const NodeChange& change);
@@ -46,6 +52,7 @@ class Enrollment {
   const LatestPlan& latest_;
   Scheduler& scheduler_;
   const WasAt before_restore_;
+  const store::VacatedSeats* vacated_ = nullptr;
   AddressCheck addresses_{context_};
   std::map<std::string, NodeChange> waiting_;  // By address.
   std::map<std::string, Rival> rivals_;        // By name.

@@ -167,7 +167,7 @@ class Editor {
         change.only_if_new ? members_.FindSeat(change.id, change.address, change.site, from_)
                            : members_.FindSwitchAt(change.id, change.address, change.site);
     if (same && change.only_if_new) return Confirm(change, *same);
-    const bool returns = same && same == last;
+    const bool returns = same && same == last && !change.renews;
     if (returns && IsOpen(all[*same], from_)) return Keep(change.id, all[*same]);
     if (const auto holder = HeldElsewhere(members_, change, from_)) {
       return Refuse(change, fmt::format("a switch of that name may still run at {}", *holder));

@@ -46,6 +46,7 @@ struct NodeChange {
   // name from no other address.
   std::optional<std::set<std::string>> vacated;
   std::optional<std::string> zone;  // Only a stream node itself gives it.
+  bool renews = false;              // A switch gets a new id even if it has that place already.
 };
 
 struct Request {

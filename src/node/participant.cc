@@ -135,6 +135,13 @@ void Participant::FollowRevocations(const std::filesystem::path& dir) {
       std::bind_front(&runtime::Transport::SetRevocations, &transport_));
 }
 
+const store::VacatedSeats& Participant::FollowMoves(const std::filesystem::path& dir) {
+  vacated_ = std::make_unique<store::VacatedSeats>(
+      store(), loop_, dir / fmt::format("vacated-{}.json", cluster_.id));
+  if (const auto plan = relay_->latest()) vacated_->Note(plan->members);
+  return *vacated_;
+}
+
 void Participant::NameSwitchesAsInFile() {
   for (uint32_t id = 0; id < cluster_.switches.size(); ++id) {
     transport_.SetSwitchName(id, cluster_.switches[id].name);
@@ -155,6 +162,7 @@ absl::Status CheckLevel(const plan::Members& members) {
 
 void Participant::Learn(const plan::Members& members) {
   if (absl::Status known = CheckLevel(members); !known.ok()) return loop_.Stop(std::move(known));
+  if (vacated_) vacated_->Note(members);
   const auto before = nodes_;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     transport_.SetSwitchName(id, members.topology.switches[id].name);
@@ -257,6 +265,9 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
     if (from.role != Role::kPlanner || !address.ok()) return;
     transport_.Seek(*address, std::bind_front(&runtime::Transport::Send, &transport_, from));
   } else if (receiver_) {
+    auto* report = std::get_if<protocol::Report>(&message);
+    if (report != nullptr && self_.role == Role::kStream && vacated_)
+      report->only_clock |= vacated_->HadLeft(from.index, report->window);
     receiver_(from, std::move(message), bytes);
   }
 }
@@ -316,6 +327,7 @@ absl::StatusOr<runtime::Cluster> Participant::AwaitCluster() {
   MarkReady();
   NP_ASSIGN_OR_RETURN(StartRecord start, AwaitStart(loop_, store()));
   NP_RETURN_IF_ERROR(CheckFixedSettings(loop_, store(), cluster_, start));
+  NP_RETURN_IF_ERROR(loop_.RunUntil([&] { return !vacated_ || vacated_->has_read_store(); }));
   if (self_.role == Role::kPlanner) AdoptFixedSettings(store(), cluster_);
   if (relay_)
     relay_->SetOrigin(

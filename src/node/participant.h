@@ -11,6 +11,7 @@
 #include "runtime/transport.h"
 #include "store/plan_relay.h"
 #include "store/revocations.h"
+#include "store/vacated_seats.h"
 
 namespace needlepoint::node {
 
@@ -53,6 +54,8 @@ class Participant {
 
   // A planner or a stream node hears no switch's key without this. It keeps a file in `dir`.
   void FollowRevocations(const std::filesystem::path& dir);
+  // With this, a stream node takes only the time from a switch's old host. It too keeps a file.
+  const store::VacatedSeats& FollowMoves(const std::filesystem::path& dir);
 
   // Takes the nodes and their addresses from a plan, in place of those in the cluster file.
   void Learn(const plan::Members& members);
@@ -131,6 +134,7 @@ class Participant {
   std::unique_ptr<store::PlanRelay> relay_;
   plan::Members followed_members_;
   std::unique_ptr<store::RevocationFollower> revocations_;
+  std::unique_ptr<store::VacatedSeats> vacated_;
   runtime::Transport::Receiver receiver_;
   StartRecord start_;
   protocol::Vitals vitals_;

@@ -116,6 +116,7 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
   self->FollowRevocations(dir);
+  self->FollowMoves(dir);
   WatchStreamSeat(*self, seat);
   self->ConnectToAll(Role::kSwitch);
   NP_ASSIGN_OR_RETURN(const runtime::Cluster cluster, self->AwaitCluster());
@@ -229,6 +230,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   NP_ASSIGN_OR_RETURN(const auto self,
                       Participant::Join(std::move(file), {Role::kPlanner, index}, kPlannerThreads));
   self->FollowRevocations(dir);
+  const store::VacatedSeats& vacated = self->FollowMoves(dir);
   const deploy::ClusterFile& own = self->cluster();
   NP_ASSIGN_OR_RETURN(const auto history, deploy::HistoryFolder::Find(own, index, dir));
   NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
@@ -250,6 +252,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
       own.scratch || cluster.unpaced ? nullptr
                                      : archive::OpenFolder(history.path, own.store_quota_bytes));
   if (node.archive().has_disk()) MarkOnceOwn(self->loop(), history, node.archive());
+  node.enrollment().Follow(vacated);
   watch.Follow(node.latest());
   RaiseLevelWhenAllHaveIt(*self, node);
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.

@@ -35,13 +35,14 @@ class PlannerNode : public runtime::Node {
 
   // See Scheduler::Submit.
   void Submit(control::Request request, control::Callback<control::Answer> done) {
+    enrollment_.RenewVacated(request);
     scheduler_.Submit(std::move(request), std::move(done));
   }
 
   const control::Context& context() const { return context_; }
   const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
-  const control::Enrollment& enrollment() const { return enrollment_; }
+  control::Enrollment& enrollment() { return enrollment_; }
   const UsageBoard& usage() const { return usage_; }
   std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
   std::vector<std::string> StorageProblems() const;  // Likewise, of the archive and the store.

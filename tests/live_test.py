@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import unittest
 from pathlib import Path
 
@@ -76,6 +77,27 @@ class LiveTest(ClusterTestCase):
         eventually(lambda: re.search(metric, fetch(processes["planner"]["api"], "/metrics")))
         log = (self.dir / "logs" / "switch-0.log").read_text()
         self.assertIn(f"near0: {dropped} frames were dropped", log)
+
+    def test_a_restore_gives_each_interface_back_to_its_switch(self):
+        file = self.dir / "cluster.toml"
+
+        def layout():
+            switches = tomllib.loads(file.read_text())["cluster"]["nodes"]["switch"]
+            return {one["name"]: [link["name"] for link in one["interfaces"]] for one in switches}
+
+        self.succeed("up", "--interface", "near0,near1")
+        self.succeed("backup", self.folder / "joined")
+        second = r'(?m)^\[\[cluster.nodes.switch.interfaces]]\n(\w.*\n)*name = "near1"\n(\w.*\n)*'
+        joined = file.read_text()
+        file.write_text(re.sub(second, "", joined))
+        self.succeed("down")
+        self.succeed("up")
+        self.succeed("node", "add", "switch", "b", "--interface", "near1")
+        self.succeed("backup", self.folder / "split")
+        self.succeed("restore", self.folder / "joined")
+        self.assertEqual(layout(), {"local": ["near0", "near1"]})
+        self.succeed("restore", self.folder / "split")
+        self.assertEqual(layout(), {"local": ["near0"], "b": ["near1"]})
 
     def test_two_switches_never_read_the_same_frames(self):
         batch = "link add joint type bridge\nlink set near0 master joint\nlink set joint up"

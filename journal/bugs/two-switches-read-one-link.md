@@ -10,4 +10,4 @@
 
 **Test.** `LiveTest.test_two_switches_never_read_the_same_frames`. It replaces an expected failure which asked that the file be refused, the mistake of the first fix.
 
-**A restore showed it too,** to an independent model tester of the operator's tools. It brought back a switch whose link another had taken since. That is now refused, but only as the switches start, after the store was replaced. A small cluster then has no results until its file is edited.
+**A restore showed it too,** to an independent model tester of the operator's tools. It brought back a switch whose link another had taken since. The refusal then came only as the switches started, and a small cluster had no results until its file was edited. `restore` kept today's entry of a switch unless its whole list of interfaces was another's. It now takes the backup's entry, with its core ports, if any interface, capture or address has passed to or from another switch. That also mends the reverse, where an interface that was split off to a new switch was read by nobody. The test is `LiveTest.test_a_restore_gives_each_interface_back_to_its_switch`.

@@ -12,6 +12,7 @@
 #include "etcd/etcd_backup.h"
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard.h"
+#include "live/live_source.h"
 #include "net/credentials.h"
 #include "node/roles.h"
 
@@ -164,8 +165,28 @@ absl::Status CheckFolder(const BackupOptions& options, const etcd::BackupHeader&
   return folder.CheckStoresAreOf(header.cluster_id);
 }
 
+// Whether one entry of a switch has a part of another switch's, which its `other_entry` has not.
+bool TookFromAny(const deploy::SwitchEntry& entry, const deploy::SwitchEntry& other_entry,
+                 const std::vector<deploy::SwitchEntry>& switches) {
+  std::vector<LiveInterface> gained = entry.interfaces;
+  std::erase_if(gained, [&](const LiveInterface& one) {
+    return std::ranges::count(other_entry.interfaces, one.name, &LiveInterface::name) > 0;
+  });
+  return std::ranges::any_of(switches, [&](const deploy::SwitchEntry& from) {
+    const auto took = [&](auto field) {
+      return entry.*field == from.*field && entry.*field != other_entry.*field;
+    };
+    return from.name != entry.name &&
+           (took(&deploy::SwitchEntry::address) ||
+            (!entry.capture.empty() && took(&deploy::SwitchEntry::capture)) ||
+            std::ranges::find_first_of(gained, from.interfaces, HaveFramesInCommon) !=
+                gained.end());
+  });
+}
+
 // `up` starts every switch of the file, and one that is new joins. So a later switch could count
-// the packets of one that it replaced, which the backup brings back.
+// the packets of one that it replaced, which the backup brings back. Edits of an entry stay, unless
+// they passed packets from one switch to another, which would then count twice or not at all.
 absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
                              const etcd::BackupHeader& header) {
   using deploy::SwitchEntry;
@@ -173,17 +194,18 @@ absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
   if (!saved.ok()) return absl::OkStatus();  // An earlier release's may need the edits.
   std::vector<SwitchEntry> switches = saved->switches;
   for (const SwitchEntry& entry : cluster.switches) {
-    const auto took_the_place_of = [&](const SwitchEntry& other) {
-      const bool same_source = entry.HasSource() && other.capture == entry.capture &&
-                               std::ranges::equal(other.interfaces, entry.interfaces, {},
-                                                  &LiveInterface::name, &LiveInterface::name);
-      return other.name != entry.name && (same_source || other.address == entry.address);
-    };
     const auto earlier = std::ranges::find(switches, entry.name, &SwitchEntry::name);
     if (earlier == switches.end()) {
       fmt::print("Switch {} came after the backup: `node add` brings it back.\n", entry.name);
-    } else if (std::ranges::none_of(saved->switches, took_the_place_of)) {
+    } else if (!TookFromAny(entry, *earlier, saved->switches) &&
+               !TookFromAny(*earlier, entry, cluster.switches)) {
       *earlier = entry;
+    } else {
+      fmt::print("Switch {} has its entry of the backup again.\n", entry.name);
+      cluster.config.core_ports.erase(entry.name);
+      if (const auto ports = saved->config.core_ports.find(entry.name);
+          ports != saved->config.core_ports.end())
+        cluster.config.core_ports.insert(*ports);
     }
   }
   if (std::ranges::is_permutation(switches, cluster.switches)) return absl::OkStatus();

@@ -170,11 +170,11 @@ std::optional<RestoreTime> RestoredAt(const EtcdOptions& options) {
   Nanos since_boot = 0;
   std::string boot;
   mark >> end.term >> end.index >> since_boot >> boot;
-  const Nanos booted = net::WallNow() - SinceBoot();
-  const bool same_boot = boot == BootId();
-  const Nanos latest = boot.empty() ? net::WallNow() : booted + (same_boot ? since_boot : 0);
+  // After a reboot, nothing shows how wrong the clock was.
+  if (boot != BootId()) return RestoreTime{0, /*is_guess=*/true};
+  const Nanos latest = net::WallNow() - (boot.empty() ? 0 : SinceBoot() - since_boot);
   if (wall <= latest + kSecond) return RestoreTime{wall};
-  return RestoreTime{same_boot && !boot.empty() ? latest : 0, /*is_guess=*/true};
+  return RestoreTime{boot.empty() ? 0 : latest, /*is_guess=*/true};
 }
 
 // Guards of level 1 leave the mark when they serve.

@@ -53,7 +53,7 @@ absl::Status MarkRestored(const EtcdOptions& options, Nanos wall, Nanos since_bo
 // By this host's clock as it is now. It errs on the early side.
 struct RestoreTime {
   Nanos time = 0;
-  bool is_guess = false;  // The clock was set back since.
+  bool is_guess = false;  // The clock was set back since, or the host has rebooted.
 };
 std::optional<RestoreTime> RestoredAt(const EtcdOptions& options);
 bool IsAsRestored(const EtcdOptions& options, LogEnd end);  // Nothing was logged since.

@@ -33,6 +33,14 @@ TEST_F(EtcdFolderTest, ARestoreUnderAClockThatWasAheadPrecedesLaterChanges) {
   EXPECT_GT(corrected, began - 600 * kSecond);
 }
 
+TEST_F(EtcdFolderTest, ARestoreInAnEarlierBootMayPrecedeAnyChange) {
+  const Nanos marked = net::WallNow() - SinceBoot() - 60 * kSecond;
+  const std::string mark = fmt::format("{} 1 1 1 another-boot", marked);
+  ASSERT_TRUE(ReplaceFile(options_.DataFolder() / "restored", mark).ok());
+  EXPECT_EQ(RestoredAt(options_).value().time, 0);
+  EXPECT_TRUE(RestoredAt(options_).value().is_guess);
+}
+
 // Root can read any file, but not a folder as a file, or a file as a folder.
 TEST_F(EtcdFolderTest, ADiskThatCannotBeReadIsNotEmpty) {
   fs::create_directory(segment_);

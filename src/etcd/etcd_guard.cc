@@ -36,7 +36,8 @@ constexpr Nanos kScratchStartTimeout = 60 * kSecond;
 absl::Status Overtaken(const EtcdOptions& options) {
   return BadInput(
       "the other members have acknowledged a change since this one was restored, or cannot tell as "
-      "a clock was set back, so it stays out. To keep their data and call the restore off, delete "
+      "a clock was set back or this host has rebooted, so it stays out. To keep their data and "
+      "call the restore off, delete "
       "{}. To drop it, stop every member and restore again",
       options.DataFolder().string());
 }

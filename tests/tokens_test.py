@@ -185,7 +185,7 @@ class TokensTest(ClusterTestCase):
         self.assert_refused("write.token", "token", "add", "mine", "--write", *team)
         self.succeed("query", "apply", self.source("q"), "--prune", *team)
         self.assert_runs("zeta_all")
-        self.succeed("query", "add", self.source("q", step="sum(ip.len)"))
+        self.succeed("query", "add", self.source("q", step="sum(ip.len)"), "--overwrite")
         self.assertRegex(
             self.succeed("changes", "q", "--text", "--count=1"),
             r"^\S+Z  \(owner\) replaced query q v2, .*\n  - .*count\(\) }\n  \+ .*sum.*\n$",

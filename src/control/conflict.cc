@@ -145,9 +145,8 @@ std::string OverwriteConflict(const std::vector<Overwritten>& overwritten) {
   if (overwritten.empty()) return "";
   const Overwritten& first = overwritten.front();
   return fmt::format(
-      "nothing was changed, as {2} wrote version {1} of {0}, which `needlepoint changes {0} "
-      "--text` "
-      "shows{3}. To go on, give `--replaces {0}={1}` or `--overwrite`, or those fields in the API",
+      "{2} wrote version {1} of {0}, which `needlepoint changes {0} --text` shows{3}. To go on, "
+      "give `--replaces {0}={1}` or `--overwrite`, or those fields in the API",
       first.name, first.version, first.by,
       overwritten.size() > 1 ? fmt::format(", and a dry run lists {} more", overwritten.size() - 1)
                              : "");

@@ -11,7 +11,17 @@ At first the line was still decompressed on the loop. With lines of 20 to 37 MB 
 
 Now a feed and a scan of the store both decompress anything over 2 MiB on a thread of its own (`AlerterTest.ALargeResultIsUnpackedOffTheEventLoop`). A scan also used to decode each large record three times: to find that the page before was full, to deliver it, and to find that it had been delivered.
 
-**Left.** The independent model tester `stress` showed that very many rows a window delay every query's alerts. Results with alerts off are now skipped unparsed. The others are still judged one at a time, as the alerter has one cursor for all queries.
+**Alerts.** The independent model tester `stress` showed that very many rows a window delay every query's alerts. Skipping the results with alerts off helped only for those, as the alerter had one cursor and judged one result at a time.
+
+The cursor now passes a large result at once, and notes its query and window in `alerts/backlog`, in the same commit. That query's later results queue behind it, and no others do. Two threads judge the backlog, and share their time by bytes, so a result of 200 kB does not wait for twenty of 20 MB. At most one result of a query is in memory, and the rest are read from the store again. The events' settled mark waits for the backlog, so nothing in it is archived or deleted early.
+
+| option | why not |
+|---|---|
+| Judge several results at once, in the cursor's order | It only moves the limit. |
+| Hold the waiting results in memory | A query that is always too slow fills it, and then stops all. |
+| Always take the smallest result | One large query could starve, and hold up the archive for good. |
+
+A replay and a cluster at level 1 keep the single queue, as an earlier planner would skip the backlog. The tests are `AlertBacklogTest`'s two.
 
 **Cost.** `status` and the metrics show a large result a moment later. If 256 MB of them wait, the oldest are left out of those figures. Alerts leave out none.
 

@@ -13,7 +13,8 @@ namespace {
 
 const std::string kStatePrefix(kAlertStatePrefix);
 constexpr Window kOverdueWindows = 3;
-constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 1;
+constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 2;
+constexpr size_t kMaxBacklogTurns = 2;  // At once.
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 constexpr size_t kMaxBatchAlerts = 1'000;        // They are judged and packed on the event loop.
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
@@ -63,8 +64,8 @@ Window LastRemoval(const plan::Members& members, Window until) {
 
 void SkipDeleted(Position& at, Window floor) {
   if (at.Oldest() >= floor) return;
-  spdlog::error("alerts skip windows {} to {}, whose results were deleted to make room",
-                at.Oldest(), floor - 1);
+  spdlog::error("alerts skip windows {} to {}, as the store needed their room", at.Oldest(),
+                floor - 1);
   at.low = std::max(at.low, floor);
   if (at.done < at.through && at.window < floor) at.MoveTo(floor);
 }
@@ -136,7 +137,8 @@ void Alerter::SetActive(bool active) {
   if (!active || std::exchange(running_, true)) return;
   context_.store.Run(
       {.then = {store::Get({kAlertCursorKey}), store::Get(store::PrefixRange(kStatePrefix)),
-                kEventLog.settled.Read(), store::kFloor.Read()}},
+                kEventLog.settled.Read(), store::kFloor.Read(), kAlertsSkipped.Read(),
+                store::Get({kAlertBacklogKey})}},
       [this](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return Stop();
         if (const absl::Status loaded = Load(*read); !loaded.ok()) Fail(loaded);
@@ -153,6 +155,7 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
         {{store::UnchangedSince({state.key}, read.revision)}, {store::Delete({state.key})}},
         [](const auto&) {});
   }
+  loaded_at_ = read.revision;
   stored_settled_ = DecodeSettled(read.entries[2]);
   awaited_.clear();
   for (const auto& [query, alerts] : open_) {
@@ -160,12 +163,17 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
     for (const auto& [key, alert] : alerts.by_key) had = std::max(had, alert.ValuesWindow());
     awaited_[query] = WindowAfter(query, had);
   }
+  NP_ASSIGN_OR_RETURN(Window floor, store::WindowMark::Decode(read.entries[3]));
+  floor = std::max(floor, DecodeSettled(read.entries[4]));
+  const absl::StatusOr<AlertBacklog> backlog = AlertBacklog::Decode(read.entries[5], floor);
+  if (!backlog.ok()) results_.NoteUnreadable(backlog.status());
+  backlog_ = backlog.value_or(AlertBacklog());
+  backlog_stored_ = !read.entries[5].empty();
   std::optional<Position> position;
   cursor_revision_ = 0;
   if (!read.entries[0].empty()) {
     NP_ASSIGN_OR_RETURN(position, Position::Parse(read.entries[0][0].value));
     cursor_revision_ = read.entries[0][0].modified;
-    NP_ASSIGN_OR_RETURN(const Window floor, store::WindowMark::Decode(read.entries[3]));
     SkipDeleted(*position, floor);
   }
   Subscription::Open(results_,
@@ -187,23 +195,80 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
 
 void Alerter::Pump() {
   if (!active_) return Stop();
+  if (const auto page = std::exchange(page_, std::nullopt)) {
+    if (!page->ok()) return Fail(page->status());
+    pending_.assign((*page)->begin(), (*page)->end());
+  }
+  for (const auto& [turn, record] : std::exchange(read_again_, {})) {
+    if (!record.ok()) return Fail(record.status());
+    *record && (*record)->window <= turn.last ? backlog_.Hold(*record)
+                                              : backlog_.Advance(turn.query, turn.last);
+  }
   Batch batch;
+  TakeBacklog(batch);
   TakePending(batch);
   if (pending_.empty()) position_ = subscription_->position();
   if (!batch.writes.empty()) return Commit(std::move(batch));
   if (!pending_.empty() && !FollowsGap(*pending_.front().record))
     return JudgeOffLoop(pending_.front());
   if (const auto passed = Passed(); !passed.empty()) return AskResults(passed);
+  for (; turns_ < kMaxBacklogTurns; ++turns_) {
+    const std::optional<AlertBacklog::Turn> turn = backlog_.TakeTurn();
+    if (!turn) break;
+    BeginTurn(*turn);
+  }
   if (position_.Oldest() > stored_low_ || Settled() > stored_settled_) return Commit({});
   if (beat_due_ && std::exchange(unstored_, false)) return Commit({});
   if (std::exchange(beat_due_, false)) {
     if (const auto unplanned = Unplanned(); !unplanned.empty()) return AskPlan(unplanned);
   }
+  AwaitWork();
+}
+
+void Alerter::AwaitWork() {
+  idle_ = true;
+  if (std::exchange(reading_, true)) return;
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
-    if (!page.ok()) return Fail(page.status());
-    pending_.assign(page->begin(), page->end());
-    Pump();
+    reading_ = false;
+    page_ = std::move(page);
+    Wake();
   });
+}
+
+void Alerter::Wake() {
+  if (std::exchange(idle_, false)) Pump();
+}
+
+// A replay is over when the cursor has passed its last result.
+bool Alerter::MayDefer() const {
+  return !context_.cluster.unpaced && context_.cluster.timeline.stretches.back().last == kNever &&
+         latest_.Cached() && latest_.Cached()->plan->members.level >= kAlertBacklogLevel;
+}
+
+// Nothing else changes the query's alerts meanwhile. A turn that outlasts a Stop is dropped.
+void Alerter::BeginTurn(const AlertBacklog::Turn& turn) {
+  const auto end_into = [this](auto& queue, auto key) {
+    return [this, &queue, key, run = std::weak_ptr(subscription_)](auto outcome) {
+      if (run.expired()) return;
+      --turns_;
+      queue.emplace_back(key, std::move(outcome));
+      Wake();
+    };
+  };
+  if (!turn.record)
+    return ReadNextResult(context_, results_, turn.query, turn.first, end_into(read_again_, turn));
+  context_.Compute(std::bind_front(Judge, context_.cluster.config, Delivery{turn.record},
+                                   AlertsOf(turn.query), CircumstancesOf(*turn.record)),
+                   end_into(backlog_judged_, turn.record));
+}
+
+void Alerter::TakeBacklog(Batch& batch) {
+  for (; !backlog_judged_.empty(); backlog_judged_.pop_front()) {
+    const auto& [record, effect] = backlog_judged_.front();
+    if (!Apply(batch, *record, effect)) return;
+    backlog_.Advance(record->query, record->window);
+    unstored_ = true;
+  }
 }
 
 bool Alerter::FollowsGap(const Record& record) const {
@@ -260,25 +325,36 @@ void Alerter::JudgeOffLoop(const Delivery& delivery) {
 void Alerter::TakePending(Batch& batch) {
   for (; !pending_.empty() && batch.alerts < kMaxBatchAlerts; pending_.pop_front()) {
     const Record& record = *pending_.front().record;
-    if (record.IsLarge() && !open_.contains(record.query) &&
+    const bool follows_backlog = backlog_.Has(record.query);
+    if (record.IsLarge() && !follows_backlog && !open_.contains(record.query) &&
         !LineRaisesAlerts(pending_.front().line()))
       judged_ = Effect{};
-    if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
-    Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
-                            : Judge(context_.cluster.config, pending_.front(),
-                                    AlertsOf(record.query), CircumstancesOf(record));
-    if (effect.damaged) {
-      results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
-                                                  " is no result, and was skipped"));
+    if (follows_backlog || (record.IsLarge() && !judged_ && MayDefer())) {
+      backlog_.Add(pending_.front().record);
+    } else {
+      if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
+      Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
+                              : Judge(context_.cluster.config, pending_.front(),
+                                      AlertsOf(record.query), CircumstancesOf(record));
+      if (!Apply(batch, record, std::move(effect))) return;
     }
-    if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
-      return;
-    batch.relabels |= effect.relabels;
-    if (open_.contains(record.query))
-      awaited_[record.query] = WindowAfter(record.query, record.window);
     position_ = pending_.front().after;
     unstored_ = true;
   }
+}
+
+// Like Add.
+bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
+  if (effect.damaged) {
+    results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
+                                                " is no result, and was skipped"));
+  }
+  if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
+    return false;
+  batch.relabels |= effect.relabels;
+  if (open_.contains(record.query))
+    awaited_[record.query] = WindowAfter(record.query, record.window);
+  return true;
 }
 
 // False if the batch has no room; then nothing has changed.
@@ -328,13 +404,14 @@ Window Alerter::OldestAwaited() const {
 // Within a pass, a bundle that is still to come may reach back from a later window.
 Window Alerter::Settled() const {
   const Window reach = position_.done < position_.through ? store::kMaxBundledResults - 1 : 0;
-  return std::max(stored_settled_, std::min(position_.Oldest() - reach, OldestAwaited()));
+  return std::max(stored_settled_,
+                  std::min({position_.Oldest() - reach, OldestAwaited(), backlog_.Oldest()}));
 }
 
 // The queries whose awaited window the log has passed. Either it has no result, or that was read
 // before this planner took the lead.
 std::vector<std::string> Alerter::Passed() const {
-  std::map<std::string, Window> coming;
+  std::map<std::string, Window> coming = backlog_.NextWindows();
   for (const Delivery& delivery : pending_) {
     coming.try_emplace(delivery.record->query, delivery.record->FirstWindow());
   }
@@ -384,7 +461,8 @@ std::vector<std::string> Alerter::Unplanned() const {
   const std::set<std::string> running = RunningIn(latest_.Cached()->catalog, window);
   std::vector<std::string> unplanned;
   for (const auto& [query, awaited] : awaited_) {
-    if (awaited == window && !running.contains(query)) unplanned.push_back(query);
+    if (awaited == window && !running.contains(query) && !backlog_.Has(query))
+      unplanned.push_back(query);
   }
   return unplanned;
 }
@@ -429,6 +507,8 @@ void Alerter::Commit(Batch batch) {
                  .then = {store::Put(kAlertCursorKey, position_.ToString()),
                           kEventLog.settled.Put(Settled())}};
   for (auto& [key, write] : batch.writes) txn.then.push_back(std::move(write));
+  if (backlog_stored_ || !backlog_.empty()) txn.then.push_back(backlog_.Write());
+  txn.conditions.push_back(store::UnchangedSince({kAlertsSkipped.key}, loaded_at_));
   if (batch.relabels) {
     txn.conditions.push_back(store::UnchangedSince(control::AllTokens(), tokens_revision_));
     txn.otherwise = {store::Get(control::AllTokens())};
@@ -441,6 +521,7 @@ void Alerter::Commit(Batch batch) {
     }
     if (!result->succeeded) return Stop();
     stored_settled_ = Settled();
+    backlog_stored_ = !backlog_.empty();
     cursor_revision_ = result->revision;
     stored_low_ = position_.Oldest();
     unstored_ = position_.done < position_.through;
@@ -462,6 +543,11 @@ void Alerter::Stop() {
   subscription_.reset();
   pending_.clear();
   judged_.reset();
+  page_.reset();
+  reading_ = idle_ = false;
+  turns_ = 0;
+  read_again_.clear();
+  backlog_judged_.clear();
 }
 
 }  // namespace needlepoint::delivery

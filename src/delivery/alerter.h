@@ -2,6 +2,7 @@
 //
 //   alerts/cursor          its position in the result log
 //   alerts/state/<query>   the query's open alerts
+//   alerts/skipped         where it goes on if it stood still for too long: see Janitor
 //   alerts/switch-drained  those of planner::DrainPolicy, which writes them itself
 //
 // Events, states and the cursor are written in one transaction that checks the cursor, so each
@@ -15,6 +16,7 @@
 
 #include "control/calendar.h"
 #include "control/latest_plan.h"
+#include "delivery/alert_backlog.h"
 #include "delivery/alerts.h"
 #include "delivery/subscription.h"
 
@@ -23,6 +25,7 @@ namespace needlepoint::delivery {
 inline constexpr const char* kAlertCursorKey = "alerts/cursor";
 inline constexpr std::string_view kAlertStatePrefix = "alerts/state/";
 inline constexpr const char* kDrainAlertsKey = "alerts/switch-drained";
+inline constexpr store::WindowMark kAlertsSkipped{"alerts/skipped"};
 
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 
@@ -56,6 +59,12 @@ class Alerter {
 
   absl::Status Load(const store::TxnResult& read);
   void Pump();
+  void Wake();
+  void AwaitWork();
+  bool MayDefer() const;
+  void BeginTurn(const AlertBacklog::Turn& turn);
+  void TakeBacklog(Batch& batch);
+  bool Apply(Batch& batch, const Record& record, Effect effect);
   void TakePending(Batch& batch);
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;
@@ -88,6 +97,14 @@ class Alerter {
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;
   std::optional<Effect> judged_;  // Of the first of those, if it is large.
+  std::optional<absl::StatusOr<Subscription::Page>> page_;  // That has come since Pump last ran.
+  bool reading_ = false;
+  bool idle_ = false;  // Pump waits for a page or the backlog, and not for the store.
+  AlertBacklog backlog_;
+  bool backlog_stored_ = false;
+  size_t turns_ = 0;  // Of the backlog, under way.
+  std::deque<std::pair<AlertBacklog::Turn, absl::StatusOr<SharedRecord>>> read_again_;
+  std::deque<std::pair<SharedRecord, Effect>> backlog_judged_;
   OpenAlerts open_;
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;
@@ -95,6 +112,7 @@ class Alerter {
   Window stored_settled_ = 0;
   Window stored_low_ = 0;
   bool unstored_ = false;  // The stored cursor does not yet cover every result that was read.
+  store::Revision loaded_at_ = 0;
   store::Revision cursor_revision_ = 0;
   std::set<std::string> token_labels_;
   store::Revision tokens_revision_ = 0;  // At which those were read.

@@ -152,6 +152,8 @@ absl::Status RewindReaders(const Dated& dated, Window present, Window owed, Oper
       writes.push_back(store::Put(entry.key, position.ToString()));
     }
   }
+  writes.push_back(store::Delete({delivery::kAlertBacklogKey}));
+  writes.push_back(store::Delete({delivery::kAlertsSkipped.key}));
   writes.push_back(delivery::kEventLog.settled.Put(std::min(settled, owed)));
   return absl::OkStatus();
 }

@@ -10,6 +10,8 @@
 
 I first meant to delay the expiry itself. But then nobody sees the mistake until it is too late, unless `status` calls an intended change unhealthy for a week.
 
+An independent model tester showed that a planner of 0.6.0 ended the grace for all, as it rewrote the lineage without the new fields. They now have a key of their own, with the start that a new planner last saw. The old planner still deletes its own files, and copies them back if `keep` is raised. The test is `StallsTest.ALowerKeepHasItsGraceBesideAPlannerOfTheLastRelease`.
+
 **Cost.** A lower `keep` frees no space for a week, unless the disk is full.
 
 **Tests.** `ArchivesTest.HistoryThatALowerKeepExpiredComesBack`, which was expected to fail until now, and `WhatALowerKeepExpiredIsDeletedAfterAWeekOrForItsRoom`.

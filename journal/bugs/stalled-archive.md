@@ -14,6 +14,11 @@
 - Holding new results back until the archive moves loses more. Switches keep their counts for a few windows only, so those windows would have no counts and raise no alerts.
 - Deleting the oldest history for the newest, as a limit in bytes would, loses confirmed data too. If another program fills the disk, it would eat the whole archive. So the archive's only limit in bytes is still its disk, less the store's reserve, and an operator decides what goes.
 
-**What is left.** Results come for ever, and the store and the memory are finite. So if no disk takes them for long enough, something must go. Memory also goes if all planners restart together. Two cases could be put off further, and were not: a write that hangs blocks the thread that makes segments, and a segment needs its windows' alert events, so none is made while the alerts stand still. `status` warns before the loss, and afterwards it, `history`, `watch` and `lost_windows` name the gap.
+**Two more ways to the loss,** both shown on virtual time and since fixed:
 
-**Tests.** `ArchivesTest.NothingIsLostWhileNoPlannerCanArchive`, which was expected to fail until now. `AStoreThatNeedsRoomLeavesAGapThatIsNamed` now restarts the planners to get its gap.
+- A write that hung blocked the thread that made segments. They are now made on another. A disk that does not answer in 20 s counts as failing until it does, so its segments go to memory. Its files are still claimed, and none is deleted for room.
+- A segment needs its windows' alert events, so none was made while the alerts stood still. The janitor now first makes the alerts skip the windows that are to go, and then gives the archive a minute to take them.
+
+**What cannot be fixed.** Results come for ever, and the store, the disks and the memory are finite. So if no disk takes them for long enough, old or new results must go, whatever limit in bytes is set. Memory also goes if all planners restart together. `status` warns before the loss, and afterwards it, `history`, `watch` and `lost_windows` name the gap.
+
+**Tests.** `ArchivesTest.NothingIsLostWhileNoPlannerCanArchive`, which was expected to fail until now. `AStoreThatNeedsRoomLeavesAGapThatIsNamed` now restarts the planners to get its gap, and pins that limit. `StallsTest` has the two later cases, and `ArchiveDisk` the limit in bytes.

@@ -9,6 +9,7 @@ namespace needlepoint::archive {
 namespace {
 
 constexpr size_t kSegmentsPerBatch = 64;
+constexpr Nanos kDiskPatience = 20 * kSecond;  // In real time, and well within the janitor's.
 
 // The window after the last that had a result at that revision, or 0 if the store cannot tell.
 void ReadResultsEnd(store::Store& store, store::Revision revision,
@@ -213,9 +214,26 @@ void Archive::Serve(protocol::NodeId peer, const protocol::FetchSegment& fetch) 
       answer);
 }
 
+void Archive::UseDisk(auto work, auto done) {
+  const auto give_up = std::make_shared<std::function<void()>>(
+      [work, done] { done(work(absl::DeadlineExceededError("its disk does not answer"))); });
+  if (hangs_) return context_.environment.After(0, *give_up);
+  context_.ComputeApart(kWritingLane, std::bind_front(std::move(work), absl::OkStatus()),
+                        [this, give_up, done](auto outcome) {
+                          hangs_ = false;
+                          if (std::exchange(*give_up, nullptr)) done(std::move(outcome));
+                        });
+  const auto patience = static_cast<Nanos>(kDiskPatience * std::max(1.0, context_.cluster.speed));
+  context_.environment.After(patience, [this, give_up] {
+    if (!*give_up) return;
+    hangs_ = true;
+    std::exchange(*give_up, nullptr)();
+  });
+}
+
 void Archive::List(Done done) {
-  const auto list = [disk = disk_] {
-    const absl::StatusOr<Disk::Sizes> listed = disk->List();
+  const auto list = [disk = disk_](const absl::Status& usable) {
+    const absl::StatusOr<Disk::Sizes> listed = usable.ok() ? disk->List() : usable;
     Disk::Sizes sizes = listed.value_or(Disk::Sizes{});
     sizes.merge(disk->Buffered());
     std::map<std::string, File> files;
@@ -224,7 +242,9 @@ void Archive::List(Done done) {
     }
     return std::pair(std::move(files), listed.status());
   };
-  context_.ComputeApart(kWritingLane, list, [this, done](auto listed) {
+  UseDisk(list, [this, done](auto listed) {
+    if (absl::IsDeadlineExceeded(listed.second))
+      return done(listed.second);  // Its files may be whole.
     listed_ = true;
     std::tie(files_, listing_) = std::move(listed);
     MakePieces();
@@ -234,12 +254,14 @@ void Archive::List(Done done) {
 
 void Archive::Add(Segment segment, std::function<void(absl::Status, bool)> done) {
   const File file{segment.id, segment.bytes.size()};
-  auto write = [disk = disk_, listing = listing_, segment = std::move(segment)] {
+  auto write = [disk = disk_, listing = listing_,
+                segment = std::move(segment)](absl::Status usable) {
+    usable.Update(listing);
     const std::string name = segment.id.FileName();
-    const absl::Status written = listing.ok() ? disk->Write(name, segment.bytes) : listing;
+    const absl::Status written = usable.ok() ? disk->Write(name, segment.bytes) : usable;
     return std::pair(written, written.ok() || disk->Buffer(name, segment.bytes));
   };
-  context_.ComputeApart(kWritingLane, std::move(write), [this, file, done](const auto& outcome) {
+  UseDisk(std::move(write), [this, file, done](const auto& outcome) {
     const auto& [written, held] = outcome;
     if (held) {
       files_[file.segment.FileName()] = file;
@@ -253,11 +275,12 @@ void Archive::Add(Segment segment, std::function<void(absl::Status, bool)> done)
 }
 
 void Archive::Flush(Done done) {
-  const auto flush = [disk = disk_, listing = listing_] {
-    const absl::Status flushed = listing.ok() ? disk->Flush() : listing;
+  const auto flush = [disk = disk_, listing = listing_](absl::Status usable) {
+    usable.Update(listing);
+    const absl::Status flushed = usable.ok() ? disk->Flush() : usable;
     return std::pair(flushed, disk->Buffered());
   };
-  context_.ComputeApart(kWritingLane, flush, [this, done](const auto& outcome) {
+  UseDisk(flush, [this, done](const auto& outcome) {
     buffered_.clear();
     const size_t files = files_.size();
     for (const auto& [name, bytes] : outcome.second) {
@@ -300,7 +323,7 @@ void Archive::RemoveExpired(uint64_t of_spared) {
     const SegmentId& segment = file.second.segment;
     if (segment.end > start || !inventory_.lineage.Knows(segment)) return false;
     if (segment.end > spared) {
-      if (of_spared == 0) return false;
+      if (of_spared == 0 || hangs_) return false;
       of_spared -= std::min(of_spared, file.second.bytes);
     }
     Remove(file.first);

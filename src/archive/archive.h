@@ -14,6 +14,7 @@ inline constexpr size_t kMaxBufferedBytes = 256 << 20;  // Of segments that wait
 // Threads of their own, so that a slow disk or a long reading delays neither plans nor alerts.
 inline constexpr size_t kWritingLane = 0;
 inline constexpr size_t kReadingLane = 1;
+inline constexpr size_t kPackingLane = 3;  // It uses no disk. Feeds have the one before.
 
 class Archive : public delivery::OlderRecords {
  public:
@@ -86,6 +87,9 @@ class Archive : public delivery::OlderRecords {
   void MakeUndonePieces();
   absl::Status CatchingUp(Layer layer, Window window) const;
   Window Oldest() const;
+  // Runs `work` in the writing lane. If the disk hangs, it is run on this thread instead, with an
+  // error that it must give in place of using the disk.
+  void UseDisk(auto work, auto done);
   void Remove(const std::string& name);
   void Check(const std::string& name);
   // Forgets a segment that is damaged, so that it is copied again.
@@ -100,6 +104,7 @@ class Archive : public delivery::OlderRecords {
   };
   std::map<std::string, File> files_;  // By name. Also those of other lineages.
   bool listed_ = false;
+  bool hangs_ = false;
   absl::Status listing_;            // The last.
   std::set<std::string> buffered_;  // The names of the files that are in memory.
   Shelf current_;

@@ -241,7 +241,7 @@ void Archiver::ArchiveFromStore(Span span) {
   const auto save = [this, span, lineage = archive_.inventory().lineage.id](const Batch& events,
                                                                             Batch results) {
     context_.ComputeApart(
-        kWritingLane,
+        kPackingLane,
         [=, length = context_.WindowLength(), results = std::move(results)] {
           const auto later =
               std::ranges::lower_bound(events.records, results.end, {}, &delivery::Record::window);

@@ -63,7 +63,7 @@ class FolderDisk : public Disk {
     if (fs::create_directories(folder_, error))
       fs::permissions(folder_, fs::perms::owner_all, error);
     const fs::space_info space = fs::space(folder_, error);
-    const uint64_t reserve = std::min<uint64_t>(reserve_bytes_, space.capacity / 10);
+    const uint64_t reserve = BytesToLeaveFree(space.capacity, reserve_bytes_);
     if (!error && space.available < reserve + bytes.size()) {
       return absl::UnavailableError(
           fmt::format("the disk of {} is full, but for up to {} MB that are left to the store",
@@ -88,6 +88,11 @@ class FolderDisk : public Disk {
 };
 
 }  // namespace
+
+uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota) {
+  constexpr uint64_t kRoomToStart = 384 << 20;  // Twice what an etcd member's guard waits for.
+  return std::min(std::max(store_quota, kRoomToStart), capacity / 10);
+}
 
 std::shared_ptr<Disk> OpenFolder(fs::path folder, uint64_t reserve_bytes) {
   return std::make_shared<FolderDisk>(std::move(folder), reserve_bytes);

@@ -33,8 +33,10 @@ class Disk {
   virtual void SetAside(const std::string& name) = 0;
 };
 
-// The folder is made when it is first written. A store may share its disk, so a write fails rather
-// than leave less free than `reserve_bytes` or a tenth of the disk, whichever is less.
+// What an archive leaves of its disk for a store with that quota, which may share it.
+uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota);
+
+// The folder is made when it is first written. A write fails rather than leave less free than that.
 std::shared_ptr<Disk> OpenFolder(std::filesystem::path folder, uint64_t reserve_bytes);
 
 // Deletes the files that such a disk has made, and the folder if it holds no others.

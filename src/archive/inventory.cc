@@ -9,12 +9,12 @@ namespace needlepoint::archive {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ending, window, carried_over, discarded_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lineage, id, epoch, start, earlier, undone,
-                                                undone_archived, backed_up, keep, spared_from,
-                                                spared_until)
+                                                undone_archived, backed_up)
 
 namespace {
 
 constexpr const char* kLineageKey = "archive/lineage";
+constexpr const char* kKeepKey = "archive/keep";
 constexpr const char* kHeldPrefix = "archive/held/";
 
 // The places of the reads.
@@ -25,6 +25,7 @@ enum Place : uint8_t {
   kEpoch,
   kLineage,
   kHeld,
+  kKeep,
   kRepeats,
   kDiscarded
 };
@@ -37,6 +38,14 @@ struct Holding {
   std::vector<std::pair<Window, Window>> in_memory;  // `spans` lacks these.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Holding, lineage, spans, keep, undone, in_memory)
+
+struct KeepRecord {
+  Nanos keep = 0;
+  Window start = 0;  // When this was written.
+  Window spared_from = 0;
+  Window spared_until = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeepRecord, keep, start, spared_from, spared_until)
 
 Windows FromPairs(const std::vector<std::pair<Window, Window>>& pairs) {
   Windows windows;
@@ -105,6 +114,15 @@ Holding HoldingOf(const std::vector<store::Entry>& entries, size_t planner) {
   return store::ParseRecord<Holding>(entry->value).value_or(Holding{});
 }
 
+void TakeKeep(const KeepRecord& record, Inventory& inventory) {
+  Lineage& lineage = inventory.lineage;
+  lineage.keep = record.keep;
+  lineage.spared_from = record.spared_from;
+  lineage.spared_until = record.spared_until;
+  // A planner of level 1 may have been the first to act on a lower one.
+  if (inventory.AgreedKeep() < record.keep) lineage.start = std::min(lineage.start, record.start);
+}
+
 }  // namespace
 
 Ending Lineage::EndingOf(uint64_t lineage) const {
@@ -154,7 +172,8 @@ void Lineage::SetKeep(Nanos agreed, Window now, Window grace) {
 store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
   store::Txn txn{.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
                           delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
-                          store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix))},
+                          store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix)),
+                          store::Get({kKeepKey})},
                  .for_client = for_client};
   if (with_repeats) {
     txn.then.push_back(store::Get(store::kRepeats.From(0)));
@@ -174,10 +193,13 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
   NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor, backup_end));
   for (const store::Entry& epoch : read.entries[kEpoch]) inventory.epoch_revision = epoch.modified;
   Lineage& lineage = inventory.lineage;
+  for (size_t planner = 0; planner < planners; ++planner)
+    inventory.keeps.push_back(HoldingOf(read.entries[kHeld], planner).keep);
+  for (const store::Entry& entry : read.entries[kKeep])
+    TakeKeep(store::ParseRecord<KeepRecord>(entry.value).value_or(KeepRecord{}), inventory);
   std::vector<Windows> written;
   for (size_t planner = 0; planner < planners; ++planner) {
     const Holding holding = HoldingOf(read.entries[kHeld], planner);
-    inventory.keeps.push_back(holding.keep);
     const Span valid = lineage.ValidFor(holding.lineage);
     const Windows& held = written.emplace_back(FromPairs(holding.spans) & valid);
     if (planners == 1) inventory.safe = held;
@@ -222,7 +244,10 @@ store::Txn Inventory::PutLineage(Lineage next) const {
   }
   return {.conditions = {store::UnchangedSince({kLineageKey}, revision),
                          store::UnchangedSince({store::kEpochKey}, revision)},
-          .then = {store::Put(kLineageKey, store::FormatRecord(next))}};
+          .then = {store::Put(kLineageKey, store::FormatRecord(next)),
+                   store::Put(kKeepKey,
+                              store::FormatRecord(KeepRecord{
+                                  next.keep, next.start, next.spared_from, next.spared_until}))}};
 }
 
 store::Txn Inventory::PutHeld(uint32_t planner, const Windows& windows, const Windows& unwritten,

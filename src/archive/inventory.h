@@ -1,6 +1,7 @@
 // What the store says about the planners' archives.
 //
 //   archive/lineage          which segments belong to this store, and where history starts
+//   archive/keep             what a lower `keep` spares, apart from what level 1 rewrites
 //   archive/held/<planner>   the windows that are on that planner's disk, and its `[history] keep`
 //
 // A restore or `set-time --discard` begins a new epoch, in which windows can get other records, but

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "control/request.h"
+#include "delivery/alerter.h"
 #include "delivery/output_cursor.h"
 #include "query/limits.h"
 #include "store/cursor_repair.h"
@@ -210,7 +211,22 @@ Window Janitor::CapHorizon() const {
 bool Janitor::AwaitsReaders(Window cap) {
   if (Unread() > std::max(read_to_, survey_->cursors.floor)) sweeps_waited_ = 0;
   read_to_ = std::max(read_to_, Unread());
-  return cap > Unread() && ++sweeps_waited_ <= InRealTime(kReaderPatienceSweeps);
+  return cap > Unread() &&
+         (++sweeps_waited_ <= InRealTime(kReaderPatienceSweeps) || SkipAlerts(cap));
+}
+
+// The archive takes only windows that have all their events. So alerts that stand still first give
+// up the windows that are to go, and the archive gets its turn. False if it did not use the last.
+bool Janitor::SkipAlerts(Window to) {
+  to = std::min(to, survey_->cursors.settled);
+  if (survey_->unarchived == kNever || survey_->alerted >= to ||
+      std::exchange(unarchived_at_skip_, survey_->unarchived) == survey_->unarchived)
+    return false;
+  sweeps_waited_ = 0;
+  context_.store.Run({{store::UnchangedSince({kEventLog.settled.key}, sweeps_.back())},
+                      {kEventLog.settled.Put(to), kAlertsSkipped.Put(to)}},
+                     [](const auto& /*result*/) {});
+  return true;
 }
 
 void Janitor::DeleteResults() {

@@ -67,6 +67,7 @@ class Janitor {
   Window CapHorizon() const;
   Window Unread() const { return std::min(survey_->alerted, survey_->unarchived); }
   bool AwaitsReaders(Window cap);
+  bool SkipAlerts(Window to);
   void Compact(const absl::Status& failure = absl::OkStatus());
   void Run(store::Txn txn, std::function<void()> then);
 
@@ -83,6 +84,7 @@ class Janitor {
   Window stretches_whole_to_ = 0;                  // No more can come that end before it.
   Window read_to_ = 0;                             // By the alerts and the archive,
   size_t sweeps_waited_ = 0;                       // and for how long the cap has waited for more.
+  Window unarchived_at_skip_ = -1;
   std::string problem_;
 };
 

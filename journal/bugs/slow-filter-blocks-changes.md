@@ -6,6 +6,6 @@
 
 **Cause.** Two lists of prefixes were intersected pair by pair.
 
-**Fix.** Each prefix is sought in the other, sorted list.
+**Fix.** Both sorted lists are walked once. Lists of ranges had the same mistake, and now share that walk.
 
-**Test.** None was added, as only the time differs. The property tests cover the intersection, and the tester's script the time.
+**Test.** `Intersection.TakesOneStepForEachItemOfTwoTables` counts the comparisons. The property tests cover the answers.

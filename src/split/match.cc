@@ -8,6 +8,7 @@
 #include "query/limits.h"
 #include "query/table.h"
 #include "split/expressions.h"
+#include "split/intersection.h"
 
 namespace needlepoint::split {
 namespace {
@@ -79,15 +80,20 @@ bool Mergeable(const Test& a, const Test& b) {
 
 Test Intersect(const Test& a, const Test& b) {
   Test both{.field = a.field, .mask = a.mask};
-  for (const Test::Range& x : a.ranges) {
-    for (const Test::Range& y : b.ranges) {
-      const Test::Range range{std::max(x.low, y.low), std::min(x.high, y.high)};
-      if (range.low <= range.high) both.ranges.push_back(range);
-    }
-  }
-  for (const Prefix& x : a.prefixes) {
-    std::ranges::copy(program::Overlap(x, b.prefixes), std::back_inserter(both.prefixes));
-  }
+  both.ranges = Intersection(
+      a.ranges, b.ranges,
+      [](const Test::Range& x, const Test::Range& y) {
+        const Test::Range range{std::max(x.low, y.low), std::min(x.high, y.high)};
+        return range.low <= range.high ? std::optional(range) : std::nullopt;
+      },
+      [](const Test::Range& x, const Test::Range& y) { return x.high < y.high; });
+  both.prefixes = Intersection(
+      a.prefixes, b.prefixes,
+      [](const Prefix& x, const Prefix& y) -> std::optional<Prefix> {
+        if (y.Contains(x)) return x;
+        return x.Contains(y) ? std::optional(y) : std::nullopt;
+      },
+      [](const Prefix& x, const Prefix& y) { return y.Contains(x) || (x < y && !x.Contains(y)); });
   Tidy(both);
   return both;
 }

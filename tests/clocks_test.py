@@ -116,6 +116,7 @@ class ClocksTest(ClocksTestCase):
         self.assertIn("add --discard", self.command("set-time").stderr)
         self.assertEqual(self.status_of(future), "exact")
         self.assert_repairs("--discard", query="added")
+        self.assertRegex(self.command("changes", "--count=1").stdout, r"set time \S+: to discard")
         self.assertEqual(self.status_of(earlier), "exact")
         self.assertIsNone(self.status_of(future))
         self.assertTrue(all(map(self.status_of, range(earlier, self.await_exact()))))

@@ -153,6 +153,7 @@ class KeysTest(DeploymentTestCase):
         backup = self.folder / "backup"
         self.call("backup", backup).check_returncode()
         self.call("node", "revoke", "b").check_returncode()
+        self.assertIn("(node key) revoked switch b\n", self.call("changes").stdout)
         self.await_counts(None)
         self.running["etcd"].terminate()
         self.running["etcd"].wait()
@@ -163,6 +164,7 @@ class KeysTest(DeploymentTestCase):
             self.restart(label)
         eventually(self.counts)
         self.assertEqual(self.counts(6), [None] * 6)
+        eventually(lambda: self.call("changes").stdout.count("restored backup") == 1)
         self.stop("b")
         self.start_second_b(self.address_of_b())
         self.await_counts({"a": 1, "b": 2})

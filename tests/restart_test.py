@@ -90,6 +90,7 @@ class RestartTest(ClusterTestCase):
         self.start(2, LONG)
         self.succeed("node", "restart", "--all", "--together", 2)
         self.assert_every_packet_counted_once(period=3)
+        self.assertEqual(self.succeed("changes").count("(owner) restarted switch"), 2)
 
     def test_a_failed_restart_costs_nothing_and_can_be_repeated(self):
         (name, pid), (other, _) = self.start(2).items()

@@ -12,4 +12,6 @@ The manual only warned of it, though a switch's key stays revoked.
 A planner that finds such a token valid in the store refuses it, and revokes it again, so that planners without the file refuse it too. The file is written before `token revoke` returns.
 A secret that was revoked can no longer be added under another name.
 
+A model that read the code found that a file which could not be read counted as empty, and was then overwritten. It is now left alone and tried every second, as is a write that fails. Meanwhile the planner admits no named token, if its store has ever been restored. A missing file must count as empty, as every new planner has none. `ChangeLogTest.ARevokedTokenReturnsWithARestoreOnlyIfNoListOfThemIsLeft` shows both.
+
 **Test.** `test_a_restore_brings_back_no_token_that_was_revoked_since_the_backup`.

@@ -18,7 +18,8 @@ std::string LoggedChangeText(const api::Json& change, bool with_text) {
   const auto field = [&](const char* name) { return change.value(name, ""); };
   std::string line = fmt::format("{}  {} {} {} {}", field("time"), field("by"), field("action"),
                                  field("subject"), field("name"));
-  if (field("subject") == "token") return Printable(line + ": " + field("text")) + '\n';
+  if (field("subject") != "query" && change.value("window", Window{0}) == 0)
+    return Printable(field("text").empty() ? line : line + ": " + field("text")) + '\n';
   if (field("subject") == "query") line += fmt::format(" v{}", change.value("version", 0));
   std::string text =
       fmt::format("{}, from window {}\n", Printable(line), change.value("window", Window{0}));

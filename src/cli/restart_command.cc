@@ -3,7 +3,7 @@
 
 #include "cli/inputs.h"
 #include "cli/terminal.h"
-#include "node/participant.h"
+#include "node/logged_commands.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -88,8 +88,13 @@ absl::Status RestartInTurn(node::Participant& self, std::deque<uint32_t> waiting
   std::list<RestartWatch> going;
   absl::Status status;
   while (!going.empty() || (status.ok() && !waiting.empty())) {
-    for (; status.ok() && !waiting.empty() && going.size() < options.together; waiting.pop_front())
+    for (; status.ok() && !waiting.empty() && going.size() < options.together;
+         waiting.pop_front()) {
+      const std::string& name = self.cluster().switches[waiting.front()].name;
+      status = node::LogCommand(self, {.subject = "switch", .name = name, .action = "restarted"});
+      if (!status.ok()) break;
       going.emplace_back(self, waiting.front());
+    }
     going.remove_if([&](RestartWatch& watch) {
       const std::optional<absl::Status> end = watch.Step(options.now);
       if (!end) return false;

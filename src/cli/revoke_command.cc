@@ -1,7 +1,7 @@
 #include "cli/inputs.h"
 #include "cli/terminal.h"
 #include "net/credentials.h"
-#include "node/participant.h"
+#include "node/logged_commands.h"
 #include "store/revocations.h"
 
 namespace needlepoint::cli {
@@ -26,9 +26,13 @@ absl::Status Revoke(const ClusterChoice& choice, const std::string& name) {
     return BadInput("the cluster has no switch {}", name);
   }
   const absl::StatusOr<std::string> fingerprint = net::ReplaceSwitchKey(folder, name);
-  const auto stored = self->loop().Await<absl::Status>([&](auto done) {
+  const auto write = self->loop().Await<absl::StatusOr<store::Txn>>([&](auto done) {
     store::RevokeAllBut(self->store(), name, fingerprint.value_or(""), net::WallNow(), done);
   });
+  const absl::Status stored =
+      write.ok() ? node::LogCommand(*self, {.subject = "switch", .name = name, .action = "revoked"},
+                                    *write)
+                 : write.status();
   if (!stored.ok()) {
     return absl::UnavailableError(
         fmt::format("the store did not confirm the revocation, so run this again: {}",

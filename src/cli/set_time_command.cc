@@ -2,7 +2,7 @@
 #include "cli/history_backup.h"
 #include "cli/inputs.h"
 #include "cli/terminal.h"
-#include "node/participant.h"
+#include "node/logged_commands.h"
 #include "packet/timeline.h"
 #include "plan/witnesses.h"
 #include "planner/archived_ends.h"
@@ -62,6 +62,11 @@ class TimeSetter {
           "add --discard to delete what is dated later",
           ahead, NowText()));
     }
+    NP_RETURN_IF_ERROR(node::LogCommand(
+        self_, {.subject = "time",
+                .name = NowText(),
+                .action = "set",
+                .text = ahead > 0 ? fmt::format("to discard {} windows", ahead) : ""}));
     // First, so that nothing more is dated ahead.
     NP_RETURN_IF_ERROR(Order(kOrderRepeats / 4));
     const bool rewinds = ahead > 0;

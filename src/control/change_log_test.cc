@@ -1,6 +1,7 @@
 #include "control/change_log.h"
 
 #include "base/dice.h"
+#include "base/file.h"
 #include "control/token_book.h"
 #include "planner/test_planners.h"
 
@@ -93,6 +94,26 @@ TEST_F(ChangeLogTest, APlannerThatIsCutOffDoesNotCallAnUnknownTokenInvalid) {
   planners_[1]->store.cut_off = planners_[1]->store.waits_in_silence = true;
   time_.RunFor(4 * kBeat);
   EXPECT_TRUE(absl::IsUnavailable(book.Find("new").status()));
+}
+
+TEST_F(ChangeLogTest, ARevokedTokenReturnsWithARestoreOnlyIfNoListOfThemIsLeft) {
+  Start();
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kEpochKey, "restored")}}).ok());
+  const TemporaryFolder folder;
+  TokenBook without_list(Node(0).context(), folder.path() / "lost");
+  for (const char* name : {"revoked", "good"})
+    ASSERT_TRUE(Await<Token>([&](auto done) { without_list.Add({name, name}, {}, done); }).ok());
+  const std::filesystem::path file = folder.path() / "list";
+  std::filesystem::create_symlink(file, file);  // Not even root can read that.
+  const TokenBook book(Node(1).context(), file);
+  time_.RunFor(kLength);
+  EXPECT_TRUE(without_list.Find("revoked").ok());
+  EXPECT_TRUE(absl::IsUnavailable(book.Find("revoked").status()));
+  std::filesystem::remove(file);
+  ASSERT_TRUE(ReplaceFile(file, "revoked").ok());
+  time_.RunFor(kLength);
+  EXPECT_TRUE(book.Find("good").ok());
+  EXPECT_FALSE(book.Find("revoked").ok() || without_list.Find("revoked").ok());
 }
 
 TEST_F(ChangeLogTest, NoChangeCommitsAfterItsTokenIsRevoked) {

@@ -72,14 +72,13 @@ std::set<std::string> LabelsOfTokens(const std::vector<store::Entry>& found) {
 
 TokenBook::TokenBook(const Context& context, std::filesystem::path revoked_file)
     : context_(context), revoked_file_(std::move(revoked_file)) {
-  const std::string listed = ReadFile(revoked_file_, kMaxRevokedFileBytes).value_or("");
-  for (const auto hash : absl::StrSplit(listed, '\n', absl::SkipEmpty())) revoked_.emplace(hash);
   Load();
   CheckContact();
 }
 
 // A watch that hears nothing cannot tell a quiet store from a cut.
 void TokenBook::CheckContact() {
+  SyncRevoked();
   context_.store.Run({.then = {ReadTokenOf({})}},
                      [this](const absl::StatusOr<store::TxnResult>& read) {
                        if (read.ok()) last_contact_ = context_.environment.Steady();
@@ -88,6 +87,8 @@ void TokenBook::CheckContact() {
 }
 
 absl::StatusOr<Caller> TokenBook::Find(const std::string& sha256) const {
+  if (!revoked_read_ && restored_)
+    return absl::UnavailableError("this planner cannot read its list of revoked tokens");
   if (const auto found = valid_.find(sha256); found != valid_.end()) return found->second;
   const bool is_current =
       following_ && context_.environment.Steady() - last_contact_ < kLongestSilence;
@@ -120,7 +121,6 @@ void TokenBook::CatchUpForWaiting() {
 }
 
 void TokenBook::Take(const std::vector<store::Entry>& entries) {
-  const size_t revoked_before = revoked_.size();
   for (const store::Entry& entry : entries) {
     const std::optional<Token> token = TokenIn({&entry, 1});
     if (!token) continue;
@@ -137,14 +137,31 @@ void TokenBook::Take(const std::vector<store::Entry>& entries) {
       valid_[known.caller.sha256] = known.caller;
     }
   }
-  if (revoked_.size() > revoked_before && !revoked_file_.empty()) SaveRevoked();
+  SyncRevoked();
 }
 
-void TokenBook::SaveRevoked() const {
+// A list that cannot be read is not replaced. What fails is tried again every beat.
+void TokenBook::SyncRevoked() {
+  std::error_code failure;
+  if (!revoked_read_ && (std::filesystem::exists(revoked_file_, failure) || failure)) {
+    const absl::StatusOr<std::string> listed = ReadFile(revoked_file_, kMaxRevokedFileBytes);
+    if (!listed.ok()) return NoteFileProblem(listed.status());
+    for (const auto hash : absl::StrSplit(*listed, '\n', absl::SkipEmpty())) {
+      revoked_.emplace(hash);
+      if (const auto revived = valid_.extract(std::string(hash))) RevokeAgain(revived.mapped());
+    }
+  }
+  revoked_read_ = true;
+  if (revoked_.size() == revoked_saved_ || revoked_file_.empty()) return;
   absl::Status saved = MakeFolder(revoked_file_.parent_path());
   if (saved.ok()) saved = ReplaceFile(revoked_file_, absl::StrJoin(revoked_, "\n"));
-  if (!saved.ok())
-    spdlog::warn("a restore could bring back a revoked token: {}", std::string(saved.message()));
+  if (saved.ok()) revoked_saved_ = revoked_.size();
+  NoteFileProblem(saved);
+}
+
+void TokenBook::NoteFileProblem(const absl::Status& problem) {
+  if (!std::exchange(file_fails_, !problem.ok()) && file_fails_)
+    spdlog::error("cannot keep the list of revoked tokens: {}", std::string(problem.message()));
 }
 
 void TokenBook::RevokeAgain(const Caller& caller) {
@@ -170,10 +187,11 @@ std::optional<std::set<std::string>> TokenBook::Labels() const {
 }
 
 void TokenBook::Load() {
-  context_.store.Run({.then = {store::Get(AllTokens())}},
+  context_.store.Run({.then = {store::Get(AllTokens()), store::Get({store::kEpochKey})}},
                      [this](const absl::StatusOr<store::TxnResult>& read) {
                        following_ = read.ok();
                        if (!read.ok()) return context_.environment.After(kBeat, [this] { Load(); });
+                       restored_ = !read->entries[1].empty();
                        Take(read->entries[0]);
                        Follow(read->revision);
                      });

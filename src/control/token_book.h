@@ -39,7 +39,8 @@ std::set<std::string> LabelsOfTokens(const std::vector<store::Entry>& found);
 class TokenBook {
  public:
   // It lists the hashes of revoked tokens in `revoked_file`, if there is one. A token that a
-  // restore brings back is then refused, and revoked again.
+  // restore brings back is then refused, and revoked again. While it cannot read that file, it
+  // admits no token of a store that has been restored.
   explicit TokenBook(const Context& context, std::filesystem::path revoked_file = {});
 
   // By the copy, which follows the store while it can. kUnavailable for an unknown token while it
@@ -70,13 +71,18 @@ class TokenBook {
   void Follow(store::Revision after);
   void Take(const std::vector<store::Entry>& entries);
   void RevokeAgain(const Caller& caller);
-  void SaveRevoked() const;
+  void SyncRevoked();
+  void NoteFileProblem(const absl::Status& problem);
   void Change(const std::string& name, const std::string& by, const Edit& edit,
               const Callback<Token>& done);
 
   const Context& context_;
   const std::filesystem::path revoked_file_;
   std::set<std::string> revoked_;  // Hashes.
+  bool revoked_read_ = false;
+  size_t revoked_saved_ = 0;
+  bool file_fails_ = false;
+  bool restored_ = true;
   bool following_ = false;
   std::vector<std::function<void()>> waiting_;  // For the next reading.
   bool catching_up_ = false;

@@ -39,6 +39,7 @@ class EtcdAdmin {
 
   // Makes every node that knew the store before start again.
   absl::Status BeginEpoch();
+  absl::Status Put(const std::string& key, const std::string& value);
 
   // If this member has hit its quota: frees what it can, and lifts the alarm once there is room.
   // After kDataLoss, the member's file cannot be trusted.
@@ -70,7 +71,6 @@ class EtcdAdmin {
   absl::StatusOr<nlohmann::json> Call(size_t member, std::string path,
                                       const nlohmann::json& body = nlohmann::json::object(),
                                       Nanos patience = 0);
-  absl::Status Put(const std::string& key, const std::string& value);
   absl::Status Defragment(store::Revision newest);
   absl::StatusOr<std::string> Metrics(Nanos patience);
   bool IsAt(const nlohmann::json& listed, size_t member) const;

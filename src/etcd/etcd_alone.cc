@@ -5,6 +5,7 @@
 #include "etcd/etcd_folder.h"
 #include "net/credentials.h"
 #include "net/port_reservations.h"
+#include "store/change_key.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -45,10 +46,11 @@ absl::Status LoneEtcd::Supersede(uint64_t term) {
   return absl::OkStatus();
 }
 
-absl::Status LoneEtcd::Found() {
+absl::Status LoneEtcd::Found(const std::string& restored) {
   // A member that joined by replaying the new log would lack all that the database had before it.
   const int usual = std::exchange(options_.entries_between_snapshots, 1);
-  absl::Status founded = Run(EtcdStart::kAsIs, [this](EtcdAdmin& admin) {
+  absl::Status founded = Run(EtcdStart::kAsIs, [&](EtcdAdmin& admin) {
+    NP_RETURN_IF_ERROR(admin.Put(store::kRestoredKey, restored));
     while (!ReadLog(options_.DataFolder()).has_snapshot) NP_RETURN_IF_ERROR(admin.BeginEpoch());
     return absl::OkStatus();
   });

@@ -20,8 +20,8 @@ class LoneEtcd {
   // For a disk that may not. It begins an epoch, in a term from SupersedingTerm.
   absl::Status Supersede(uint64_t term);
 
-  // Gives an identity and a log to a folder that has only a database.
-  absl::Status Found();
+  // Gives an identity and a log to a folder that has only a database, and puts store::kRestoredKey.
+  absl::Status Found(const std::string& restored);
 
   // Gives an empty folder the log of one of a new store's founders, who then elect above `term`.
   absl::Status BeginLog(uint64_t term);

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/time_format.h"
 #include "etcd/etcd_alone.h"
 #include "etcd/etcd_database.h"
 #include "etcd/etcd_folder.h"
@@ -219,11 +220,12 @@ absl::Status ReplaceData(runtime::EventLoop& loop, const EtcdOptions& options, c
     fs::permissions(inner, fs::perms::owner_all);
   }
   Output out(database);
-  NP_RETURN_IF_ERROR(ReadBackup(file, [&](std::string_view bytes) { out.Write(bytes); }).status());
+  NP_ASSIGN_OR_RETURN(const BackupHeader header,
+                      ReadBackup(file, [&](std::string_view bytes) { out.Write(bytes); }));
   NP_RETURN_IF_ERROR(out.Sync());
   NP_RETURN_IF_ERROR(ForgetLogPosition(database));
   LoneEtcd alone(loop, staged, tls);
-  NP_RETURN_IF_ERROR(alone.Found());
+  NP_RETURN_IF_ERROR(alone.Found(FormatInstant(began / kSecond * kSecond) + ' ' + header.time));
   NP_RETURN_IF_ERROR(alone.Supersede(SupersedingTerm(net::WallNow(), old.term, options.self)));
   NP_RETURN_IF_ERROR(MarkRestored(staged, began, since_boot));
   // An earlier restore that never served must not displace the data that it replaced.

@@ -15,6 +15,7 @@
 #include "node/failing_switch.h"
 #include "node/first_plan.h"
 #include "node/level_raiser.h"
+#include "node/logged_commands.h"
 #include "node/node_watch.h"
 #include "node/own_packets.h"
 #include "node/participant.h"
@@ -254,6 +255,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   if (node.archive().has_disk()) MarkOnceOwn(self->loop(), history, node.archive());
   node.enrollment().Follow(vacated);
   watch.Follow(node.latest());
+  LogRestore(*self);
   RaiseLevelWhenAllHaveIt(*self, node);
   const absl::Cleanup close = [&] { server.reset(); };  // Before the node goes.
   NP_RETURN_IF_ERROR(server->Serve(node, dir / fmt::format("revoked-tokens-{}-{}", own.id, index),

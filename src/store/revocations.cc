@@ -35,16 +35,15 @@ Revocation DecodeRevocation(const Entry& entry) {
 }  // namespace
 
 void RevokeAllBut(Store& store, const std::string& switch_name, const std::string& fingerprint,
-                  Nanos now, std::function<void(absl::Status)> done) {
+                  Nanos now, std::function<void(absl::StatusOr<Txn>)> done) {
   const std::string key = RevocationKey(switch_name);
   store.Run({.then = {Get({key})}},
-            [=, &store, done = std::move(done)](const absl::StatusOr<TxnResult>& read) {
+            [=, done = std::move(done)](const absl::StatusOr<TxnResult>& read) {
               if (!read.ok()) return done(read.status());
               const std::vector<Entry>& earlier = read->entries[0];
               const int64_t last = earlier.empty() ? 0 : DecodeRevocation(earlier[0]).serial;
               const Revocation revocation{fingerprint, std::max<int64_t>(last + 1, now)};
-              store.Run({.then = {Put(key, FormatRecord(revocation))}},
-                        [done](const absl::StatusOr<TxnResult>& stored) { done(stored.status()); });
+              done(Txn{.then = {Put(key, FormatRecord(revocation))}});
             });
 }
 

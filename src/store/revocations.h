@@ -22,9 +22,10 @@ struct Revocation {
   int64_t serial = 0;    // Higher in a later record.
 };
 
-// The serial is at least `now`, so that it also passes those that a restore has just undone.
+// Gives the write that does so. The serial is at least `now`, so that it also passes those that a
+// restore has just undone.
 void RevokeAllBut(Store& store, const std::string& switch_name, const std::string& fingerprint,
-                  Nanos now, std::function<void(absl::Status)> done);
+                  Nanos now, std::function<void(absl::StatusOr<Txn>)> done);
 
 // Gives the revocations about once a second, while the store answers. It keeps them in `file` too,
 // which the nodes of a host may share, and puts back any that the store has lost in a restore.

@@ -14,10 +14,10 @@ class RevocationsTest : public testing::Test {
   void Revoke(MemoryDatabase& database, const std::string& good_key, Nanos now) {
     runtime::VirtualEnvironment environment(time_, nullptr, 1);
     MemoryStore store(environment, database);
-    absl::Status stored = absl::UnknownError("");
-    RevokeAllBut(store, "a", good_key, now, [&](const absl::Status& status) { stored = status; });
+    absl::StatusOr<Txn> write;
+    RevokeAllBut(store, "a", good_key, now, [&](const absl::StatusOr<Txn>& got) { write = got; });
     time_.RunFor(kSecond);
-    EXPECT_TRUE(stored.ok());
+    EXPECT_TRUE(database.Apply(write.value()).ok());
   }
 
   // What a node that starts on that host reads first.

@@ -1,11 +1,11 @@
-# Alertmanager keeps an alert under its old labels
+# Alertmanager kept an alert under its old labels
 
-**Found by** an independent model tester of the clients.
+**Found by** an independent model tester (`alertmanager_keeps_old_labels`).
 
-**How it showed.** After an edit of labels and a restart of the leading planner, the old alert stayed until it timed out.
+**How it showed.** After an edit of labels and a restart of the leader, one attack fired twice until the old alert timed out.
 
-**Cause.** By reading, only the old leader knew the labels that it had posted.
+**Cause.** Only the leader's memory said under which labels each alert had been posted.
 
-**Fix.** None has been tried.
+**Fix.** That is stored with the output's position, as far as it fits in 300 kB, which is about 17,000 alerts.
 
-**Test.** None yet.
+**Test.** `ServerTest.ANewLeaderEndsAnAlertUnderItsOldLabelsAtAlertmanager`.

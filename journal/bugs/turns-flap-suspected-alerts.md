@@ -6,6 +6,6 @@
 
 **Cause.** A suspected alert ends once its key is no suspect, even if the result did not look at that key.
 
-**Fix.** None has been tried.
+**Fix.** A result that names only some keys keeps the others' alerts open. That ends after 100 windows, as a false suspicion would otherwise last as long as its query is degraded. A turn comes within 64.
 
-**Test.** `UnseenTest.KnownBugASuspectThatHasHadItsTurnKeepsItsAlert`.
+**Test.** `UnseenTest.ASuspectThatHasHadItsTurnKeepsItsAlert`.

@@ -1,6 +1,7 @@
 #include "api/alertmanager.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "api/limits.h"
 #include "base/time_format.h"
@@ -12,6 +13,7 @@ namespace {
 using delivery::Json;
 
 constexpr Nanos kTimeToPage = 7 * kSecond;  // Over the `group_interval` that the manual gives.
+constexpr size_t kMaxMemoryBytes = 300'000;
 
 WebhookUrl AlertsRoute(WebhookUrl url) {
   constexpr std::string_view kRoute = "api/v2/alerts";
@@ -38,9 +40,9 @@ void AddAsText(Json& to, const std::string& prefix, const Json& members) {
   }
 }
 
-Json AlertLabels(const Json& alert, bool is_certain) {
+Json AlertLabels(const Json& alert, const std::string& query_labels, bool is_certain) {
   Json labels;
-  AddAsText(labels, "", alert.value("labels", Json()));
+  AddAsText(labels, "", Json::parse(query_labels, nullptr, false));
   AddAsText(labels, "", alert.value("key", Json()));
   labels["alertname"] = alert.value("query", "");
   labels["alert_id"] = alert.value("id", "");
@@ -56,7 +58,7 @@ Json AlertAnnotations(const Json& alert) {
     if (alert.contains(name)) annotations[name] = AsText(alert[name]);
   }
   // A value keeps its name, if it has one of these.
-  for (const char* name : {"seconds", "drained", "unseen"}) {
+  for (const char* name : {"seconds", "drained", "unseen", "shared_by"}) {
     if (alert.contains(name)) annotations.emplace(name, AsText(alert[name]));
   }
   std::string summary = alert.value("query", "") + ':';
@@ -78,39 +80,58 @@ Alertmanager::Alertmanager(net::asio::io_context& io, const control::Context& co
 std::string Alertmanager::Format(const std::string& event) {
   const Json alert = Json::parse(event);
   const std::string id = alert.value("id", "");
-  Json& labels =
-      posting_.try_emplace(id, posted_.contains(id) ? posted_[id] : Json()).first->second;
+  if (posted_.contains(id)) posting_.try_emplace(id, posted_[id]);
+  std::optional<Guise>& guise = posting_[id];
   // A certain alert stays so through an `update` that is only suspected.
-  const bool is_certain = alert.value("certainty", "") != "suspected" ||
-                          (labels.is_object() && labels["certainty"] == "certain");
-  const Json old_labels = std::exchange(labels, AlertLabels(alert, is_certain));
+  const Guise present{alert.value("labels", Json()).dump(),
+                      alert.value("certainty", "") != "suspected" || (guise && guise->is_certain)};
+  const std::optional<Guise> old = std::exchange(guise, present);
+  const Json labels = AlertLabels(alert, present.query_labels, present.is_certain);
   const Nanos now = net::WallNow();
   const Nanos start = std::min(ParseInstant(alert.value("since", "")).value_or(0), now);
-  Json posted = {{"labels", old_labels},
+  Json posted = {{"labels", old ? AlertLabels(alert, old->query_labels, old->is_certain) : labels},
                  {"annotations", AlertAnnotations(alert)},
                  {"startsAt", FormatInstant(start)},
                  {"endsAt", FormatInstant(now)}};
-  const std::string replaced =
-      old_labels.is_null() || old_labels == labels ? "" : posted.dump() + ',';
+  const std::string replaced = posted["labels"] == labels ? "" : posted.dump() + ',';
   posted["labels"] = labels;
   if (alert.value("event", "") == "end") {
     const Nanos end = (alert.value("window", Window{0}) + 1) * context_.WindowLength();
     const Nanos paged = paging_.contains(id) ? paging_[id] : 0;
     posted["endsAt"] =
         FormatInstant(std::max(std::clamp(end, start, now), paged > now ? paged : 0));
-    labels = nullptr;
+    guise.reset();
   } else {
     posted.erase("endsAt");
-    if (old_labels != labels || alert.value("event", "") == "start")
-      paging_[id] = now + kTimeToPage;
+    if (old != present || alert.value("event", "") == "start") paging_[id] = now + kTimeToPage;
   }
   return replaced + posted.dump();
 }
 
 void Alertmanager::EndPost(bool taken) {
-  for (auto& [id, labels] : std::exchange(posting_, {})) {
-    if (taken && labels.is_null()) posted_.erase(id);
-    if (taken && !labels.is_null()) posted_[id] = std::move(labels);
+  for (auto& [id, guise] : std::exchange(posting_, {})) {
+    if (taken && !guise) posted_.erase(id);
+    if (taken && guise) posted_[id] = *std::move(guise);
+  }
+}
+
+// A line for each guise, with its certainty, its labels and its alerts' ids, between tabs.
+std::string Alertmanager::Memory() const {
+  std::map<Guise, std::string> ids;
+  for (const auto& [id, guise] : posted_) ids[guise] += '\t' + id;
+  std::string memory;
+  for (const auto& [guise, some] : ids) {
+    const std::string line = fmt::format("{}\t{}{}\n", guise.is_certain, guise.query_labels, some);
+    if (memory.size() + line.size() <= kMaxMemoryBytes) memory += line;
+  }
+  return memory;
+}
+
+void Alertmanager::Recall(const std::string& memory) {
+  posted_.clear();
+  for (const auto line : absl::StrSplit(memory, '\n')) {
+    const std::vector<std::string> cells = absl::StrSplit(line, '\t');
+    for (size_t i = 2; i < cells.size(); ++i) posted_[cells[i]] = {cells[1], cells[0] == "true"};
   }
 }
 
@@ -121,8 +142,7 @@ void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
   });
 }
 
-void Alertmanager::Refresh(bool is_first, std::function<void(absl::Status)> done) {
-  if (is_first) posted_.clear();
+void Alertmanager::Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) {
   std::erase_if(paging_, [now = net::WallNow()](const auto& one) { return one.second < now; });
   described_.clear();
   delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {

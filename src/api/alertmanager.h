@@ -15,10 +15,19 @@ class Alertmanager : public Webhook {
 
   std::string Name() const override { return "The Alertmanager at " + Origin(); }
   bool IsMisledByRepeats() const override { return true; }
+  std::string Memory() const override;
+  void Recall(const std::string& memory) override;
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 
  private:
+  // All of an alert's labels that can change.
+  struct Guise {
+    std::string query_labels;  // As JSON.
+    bool is_certain = false;
+    auto operator<=>(const Guise&) const = default;
+  };
+
   std::string Format(const std::string& event) override;
   void DescribeMore(size_t most);
   void PostFiring(size_t most, const std::function<void(absl::Status)>& done);
@@ -26,11 +35,10 @@ class Alertmanager : public Webhook {
 
   const control::Context& context_;
   // Alertmanager knows an alert by its labels, so when they change, it must end under the old ones.
-  std::map<std::string, delivery::Json> posted_;  // The labels, by id.
-  std::map<std::string, delivery::Json>
-      posting_;                          // What the post under way changes; null ends one.
-  delivery::OpenAlerts firing_;          // That the refresh has yet to post.
-  std::vector<std::string> described_;   // Those that come before them.
+  std::map<std::string, Guise> posted_;                  // By id.
+  std::map<std::string, std::optional<Guise>> posting_;  // What the post under way changes or ends.
+  delivery::OpenAlerts firing_;                          // That the refresh has yet to post.
+  std::vector<std::string> described_;                   // Those that come before them.
   std::map<std::string, Nanos> paging_;  // By id, until when an alert must fire to be sure to page.
 };
 

@@ -65,15 +65,16 @@ Output::Output(net::asio::io_context& io, planner::PlannerNode& node,
       timer_(io) {}
 
 void Output::Start() {
-  if (!node_.leadership().Leading() && net::SteadyNow() < next_load_) return Restart();
+  if (!node_.LeadsAlerts() && net::SteadyNow() < next_load_) return Restart();
   next_load_ = net::SteadyNow() + control::kBeat;
-  if (!node_.leadership().Leading()) {
+  if (!node_.LeadsAlerts()) {
     failing_since_ = loss_shown_until_ = kNever;
     return cursor_.LoadProblem([this] { Restart(); });
   }
   cursor_.Load(Failing(*sink_), [this](absl::StatusOr<std::optional<Position>> position) {
     if (!position.ok() || !node_.leadership().Leading()) return Restart();
     refused_ = delivery::RefusedEvents(cursor_.notes().refused);
+    sink_->Recall(cursor_.notes().memory);
     // A new output starts with what the store holds, and not with months of history.
     Subscribe({.position = *position, .older = *position ? &node_.archive() : nullptr});
   });
@@ -153,6 +154,7 @@ void Output::Refresh(bool is_first) {
   refused_.BeginRound();
   sink_->Refresh(is_first, [this, is_first, began = net::SteadyNow()](const absl::Status& failure) {
     next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
+    cursor_.SetMemory(sink_->Memory());
     // What failed under the last leader has yet to be tried.
     if (!is_first || !failure.ok() || !problem().starts_with(Failing(*sink_)))
       NoteTry(failure, began);
@@ -169,6 +171,7 @@ void Output::Finish(const Sink::Outcome& outcome, Nanos began) {
                                      : refused_.NoteRefused(line, net::WallNow());
   }
   cursor_.SetRefused(refused_.kept());
+  cursor_.SetMemory(sink_->Memory());
   if (!outcome.failure.ok()) refusal_ = ": " + why;
   if (!is_retry_ || outcome.failure.ok()) failures_ = 0;
   if (!is_retry_) {

@@ -72,6 +72,38 @@ TEST_F(ServerTest, AnAlertThatBecomesCertainEndsAsSuspectedAtAlertmanager) {
   EXPECT_EQ(firing, (std::map<std::string, bool>{{"suspected", false}, {"certain", true}}));
 }
 
+TEST_F(ServerTest, ANewLeaderEndsAnAlertUnderItsOldLabelsAtAlertmanager) {
+  std::map<std::string, bool> firing;  // By severity.
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    for (const Json& alert : Json::parse(call.body))
+      firing[alert["labels"]["severity"]] = !alert.contains("endsAt");
+    respond({});
+  });
+  const auto await = [&](const std::function<bool()>& condition) {
+    for (bool holds = false; !holds; absl::SleepFor(absl::Milliseconds(20)))
+      OnLoop([&] { holds = condition(); });
+  };
+  const auto commit = [&](Window window, const std::string& severity) {
+    query::Result result = control::TestResult("q", window, {{"192.0.2.7", 500}});
+    result.labels["severity"] = severity;
+    Commit({result});
+    while (Http("GET /v1/alerts").find(severity) == std::string::npos)
+      absl::SleepFor(absl::Milliseconds(20));
+  };
+  cluster_.config.alertmanagers = {fmt::format("http://127.0.0.1:{}", receiver->port())};
+  Start();
+  commit(first_, "minor");
+  await([&] { return firing.contains("minor"); });
+  commit(first_ + 1, "major");
+  OnLoop([&] {
+    for (const auto& planner : planners_)
+      planner->store.cut_off = planner->node.leadership().Leading();
+  });
+  await([&] { return firing.contains("major"); });
+  TearDown();
+  EXPECT_FALSE(firing["minor"]);
+}
+
 TEST_F(ServerTest, AnEmptyCellIsNoLabelAtAlertmanager) {
   std::promise<Json> posted;
   bool first = true;

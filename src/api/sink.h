@@ -29,6 +29,10 @@ class Sink {
   // Whether a call may hang for much longer than an operator should wait to hear of it.
   virtual bool MayHang() const { return false; }
 
+  // What the next leader's sink must know of the receiver's state, as text.
+  virtual std::string Memory() const { return ""; }
+  virtual void Recall(const std::string& /*memory*/) {}
+
   // That the next call would send.
   virtual size_t MostLines() const { return kMaxBatchEvents; }
 

@@ -1,7 +1,9 @@
 #include "archive/alert_ledger.h"
 
 #include "archive/archive.h"
+#include "archive/archiver.h"
 #include "control/packed_record.h"
+#include "delivery/output_cursor.h"
 #include "store/keys.h"
 
 namespace needlepoint::archive {
@@ -16,11 +18,26 @@ constexpr int64_t kBeatsBetweenPlanners = 5;
 constexpr int64_t kMostBeatsToCatchUp = 30;
 constexpr int64_t kBeatsBetweenCopies = 60;  // Events are missed while the store is away.
 
-enum LedgerRead : uint8_t { kStoreEpoch, kOpenStates, kAlerterCursor, kAlertedTo, kDrainState };
+constexpr Nanos kLongestHoldOfAlerts = 10 * kSecond;
+// For so long an ended alert keeps its key, if a later one is to take that over.
+constexpr Window kWindowsToHandOver = 5;
+constexpr size_t kMaxEndBytes = 1'000'000;
+constexpr Window kWindowsToArchiveEnd = 3 * kSegmentWindows;
+
+enum LedgerRead : uint8_t {
+  kStoreEpoch,
+  kOpenStates,
+  kAlerterCursor,
+  kAlertedTo,
+  kDrainState,
+  kStoreDiscards
+};
 
 struct LedgerFile {
   std::string epoch;
   std::vector<store::Entry> states;
+  store::Revision revision = 0;
+  std::vector<std::string> ends;
 };
 
 std::string EpochIn(const store::TxnResult& read) {
@@ -73,7 +90,8 @@ Owing OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
   Owing owing;
   for (const auto& [key, alert] : lost.by_key) {
     const auto open = alerts.by_key.find(key);
-    const bool is_open = open != alerts.by_key.end() && open->second.started;
+    const bool is_open =
+        open != alerts.by_key.end() && (open->second.started || !open->second.end.empty());
     if (!alert.started || (is_open && open->second.since == alert.since)) continue;
     // Receivers have seen the backup's alert end, so it must not be the one that goes on.
     if (is_open && open->second.since < alert.since) {
@@ -94,28 +112,78 @@ Owing OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
   return owing;
 }
 
-// As many as fit and need not wait, or nothing once none is left. Writing the alerter's cursor
-// makes it read the states again.
-std::optional<store::Txn> OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read,
-                                   Window present) {
-  OpenAlerts open = UnpackStates(StatesIn(read));
-  store::Txn txn;
-  size_t bytes = 0;
-  bool waits = false;
-  for (const auto& [query, lost] : orphans) {
-    if (bytes > store::kMaxTxnBytes / 2 || txn.then.size() > store::kMaxTxnOperations / 2) break;
-    const Owing owing = OweEnds(lost, present, open[query]);
-    waits |= owing.waits;
-    if (!owing.added) continue;
-    txn.then.push_back(store::Put(StateKeyOf(query), control::PackRecord(open[query])));
-    bytes += txn.then.back().value.size();
-  }
-  if (txn.then.empty()) return waits ? std::optional(txn) : std::nullopt;
+// Writing the alerter's cursor makes it read the states again.
+store::Txn BehindAlerter(store::Txn txn, const store::TxnResult& read) {
   const store::Entry& cursor = read.entries[kAlerterCursor].at(0);
   txn.conditions = {store::UnchangedSince({cursor.key}, read.revision),
                     store::UnchangedSince({delivery::kDrainAlertsKey}, read.revision)};
   txn.then.push_back(store::Put(cursor.key, cursor.value));
   return txn;
+}
+
+bool IsHalfFull(const store::Txn& txn) {
+  size_t bytes = 0;
+  for (const store::Operation& write : txn.then) bytes += write.value.size();
+  return bytes > store::kMaxTxnBytes / 2 || txn.then.size() > store::kMaxTxnOperations / 2;
+}
+
+bool HasLaterAlert(const OpenAlerts& copy, const std::string& query, const std::string& key,
+                   const delivery::Alert& alert) {
+  if (!copy.contains(query) || !copy.at(query).by_key.contains(key)) return false;
+  const delivery::Alert& other = copy.at(query).by_key.at(key);
+  return other.started && other.since > alert.since;
+}
+
+struct Marking {
+  store::Txn txn;              // As many as fit.
+  std::set<std::string> open;  // The ids of alerts that may have ended too.
+};
+
+Marking MarkingOf(const std::map<std::string, std::string>& ends, const OpenAlerts& copy,
+                  const store::TxnResult& read, Window present) {
+  Marking marking;
+  for (auto& [query, alerts] : UnpackStates(read.entries[kOpenStates])) {
+    bool marks = false;
+    for (auto& [key, alert] : alerts.by_key) {
+      if (!alert.started) continue;
+      const std::string id = IdOf(query, key, alert);
+      const std::string end = ends.contains(id) ? ends.at(id) : "";
+      if (const Window window = delivery::WindowOfEnd(end).value_or(kNever); window <= present) {
+        alert = {.since = alert.since,
+                 .announced = alert.announced,
+                 .values = "{}",
+                 .end = end,
+                 .end_window = HasLaterAlert(copy, query, key, alert) ? present + kWindowsToHandOver
+                                                                      : window};
+        marks = true;
+      } else {
+        marking.open.insert(id);
+      }
+    }
+    if (marks && !IsHalfFull(marking.txn))
+      marking.txn.then.push_back(store::Put(StateKeyOf(query), control::PackRecord(alerts)));
+  }
+  for (const auto& [query, alerts] : copy) {
+    for (const auto& [key, alert] : alerts.by_key) marking.open.erase(IdOf(query, key, alert));
+  }
+  return marking;
+}
+
+// As many as fit and need not wait, or nothing once none is left.
+std::optional<store::Txn> OwingTxn(const OpenAlerts& orphans, const store::TxnResult& read,
+                                   Window present) {
+  OpenAlerts open = UnpackStates(StatesIn(read));
+  store::Txn txn;
+  bool waits = false;
+  for (const auto& [query, lost] : orphans) {
+    if (IsHalfFull(txn)) break;
+    const Owing owing = OweEnds(lost, present, open[query]);
+    waits |= owing.waits;
+    if (!owing.added) continue;
+    txn.then.push_back(store::Put(StateKeyOf(query), control::PackRecord(open[query])));
+  }
+  if (txn.then.empty()) return waits ? std::optional(txn) : std::nullopt;
+  return BehindAlerter(std::move(txn), read);
 }
 
 }  // namespace
@@ -125,10 +193,17 @@ void AlertLedger::Start() {
   const auto load = [disk = disk_] {
     const std::string bytes = disk->Read(std::string(kLedgerFile), 0, UINT64_MAX).value_or("");
     const LedgerFile file = wire::Decode<LedgerFile>(bytes).value_or(LedgerFile{});
-    return std::pair(file.epoch, UnpackStates(file.states));
+    return std::tuple(file.epoch, UnpackStates(file.states), file.revision, file.ends);
   };
+  context_.environment.After(kLongestHoldOfAlerts, [this] { overdue_ = true; });
   context_.ComputeApart(kWritingLane, load, [this](auto loaded) {
-    std::tie(epoch_, orphans_) = std::move(loaded);
+    std::vector<std::string> ends;
+    std::tie(epoch_, orphans_, revision_, ends) = std::move(loaded);
+    for (const std::string& end : ends) {
+      undone_ends_[std::string(delivery::AlertIdIn(end))] = end;
+      end_bytes_ += end.size();
+    }
+    ends_.insert(ends_.begin(), ends.begin(), ends.end());
     busy_ = false;
     Beat();
   });
@@ -138,8 +213,53 @@ void AlertLedger::NoteEvents(const delivery::Record& events) {
   if (orphans_.contains(events.query)) {
     for (const std::string& event : events.lines) DropIfEnded(event);
   }
+  for (const std::string& event : events.lines) {
+    if (delivery::WindowOfEnd(event)) end_bytes_ += ends_.emplace_back(event).size();
+  }
+  for (; !ends_.empty() && (end_bytes_ > kMaxEndBytes || delivery::WindowOfEnd(ends_.front()) <
+                                                             events.window - kWindowsToArchiveEnd);
+       ends_.pop_front())
+    end_bytes_ -= ends_.front().size();
   stale_ = true;
   Look();
+}
+
+void AlertLedger::LookAgain() {
+  busy_ = false;
+  stale_ = rested_ = true;
+  Look();
+}
+
+void AlertLedger::MarkEnded(const store::TxnResult& read) {
+  const auto act = [this, read](Marking marking) {
+    if (!marking.txn.then.empty()) {
+      return context_.store.Run(BehindAlerter(std::move(marking.txn), read),
+                                [this](const auto& /*seen_at_the_next_look*/) { busy_ = false; });
+    }
+    marked_ = read_ends_ || marking.open.empty();
+    if (marked_) return LookAgain();
+    const Window backed_up = delivery::DecodeSettled(read.entries[kAlertedTo]);
+    SearchEnds(next_ends_.value_or(HistoryCursor::Of(backed_up, kNever)), std::move(marking.open));
+  };
+  const Window present = context_.WindowAt(context_.environment.Now());
+  context_.Compute(std::bind_front(MarkingOf, undone_ends_, orphans_, read, present), act);
+}
+
+void AlertLedger::SearchEnds(const HistoryCursor& from, std::set<std::string> ids) {
+  const auto take = [this, ids = std::move(ids)](const absl::StatusOr<HistoryPage>& page) {
+    if (!page.ok()) {
+      busy_ = false;
+      return;
+    }
+    for (const std::string& event : page->lines) {
+      const std::string id(delivery::AlertIdIn(event));
+      if (delivery::WindowOfEnd(event) && ids.contains(id)) undone_ends_.emplace(id, event);
+    }
+    next_ends_ = page->next;
+    read_ends_ = !next_ends_;
+    LookAgain();
+  };
+  ReadHistory(context_, archive_, {events_, {}, from}, take);
 }
 
 void AlertLedger::DropIfEnded(const std::string& event) {
@@ -182,8 +302,18 @@ void AlertLedger::Look() {
       .then = {store::Get({store::kEpochKey}),
                store::Get(store::PrefixRange(std::string(delivery::kAlertStatePrefix))),
                store::Get({delivery::kAlertCursorKey}), delivery::kEventLog.settled.Read(),
-               store::Get({delivery::kDrainAlertsKey})}};
+               store::Get({delivery::kDrainAlertsKey}), store::Get(delivery::kDiscards.From(0))}};
   context_.store.Run(reads, [this](const absl::StatusOr<store::TxnResult>& read) {
+    if (read.ok() && !marked_) {
+      // `set-time --discard` begins an epoch too, and opens alerts again on purpose.
+      const auto is_new = [&](const store::Entry& discard) { return discard.modified > revision_; };
+      marked_ = EpochIn(*read) == epoch_ || read->entries[kAlerterCursor].empty() ||
+                beats_ > kMostBeatsToCatchUp ||
+                std::ranges::any_of(read->entries[kStoreDiscards], is_new);
+      stale_ |= !marked_;
+      if (!marked_) return MarkEnded(*read);
+    }
+    if (marked_) undone_ends_.clear();
     if (read.ok() && EpochIn(*read) == epoch_) orphans_.clear();
     if (read.ok() && orphans_.empty()) return Save(*read);
     stale_ = true;
@@ -194,7 +324,7 @@ void AlertLedger::Look() {
 
 // The archiver reports a disk that fails.
 void AlertLedger::Save(const store::TxnResult& read) {
-  const LedgerFile file{EpochIn(read), StatesIn(read)};
+  const LedgerFile file{EpochIn(read), StatesIn(read), read.revision, {ends_.begin(), ends_.end()}};
   context_.ComputeApart(
       kWritingLane,
       std::bind_front(&Disk::Write, disk_, std::string(kLedgerFile), wire::Encode(file)),

@@ -4,6 +4,9 @@
 // Each planner keeps a copy of the open alerts beside its archive. In a new epoch, it gives each
 // alert of that copy that is not open any more to the alerter, as an `end` that is owed. The copy
 // of a planner that was down is old, so it first drops those whose `end` is in the history.
+//
+// Before that, it marks the restored alerts that had ended since the backup, so that they do not
+// fire again. Their ends are in the history, or with the copy if they were too new for the archive.
 #pragma once
 
 #include "archive/history.h"
@@ -20,10 +23,16 @@ class AlertLedger {
   void Start();  // Does nothing without a disk.
   void NoteEvents(const delivery::Record& events);
 
+  // Until then the store's open alerts may have ended long ago. It takes at most some seconds.
+  bool HasLookedForRestore() const { return !disk_ || marked_ || overdue_; }
+
  private:
   void Beat();
   void Look();
   void Save(const store::TxnResult& read);
+  void MarkEnded(const store::TxnResult& read);
+  void SearchEnds(const HistoryCursor& from, std::set<std::string> ids);
+  void LookAgain();
   void DropIfEnded(const std::string& event);
   void SearchHistory(const HistoryCursor& from);
   void EndOrphans(const store::TxnResult& read);
@@ -34,6 +43,14 @@ class AlertLedger {
   delivery::Feed& events_;
   std::string epoch_;             // Of the copy that was on the disk at the start,
   delivery::OpenAlerts orphans_;  // and its alerts, until they are known to need no `end`.
+  store::Revision revision_ = 0;  // At which that copy was made.
+  std::deque<std::string> ends_;  // The latest such events.
+  size_t end_bytes_ = 0;
+  std::map<std::string, std::string> undone_ends_;  // By id.
+  std::optional<HistoryCursor> next_ends_;
+  bool read_ends_ = false;
+  bool marked_ = false;
+  bool overdue_ = false;
   int64_t beats_ = 0;
   int64_t beats_caught_up_ = 0;
   bool stale_ = true;  // The copy on the disk may lack a change.

@@ -549,6 +549,39 @@ TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {
   EXPECT_EQ(ended, started);
 }
 
+// The parameter is the number of windows between the attack and the restore.
+class EndedBeforeRestoreTest : public RestoredTest, public testing::WithParamInterface<Window> {
+ protected:
+  static Lines OfVictim(Lines events) {
+    std::erase_if(events, [](const std::string& line) {
+      return line.find("192.0.2.1") == std::string::npos;
+    });
+    return events;
+  }
+};
+
+TEST_P(EndedBeforeRestoreTest, AnAlertThatIsOpenInTheBackupOnlyRepeatsItsEnd) {
+  Start();
+  Change(control::TestChange(control::TestSource("a")));
+  attacked_ = true;
+  Play(5);
+  const Backup backup = TakeBackup();
+  const Window undone = next_;
+  Play(10);
+  attacked_ = false;
+  while (!delivery::WindowOfEnd(OfVictim(Committed("")).back())) Play(1);
+  const std::string end = OfVictim(Committed("")).back();
+  Play(GetParam());
+  Restore(backup);
+  Play(30);
+  EXPECT_THAT(OfVictim(Committed("", undone)), testing::ElementsAre(end));
+  Lines past = OfVictim(History(0, "").value());
+  std::erase_if(past, std::not_fn(delivery::WindowOfEnd));
+  EXPECT_THAT(past, testing::ElementsAre(end));
+}
+
+INSTANTIATE_TEST_SUITE_P(, EndedBeforeRestoreTest, testing::Values(1, 40, 4 * kSegmentWindows));
+
 TEST_F(RestoredTest, GoingBackToALaterBackupGivesItsOwnResults) {
   cluster_.config.retention = 60 * kLength;
   Start();
@@ -636,10 +669,10 @@ TEST_F(RestoredTest, AfterAnEditOfLabelsBothAlertsEndUnderTheirOwnAndANewOneStar
     if (event["event"] == "update" || line.find("192.0.2.1") == std::string::npos) continue;
     const std::string what = event.value("reason", "start");
     courses[event["since_window"]].push_back(what + ' ' + event["labels"].value("team", ""));
-    EXPECT_EQ(event["window"] >= over, what == "cleared");
+    EXPECT_EQ(event["window"] >= over, what == "cleared" && event["since_window"] > kFirst);
   }
   EXPECT_THAT(courses, testing::ElementsAre(
-                           testing::Pair(kFirst, Lines{"restored old"}),
+                           testing::Pair(kFirst, Lines{"cleared old"}),
                            testing::Pair(second, Lines{"restored new"}),
                            testing::Pair(testing::Gt(second), Lines{"start old", "cleared old"})));
 }

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/time_format.h"
+#include "delivery/alerts.h"
 #include "store/keys.h"
 
 namespace needlepoint::archive {
@@ -254,7 +255,11 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     if (!batch.ok()) return done_(batch.status());
     for (const delivery::SharedRecord& record : batch->records) {
       if (OfEvents()) {
-        for (const std::string& line : record->lines) Add(line);
+        for (const std::string& line : record->lines) {
+          // A restored store repeats an undone `end` with its next result, which may be later.
+          const Window own = delivery::WindowOfEnd(line).value_or(record->window);
+          if (own == record->window || !contains(archive_.Undone(), own)) Add(line);
+        }
       } else if (!AddResult(*record)) {
         return Continue();
       }

@@ -1,4 +1,6 @@
 // An alert as its events describe it, and back.
+#include <charconv>
+
 #include "base/time_format.h"
 #include "base/wire.h"
 #include "delivery/alerts.h"
@@ -35,12 +37,30 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
   return fmt::format(
       R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
       R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
-      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{})",
+      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{}{})",
       IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels, key, alert.values,
       alert.exact, alert.suspected ? "suspected" : "certain", alert.since, FormatInstant(began),
       last, static_cast<double>(duration) / kSecond,
       alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact,
-      ScopeMembers(alerts), alert.unseen.empty() ? "" : R"(,"unseen":)" + alert.unseen);
+      ScopeMembers(alerts), alert.unseen.empty() ? "" : R"(,"unseen":)" + alert.unseen,
+      alert.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.shared_by);
+}
+
+std::optional<Window> WindowOfEnd(std::string_view event) {
+  constexpr std::string_view kHeading = R"({"event":"end","window":)";
+  if (!event.starts_with(kHeading)) return std::nullopt;
+  Window window = 0;
+  std::from_chars(event.data() + kHeading.size(), event.data() + event.size(), window);
+  return window;
+}
+
+// Only numbers and fixed words come before it.
+std::string_view AlertIdIn(std::string_view event) {
+  constexpr std::string_view kMember = R"("id":")";
+  const size_t at = event.find(kMember);
+  if (at == std::string_view::npos) return event;
+  event.remove_prefix(at + kMember.size());
+  return event.substr(0, event.find('"'));
 }
 
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {

@@ -17,9 +17,12 @@ constexpr const char* kSwitchLabel = "alerts";
 // Values get longer after their alert has begun. Past this, an alert keeps those that it has.
 constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
 constexpr size_t kMaxCourseBytes = 2 * kMaxAlertBytesPerQuery;
+// In the query's windows. Or else a false suspicion would last as long as its query is degraded.
+constexpr int64_t kLongestTurn = 100;
 constexpr size_t kMaxLargestBytes = 100'000;  // Of groups' rows, in one window's events.
 // Keys can hold anything. Values are digits and repeated names, which are stored in under half.
-static_assert(2 * kMaxAlertBytesPerQuery + kMaxGrownBytes + kMaxCourseBytes + kMaxLargestBytes <
+static_assert(2 * kMaxAlertBytesPerQuery + kMaxGrownBytes + kMaxCourseBytes + kMaxLargestBytes +
+                      kMaxSharedKeyBytes <
                   store::kMaxTxnBytes,
               "One transaction holds a query's alerts and their events");
 
@@ -53,12 +56,16 @@ std::string_view ReasonForAbsence(const Alert& alert) {
 
 // What one result says of a key that is in its rows, or suspected.
 struct Sighting {
-  std::string UnseenText() const { return unseen.empty() ? "" : unseen.dump(); }
+  void ListKeysIn(Alert& alert) const {
+    alert.unseen = unseen.empty() ? "" : unseen.dump();
+    alert.shared_by = shared.Cover();
+  }
 
   Json values;
   bool suspected = false;
-  Json unseen;  // Only for the alert with no key, like the next.
+  Json unseen;  // Only for the alert with no key, like the rest.
   bool only_unseen = false;
+  SharedKeys shared;
 };
 
 // What some alerts take of their query's limits.
@@ -84,11 +91,13 @@ class Step {
       const Window gone = std::min({alert.unseen_since, alert.absent_since, window_});
       alert.course.window = std::max(alert.since, gone - 1);
     }
+    RepeatEnds(window_);
     if (alerts_.owed_ends.empty()) return;
     std::string labels = alerts_.labels;
     if (!alerts_.owed_labels.empty()) alerts_.labels = std::exchange(alerts_.owed_labels, {});
     for (auto& [key, owed] : std::exchange(alerts_.owed_ends, {}))
-      Emit("end", key, owed.first, owed.second);
+      owed.first.end.empty() ? Emit("end", key, owed.first, owed.second)
+                             : events.push_back(owed.first.end);
     alerts_.labels = std::move(labels);
   }
 
@@ -106,11 +115,12 @@ class Step {
     FollowNames(result.Drained(), window_, alerts_.drained_since);
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
+    const bool keys_take_turns = NamesOnlySome(result);
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key)) return false;
+      if (present.contains(key) || !alert.end.empty()) return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
-      if (alert.suspected) return LoseSuspect(key, alert);
+      if (alert.suspected) return LoseSuspect(key, alert, keys_take_turns);
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
       if (!lingering.contains(key)) return Doubt(key, alert, result.SuspectsAreComplete());
@@ -137,6 +147,7 @@ class Step {
   }
 
   void EndAll(std::string_view reason) {
+    RepeatEnds(kNever);
     for (auto& [key, alert] : alerts_.by_key) {
       if (alert.started) Emit("end", key, alert, reason);
     }
@@ -152,6 +163,16 @@ class Step {
     }
   }
 
+  void RepeatEnds(Window until) {
+    std::multimap<Window, std::string> ends;
+    DropIf([&](const std::string& /*key*/, Alert& alert) {
+      if (alert.end.empty() || alert.end_window > until) return false;
+      ends.emplace(alert.end_window, std::move(alert.end));
+      return true;
+    });
+    for (auto& [window, end] : ends) events.push_back(std::move(end));
+  }
+
   // Before the new keys start, so that an end is not the last word on their victims.
   void EndRegrouped(const ResultView& result, const CoveredKeys& covered,
                     const std::map<std::string, Sighting>& present) {
@@ -160,7 +181,7 @@ class Step {
       if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
     }
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key)) return false;
+      if (present.contains(key) || !alert.end.empty()) return false;
       const Json columns = Json::parse(key, nullptr, false);
       const bool over = regrouping.HasOtherColumns(columns) ||
                         (alert.of_earlier_version && regrouping.HasSuccessor(columns) &&
@@ -216,10 +237,12 @@ class Step {
           present.emplace(std::move(key), Sighting{std::move(values), suspected});
         } else {
           ++left_out;
+          Sighting& keyless =
+              present.try_emplace(kOverflowKey, Sighting{.suspected = suspected}).first->second;
+          keyless.shared.Add(std::move(key), suspected);
+          if (keyless.suspected == suspected) keyless.values["rows_without_alert"] = left_out;
         }
       }
-      if (left_out > 0)
-        present.emplace(kOverflowKey, Sighting{{{"rows_without_alert", left_out}}, suspected});
     };
     take(result.rows(), false);
     if (!config_.suspected_alerts) return present;
@@ -268,6 +291,7 @@ class Step {
       if (load.Fits()) continue;
       took_suspects |= present.contains(key);
       if (alert.started) Emit("end", key, alert, "displaced");
+      if (!alert.end.empty()) events.push_back(alert.end);
       alerts_.by_key.erase(key);
     }
     return took_suspects;
@@ -277,6 +301,7 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
+    if (!alert.end.empty()) return;
     // After `set-time --discard`, it may have begun under a later date.
     if (alert.since > window_) alert.began = std::min(alert.began, Start());
     alert.course.window = window_;
@@ -284,16 +309,20 @@ class Step {
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
     alert.of_earlier_version = alert.behind_drain = false;
-    const bool sees_less =
-        !sighting.unseen.empty() &&
-        (alert.unseen.empty() || !CoversAll(Json::parse(alert.unseen), sighting.unseen));
+    const bool may_start = Span(alert.since) >= StartHold(sighting);
+    const std::string new_keys =
+        alert.started || may_start ? sighting.shared.NameNew(window_, alert.named) : "";
+    const bool has_more_keys =
+        !new_keys.empty() ||
+        (!sighting.unseen.empty() &&
+         (alert.unseen.empty() || !CoversAll(Json::parse(alert.unseen), sighting.unseen)));
     // An alert that has been announced as certain stays so, and takes its values only from rows.
     if (alert.started && !alert.suspected && sighting.suspected) {
       const bool again = !alert.suspect_values.empty();
-      if (is_back || sees_less ||
+      if (is_back || has_more_keys ||
           IsStale(again ? alert.suspect_values : alert.values,
                   again ? alert.suspect_window : alert.announced, sighting))
-        SuspectAgain(key, alert, sighting);
+        SuspectAgain(key, alert, sighting, new_keys);
       return;
     }
     const bool confirmed =
@@ -301,10 +330,10 @@ class Step {
     if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     Follow(alert.course, sighting.values, exact);
     const bool is_news =
-        std::exchange(alert.awaits_row, false) || confirmed || is_back || sees_less;
+        std::exchange(alert.awaits_row, false) || confirmed || is_back || has_more_keys;
     bytes_ -= std::exchange(alert.suspect_values, {}).size();
-    const bool due = alert.started ? is_news || IsStale(alert.values, alert.announced, sighting)
-                                   : Span(alert.since) >= StartHold(sighting);
+    const bool due =
+        alert.started ? is_news || IsStale(alert.values, alert.announced, sighting) : may_start;
     if (!due && !added) return;
     std::string text = sighting.values.dump();
     const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
@@ -316,8 +345,8 @@ class Step {
       return;
     }
     if (!due) return;
-    alert.unseen = sighting.UnseenText();
-    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert);
+    sighting.ListKeysIn(alert);
+    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert, {}, new_keys);
   }
 
   // Any takeover can leave one window in doubt.
@@ -352,22 +381,24 @@ class Step {
   }
 
   // Only this event is suspected, so a receiver that drops those still gets the alert's `end`.
-  void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting) {
+  void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting,
+                    const std::string& new_keys) {
     alert.awaits_row = true;
-    alert.unseen = sighting.UnseenText();
+    sighting.ListKeysIn(alert);
     Alert suspect{.since = alert.since,
                   .values = sighting.values.dump(),
                   .suspected = true,
                   .course = alert.course,
                   .began = alert.began,
                   .id = alert.id,
-                  .unseen = alert.unseen};
+                  .unseen = alert.unseen,
+                  .shared_by = alert.shared_by};
     bytes_ -= alert.suspect_values.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();
     alert.suspect_values = suspect.values;
     alert.suspect_window = window_;
-    Emit("update", key, suspect);
+    Emit("update", key, suspect, {}, new_keys);
   }
 
   // For a certain alert whose key is in doubt, and no suspect. True if it is over: the switches
@@ -388,10 +419,12 @@ class Step {
   }
 
   // For a suspected alert whose key is in doubt, which keeps it up only if it may have gone with a
-  // switch. True if it is over.
-  bool LoseSuspect(const std::string& key, Alert& alert) {
+  // switch, or is waiting for its next turn to be named. True if it is over.
+  bool LoseSuspect(const std::string& key, Alert& alert, bool keys_take_turns) {
     const Window unseen = std::min(alert.unseen_since, window_);
-    if (!alert.started || !alerts_.outages.BeganIn(unseen, unseen + hold_ - 1))
+    const bool awaits_turn =
+        keys_take_turns && key != kOverflowKey && Span(unseen) <= kLongestTurn * Span(window_);
+    if (!alert.started || !(awaits_turn || alerts_.outages.BeganIn(unseen, unseen + hold_ - 1)))
       return Miss(key, alert);
     alert.unseen_since = unseen;
     alert.absent_since = kNever;
@@ -424,12 +457,13 @@ class Step {
   }
 
   void Emit(std::string_view type, const std::string& key, Alert& alert,
-            std::string_view reason = {}) {
+            std::string_view reason = {}, std::string_view members = {}) {
     alert.announced = window_;
     if (type == "end") alert.TakeLastValues();
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_,
                     FormatInstant(Start()), DescribeAlert(config_, query_, alerts_, key, alert)));
+    event += members;
     event += reason.empty() ? LargestOf(key) + '}' : fmt::format(R"(,"reason":"{}"}})", reason);
   }
 

@@ -9,6 +9,7 @@
 
 #include "config/config.h"
 #include "delivery/outages.h"
+#include "delivery/shared_keys.h"
 
 namespace needlepoint::delivery {
 
@@ -54,7 +55,13 @@ struct Alert {
   bool behind_drain =
       false;       // Since it was last seen, a result has left out a switch that counted for it.
   std::string id;  // Only if it does not follow from its present key.
-  std::string unseen;  // Of the alert with no key: any Unseen::patterns of its latest event.
+  std::string unseen;     // Of the alert with no key: any Unseen::patterns of its latest event.
+  std::string shared_by;  // Likewise, SharedKeys::Cover.
+  NamedBuckets named;
+  // After a restore: the event with which it had ended, and the window in which to repeat that.
+  // Until then it counts as not started, and has no other event.
+  std::string end;
+  Window end_window = 0;
   bool operator==(const Alert&) const = default;
 };
 
@@ -77,7 +84,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
                                                 unseen_since, quiet_since, values, exact, suspected,
                                                 awaits_row, course, began, suspect_values,
                                                 suspect_window, of_earlier_version, behind_drain,
-                                                unseen, id)
+                                                unseen, id, shared_by, named, end, end_window)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since, owed_labels,
                                                 drained_since)
@@ -108,6 +115,10 @@ std::vector<std::string> EndAlerts(const Config& config, const std::string& quer
 // with its next sighting. If its key has another by now, or its query has other labels, it ends
 // again with the next result.
 void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
+
+// Without parsing the event. The first gives nothing for another kind.
+std::optional<Window> WindowOfEnd(std::string_view event);
+std::string_view AlertIdIn(std::string_view event);
 
 std::string IdOf(const std::string& query, const std::string& key, const Alert& alert);
 

@@ -37,6 +37,7 @@ query::Result Lacking(const std::vector<std::string>& switches, Window window,
   query::Result result = control::TestResult("q", window, rows, {"0.0.0.0/0"});
   result.affected[0].reason = query::Reason::kSwitchMissing;
   result.affected[0].switches = switches;
+  result.affected[0].bounds.clear();
   result.suspects = result.rows;
   result.suspects_complete = true;
   return result;
@@ -62,7 +63,8 @@ class AlertRulesTest : public testing::Test {
  protected:
   // One window a letter: Present, Doubled, absent (.), covered by `affected` (?), Suspected, or
   // suspected at twice the value (2). Switch a, b or c is missing, and the others lack the key; in
-  // capitals they have it. Switch a Loses packets, and the key is there (L) or not (l).
+  // capitals they have it. Switch a Loses packets, and the key is there (L) or not (l). With N
+  // and n, it knows their Number.
   std::vector<std::string> Play(std::string_view script) {
     std::vector<std::string> story;
     for (Window window = 0; window < std::ssize(script); ++window) {
@@ -73,10 +75,11 @@ class AlertRulesTest : public testing::Test {
       if (script[window] == '.') result = control::TestResult("q", window, {}, {"198.51.100.0/24"});
       if (script[window] == 'S') result = WithSuspects(window, kFlood);
       if (script[window] == '2') result = WithSuspects(window, {{"192.0.2.7", 2'000}});
-      if (const char name = absl::ascii_tolower(script[window]); absl::StrContains("abcl", name)) {
-        result = Lacking({std::string(1, name == 'l' ? 'a' : name)}, window, kFlood);
+      if (const char name = absl::ascii_tolower(script[window]); absl::StrContains("abcln", name)) {
+        result = Lacking({std::string(1, name >= 'l' ? 'a' : name)}, window, kFlood);
+        if (name == 'n') result.affected[0].bounds["n"] = {0, 5'000};
         if (name == script[window]) result.suspects = result.rows = {};
-        if (name == 'l') result.partial = {"a"};
+        if (name >= 'l') result.partial = {"a"};
       }
       alerts_ = nlohmann::json(alerts_);
       for (const std::string& line : AdvanceAlerts(config_, "q", window, View(result), alerts_)) {
@@ -305,6 +308,18 @@ TEST_F(AlertRulesTest, AnAlertEndsOnceThatSwitchIsBackThoughAnotherIsNot) {
 
 TEST_F(AlertRulesTest, AnAlertEndsThoughASwitchAlwaysLosesPackets) {
   EXPECT_THAT(Play("Lll"), ElementsAre("start 0", "end 2"));
+}
+
+TEST_F(AlertRulesTest, ALinkThatFailsAtASwitchThatWasDroppingPacketsEndsNoAlert) {
+  EXPECT_THAT(Play("Nnn"), ElementsAre("start 0", "end 2"));
+  EXPECT_THAT(Play("Nlllln"), ElementsAre("start 0", "end 5"));
+  EXPECT_THAT(Play("NLllll"), ElementsAre("start 0"));
+}
+
+// The results are the same as if the attack had stopped, so a fix must add to them.
+TEST_F(AlertRulesTest, KnownBugASecondLinkThatFailsAtASwitchEndsNoAlert) {
+  const std::vector<std::string> story = Play("LLlll");
+  KNOWN_BUG(EXPECT_THAT(story, ElementsAre("start 0")));
 }
 
 TEST_F(AlertRulesTest, AnAlertLastsWhileTheOtherSwitchesMayHaveItsKey) {
@@ -676,11 +691,6 @@ TEST_F(AlertRulesTest, TheTimesOfALongQuerysEventsAreTheStartsOfItsWindows) {
   EXPECT_EQ(update["start"], "1970-01-01T00:02:00Z");
   EXPECT_EQ(update["since"], "1970-01-01T00:01:00Z");
   EXPECT_EQ(update["duration_seconds"], 90);
-}
-
-TEST_F(AlertRulesTest, KnownBugEachVictimOfAWideAttackHasAnAlert) {
-  const size_t named = Take(InOutage(0, Hosts(0, 1'500)))["start"];
-  KNOWN_BUG(EXPECT_EQ(named, 1'500));
 }
 
 TEST_F(AlertRulesTest, OneLengthIsRefusedForARenamedColumnOfBothVersions) {

@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace needlepoint::delivery {
+namespace {
+
+// When a link fails at a switch that was only dropping packets, results name the same switches as
+// before, but lose their upper bounds. That counts as an outage of its own, under this name.
+constexpr const char* kUncountedLoss = "";
+
+bool HasUpperBound(const Json& entry) {
+  const auto bounds = entry.find("bounds");
+  return bounds != entry.end() &&
+         std::any_of(bounds->begin(), bounds->end(), [](const Json& range) {
+           return range.is_array() && range.size() == 2 && !range[1].is_null();
+         });
+}
+
+}  // namespace
 
 void FollowNames(const std::set<std::string>& names, Window window,
                  std::map<std::string, Window>& since) {
@@ -17,11 +32,19 @@ void Outages::Note(const ResultView& result, Window window) {
   std::set<std::string> names = result.MissingSwitches();
   // Its run may have asked no switch.
   if (names.empty() && !result.exact() && result.rows().empty()) return;
-  FollowNames(names, window, missing_since);
+  std::set<std::string> silent = names;
   for (const Json& name : result.json().value("partial", Json::array())) {
-    if (name.is_string()) names.erase(name.get<std::string>());
+    if (name.is_string()) silent.erase(name.get<std::string>());
   }
-  FollowNames(names, window, silent_since);
+  const bool some_lose = silent.size() < names.size();
+  const bool were_counted =
+      std::exchange(losses_are_counted,
+                    some_lose && std::ranges::all_of(result.json()["affected"], HasUpperBound));
+  if (some_lose && !losses_are_counted &&
+      ((were_counted && silent.empty()) || missing_since.contains(kUncountedLoss)))
+    names.insert(kUncountedLoss);
+  FollowNames(names, window, missing_since);
+  FollowNames(silent, window, silent_since);
 }
 
 bool Outages::BeganIn(Window first, Window last) const {

@@ -25,8 +25,10 @@ struct Outages {
 
   std::map<std::string, Window> missing_since;  // By switch.
   std::map<std::string, Window> silent_since;   // Those of them that report no packets at all.
+  bool losses_are_counted = false;  // The latest result had upper bounds, though it lacked packets.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outages, missing_since, silent_since)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outages, missing_since, silent_since,
+                                                losses_are_counted)
 
 }  // namespace needlepoint::delivery

@@ -166,6 +166,11 @@ void OutputCursor::SetRefused(const std::vector<RefusedEvent>& refused) {
   notes_changed_ = true;
 }
 
+void OutputCursor::SetMemory(std::string memory) {
+  notes_changed_ |= memory != notes_.memory;
+  notes_.memory = std::move(memory);
+}
+
 void OutputCursor::WriteNext() {
   if (writing_ || lost_ || !position_ || !(changed_ || notes_changed_)) return;
   store::Txn txn{.conditions = {{.range = {key_}, .revision = revision_}},

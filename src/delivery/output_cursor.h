@@ -40,9 +40,10 @@ store::KeyRange AllOutputNotes();
 struct OutputNotes {
   std::vector<RefusedEvent> refused;  // Of those before its position.
   Nanos failed = 0;                   // About when it last did, by the cluster's time.
+  std::string memory;                 // The sink's own.
   bool operator==(const OutputNotes&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, failed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, failed, memory)
 
 // Stores positions in the background, one write at a time, so that no event waits for a commit.
 // Each write checks the one before, which stops a planner that has lost the lead without knowing.
@@ -69,6 +70,7 @@ class OutputCursor {
   // Likewise, but they are stored only with the next position or problem, changed or not.
   const OutputNotes& notes() const { return notes_; }
   void SetRefused(const std::vector<RefusedEvent>& refused);
+  void SetMemory(std::string memory);
 
   // The events that a successor would post again.
   size_t unsaved() const { return unsaved_; }

@@ -3,20 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "delivery/alerts.h"
+
 namespace needlepoint::delivery {
 namespace {
 
 constexpr size_t kRefusalsPerTurn = 10;
 constexpr size_t kStreakOfBrokenReceiver = 100;
-
-// Only numbers and fixed words come before it.
-std::string_view AlertIdIn(std::string_view line) {
-  constexpr std::string_view kMember = R"("id":")";
-  const size_t at = line.find(kMember);
-  if (at == std::string_view::npos) return line;
-  line.remove_prefix(at + kMember.size());
-  return line.substr(0, line.find('"'));
-}
 
 std::string_view AlertOfRefused(const RefusedEvent& event) { return AlertIdIn(event.line); }
 

@@ -40,6 +40,7 @@ class ResultView {
   // With a switch missing, the answer on the others; and whether none of that is in doubt.
   const Json& Suspects() const;
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
+  bool SuspectsAreCutShort() const { return json_.value("suspects_cut_short", Json()) == true; }
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
   const std::set<std::string>& PartlyDrained() const { return partly_drained_; }

@@ -38,9 +38,10 @@ bool Covers(const Json& patterns, const Json& inner) {
 // Nothing if it is too long.
 std::optional<Json> ListIn(const Detail& detail, const std::vector<const Json*>& patterns) {
   Json list = Json::array();
+  std::set<std::string> met;
   for (const Json* pattern : patterns) {
-    if (Covers(list, *pattern)) continue;
     Json wider = Widened(*pattern, detail);
+    if (!met.insert(wider.dump()).second || Covers(list, wider)) continue;
     std::erase_if(list.get_ref<Json::array_t&>(),
                   [&](const Json& listed) { return AllHold(wider, listed); });
     list.push_back(std::move(wider));
@@ -55,8 +56,9 @@ std::optional<Json> ListIn(const Detail& detail, const std::vector<const Json*>&
 Unseen FindUnseen(const ResultView& result,
                   const std::function<bool(const std::string&)>& has_alert) {
   if (result.SuspectsAreComplete()) return {};
-  // With neither, it may have heard from no switch at all.
-  const bool has_found = !result.rows().empty() || !result.Suspects().empty();
+  // With none of these, it may have heard from no switch at all.
+  const bool has_found =
+      !result.rows().empty() || !result.Suspects().empty() || result.SuspectsAreCutShort();
   std::vector<const Json*> patterns;
   for (const Json& entry : result.json()["affected"]) {
     const Json reason = entry.value("reason", Json());
@@ -65,11 +67,23 @@ Unseen FindUnseen(const ResultView& result,
     if (!is_one_key || !has_alert(result.KeyOf(entry["keys"]).dump()))
       patterns.push_back(&entry["keys"]);
   }
+  return {patterns.size(), ShortCover(patterns)};
+}
+
+bool NamesOnlySome(const ResultView& result) {
+  const auto is_throttled = [](const Json& entry) {
+    return entry.value("reason", Json()) == "throttled";
+  };
+  return !result.SuspectsAreComplete() &&
+         (!result.Suspects().empty() || result.SuspectsAreCutShort() ||
+          std::ranges::any_of(result.json()["affected"], is_throttled));
+}
+
+Json ShortCover(const std::vector<const Json*>& patterns) {
   for (const Detail& detail : kDetails) {
-    if (std::optional<Json> list = ListIn(detail, patterns))
-      return {patterns.size(), *std::move(list)};
+    if (std::optional<Json> list = ListIn(detail, patterns)) return *std::move(list);
   }
-  return {patterns.size(), Json::array({Json::object()})};
+  return Json::array({Json::object()});
 }
 
 bool CoversAll(const Json& outer, const Json& inner) {

@@ -21,6 +21,12 @@ struct Unseen {
 Unseen FindUnseen(const ResultView& result,
                   const std::function<bool(const std::string&)>& has_alert);
 
+// Whether its run could not afford to look at every key, so that it says nothing of the others.
+bool NamesOnlySome(const ResultView& result);
+
+// Patterns within the limits that cover all of these, which may be keys.
+Json ShortCover(const std::vector<const Json*>& patterns);
+
 // Whether each pattern in `inner` lies within one in `outer`.
 bool CoversAll(const Json& outer, const Json& inner);
 

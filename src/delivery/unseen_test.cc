@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "control/test_support.h"
 #include "delivery/alerts.h"
 
@@ -22,6 +21,7 @@ class UnseenTest : public testing::Test {
     for (query::Affected& entry : result.affected) entry.reason = reason;
     result.labels = labels_;
     result.suspects_complete = suspects_complete_;
+    result.suspects_cut_short = suspects_cut_short_;
     const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
     std::vector<std::string> events;
     for (const std::string& line : AdvanceAlerts(config_, "q", window_, view, alerts_)) {
@@ -40,6 +40,7 @@ class UnseenTest : public testing::Test {
   std::map<std::string, int64_t> rows_;
   decltype(query::Result::labels) labels_;
   bool suspects_complete_ = false;
+  bool suspects_cut_short_ = false;
 };
 
 TEST_F(UnseenTest, KeysThatStayInDoubtRaiseOneAlertThatListsThem) {
@@ -74,6 +75,12 @@ TEST_F(UnseenTest, AMissingSwitchDoesNotHideThatTheOthersAreInDoubt) {
   EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), ElementsAre("start 0.0.0.0/0"));
 }
 
+TEST_F(UnseenTest, NorDoesItIfTheQueryHasNoRowOrSuspect) {
+  suspects_cut_short_ = true;
+  Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing);
+  EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), ElementsAre("start 0.0.0.0/0"));
+}
+
 TEST_F(UnseenTest, AGroupWithAnAlertIsSeen) {
   labels_ = {{"group_alerts_by", "ip.dst/24"}};
   rows_ = {{"10.0.0.7", 5}};
@@ -92,7 +99,7 @@ TEST_F(UnseenTest, AnAlertForAnAbsentValueIsNoneForAllValues) {
               ElementsAre(testing::HasSubstr("unseen")));
 }
 
-TEST_F(UnseenTest, KnownBugASuspectThatHasHadItsTurnKeepsItsAlert) {
+TEST_F(UnseenTest, ASuspectThatHasHadItsTurnKeepsItsAlert) {
   std::vector<std::string> events;
   for (Window window = 0; window < 4; ++window) {
     query::Result result =
@@ -106,7 +113,11 @@ TEST_F(UnseenTest, KnownBugASuspectThatHasHadItsTurnKeepsItsAlert) {
                       std::back_inserter(events));
   }
   ASSERT_THAT(events, testing::SizeIs(testing::Ge(4)));
-  KNOWN_BUG(EXPECT_THAT(events, Each(Not(testing::HasSubstr("no_longer_suspected")))));
+  EXPECT_THAT(events, Each(Not(testing::HasSubstr("no_longer_suspected"))));
+  for (window_ = 3; window_ < 100;) Doubt({"0.0.0.0/0"});
+  EXPECT_EQ(alerts_.by_key.size(), 5);
+  while (window_ < 110) Doubt({"0.0.0.0/0"});
+  EXPECT_THAT(alerts_.by_key, ElementsAre(testing::Key("null")));
 }
 
 TEST_F(UnseenTest, ALongListIsWidenedAndNotCut) {

@@ -252,6 +252,14 @@ class Assembly {
     result.suspects_over_threshold = !passed.empty();
     result.suspects_complete =
         seen.affected.empty() && (passed.empty() || passed.size() == seen.rows.size());
+    const auto has_heard = [](const Findings* part) {
+      return !part->stopped || !part->partial.empty();
+    };
+    const auto lasts = [](const query::Affected& entry) {
+      return entry.reason != Reason::kRefining;
+    };
+    result.suspects_cut_short =
+        std::ranges::any_of(parts_, has_heard) && std::ranges::any_of(seen.affected, lasts);
     result.suspects = std::move(passed.empty() ? seen.rows : passed);
   }
 

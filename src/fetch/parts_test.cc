@@ -144,6 +144,14 @@ TEST_F(SurgeTest, PartsNameAMissingSwitch) {
   EXPECT_EQ(result.affected[0].switches, std::vector<std::string>{"s7"});
 }
 
+TEST_F(SurgeTest, AResultSaysWhetherTheSwitchesThatReportedLeftKeysInDoubt) {
+  snapshots_[7].reset();
+  EXPECT_TRUE(Answer(1'000, 0).outcome.result.suspects_cut_short);
+  EXPECT_FALSE(Answer(100'000, 0).outcome.result.suspects_cut_short);
+  for (auto& snapshot : snapshots_) snapshot.reset();
+  EXPECT_FALSE(Answer(1'000, 0).outcome.result.suspects_cut_short);
+}
+
 TEST_F(SurgeTest, TheOwnerRegroupsThePartsRows) {
   for (const char* steps : {"filter n > 100 | reduce hosts = count() by net = prefix(ip.dst, 4)",
                             "reduce all = sum(n), most = max(n)"}) {

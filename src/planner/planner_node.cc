@@ -77,7 +77,7 @@ void PlannerNode::Beat() {
       drain_policy_.Beat(**latest, leadership_.Leading() && clock_.Sure());
     }
     scheduler_.WarmUp();
-    alerter_.SetActive(leadership_.Leading());
+    alerter_.SetActive(LeadsAlerts());
     if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
       janitor_.Sweep(archiver_.Unarchived());
     usage_.Trim(reported_);

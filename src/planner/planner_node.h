@@ -44,7 +44,12 @@ class PlannerNode : public runtime::Node {
   const Leadership& leadership() const { return leadership_; }
   control::Enrollment& enrollment() { return enrollment_; }
   const UsageBoard& usage() const { return usage_; }
-  std::string TimeProblem();  // A sentence for an operator. Empty if all is well.
+  std::string TimeProblem();
+
+  // Whether it may judge results and run the outputs.
+  bool LeadsAlerts() const {
+    return leadership_.Leading() && ledger_.HasLookedForRestore();
+  }  // A sentence for an operator. Empty if all is well.
   std::vector<std::string> StorageProblems() const;  // Likewise, of the archive and the store.
   // Frames, of the switches that get their plans from this planner.
   const std::map<uint32_t, uint64_t>& dropped_by_switch() const { return dropped_by_switch_; }

@@ -140,6 +140,7 @@ Result ReadResult(const Json& json, const Columns& columns) {
   if (json.contains("suspects")) result.suspects = ReadRows(json["suspects"], columns);
   result.suspects_over_threshold = json.value("suspects_over_threshold", false);
   result.suspects_complete = json.value("suspects_complete", false);
+  result.suspects_cut_short = json.value("suspects_cut_short", false);
   Require(result.suspects || !(result.suspects_over_threshold || result.suspects_complete),
           "it lacks its `suspects`");
   result.partial = ReadNames(json, "partial");

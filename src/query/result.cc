@@ -125,6 +125,7 @@ std::string FormatResult(const Result& result) {
   if (result.suspects) json["suspects"] = RowsJson(*result.suspects, result.columns);
   if (result.suspects_over_threshold) json["suspects_over_threshold"] = true;
   if (result.suspects_complete) json["suspects_complete"] = true;
+  if (result.suspects_cut_short) json["suspects_cut_short"] = true;
   if (!result.partial.empty()) json["partial"] = NamesJson(result.partial);
   if (!result.missing_earlier.empty()) json["missing_earlier"] = NamesJson(result.missing_earlier);
   if (!result.drained.empty()) json["drained"] = NamesJson(result.drained);

@@ -63,6 +63,8 @@ struct Result {
   std::vector<std::string> partly_drained;  // Drained switches that count for a part of the window.
   // Switches that count for only a part of the window, which may be why they have rows.
   std::vector<std::string> cut_short;
+  bool suspects_cut_short =
+      false;  // The switches that reported leave a doubt that no pin will end.
 };
 
 std::string_view ReasonName(Reason reason);

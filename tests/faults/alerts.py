@@ -1,12 +1,15 @@
 """Judges a query's alert events against its results, by the rules of docs/operations/alerts.md."""
 
 import functools
+import itertools
 from collections import Counter, defaultdict
 
 from .rules import Cover
 
 END_HOLD_WINDOWS = 2  # The default. By default there is no start hold.
 UPDATE_GAP_WINDOWS = 100  # Five minutes.
+LONGEST_TURN_WINDOWS = 100
+UNCOUNTED = ("", "missing")
 ABSENCES = {"cleared", "query_changed", "switch_drained"}
 MAX_ALERTS = 1_000  # Keys and values are short here, so their bytes do not reach the limit first.
 
@@ -22,10 +25,16 @@ class _Rows:
         self.keys = self.by_key.keys()
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
+        self.cut_short = result.get("suspects_cut_short", False)
+        throttled = any(entry["reason"] == "throttled" for entry in self._affected)
+        self.names_only_some = not self.suspects_complete and bool(
+            self.suspects or self.cut_short or throttled
+        )
         missing = {name for entry in self._affected for name in entry.get("switches", [])}
         missing -= set(result.get("missing_earlier", []))
         silent = missing - set(result.get("partial", []))
         self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
+        self._silent, self._partial = silent, missing - silent
         self.knows_gaps = bool(missing or self.keys or not self._affected)
         suspects = self.suspects if result.get("suspects_over_threshold") else {}
         self.suspected = {
@@ -34,9 +43,25 @@ class _Rows:
             if key not in self.keys and self.may_hold(dict(key))
         }
 
+    def _counts_losses(self):
+        return self._partial and all(
+            any(high is not None for _, high in entry.get("bounds", {}).values())
+            for entry in self._affected
+        )
+
+    def follow(self, before):
+        """Adds the gap of a link that fails at a switch which was only dropping packets."""
+        begins = before._counts_losses() and not self._silent
+        if self._partial and not self._counts_losses() and (begins or UNCOUNTED in before.gaps):
+            self.gaps.add(UNCOUNTED)
+
     def unseen(self, firing):
         """The `keys` of the entries that may hide a row from whoever reads only these alerts."""
-        excused = {"refining"} if self.keys or self.suspects else {"refining", "switch_missing"}
+        excused = (
+            {"refining"}
+            if self.keys or self.suspects or self.cut_short
+            else {"refining", "switch_missing"}
+        )
         return [
             entry["keys"]
             for entry in self._affected
@@ -79,6 +104,8 @@ def find_disorder(events):
 def find_faults(events, results):
     """`events` are in the order of delivery, and `results` are by window."""
     rows = {window: _Rows(result) for window, result in results.items()}
+    for before, after in itertools.pairwise(w for w in sorted(rows) if rows[w].knows_gaps):
+        rows[after].follow(rows[before])
     by_window = defaultdict(list)
     for event in events:
         by_window[event["window"]].append(event)
@@ -194,7 +221,9 @@ def _keeps_alive(event, window, rows):
     )
     seen = max(sightings, default=None)
     return seen is not None and (
-        seen == window or bool(_began_in(seen, seen + END_HOLD_WINDOWS, window, rows))
+        seen == window
+        or (rows[window].names_only_some and window - seen <= LONGEST_TURN_WINDOWS)
+        or bool(_began_in(seen, seen + END_HOLD_WINDOWS, window, rows))
     )
 
 
@@ -210,7 +239,7 @@ def _advance(firing, told, event, rows):
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
         is_back = _is_back(key, window, rows) if key is not None else was_silent
         is_news = _is_news(event, told[key], rows) or event.get("unseen") != told[key].get("unseen")
-        if event["event"] == "update" and (is_back or is_news):
+        if event["event"] == "update" and (is_back or is_news or "suspected_keys" in event):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event

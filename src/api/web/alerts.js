@@ -44,8 +44,9 @@ export function graphLink({ query, key, labels = {} }, content, more = {}) {
 }
 
 const unseenText = (unseen) => unseen.map((keys) => pairsText(keys, keyText) || "any key").join("; ");
-export function keyView({ key, unseen }) {
+export function keyView({ key, unseen, shared_by: shared }) {
   if (key) return code(pairsText(key, keyText) || "the whole query");
+  if (shared) return html("span", {}, "many keys in ", code(unseenText(shared)), unseen && [", and ", keyView({ unseen })]);
   return unseen ? html("span", {}, "cannot see ", code(unseenText(unseen))) : "too many keys to list";
 }
 export const moreLink = ({ query, more }, parts = { view: "history" }) =>

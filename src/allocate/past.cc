@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/wire.h"
+#include "fetch/kept_order.h"
 #include "query/compile.h"
 
 namespace needlepoint::allocate {
@@ -35,7 +36,8 @@ std::vector<query::Step> WithoutTables(std::vector<query::Step> steps, std::set<
   return steps;
 }
 
-// A hash of what the query's kept rows mean, and of how they are stored.
+// A hash of what the query's kept rows mean, and of how they are stored but for their columns'
+// order.
 std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   auto compiled = query::CompileStored({query.name, query.text});
   if (!compiled.ok()) return std::nullopt;
@@ -44,7 +46,9 @@ std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   std::set<std::string> kept;
   for (const query::Step& step : query.split.steps) {
     if (step.kind != query::StepKind::kEarlier) continue;
-    hash = wire::Fingerprint(hash, step);
+    query::Step sorted = step;
+    std::ranges::sort(sorted.columns, {}, &query::Column::name);
+    hash = wire::Fingerprint(hash, sorted);
     for (const query::Column& column : step.columns) kept.insert(column.name);
     // Several lists are numbered in the order of their use, which any other step can change.
     if (step.limit > 0) hash = wire::Fingerprint(hash, WithoutTables(steps, kept));
@@ -82,7 +86,10 @@ std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQue
   if (old == plan.queries.end() || ChangesHands(*old, change)) return std::nullopt;
   const std::optional<uint64_t> meaning = MeaningOfPast(next);
   if (!meaning || meaning != MeaningOfPast(*old)) return std::nullopt;
-  return old->past.value_or(plan::Past{old->version, old->first_window});
+  plan::Past past = old->past.value_or(plan::Past{old->version, old->first_window});
+  if (past.columns.empty()) past.columns = fetch::KeptColumns(old->split);
+  if (past.columns == fetch::KeptColumns(next.split)) past.columns.clear();
+  return past;
 }
 
 }  // namespace needlepoint::allocate

@@ -34,6 +34,8 @@ struct Leader {
 struct Past {
   int64_t version = 1;
   Window first_window = 0;
+  // Those of its lists, one list after another, if this version has them in another order.
+  std::vector<std::string> columns;
 };
 
 // The long tables that a query had up to that window, for as long as `previous` reads them.

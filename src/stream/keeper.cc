@@ -4,6 +4,7 @@
 
 #include "base/compress.h"
 #include "base/wire.h"
+#include "fetch/kept_order.h"
 #include "store/keys.h"
 
 namespace needlepoint::stream {
@@ -45,6 +46,10 @@ plan::Past PastOf(const plan::PlannedQuery& query) {
   return {past.version, std::min(past.first_window, query.first_window)};
 }
 
+fetch::KeptOrder KeptOrderOf(const plan::PlannedQuery& query) {
+  return {query.split, query.past.value_or(plan::Past{}).columns};
+}
+
 }  // namespace
 
 void Keeper::Version::Add(Window window, const fetch::KeptWindow* kept) {
@@ -69,7 +74,8 @@ Keeper::Version& Keeper::VersionOf(const Pending& pending) {
 }
 
 Keeper::Version::Version(const plan::PlannedQuery& query, const Context& context)
-    : rows(query.split, context.cluster.timeline, PastOf(query).first_window),
+    : rows(KeptOrderOf(query).Stored(query.split), context.cluster.timeline,
+           PastOf(query).first_window),
       windows_kept(fetch::WindowsKept(query.split)),
       most_rows(fetch::MostKeptRows(query.split)),
       late(query.late) {}
@@ -86,15 +92,17 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
     result.waits_until = awake + to_close + context_.timing.Grace(since_close + to_close) / 2;
     version.FindLacking(result);
   }
-  if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until))
-    result.earlier = std::make_shared<fetch::Earlier>(version.rows.Recall(pending.window));
+  if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until)) {
+    result.earlier = std::make_shared<fetch::Earlier>(
+        KeptOrderOf(*pending.query).Own(version.rows.Recall(pending.window)));
+  }
   return result.earlier;
 }
 
 void Keeper::Keep(Finished& finished) {
   const Pending& pending = finished.pending;
   KeptRecord record{PastOf(*pending.query).version, pending.window,
-                    std::exchange(finished.kept, {})};
+                    KeptOrderOf(*pending.query).Stored(std::exchange(finished.kept, {}))};
   if (record.kept.rows.empty() || finished.repeats.count > 0 || !results_.Stands(pending)) return;
   Version& version = VersionOf(pending);
   std::string value;

@@ -1,13 +1,17 @@
 """Queries with windows of their own or a long past, on real processes."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import struct
+import time
 from ipaddress import IPv4Address
 from itertools import pairwise
 
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
+from schedule import needs
 
 START = 1_800_000_000  # The start of an hour.
 SERVER = "203.0.113.80"
@@ -216,6 +220,25 @@ class LongWindowsTest(ClusterTestCase):
         (pid,) = (p["pid"] for p in self.processes("switch") if p["id"] == "switch-1")
         answer = self.succeed("node", "rm", "switch", "switch-1")
         gone = int(re.search(r"from window (\d+)", answer)[1])
+        result = self.result("long", gone - 1)
+        self.assertIn("switch-1", [row["switch"] for row in result["rows"]])
+        eventually(lambda: pid not in processes_using(self.dir))
+
+    @needs(seconds=70)
+    def test_a_removed_switch_stays_until_its_long_window_is_read(self):
+        self.up_at_the_start_of_a_long_window()
+        (pid,) = (p["pid"] for p in self.processes("switch") if p["id"] == "switch-1")
+        streams = [process["pid"] for process in self.processes("stream")]
+        answer = self.succeed("node", "rm", "switch", "switch-1")
+        gone = int(re.search(r"from window (\d+)", answer)[1])
+        self.result("short", gone + 25)  # The plans that it served under have been deleted by then.
+        for stream in streams:
+            os.kill(stream, signal.SIGSTOP)
+        try:
+            time.sleep(23)  # The fault: until over 20 windows after the close.
+        finally:
+            for stream in streams:
+                os.kill(stream, signal.SIGCONT)
         result = self.result("long", gone - 1)
         self.assertIn("switch-1", [row["switch"] for row in result["rows"]])
         eventually(lambda: pid not in processes_using(self.dir))

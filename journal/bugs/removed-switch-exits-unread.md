@@ -6,6 +6,6 @@
 
 **Cause.** It exits about 20 windows after the close, whether or not it has been read.
 
-**Fix.** None has been tried.
+**Fix.** The planners publish a plan once the last long window that reads a removed switch has closed. The switch exits when all earlier plans are deleted, which they are only after their results are committed. Waiting until it has been asked would have needed no plan, but a switch that was drained first is never asked.
 
-**Test.** None yet.
+**Test.** `test_a_removed_switch_stays_until_its_long_window_is_read`.

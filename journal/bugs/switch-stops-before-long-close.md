@@ -6,6 +6,6 @@
 
 **Cause.** Neither allowed for the long window that was open.
 
-**Fix.** `drain` names the end of the open long windows. A removed switch stays until 20 windows after the last result that reads it. It goes by the clock, because the oldest plan's first window stands still while nothing changes.
+**Fix.** `drain` names the end of the open long windows. A removed switch stays for the last result that reads it. At first it went by the clock, which [was not enough](removed-switch-exits-unread.md).
 
 **Tests.** `test_a_drain_names_the_end_of_the_open_long_window` and `test_a_removed_switch_exits_after_the_open_long_window` failed before.

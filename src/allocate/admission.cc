@@ -68,8 +68,8 @@ Versions LatestVersions(const std::vector<AllocatedQuery>& queries) {
   return versions;
 }
 
-bool HasSteps(const AllocatedQuery* latest, const Change& change) {
-  return latest != nullptr && latest->meaning == MeaningOf(*change.query) &&
+bool HasSteps(const AllocatedQuery* latest, const Change& change, Nanos window_length) {
+  return latest != nullptr && latest->meaning == MeaningOf(*change.query, window_length) &&
          latest->last_window == kNever && change.windows == 0;
 }
 
@@ -129,7 +129,7 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, bool was_to_e
                                  period.LastOf(change.not_before - 1) + period.windows);
   if (latest != nullptr)
     first_window = AfterHandover(first_window, period, change.name, plan.queries);
-  const bool same_steps = HasSteps(latest, change) && latest->first_window <= first_window;
+  const bool same_steps = HasSteps(latest, change, length) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels && !was_to_end) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
@@ -379,10 +379,10 @@ Window AfterHandover(Window first, Period period, const std::string& name,
   return first;
 }
 
-bool AddsQuery(const Change& change, const Allocation& plan) {
+bool AddsQuery(const Change& change, const Allocation& plan, Nanos window_length) {
   if (!change.query) return false;
   const AllocatedQuery* latest = LatestVersion(change.name, plan.queries);
-  return !HasSteps(latest, change) || latest->labels != change.query->labels;
+  return !HasSteps(latest, change, window_length) || latest->labels != change.query->labels;
 }
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {

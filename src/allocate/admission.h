@@ -9,7 +9,7 @@
 namespace needlepoint::allocate {
 
 // False for a removal, and for a standing query that the plan already has.
-bool AddsQuery(const Change& change, const Allocation& plan);
+bool AddsQuery(const Change& change, const Allocation& plan, Nanos window_length);
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision);
 

@@ -362,9 +362,12 @@ bool SameButForMatch(split::Source one, const split::Source& other) {
 
 AllocatedQuery BestCandidate(const query::Query& query, const Training& training,
                              const Network& network) {
-  AllocatedQuery best = Propose(
-      {.name = query.name, .text = query.text, .labels = query.labels, .meaning = MeaningOf(query)},
-      query, MethodsOf(network.config.strategy).front(), training, network);
+  AllocatedQuery best =
+      Propose({.name = query.name,
+               .text = query.text,
+               .labels = query.labels,
+               .meaning = MeaningOf(query, network.config.window_length)},
+              query, MethodsOf(network.config.strategy).front(), training, network);
   best.trained_tuples = best.reservation;
   return best;
 }
@@ -448,7 +451,16 @@ bool TestsOrigin(const split::Source& source) {
   });
 }
 
-uint64_t MeaningOf(const query::Query& query) {
+uint64_t MeaningOf(const query::Query& query, Nanos window_length) {
+  const uint64_t hash = HashOfSteps(query);
+  return query::ComputesWithFractions(query, window_length) ? Mix(hash) : hash;
+}
+
+bool RoundsOtherwise(const AllocatedQuery& old, const AllocatedQuery& fresh) {
+  return old.meaning != fresh.meaning && Mix(old.meaning) == fresh.meaning;
+}
+
+uint64_t HashOfSteps(const query::Query& query) {
   return proto::Fingerprint(query.steps, query.tables, query.every);
 }
 

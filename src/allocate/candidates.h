@@ -30,6 +30,10 @@ void Seed(program::View& view, const AllocatedQuery& query, const Tap& tap, size
 bool TestsOrigin(const split::Source& source);
 
 // Equal for queries that compute the same, whatever their labels.
-uint64_t MeaningOf(const query::Query& query);
+uint64_t MeaningOf(const query::Query& query, Nanos window_length);
+// The same, if they round alike. It is the meaning that protocol level 1's release stored.
+uint64_t HashOfSteps(const query::Query& query);
+// Whether that release planned `old`, and rounded its rates sooner than `fresh` does.
+bool RoundsOtherwise(const AllocatedQuery& old, const AllocatedQuery& fresh);
 
 }  // namespace needlepoint::allocate

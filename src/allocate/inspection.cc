@@ -30,7 +30,7 @@ bool HasStepsOfInspection(const query::Query& query) {
   if (prefix == nullptr) return false;
   const auto has_body = [&](const std::string& body) {
     const auto model = query::Compile({{"model", fmt::format("query model {{ {} }}", body)}});
-    return model.ok() && MeaningOf(model->front()) == MeaningOf(query);
+    return model.ok() && HashOfSteps(model->front()) == HashOfSteps(query);
   };
   const std::string victim = FormatPrefix(*prefix);
   return has_body(InspectionCount(victim)) || has_body(InspectionSample(victim));

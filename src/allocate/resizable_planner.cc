@@ -55,7 +55,7 @@ bool SplitsAlike(const query::Query& query, const Topology& one, const Topology&
 // Whether one can take over from the other, even between a window and its `previous`.
 bool RunsAlike(const AllocatedQuery& one, const AllocatedQuery& other) {
   const auto levels = [](const Tap& tap) { return tap.source.shape.zoom_levels; };
-  return one.coarseness == other.coarseness &&
+  return one.coarseness == other.coarseness && !RoundsOtherwise(one, other) &&
          wire::Encode(one.split.steps) == wire::Encode(other.split.steps) &&
          std::ranges::equal(one.taps, other.taps, {}, levels, levels);
 }

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "allocate/candidates.h"
 #include "allocate/past.h"
 #include "allocate/search.h"
 #include "base/wire.h"
@@ -41,7 +42,8 @@ void CarryOver(const Snapshot& base, Allocation& plan) {
       query.on_trial = old.on_trial;
       query.most_reserved = old.most_reserved;
       query.admission = old.admission;
-      if (old.split.leaves.size() != query.split.leaves.size() ||
+      if (allocate::RoundsOtherwise(old, query) ||
+          old.split.leaves.size() != query.split.leaves.size() ||
           wire::Encode(old.split.steps) != wire::Encode(query.split.steps))
         resplit.insert(query.name);
     }
@@ -187,6 +189,33 @@ Revision Readmit(allocate::Planner& planner, const Snapshot& base, Window from) 
     request.changes.push_back({name, std::move(compiled->front())});
   }
   Revision revision = Revise(planner, base, {std::move(request)}, from, /*opening=*/false);
+  return {std::move(revision.plan), std::move(revision.catalog)};
+}
+
+std::vector<allocate::Change> RoundedTooSoon(const Allocation& plan, const Config& config,
+                                             Window from) {
+  std::vector<allocate::Change> changes;
+  for (const AllocatedQuery& old : plan.queries) {
+    // A change would call off one that is scheduled.
+    const int64_t reach = (bounds::Lookback(old.split) + 1) * old.split.period.windows;
+    if (old.last_window != kNever || old.first_window - reach >= from) continue;
+    auto compiled = query::CompileStored({old.name, old.text});
+    if (!compiled.ok() || compiled->size() != 1) continue;
+    query::Query& query = compiled->front();
+    if (!allocate::RoundsOtherwise(old,
+                                   {.meaning = allocate::MeaningOf(query, config.window_length)}))
+      continue;
+    query.text = old.text;
+    changes.push_back({old.name, std::move(query)});
+  }
+  return changes;
+}
+
+Revision RoundAnew(allocate::Planner& planner, const Config& config, const Snapshot& base,
+                   Window from) {
+  Request request{.changes = RoundedTooSoon(*base.plan, config, from)};
+  Revision revision = Revise(planner, base, {std::move(request)}, from, /*opening=*/false);
+  revision.catalog.authors = base.catalog.authors;
   return {std::move(revision.plan), std::move(revision.catalog)};
 }
 

@@ -18,4 +18,12 @@ bool HasUnfitQuery(const store::Catalog& catalog);
 // Admits those queries again, as newcomers. Gives no plan if none fits.
 Revision Readmit(allocate::Planner& planner, const Snapshot& base, Window from);
 
+// The standing queries whose rates an earlier release rounded before the arithmetic on them.
+std::vector<allocate::Change> RoundedTooSoon(const allocate::Allocation& plan, const Config& config,
+                                             Window from);
+
+// Gives each of them a new version.
+Revision RoundAnew(allocate::Planner& planner, const Config& config, const Snapshot& base,
+                   Window from);
+
 }  // namespace needlepoint::control

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "allocate/candidates.h"
 #include "split/test_inputs.h"
 #include "traffic/scenario.h"
 
@@ -41,6 +42,31 @@ TEST(Refit, LateQueriesThatFitTogetherDoNotFail) {
   EXPECT_EQ(revision.catalog.failed.size(), 0);
   EXPECT_EQ(revision.plan.value().queries.size(), 22);
   EXPECT_TRUE(CheckRunnable(revision.plan.value(), config).ok());
+}
+
+TEST(Refit, AQueryThatWasPlannedWithEarlyRoundingGetsOneNewVersion) {
+  const Config config;
+  const auto planner = allocate::Planner::Create(config, MakeTopology(config, {"a", "b"}), {});
+  const std::vector<query::Query> queries = Must(query::Compile({{"q.npq", R"(
+    query bits { packets | reduce bytes = sum(ip.len) | map rate = bytes / 1 bps }
+    query kilobits { packets | reduce bytes = sum(ip.len) | map rate = bytes / 1 kbps }
+    query over { packets | reduce bytes = sum(ip.len) | filter bytes > 100 bps })"}}));
+  allocate::Allocation plan = planner->Start(queries, 0, 1).plan;
+  for (allocate::AllocatedQuery& old : plan.queries)
+    old.meaning = allocate::HashOfSteps(*std::ranges::find(queries, old.name, &query::Query::name));
+  Snapshot base{.plan = std::make_shared<const allocate::Allocation>(plan),
+                .catalog = MakeCatalog(plan)};
+  base.catalog.authors["bits"] = "ann";
+  EXPECT_EQ(planner->Admit(plan, {{"bits", queries[0]}}, 5).verdicts.at(0).version, 2);
+
+  const Revision revision = RoundAnew(*planner, config, base, 5);
+  ASSERT_TRUE(revision.plan);
+  const allocate::Allocation& next = revision.plan.value();
+  EXPECT_EQ(FindQuery(next, "bits")->version, 2);
+  EXPECT_EQ(FindQuery(next, "kilobits")->version, 1);
+  EXPECT_EQ(FindQuery(next, "over")->version, 1);
+  EXPECT_EQ(revision.catalog.authors.at("bits"), "ann");
+  EXPECT_TRUE(RoundedTooSoon(next, config, 10).empty());
 }
 
 }  // namespace

@@ -4,15 +4,26 @@
 
 #include "allocate/long_tables.h"
 #include "control/refit.h"
+#include "program/periods.h"
 
 namespace needlepoint::control {
 namespace {
 
-// Whether a query has ended, or a node has come or gone, since the plan began.
+// No older planner is left then, and a new version keeps its query's past.
+constexpr uint32_t kLateRoundingLevel = 2;
+
+// Whether a query has ended, or a node has come or gone, since the plan began. A switch has gone
+// for good only after the last long window that reads it.
 bool IsOutdated(const allocate::Allocation& plan, Window now) {
   const plan::Members& members = plan.members;
   const Window later = std::max(now, plan.from);
-  return std::ranges::any_of(plan.queries,
+  const auto has_gone = [&](const plan::Member& member) {
+    if (!member.IsRemoved() || member.terms.empty()) return false;
+    const Window read = program::LastToRead(plan.program, member.terms.back().last);
+    return plan.from <= read && read < now;
+  };
+  return std::ranges::any_of(members.switches, has_gone) ||
+         std::ranges::any_of(plan.queries,
                              [now](const auto& query) { return query.last_window < now; }) ||
          members.SwitchesIn(later) != members.SwitchesIn(plan.from) ||
          members.StreamsIn(later) != members.StreamsIn(plan.from);
@@ -35,6 +46,7 @@ std::optional<Window> NextRenewal(const allocate::Allocation& plan, const Calend
 
 struct Finding {
   bool refits = false;
+  bool rounds = false;
   std::optional<allocate::Allocation> layout;
 };
 
@@ -51,9 +63,13 @@ void ReplanTrigger::Run(std::function<void()> done) {
     if (!base.ok()) return finish(false);
     const std::optional<Window> renewal =
         NextRenewal(*(*base)->plan, calendar_, context_.cluster.unpaced);
-    const auto work = [renewal, planner = context_.planner, plan = (*base)->plan,
+    const bool may_round =
+        tries_to_round_ > 0 && (*base)->plan->members.level >= kLateRoundingLevel;
+    const auto work = [renewal, may_round, planner = context_.planner, plan = (*base)->plan,
                        now = calendar_.Current(), config = context_.cluster.config] {
       if (NeedsRefit(*plan, config)) return Finding{.refits = true};
+      if (may_round && !RoundedTooSoon(*plan, config, now + 1).empty())
+        return Finding{.rounds = true};
       std::optional<allocate::Allocation> layout =
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
@@ -62,13 +78,15 @@ void ReplanTrigger::Run(std::function<void()> done) {
       return Finding{.layout = std::move(layout)};
     };
     const bool has_unfit = HasUnfitQuery((*base)->catalog);
-    context_.Compute(work, [this, finish, renewal, has_unfit](Finding found) {
+    context_.Compute(work, [this, finish, renewal, has_unfit, may_round](Finding found) {
+      if (may_round && !found.refits) tries_to_round_ = found.rounds ? tries_to_round_ - 1 : 0;
       // The limits are read when a planner starts, so one try tells whether they were raised.
-      const bool readmits = !std::exchange(has_run_, true) && has_unfit;
-      if (found.refits || readmits) {
-        const auto revise = [refits = found.refits, planner = context_.planner,
-                             config = context_.cluster.config](const Snapshot& latest,
-                                                               Window from) {
+      const bool readmits = !found.rounds && !std::exchange(has_run_, true) && has_unfit;
+      if (found.refits || found.rounds || readmits) {
+        const auto revise = [refits = found.refits, rounds = found.rounds,
+                             planner = context_.planner, config = context_.cluster.config](
+                                const Snapshot& latest, Window from) {
+          if (rounds) return RoundAnew(*planner, config, latest, from);
           return refits ? Refit(*planner, config, latest, from) : Readmit(*planner, latest, from);
         };
         return scheduler_.Publish(revise, finish);

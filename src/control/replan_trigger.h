@@ -24,6 +24,7 @@ class ReplanTrigger {
   const Calendar& calendar_;
   bool busy_ = false;
   bool has_run_ = false;
+  int tries_to_round_ = 3;  // A query that is refused must not hold up all replanning.
   int64_t published_ = 0;
 };
 

@@ -190,7 +190,7 @@ void Scheduler::ReadReceipts(const SharedSnapshot& base) {
         const std::vector<store::Entry>& cutoff = result->entries.back();
         const bool crowded = !result->entries[jobs.size()].empty();
         const auto adds = [&](const allocate::Change& change) {
-          return AddsQuery(change, *base->plan);
+          return AddsQuery(change, *base->plan, context_.cluster.config.window_length);
         };
         for (size_t i = 0; i < jobs.size(); ++i) {
           const Caller& by = jobs[i].request.by;

@@ -18,8 +18,7 @@ constexpr Nanos kSeatNoticeGap = 15 * kSecond;
 constexpr Nanos kSeatCheckPeriod = 500 * kMillisecond;
 constexpr uint32_t kServedSignLevel = 2;
 constexpr Nanos kDialTimeout = 2 * kSecond;
-constexpr Window kWindowsToReseat = 3;   // A change that is not scheduled starts within so many.
-constexpr Window kWindowsToBeRead = 20;  // About as long as a plan outlives its windows.
+constexpr Window kWindowsToReseat = 3;  // A change that is not scheduled starts within so many.
 constexpr Nanos kTimeToReseat =
     2 * kSecond;  // To notice that it is due, start again and load a plan.
 constexpr char kRetired[] = "this node was removed from the cluster, and no result needs it now";
@@ -137,14 +136,14 @@ void EnrollIfDue(Participant& self, const deploy::SwitchEntry& entry,
 // A node that starts after its removal stays, or its supervisor would start it for ever.
 class Retirement {
  public:
-  // What an earlier program needed still holds, as the latest plan may not have begun yet.
-  bool AwaitsLongWindows(const plan::Member& member, const program::Program& program, Window now) {
+  // The planners publish a plan after the last of them, and delete the earlier ones once their
+  // results are committed.
+  bool AwaitsLongWindows(const plan::Member& member, const plan::Plan& latest, Window oldest_plan) {
     if (!member.IsRemoved() || member.terms.empty()) return false;
-    const Window left = member.terms.back().last;
-    if (const Window read = program::LastToRead(program, left); read > left)
-      needed_until_ = std::max(needed_until_, read + kWindowsToBeRead);
-    was_needed_ |= now < needed_until_;
-    return now < needed_until_;
+    needed_until_ = std::max(std::min(needed_until_, latest.from - 1),
+                             program::LastToRead(latest.program, member.terms.back().last));
+    was_needed_ |= oldest_plan <= needed_until_;
+    return oldest_plan <= needed_until_;
   }
 
   // Planners delete a plan only when no result can need its windows, but for a long one.
@@ -366,8 +365,7 @@ void WatchSeat(Participant& self, const deploy::SwitchEntry& entry, uint32_t id,
     if (start_moved || IsDueToReseat(self, entry, id, plans))
       return self.loop().Stop(absl::AbortedError(kReseated));
     const plan::Member& member = plan->members.switches[id];
-    const Window now = WindowOf(self.loop().Now(), self.cluster().config.window_length);
-    if (!retirement->AwaitsLongWindows(member, plan->program, now))
+    if (!retirement->AwaitsLongWindows(member, *plan, plans.FirstFrom()))
       retirement->Check(self.loop(), member, plans.FirstFrom());
   });
 }

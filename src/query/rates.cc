@@ -35,15 +35,28 @@ struct Fraction {
   int64_t parts = 1;
 };
 
+boost::rational<int64_t> UnitPerWindow(const Expr& rate, Nanos length) {
+  const RateUnit& unit = *FindRateUnit(std::get<std::string>(rate.literals[0]));
+  using Ratio = boost::rational<int64_t>;
+  return Ratio(unit.amount, unit.seconds) * Ratio(length, kSecond);
+}
+
+bool HasFractionInArithmetic(const Expr& expr, Nanos length) {
+  const bool computes = expr.op == Op::kAdd || expr.op == Op::kSubtract ||
+                        expr.op == Op::kMultiply || expr.op == Op::kDivide;
+  return std::ranges::any_of(expr.args, [&](const Expr& arg) {
+    return (computes && arg.op == Op::kRate && UnitPerWindow(arg, length).denominator() > 1) ||
+           HasFractionInArithmetic(arg, length);
+  });
+}
+
 Fraction WithoutRates(Expr expr, Nanos length) {
   std::vector<Fraction> args;
   for (Expr& arg : std::exchange(expr.args, {}))
     args.push_back(WithoutRates(std::move(arg), length));
   int64_t parts = 1;
   if (expr.op == Op::kRate) {
-    const RateUnit& unit = *FindRateUnit(std::get<std::string>(expr.literals[0]));
-    using Ratio = boost::rational<int64_t>;
-    const Ratio each = Ratio(unit.amount, unit.seconds) * Ratio(length, kSecond);
+    const auto each = UnitPerWindow(expr, length);
     return {Scaled(std::move(args[0]).Rounded(), Op::kMultiply, each.numerator()),
             each.denominator()};
   }
@@ -88,6 +101,16 @@ Query ForWindow(Query query, Nanos window_length) {
     for (Aggregate& aggregate : step.aggregates) ReplaceRates(aggregate.argument, length);
   }
   return query;
+}
+
+bool ComputesWithFractions(const Query& query, Nanos window_length) {
+  const auto has = [&](const Expr& expr) {
+    return HasFractionInArithmetic(expr, query.every > 0 ? query.every : window_length);
+  };
+  return std::ranges::any_of(query.steps, [&](const Step& step) {
+    return has(step.condition) || std::ranges::any_of(step.items, has, &Item::expr) ||
+           std::ranges::any_of(step.aggregates, has, &Aggregate::argument);
+  });
 }
 
 }  // namespace needlepoint::query

@@ -26,4 +26,7 @@ bool ResemblesRateUnit(std::string_view word);
 // toward zero only after the arithmetic on it. Each Reach is in those windows too.
 Query ForWindow(Query query, Nanos window_length);
 
+// Whether it does arithmetic on a rate whose unit is no whole number of packets or bytes a window.
+bool ComputesWithFractions(const Query& query, Nanos window_length);
+
 }  // namespace needlepoint::query

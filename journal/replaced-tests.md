@@ -228,3 +228,8 @@ The test that a dropped table goes no longer checks that the old plans are gone.
 The test of an old process after a restore no longer checks what `status` says. The alerts' checker excuses a suspected update for any change of `unseen`, though only a longer list needs one.
 The test of an attack beside a flood allows 17 windows, where it allowed 4, but demands every victim. The test of a switch that leaves a long window compares sums only if all the short results are exact.
 The simulator's random drains no longer run at protocol level 1. The fault checker ignores the order of `drained`. No checker verified `partly_drained` at first, and the simulator's now does.
+
+## Suspects after a restart
+
+The property tests required every suspect to be a row without the switches that lack an earlier window. That forbade the very suspect that the [known bug's](bugs/restart-mutes-suspects.md) test asked for.
+Where a switch has all of the present window and lacks an earlier one, a suspect may now also be a row on all the packets that were reported. It must still have passed its threshold in truth, and every suspect that was owed is still owed.

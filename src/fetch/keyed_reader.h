@@ -79,6 +79,10 @@ class KeyedReader : public Reader {
   bool RulesOut(const program::Key& key) const;
   void Watch(const program::Key& key, ReaderHints& hints);
 
+  // estimated_past.cc
+  // The least part of the key's count that lies outside these switches; 0 if it is not known.
+  double ShareOutside(const program::Key& key, const std::set<uint32_t>& ids) const;
+
   // Of the query's leader, which must be given the answers about other views too.
   PacketCounts& packets() { return packets_; }
 

@@ -186,6 +186,12 @@ class Run : public QueryRun {
 
   std::set<uint32_t> UnevenSwitches() const override { return readers_.UnevenSwitches(); }
 
+  bool CanEstimate() const override { return readers_.CanEstimate(); }
+
+  bounds::Relation EstimatedAnswer() override {
+    return bounds::Evaluate(query_.steps, readers_.Estimated());
+  }
+
   Conclusion Finish(std::optional<Reason> stopped) override {
     Deliberate();
     if (!stopped && FallsShort()) stopped = Reason::kThrottled;

@@ -171,6 +171,10 @@ class QueryRun {
   // Those that count towards some of its leaves and not others: see second_pass.h.
   virtual std::set<uint32_t> UnevenSwitches() const { return {}; }
 
+  // Whether it can estimate what those switches lack, and its answer if it does: see second_pass.h.
+  virtual bool CanEstimate() const { return false; }
+  virtual bounds::Relation EstimatedAnswer() { return {}; }
+
   // `stopped` says why the caller stops early, if it does: kThrottled or kDeadline.
   virtual Conclusion Finish(std::optional<query::Reason> stopped) = 0;
 };

@@ -28,6 +28,13 @@ class ReaderSet {
   // Those that have answered one reader, though they lack another's view or some of another window.
   std::set<uint32_t> UnevenSwitches() const;
 
+  // estimated_past.cc
+  // Whether those lack only earlier windows, whose leaves have the leader's keys.
+  bool CanEstimate() const;
+  // The leaves on the switches that are present. But in earlier windows, a key may also have had
+  // its present share at the uneven switches. Needs CanEstimate.
+  std::vector<bounds::Relation> Estimated();
+
   // Null if no reader has local bounds.
   KeyedReader* leader() const { return leader_; }
   // The leaf by whose slices the query can be divided: the leader's, or the only one.

@@ -1,9 +1,38 @@
 #include "fetch/second_pass.h"
 
+#include <algorithm>
 #include <set>
 
 namespace needlepoint::fetch {
 namespace {
+
+// None unless the row stands for one key.
+std::optional<query::Row> SingleKeyOf(const bounds::Row& row,
+                                      const std::vector<query::Column>& columns) {
+  query::Row key;
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (columns[i].is_value) continue;
+    if (!row.cells[i].IsExact()) return std::nullopt;
+    key.push_back(row.cells[i].value());
+  }
+  return key;
+}
+
+// Each takes the place of what `rows` has for its key, unless that is certain too.
+void AddCertainRows(bounds::Relation more, std::vector<bounds::Row>& rows) {
+  std::set<std::optional<query::Row>> had = {std::nullopt};
+  for (const bounds::Row& row : rows) {
+    if (row.fewest > 0) had.insert(SingleKeyOf(row, more.columns));
+  }
+  std::erase_if(more.rows, [&](const bounds::Row& row) {
+    return row.fewest == 0 || had.contains(SingleKeyOf(row, more.columns));
+  });
+  std::set<std::optional<query::Row>> added;
+  for (const bounds::Row& row : more.rows) added.insert(SingleKeyOf(row, more.columns));
+  std::erase_if(
+      rows, [&](const bounds::Row& row) { return added.contains(SingleKeyOf(row, more.columns)); });
+  std::ranges::move(more.rows, std::back_inserter(rows));
+}
 
 class TwoPassRun : public QueryRun {
  public:
@@ -11,13 +40,17 @@ class TwoPassRun : public QueryRun {
       : setup_(std::move(setup)), create_(std::move(create)), first_(create_(setup_)) {}
 
   int64_t Wanted(int64_t budget) override {
+    if (PrepareSecond() && FirstIsCheaper()) {
+      second_asks_ = false;
+      if (const int64_t wanted = first_->Wanted(budget); wanted > 0) return wanted;
+    }
     const int64_t wanted = PrepareSecond() ? second_->Wanted(budget) : 0;
     second_asks_ = wanted > 0 || (second_ && second_->FallsShort());
     return second_asks_ ? wanted : first_->Wanted(budget);
   }
 
   Demand Outlook() override {
-    const Demand demand = PrepareSecond() ? second_->Outlook() : Demand{};
+    const Demand demand = PrepareSecond() && !FirstIsCheaper() ? second_->Outlook() : Demand{};
     return demand.round > 0 ? demand : first_->Outlook();
   }
 
@@ -73,6 +106,7 @@ class TwoPassRun : public QueryRun {
     Findings even = second_->Finish(stopped).findings;
     if (!recounting_.empty()) TakeBounds(even, findings);
     if (!uneven_.empty() || !findings.HasBounded()) findings.seen = std::move(even.seen);
+    if (Estimates()) AddCertainRows(first_->EstimatedAnswer(), findings.seen);
     if (findings.key != even.key) findings.key.reset();
     if (!findings.stopped) findings.stopped = even.stopped;
     findings.usage.rounds += even.usage.rounds;
@@ -88,6 +122,26 @@ class TwoPassRun : public QueryRun {
     first.partial = {partial.begin(), partial.end()};
     first.missing = std::move(second.missing);
     first.bounded = std::move(second.bounded);
+  }
+
+  // The two runs' values are of different switches, so no owner may rank them or add them up.
+  bool Estimates() const {
+    const auto merges = [](const query::Step& step) {
+      return step.kind == query::StepKind::kTop || step.kind == query::StepKind::kReduce;
+    };
+    if (setup_.slices != program::kAllSlices &&
+        std::ranges::any_of(setup_.layouts[0].query->steps, merges))
+      return false;
+    return recounting_.empty() && first_->CanEstimate() && first_->UnevenSwitches() == uneven_;
+  }
+
+  // With more of a key's packets, it takes a smaller sample to pass the threshold.
+  bool FirstIsCheaper() {
+    if (!Estimates()) return false;
+    const Demand second = second_->Outlook();
+    if (second.held == 0 && second.least == 0) return false;  // It asks for no spills yet.
+    const int64_t price = first_->Outlook().round;
+    return price > 0 && price < second.round;
   }
 
   Round NoteAsker(Round round) {

@@ -249,22 +249,32 @@ TEST_F(PastTest, ThePastOutlastsEditsOfATablesUnusedColumns) {
   EXPECT_EQ(Results()[15]["rows"][0]["all"], 3 * 15);
 }
 
-TEST_F(PastTest, KnownBugThePastOutlastsASwapOfTwoKeptColumns) {
+TEST_F(PastTest, ThePastOutlastsAnyOrderOfItsTablesColumns) {
   const auto version = [](const char* table) {
     return query::CompileWithTable(
         "let x = packets | reduce n = count() by ip.dst | lookup t on ip.dst | filter n > 1;"
-        "x | anti join earlier(x, 1h, 3s) on customer, region | map customer, region",
+        "earlier(x, 1h, 3s) | reduce all = sum(n) by customer, region, tier",
         table);
   };
-  Send(1, 0, 3);
-  Send(1, 10, 10);
+  const char* const first = "prefix,customer,region,tier\n0.0.0.0/8,acme,west,7\n";
+  Send(1, 0, 20);
   workload_.level = 2;
-  Start({version("prefix,customer,region\n0.0.0.0/8,acme,west\n")});
-  RunInto(5);
-  Submit({.changes = {{"q", version("prefix,region,customer\n0.0.0.0/8,west,acme\n")}}});
-  RunInto(12);
-  ASSERT_EQ(Results()[10]["status"], "exact");
-  KNOWN_BUG(EXPECT_EQ(Results()[10]["rows"], json::array()));
+  Start({version(first)});
+  Window now = 1;
+  for (const char* table : {"prefix,region,tier,customer\n0.0.0.0/8,west,7,acme\n",
+                            "prefix,tier,region,customer\n0.0.0.0/8,7,west,acme\n", first}) {
+    RunInto(now += 4);
+    Submit({.changes = {{"q", version(table)}}});
+    if (now == 9) world_->Kill(Owner());
+  }
+  RunInto(20);
+  auto results = Results();
+  ASSERT_EQ(results[18]["version"], 4);
+  for (Window w = 1; w <= 18; ++w) {
+    const json row = {{"customer", "acme"}, {"region", "west"}, {"tier", 7}, {"all", 3 * w}};
+    EXPECT_EQ(results[w]["status"], "exact");
+    EXPECT_EQ(results[w]["rows"], json::array({row}));
+  }
 }
 
 TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
@@ -308,8 +318,25 @@ TEST_F(PastTest, ALongTableGrowsThoughItsQueryUsesPrevious) {
   }
 }
 
-TEST_F(PastTest, KnownBugANewcomerIsSuspectedThoughItNeedsARestartedSwitch) {
+TEST_F(PastTest, ANewcomerIsSuspectedThoughItNeedsARestartedSwitchAndASteadyHostIsNot) {
   Send(1, 5, 5, 10);
+  Send(2, 0, 8, 10);
+  Send(3, 0, 8, 10);
+  for (MemoryPacket& packet : std::span(workload_.packets).last(9 * 30)) packet.switch_index = 0;
+  Start(
+      "query q { let x = packets | reduce n = count() by ip.dst | filter n > 25;"
+      " x | anti join previous(x) on ip.dst | map ip.dst }");
+  RunInto(4);
+  world_->Kill({Role::kSwitch, 0});
+  world_->Boot({Role::kSwitch, 0});
+  RunInto(8);
+  EXPECT_EQ(Results().at(5).at("suspects"), Only("0.0.0.1"));
+}
+
+// The switches hold the same for it as for the steady host above.
+TEST_F(PastTest, KnownBugANewcomerThatOnlyARestartedSwitchSeesIsSuspected) {
+  Send(3, 5, 8, 10);
+  for (MemoryPacket& packet : workload_.packets) packet.switch_index = 0;
   Start(
       "query q { let x = packets | reduce n = count() by ip.dst | filter n > 25;"
       " x | anti join previous(x) on ip.dst | map ip.dst }");
@@ -318,7 +345,7 @@ TEST_F(PastTest, KnownBugANewcomerIsSuspectedThoughItNeedsARestartedSwitch) {
   world_->Boot({Role::kSwitch, 0});
   RunInto(8);
   const json suspects = Results().at(5).at("suspects");
-  KNOWN_BUG(EXPECT_EQ(suspects, Only("0.0.0.1")));
+  KNOWN_BUG(EXPECT_EQ(suspects, Only("0.0.0.3")));
 }
 
 TEST_F(PastTest, AnAlertLastsAcrossAChangeToALongerWindow) {

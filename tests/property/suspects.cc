@@ -53,6 +53,14 @@ std::vector<MemoryPacket> Known(const Trial& trial, Window window) {
   return packets;
 }
 
+// One that has reported all of this window, and lacks an earlier one.
+bool HasReturnedSwitch(const Trial& trial, const std::set<int>& lags, Window window) {
+  return std::ranges::any_of(trial.outages, [&](const auto& outage) {
+    const auto [at, when] = outage.first;
+    return lags.contains(static_cast<int>(window - when)) && !trial.outages.contains({at, window});
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::Query& query,
@@ -84,9 +92,14 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
   const KeySet suspected =
       result.suspects_over_threshold ? unless_rows(*result.suspects) : KeySet{};
   const KeySet reported = unless_rows(answer_on_reported().rows);
-  if (is_determined && !std::ranges::includes(reported, suspected))
+  KeySet allowed = reported;
+  if (!recalls && HasReturnedSwitch(trial, lags, result.window))
+    allowed.merge(
+        unless_rows(TruthOn(Known(trial, result.window), trial, query, result.window).rows));
+  if (is_determined && !std::ranges::includes(allowed, suspected))
     return "a suspect is no row on the switches that reported";
-  if (owes_all && suspected != reported) return "a row on the switches that reported is no suspect";
+  if (owes_all && !std::ranges::includes(suspected, reported))
+    return "a row on the switches that reported is no suspect";
   if (!is_known) return std::nullopt;
   if (!threshold->second) return "it has suspects over a threshold, but no threshold";
   const query::Result passed =

@@ -10,6 +10,7 @@ import time
 from ipaddress import IPv4Address
 from itertools import pairwise
 
+from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, eventually, needlepoint, processes_using
 from schedule import needs
 
@@ -214,6 +215,15 @@ class LongWindowsTest(ClusterTestCase):
         answer = self.succeed("drain", "switch-1")
         first, until = map(int, re.findall(r"window (\d+)", answer))
         self.assertEqual(until, (first - 1) // 48 * 48 + 47)
+
+    def test_a_change_of_site_keeps_the_counts_of_the_open_long_window(self):
+        self.up_at_the_start_of_a_long_window()
+        (address,) = (p["address"] for p in self.processes("switch") if p["id"] == "switch-1")
+        answer = self.succeed("node", "add", "switch", "switch-1", address, "--site", "new")
+        result = self.result("long", int(re.search(r"from window (\d+)", answer)[1]) - 1)
+        missing = {name for entry in result["affected"] for name in entry.get("switches", [])}
+        with known_bug():
+            self.assertNotIn("switch-1", missing)
 
     def test_a_removed_switch_exits_after_the_open_long_window(self):
         self.up_at_the_start_of_a_long_window()

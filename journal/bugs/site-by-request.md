@@ -24,3 +24,5 @@ as "a file undoes no request".
 
 **Still open.** The last window at the old site is `switch_missing`: `test_a_scheduled_change_of_site_costs_no_window`. The process would have to answer for that window under one id while it counts the next
 under another, and connections, pins and snapshots all belong to one id. That was not tried.
+
+The open long window lacks the switch for the same reason: `test_a_change_of_site_keeps_the_counts_of_the_open_long_window`. Handing its long tables to its new self would not make that result exact, as the packets of the change itself are counted under neither id.

@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "allocate/lending.h"
+#include "allocate/search.h"
+#include "allocate/slot_room.h"
 #include "base/wire.h"
 #include "program/periods.h"
 #include "query/compile.h"
@@ -25,6 +28,9 @@ constexpr int64_t kLongSpillsDivisor = 2;
 constexpr int64_t kNewLongTableDivisor = 8;
 
 constexpr uint32_t kFormerTablesLevel = 2;
+
+// Of a query's registers. New tables start without its pins.
+constexpr double kWorthRecalling = 0.25;
 
 // Of one snapshot's part of the agent's memory.
 int64_t BytesPerSpill(const program::Table& table) {
@@ -57,6 +63,21 @@ void ForgetUnreadTables(Window from, AllocatedQuery& query) {
   const Window earliest = from - bounds::Lookback(query.split) * query.split.period.windows;
   std::erase_if(*query.former_tables, [&](const auto& former) { return former.last < earliest; });
   if (query.former_tables->empty()) query.former_tables.reset();
+}
+
+void CutLoan(AllocatedQuery& query) {
+  for (Tap& tap : query.taps) tap.cut = std::max(tap.cut, kDeepestCut);
+}
+
+bool HasLoan(AllocatedQuery query, const Training& training, const Network& network) {
+  const auto bits = [&](const program::Program& program) {
+    return static_cast<double>(RegisterBitsOf(WithoutSlots(program), network.config.limits));
+  };
+  const double held = bits(program::Together(std::exchange(query.long_tables, {})));
+  CutLoan(query);
+  std::vector<AllocatedQuery> alone = {std::move(query)};
+  return bits(BuildTables(Share(alone, training, network), network)) <=
+         (1 - kWorthRecalling) * held;
 }
 
 }  // namespace
@@ -175,6 +196,40 @@ bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level) {
          (level >= kFormerTablesLevel || bounds::Lookback(query.split) == 0);
 }
 
+bool RecallLoans(const std::map<size_t, AllocatedQuery>& grown, const Training& training,
+                 const Network& network, Allocation& plan) {
+  if (grown.empty()) return false;
+  const Seniority rank =
+      std::ranges::min(grown | std::views::values | std::views::transform(&AllocatedQuery::Rank));
+  std::vector<size_t> borrowers;
+  for (size_t i = 0; i < plan.queries.size(); ++i) {
+    const AllocatedQuery& query = plan.queries[i];
+    if (!query.long_tables.empty() && query.Rank() > rank &&
+        CanChangeTables(query, 0, plan.members.level) && HasLoan(query, training, network))
+      borrowers.push_back(i);
+  }
+  if (borrowers.empty()) return false;
+  std::ranges::stable_sort(borrowers, {}, [&](size_t i) { return plan.queries[i].Rank(); });
+  std::vector<AllocatedQuery> wanted = plan.queries;
+  for (const auto& [i, query] : grown) {
+    if (query.Rank() != rank || query.IsLate()) continue;
+    wanted[i] = query;
+    for (Tap& tap : wanted[i].taps)
+      KeepRegisters(std::max(SpareShare(tap.cut), tap.kept_spare), tap);
+  }
+  const Lender lender(Claim::kGrowth, plan, training, network);
+  const size_t spared = MostThatFit(borrowers.size(), [&](size_t count) {
+    std::vector<AllocatedQuery> renewed = wanted;
+    for (const size_t i : std::span(borrowers).subspan(count)) renewed[i].long_tables.clear();
+    return lender.CheckRoom(std::move(renewed)).ok();
+  });
+  for (const size_t i : std::span(borrowers).subspan(spared)) {
+    plan.queries[i].outgrown = true;
+    CutLoan(plan.queries[i]);
+  }
+  return spared < borrowers.size();
+}
+
 void RenewLongTables(Allocation& plan, const Training& training, const Network& network) {
   const auto is_due = [&](const AllocatedQuery& query) {
     return query.outgrown && CanChangeTables(query, plan.from, plan.members.level);
@@ -187,8 +242,11 @@ void RenewLongTables(Allocation& plan, const Training& training, const Network& 
     plan.queries[i].outgrown = false;
     plan.queries[i].revised_for = plan.from;
     AllocatedQuery& query = renewed.queries[i] = plan.queries[i];
+    const bool grows = !HasLoan(query, training, network);
     RetireTables(plan.from, query);
-    while (KeepLess(query)) continue;  // It has never had that room.
+    if (grows) {
+      while (KeepLess(query)) continue;  // It has never had that room.
+    }
   }
   if (Lender(Claim::kGrowth, plan, training, network).LayOut(renewed).ok())
     plan = std::move(renewed);

@@ -5,6 +5,8 @@
 // periods can give it others.
 #pragma once
 
+#include <map>
+
 #include "allocate/sharing.h"
 #include "allocate/spill_quotas.h"
 #include "split/split.h"
@@ -39,6 +41,12 @@ bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running);
 
 // Whether a plan from that window on, and at that protocol level, can give the query other tables.
 bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level);
+
+// A long table gives back what it was lent only when it is laid out anew. This has that done to as
+// few younger queries as it takes for the oldest of `grown` to be lent the same share of its new
+// wants. Those are by their places in the plan. Returns whether there were any.
+bool RecallLoans(const std::map<size_t, AllocatedQuery>& grown, const Training& training,
+                 const Network& network, Allocation& plan);
 
 // Lays out anew the outgrown queries whose tables the plan can change, if there is room for that.
 void RenewLongTables(Allocation& plan, const Training& training, const Network& network);

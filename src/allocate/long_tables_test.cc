@@ -82,5 +82,32 @@ TEST_F(LongTablesTest, AnOutgrownTableIsLaidOutAnewOnlyWhenAPeriodStarts) {
   EXPECT_GT(CellsOf(plan_.program.tables[0], plan_.program.views[0]), 2 * cells);
 }
 
+TEST_F(LongTablesTest, AnOlderQueryTakesBackWhatLongTablesWereLentWhenTheirPeriodEnds) {
+  Add("a", 100);
+  for (int i = 0; i < 20; ++i) Add(fmt::format("q{} every 1m", i), 100, 10 + i);
+  const uint64_t layout = LongLayout();
+  const uint64_t tap = plan_.queries[0].taps[0].id;
+  const Room kept = plan_.queries.back().taps[0].kept;
+  const auto cells_after_growth = [&](Window first, Window last) {
+    for (Window window = first; window <= last; ++window) {
+      planner_->Observe("a", 1, window,
+                        {.leaves = {{.tap = tap,
+                                     .measured = true,
+                                     .packets = 24'000'000,
+                                     .cell_volume = 24'000'000,
+                                     .busiest_packets = 16'000'000,
+                                     .busiest_entries_used = 999'999}}});
+      plan_ = planner_->Replan(plan_).value_or(plan_);
+    }
+    const auto view = std::ranges::find(plan_.program.views, tap, &program::View::tap);
+    return CellsOf(plan_.program.tables[view->table], *view);
+  };
+  const uint32_t in_mid_period = cells_after_growth(101, 119);
+  EXPECT_EQ(LongLayout(), layout);
+  Admit({}, 120);
+  EXPECT_GT(cells_after_growth(120, 125), in_mid_period * 5 / 4);
+  EXPECT_EQ(plan_.queries.back().taps[0].kept, kept);
+}
+
 }  // namespace
 }  // namespace needlepoint::allocate

@@ -7,6 +7,7 @@
 #include "allocate/budget.h"
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
+#include "allocate/long_tables.h"
 #include "allocate/reservations.h"
 #include "allocate/search.h"
 #include "allocate/trials.h"
@@ -135,6 +136,11 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   if (revisions.empty() && !new_roster && std::ranges::none_of(plan.queries, on_trial))
     return std::nullopt;
 
+  std::map<size_t, AllocatedQuery> grown;
+  for (const auto& [index, revision] : revisions) {
+    if (!surges && Slots(revision.query, &Tap::want) > Slots(plan.queries[index], &Tap::want))
+      grown[index] = revision.query;
+  }
   if (!revisions.empty()) revisions = Ration(std::move(revisions), surges, plan);
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
@@ -143,6 +149,7 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   changed |= DropFallbacks(plan, IsCalm(current, histories), network_);
   changed |= Rebalance(plan.queries, network_.config);
   changed |= LendFreeRoom(plan, training_, network_);
+  changed |= RecallLoans(grown, training_, network_, plan);
   if (!changed) return std::nullopt;
   const absl::Status laid_out = Lender(Claim::kGrowth, current, training_, network_).LayOut(plan);
   if (laid_out.ok()) {

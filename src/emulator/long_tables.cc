@@ -105,7 +105,7 @@ class PlaneWithLongTables final : public DataPlane {
     others_->Process(batch, worker);
     long_.Process(batch, worker);
   }
-  std::unique_ptr<Preview> Peek() override { return others_->Peek(); }
+  std::unique_ptr<Preview> Peek() override { return long_.Peek(others_->Peek()); }
   std::unique_ptr<Snapshot> Seal() override { return long_.Seal(others_->Seal()); }
 
  private:
@@ -227,6 +227,15 @@ void LongTables::Begin(Window window) {
 void LongTables::Process(const PacketBatch& batch, int worker) {
   if (!counts_) return;
   for (const auto& [layout, table] : running_) table->plane->Process(batch, worker);
+}
+
+// The others have a preview only if there is time to read the whole program twice.
+std::unique_ptr<Preview> LongTables::Peek(std::unique_ptr<Preview> others) {
+  for (const auto& [layout, table] : running_) {
+    if (!others || table->open != window_) continue;
+    if (const std::unique_ptr<Preview> own = table->plane->Peek()) others->Include(std::move(*own));
+  }
+  return others;
 }
 
 std::unique_ptr<Snapshot> LongTables::Seal(std::unique_ptr<Snapshot> others) {

@@ -34,7 +34,8 @@ class LongTables {
   void Prepare();
   void Begin(Window window);
   void Process(const PacketBatch& batch, int worker);
-  // Adds the tables whose periods end to the snapshot of the others.
+  // These add the tables whose periods end with this window to the reading of the others.
+  std::unique_ptr<Preview> Peek(std::unique_ptr<Preview> others);
   std::unique_ptr<Snapshot> Seal(std::unique_ptr<Snapshot> others);
 
   bool AnyRuns() const { return !running_.empty(); }

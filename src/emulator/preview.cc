@@ -184,18 +184,21 @@ std::optional<program::Section> Preview::Answer(const program::Ask& ask) const {
   std::vector<Candidate> found;
   for (uint32_t i = 0; i < ask.looks.size(); ++i) {
     const program::Look& look = ask.looks[i];
-    const auto view = layout_->views.find(look.view);
-    if (view == layout_->views.end()) continue;
-    const TableLayout& layout = layout_->tables[view->second->table];
+    const auto other = std::ranges::find_if(
+        others_, [&](const Preview& one) { return one.layout_->views.contains(look.view); });
+    const Preview& own = other != others_.end() ? *other : *this;
+    const auto view = own.layout_->views.find(look.view);
+    if (view == own.layout_->views.end()) continue;
+    const TableLayout& layout = own.layout_->tables[view->second->table];
     if (look.part >= look.parts || look.measure >= layout.measures) continue;
     const uint32_t table = view->second->table;
-    Search search(look, i, layout, tables_[table],
-                  last_.pins.empty() ? nullptr : last_.pins[table].get(), found);
-    const auto last = last_.pairs.find(view->second->tap);
+    Search search(look, i, layout, own.tables_[table],
+                  own.last_.pins.empty() ? nullptr : own.last_.pins[table].get(), found);
+    const auto last = own.last_.pairs.find(view->second->tap);
     if (!look.for_elements) {
       search.Run(*view->second,
-                 last != last_.pairs.end() ? std::optional(last->second) : std::nullopt);
-    } else if (last != last_.pairs.end() && layout.table.skip_entries > 0) {
+                 last != own.last_.pairs.end() ? std::optional(last->second) : std::nullopt);
+    } else if (last != own.last_.pairs.end() && layout.table.skip_entries > 0) {
       search.RunForElements(*view->second, last->second);
     }
   }

@@ -54,6 +54,9 @@ class Preview {
 
   const TablePreview& table(size_t index) const { return tables_[index]; }
 
+  // Takes in that of other tables.
+  void Include(Preview other) { others_.push_back(std::move(other)); }
+
   // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
   std::optional<program::Section> Answer(const program::Ask& ask) const;
 
@@ -61,6 +64,7 @@ class Preview {
   std::shared_ptr<const ProgramLayout> layout_;
   std::vector<TablePreview> tables_;
   LastWindow last_;
+  std::vector<Preview> others_;
 };
 
 }  // namespace needlepoint::emulator

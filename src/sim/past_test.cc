@@ -122,6 +122,31 @@ TEST_F(PastTest, ASuccessorReadsMoreRowsOfAWindowThanASmallPartOfItsShare) {
   EXPECT_EQ(result["rows"].size(), 2);
 }
 
+TEST_F(PastTest, KnownBugASuccessorIsExactAtOnceThoughThePastIsMoreThanItsShare) {
+  workload_.cluster.config.budget = 1'000;
+  for (uint32_t host = 1; host <= 50; ++host) Send(host, 0, 44);
+  Send(99, 41, 41);
+  Start(kNewcomers);
+  RunInto(41);
+  world_->Kill(Owner());
+  RunInto(44);
+  auto results = Results();
+  ASSERT_EQ(results[39]["status"], "exact");
+  EXPECT_EQ(results[41].value("suspects", results[41]["rows"]), Only("0.0.0.99"));
+  KNOWN_BUG(EXPECT_EQ(results[41]["status"], "exact"));
+}
+
+TEST_F(PastTest, AKeyThatIsHeavyInOneLongWindowIsPinnedInTheNext) {
+  workload_.cluster.config.limits.mirrors_per_second = 10;
+  workload_.cluster.config.levers.replan = false;
+  for (uint32_t host = 1; host <= 400; ++host) Send(host, 4, 11, 10);
+  Start("query q every 12s { packets | reduce n = count() by ip.dst | filter n > 100 }");
+  RunInto(13);
+  auto results = Results();
+  ASSERT_EQ(results[7]["status"], "degraded");
+  EXPECT_EQ(results[11]["status"], "exact");
+}
+
 TEST_F(PastTest, AnOwnerThatLostTheRaceForAWindowTakesTheWinnersRows) {
   Send(1, 0, 20);
   Send(2, 15, 15);

@@ -72,7 +72,7 @@ void LookAhead::Begin(Window window) {
   std::deque<bounds::SplitQuery> tops;
   std::vector<const bounds::SplitQuery*> queries;
   for (const plan::PlannedQuery& query : plan_->queries) {
-    if (query.split.period.IsLong()) continue;  // Its pins cannot change in mid-period.
+    if (query.split.period.LastOf(window) != window) continue;  // Pins change between periods.
     queries.push_back(bounds::LeafWithThreshold(query.split) != nullptr
                           ? &query.split
                           : &tops.emplace_back(AsWatched(query)));

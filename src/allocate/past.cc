@@ -12,9 +12,16 @@ namespace {
 
 constexpr uint32_t kInheritedPastLevel = 2;
 
+// One cell can turn a table's column of numbers into text, or back.
+void ForgetWhetherText(Type& type) {
+  if (type == Type::kText) type = Type::kNumber;
+}
+
 // Adds the columns that it reads to `read`.
 void ForgetTableRows(query::Expr& expr, std::set<std::string>& read) {
   expr.table = {};
+  ForgetWhetherText(expr.type);
+  if (expr.op == query::Op::kLookup) expr.literals.pop_back();  // It goes by the type.
   if (expr.op == query::Op::kColumn) read.insert(expr.column);
   for (query::Expr& arg : expr.args) ForgetTableRows(arg, read);
 }
@@ -36,8 +43,7 @@ std::vector<query::Step> WithoutTables(std::vector<query::Step> steps, std::set<
   return steps;
 }
 
-// A hash of what the query's kept rows mean, and of how they are stored but for their columns'
-// order.
+// A hash of what the query's kept rows mean, and of all that fetch::KeptOrder cannot convert.
 std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   auto compiled = query::CompileStored({query.name, query.text});
   if (!compiled.ok()) return std::nullopt;
@@ -48,6 +54,7 @@ std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
     if (step.kind != query::StepKind::kEarlier) continue;
     query::Step sorted = step;
     std::ranges::sort(sorted.columns, {}, &query::Column::name);
+    for (query::Column& column : sorted.columns) ForgetWhetherText(column.type);
     hash = wire::Fingerprint(hash, sorted);
     for (const query::Column& column : step.columns) kept.insert(column.name);
     // Several lists are numbered in the order of their use, which any other step can change.

@@ -1,5 +1,7 @@
 #include "fetch/kept_order.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 namespace needlepoint::fetch {
@@ -29,6 +31,21 @@ void Rearrange(const bounds::ColumnSet& places, List& list) {
   list = std::move(arranged);
 }
 
+// A text that is no number matches nothing in a column of numbers, as an absent value does.
+void ConvertCell(Type type, bounds::Bound& cell) {
+  if (!cell.MayBePresent() || cell.IsNumber() == (type == Type::kNumber)) return;
+  bounds::Bound converted;
+  if (!cell.IsSingle()) {
+    converted = bounds::Bound::Any(type);
+  } else if (cell.IsNumber()) {
+    converted = bounds::Bound::Of(std::to_string(cell.low()));
+  } else if (int64_t number = 0; cell.IsText() && absl::SimpleAtoi(cell.text(), &number) &&
+                                 std::to_string(number) == cell.text()) {
+    converted = bounds::Bound::Of(number);
+  }
+  cell = converted.OrAbsent(cell.MayBeAbsent());
+}
+
 }  // namespace
 
 std::vector<std::string> KeptColumns(const bounds::SplitQuery& query) {
@@ -39,6 +56,9 @@ std::vector<std::string> KeptColumns(const bounds::SplitQuery& query) {
 }
 
 KeptOrder::KeptOrder(const bounds::SplitQuery& query, std::span<const std::string> stored) {
+  for (const query::Step& step : query.steps) {
+    if (step.kind == query::StepKind::kEarlier) own_[step.limit] = step.columns;
+  }
   for (const auto& [list, own] : ColumnsByList(query)) {
     if (stored.size() < own.size()) return;
     const auto names = std::exchange(stored, stored.subspan(own.size())).first(own.size());
@@ -67,11 +87,14 @@ KeptWindow KeptOrder::Stored(KeptWindow kept) const {
 }
 
 Earlier KeptOrder::Own(Earlier earlier) const {
-  for (const auto& [list, places] : in_stored_) {
-    for (auto* lists : {&earlier.rows, &earlier.known}) {
-      if (list >= lists->size()) continue;
-      Rearrange(places, (*lists)[list].columns);
-      for (bounds::Row& row : (*lists)[list].rows) Rearrange(places, row.cells);
+  for (auto* lists : {&earlier.rows, &earlier.known}) {
+    for (size_t list = 0; list < lists->size(); ++list) {
+      const std::vector<query::Column>& columns = (*lists)[list].columns = own_.at(list);
+      const auto places = in_stored_.find(list);
+      for (bounds::Row& row : (*lists)[list].rows) {
+        if (places != in_stored_.end()) Rearrange(places->second, row.cells);
+        for (size_t i = 0; i < columns.size(); ++i) ConvertCell(columns[i].type, row.cells[i]);
+      }
     }
   }
   return earlier;

@@ -16,9 +16,11 @@ class KeptOrder {
   // Only for KeptRows: its other steps do not fit that order.
   bounds::SplitQuery Stored(bounds::SplitQuery query) const;
   KeptWindow Stored(KeptWindow kept) const;
+  // A column of numbers may also have become one of text, or the reverse.
   Earlier Own(Earlier earlier) const;
 
  private:
+  std::map<size_t, std::vector<query::Column>> own_;  // By list.
   // By list, for those that differ: each column's place in the other order.
   std::map<size_t, bounds::ColumnSet> in_own_;
   std::map<size_t, bounds::ColumnSet> in_stored_;

@@ -158,6 +158,27 @@ absl::Status RewindReaders(const Dated& dated, Window present, Window owed, Oper
   return absl::OkStatus();
 }
 
+// A past begins no later than the versions that share it.
+void RewindPast(const std::vector<allocate::AllocatedQuery>& rewound,
+                allocate::AllocatedQuery& query) {
+  if (!query.past) return;
+  plan::Past& past = *query.past;
+  for (const allocate::AllocatedQuery& other : rewound) {
+    if (other.name == query.name &&
+        (other.past ? other.past->version : other.version) == past.version)
+      past.first_window = std::min(past.first_window, other.first_window);
+  }
+}
+
+void RewindFormerTables(Window present, allocate::AllocatedQuery& query) {
+  if (!query.former_tables) return;
+  std::vector<plan::FormerTables>& former = *query.former_tables;
+  const auto open = std::ranges::lower_bound(former, present, {}, &plan::FormerTables::last);
+  if (open == former.end()) return;
+  open->last = present;
+  former.erase(open + 1, former.end());
+}
+
 // Whatever was to start or end after `present` does so with the next window.
 allocate::Allocation RewindPlan(allocate::Allocation plan, Window present) {
   const auto is_void = [present](Window& first, Window& last) {
@@ -180,6 +201,8 @@ allocate::Allocation RewindPlan(allocate::Allocation plan, Window present) {
   }
   for (allocate::AllocatedQuery& query : plan.queries) {
     query.revised_for = std::min(query.revised_for, present);
+    RewindPast(plan.queries, query);
+    RewindFormerTables(present, query);
   }
   return plan;
 }

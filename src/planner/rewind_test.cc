@@ -139,6 +139,25 @@ TEST_F(RewindTest, AQueryThatWasEditedInTheFutureOwesEveryWindowSinceItsLastResu
   EXPECT_EQ(control::FindQuery(plan, "added")->first_window, present + 1);
 }
 
+TEST_F(RewindTest, APastAndFormerTablesOfTheFutureAreTakenBackToo) {
+  Start();
+  BootAll(kLeap);
+  Add("q");
+  const Window present = Now();
+  control::Snapshot latest = *Latest();
+  allocate::Allocation edited = *latest.plan;
+  edited.queries.at(0).past = {1, present + kLeap - 10};
+  edited.queries.at(0).former_tables = {{{present - 5}, {present + 5}, {present + kLeap - 1}}};
+  latest.plan = std::make_shared<const allocate::Allocation>(edited);
+
+  ASSERT_TRUE(Apply(Rewind(Read(), latest, present, ++seeds_).value()));
+  RewindTo(present);
+  const allocate::AllocatedQuery query = Latest()->plan->queries.at(0);
+  EXPECT_EQ(query.past.value().first_window, present + 1);
+  EXPECT_EQ(query.former_tables.value().size(), 2);
+  EXPECT_EQ(query.former_tables.value().back().last, present);
+}
+
 TEST_F(RewindTest, AnAlertOfTheFutureLastsFromItsFirstTrueWindow) {
   Start();
   Add("q");

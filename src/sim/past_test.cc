@@ -302,6 +302,32 @@ TEST_F(PastTest, ThePastOutlastsAnyOrderOfItsTablesColumns) {
   }
 }
 
+TEST_F(PastTest, ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText) {
+  const auto version = [](const std::string& row) {
+    return query::CompileWithTable(
+        "let x = packets | left lookup t on ip.dst | reduce n = count() by customer | filter n > 1;"
+        "let usual = earlier(x, 1h, 3s) | reduce all = sum(n) by customer;"
+        "x | left join usual on customer",
+        "prefix,customer\n0.0.0.0/8,1001\n" + row);
+  };
+  Send(1, 0, 16);
+  workload_.level = 2;
+  Start({version("")});
+  Window now = 1;
+  for (const char* row : {"10.0.0.0/8,0420\n", ""}) {
+    RunInto(now += 4);
+    Submit({.changes = {{"q", version(row)}}});
+  }
+  RunInto(16);
+  auto results = Results();
+  ASSERT_EQ(results[9]["rows"][0]["customer"], "1001");
+  ASSERT_EQ(results[14]["rows"][0]["customer"], 1001);
+  for (Window w = 1; w <= 14; ++w) {
+    EXPECT_EQ(results[w]["status"], "exact");
+    EXPECT_EQ(results[w]["rows"][0]["all"], 3 * w);
+  }
+}
+
 TEST_F(PastTest, AScheduledVersionCountsNoPacketBeforeItsWindow) {
   Start("query q every 12s { packets | reduce n = count() }");
   Submit({.changes = {{"q", query::CompileText("query q every 12s { packets | reduce m = count() }")

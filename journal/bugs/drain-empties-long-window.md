@@ -10,6 +10,6 @@
 
 **Cost.** If the switch stops before the open window closes, that result is degraded.
 
-**Test.** `LongMembersTest.ADrainLeavesASwitchOutOfTheWindowsThatItCoversWholly` and `ADrainDoesNotHideThatEarlierCountsAreLost`.
+**Test.** `LongMembersTest.ASwitchCountsUntilItIsDrained` and `ADrainDoesNotHideThatEarlierCountsAreLost`. Both failed when a drain at the close left the switch out of the whole window again.
 
 This fix [counted the drained time too](failover-doubles-long-window.md), and that entry has the rule and the tests that replaced it.

@@ -8,4 +8,4 @@
 
 **Fix.** The same holds for a switch that joins or leaves. The result names all such switches in `cut_short`, but only if too few packets can make a row of its query, and their rows start no alert. Muting every row of a partly drained switch would have been simpler, but would hide a flood there for up to an hour after an undrain.
 
-**Test.** `LongMembersTest.ASwitchIsCutShortWhereTooFewPacketsCanMakeARow` and `AlertRulesTest.ARowThatIsCutShortStartsNoAlertAndEndsNone`.
+**Test.** `LongMembersTest.ASwitchIsCutShortWhereTooFewPacketsCanMakeARow` and `AlertRulesTest.ARowThatIsCutShortStartsNoAlertAndEndsNone`. Both failed when we undid the fix.

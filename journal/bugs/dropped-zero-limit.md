@@ -8,4 +8,4 @@
 
 **Fix.** A dropped column that was looked up is narrowed to the table's rows that agree with the suspect, by the table's key or by its other columns.
 
-**Test.** `PastTest.ALimitOfZeroMutesOnlyItsOwnKeysThoughItIsGroupedByAndDropped`.
+**Test.** `PastTest.ALimitOfZeroMutesOnlyItsOwnKeysThoughItIsGroupedByAndDropped`. It failed when we undid the fix.

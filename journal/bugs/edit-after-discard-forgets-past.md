@@ -8,4 +8,4 @@
 
 **Fix.** Both are taken back with the plan's other dates.
 
-**Test.** `RewindTest.APastAndFormerTablesOfTheFutureAreTakenBackToo`.
+**Test.** `RewindTest.APastAndFormerTablesOfTheFutureAreTakenBackToo`. It failed when we undid the fix.

@@ -12,4 +12,4 @@ That also ends a second find, in which an old planner forgot a removed switch's 
 
 **Cost.** A switch that hears late of its drain is missing from that long window.
 
-**Tests.** `AFailoverToADrainedSwitchCountsEachWindowOnce`, `ASwitchCountsUntilItIsDrained` and `ASwitchThatWasDownOnlyWhileDrainedLacksNothing` failed before. `InAnUpgradeADrainAtTheCloseDecidesAndASwitchThatLeftIsMissing` was written with the fix.
+**Tests.** `AFailoverToADrainedSwitchCountsEachWindowOnce`, `ASwitchCountsUntilItIsDrained` and `ASwitchThatWasDownOnlyWhileDrainedLacksNothing` failed before. `InAnUpgradeADrainAtTheCloseDecidesAndASwitchThatLeftIsMissing` was written with the fix. It failed when stream nodes took level 1 for level 2.

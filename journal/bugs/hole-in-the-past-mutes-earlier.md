@@ -8,4 +8,4 @@
 
 **Fix.** Any doubt in the past gets it. The past is given as bounds, which decide rows, and as its certain rows alone, which decide suspects. The stored records are unchanged.
 
-**Test.** `PastTest.ANewcomerIsSuspectedAfterALongStop` and `ANewcomerIsSuspectedAfterAWindowWithTooManyRows`. The property test's outage trials now have `earlier` and lose a window's rows, and with room to spare every row on what is known must be a row or a suspect.
+**Test.** `PastTest.ANewcomerIsSuspectedAfterALongStop` and `ANewcomerIsSuspectedAfterAWindowWithTooManyRows`. The property test's outage trials now have `earlier` and lose a window's rows, and with room to spare every row on what is known must be a row or a suspect. `DeadSwitch.EachRowOfTheOthersIsARowOrASuspectWhileNodesFail` and the two `ANewcomerIsSuspectedAfter` tests failed when we took the known past away from the suspects.

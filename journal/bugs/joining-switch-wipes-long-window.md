@@ -8,4 +8,4 @@
 
 **Fix.** The planner edits the list in the table that the query has, and keeps its views' ids. A switch settles those tests for itself before it compares two tables, so it counts on. Keeping the old list until the period ends was the tester's idea, but the newcomer would count by the wrong list if that later plan came late.
 
-**Test.** `LongMembersTest.ASwitchThatJoinsAFilterCostsTheOthersNoCounts`.
+**Test.** `LongMembersTest.ASwitchThatJoinsAFilterCostsTheOthersNoCounts`. It failed when we undid the fix.

@@ -10,7 +10,7 @@
 
 **Fix.** When an older query grows, the planner marks as few younger long queries as it takes, and they give back their loans at the end of their period. Our first try did that only for the older query's guarantee, which already fitted, and so changed nothing. The second also cut the long queries' own guarantees. A newcomer still cannot take such a loan, as it needs its room at once.
 
-**Test.** `LongTablesTest.AnOlderQueryTakesBackWhatLongTablesWereLentWhenTheirPeriodEnds`.
+**Test.** `LongTablesTest.AnOlderQueryTakesBackWhatLongTablesWereLentWhenTheirPeriodEnds`. It failed when we undid the fix.
 
 ## Pins came a period late
 
@@ -20,7 +20,7 @@
 
 **Fix.** The preview of a period's last window includes them. The limit on register reads already allowed for that.
 
-**Test.** `PastTest.AKeyThatIsHeavyInOneLongWindowIsPinnedInTheNext`.
+**Test.** `PastTest.AKeyThatIsHeavyInOneLongWindowIsPinnedInTheNext`. It failed when we undid the fix.
 
 ## Still open: a successor must read the whole past
 

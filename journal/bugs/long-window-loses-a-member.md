@@ -10,4 +10,4 @@
 
 **Left open.** A switch whose site changes starts anew under another id, and loses what it had counted.
 
-**Test.** `LongMembersTest.ASwitchCountsUntilItLeaves`, `ASwitchCountsInEachOfItsTerms` and `ASwitchThatMovesCountsOnce`. `ASwitchThatHearsLateOfItsRemovalIsMissing` guards the hash.
+**Test.** `LongMembersTest.ASwitchCountsUntilItLeaves`, `ASwitchCountsInEachOfItsTerms` and `ASwitchThatMovesCountsOnce`. `ASwitchThatHearsLateOfItsRemovalIsMissing` guards the hash. The first three failed when stream nodes asked for the whole period again. The last failed when neither they nor the switches hashed the absences.

@@ -8,4 +8,4 @@
 
 **Fix.** The past is kept, and the stream node converts its cells to the present version's types. A number becomes its plain digits, so one that the file writes as `12000.0` is another key once the column is text, as it is in results.
 
-**Test.** `PastTest.ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText`.
+**Test.** `PastTest.ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText`. It failed when we undid the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The planners publish a plan once the last long window that reads a removed switch has closed. The switch exits when all earlier plans are deleted, which they are only after their results are committed. Waiting until it has been asked would have needed no plan, but a switch that was drained first is never asked.
 
-**Test.** `test_a_removed_switch_stays_until_its_long_window_is_read`.
+**Test.** `test_a_removed_switch_stays_until_its_long_window_is_read`. It failed before.

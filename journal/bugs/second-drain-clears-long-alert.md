@@ -8,4 +8,4 @@
 
 **Fix.** A drain dates from the end of the last window in which its switch counted at all. The date moves only after that window is judged, so an alert that began and ended behind one drain still clears in the window of the undrain.
 
-**Test.** `AlertRulesTest.ADrainDatesFromTheLastWindowInWhichItsSwitchCounted`.
+**Test.** `AlertRulesTest.ADrainDatesFromTheLastWindowInWhichItsSwitchCounted`. It failed when we undid the fix.

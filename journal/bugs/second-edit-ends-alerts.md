@@ -10,4 +10,4 @@
 
 **Not bugs.** The recorder also objected to some alerts' `last_window`, and to rows without an alert. All were of a query for silent switches. Its checker did not know that a missing switch's row of zeros is suspected, or that a drained switch's row raises no alert.
 
-**Test.** `AlerterTest.AnAlertOutlastsALongVersionThatIsGoneWhenItsResultIsRead`.
+**Test.** `AlerterTest.AnAlertOutlastsALongVersionThatIsGoneWhenItsResultIsRead`. It failed when we undid the fix.

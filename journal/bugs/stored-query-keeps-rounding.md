@@ -8,4 +8,4 @@
 
 **Fix.** The meaning also says whether the query computes with a fraction, so the two roundings count as two queries. At protocol level 2 the leading planner gives such a query a new version. That waits for the level because a new version has no past below it, and an older planner could undo it. A query with a scheduled change is left to the next planner that leads.
 
-**Test.** `Refit.AQueryThatWasPlannedWithEarlyRoundingGetsOneNewVersion`.
+**Test.** `Refit.AQueryThatWasPlannedWithEarlyRoundingGetsOneNewVersion`. It failed when we undid the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** It takes only the looked-up columns that a step reads, or that are kept.
 
-**Test.** `PastTest.ThePastOutlastsEditsOfATablesUnusedColumns`.
+**Test.** `PastTest.ThePastOutlastsEditsOfATablesUnusedColumns`. It failed when we undid the fix.

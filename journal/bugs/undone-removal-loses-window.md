@@ -8,4 +8,4 @@
 
 **Fix.** A version keeps its tables until its removal is due. An addition that is admitted by then lets it run until the new version takes over.
 
-**Test.** `PastTest.ARemovalThatIsCalledOffCostsNoResultAndEndsNoAlert`. `ARefusedVersionCallsOffNoRemoval` guards the other case.
+**Test.** `PastTest.ARemovalThatIsCalledOffCostsNoResultAndEndsNoAlert`. `ARefusedVersionCallsOffNoRemoval` guards the other case. The first failed when no addition lifted a removal, and the second when a refused one did.

@@ -215,6 +215,11 @@ class LongWindowsTest(ClusterTestCase):
         answer = self.succeed("drain", "switch-1")
         first, until = map(int, re.findall(r"window (\d+)", answer))
         self.assertEqual(until, (first - 1) // 48 * 48 + 47)
+        self.succeed("undrain", "switch-1")
+        before = "query before every 24s { let x = packets | reduce n = count(); previous(x) }"
+        self.succeed("query", "add", self.write("before.npq", before))
+        first, until = map(int, re.findall(r"window (\d+)", self.succeed("drain", "switch-1")))
+        self.assertEqual(until, (first - 1) // 48 * 48 + 47 + 48)
 
     def test_a_change_of_site_keeps_the_counts_of_the_open_long_window(self):
         self.up_at_the_start_of_a_long_window()

@@ -243,6 +243,7 @@ Json Views::Summary(const AllocatedQuery& query) const {
                {"first_window", query.first_window},
                {"last_window", query.last_window == kNever ? Json() : Json(query.last_window)},
                {"seconds", ToSeconds(query.split.period.windows * config().window_length)},
+               {"lookback", bounds::Lookback(query.split)},
                {"coarse", query.IsCoarse()},
                {"owner", query.owner},
                {"reserved_tuples", query.reservation},

@@ -13,20 +13,25 @@ struct DrainOptions {
   api::ChangeRequest request;
 };
 
-absl::StatusOr<std::vector<Period>> PeriodsOfQueries(api::Client& client) {
+// Each query's period, and how many earlier ones it reads.
+using Reaches = std::vector<std::pair<Period, int64_t>>;
+
+absl::StatusOr<Reaches> ReachesOfQueries(api::Client& client) {
   NP_ASSIGN_OR_RETURN(const api::Json status, client.Get({"status"}));
   NP_ASSIGN_OR_RETURN(const api::Json list, client.Get({"queries"}));
   const double window = status.at("window_seconds");
-  std::vector<Period> periods;
-  for (const api::Json& query : list.at("queries"))
-    periods.push_back({std::llround(query.value("seconds", window) / window)});
-  return periods;
+  Reaches reaches;
+  for (const api::Json& query : list.at("queries")) {
+    reaches.emplace_back(Period{std::llround(query.value("seconds", window) / window)},
+                         query.value("lookback", 0));
+  }
+  return reaches;
 }
 
 absl::Status Drain(const DrainOptions& options) {
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   // First, so that no failure can follow the change.
-  NP_ASSIGN_OR_RETURN(const std::vector<Period> periods, PeriodsOfQueries(*client));
+  NP_ASSIGN_OR_RETURN(const Reaches reaches, ReachesOfQueries(*client));
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(options.request));
   const auto& [drain, undrain] = std::tie(options.request.drain, options.request.undrain);
   if (options.remote.json) {
@@ -38,7 +43,8 @@ absl::Status Drain(const DrainOptions& options) {
         fmt::format("{}: in service from window {}\n", absl::StrJoin(undrain, ", "), answer.from));
   }
   Window needed = answer.from - 1;
-  for (const Period period : periods) needed = std::max(needed, period.LastOf(answer.from - 1));
+  for (const auto& [period, lookback] : reaches)
+    needed = std::max(needed, period.LastOf(answer.from - 1) + lookback * period.windows);
   return Print(
       fmt::format("{}: drained from window {}; keep it running until window {} has its results\n",
                   absl::StrJoin(drain, ", "), answer.from, needed));

@@ -47,21 +47,6 @@ bool HasRowsWithoutPackets(const control::Snapshot& latest, const std::string& n
          std::ranges::count(query->split.steps, query::StepKind::kRows, &query::Step::kind) > 0;
 }
 
-// A switch that moves goes on under another id, and so is not removed.
-Window LastRemoval(const plan::Members& members, Window until) {
-  Window last = 0;
-  for (size_t id = 0; id < members.switches.size(); ++id) {
-    for (const plan::Member::Term& term : members.switches[id].terms) {
-      if (term.last >= until || term.last < last) continue;
-      const auto serves = [&](uint32_t other) { return members.switches[other].Serves(until); };
-      if (std::ranges::none_of(members.SwitchesNamed(members.topology.switches[id].name, until),
-                               serves))
-        last = term.last + 1;
-    }
-  }
-  return last;
-}
-
 void SkipDeleted(Position& at, Window floor) {
   if (at.Oldest() >= floor) return;
   spdlog::error("alerts skip windows {} to {}, as the store needed their room", at.Oldest(),
@@ -287,7 +272,7 @@ Circumstances Alerter::CircumstancesOf(const Record& record) const {
       .token_labels = token_labels_};
   const control::SharedSnapshot& latest = latest_.Cached();
   if (!latest) return circumstances;
-  circumstances.last_removal = LastRemoval(latest->plan->members, record.window);
+  circumstances.last_removal = plan::LastRemoval(latest->plan->members, record.window);
   const auto& first_versions = latest->catalog.first_versions;
   if (first_versions.contains(record.query))
     circumstances.first_version = first_versions.at(record.query);

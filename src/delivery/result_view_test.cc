@@ -66,8 +66,18 @@ TEST(WhyTest, FindsATextWithCommasInAnyColumn) {
     EXPECT_EQ(Ask(result, typed), "present") << typed;
   }
   EXPECT_EQ(Ask(result, "a,c.example,192.0.2.1"), "absent");
-  EXPECT_EQ(Ask(result, "a,b.example"), "error");
+  EXPECT_EQ(Ask(result, "a,b.example"), "present");
+  EXPECT_EQ(Ask(result, "a,192.0.2"), "error");
   EXPECT_EQ(Ask(result, std::string(10'000, ',') + "192.0.2.1"), "error");
+}
+
+TEST(WhyTest, FindsATextWithACommaThoughItLooksLikeAWholeKey) {
+  const query::Result result{.columns = {{"customer", Type::kText}, {"site", Type::kText}},
+                             .rows = {{"Acme, Inc.", "ams"}, {"Globex", "lon"}}};
+  for (const std::string typed :
+       {"Acme, Inc.", "customer=Acme, Inc.", "Acme, Inc.,ams", "Globex, lon"})
+    EXPECT_EQ(Ask(result, typed), "present") << typed;
+  EXPECT_EQ(Ask(result, "Globex, ams"), "absent");
 }
 
 TEST(WhyTest, RefusesWhatARenamedColumnCannotHold) {

@@ -173,6 +173,21 @@ absl::StatusOr<std::vector<Json>> PartialReadings(const std::vector<query::Colum
   return keys;
 }
 
+// Escapes each comma that can be inside a text, as what follows it is nothing but a text.
+std::string JoinTexts(const std::vector<query::Column>& columns, const std::string& text) {
+  std::vector<query::Column> others = columns;
+  std::erase_if(others, [](const query::Column& column) { return column.type == Type::kText; });
+  std::string joined;
+  bool after_text = false;
+  for (const std::string& part : std::vector<std::string>(absl::StrSplit(text, ','))) {
+    const bool is_text = PlacesOf(others, part).empty() && !PlacesOf(columns, part).empty();
+    const bool goes_on =
+        std::exchange(after_text, is_text) && is_text && part.find('=') == part.npos;
+    joined += (goes_on ? R"(\x2c)" : ",") + part;
+  }
+  return joined.substr(1);
+}
+
 }  // namespace
 
 absl::Status CheckSizeOfKey(const std::string& text) {
@@ -208,6 +223,10 @@ absl::StatusOr<std::vector<Json>> ReadingsOfKey(const std::vector<query::Column>
   }
   if (reader.TooMany()) {
     return BadInput(R"(the key can be read in too many ways: write a comma in a text as \x2c)");
+  }
+  if (const std::string joined = JoinTexts(columns, text); joined != text) {
+    std::ranges::move(PartialReadings(columns, joined).value_or(std::vector<Json>()),
+                      std::back_inserter(reader.readings));
   }
   if (!reader.readings.empty()) return std::move(reader.readings);
   NP_RETURN_IF_ERROR(reader.misfit);

@@ -21,7 +21,7 @@ absl::Status CheckKeyOfAnyQuery(const std::string& text);
 
 // Every key that the text can mean, at least one, with its values spelled as a result's are. In a
 // text column, a comma, a backslash, `name=` or a space at either end may be a part of the value.
-// A text that is no whole key gives keys that lack columns.
+// A text that is no whole key gives keys that lack columns. Those come last.
 absl::StatusOr<std::vector<nlohmann::ordered_json>> ReadingsOfKey(
     const std::vector<query::Column>& columns, const std::string& text);
 

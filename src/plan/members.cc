@@ -87,6 +87,21 @@ bool Members::WasSitedByRequest(uint32_t id) const {
   return true;
 }
 
+Window LastRemoval(const Members& members, Window until) {
+  Window last = 0;
+  for (size_t id = 0; id < members.switches.size(); ++id) {
+    for (const Member::Term& term : members.switches[id].terms) {
+      if (term.last >= until || term.last < last) continue;
+      const Window next = term.last + 1;
+      const auto serves = [&](uint32_t other) { return members.switches[other].Serves(next); };
+      if (std::ranges::none_of(members.SwitchesNamed(members.topology.switches[id].name, next),
+                               serves))
+        last = next;
+    }
+  }
+  return last;
+}
+
 bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site) {
   return std::ranges::any_of(topology.switches, [&](const Topology::Switch& entry) {
     return entry.name == name && topology.sites[entry.site] == site;

@@ -1,4 +1,5 @@
 // What a long window counts when switches join, leave or are drained in the middle of it.
+#include "base/known_bug.h"
 #include "sim/test_past.h"
 
 namespace needlepoint::sim {
@@ -65,6 +66,8 @@ TEST_F(LongMembersTest, ASwitchCountsInEachOfItsTerms) {
   Add("s3");
   RunInto(21);
   ASSERT_GT(ShortCounts(0, 9), 33);
+  const plan::Members& members = Planner().latest().Cached()->plan->members;
+  EXPECT_GT(plan::LastRemoval(members, kFirstWindow + 9), kFirstWindow + 3);
   ExpectFirstWindowIsExactly(ShortCounts(0, 9));
 }
 
@@ -74,6 +77,23 @@ TEST_F(LongMembersTest, ASwitchThatMovesCountsOnce) {
   Add("s0");
   RunInto(21);
   ExpectFirstWindowIsExactly(30);
+  EXPECT_EQ(plan::LastRemoval(Planner().latest().Cached()->plan->members, kFirstWindow + 9), 0);
+}
+
+TEST_F(LongMembersTest, KnownBugASwitchThatWasCutOffWhileDrainedKeepsItsOtherWindows) {
+  Start(kCounts);
+  RunInto(2);
+  for (const Role role : {Role::kPlanner, Role::kStream}) {
+    for (const NodeId node : world_->Nodes(role))
+      world_->conditions().cuts.insert({node, {Role::kSwitch, 0}});
+  }
+  Submit({.drain = {"s0"}});
+  RunInto(6);
+  world_->conditions().cuts.clear();
+  Submit({.undrain = {"s0"}});
+  RunInto(11);
+  ASSERT_GE(Count("q", 9), 20);
+  KNOWN_BUG(EXPECT_EQ(Count("q", 9), ShortCounts(0, 9)));
 }
 
 TEST_F(LongMembersTest, ASwitchThatHearsLateOfItsRemovalIsMissing) {

@@ -22,12 +22,18 @@ void SwitchNode::ShareFocus(std::function<void(const protocol::Committed&)> shar
   for (const protocol::Committed& waiting : focus_) share_focus_(waiting);
 }
 
+Window SwitchNode::FirstCounted(Period period) const {
+  Window first = cluster_.timeline.AtOrAfter(period.FirstOf(window_));
+  while (first < window_ && !running_.in_service.Serves(first)) ++first;
+  return first;
+}
+
 std::optional<Offer> SwitchNode::DescribeOpenWindow() const {
   const Nanos hundredth = cluster_.config.window_length / 100;
   if (!open_ || open_->read_until < StartOf(window_) + kOfferFrom * hundredth) return std::nullopt;
   Offer offer{window_, running_.plan_from};
   for (const Window windows : running_.periods) {
-    const Window first = cluster_.timeline.AtOrAfter(Period{windows}.FirstOf(window_));
+    const Window first = FirstCounted({windows});
     const auto carried = carried_over_.find(windows);
     offer.spans.push_back(
         {windows, carried == carried_over_.end() ? 0 : carried->second,

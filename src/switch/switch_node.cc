@@ -302,6 +302,7 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
     } else if (changes) {
       installed_ = {offered_->from, program::ReadTime(offered_->program, cluster_.config.limits)};
       installed_.self = MemberOf(offered_->members, index_);
+      installed_.in_service = plan::InService(offered_->drains, offered_->members, index_);
       for (const program::Table& table : offered_->program.tables)
         installed_.periods.insert(table.period.windows);
     }
@@ -329,7 +330,7 @@ void SwitchNode::Run(Nanos until) {
     open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
     awaits_packets_ = slice.awaits_packets;
     for (const Window windows : running_.periods) {
-      if (Period{windows}.FirstOf(window_) == window_) carried_over_[windows] = slice.carried_over;
+      if (FirstCounted({windows}) == window_) carried_over_[windows] = slice.carried_over;
     }
     until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
   });

@@ -87,6 +87,7 @@ class SwitchNode : public runtime::Node {
     Nanos read_time = 0;
     std::set<Window> periods = {1};
     plan::Member self;
+    plan::Member in_service;
   };
 
   // Each of these ends by calling Step, at once or later.
@@ -113,6 +114,8 @@ class SwitchNode : public runtime::Node {
   void MarkLongTables(const emulator::Snapshot& sealed, bool whole) const;
   std::vector<program::Focus> TakeFocus(Window window);
   std::optional<Offer> DescribeOpenWindow() const;
+  // The first window that tables count in their open period, or the open window if they have none.
+  Window FirstCounted(Period period) const;
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
   Nanos PreviewTime() const;

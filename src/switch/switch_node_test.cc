@@ -4,6 +4,7 @@
 
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
+#include "program/periods.h"
 #include "runtime/virtual_time.h"
 #include "store/memory_store.h"
 #include "store/plan_relay.h"
@@ -353,12 +354,16 @@ TEST_F(RunningSwitchTest, AppliesFocusOnlyFromItsWindow) {
 // A second node starts in window 2.
 class HandoverTest : public LongTableSwitchTest {
  protected:
-  explicit HandoverTest(bool with_long_table = false) {
+  explicit HandoverTest(bool with_long_table = false, bool starts_next = true) {
     with_long_table ? PublishLong(0) : Publish(0);
     Start();
     RunTo(0.5);
     Tell(protocol::Committed{kFirst + 1, {{.tap = 0, .pins = {{kHost}}}}, kFirst});
     RunTo(2.5);
+    if (starts_next) StartNext();
+  }
+
+  void StartNext() {
     next_.emplace(cluster_, 0, environment_, plans_, Open(next_faults_));
     node_->ShareFocus(std::bind_front(&SwitchNode::AddFocus, &*next_));
     next_->Start();
@@ -408,6 +413,22 @@ TEST_F(LongHandoverTest, WaitsForAPeriodThatTheNewNodeHasWholeUnlessItIsHurried)
   EXPECT_EQ(HandOver(5.5), 8);
   RunTo(12.01);
   EXPECT_EQ(Counted(7) + Counted(11), "C4C4");
+}
+
+class LateHandoverTest : public HandoverTest {
+ protected:
+  LateHandoverTest() : HandoverTest(true, /*starts_next=*/false) {}
+};
+
+TEST_F(LateHandoverTest, WaitsForAPeriodWhoseOnlyLossCameWhileTheSwitchWasOutOfService) {
+  members_.switches[0].terms = {{0, kFirst + 3}, {kFirst + 5}};
+  PublishLong(4);
+  RunTo(4.1);
+  faults_.lost = 1;
+  RunTo(5.5);
+  StartNext();
+  EXPECT_EQ(HandOver(5.5), 8);
+  EXPECT_EQ(Read(7, program::MarkOfAbsence(kFirst + 4)).state, State::kComplete);
 }
 
 TEST_F(HandoverTest, WaitsForAWindowInWhichTheNewNodeLostNothing) {

@@ -1,6 +1,6 @@
 # The paced pool refuses a burst, and a smaller count as a flood begins
 
-**Open.** It costs exactness, and no bound.
+**Partly fixed.** It costs exactness, and no bound.
 
 **Found by** testing the manual's claim that a flood takes no spills from a region that wants fewer. The [pool](../spill-ranks.md) had 600,000 spills for 3 s, all claims had one worth, and the count had the quota that a plan gives.
 
@@ -16,6 +16,12 @@
 **Cause.** A rank goes by what a claim has just wanted. A flood begins with the best ranks, so it empties the bucket, and the quota lasts for less than the bucket takes to fill again.
 A burst soon has a poor rank, so it gets under half of a bucket that holds a sixteenth of the pool. The pool without a pace let a region take its whole draw at once.
 
-**Not tried.** A deeper bucket, or a larger quota for the moment of onset. Each takes spills from other claims, so it needs the scenarios' figures.
+**Fix.** A count that has already had twice its recent demand may overdraw once in a window, by half of that demand, at the rank of a claim an eighth of its size.
+Counts of 3 to 30 a millisecond then kept all their spills beside floods in four or eight tables that began at 0.5 s or 2.4 s. The scenarios were not run at full size with it.
 
-**Tests.** `SpillPool.KnownBugAWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills` and `KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld`.
+**What failed.** An overdraft for every count held the burst too. But a burst looks just like the start of a flood, which then overdrew as well, and three tests of quiet counts failed.
+An overdraft at half the rank let a count of little worth take a better one's spills.
+
+**What is left.** The burst, and a flood that begins before the count has shown itself steady, as at 0.1 s.
+
+**Tests.** `SpillPool.AWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills`, `KnownBugNorDoesOneThatBeginsEarlyInTheWindow` and `KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld`.

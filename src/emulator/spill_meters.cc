@@ -21,6 +21,11 @@ constexpr int kTableSamplesRank = 5;
 // less.
 constexpr int kLossyRank = 8;
 
+// A count that has had so many times what it has just wanted may overdraw by this part of that.
+constexpr int64_t kSteadyFactor = 2;
+constexpr int64_t kOverdraftDivisor = 2;
+constexpr int kOverdraftRanks = 3 * program::kRanksPerDoubling;
+
 }  // namespace
 
 void SpillMeters::Begin(SpillPool& pool) {
@@ -35,6 +40,7 @@ void SpillMeters::Begin(SpillPool& pool) {
     meter.quota = layout_.regions[region].spill_quota;
     meter.draw = layout_.regions[region].pool_draw;
     meter.reserve = layout_.regions[region].spill_reserve;
+    meter.overdraft = kNotOverdrawn;
     meter.thin_pairs = 0;
     meter.refused_in = kNotRefused;
     meter.wanted.Clear();
@@ -74,6 +80,18 @@ bool SpillMeters::PassAt(int rank, Meter& meter) {
   return TakeOver(0, meter.quota) || (draws && TakeOver(0, own_pool_) && TakeOver(0, meter.draw));
 }
 
+// One lost spill would waste all that a count has had. So once in a window, a steady one may go
+// deeper into the bucket, for long enough that a flood which has just begun gets its true rank.
+bool SpillMeters::Overdraw(int rank, uint32_t region) {
+  Meter& meter = regions_[region];
+  if (layout_.table.kind != program::TableKind::kReduce || meter.draw <= 0) return false;
+  const int64_t recent = meter.wanted.Add(pool_->Step(), 0);
+  const bool steady = layout_.regions[region].pool_draw - meter.draw >= kSteadyFactor * recent;
+  int64_t unused = kNotOverdrawn;
+  meter.overdraft.compare_exchange_strong(unused, steady ? recent / kOverdraftDivisor : 0);
+  return TakeOver(0, meter.overdraft) && Borrow(rank - kOverdraftRanks) && TakeOver(0, meter.draw);
+}
+
 bool SpillMeters::Pass(uint32_t region, uint32_t second) {
   Meter& meter = regions_[region];
   const int rank = layout_.table.regions[region].pool_rank;
@@ -81,7 +99,8 @@ bool SpillMeters::Pass(uint32_t region, uint32_t second) {
     return layout_.table.kind != program::TableKind::kReduce &&
            PassAt(rank + kLossyRank + RankOfClaim(meter), meter);
   }
-  if (PassAt(rank + RankOfClaim(meter), meter)) return true;
+  const int claim_rank = rank + RankOfClaim(meter);
+  if (PassAt(claim_rank, meter) || Overdraw(claim_rank, region)) return true;
   meter.refused_in = second;
   return false;
 }

@@ -45,11 +45,13 @@ class SpillMeters {
 
  private:
   static constexpr uint32_t kNotRefused = ~0U;
+  static constexpr int64_t kNotOverdrawn = INT64_MAX;
 
   struct Meter {
-    std::atomic<int64_t> quota = 0;  // What is left, like the next two.
+    std::atomic<int64_t> quota = 0;  // What is left, like the next three.
     std::atomic<int64_t> draw = 0;
     std::atomic<int64_t> reserve = 0;
+    std::atomic<int64_t> overdraft = kNotOverdrawn;
     std::atomic<int64_t> thin_pairs = 0;
     std::atomic<uint32_t> refused_in = kNotRefused;
     RecentCount wanted;
@@ -60,6 +62,7 @@ class SpillMeters {
   int RankOfDense(uint32_t region, int halvings, uint64_t count);
   bool Borrow(int rank);
   bool PassAt(int rank, Meter& meter);
+  bool Overdraw(int rank, uint32_t region);
 
   const TableLayout& layout_;
   SpillPool* pool_ = nullptr;

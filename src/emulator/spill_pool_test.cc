@@ -18,10 +18,10 @@ struct Claim {
   int first_turn = 0;
   uint32_t hosts = 1;
   uint32_t quota = 0;
-  bool once = false;  // It has packets only in its first turn.
+  int turns = 1'000'000;  // In which it has packets.
 
   int PacketsIn(int turn) const {
-    return (once ? turn == first_turn : turn >= first_turn) ? packets_a_turn : 0;
+    return turn >= first_turn && turn < first_turn + turns ? packets_a_turn : 0;
   }
 };
 
@@ -123,16 +123,23 @@ TEST(SpillPool, ADrawTellsOfLossesUnlessItLiesInAThinSampleThatIsWhole) {
   EXPECT_TRUE(tells_of_loss(100, 1 + program::kReserveShift));
 }
 
-// Both have a default switch's pool, a turn each millisecond, and about the quota that a plan
+// These have a default switch's pool, a turn each millisecond, and about the quota that a plan
 // gives.
-TEST(SpillPool, KnownBugAWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills) {
+TEST(SpillPool, AWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills) {
   std::vector<Claim> claims(4, {.packets_a_turn = 1'200, .first_turn = 2'400, .hosts = 20});
+  claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
+  EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999);
+}
+
+TEST(SpillPool, KnownBugNorDoesOneThatBeginsEarlyInTheWindow) {
+  std::vector<Claim> claims(
+      8, {.packets_a_turn = 1'200, .first_turn = 100, .hosts = 20, .turns = 200});
   claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
   KNOWN_BUG(EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999));
 }
 
 TEST(SpillPool, KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld) {
-  const Claim burst{.packets_a_turn = 20'000, .reduces = true, .quota = 172, .once = true};
+  const Claim burst{.packets_a_turn = 20'000, .reduces = true, .quota = 172, .turns = 1};
   KNOWN_BUG(EXPECT_EQ(SpillsHeld({burst}, 600'000, 3'000).back(), 19'999));
 }
 

@@ -11,6 +11,7 @@ namespace needlepoint::sim {
 namespace {
 
 constexpr Window kMaxStartDelayWindows = 10;  // From an acknowledgement to the change.
+constexpr Window kWindowsOfHints = 2;         // For so long, runs still ask about a flood's keys.
 
 // A version with another `every` waits until no window of the one before is open.
 class Handovers {
@@ -148,6 +149,37 @@ class Checker {
     }
   }
 
+  // A throttled result does not show what it would have taken. Where the traffic is steady, that is
+  // taken to be the most that any result of its version took.
+  void Reservations(Counters& counters) {
+    std::map<std::pair<std::string, int64_t>, std::vector<query::Result>> steady;
+    for (const auto& [slot, truth] : truths_) {
+      const Window first =
+          slot.second - query::WindowsReached(VersionOf(truth, promised_).query, kWindowLength);
+      const bool flooded = slot.second >= workload_.surge &&
+                           first < workload_.surge + kSurgeWindows + kWindowsOfHints &&
+                           !slot.first.starts_with(kBystander);
+      const std::optional<query::Result> result = flooded ? std::nullopt : ResultFor(slot);
+      if (result && Undisturbed(first)) steady[{slot.first, truth.version}].push_back(*result);
+    }
+    for (const auto& [version, results] : steady) {
+      if (std::ranges::all_of(results, IsThrottled)) continue;
+      int64_t most = 0;
+      for (const query::Result& result : results) {
+        const auto took = history_.tuples.find({result.query, result.window});
+        if (took != history_.tuples.end()) most = std::max(most, took->second);
+      }
+      for (const query::Result& result : results) {
+        const int64_t reserved = ReservedFor(version, result.window);
+        if (most == 0 || most > reserved) continue;
+        ++counters["results held to their reservations"];
+        if (!IsThrottled(result)) continue;
+        Fail(Promise::kBudget, {result.query, result.window},
+             fmt::format("throttled, though it takes {} of its {} tuples", most, reserved));
+      }
+    }
+  }
+
   void DurableQueries() {
     const Promise promise = Promise::kDurableQueries;
     if (history_.unanswered_requests > 0) Fail(promise, "a request was never answered");
@@ -177,6 +209,19 @@ class Checker {
     const char* exact = result.rows.empty() ? "exact, empty" : "exact, with rows";
     ++counters[fmt::format(
         "{}: {}", kind, result.affected.empty() ? exact : ReasonName(result.affected[0].reason))];
+  }
+
+  static bool IsThrottled(const query::Result& result) {
+    return std::ranges::count(result.affected, query::Reason::kThrottled,
+                              &query::Affected::reason) > 0;
+  }
+
+  // 0 if that is not known.
+  int64_t ReservedFor(const std::pair<std::string, int64_t>& version, Window window) const {
+    const auto plan = std::find_if(history_.plans.rbegin(), history_.plans.rend(),
+                                   [&](const History::Plan& one) { return one.from <= window; });
+    if (plan == history_.plans.rend() || !plan->reservations.contains(version)) return 0;
+    return plan->reservations.at(version);
   }
 
   // None unless a result of the promised version was committed.
@@ -234,6 +279,7 @@ std::vector<Violation> Check(const Workload& workload, Severity severity, const 
   checker.ExactOrMarked(counters);
   checker.ChangesAtBoundaries();
   checker.Budget();
+  checker.Reservations(counters);
   checker.DurableQueries();
   return std::move(checker).violations();
 }

@@ -29,6 +29,9 @@ struct History {
   struct Plan {
     Window from = 0;
     Nanos time = 0;  // Of its publication.
+    int64_t revision = 0;
+    // Of the whole queries, by name and version. Empty if no planner was seen to hold the plan.
+    std::map<std::pair<std::string, int64_t>, int64_t> reservations;
   };
   struct Intake {
     Nanos time = 0;

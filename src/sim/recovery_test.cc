@@ -195,7 +195,7 @@ void ExpectNothingDatedAhead(World& world) {
   }
   EXPECT_EQ(last[kCanary], "exact");
   EXPECT_EQ(last["afterwards"], "exact");
-  for (const auto& [from, time] : world.history().plans) {
+  for (const auto& [from, time, revision, reservations] : world.history().plans) {
     EXPECT_GT(StartOf(from), time);
     EXPECT_LE(StartOf(from), time + 2 * kWindowLength);
   }

@@ -79,8 +79,10 @@ void World::RestoreStore() {
 
 void World::NotePut(const store::Entry& put) {
   if (put.key.starts_with(store::PlanHeads().first)) {
-    history_.plans.push_back({store::ParsePlanHead(put)->from, time_.Now()});
+    history_.plans.push_back(
+        {store::ParsePlanHead(put)->from, time_.Now(), store::ParsePlanHead(put)->published});
   } else if (put.key.starts_with("results/")) {
+    NoteReservations();
     const store::StoredResult result = *store::DecodeResult(put);
     for (Window window = result.repeats.First(result.window); window <= result.window;
          window += result.repeats.period) {
@@ -91,6 +93,20 @@ void World::NotePut(const store::Entry& put) {
         std::ranges::count(history_.plans, result.window, &History::Plan::from) == 0;
     if (std::exchange(last, writer_.index) != writer_.index && same_plan)
       ++history_.counters["takeovers and returns"];
+  }
+}
+
+void World::NoteReservations() {
+  for (const NodeId id : Nodes(Role::kPlanner)) {
+    if (Find(id) == nullptr) continue;
+    const auto latest = Find(id)->AsPlanner().latest().Cached();
+    if (!latest) continue;
+    const auto plan =
+        std::ranges::find(history_.plans, latest->head.published, &History::Plan::revision);
+    if (plan == history_.plans.end() || !plan->reservations.empty()) continue;
+    for (const allocate::AllocatedQuery& query : latest->plan->queries) {
+      if (!query.IsCoarse()) plan->reservations[{query.name, query.version}] = query.reservation;
+    }
   }
 }
 

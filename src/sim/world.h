@@ -52,6 +52,7 @@ class World {
   void PublishFirstPlan();
   void RestoreStore();
   void NotePut(const store::Entry& put);
+  void NoteReservations();
   void Send(NodeId from, NodeId to, protocol::Message message);
   void Carry(NodeId from, NodeId to, Nanos transit, protocol::Message message, bool original);
   void NoteIntake(NodeId to, const protocol::Message& message);

@@ -55,3 +55,8 @@ So a change of members can also tip these results, which have no slack. That was
 
 A result that was exact last time now [keeps its worth](../scheduling-rule.md) whatever its size, and dear newcomers' load does not turn its parts away.
 The test above passes, and is no longer expected to fail. The long fault test was not run for that change.
+
+## What is left
+
+Many light newcomers that are past their reservations still go before a dear running result that is past its own: `FloodedNewcomers.KnownBugADearResultStaysExactBesideABurstOfLightOnes`.
+We did not rank them by age. Where queries were added one at a time, an old flooded query would then starve every light one that an attack has just hit.

@@ -4,8 +4,15 @@
 
 **How it showed.** Seven of eight stream nodes were removed, so the six newest queries lost their reservations. The oldest took 800 tuples and kept its 932, yet was `throttled` in 8 of 10 windows. The newest was exact in all.
 
-**Cause.** From reading the scheduler: a query whose reservation is withheld is not late, and light results ask before a large reservation does. Its tuples are set aside, but with no margin of time, so the window ends first.
+**Cause.** Light results asked before a large reservation did, and small ones also took the room that was held for its later rounds. Its tuples were set aside on paper, but the window ended first.
 
-**Fix.** None has been tried, as there was no time to test a change of the scheduler. The tester suggests leaving it such a margin, or treating wholly withheld queries as late.
+**Fix.** A run that finishes within its reservation asks before all others, and they leave the room that it still needs.
 
-**Test.** `StreamNodeTest.KnownBugLightResultsWithoutAReservationLeaveTimeForALargeOne`.
+**What failed.** We first let light results go ahead while the reservation had 30% to spare. The margin was computed anew at each step, so they used it up step by step.
+Ordering alone, and holding room only while the reserved run waited, both still failed beside results of 80 tuples.
+
+**Cost.** A light result that is past its reservation now waits for its node's reserved ones.
+
+**Tests.** `BesideUnreservedResults`, whose 12 cases all failed before. `WhenAZoneIsLost` kills one node of three in a flood, and 4 of its 28 cases failed before.
+That is the symptom of [the fault test's throttled bystander](zone-test-margins.md), but we did not show that the cause is the same.
+The simulator now checks every seed for results that are throttled within their reservations. It found none in 600 seeds before the fix, so it only guards.

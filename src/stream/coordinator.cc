@@ -225,7 +225,7 @@ void Coordinator::Place(Part& part) {
   const bool no_time_for_peers = !HasTimeForPeers();
   // It lies idle until the part ends, which takes a whole window if that is throttled.
   const int64_t advance =
-      record_ == Record::kThrottled || HasGrown()
+      record_ == Record::kThrottled || HasGrown() || pending_.query->late
           ? 0
           : std::min(context_.budget.share() / kAdvanceFraction, context_.budget.Available() / 2) /
                 std::ssize(parts_);

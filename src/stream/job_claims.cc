@@ -1,6 +1,7 @@
 // What a run is expected to take, and what it claims of the scheduler.
 #include <algorithm>
 
+#include "plan/intake.h"
 #include "program/packet_sample.h"
 #include "stream/job.h"
 #include "stream/run_setup.h"
@@ -16,9 +17,6 @@ constexpr int64_t kSmallestGrant = 2;
 // Questions about keys in doubt mostly get silence, so they fill only this fraction of their
 // limits.
 constexpr int64_t kFilledFraction = 4;
-
-// What a node can take in is lessened by so many marks from each switch in a second.
-constexpr int64_t kSweepsPerSecond = 4;
 
 constexpr int64_t kMostGrowth = 2;          // Of what a run has shown that it needs.
 constexpr int64_t kNearlyDoneFraction = 8;  // Of what it has spent, so much is left.
@@ -94,10 +92,8 @@ int64_t Job::Booking() const {
 void Job::SetCapacities(Claim& claim, int64_t next_load) const {
   const Timing& timing = context_.timing;
   const auto capacity_by = [&](Nanos after_close) {
-    const int64_t all = context_.budget.Capacity(after_close - SinceClose());
-    const int64_t marks =
-        all * kSweepsPerSecond * context_.switches() / (context_.budget.share() + 1);
-    return all - std::min(marks, all / 4);
+    return plan::LessReports(context_.budget.Capacity(after_close - SinceClose()),
+                             context_.budget.share(), context_.switches());
   };
   const Nanos last_round = Deadline() - timing.round_trip / 2;
   const Nanos usual_end = std::max<Nanos>(began_, 0) + timing.window;

@@ -24,7 +24,8 @@ constexpr Window kShortWindows = 2;  // For so long after a shortage, the next i
 constexpr int64_t kPartsToPlace = 96;
 constexpr int64_t kPlacingFraction = 8;
 
-constexpr int64_t kSmallRound = 3;  // In tuples a switch.
+constexpr int64_t kSmallRound = 3;    // In tuples a switch.
+constexpr int64_t kLateFraction = 3;  // Of the share; see Supply::for_surge.
 
 }  // namespace
 
@@ -276,9 +277,14 @@ void Runner::Grant(Window closed) {
   const int64_t placing =
       std::min(share / kPlacingFraction,
                kLeastPartGrant * std::min(kPartsToPlace, 2 * (context_.nodes() - 1)));
+  const Nanos reach = context_.budget.span() + context_.PullLead();
+  // In shorter windows, late runs would have little else.
+  const int64_t for_surge = context_.timing.window > 2 * reach ? share - share / kLateFraction : 0;
+  const Nanos since_close = context_.SinceClose(closed);
+  const bool closing = since_close < 0 || since_close + reach >= context_.timing.window;
   std::vector<Ration> rations =
       Schedule(claims, {context_.budget.Available() - reports, placing, Kept(closed),
-                        PartSize(context_), kSmallRound * reports});
+                        PartSize(context_), kSmallRound * reports, for_surge, closing});
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
     if (!claim.late && claim.spent > context_.switches() && !rations[i].finishes)

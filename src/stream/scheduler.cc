@@ -114,10 +114,10 @@ class Intake {
 };
 
 // Sets the allowances, and returns the steps that fit. One that only names keys may be cut short.
-std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
+std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids, int64_t for_surge,
                        std::span<Ration> rations) {
   Intake intake;
-  int64_t unmet = 0;  // Of the runs that are not late.
+  int64_t unmet = for_surge;  // Of the runs that are not late.
   for (const Claim& claim : claims) unmet += claim.late ? 0 : claim.need;
   std::vector<Bid> steps;
   for (Bid bid : bids) {
@@ -140,8 +140,12 @@ std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
 
 bool IsAssured(const Bid& step) { return step.kind <= Kind::kUsual; }
 
-// A dear reservation can afford to let light results ask first, and those may need many rounds.
-// An inspection cannot, as it comes when a flood makes those take far more than their prices.
+bool FinishesReserved(const Claim& claim, const Bid& step) {
+  return step.kind == Kind::kReserved && step.tuples == claim.need;
+}
+
+// Runs that finish within their reservations ask first, as the others may take far more than their
+// prices. Light results may need many rounds, so they lead both of those groups.
 // Whatever is free after the steps that fit goes to naming too, beyond the allowances.
 std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Ration> rations,
                              std::span<const Bid> bids, std::vector<Bid> steps, int64_t part_size) {
@@ -150,7 +154,7 @@ std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Rati
     const bool prompt = IsAssured(step) && IsPrompt(claim, part_size);
     const bool first = claim.inspects && step.kind == Kind::kReserved;
     const Kind kind = prompt ? step.kind : std::max(step.kind, Kind::kUsual);
-    return std::tuple(claim.late, !first, !prompt, kind, step.cost);
+    return std::tuple(claim.late, !first, !FinishesReserved(claim, step), !prompt, kind, step.cost);
   });
   std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
     return claims[bid.claim].may_name && bid.tuples > rations[bid.claim].allowance;
@@ -170,7 +174,8 @@ class Pacer {
 
   // A run's later step replaces its earlier ones.
   void Serve(const Claim& claim, const Bid& step, Ration& ration) {
-    auto& [now, held] = takings_[step.claim];
+    auto& [now, held, reserved] = takings_[step.claim];
+    held_for_reserved_ -= reserved;
     free_ += now;
     int64_t& all_held =
         ration.finishes && IsPrompt(claim, supply_.part_size) ? held_for_light_ : held_;
@@ -189,6 +194,8 @@ class Pacer {
     held = std::max(ToHold(claim, step, ration), now) - now;
     free_ -= now;
     all_held += held;
+    reserved = FinishesReserved(claim, step) ? held : 0;
+    held_for_reserved_ += reserved;
   }
 
   // After all steps.
@@ -217,14 +224,17 @@ class Pacer {
                          step.tuples > 0 && step.tuples <= ration.allowance;
       tuples += held_for_light_ + (small ? 0 : held_);
     }
+    if (!FinishesReserved(claim, step)) tuples = std::max(tuples, held_for_reserved_);
     if (!claim.late) return tuples;
-    return std::max(tuples,
-                    supply_.placing + supply_.kept + before_late_ - (supply_.available - free_));
+    const int64_t kept =
+        std::max(supply_.placing + supply_.kept, supply_.closing ? supply_.for_surge : 0);
+    return std::max(tuples, kept + before_late_ - (supply_.available - free_));
   }
 
   struct Taking {
     int64_t now = 0;
     int64_t held = 0;
+    int64_t reserved = 0;  // Of that.
   };
 
   const Supply& supply_;
@@ -232,7 +242,8 @@ class Pacer {
   std::vector<Taking> takings_;  // By claim.
   int64_t before_late_ = 0;      // All that the other runs may yet ask for.
   int64_t held_for_light_ = 0;
-  int64_t held_ = 0;  // For the others.
+  int64_t held_ = 0;               // For the others.
+  int64_t held_for_reserved_ = 0;  // Of both. Not even a small run takes it.
   int64_t ranked_ = 0;
 };
 
@@ -241,7 +252,7 @@ class Pacer {
 std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply) {
   std::vector<Ration> rations(claims.size());
   const std::vector<Bid> bids = BidsInOrder(claims, supply.part_size);
-  std::vector<Bid> steps = Allot(claims, bids, rations);
+  std::vector<Bid> steps = Allot(claims, bids, supply.for_surge, rations);
   Pacer pacer(claims, supply);
   for (const Bid& step : InTimeOrder(claims, rations, bids, std::move(steps), supply.part_size))
     pacer.Serve(claims[step.claim], step, rations[step.claim]);

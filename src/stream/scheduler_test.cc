@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -71,10 +72,10 @@ TEST(Schedule, AReservationGoesBeforeAnyNumberOfLightResults) {
   std::vector claims(10, Ready(400));
   claims.push_back(Ready(2'000, 2'000));
   EXPECT_TRUE(Each(&Ration::finishes, claims).back());
-  EXPECT_EQ(std::ranges::count(Each(&Ration::grant, claims), 400), 2);
+  EXPECT_EQ(Each(&Ration::grant, claims).back(), kSupply.available);
   EXPECT_EQ(Each(&Ration::allowance, claims).back(), 2'000);
   EXPECT_EQ(std::ranges::count(Each(&Ration::allowance, claims), 0), 8);
-  EXPECT_EQ(Each(&Ration::rank, claims).back(), 3);
+  EXPECT_EQ(Each(&Ration::rank, claims).back(), 1);
 }
 
 TEST(Schedule, AReservationAsksFirstIfNoLightResultFitsBesideIt) {
@@ -154,6 +155,11 @@ TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
   const Claim hit = Flooded(kNoRows, 100);
   EXPECT_THAT(Each(&Ration::grant, {late, hit}), ElementsAre(0, Each(&Ration::grant, {hit})[0]));
   EXPECT_THAT(Each(&Ration::grant, {late, BetweenRounds(hit)}), ElementsAre(0, 0));
+}
+
+TEST(Schedule, ASmallRunLeavesWhatAReservedOneStillNeeds) {
+  EXPECT_THAT(Each(&Ration::grant, {Ready(200), BetweenRounds(Ready(700, 700))}),
+              ElementsAre(125, 0));
 }
 
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
@@ -246,12 +252,13 @@ TEST_F(ScheduledNode, OneDearWindowDoesNotDivideTheNext) {
 class FloodedNewcomers : public Rig {
  protected:
   // Of a running query that takes a fifth of the budget. The newcomers come after six windows.
-  void ExpectExactBeside(uint32_t newcomers) {
+  void ExpectExactBeside(uint32_t newcomers, uint64_t appetite = 12'800) {
     cluster_.config.budget = 8'000;
     std::vector<plan::PlannedQuery> queries = {Divisible("running", 0)};
     Publish(kFirst, queries);
     for (uint32_t i = 0; i < newcomers; ++i)
-      queries.emplace_back(Divisible(fmt::format("new_{}", i), i)).split.leaves[0].view = 12'800;
+      queries.emplace_back(Divisible(fmt::format("new_{}", i), i % 8)).split.leaves[0].view =
+          appetite;
     Publish(kFirst + 6, queries);
     Launch(8, 4);
     ExpectExact("running", 10, 2 * kWindow);
@@ -261,6 +268,10 @@ class FloodedNewcomers : public Rig {
 TEST_F(FloodedNewcomers, ADearResultIsExactWithoutThem) { ExpectExactBeside(0); }
 
 TEST_F(FloodedNewcomers, ADearResultStaysExactBesideFour) { ExpectExactBeside(4); }
+
+TEST_F(FloodedNewcomers, KnownBugADearResultStaysExactBesideABurstOfLightOnes) {
+  KNOWN_BUG(ExpectExactBeside(64, 96));
+}
 
 // Room is kept for placing parts, for surprises and for the next window's light results.
 TEST_F(ScheduledNode, AThrottledQueryLeavesLittleOfTheBudgetIdle) {
@@ -272,6 +283,25 @@ TEST_F(ScheduledNode, AThrottledQueryLeavesLittleOfTheBudgetIdle) {
   int64_t taken = 0;
   for (const auto& [time, tuples] : hosts_[0].intake) taken += tuples;
   EXPECT_GE(taken, cluster_.config.budget * kWindows * kWindow / kSecond * 85 / 100);
+}
+
+TEST_F(ScheduledNode, LateResultsLeaveMostOfTheShareFreeAtEachClose) {
+  constexpr int64_t kShare = 2'000;
+  cluster_.config.budget = kShare;
+  std::vector<plan::PlannedQuery> queries;
+  for (int i = 0; i < 20; ++i)
+    queries.emplace_back(Query(fmt::format("q{}", i), 0, 90)).late = true;
+  Publish(kFirst, queries);
+  Launch(1, 4);
+  time_.RunUntil(Close(kFirst + 5));
+  const auto taken_in_last = [&](Nanos span) {
+    int64_t taken = 0;
+    for (const auto& [time, tuples] : hosts_[0].intake)
+      taken += time > time_.Now() - span ? tuples : 0;
+    return taken;
+  };
+  EXPECT_LT(taken_in_last(kSecond), kShare * 2 / 5);
+  EXPECT_GT(taken_in_last(kWindow), kShare * 3 / 2);
 }
 
 TEST_F(ScheduledNode, LightResultsThatCrowdOneWindowGetMoreTime) {

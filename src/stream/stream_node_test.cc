@@ -173,27 +173,6 @@ TEST_F(StreamNodeTest, AGluttonGetsThePoolButNotAReservation) {
   EXPECT_GT(PeakIntake(0), 1'500);
 }
 
-TEST_F(StreamNodeTest, KnownBugLightResultsWithoutAReservationLeaveTimeForALargeOne) {
-  cluster_.config.budget = 1'200;
-  std::vector<plan::PlannedQuery> queries;
-  const auto add = [&](std::string name, int64_t tuples, int64_t reservation) {
-    queries.push_back(Query(std::move(name), 0, tuples / 4));
-    queries.back().expected_tuples = tuples;
-    queries.back().reservation = reservation;
-  };
-  add("oldest", 800, 932);
-  for (int i = 0; i < 4; ++i) add(fmt::format("reserved_{}", i), 320, 390);
-  Publish(kFirst, queries);
-  for (int i = 0; i < 6; ++i) add(fmt::format("withheld_{}", i), 320, 0);
-  Publish(kFirst + 5, queries);
-  Launch(1, 4);
-  ExpectExact("oldest", 5, kWindow);
-  time_.RunUntil(Close(kFirst + 16));
-  const std::vector<Delivery> results = Results("oldest");
-  ASSERT_GE(results.size(), 15);
-  KNOWN_BUG(EXPECT_EQ(std::ranges::count(results, false, &Delivery::exact), 0));
-}
-
 TEST_F(StreamNodeTest, AQueryWithAFallbackIsWholeUntilAnEarlierOneNeedsTheTuples) {
   cluster_.config.budget = 2'000;
   plan::PlannedQuery later = Query("later", 0, 250);

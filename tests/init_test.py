@@ -21,7 +21,9 @@ class InitTest(ClusterTestCase):
         self.assertTrue(self.spares_zone("default", *zones))
         self.assertTrue(self.spares_zone("other", *zones, "--config", other))
         self.assertFalse(self.spares_zone("off", *zones, "--config", off))
-        self.assertFalse(self.spares_zone("plain"))
+
+    def test_so_will_one_that_gets_zones_later(self):
+        self.assertTrue(self.spares_zone("plain"))
 
 
 if __name__ == "__main__":

@@ -35,3 +35,5 @@ Admission still does not price work, so the newest costly queries on a full node
 **Tests.** `WorkQueueTest` and `Worker.NewRunsLeaveTheNodesOwnThreadOnceAFewHaveStalledIt`. They replace `CostlyQueriesTest`, whose twelve queries had 10 s of work in each 3 s window, and so could not all be exact.
 
 [A later fix](joins-starve-plain-queries.md) gave costly steps a thread of their own, and orders them by age alone.
+
+The planner still cannot tell such a result from any other inexact one, as usage has no CPU time in it. No fix was tried. The test is `PlannerTest.KnownBugANewcomerThatNeverGetsCpuTimeIsMovedOrMadeCoarse`.

@@ -27,6 +27,36 @@ Guarding slots against newcomers alone was not enough, as growth then took them.
 
 **Cost.** The test's cluster admits about 90 greedy queries, where it took 130 to 150.
 
-**Test.** `Newcomers.TheyLeaveACountWithRowsSomeSlots`.
-
 **On real processes, `twins` still fails.** In one run of ec4fd132, on cores of its own, `heavy_hitters_bytes_9` was degraded six times, and never in the twin. So the simulated twin's pass on exactness does not carry over.
+
+## The next attempt
+
+One real run with no newcomers in either twin passed, and one with them failed three checks. So the test stays. `twins_bench` now prints each query's room in each window, which showed what the newcomers took, in seed 1:
+
+| | alone | beside newcomers |
+|---|---|---|
+| the slots of `heavy_hitters_bytes_9` before the surge, and late in it | 3,933 and 663 | 660 and none |
+| the slots of `syn_flood_11`'s two tables | 2,364 and 1,818 | 399 and none |
+| host rows and prefix rows | all | none |
+| the cache of `many_source_ddos_7`, grown in the surge | 26,480 | 10,488 |
+| the pool of spills | 707,000 | 617,000 |
+| the first queries' tuples in a window of the surge | about 147,000 | about 135,000 |
+
+**Causes.** The check for host rows only seated their lookups. The newcomers' own growth could take as much as the oldest queries'. Tables that a surge gave rows could push others out of the first eight.
+Late runs also filled the last second before each close, and held grants for their findings, so a surge's first window began with less.
+
+**Fix.** The eight tables keep half their slots against all but the oldest queries' growth, and a fifth against that. They are now the oldest queries' largest, and include counts of much traffic. The host rows must really get seats, and come before slots.
+Late runs leave two thirds of that last second, and get no grants in advance.
+
+In nine simulated pairs, no check of exactness now fails. Seven still fail on rows: `suddenly_popular_19` names 9 to 15 of about 23, all in the surge's first window, and `many_source_ddos_7` once named 462 of 1,012.
+All six pairs without newcomers pass. On real processes, the first run failed one check: `many_source_ddos_7` named 355 of 715 rows.
+
+**What is left.** Whole newcomers rightly take their 4,500 reserved tuples, and the few queries at the margin bear all of that. They also hold registers that older queries would have grown into.
+Placement is a heuristic, so at its edge a plan can fall below the half, to 30% in one seed, and the next check asks only for what that plan has. Prefix rows and the pool have no guarantee.
+
+**What did not help.** Keeping late runs on their owners, or out of the nodes' loads. With no late runs at all, one seed of three still failed.
+Leaving the older queries every slot was not tried, as a first plan leaves no other room, so nearly every new table would be refused. A fix needs a first plan that leaves more, which costs exactness from the start.
+
+**Cost.** Late queries get about a fifth fewer tuples in calm traffic. Kestrel's 500 in 50 requests give 436 whole, 60 coarse and 4 refused, where they gave 426, 73 and 1. The 66 changes of both storms are still whole.
+
+**Tests.** `Newcomers.TheyLeaveACountWithRowsAThirdOfItsSlotsAndTheHostRows`, `ScheduledNode.LateResultsLeaveMostOfTheShareFreeAtEachClose` and `Newcomers.KnownBugTheyLeaveACountWithRowsAllItsSlots`.

@@ -6,6 +6,8 @@
 
 **Cause.** The default took no account of zones.
 
-**Fix.** `init --zone` turns it on, unless its `--config` file says `false`. Existing cluster files spell the setting out, and stay as they are.
+**Fix.** `init` turns it on, unless its `--config` file says `false`. It does so without zones too, where the setting has no effect until the cluster gets some. A cluster file that has zones and lacks the setting has it on.
 
-**Test.** `tests/init_test.py`.
+**What cannot be fixed.** Earlier releases wrote `spare_zone = false` by default, in the same bytes as for an operator who chose it. Overriding that would cut the reservations of running queries in an upgrade.
+
+**Tests.** `ZonesTest.AFileWithThemLeavesRoomUnlessItSaysOtherwise` and `tests/init_test.py`.

@@ -193,7 +193,7 @@ class Admission {
     Relabel();
     Admit(Claim::kInspections, InspectionLedger(plan_.queries, network_),
           [](const Change& change) { return IsInspection(change); });
-    Admit(Claim::kNewcomers, Ledger::OfReservations(plan_.queries, config), any);
+    Admit(Claim::kNewcomers, Ledger::OfReservations(plan_.queries, network_), any);
     if (network_.IsBaseline()) return;
     for (const bool expiring : {true, false}) {
       Admit(Claim::kLateNewcomers, Ledger::OfDemands(plan_.queries, expiring, config),

@@ -7,14 +7,13 @@
 #include "allocate/sizing.h"
 #include "base/wire.h"
 #include "fetch/parts.h"
+#include "plan/intake.h"
 
 namespace needlepoint::allocate {
 namespace {
 
 constexpr double kNodeBusyShare = 2.0 / 3;  // Of a window, for one query.
-// Of the budget. Round trips and the one-second spans leave a fifth out of reach, and the replies'
-// own headers take some more.
-constexpr double kServedShare = 0.7;
+// Of the budget.
 constexpr double kReservedShare = 0.3;
 constexpr double kMarginShare = 0.05;
 // Prices are only estimates, so stream nodes get more queries to choose from than they can serve.
@@ -41,19 +40,37 @@ uint64_t PacketsReadBy(const AllocatedQuery& query) {
   return hash;
 }
 
+// In a window.
+double BudgetOfNode(const Config& config) {
+  const double seconds = static_cast<double>(config.window_length) / kSecond;
+  return static_cast<double>(config.budget) / static_cast<double>(config.stream_nodes) * seconds;
+}
+
+double BudgetWithoutSpares(const Config& config) {
+  const int64_t nodes = std::max<int64_t>(1, config.stream_nodes - config.spare_stream_nodes);
+  return BudgetOfNode(config) * static_cast<double>(nodes);
+}
+
 }  // namespace
 
 Capacity CapacityOf(const Config& config) {
-  const double seconds = static_cast<double>(config.window_length) / kSecond;
-  const auto nodes = static_cast<double>(config.stream_nodes);
-  const double node = static_cast<double>(config.budget) / nodes * seconds;
-  const double all = node * std::max(1.0, nodes - static_cast<double>(config.spare_stream_nodes));
   const auto share = [&](double own, double baseline) {
-    return static_cast<int64_t>((config.strategy == Strategy::kNeedlepoint ? own : baseline) * all);
+    return static_cast<int64_t>((config.strategy == Strategy::kNeedlepoint ? own : baseline) *
+                                BudgetWithoutSpares(config));
   };
-  return {static_cast<int64_t>(kNodeBusyShare * node), share(kServedShare, kServedShare),
-          share(kReservedShare, kServedShare), share(kAdmittedShare, kServedShare),
+  return {static_cast<int64_t>(kNodeBusyShare * BudgetOfNode(config)),
+          share(kReservedShare, plan::kSureIntake), share(kAdmittedShare, plan::kSureIntake),
           share(kMarginShare, 0)};
+}
+
+int64_t ServedTuples(const Config& config, int64_t switches) {
+  // A baseline asks in one round, so it gets few reports.
+  return plan::SureIntake(BudgetWithoutSpares(config), config.budget / config.stream_nodes,
+                          config.strategy == Strategy::kNeedlepoint ? switches : 0);
+}
+
+int64_t ServedTuples(const Network& network) {
+  return ServedTuples(network.config, std::llround(network.Switches()));
 }
 
 int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config) {
@@ -79,31 +96,32 @@ absl::Status CheckDivisible(const AllocatedQuery& query, const Config& config) {
       query.reservation, most);
 }
 
-Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config,
+Ledger Ledger::OfReservations(const std::vector<AllocatedQuery>& queries, const Network& network,
                               int64_t last) {
-  const Capacity capacity = CapacityOf(config);
+  const Capacity capacity = CapacityOf(network.config);
   Ledger ledger(0, capacity.margin);
   // The first queries may hold more than that limit, and small newcomers still have the margin.
   for (const AllocatedQuery& query : queries) {
     if (query.Rank() == Seniority{}) ledger.Hold(query.name, query.reservation);
   }
-  ledger.left_ += std::clamp(capacity.margin - ledger.left_, capacity.reserved, capacity.served);
+  ledger.left_ +=
+      std::clamp(capacity.margin - ledger.left_, capacity.reserved, ServedTuples(network));
   for (const AllocatedQuery& query : queries) {
     if (!query.IsLate() && query.admission <= last) ledger.Hold(query.name, query.reservation);
   }
   return ledger;
 }
 
-Ledger Ledger::OfGuarantees(const std::vector<AllocatedQuery>& queries, const Config& config) {
-  Ledger ledger(CapacityOf(config).served, CapacityOf(config).margin);
+Ledger Ledger::OfGuarantees(const std::vector<AllocatedQuery>& queries, const Network& network) {
+  Ledger ledger(ServedTuples(network), CapacityOf(network.config).margin);
   for (const AllocatedQuery& query : queries) {
     if (!query.IsLate()) ledger.Hold(query.name, query.reservation);
   }
   return ledger;
 }
 
-Ledger Ledger::OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config) {
-  Ledger ledger = OfReservations(queries, config);
+Ledger Ledger::OfUsage(const std::vector<AllocatedQuery>& queries, const Network& network) {
+  Ledger ledger = OfReservations(queries, network);
   for (const AllocatedQuery& query : queries) {
     if (!query.fallback && !query.on_trial) ledger.Hold(query.name, query.expected_tuples);
   }

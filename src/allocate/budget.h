@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "allocate/allocation.h"
+#include "allocate/sizing.h"
 #include "config/config.h"
 
 namespace needlepoint::allocate {
@@ -15,12 +16,15 @@ namespace needlepoint::allocate {
 // Tuples a window.
 struct Capacity {
   int64_t node = 0;      // For what one node must read alone.
-  int64_t served = 0;    // That the nodes can surely take in, with the spare ones lost.
-  int64_t reserved = 0;  // That, less room for surges.
+  int64_t reserved = 0;  // It leaves room for surges.
   int64_t admitted = 0;  // For the demands of all standing queries, and again of all that expire.
   int64_t margin = 0;    // What a large newcomer leaves of either.
 };
 Capacity CapacityOf(const Config& config);
+
+// What the nodes can surely take in for their runs in a window, with the spare ones lost.
+int64_t ServedTuples(const Config& config, int64_t switches);
+int64_t ServedTuples(const Network& network);
 
 // The most that the query may reserve: what the nodes take that it can be divided among.
 int64_t MostTuplesOf(const AllocatedQuery& query, const Config& config);
@@ -31,12 +35,12 @@ class Ledger {
  public:
   Ledger(int64_t capacity, int64_t margin) : left_(capacity), margin_(margin) {}
   // Late queries do not count, nor those that were admitted after `last`.
-  static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Config& config,
+  static Ledger OfReservations(const std::vector<AllocatedQuery>& queries, const Network& network,
                                int64_t last = std::numeric_limits<int64_t>::max());
   // Of all that the nodes can serve. Past that, some query's reservation would be withheld.
-  static Ledger OfGuarantees(const std::vector<AllocatedQuery>& queries, const Config& config);
+  static Ledger OfGuarantees(const std::vector<AllocatedQuery>& queries, const Network& network);
   // Reservations grow only so far, so this also holds what whole queries take beyond them.
-  static Ledger OfUsage(const std::vector<AllocatedQuery>& queries, const Config& config);
+  static Ledger OfUsage(const std::vector<AllocatedQuery>& queries, const Network& network);
   // Of the queries that expire, or of the standing ones.
   static Ledger OfDemands(const std::vector<AllocatedQuery>& queries, bool expiring,
                           const Config& config);

@@ -217,7 +217,7 @@ class Chooser {
 
   // How many of the first the stream nodes can serve in full.
   size_t CountServed(const Wishes& wishes) const {
-    int64_t left = CapacityOf(network_.config).served;
+    int64_t left = ServedTuples(network_);
     return std::ranges::count_if(
         wishes, [&](const Wish& wish) { return (left -= wish.form.reservation) >= 0; });
   }

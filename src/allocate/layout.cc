@@ -358,6 +358,16 @@ absl::StatusOr<Program> BuildProgram(const std::vector<SharedTable>& shared,
   return program;
 }
 
+absl::Status CheckSlotsAndHostRows(const Allocation& before, SlotsToLeave leave,
+                                   const std::vector<SharedTable>& shared, const Network& network,
+                                   const Program& program) {
+  std::optional<Program> with = WithKeptSlots(before, leave, shared, network, program);
+  if (!with) return absl::OkStatus();
+  const program::HostRows& hosts = before.program.zoom.hosts;
+  NP_RETURN_IF_ERROR(Finish(shared, network, hosts, *with));
+  return CheckHostRows(hosts.seats.size(), shared, network, *with);
+}
+
 absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Network& network) {
   double needs = 0;
   for (const SharedTable& table : shared) {
@@ -400,7 +410,14 @@ void Adopt(const std::vector<SharedTable>& shared, Program program, const Networ
            Allocation& plan) {
   Program lent = program;
   const program::ZoomRows zoom = MakeRoomToZoom(shared, network, lent);
-  const auto finish = [&](Program& with) { return Finish(shared, network, zoom.hosts, with); };
+  const size_t host_rows =
+      zoom.hosts.seats.empty()
+          ? 0
+          : std::min(plan.program.zoom.hosts.seats.size(), HostRowsBeside(shared, network, lent));
+  const auto finish = [&](Program& with) {
+    NP_RETURN_IF_ERROR(Finish(shared, network, zoom.hosts, with));
+    return CheckHostRows(host_rows, shared, network, with);
+  };
   lent = LendSlots(shared, plan, network, finish, std::move(lent));
   lent = LendZoomRows(shared, network, zoom, std::move(lent));
   // In their new seats other arrays share units, which can make the bank larger.

@@ -1,7 +1,7 @@
 // Builds the switch program for a plan's queries, each tap at its own cut.
 #pragma once
 
-#include "allocate/sharing.h"
+#include "allocate/slot_room.h"
 
 namespace needlepoint::allocate {
 
@@ -21,6 +21,12 @@ program::Program BuildTables(const std::vector<SharedTable>& shared, const Netwo
 // A placed program whose views have no first pins yet. On failure names the limit.
 absl::StatusOr<program::Program> BuildProgram(const std::vector<SharedTable>& shared,
                                               const Network& network);
+
+// Whether `program`, which is of `shared`, leaves room for those slots of `before`, and for its
+// host rows.
+absl::Status CheckSlotsAndHostRows(const Allocation& before, SlotsToLeave leave,
+                                   const std::vector<SharedTable>& shared, const Network& network,
+                                   const program::Program& program);
 
 // Whether the fixed quotas of late queries leave the others nearly all spills.
 absl::Status CheckLateSpills(const std::vector<SharedTable>& shared, const Network& network);

@@ -1,11 +1,12 @@
 #include "allocate/lending.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 
 #include "allocate/inspection.h"
 #include "allocate/search.h"
-#include "allocate/slot_room.h"
 #include "program/limits.h"
 
 namespace needlepoint::allocate {
@@ -188,6 +189,26 @@ absl::Status Lender::CheckInspections(std::vector<AllocatedQuery>& queries,
   return absl::OkStatus();
 }
 
+SlotsToLeave Lender::SlotsToLeaveFor(const std::vector<SharedTable>& shared, bool lends) const {
+  if (claim_ != Claim::kGrowth || lends) return {.of_every_table = claim_ == Claim::kLateNewcomers};
+  absl::flat_hash_map<uint64_t, Room> wants;  // Of the oldest queries' taps.
+  const Seniority oldest = OldestRank(plan_);
+  for (const AllocatedQuery& query : plan_.queries) {
+    if (query.Rank() != oldest) continue;
+    for (const Tap& tap : query.taps) wants[tap.id] = tap.want;
+  }
+  const auto grows = [&](const Tap* tap) {
+    const auto before = wants.find(tap->id);
+    return before != wants.end() && std::ranges::any_of(kRoomParts, [&](auto part) {
+             return tap->want.*part > before->second.*part;
+           });
+  };
+  for (const SharedTable& table : shared) {
+    if (std::ranges::any_of(table.taps, grows)) return {kSlotsLeftByGrowth};
+  }
+  return {};
+}
+
 absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>& shared,
                                                  bool lends) const {
   NP_ASSIGN_OR_RETURN(program::Program program, BuildProgram(shared, network_));
@@ -196,10 +217,9 @@ absl::StatusOr<program::Program> Lender::Attempt(const std::vector<SharedTable>&
   const bool adds_table = program.tables.size() > tables_;
   if (adds_table) share = std::max(share, left_by_new_tables_);
   if (claim_ == Claim::kLateNewcomers) NP_RETURN_IF_ERROR(CheckLateSpills(shared, network_));
-  if (adds_table || UsedShare(program, network_) > used_) {
-    const auto check = claim_ == Claim::kLateNewcomers ? CheckAllSlots : CheckKeptSlots;
-    if (claim_ != Claim::kFirstQueries) NP_RETURN_IF_ERROR(check(plan_, shared, network_, program));
-  }
+  if (claim_ != Claim::kFirstQueries && (adds_table || UsedShare(program, network_) > used_))
+    NP_RETURN_IF_ERROR(
+        CheckSlotsAndHostRows(plan_, SlotsToLeaveFor(shared, lends), shared, network_, program));
   if (share == 0) return program;
   program::Program trial = claim_ == Claim::kGrowth ? WithoutLateTables(program, shared) : program;
   NP_RETURN_IF_ERROR(program::Place(trial, Leaving(share, network_.config.limits)));
@@ -289,6 +309,11 @@ absl::Status Lender::LendAll(Allocation& plan) const {
 
 void LayOutAgain(Allocation& plan, const Training& training, const Network& network) {
   Lender(Claim::kGrowth, plan, training, network).LayOut(plan).IgnoreError();
+}
+
+Seniority OldestRank(const Allocation& plan) {
+  const auto oldest = std::ranges::min_element(plan.queries, {}, &AllocatedQuery::Rank);
+  return oldest == plan.queries.end() ? Seniority() : oldest->Rank();
 }
 
 uint8_t OpeningCut(const Allocation& plan) {

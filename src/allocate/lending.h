@@ -44,6 +44,7 @@ class Lender {
   std::vector<Step> StepsBack(std::vector<AllocatedQuery>& queries, Claim claim) const;
   absl::StatusOr<program::Program> Attempt(const std::vector<SharedTable>& shared,
                                            bool lends) const;
+  SlotsToLeave SlotsToLeaveFor(const std::vector<SharedTable>& shared, bool lends) const;
   double ShareToLeave(const std::vector<SharedTable>& shared, const program::Program& program,
                       bool lends) const;
   // Whether they leave the room for an inspection that the plan had. It takes back what one may.
@@ -73,6 +74,8 @@ class Lender {
 // For a plan that has gained no query. Placement is a heuristic, so it can fail after a removal.
 // The program that is in place then stays, as it serves all that is left.
 void LayOutAgain(Allocation& plan, const Training& training, const Network& network);
+
+Seniority OldestRank(const Allocation& plan);
 
 // The cut that a newcomer starts from: that of the running query that has most.
 uint8_t OpeningCut(const Allocation& plan);

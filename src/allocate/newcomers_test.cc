@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/test_cluster.h"
+#include "base/known_bug.h"
 #include "program/limits.h"
 #include "split/test_inputs.h"
 
@@ -128,7 +129,13 @@ TEST(Newcomers, ThoseThatComeToAFullClusterTakeNoRoomFromRunningQueries) {
   EXPECT_GT(late, 0);
 }
 
-TEST(Newcomers, TheyLeaveACountWithRowsSomeSlots) {
+// The least parts of them that it has, while others are added until one is refused.
+struct Leavings {
+  double slots = 1;
+  double host_rows = 1;
+};
+
+Leavings LeftToACountWithRows(double fewest_slots) {
   const auto storm = Storm();
   const auto count_over = [](int length, int threshold) {
     return query::CompileBody(
@@ -145,13 +152,31 @@ TEST(Newcomers, TheyLeaveACountWithRowsSomeSlots) {
         std::ranges::find(plan.program.views, plan.queries[0].taps[0].id, &program::View::tap);
     return plan.program.tables[view->table].shared_slots;
   };
-  ASSERT_GT(slots(), 0);
+  const auto host_rows = [&] { return cluster.latest_plan().program.zoom.hosts.seats.size(); };
+  const double slots_alone = slots();
+  const auto rows_alone = static_cast<double>(host_rows());
+  NP_CHECK(slots_alone * rows_alone > 0);
+  Leavings left;
   int added = 0;
-  while (cluster.Add({count_over(added, 100'000)}).at(0).kind != Verdict::Kind::kRefused) {
-    ASSERT_GT(slots(), 0) << added;
-    ASSERT_LT(++added, 127);
+  while (added < 127 &&
+         cluster.Add({count_over(added++, 100'000)}).at(0).kind != Verdict::Kind::kRefused) {
+    left.slots = std::min(left.slots, slots() / slots_alone);
+    left.host_rows = std::min(left.host_rows, static_cast<double>(host_rows()) / rows_alone);
+    if (left.slots < fewest_slots) return left;
   }
-  EXPECT_GT(added, 20);
+  EXPECT_THAT(added, testing::AllOf(testing::Gt(21), testing::Lt(127)));
+  return left;
+}
+
+TEST(Newcomers, TheyLeaveACountWithRowsAThirdOfItsSlotsAndTheHostRows) {
+  const Leavings left = LeftToACountWithRows(0);
+  EXPECT_GE(left.slots, 1.0 / 3);
+  EXPECT_EQ(left.host_rows, 1);
+}
+
+TEST(Newcomers, KnownBugTheyLeaveACountWithRowsAllItsSlots) {
+  const Leavings left = LeftToACountWithRows(1);
+  KNOWN_BUG(EXPECT_EQ(left.slots, 1));
 }
 
 int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {

@@ -83,6 +83,12 @@ class PlannerTest : public testing::Test {
     const double per_budget = static_cast<double>(CapacityOf(config_).*limit) / config_.budget;
     config_.budget = static_cast<int64_t>(count * Find("probe").reservation / per_budget);
   }
+  void LimitServedTo(double count) {
+    LimitBudgetTo(count);
+    const auto served = static_cast<int64_t>(count * Find("probe").reservation);
+    while (Served() < served) ++config_.budget;
+  }
+  int64_t Served() const { return ServedTuples(config_, std::ssize(plan_.members.switches)); }
 
   Config config_;
   std::unique_ptr<Planner> planner_;
@@ -94,7 +100,7 @@ class PlannerTest : public testing::Test {
     EXPECT_EQ(program::Check(plan_.program, config_.limits, config_.window_length),
               absl::OkStatus());
     EXPECT_GE(Ledger::OfDemands(plan_.queries, false, config_).left(), 0);
-    EXPECT_LE(Reserved(plan_.queries), CapacityOf(config_).served);
+    EXPECT_LE(Reserved(plan_.queries), Served());
     for (const AllocatedQuery& query : plan_.queries) {
       EXPECT_LE(query.reservation, MostTuplesOf(query, config_));
       EXPECT_LT(query.owner, config_.stream_nodes);
@@ -225,7 +231,7 @@ TEST_F(PlannerTest, AQueryThatExpiresHasAsManyResultsAsItAskedFor) {
 }
 
 TEST_F(PlannerTest, AFullBudgetCoarsensThenRefusesAndTakesNothingFromRunningQueries) {
-  LimitBudgetTo(2.5, &Capacity::served);
+  LimitServedTo(2.5);
   Start({EveryHost("a"), EveryHost("b")});
   const int64_t reserved = Find("a").reservation;
   const Verdict coarse = Add(EveryHost("c"), 12);
@@ -354,7 +360,7 @@ TEST_F(PlannerTest, AQueryThatLacksOnlyRegistersKeepsItsThreshold) {
 }
 
 TEST_F(PlannerTest, ALateQueryNeedsNoTableOfItsOwnAndTakesNoPooledPins) {
-  LimitBudgetTo(1.01, &Capacity::served);
+  LimitServedTo(1.01);
   Start({EveryHost("a")});
   Add(EveryHost("b"), 12);
   ASSERT_TRUE(Find("b").IsLate());
@@ -433,6 +439,18 @@ TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {
   KNOWN_BUG(EXPECT_EQ(plan_.queries.size(), 64));
 }
 
+// A run that is given up for want of CPU time reports no tuples, and is not throttled.
+TEST_F(PlannerTest, KnownBugANewcomerThatNeverGetsCpuTimeIsMovedOrMadeCoarse) {
+  Start({NewHosts("older")});
+  ASSERT_EQ(Add(NewHosts("newest"), 12).kind, Kind::kAdmitted);
+  const uint32_t owner = Find("newest").owner;
+  for (Window window = 14; window < 40; ++window) {
+    planner_->Observe("newest", 1, window, {});
+    plan_ = planner_->Replan(plan_).value_or(plan_);
+  }
+  KNOWN_BUG(EXPECT_TRUE(Find("newest").IsCoarse() || Find("newest").owner != owner));
+}
+
 TEST_F(PlannerTest, QueriesThatReadTheSamePacketsGetDifferentOwners) {
   config_.stream_nodes = 3;
   Start({EveryHost("heavy"), Syns("a", "10.0.0.0/8", 100)});
@@ -471,7 +489,7 @@ TEST_F(PlannerTest, LargeNewcomersLeaveRoomForASurgeUntilReservationsAreFreed) {
 }
 
 TEST_F(PlannerTest, ANewVersionThatTakesNoMoreStaysWholeInAFullCluster) {
-  LimitBudgetTo(2.5, &Capacity::served);
+  LimitServedTo(2.5);
   Start({EveryHost("a"), EveryHost("b")});
   const int64_t trained = Find("a").reservation;
   for (Window window = 10; window < 16; ++window) {

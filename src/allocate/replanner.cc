@@ -141,6 +141,7 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
     if (!surges && Slots(revision.query, &Tap::want) > Slots(plan.queries[index], &Tap::want))
       grown[index] = revision.query;
   }
+  LimitTheYounger(plan, revisions);
   if (!revisions.empty()) revisions = Ration(std::move(revisions), surges, plan);
   bool changed = !revisions.empty() && ApplyRooms(revisions, plan);
   if (changed) ApplyReservations(revisions, plan);
@@ -159,6 +160,24 @@ std::optional<Allocation> Replanner::Improve(const Allocation& current,
   spdlog::warn("the plan stays as it is, as its revision does not fit: {}",
                std::string(laid_out.message()));
   return std::nullopt;
+}
+
+// The oldest queries may grow into room that the others must leave, so those are first judged
+// alone.
+void Replanner::LimitTheYounger(const Allocation& plan, std::vector<Revised>& revisions) const {
+  const auto is_oldest = [&, oldest = OldestRank(plan)](const Revised& one) {
+    return plan.queries[one.index].Rank() == oldest;
+  };
+  if (std::ranges::all_of(revisions, is_oldest) || std::ranges::none_of(revisions, is_oldest))
+    return;
+  std::vector<Revised> younger;
+  std::ranges::remove_copy_if(revisions, std::back_inserter(younger), is_oldest);
+  if (HasRoom(plan, Grown(plan, WithShares(younger), younger.size()))) return;
+  for (auto& [index, revision] : younger) Temper(plan.queries[index], revision.query);
+  younger = WithShares(std::move(younger));
+  KeepWhatFits(plan, younger);
+  std::erase_if(revisions, std::not_fn(is_oldest));
+  std::ranges::move(younger, std::back_inserter(revisions));
 }
 
 // The revisions as far as there is room for them beside the others' guarantees.
@@ -329,8 +348,8 @@ void Replanner::ApplyReservations(std::vector<Revised> revisions, Allocation& pl
                                  ? lack(one)
                                  : query.most_reserved.value_or(0) - query.reservation;
     const int64_t more = std::min(
-        {lack(one), share_of(Ledger::OfReservations(plan.queries, config, query.admission)),
-         std::max(regained, share_of(Ledger::OfGuarantees(plan.queries, config)))});
+        {lack(one), share_of(Ledger::OfReservations(plan.queries, network_, query.admission)),
+         std::max(regained, share_of(Ledger::OfGuarantees(plan.queries, network_)))});
     query.reservation += std::max<int64_t>(0, more);
     --waiting;
   }

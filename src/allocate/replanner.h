@@ -36,6 +36,7 @@ class Replanner {
                Claim claim = Claim::kGrowth) const;
   bool Fit(const Allocation& plan, const std::vector<Revised>& revisions) const;
   void ShareAmongEquals(Allocation& plan, std::vector<Revised>& revisions) const;
+  void LimitTheYounger(const Allocation& plan, std::vector<Revised>& revisions) const;
   void KeepWhatFits(const Allocation& plan, std::vector<Revised>& revisions) const;
   static std::vector<AllocatedQuery> Grown(const Allocation& plan,
                                            const std::vector<Revised>& revisions, size_t count);

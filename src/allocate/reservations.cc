@@ -18,8 +18,8 @@ constexpr int64_t kFallbackFraction = 8;
 constexpr int64_t kFallbacksServed = 1'024;
 
 int64_t MostForFallback(const AllocatedQuery& query, const Network& network) {
-  const int64_t most = std::min(query.reservation / kFallbackFraction,
-                                CapacityOf(network.config).served / kFallbacksServed);
+  const int64_t most =
+      std::min(query.reservation / kFallbackFraction, ServedTuples(network) / kFallbacksServed);
   return std::min(query.reservation, FixedTuples(network) + most);
 }
 
@@ -57,8 +57,8 @@ std::map<std::string, std::string> ReserveFirst(std::vector<AllocatedQuery>& que
                                                 const Network& network) {
   // They take no room for a surge from anyone.
   const Capacity capacity = CapacityOf(network.config);
-  if (Reserved(queries) <= capacity.served) return {};
-  Ledger ledger(capacity.served - capacity.margin, capacity.margin);
+  if (Reserved(queries) <= ServedTuples(network)) return {};
+  Ledger ledger(ServedTuples(network) - capacity.margin, capacity.margin);
   const int64_t even = capacity.reserved / std::ssize(queries);
   for (const AllocatedQuery& query : queries)
     ledger.Hold(query.name, std::min(even, MostForFallback(query, network)));
@@ -76,7 +76,7 @@ std::map<std::string, std::string> ReserveFirst(std::vector<AllocatedQuery>& que
 
 bool DropFallbacks(Allocation& plan, bool calm, const Network& network) {
   std::vector<AllocatedQuery>& queries = plan.queries;
-  Ledger ledger = Ledger::OfUsage(queries, network.config);
+  Ledger ledger = Ledger::OfUsage(queries, network);
   const auto lacks_room = [fair = FairCut(plan)](const Tap& tap) {
     return tap.late && tap.cut > fair;
   };
@@ -96,12 +96,12 @@ bool DropFallbacks(Allocation& plan, bool calm, const Network& network) {
   return dropped;
 }
 
-void WithholdExcess(std::vector<AllocatedQuery>& queries, const Config& config) {
+void WithholdExcess(std::vector<AllocatedQuery>& queries, int64_t served) {
   std::map<Seniority, std::vector<AllocatedQuery*>> ranked;
   for (AllocatedQuery& query : queries) {
     if (!IsInspection(query)) ranked[query.Rank()].push_back(&query);
   }
-  Ledger ledger(CapacityOf(config).served, 0);
+  Ledger ledger(served, 0);
   for (const auto& [rank, group] : ranked) {
     const int64_t left = ledger.left();
     for (const AllocatedQuery* query : group) ledger.Hold(query->name, query->reservation);
@@ -109,9 +109,9 @@ void WithholdExcess(std::vector<AllocatedQuery>& queries, const Config& config) 
     const double share =
         left > 0 ? static_cast<double>(left) / static_cast<double>(left - ledger.left()) : 0;
     for (AllocatedQuery* query : group) {
-      const auto served = static_cast<int64_t>(share * static_cast<double>(query->reservation));
-      query->withheld += query->reservation - served;
-      query->reservation = served;
+      const auto given = static_cast<int64_t>(share * static_cast<double>(query->reservation));
+      query->withheld += query->reservation - given;
+      query->reservation = given;
     }
   }
 }

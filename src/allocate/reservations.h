@@ -25,7 +25,7 @@ bool DropFallbacks(Allocation& plan, bool calm, const Network& network);
 
 // Withholds what the stream nodes cannot serve of the reservations: from late queries first, and
 // then from the youngest. Planning works on whole reservations, so it begins by restoring them.
-void WithholdExcess(std::vector<AllocatedQuery>& queries, const Config& config);
+void WithholdExcess(std::vector<AllocatedQuery>& queries, int64_t served);
 void RestoreWithheld(std::vector<AllocatedQuery>& queries);
 
 }  // namespace needlepoint::allocate

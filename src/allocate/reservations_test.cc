@@ -5,6 +5,7 @@
 
 #include "allocate/budget.h"
 #include "allocate/planner.h"
+#include "base/known_bug.h"
 #include "split/test_inputs.h"
 
 namespace needlepoint::allocate {
@@ -165,6 +166,15 @@ TEST_F(ReservationsTest, UnpricedNewcomersStayWholeOnlyAsFarAsTheirUsageFits) {
   Run(40, Exact(kOldTuples), {.tuples = 5'000, .throttled = true});
   EXPECT_EQ(WholeLater(), 2) << "an attack makes no query coarse once it has been measured";
   EXPECT_EQ(Old().reservation, reserved_);
+}
+
+TEST_F(ReservationsTest, KnownBugUnpricedFirstQueriesStayWholeOnlyAsFarAsTheirUsageFits) {
+  plan_ = planner_->Start({Hosts("old"), Hosts("b"), Hosts("c"), Hosts("d")}, window_, 1).plan;
+  plan_.members.level = 2;
+  constexpr int64_t kEach = 5'000;
+  ASSERT_GT(2 * kEach, ServedTuples(config_, 2));
+  Run(40, Exact(kEach), {.tuples = kEach / 3, .throttled = true});
+  KNOWN_BUG(EXPECT_LT(WholeLater(), 3));
 }
 
 TEST_F(ReservationsTest, UnpricedNewcomersThatAreNeverServedAreLateUntilTheyAre) {

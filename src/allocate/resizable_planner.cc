@@ -155,7 +155,7 @@ class ResizablePlanner : public Planner {
     plan::Members members = plan.members;
     std::erase_if(members.streams, [&](const plan::Member& one) { return !one.Serves(plan.from); });
     if (!members.StreamsIn(kNever).empty())
-      WithholdExcess(plan.queries, plan::ConfigFor(config_, members));
+      WithholdExcess(plan.queries, ServedTuples(NetworkOf(members)));
   }
 
   // Stream nodes that join after `from` own queries already, but add nothing to the budget yet.

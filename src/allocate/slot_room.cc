@@ -3,14 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "allocate/layout.h"
 #include "allocate/surge_room.h"
 #include "program/resources.h"
-#include "program/zoom_rows.h"
 
 namespace needlepoint::allocate {
 namespace {
@@ -35,6 +36,7 @@ constexpr double kMostSlotShare = 0.3;  // Of the registers.
 // Where slots do not all fit, each try has this part of the last one's.
 constexpr double kSlotCut = 0.8;
 constexpr double kLeastSlotScale = 0.1;
+constexpr std::array kKeptSlotScales = {kSlotsLeftByNewcomers, 0.4, 0.3, kSlotsLeftByGrowth, 0.0};
 // A table's slots take four units, so those that are guaranteed take at most a quarter of all.
 constexpr int64_t kUnitsPerKeepingTable = 16;
 
@@ -43,6 +45,7 @@ struct SlotWish {
   bool wanted = false;
   double shared = 0;
   std::vector<double> own;  // By region.
+  double kept = 0;          // The part of it that the table has now, if that is guaranteed.
 };
 
 // A flood on a few hosts repeats the pairs of a table that counts hosts.
@@ -112,9 +115,14 @@ void SortBySeniority(const std::vector<SharedTable>& shared,
   std::ranges::stable_sort(wishes, {}, [&](const SlotWish& wish) { return places[wish.table]; });
 }
 
-Program WithSlots(std::span<const SlotWish> wishes, double scale, Program program) {
-  const auto scaled = [&](double slots) { return static_cast<uint32_t>(std::ceil(scale * slots)); };
+// Each table gets `scale` of its wish, or what it keeps up to `kept_scale`, whichever is more.
+Program WithSlots(std::span<const SlotWish> wishes, double scale, double kept_scale,
+                  Program program) {
   for (const SlotWish& wish : wishes) {
+    const double part = std::max(scale, std::min(wish.kept, kept_scale));
+    const auto scaled = [&](double slots) {
+      return static_cast<uint32_t>(std::ceil(part * slots * (1 - kRoundingError)));
+    };
     program::Table& table = program.tables[wish.table];
     table.shared_slots = program::kSharedWays * scaled(wish.shared / program::kSharedWays);
     for (size_t r = 0; r < wish.own.size(); ++r) table.regions[r].own_slots = scaled(wish.own[r]);
@@ -124,8 +132,8 @@ Program WithSlots(std::span<const SlotWish> wishes, double scale, Program progra
 
 using SlotsByTap = absl::flat_hash_map<uint64_t, double>;
 
-// The shared slots of the first tables with a tap that `keeps` them. A small network has spills
-// enough to do without.
+// The shared slots of the first tables with a tap that `keeps` them: the oldest queries', and of
+// those the ones that have most. A small network has spills enough to do without.
 SlotsByTap SlotsIn(const Allocation& plan, int64_t most_tables, bool (*keeps)(const Tap&)) {
   absl::flat_hash_map<uint64_t, uint32_t> table_of;
   for (const program::View& view : plan.program.views) {
@@ -133,14 +141,19 @@ SlotsByTap SlotsIn(const Allocation& plan, int64_t most_tables, bool (*keeps)(co
   }
   SlotsByTap slots;
   std::set<uint32_t> tables;
+  std::vector<std::tuple<Seniority, int64_t, uint32_t, uint64_t>> turns;
   for (const AllocatedQuery& query : plan.queries) {
     for (const Tap& tap : query.taps) {
       const auto table = table_of.find(tap.id);
       if (table == table_of.end() || tap.late || tap.load.small || !keeps(tap)) continue;
-      if (std::ssize(tables) < most_tables) tables.insert(table->second);
-      if (tables.contains(table->second))
-        slots[tap.id] = plan.program.tables[table->second].shared_slots;
+      const int64_t count = plan.program.tables[table->second].shared_slots;
+      turns.emplace_back(query.Rank(), -count, table->second, tap.id);
     }
+  }
+  std::ranges::sort(turns);
+  for (const auto& [rank, fewer, table, tap] : turns) {
+    if (std::ssize(tables) < most_tables) tables.insert(table);
+    if (tables.contains(table)) slots[tap] = plan.program.tables[table].shared_slots;
   }
   return slots;
 }
@@ -148,25 +161,24 @@ SlotsByTap SlotsIn(const Allocation& plan, int64_t most_tables, bool (*keeps)(co
 SlotsByTap KeptSlots(const Allocation& plan, const Network& network) {
   const SwitchLimits& limits = network.config.limits;
   const int64_t most_tables = limits.stages * limits.stateful_per_stage / kUnitsPerKeepingTable;
-  return SlotsIn(plan, most_tables, [](const Tap& tap) { return tap.load.rows > 0; });
+  return SlotsIn(plan, most_tables,
+                 [](const Tap& tap) { return tap.load.rows > 0 || tap.load.hot; });
 }
 
-Program WithSlotsOf(const SlotsByTap& slots, double most_scale,
-                    const std::vector<SharedTable>& shared, const Network& network,
-                    Program program) {
-  for (const SlotWish& wish : WishesOf(shared, network)) {
+std::vector<SlotWish> WishesKeeping(const SlotsByTap& slots, const std::vector<SharedTable>& shared,
+                                    const Network& network) {
+  std::vector<SlotWish> wishes = WishesOf(shared, network);
+  for (SlotWish& wish : wishes) {
     const std::vector<const Tap*>& taps = shared[wish.table].taps;
     const auto tap = std::ranges::find_if(taps, [&](auto* one) { return slots.contains(one->id); });
-    if (tap == taps.end()) continue;
-    const double scale = std::min(most_scale, slots.at((*tap)->id) / wish.shared);
-    program = WithSlots({&wish, 1}, scale, std::move(program));
+    if (tap != taps.end()) wish.kept = slots.at((*tap)->id) / wish.shared;
   }
-  return program;
+  return wishes;
 }
 
 double ShareOf(std::span<const SlotWish> wishes, const Program& program, const Network& network) {
   const SwitchLimits& limits = network.config.limits;
-  return static_cast<double>(RegisterBitsOf(WithSlots(wishes, 1, program), limits) -
+  return static_cast<double>(RegisterBitsOf(WithSlots(wishes, 1, 1, program), limits) -
                              RegisterBitsOf(program, limits)) /
          static_cast<double>(UsableRegisterBits(limits));
 }
@@ -206,18 +218,28 @@ double SlotShare(const std::vector<SharedTable>& shared, const Program& program,
 
 Program LendSlots(const std::vector<SharedTable>& shared, const Allocation& plan,
                   const Network& network, const Finisher& finish, Program program) {
-  std::vector<SlotWish> wishes = WishesOf(shared, network);
+  std::vector<SlotWish> wishes = WishesKeeping(KeptSlots(plan, network), shared, network);
   SortBySeniority(shared, plan.queries, wishes);
-  std::ranges::stable_partition(wishes, [&, kept = KeptSlots(plan, network)](const SlotWish& wish) {
-    return std::ranges::any_of(shared[wish.table].taps,
-                               [&](const Tap* tap) { return kept.contains(tap->id); });
-  });
+  std::ranges::stable_partition(wishes, [](const SlotWish& wish) { return wish.kept > 0; });
   // Units and stages decide which tables have any, and bits how many.
   std::vector<SlotWish> granted = wishes;
+  const double* kept_scale = kKeptSlotScales.data();
   const auto fit = [&](double scale) {
-    Program with = WithSlots(granted, scale, program);
+    Program with = WithSlots(granted, scale, *kept_scale, program);
     return finish(with).ok() ? std::optional(std::move(with)) : std::nullopt;
   };
+  if (!wishes.empty() && wishes[0].kept > 0) {
+    // They regain what growth has taken, if they all can.
+    for (SlotWish& wish : granted) wish.kept = std::ceil(wish.kept);
+    // Placement is a heuristic, so more may fit where less does not.
+    const auto fits = [&] { return fit(0) || fit(kLeastSlotScale); };
+    if (fits()) {
+      wishes = granted;
+    } else {
+      granted = wishes;
+      while (*kept_scale > 0 && !fits()) ++kept_scale;
+    }
+  }
   if (!fit(kLeastSlotScale)) {
     granted.clear();
     for (const SlotWish& wish : wishes) {
@@ -232,22 +254,15 @@ Program LendSlots(const std::vector<SharedTable>& shared, const Allocation& plan
   return program;
 }
 
-absl::Status CheckKeptSlots(const Allocation& before, const std::vector<SharedTable>& shared,
-                            const Network& network, const Program& program) {
-  const SlotsByTap kept = KeptSlots(before, network);
-  if (kept.empty()) return absl::OkStatus();
-  Program with = WithSlotsOf(kept, kLeastSlotScale, shared, network, program);
-  return program::PlaceAround(before.program.zoom.hosts, with, network.config.limits);
-}
-
-absl::Status CheckAllSlots(const Allocation& before, const std::vector<SharedTable>& shared,
-                           const Network& network, const Program& program) {
-  const SlotsByTap all =
-      SlotsIn(before, std::ssize(before.program.tables), [](const Tap&) { return true; });
-  if (all.empty()) return absl::OkStatus();
-  const bool adds_table = program.tables.size() > before.program.tables.size();
-  Program with = WithSlotsOf(all, adds_table ? 1 : kLeastSlotScale, shared, network, program);
-  return program::PlaceAround(before.program.zoom.hosts, with, network.config.limits);
+std::optional<Program> WithKeptSlots(const Allocation& before, SlotsToLeave leave,
+                                     const std::vector<SharedTable>& shared, const Network& network,
+                                     const Program& program) {
+  const auto any = [](const Tap&) { return true; };
+  const SlotsByTap kept = leave.of_every_table
+                              ? SlotsIn(before, std::ssize(before.program.tables), any)
+                              : KeptSlots(before, network);
+  if (kept.empty()) return std::nullopt;
+  return WithSlots(WishesKeeping(kept, shared, network), 0, leave.part, program);
 }
 
 Program WithoutSlots(Program program) {

@@ -1,8 +1,8 @@
-// Which counts get slots, and how many. They are added last, out of what a program leaves free, so
-// they never cost a query its admission.
+// Which counts get slots, and how many. They are added last, out of what a program leaves free.
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "allocate/sharing.h"
 
@@ -34,14 +34,22 @@ program::Program LendSlots(const std::vector<SharedTable>& shared, const Allocat
 // Also drops Program::zoom. It needs new seats afterwards.
 program::Program WithoutSlots(program::Program program);
 
-// Whether `program`, which is of `shared`, leaves room for the slots that are guaranteed in
-// `before`, and for its host rows. A count that usually has rows is seldom exact with none, so the
-// first few such tables keep a tenth of what they want.
-absl::Status CheckKeptSlots(const Allocation& before, const std::vector<SharedTable>& shared,
-                            const Network& network, const program::Program& program);
+// Of the slots that a table wants. What lies between the two is the oldest queries' room to grow.
+inline constexpr double kSlotsLeftByNewcomers = 0.5;
+inline constexpr double kSlotsLeftByGrowth = 0.2;
 
-// The same for every table that has slots. A new table must leave them all that they have.
-absl::Status CheckAllSlots(const Allocation& before, const std::vector<SharedTable>& shared,
-                           const Network& network, const program::Program& program);
+// A count that usually has rows, or counts much of the traffic, is seldom exact with few slots. So
+// the first few such tables have a guarantee.
+struct SlotsToLeave {
+  double part = kSlotsLeftByNewcomers;  // Or all that a table has, if that is less.
+  bool of_every_table = false;          // And not only of those.
+};
+
+// `program`, which is of `shared`, with those slots of `before`. None if that has none. It needs
+// new seats afterwards.
+std::optional<program::Program> WithKeptSlots(const Allocation& before, SlotsToLeave leave,
+                                              const std::vector<SharedTable>& shared,
+                                              const Network& network,
+                                              const program::Program& program);
 
 }  // namespace needlepoint::allocate

@@ -34,7 +34,7 @@ bool JudgeTrials(std::vector<AllocatedQuery>& queries, const std::vector<History
   std::ranges::stable_sort(due, {}, [&](size_t i) {
     return std::pair(queries[i].Rank(), UsualTuples(queries[i], histories[i]));
   });
-  Ledger ledger = Ledger::OfUsage(queries, network.config);
+  Ledger ledger = Ledger::OfUsage(queries, network);
   bool changed = false;
   for (const size_t i : due) {
     AllocatedQuery& query = queries[i];

@@ -108,6 +108,22 @@ program::ZoomRows MakeRoomToZoom(const std::vector<SharedTable>& shared, const N
   return rows;
 }
 
+size_t HostRowsBeside(const std::vector<SharedTable>& shared, const Network& network,
+                      const program::Program& program) {
+  program::Program with = program;
+  with.zoom = {.hosts = WantedRows(shared, program, network.config).hosts};
+  program::SeatZoomRows(with, network.config.limits);
+  return FitsLike(with, program, network.config) ? with.zoom.hosts.seats.size() : 0;
+}
+
+absl::Status CheckHostRows(size_t rows, const std::vector<SharedTable>& shared,
+                           const Network& network, const program::Program& program) {
+  if (rows == 0 || HostRowsBeside(shared, network, program) >= rows ||
+      WantedRows(shared, program, network.config).hosts.seats.empty())
+    return absl::OkStatus();
+  return OverLimit("the switches would have no room left to count flooded hosts");
+}
+
 program::Program LendZoomRows(const std::vector<SharedTable>& shared, const Network& network,
                               program::ZoomRows wanted, program::Program program) {
   if (wanted.IsEmpty()) return program;

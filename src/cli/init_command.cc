@@ -72,9 +72,9 @@ absl::Status AddZones(const InitOptions& options, deploy::ClusterFile& cluster) 
     cluster.zones.push_back({name, absl::StrSplit(hosts, ',', absl::SkipEmpty())});
     cluster.election_timeout = kElectionTimeoutOfZones;
   }
-  if (cluster.zones.empty())
-    return cluster.config.spare_zone ? BadInput("`spare_zone` needs --zone") : absl::OkStatus();
-  // With zones it is on, unless the settings turn it off.
+  if (cluster.zones.empty() && cluster.config.spare_zone)
+    return BadInput("`spare_zone` needs --zone");
+  // It is on for zones that come later too, unless the settings turn it off.
   cluster.config.spare_zone = true;
   if (const std::string& path = options.cluster.inputs.config; !path.empty()) {
     NP_ASSIGN_OR_RETURN(const std::string text, ReadFile(path, kMaxConfigBytes));

@@ -491,6 +491,7 @@ absl::StatusOr<ClusterFile> ParseClusterFile(const std::string& text, const fs::
   cluster.config.stream_nodes = std::ssize(cluster.streams);
   cluster.config.planner_nodes = std::ssize(cluster.planners);
   cluster.config.store_nodes = std::ssize(cluster.etcd);
+  if (!root["stream"]["spare_zone"]) cluster.config.spare_zone = !cluster.zones.empty();
   return cluster;
 }
 

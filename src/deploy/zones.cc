@@ -10,18 +10,20 @@ namespace {
 constexpr std::string_view kStreamRole = RoleName(protocol::Role::kStream);
 
 // `left` counts the nodes of each role.
-std::vector<std::string> HarmsWith(const ClusterFile& cluster, Config config, int64_t reserved,
-                                   const std::multiset<std::string_view>& left) {
+std::vector<std::string> HarmsWith(const ClusterFile& cluster, const plan::Members& members,
+                                   int64_t reserved, const std::multiset<std::string_view>& left) {
   std::vector<std::string> harms;
   if (2 * left.count(kEtcdRole) <= cluster.etcd.size())
     harms.emplace_back("the store would have no quorum");
   if (!left.contains(RoleName(protocol::Role::kPlanner)))
     harms.emplace_back("no planner would be left");
   const auto streams = static_cast<int64_t>(left.count(kStreamRole));
+  Config config = plan::ConfigFor(cluster.config, members);
   config.spare_stream_nodes = config.stream_nodes - streams;
+  const int64_t served = allocate::ServedTuples(config, std::ssize(members.SwitchesIn(kNever)));
   if (streams == 0) {
     harms.emplace_back("no stream node would be left");
-  } else if (const int64_t served = allocate::CapacityOf(config).served; served < reserved) {
+  } else if (served < reserved) {
     harms.push_back(
         fmt::format("the other stream nodes could serve {} of the {} tuples a window that queries "
                     "have reserved",
@@ -58,8 +60,7 @@ std::vector<ZoneLoss> JudgeZones(const ClusterFile& cluster, const plan::Members
     for (const NodeName& node : nodes) {
       if (zone_of(node) != zone) left.insert(node.role);
     }
-    losses.push_back(
-        {zone, HarmsWith(cluster, plan::ConfigFor(cluster.config, members), reserved, left)});
+    losses.push_back({zone, HarmsWith(cluster, members, reserved, left)});
   }
   return losses;
 }

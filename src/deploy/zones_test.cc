@@ -31,7 +31,7 @@ class ZonesTest : public testing::Test {
   }
 
   int64_t MostReserved() const {
-    return allocate::CapacityOf(plan::ConfigFor(cluster_.config, members_)).served;
+    return allocate::ServedTuples(plan::ConfigFor(cluster_.config, members_), 1);
   }
   std::string Refusal() const { return std::string(cluster_.Validate().message()); }
 
@@ -54,6 +54,17 @@ TEST_F(ZonesTest, TheFileKeepsThem) {
   const TemporaryFolder folder;
   ASSERT_TRUE(WriteClusterFile(cluster_, folder.path() / "c.toml").ok());
   EXPECT_EQ(ReadClusterFile(folder.path() / "c.toml")->MakeMembers().streams[4].zone, "b");
+}
+
+// Earlier releases wrote `false` by themselves, which cannot be told from an operator's choice.
+TEST_F(ZonesTest, AFileWithThemLeavesRoomUnlessItSaysOtherwise) {
+  const TemporaryFolder folder;
+  const auto path = folder.path() / "c.toml";
+  ASSERT_TRUE(WriteClusterFile(cluster_, path).ok());
+  std::string text = *ReadFile(path, kMaxConfigBytes);
+  EXPECT_FALSE(ParseClusterFile(text, path)->config.spare_zone);
+  text.insert(text.find("spare_zone = false"), "# ");
+  EXPECT_TRUE(ParseClusterFile(text, path)->config.spare_zone);
 }
 
 TEST_F(ZonesTest, EachHostButASwitchsIsInJustOne) {

@@ -1,5 +1,5 @@
 // One twin of `python3 -m faults twins` on virtual time, where the machine's load plays no part.
-// Prints each result, and what it took, as JSON Lines, and explains the last plan on stderr.
+// Prints each result, and what it took, as JSON Lines, and each window's plan on stderr.
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -20,6 +20,36 @@ void PrintUsage(const History&, Nanos, protocol::Message& message) {
   for (const protocol::UsageReport::Entry& entry : report->entries) {
     fmt::print("{{\"query\":\"{}\",\"window\":{},\"tuples\":{}}}\n", entry.query, report->window,
                entry.usage.tuples);
+  }
+}
+
+// The room that each query has in the switches.
+void PrintRoom(const allocate::Allocation& plan, Window now) {
+  const program::Program& program = plan.program;
+  fmt::print(
+      stderr, "{} plan from {}: {} tables, a pool of {}, {} x {} blocks and {} single hosts\n",
+      now - kFirstWindow, plan.from - kFirstWindow, program.tables.size(), program.spill_pool,
+      program.zoom.hosts.seats.size(), program.zoom.hosts.blocks, program.zoom.hosts.single_hosts);
+  for (const allocate::AllocatedQuery& query : plan.queries) {
+    for (const allocate::Tap& tap : query.taps) {
+      const program::View& view = *std::ranges::find(program.views, tap.id, &program::View::tap);
+      const program::Table& table = program.tables[view.table];
+      const auto sum = [&](uint32_t program::Region::*field) {
+        int64_t all = 0;
+        for (const uint32_t region : view.regions) all += table.regions[region].*field;
+        return all;
+      };
+      const auto row =
+          std::ranges::find(program.zoom.prefixes, view.table, &program::PrefixRow::table);
+      fmt::print(stderr,
+                 "{} {}{}: reserved {} expected {} cut {} cells {} cache {} pins {} slots {} "
+                 "prefixes {} quota {} draw {}\n",
+                 now - kFirstWindow, query.name, query.IsLate() ? " late" : "", query.reservation,
+                 query.expected_tuples, tap.cut, sum(&program::Region::cells),
+                 sum(&program::Region::cache_slots), view.pin_quota, table.shared_slots,
+                 row == program.zoom.prefixes.end() ? 0 : row->counters,
+                 sum(&program::Region::spill_quota), sum(&program::Region::pool_draw));
+    }
   }
 }
 
@@ -45,6 +75,8 @@ absl::Status Run(const std::vector<std::string>& args) {
   size_t added = 0;
   for (Window window = kFirstWindow; window <= traffic.timeline.stretches.back().last; ++window) {
     world.time().RunUntil(CloseOf(window));
+    if (const auto latest = world.Find({Role::kPlanner, 0})->AsPlanner().latest().Cached())
+      PrintRoom(*latest->plan, window);
     control::Request request{.id = std::to_string(window)};
     for (; added < newcomers.size() && request.changes.size() < kNewcomersPerWindow; ++added)
       request.changes.push_back({newcomers[added].name, newcomers[added]});
@@ -54,10 +86,6 @@ absl::Status Run(const std::vector<std::string>& args) {
   world.time().RunFor(2 * kWindowLength);
   for (const History::Commit& commit : world.history().commits)
     fmt::print("{}\n", commit.result.line);
-  const auto plan = world.Find({Role::kPlanner, 0})->AsPlanner().latest().Cached()->plan;
-  const auto planner = allocate::Planner::Create(scenario->config(), traffic.topology, {});
-  for (const allocate::AllocatedQuery& query : plan->queries)
-    fmt::print(stderr, "{}", planner->Explain(*plan, query));
   return absl::OkStatus();
 }
 

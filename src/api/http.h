@@ -40,6 +40,14 @@ struct Call {
   absl::StatusOr<std::optional<Window>> WindowParameter(const std::string& name) const;
 };
 
+// Any token but an operator's: it cannot write, or is limited to a label.
+inline bool IsReader(const control::Caller& caller) { return !caller.writes || caller.IsLimited(); }
+
+// A new token may have the name of a revoked one.
+inline bool IsSameToken(const control::Caller& a, const control::Caller& b) {
+  return a.name == b.name && a.sha256 == b.sha256;
+}
+
 // A body that is sent as it is made.
 class Stream {
  public:

@@ -78,10 +78,11 @@ void AskToRetryStream(Reply& reply) {
 
 struct HttpServer::Shared {
   Handlers handlers;
+  Nanos idle_timeout = 0;
   std::set<Connection*> connections;          // The open ones.
-  std::map<uint64_t, Connection*> strangers;  // Those that have shown no right yet, by arrival.
+  std::map<uint64_t, Connection*> strangers;  // Those without a holder, by arrival.
+  std::set<Connection*> with_bodies;          // Also closed ones, while their body is worked on.
   uint64_t arrivals = 0;
-  size_t body_bytes = 0;
 };
 
 class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
@@ -92,19 +93,19 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
         deadline_(socket_->get_executor()),
         heartbeat_(socket_->get_executor()) {
     socket_->KeepLittleUnsent();
+    socket_->LimitUnacknowledged(server_->idle_timeout);
     server_->connections.insert(this);
     server_->strangers[arrival_] = this;
   }
   ~Connection() {
     Close();
-    server_->body_bytes -= body_bytes_;
+    server_->with_bodies.erase(this);
   }
 
   void ReadHeader() {
-    server_->body_bytes -= std::exchange(body_bytes_, 0);
     parser_.emplace(kMaxHeaderBytes, kMaxBodyBytes);
     call_ = {};
-    ExpireIn(kIdleTimeout);
+    ExpireIn(server_->idle_timeout);
     http::async_read_header(*socket_, buffer_, *parser_, AfterRead(&Connection::Screen));
   }
 
@@ -162,30 +163,51 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Admit(std::optional<Reply> refusal) {
-    if (refusal) return Send(*std::move(refusal));
-    if (!call_.is_public) {
-      if (!MayHoldConnection()) {
-        return Send(Reply::Error(
-            429,
-            absl::UnavailableError("too many connections are open for this token, or its kind")));
-      }
+    if (!refusal && !call_.is_public && !MayHoldConnection()) {
+      refusal = Reply::Error(
+          429, absl::UnavailableError("too many connections are open for this token, or its kind"));
+    }
+    if (refusal || call_.is_public) {
+      holder_.reset();
+      server_->strangers[arrival_] = this;
+    } else {
       holder_ = call_.caller;
       server_->strangers.erase(arrival_);
     }
+    if (refusal) return Send(*std::move(refusal));
     if (parser_->is_done() || call_.method == "GET") return Answer();
 
-    const size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
-    if (server_->body_bytes + bytes >
-        kMaxBytesInAllBodies - (call_.writes ? 0 : kBodyBytesKeptForChanges)) {
-      return Send(Reply::Error(429, absl::UnavailableError("too many large requests at once")));
-    }
-    server_->body_bytes += body_bytes_ = bytes;
+    if (!HasRoomForBody()) return RefuseBody();
+    parser_->eager(true);
     // curl holds back a large body until it hears this, or for a second.
     if (!absl::EqualsIgnoreCase(call_.Header("expect"), "100-continue")) return ReadBody();
     asio::async_write(*socket_, asio::buffer(kContinue), Then(&Connection::ReadBody));
   }
 
-  void ReadBody() { http::async_read(*socket_, buffer_, *parser_, AfterRead(&Connection::Answer)); }
+  // A body takes room as it arrives, so one that is only announced keeps nobody out.
+  void ReadBody() {
+    if (parser_->body.size() > body_bytes_ + kSmallBodyBytes) {
+      body_bytes_ = parser_->body.size();
+      server_->with_bodies.insert(this);
+      if (!HasRoomForBody()) return RefuseBody();
+    }
+    if (parser_->is_done()) return Answer();
+    http::async_read_some(*socket_, buffer_, *parser_, AfterRead(&Connection::ReadBody));
+  }
+
+  bool HasRoomForBody() const {
+    const size_t bytes = parser_->content_length().value_or(body_bytes_);
+    if (bytes <= kSmallBodyBytes) return true;
+    const Held held = HeldByOthers(server_->with_bodies,
+                                   [](const Connection& other) { return other.body_bytes_; });
+    return held.by_all + bytes <= kMaxBytesInAllBodies &&
+           (!IsReader(call_.caller) || (held.by_token + bytes <= kMaxBodyBytes &&
+                                        held.by_readers + bytes <= kMaxBodyBytesOfReaders));
+  }
+
+  void RefuseBody() {
+    Send(Reply::Error(429, absl::UnavailableError("too many large requests at once")));
+  }
 
   void Answer() {
     Call call = call_;
@@ -215,19 +237,19 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     size_t by_token = 0;
     size_t by_kind = 0;
     size_t by_readers = 0;
+    size_t by_all = 0;
   };
 
-  static bool IsReader(const control::Caller& caller) {
-    return !caller.writes || caller.IsLimited();
-  }
-
-  Held CountOthers(bool only_streams) const {
+  Held HeldByOthers(const std::set<Connection*>& among,
+                    const std::function<size_t(const Connection&)>& amount_of) const {
     Held held;
-    for (const Connection* other : server_->connections) {
-      if (other == this || !other->holder_ || (only_streams && !other->stream_)) continue;
-      held.by_token += other->holder_->name == call_.caller.name ? 1 : 0;
-      held.by_kind += other->holder_->IsLimited() == call_.caller.IsLimited() ? 1 : 0;
-      held.by_readers += IsReader(*other->holder_) ? 1 : 0;
+    for (const Connection* other : among) {
+      if (other == this || !other->holder_) continue;
+      const size_t amount = amount_of(*other);
+      held.by_token += IsSameToken(*other->holder_, call_.caller) ? amount : 0;
+      held.by_kind += other->holder_->IsLimited() == call_.caller.IsLimited() ? amount : 0;
+      held.by_readers += IsReader(*other->holder_) ? amount : 0;
+      held.by_all += amount;
     }
     return held;
   }
@@ -239,8 +261,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   // Readers leave room for whoever may revoke them. One that is refused stays a stranger.
   bool MayHoldConnection() const {
-    if (!IsReader(call_.caller) || (holder_ && holder_->name == call_.caller.name)) return true;
-    const Held held = CountOthers(/*only_streams=*/false);
+    if (!IsReader(call_.caller) || (holder_ && IsSameToken(*holder_, call_.caller))) return true;
+    const Held held = HeldByOthers(server_->connections, [](const Connection&) { return 1; });
     return held.by_readers < kMaxConnectionsOfReaders &&
            (!call_.caller.IsLimited() || IsWithinShare(held, kMaxConnectionsWithLabels));
   }
@@ -253,7 +275,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool IsStalledStream() const {
     const auto left = deadline_.expiry() - std::chrono::steady_clock::now();
     return stream_ && !sending_.empty() &&
-           left < std::chrono::nanoseconds(kIdleTimeout - kStallWithoutRoom);
+           left < std::chrono::nanoseconds(server_->idle_timeout - kStallWithoutRoom);
   }
 
   // A stream's client loses nothing when it is dropped, as it resumes from its last id.
@@ -268,7 +290,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     std::multimap<Nanos, Connection*> slow;
     for (Connection* other : server_->connections) {
       const Nanos taken = net::SteadyNow() - other->sending_since_;
-      if (other != this && other->call_.caller.name == call_.caller.name &&
+      if (other != this && IsSameToken(other->call_.caller, call_.caller) &&
           other->sending_.size() > kSmallPieceBytes && taken > kStallWithoutRoom)
         slow.emplace(taken, other);
     }
@@ -283,7 +305,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     size_t of_kind = 0;
     for (const Connection* other : server_->connections) {
       const control::Caller& caller = other->call_.caller;
-      if (caller.name == call_.caller.name) of_token += other->UnsentBytes();
+      if (IsSameToken(caller, call_.caller)) of_token += other->UnsentBytes();
       if (caller.IsLimited() == call_.caller.IsLimited()) of_kind += other->UnsentBytes();
     }
     // However large it is, it can be sent alone.
@@ -293,8 +315,12 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void Send(Reply reply) {
     if (closed_) return;
+    std::string().swap(parser_->body);
+    body_bytes_ = 0;
     if (reply.open_stream) reply.stream = reply.open_stream();
-    if (reply.stream && !IsWithinShare(CountOthers(/*only_streams=*/true), kMaxStreams)) {
+    const auto streams_of = [](const Connection& other) { return other.stream_ ? 1 : 0; };
+    if (reply.stream &&
+        !IsWithinShare(HeldByOthers(server_->connections, streams_of), kMaxStreams)) {
       reply = Reply::Error(
           429, absl::UnavailableError("too many streams are open for this token, or its kind"));
     }
@@ -310,7 +336,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     serializer_.reset();
     response_ = MakeResponse(reply, parser_->version, keep_alive);
     serializer_.emplace(response_);
-    ExpireIn(kIdleTimeout);
+    ExpireIn(server_->idle_timeout);
     if (parser_->method == "HEAD") {
       return http::async_write_header(*socket_, *serializer_, Then(&Connection::Replied));
     }
@@ -322,7 +348,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   // A slow client may take any time, as long as it takes something.
   void WriteReply() {
     if (serializer_->is_done()) return Replied();
-    ExpireIn(kIdleTimeout);
+    ExpireIn(server_->idle_timeout);
     http::async_write_some(*socket_, *serializer_, Then(&Connection::WriteReply));
   }
 
@@ -365,7 +391,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     beating_ = false;
     heartbeat_.cancel();
     const auto while_it_takes = [this](ErrorCode error, size_t written) {
-      if (!closed_) ExpireIn(kIdleTimeout);
+      if (!closed_) ExpireIn(server_->idle_timeout);
       return asio::transfer_all()(error, written);
     };
     asio::async_write(*socket_, asio::buffer(sending_), while_it_takes,
@@ -406,7 +432,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer buffer_{kMaxHeaderBytes};
   std::optional<RequestParser> parser_;
   Call call_;
-  std::optional<control::Caller> holder_;  // Of its last request that needed a token.
+  std::optional<control::Caller> holder_;  // If its last request was admitted by a token.
   size_t body_bytes_ = 0;
   http::response<http::string_body> response_;
   std::optional<http::response_serializer<http::string_body>> serializer_;
@@ -424,8 +450,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
 absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Open(asio::io_context& io,
                                                              const net::Address& address,
-                                                             net::Tls tls, Handlers handlers) {
-  const auto shared = std::make_shared<Shared>(Shared{std::move(handlers)});
+                                                             net::Tls tls, Handlers handlers,
+                                                             Nanos idle_timeout) {
+  const auto shared = std::make_shared<Shared>(Shared{std::move(handlers), idle_timeout});
   const auto accept = [shared](std::shared_ptr<net::Socket> socket) {
     if (shared->connections.size() >= kMaxConnections) {
       if (shared->strangers.empty()) return socket->Abort();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "api/http.h"
+#include "api/limits.h"
 #include "net/socket.h"
 
 namespace needlepoint::api {
@@ -20,7 +21,8 @@ class HttpServer {
 
   static absl::StatusOr<std::unique_ptr<HttpServer>> Open(net::asio::io_context& io,
                                                           const net::Address& address, net::Tls tls,
-                                                          Handlers handlers);
+                                                          Handlers handlers,
+                                                          Nanos idle_timeout = kIdleTimeout);
   ~HttpServer();
 
   uint16_t port() const { return listener_->port(); }

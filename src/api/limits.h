@@ -11,7 +11,8 @@ inline constexpr size_t kMaxBodyBytes = 208 << 20;
 inline constexpr int kMaxBodyDepth = 8;
 inline constexpr size_t kMaxBodyValues = 50'000;
 inline constexpr size_t kMaxBytesInAllBodies = 512 << 20;  // Being read or worked on.
-inline constexpr size_t kBodyBytesKeptForChanges = kMaxBytesInAllBodies / 2;
+inline constexpr size_t kMaxBodyBytesOfReaders = kMaxBytesInAllBodies / 2;  // Each: kMaxBodyBytes.
+inline constexpr size_t kSmallBodyBytes = 64 << 10;    // One of this size needs no room.
 inline constexpr size_t kSmallReplyBytes = 256 << 10;  // Only larger ones count for the next two.
 inline constexpr size_t kMaxUnsentBytesOfToken = 128 << 20;
 inline constexpr size_t kMaxUnsentBytesOfKind = 256 << 20;  // Tokens with a label are one kind.
@@ -24,8 +25,9 @@ inline constexpr size_t kMaxConnectionsOfReaders = 896;  // With those of tokens
 inline constexpr size_t kMaxConnectionsWithLabels = 512;
 inline constexpr size_t kMaxStreams = 256;  // Of each kind of token.
 inline constexpr size_t kTokensToFillLabels =
-    4;                                     // One with a label gets this part of the last two.
-inline constexpr int kMaxPlansAtOnce = 4;  // Dry runs, which a read token may ask for.
+    4;                                         // One with a label gets this part of the last two.
+inline constexpr size_t kMaxPlansOfToken = 4;  // Dry runs at once.
+inline constexpr size_t kMaxPlansOfKind = 6;   // Readers are one kind.
 inline constexpr int64_t kRequestsPerSecond = 500;  // From one address.
 inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;

@@ -166,6 +166,23 @@ TEST_P(RightsTest, ACustomersDryRunIsRefusedBeforeItsBodyIsLookedAt) {
   EXPECT_EQ(Ask('l', {.method = "POST", .path = "/v1/plans", .body = "no JSON"}).status, 403);
 }
 
+TEST_P(RightsTest, ReadersDryRunsLeaveRoomForEachOtherAndForOperators) {
+  std::map<char, std::vector<int>> statuses;
+  for (const char kind : std::string_view("rrrrrmmmW")) {
+    Call call{.method = "POST", .path = "/v1/plans", .body = R"({"remove": ["acme"]})"};
+    call.headers = {{"host", "localhost"},
+                    {"content-type", "application/json"},
+                    {"authorization", "Bearer " + secrets_.at(kind)}};
+    ASSERT_FALSE(routes_->Screen(call));
+    routes_->Answer(call,
+                    [&, kind](const Reply& reply) { statuses[kind].push_back(reply.status); });
+  }
+  time_.RunFor(10 * kSecond);
+  EXPECT_EQ(statuses['r'], std::vector({429, 200, 200, 200, 200}));
+  EXPECT_EQ(statuses['m'], std::vector({429, 200, 200}));
+  EXPECT_EQ(statuses['W'], std::vector{200});
+}
+
 TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
   AddToken('n', Json::parse(R"({"label": "customer=acme", "write": true,
                                 "nets": ["192.0.2.0/24", "2001:db8::/32"]})"));

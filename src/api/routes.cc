@@ -410,12 +410,12 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
 void Routes::Changes(const Call& call, const Respond& respond) { Submit(call, false, respond); }
 
 void Routes::Plans(const Call& call, const Respond& respond) {
-  if (plans_ == kMaxPlansAtOnce) {
+  std::multiset<std::string>& of_kind = plans_[IsReader(call.caller)];
+  if (of_kind.size() == kMaxPlansOfKind || of_kind.count(call.caller.name) == kMaxPlansOfToken) {
     return respond(Reply::Error(429, absl::UnavailableError("too many dry runs at once")));
   }
-  ++plans_;
-  Submit(call, true, [this, respond](Reply reply) {
-    --plans_;
+  Submit(call, true, [&of_kind, place = of_kind.insert(call.caller.name), respond](Reply reply) {
+    of_kind.erase(place);
     respond(std::move(reply));
   });
 }

@@ -91,8 +91,8 @@ class Routes {
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;
-  std::shared_ptr<delivery::Subscription> history_;  // While earlier results are being read.
-  int plans_ = 0;                                    // Dry runs under way.
+  std::shared_ptr<delivery::Subscription> history_;   // While earlier results are being read.
+  std::map<bool, std::multiset<std::string>> plans_;  // Who has dry runs, by IsReader.
 };
 
 // None if the web page has no file at this path.

@@ -59,7 +59,8 @@ class HttpParser : public boost::beast::http::basic_parser<IsRequest> {
   }
 
   void on_body_init_impl(const boost::optional<uint64_t>& length, Error&) override {
-    if (length && *length <= max_body_bytes_) body.reserve(*length);
+    // A server has many peers, and what they only announce must cost it nothing.
+    if (!IsRequest && length && *length <= max_body_bytes_) body.reserve(*length);
   }
 
   size_t on_body_impl(Text bytes, Error& error) override {

@@ -3,9 +3,11 @@
 #include <absl/strings/match.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/v6_only.hpp>
+#include <map>
 #include <tuple>
 
 #include "net/credentials.h"
@@ -167,6 +169,13 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Done done_;
 };
 
+// A planner has two listeners, and strangers must leave it some descriptors.
+size_t MaxHandshakes() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return std::min<size_t>(kMaxHandshakes, files.rlim_cur / 3);
+}
+
 class TcpListener : public Listener, public std::enable_shared_from_this<TcpListener> {
  public:
   TcpListener(tcp::acceptor acceptor, Tls tls, Handler handler)
@@ -202,28 +211,30 @@ class TcpListener : public Listener, public std::enable_shared_from_this<TcpList
 
   void Handshake(const std::shared_ptr<Socket>& socket) {
     if (!tls_) return handler_(socket);
-    if (handshakes_ == kMaxHandshakes) return;
-    ++handshakes_;
+    handshakes_[accepted_] = socket;
+    if (handshakes_.size() > max_handshakes_)
+      handshakes_.extract(handshakes_.begin()).mapped()->Abort();
     const auto timer = std::make_shared<asio::steady_timer>(socket->get_executor(),
                                                             nanoseconds(kAcceptedHandshakeTimeout));
     timer->async_wait([socket](ErrorCode cancelled) {
       if (!cancelled) socket->Close();
     });
-    socket->secure()->async_handshake(asio::ssl::stream_base::server,
-                                      [weak = weak_from_this(), socket, timer](ErrorCode error) {
-                                        timer->cancel();
-                                        const auto self = weak.lock();
-                                        if (!self) return;
-                                        --self->handshakes_;
-                                        if (!error) self->handler_(socket);
-                                      });
+    socket->secure()->async_handshake(
+        asio::ssl::stream_base::server,
+        [weak = weak_from_this(), socket, timer, arrival = accepted_](ErrorCode error) {
+          timer->cancel();
+          const auto self = weak.lock();
+          if (!self || self->handshakes_.erase(arrival) == 0) return;
+          if (!error) self->handler_(socket);
+        });
   }
 
   tcp::acceptor acceptor_;
   asio::steady_timer retry_;
   const Tls tls_;
   const Handler handler_;
-  size_t handshakes_ = 0;
+  const size_t max_handshakes_ = MaxHandshakes();
+  std::map<uint64_t, std::shared_ptr<Socket>> handshakes_;  // By arrival.
   uint64_t accepted_ = 0;
 };
 
@@ -303,6 +314,12 @@ void Socket::ProbeClosely(bool on) { Tune(tcp_, on ? kCloseKeepAlive : kUsualKee
 void Socket::KeepLittleUnsent() {
   constexpr int kBytes = 128 << 10;
   setsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kBytes, sizeof kBytes);
+}
+
+void Socket::LimitUnacknowledged(Nanos time) {
+  const auto milliseconds = static_cast<int>(time / kMillisecond);
+  setsockopt(tcp_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+             sizeof milliseconds);
 }
 
 bool Socket::IsQuiet() {

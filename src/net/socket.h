@@ -84,6 +84,10 @@ class Socket {
   // So that writes finish in small steps, even if the peer reads slowly over a fast link.
   void KeepLittleUnsent();
 
+  // Fails the connection once the peer has left data untaken for so long. The kernel sends no
+  // probes meanwhile, and would itself go on trying for a quarter of an hour.
+  void LimitUnacknowledged(Nanos time);
+
   // Whether the peer has neither closed the connection nor sent anything unread.
   bool IsQuiet();
   bool IsClosedByPeer();
@@ -113,6 +117,7 @@ bool IsRefused(const absl::Status& status);
 bool IsDropped(const absl::Status& status);
 
 // Accepts connections until it is destroyed, and passes on those that finish their handshake.
+// Past a limit, the oldest unfinished handshake gives way to a new one.
 class Listener {
  public:
   using Handler = std::function<void(std::shared_ptr<Socket>)>;

@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <thread>
@@ -45,6 +47,35 @@ TEST(Dial, TriesTheNextAddressIfOneIsSilent) {
     EXPECT_TRUE(Reaches("127.0.0.2", "127.0.0.3"));
     EXPECT_TRUE(Reaches("127.0.0.3", "127.0.0.2"));
   }).join();
+}
+
+TEST(Listener, CallersThatNeverBeginTlsGiveWayToNewOnes) {
+  const TemporaryFolder folder;
+  ASSERT_TRUE(IssueCredentials(folder.path(), {}).ok());
+  const Tls tls = *LoadTls(folder.path(), TlsUse::kMutual);
+  asio::io_context io;
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit low{300, usual.rlim_max};  // A third is for handshakes.
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+  std::shared_ptr<Socket> served;
+  const auto listener = *Listener::Open(io, {"127.0.0.1", 0}, tls, [&](auto socket) {
+    served = std::move(socket);
+    io.stop();
+  });
+  setrlimit(RLIMIT_NOFILE, &usual);
+  const Address address{"127.0.0.1", listener->port()};
+  std::vector<std::shared_ptr<Socket>> silent;
+  for (size_t count = 1; count <= 100; ++count) {
+    Dial(io, address, nullptr, 60 * kSecond, [&](const auto& one) { silent.push_back(*one); });
+    while (silent.size() < count || listener->accepted() < count) io.run_one();
+  }
+  Dial(io, address, tls, 60 * kSecond, [](const auto& socket) { EXPECT_TRUE(socket.ok()); });
+  io.run_for(std::chrono::seconds(60));
+  EXPECT_TRUE(served);
+  pollfd oldest{.fd = silent.front()->tcp().native_handle(), .events = POLLRDHUP};
+  EXPECT_EQ(poll(&oldest, 1, 10'000), 1);
+  EXPECT_FALSE(silent.back()->IsClosedByPeer());
 }
 
 TEST(FullConnections, OneIsFoundWhileItsPeerDoesNotRead) {

@@ -363,6 +363,13 @@ TEST_F(TransportTest, OnlyASwitchsReportsMayBeLarge) {
   ASSERT_TRUE(Reaches(*stream, *node, kSwitch));
   EXPECT_FALSE(Reaches(*node, *stream, kStream, kTriesOfStranger, Bulky(1 << 20)));
   EXPECT_TRUE(Reaches(*node, *stream, kStream, kMaxSlices, Bulky(1'000)));
+  protocol::Report large;
+  large.turns.resize(2 << 20);
+  node->loop.Send(kStream, large);
+  EXPECT_TRUE(RunUntil(*node, *stream, [&] {
+    return !stream->received.empty() &&
+           std::holds_alternative<protocol::Report>(stream->received.back());
+  }));
 }
 
 TEST_F(TransportTest, ANewNameOrARevocationEndsAnOpenConnection) {

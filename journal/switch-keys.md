@@ -41,6 +41,6 @@ switch's key may now only ask for plans, and to join.
 
 - A stolen key can misreport its own switch's packets until it is revoked.
 - A restore undid the revocations since its backup. [Nodes now put them back](bugs/namesake-review.md), unless all of them have lost their disks too.
-- The key of stream nodes, planners and etcd is still one key, and cannot be revoked.
+- The key of stream nodes, planners and etcd is still one key. [A change of authority](bugs/shared-key-cannot-be-ended.md) ends it.
 
 **Tests.** `TransportTest.ASwitchCannotAnswerAsAnother` and the three after it, `CredentialsTest`, and tests/keys_test.py.

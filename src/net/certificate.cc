@@ -1,6 +1,7 @@
 #include "net/certificate.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/sha.h>
 #include <openssl/x509v3.h>
@@ -32,8 +33,17 @@ Key ReadKey(const fs::path& path) {
 }
 
 Certificate ReadCertificate(const fs::path& path) {
+  std::vector<Certificate> all = ReadAllCertificates(path);
+  return all.empty() ? nullptr : std::move(all.front());
+}
+
+std::vector<Certificate> ReadAllCertificates(const fs::path& path) {
   const Buffer file(BIO_new_file(path.c_str(), "r"));
-  return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  std::vector<Certificate> all;
+  while (X509* next = file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr)
+    all.emplace_back(next);
+  ERR_clear_error();  // The file's end counts as one.
+  return all;
 }
 
 std::string FormatKey(EVP_PKEY* key) {

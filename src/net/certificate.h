@@ -30,6 +30,7 @@ using Attributes = std::vector<std::pair<int, std::string>>;
 // The first in a PEM file. Null if there is none.
 Key ReadKey(const std::filesystem::path& path);
 Certificate ReadCertificate(const std::filesystem::path& path);
+std::vector<Certificate> ReadAllCertificates(const std::filesystem::path& path);
 
 // As PEM.
 std::string FormatKey(EVP_PKEY* key);

@@ -33,6 +33,7 @@ constexpr int kRenewalNoticeDays = 60;
 constexpr size_t kMaxNameBytes = 253;
 constexpr size_t kMaxEscapedNameBytes = 200;  // In a file's name.
 constexpr std::string_view kSwitchCommonName = "Needlepoint switch";
+constexpr int kSucceededKeyPart = NID_dnQualifier;  // Of a switch's subject: a fingerprint.
 
 absl::Status Save(const Identity& identity, const fs::path& certificate, const fs::path& key) {
   NP_RETURN_IF_ERROR(ReplaceFile(key, FormatKey(identity.key.get()), Readers::kOwner));
@@ -49,7 +50,12 @@ absl::Status ExtendIfDue(const Identity& authority, const fs::path& path) {
     return absl::InternalError("cannot sign a certificate");
   }
   spdlog::warn("extended the authority: copy {} to every host and client too", path.string());
-  return ReplaceFile(path, FormatCertificate(certificate));
+  std::string trusted = FormatCertificate(certificate);
+  for (const Certificate& other : ReadAllCertificates(path)) {
+    if (FingerprintOfKey(other.get()) != FingerprintOfKey(certificate))
+      trusted += FormatCertificate(other.get());
+  }
+  return ReplaceFile(path, trusted);
 }
 
 absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
@@ -70,13 +76,19 @@ absl::StatusOr<Identity> FindOrMakeAuthority(const fs::path& folder) {
     NP_RETURN_IF_ERROR(Save(made, certificate, key));
     return made;
   }
-  Identity found{ReadKey(key), ReadCertificate(certificate)};
-  if (!found.certificate || !found.key) {
+  Identity found{ReadKey(key), nullptr};
+  // There are two while the cluster changes its authority.
+  std::vector<Certificate> trusted = ReadAllCertificates(certificate);
+  if (trusted.empty() || !found.key) {
     return BadInput("cannot read the authority from {} and {}", certificate.string(), key.string());
   }
-  if (X509_check_private_key(found.certificate.get(), found.key.get()) != 1) {
+  const auto own = std::ranges::find_if(trusted, [&](const Certificate& one) {
+    return X509_check_private_key(one.get(), found.key.get()) == 1;
+  });
+  if (own == trusted.end()) {
     return BadInput("{} is not the key of {}", key.string(), certificate.string());
   }
+  found.certificate = std::move(*own);
   if (const Certificate node = ReadCertificate(folder / kCertificateFile);
       node && X509_verify(node.get(), found.key.get()) != 1) {
     return BadInput(
@@ -96,13 +108,17 @@ absl::StatusOr<Identity> IssueForNodes(const Attributes& subject, Attributes ext
   return Issue(subject, kCertificateDays, extensions, &authority, std::move(key));
 }
 
-// With a new key if `key` is null.
+struct KeptOfSwitch {
+  Key key;                // Null for a new one.
+  std::string succeeded;  // See kSucceededKeyPart.
+};
+
 absl::StatusOr<Identity> IssueForSwitch(const fs::path& folder, const std::string& name,
-                                        const Identity& authority, Key key) {
-  NP_ASSIGN_OR_RETURN(
-      Identity made,
-      IssueForNodes({{NID_commonName, std::string(kSwitchCommonName)}, {NID_name, name}},
-                    {{NID_ext_key_usage, "ipsecEndSystem"}}, authority, std::move(key)));
+                                        const Identity& authority, KeptOfSwitch kept = {}) {
+  Attributes subject = {{NID_commonName, std::string(kSwitchCommonName)}, {NID_name, name}};
+  if (!kept.succeeded.empty()) subject.emplace_back(kSucceededKeyPart, kept.succeeded);
+  NP_ASSIGN_OR_RETURN(Identity made, IssueForNodes(subject, {{NID_ext_key_usage, "ipsecEndSystem"}},
+                                                   authority, std::move(kept.key)));
   NP_RETURN_IF_ERROR(MakeFolder(folder / kSwitchFolder));
   NP_RETURN_IF_ERROR(ReplaceFile(
       folder / kSwitchFolder / SwitchKeyFile(name),
@@ -111,7 +127,8 @@ absl::StatusOr<Identity> IssueForSwitch(const fs::path& folder, const std::strin
 }
 
 // A renewal keeps each switch's key, as the store may name that as its only good one. A new
-// authority keeps none, as it may be there to end a stolen key.
+// authority keeps none, as it may be there to end a stolen key. Each new key then goes by the
+// fingerprint of the one that it succeeds, so that both are good while the hosts change over.
 absl::Status IssueForSwitches(const fs::path& folder, const std::vector<std::string>& added,
                               const Identity& authority) {
   NP_ASSIGN_OR_RETURN(const std::string trusted,
@@ -119,15 +136,17 @@ absl::Status IssueForSwitches(const fs::path& folder, const std::vector<std::str
   const fs::path own = folder / kSwitchFolder;
   NP_RETURN_IF_ERROR(MakeFolder(own));
   NP_RETURN_IF_ERROR(ReplaceFile(own / kAuthorityFile, trusted));
-  std::map<std::string, Key> keys;
-  for (const std::string& name : added) keys[name] = nullptr;
+  std::map<std::string, KeptOfSwitch> keys;
+  for (const std::string& name : added) keys[name] = {};
   std::error_code error;
   for (const fs::directory_entry& file : fs::directory_iterator(own, error)) {
     const Certificate certificate = ReadCertificate(file.path());
     const std::optional<SwitchKey> found = SwitchKeyOf(certificate.get());
     if (!found || file.path().filename() != SwitchKeyFile(found->name)) continue;
     const bool ours = X509_verify(certificate.get(), authority.key.get()) == 1;
-    keys[found->name] = ours ? ReadKey(file.path()) : nullptr;
+    keys[found->name] =
+        ours ? KeptOfSwitch{ReadKey(file.path()), SubjectPart(certificate.get(), kSucceededKeyPart)}
+             : KeptOfSwitch{nullptr, found->fingerprint};
   }
   if (error) return BadInput("cannot list {}: {}", own.string(), error.message());
   for (auto& [name, key] : keys) {
@@ -208,7 +227,9 @@ std::optional<SwitchKey> SwitchKeyOf(X509* certificate) {
   if (certificate == nullptr || SubjectPart(certificate, NID_commonName) != kSwitchCommonName) {
     return std::nullopt;
   }
-  return SwitchKey{SubjectPart(certificate, NID_name), FingerprintOfKey(certificate)};
+  const std::string succeeded = SubjectPart(certificate, kSucceededKeyPart);
+  return SwitchKey{SubjectPart(certificate, NID_name),
+                   succeeded.empty() ? FingerprintOfKey(certificate) : succeeded};
 }
 
 absl::Status CheckCredentials(SSL_CTX* loaded, const fs::path& folder, const fs::path& path) {
@@ -254,7 +275,7 @@ absl::Status CheckNamesHost(const fs::path& folder, const std::string& host) {
 absl::StatusOr<std::string> ReplaceSwitchKey(const fs::path& folder,
                                              const std::string& switch_name) {
   NP_ASSIGN_OR_RETURN(const Identity authority, FindOrMakeAuthority(folder));
-  NP_ASSIGN_OR_RETURN(const Identity made, IssueForSwitch(folder, switch_name, authority, nullptr));
+  NP_ASSIGN_OR_RETURN(const Identity made, IssueForSwitch(folder, switch_name, authority));
   return FingerprintOfKey(made.certificate.get());
 }
 

@@ -59,7 +59,7 @@ absl::Status CheckNamesHost(const std::filesystem::path& folder, const std::stri
 
 struct SwitchKey {
   std::string name;         // Empty in the key that all switches shared up to release 0.6.0.
-  std::string fingerprint;  // A renewal keeps it.
+  std::string fingerprint;  // Of its key, or of the one that it succeeded at a new authority.
 };
 
 // None unless it is a switch's certificate. That names no host and has no use in TLS, so etcd and

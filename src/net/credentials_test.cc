@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/must.h"
+#include "net/certificate.h"
 #include "runtime/event_loop.h"
 
 namespace needlepoint::net {
@@ -114,7 +115,34 @@ TEST_F(CredentialsTest, ARenewalKeepsASwitchsKeyButANewAuthorityDoesNot) {
   EXPECT_EQ(KeyOf("a").fingerprint, fingerprint);
   for (const std::string_view file : {kAuthorityFile, kCertificateFile}) fs::remove(ours_ / file);
   ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
-  EXPECT_NE(KeyOf("a").fingerprint, fingerprint);
+  EXPECT_NE(FingerprintOfKey(ReadCertificate(ours_ / kSwitchFolder / SwitchKeyFile("a")).get()),
+            fingerprint);
+}
+
+TEST_F(CredentialsTest, OnlyARevocationChangesTheFingerprintThatASwitchGoesBy) {
+  const std::string good = Must(ReplaceSwitchKey(ours_, "a"));
+  for (const bool new_authority : {true, false, true}) {
+    if (new_authority) {
+      for (const auto file : {kAuthorityFile, kCertificateFile}) fs::remove(ours_ / file);
+    }
+    ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
+    EXPECT_EQ(KeyOf("a").fingerprint, good);
+  }
+  const std::string next = Must(ReplaceSwitchKey(ours_, "a"));
+  EXPECT_NE(next, good);
+  EXPECT_EQ(KeyOf("a").fingerprint, next);
+}
+
+TEST_F(CredentialsTest, ARenewalFindsItsAuthorityAmongTwoAndKeepsBoth) {
+  EndAuthorityIn(10);
+  const std::string both = Must(ReadFile(theirs_ / kAuthorityFile, 1 << 20)) +
+                           Must(ReadFile(ours_ / kAuthorityFile, 1 << 20));
+  ASSERT_TRUE(ReplaceFile(ours_ / kAuthorityFile, both).ok());
+  ASSERT_TRUE(IssueCredentials(ours_, {}).ok());
+  for (const fs::path& folder : {ours_, theirs_}) {
+    const Certificate node = ReadCertificate(folder / kCertificateFile);
+    EXPECT_GT(Verify(node.get(), ours_ / kAuthorityFile).value_or(0), 800);
+  }
 }
 
 TEST_F(CredentialsTest, ASwitchsKeyLoadsForNoOtherNode) {

@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from clocks_test import HOURS, ClocksTestCase
+from clocks_test import HOURS, ClocksTestCase, window_now
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
 
 SCENARIO = """
@@ -112,6 +112,22 @@ class PostgresTestCase(OutputTestCase):
         command = [self.programs / "psql", self.url, "-XAtc", f"SELECT to_json(t) FROM ({sql}) t"]
         lines = subprocess.run(command, capture_output=True, text=True, check=False).stdout
         return [list(json.loads(line).values()) for line in lines.splitlines()]
+
+    def plant_stretch(self, first, last):
+        """As a clock that leapt from the one window to the other leaves it."""
+        row = f"'leap', {last}, to_timestamp({3 * last}), {last - first + 1}"
+        sql = f"INSERT INTO needlepoint_results VALUES ({row}, 1, '{{}}', false, 0, '[]', 1)"
+        command = [self.programs / "psql", self.url, "-Xc", sql]
+        eventually(
+            lambda: subprocess.run(command, capture_output=True, check=False).returncode == 0
+        )
+
+    def planted_stretch(self):
+        ends = "window_number - windows + 1 AS first, window_number"
+        dated = "start = to_timestamp(3 * window_number)"
+        return self.select(
+            f"SELECT {ends} FROM needlepoint_results WHERE query = 'leap' AND {dated}"
+        )
 
     def assert_has_every_value_once(self):
         last = self.status()["window"]
@@ -242,6 +258,17 @@ class PostgresTest(PostgresTestCase):
             windows = sorted(window for (window,) in rows)
             self.assertEqual(windows, list(range(windows[0], windows[-1] + 1, step)))
 
+    def test_a_restore_clears_only_what_is_dated_in_the_future(self):
+        self.up(self.settings)
+        first = eventually(lambda: self.status()["window"])
+        self.succeed("backup", self.folder / "backup")
+        self.plant_stretch(first, first + 10_000)
+        self.succeed("restore", self.folder / "backup")
+        eventually(lambda: self.planted_stretch() != [[first, first + 10_000]])
+        ((kept_from, kept_to),) = self.planted_stretch()
+        self.assertEqual(kept_from, first)
+        self.assertLessEqual(kept_to, eventually(lambda: self.status()["window"]) + 5)
+
 
 class DiscardTest(PostgresTestCase, ClocksTestCase):
     def setUp(self):
@@ -255,9 +282,14 @@ class DiscardTest(PostgresTestCase, ClocksTestCase):
         self.boot(2 * HOURS)
         future = self.await_exact(2 * HOURS)
         eventually(lambda: self.has(future))
+        first = window_now() - 100
+        self.plant_stretch(first, future)
         self.put_clocks_right("needlepoint set-time --discard")
         self.assert_repairs("--discard")
         present = self.await_exact()
         eventually(lambda: self.has(present))
         later = f"SELECT count(*) FROM needlepoint_values WHERE window_number > {present + 100}"
         self.assertEqual(self.select(later), [[0]])
+        ((kept_from, kept_to),) = self.planted_stretch()
+        self.assertEqual(kept_from, first)
+        self.assertIn(kept_to, range(first + 99, present))

@@ -40,11 +40,24 @@ BEGIN
   END IF;
 END $$)";
 
+// A stretch that began before the first of those windows is cut there. $4 is the cluster's window
+// in seconds. With $5, it spares what is not in the future by the database's own clock.
 const char* const kDiscardSql = R"(
-WITH discarded AS (
-  DELETE FROM needlepoint_results WHERE window_number BETWEEN $1 AND $2 AND revision < $3
-  RETURNING query, start, window_number)
-DELETE FROM needlepoint_values WHERE (query, start, window_number) IN (TABLE discarded))";
+WITH bound AS (
+  SELECT greatest($1::bigint, CASE WHEN $5::boolean
+                  THEN ceil(extract(epoch FROM now())::numeric / $4::numeric)::bigint END) AS first),
+discarded AS (
+  DELETE FROM needlepoint_results WHERE window_number BETWEEN (TABLE bound) AND $2 AND revision < $3
+  RETURNING *, window_number + 1 - round(extract(epoch FROM start)::numeric / $4::numeric) AS step),
+emptied AS (
+  DELETE FROM needlepoint_values
+  WHERE (query, start, window_number) IN (SELECT query, start, window_number FROM discarded))
+INSERT INTO needlepoint_results (query, window_number, start, windows, version, labels, exact,
+  row_count, affected, revision, drained, suspects, seconds)
+SELECT query, window_number - cut * step, start - (cut * step * $4::numeric)::float8 * interval '1 s',
+  windows - cut, version, labels, exact, 0, affected, revision, drained, suspects, seconds
+FROM discarded, LATERAL (SELECT ceil((window_number + 1 - (TABLE bound)) / greatest(step, 1)) AS cut) c
+WHERE windows > cut ON CONFLICT DO NOTHING)";
 
 // A row stands for `windows` of its query's, and its start tells how long each is. A query's rows
 // come in window order, so after a restore only those beside a new one can overlap it.

@@ -9,7 +9,7 @@ namespace needlepoint::api {
 
 extern const char* const kCreateTablesSql;
 
-// Takes the first and the last window of a discard, and its revision.
+// Takes the first and the last window of a discard, its revision, and the two that it explains.
 extern const char* const kDiscardSql;
 
 // Adds each result with its values, but for the windows that have one already.

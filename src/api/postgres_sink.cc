@@ -13,6 +13,7 @@ namespace {
 // A window's results come in dozens of commits. After a small batch, more get time to gather.
 constexpr size_t kSmallBatchBytes = 4'000;
 constexpr Nanos kGatheringTime = 100 * kMillisecond;
+constexpr Window kLiveWindows = kDeadlineWindows + 1;
 
 }  // namespace
 
@@ -37,29 +38,49 @@ void PostgresSink::Refresh(bool /*is_first*/, std::function<void(absl::Status)> 
 
 void PostgresSink::Write(Results results, const std::function<void(absl::Status)>& done) {
   if (!discards_) {
-    return store_.Run({.then = {store::Get(delivery::kDiscards.From(0))}, .for_client = true},
-                      [=, this](const absl::StatusOr<store::TxnResult>& read) {
-                        if (!read.ok()) return done(read.status());
-                        discards_ = read->entries[0];
-                        Write(results, done);
-                      });
+    return store_.Run(
+        {.then = {store::Get(delivery::kDiscards.From(0)), store::Get({store::kEpochKey})},
+         .for_client = true},
+        [=, this](const absl::StatusOr<store::TxnResult>& read) {
+          if (!read.ok()) return done(read.status());
+          discards_ = read->entries[0];
+          may_hold_future_ = !read->entries[1].empty();
+          Write(results, done);
+        });
   }
-  net::asio::post(thread_, [this, done, results = std::move(results)] {
-    net::asio::post(io_, [done, status = Insert(results)] { done(status); });
+  const std::optional<Window> future = FutureToClear(results);
+  net::asio::post(thread_, [this, done, future, results = std::move(results)] {
+    net::asio::post(io_, [done, status = Insert(results, future)] { done(status); });
   });
 }
 
-absl::Status PostgresSink::Insert(const Results& results) {
+// A restore may have undone results that a wrong clock dated ahead, and they would keep the real
+// ones out. Only a live result shows that the cluster knows the time. One try is made, as the role
+// may not delete.
+std::optional<Window> PostgresSink::FutureToClear(const Results& results) {
+  const Window now = environment_.Now() / window_length_;
+  const bool is_live = !results.empty() && std::abs(now - results.back()->window) <= kLiveWindows;
+  if (!is_live || !std::exchange(may_hold_future_, false)) return std::nullopt;
+  return now + kLiveWindows;
+}
+
+absl::Status PostgresSink::Insert(const Results& results, std::optional<Window> future) {
+  const auto remove = [&](Window first, const std::string& last, store::Revision before,
+                          bool only_future) {
+    return connection_.Run(kDiscardSql,
+                           {std::to_string(first), last, std::to_string(before),
+                            fmt::format("{}e-9", window_length_), only_future ? "true" : "false"});
+  };
   if (!connection_.is_open()) {
     NP_RETURN_IF_ERROR(connection_.Open());
     NP_RETURN_IF_ERROR(connection_.Run(kCreateTablesSql));
     for (const store::Entry& discard : *discards_) {
       const auto first = delivery::kDiscards.Parse(discard.key);
       if (!first) continue;
-      NP_RETURN_IF_ERROR(connection_.Run(kDiscardSql, {std::to_string(first->window), discard.value,
-                                                       std::to_string(discard.modified)}));
+      NP_RETURN_IF_ERROR(remove(first->window, discard.value, discard.modified, false));
     }
   }
+  if (future) NP_RETURN_IF_ERROR(remove(*future, std::to_string(kNever), INT64_MAX, true));
   bool begun = false;
   return InsertResults(results, window_length_,
                        [&](const auto& parameters, bool is_last) -> absl::Status {

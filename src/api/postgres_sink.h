@@ -13,6 +13,7 @@ class PostgresSink : public Sink {
  public:
   PostgresSink(net::asio::io_context& io, const control::Context& context, const std::string& url)
       : io_(io),
+        environment_(context.environment),
         store_(context.store),
         window_length_(context.WindowLength()),
         connection_(url, stop_.get_token()) {}
@@ -27,13 +28,16 @@ class PostgresSink : public Sink {
   using Results = std::vector<delivery::SharedRecord>;
 
   void Write(Results results, const std::function<void(absl::Status)>& done);
-  absl::Status Insert(const Results& results);
+  absl::Status Insert(const Results& results, std::optional<Window> future);
+  std::optional<Window> FutureToClear(const Results& results);
 
   net::asio::io_context& io_;
+  runtime::Environment& environment_;
   store::Store& store_;
   const Nanos window_length_;
   // Read once, as a planner starts again after each.
   std::optional<std::vector<store::Entry>> discards_;
+  bool may_hold_future_ = false;
   std::stop_source stop_;
   PostgresConnection connection_;
   net::asio::thread_pool thread_{1};  // Last, so that it ends first.

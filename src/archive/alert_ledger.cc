@@ -193,12 +193,16 @@ void AlertLedger::Start() {
   const auto load = [disk = disk_] {
     const std::string bytes = disk->Read(std::string(kLedgerFile), 0, UINT64_MAX).value_or("");
     const LedgerFile file = wire::Decode<LedgerFile>(bytes).value_or(LedgerFile{});
-    return std::tuple(file.epoch, UnpackStates(file.states), file.revision, file.ends);
+    OpenAlerts copy = UnpackStates(file.states);
+    std::vector<std::string> starts = NewAlerts::Load(*disk, copy);
+    return std::tuple(file.epoch, std::move(copy), file.revision, file.ends, std::move(starts));
   };
   context_.environment.After(kLongestHoldOfAlerts, [this] { overdue_ = true; });
   context_.ComputeApart(kWritingLane, load, [this](auto loaded) {
     std::vector<std::string> ends;
-    std::tie(epoch_, orphans_, revision_, ends) = std::move(loaded);
+    std::vector<std::string> starts;
+    std::tie(epoch_, orphans_, revision_, ends, starts) = std::move(loaded);
+    new_alerts_.Begin(starts);
     for (const std::string& end : ends) {
       undone_ends_[std::string(delivery::AlertIdIn(end))] = end;
       end_bytes_ += end.size();
@@ -210,6 +214,7 @@ void AlertLedger::Start() {
 }
 
 void AlertLedger::NoteEvents(const delivery::Record& events) {
+  new_alerts_.Note(events);
   if (orphans_.contains(events.query)) {
     for (const std::string& event : events.lines) DropIfEnded(event);
   }
@@ -328,7 +333,10 @@ void AlertLedger::Save(const store::TxnResult& read) {
   context_.ComputeApart(
       kWritingLane,
       std::bind_front(&Disk::Write, disk_, std::string(kLedgerFile), wire::Encode(file)),
-      [this](const absl::Status& /*written*/) { busy_ = false; });
+      [this, copied = read.revision](const absl::Status& written) {
+        busy_ = false;
+        if (written.ok()) new_alerts_.ForgetThrough(copied);
+      });
 }
 
 void AlertLedger::EndOrphans(const store::TxnResult& read) {

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "archive/history.h"
+#include "archive/new_alerts.h"
 #include "delivery/alerter.h"
 
 namespace needlepoint::archive {
@@ -41,6 +42,7 @@ class AlertLedger {
   const std::shared_ptr<Disk> disk_;
   Archive& archive_;
   delivery::Feed& events_;
+  NewAlerts new_alerts_{context_, disk_};
   std::string epoch_;             // Of the copy that was on the disk at the start,
   delivery::OpenAlerts orphans_;  // and its alerts, until they are known to need no `end`.
   store::Revision revision_ = 0;  // At which that copy was made.

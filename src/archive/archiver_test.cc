@@ -549,6 +549,23 @@ TEST_F(RestoredTest, EachAlertThatBeganSinceTheBackupEndsOnce) {
   EXPECT_EQ(ended, started);
 }
 
+TEST_F(RestoredTest, AnAlertOfTheStoresLastMomentEndsToo) {
+  Start();
+  Play(15);
+  const Backup backup = TakeBackup();
+  Play(40);
+  const Window since = next_++;
+  for (auto& planner : planners_) planner->store.cut_off = !planner->node.leadership().Leading();
+  for (const char* name : {"a", "b", "added"}) {
+    control::PutResults(database_, {control::TestResult(name, since, {{"192.0.2.1", 1'000}})});
+    time_.RunFor(10 * kMillisecond);
+  }
+  Restore(backup);
+  Play(15);
+  EXPECT_THAT(Committed("", since),
+              testing::Contains(AllOf(HasSubstr("192.0.2.1"), HasSubstr("restored"))).Times(3));
+}
+
 // The parameter is the number of windows between the attack and the restore.
 class EndedBeforeRestoreTest : public RestoredTest, public testing::WithParamInterface<Window> {
  protected:

@@ -81,18 +81,33 @@ void ReplanTrigger::Run(std::function<void()> done) {
     context_.Compute(work, [this, finish, renewal, has_unfit, may_round](Finding found) {
       if (may_round && !found.refits) tries_to_round_ = found.rounds ? tries_to_round_ - 1 : 0;
       // The limits are read when a planner starts, so one try tells whether they were raised.
-      const bool readmits = !found.rounds && !std::exchange(has_run_, true) && has_unfit;
-      if (found.refits || found.rounds || readmits) {
-        const auto revise = [refits = found.refits, rounds = found.rounds,
-                             planner = context_.planner, config = context_.cluster.config](
-                                const Snapshot& latest, Window from) {
+      may_readmit_ &= has_unfit;
+      if (found.refits || found.rounds) {
+        const auto revise = [rounds = found.rounds, planner = context_.planner,
+                             config = context_.cluster.config](const Snapshot& latest,
+                                                               Window from) {
           if (rounds) return RoundAnew(*planner, config, latest, from);
-          return refits ? Refit(*planner, config, latest, from) : Readmit(*planner, latest, from);
+          return Refit(*planner, config, latest, from);
         };
         return scheduler_.Publish(revise, finish);
       }
+      if (may_readmit_) return TryFailedQueries(finish);
       found.layout ? scheduler_.Relayout(*std::move(found.layout), finish, renewal) : finish(false);
     });
+  });
+}
+
+// A try counts only if it has an outcome. It has none while the time is not known.
+void ReplanTrigger::TryFailedQueries(const std::function<void(bool published)>& done) {
+  const auto none_fits = std::make_shared<bool>(false);
+  const auto revise = [planner = context_.planner, none_fits](const Snapshot& latest, Window from) {
+    Revision revision = Readmit(*planner, latest, from);
+    *none_fits = !revision.plan;
+    return revision;
+  };
+  scheduler_.Publish(revise, [this, none_fits, done](bool published) {
+    may_readmit_ = !published && !*none_fits;
+    done(published);
   });
 }
 

@@ -18,12 +18,14 @@ class ReplanTrigger {
   int64_t published() const { return published_; }
 
  private:
+  void TryFailedQueries(const std::function<void(bool published)>& done);
+
   const Context& context_;
   LatestPlan& latest_;
   Scheduler& scheduler_;
   const Calendar& calendar_;
   bool busy_ = false;
-  bool has_run_ = false;
+  bool may_readmit_ = true;
   int tries_to_round_ = 3;  // A query that is refused must not hold up all replanning.
   int64_t published_ = 0;
 };

@@ -47,6 +47,30 @@ TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAr
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
+TEST_F(ReplanTriggerTest, AFailedQueryIsTriedAgainThoughTheSwitchesAreLateAndTheBudgetChanges) {
+  Start();
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  Change(TestChange("query wide { packets | reduce n = count() by ipv6.dst | filter n > 9 }"));
+  const SwitchLimits usual = cluster_.config.limits;
+  cluster_.config.limits.parsed_field_bits = 64;
+  RestartAllAndReplan();
+  ASSERT_TRUE(Latest()->catalog.failed.contains("wide"));
+  cluster_.config.limits = usual;
+  cluster_.config.budget *= 2;
+  silent_switches_ = {0, 1};
+  planners_ = {};
+  time_.RunFor(100 * kLength);
+  RestartAllAndReplan();
+  silent_switches_.clear();
+  for (int turn = 0; turn < 10; ++turn, time_.RunFor(kLength)) {
+    for (const int planner : {0, 1, 2}) {
+      Node(planner).Receive({protocol::Role::kStream, 0},
+                            protocol::UsageReport{.window = time_.Now() / kLength}, 0);
+    }
+  }
+  EXPECT_TRUE(Latest()->catalog.failed.empty());
+}
+
 TEST_F(ReplanTriggerTest, UnderLoweredLimitsTheNewerOfTwoRivalsFails) {
   Start();
   const auto add = [&](const char* name, const char* keys) {

@@ -11,3 +11,5 @@
 **Cost.** The archive lacks a skipped record, and `history` does not say so.
 
 **Tests.** `DamageTest`.
+
+**Open.** Once the skipped result has left the store, `history` has a gap there and does not name it (`DamageTest.KnownBugTheHistoryNamesAResultThatWasSkipped`). Losses are recorded by window, for all queries, so leaving the window out of the archive would lose the other queries' results too. A mark for one result needs a new format of segment, which was not built.

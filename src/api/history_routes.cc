@@ -5,6 +5,7 @@
 #include <absl/strings/str_join.h>
 
 #include "api/access_control.h"
+#include "archive/begun_by.h"
 #include "archive/history.h"
 #include "archive/key_filter.h"
 #include "base/time_format.h"
@@ -34,16 +35,6 @@ struct HistoryRange {
 Window LastToCover(const control::Context& context, Window window) {
   const Window now = context.WindowAt(context.environment.Now());
   return window >= now ? window : std::min(now, window + context.WindowAt(kLongestQueryWindow));
-}
-
-// Whether the window of a result or an event had. Its start comes before all that a user names.
-bool HadBegunBy(const std::string& line, Window window, Nanos window_length) {
-  constexpr std::string_view kMember = R"("start":")";
-  const size_t member = line.find(kMember);
-  if (member == std::string::npos) return false;
-  const size_t first = member + kMember.size();
-  const auto start = ParseInstant(line.substr(first, line.find('"', first) - first));
-  return start && *start / window_length <= window;
 }
 
 absl::StatusOr<HistoryRange> ParseRange(const std::string& text) {
@@ -76,14 +67,6 @@ absl::StatusOr<HistoryRange> RangeOf(const control::Context& context, const Call
       std::ranges::all_of(to, absl::ascii_isdigit) ? last : LastToCover(context, last);
   return HistoryRange{HistoryCursor::Of(first, reach),
                       reach > last ? std::optional(last) : std::nullopt};
-}
-
-void KeepBegunBy(Window window, bool events, Nanos window_length, HistoryPage& page) {
-  const size_t later = std::erase_if(page.lines, [&](const std::string& line) {
-    return !HadBegunBy(line, window, window_length);
-  });
-  if (later > 0 && !events) page.next.reset();  // One query's windows do not overlap.
-  page.lost -= archive::Span(window + 1, kNever);
 }
 
 // From 2001 to 2096, in seconds or in milliseconds.
@@ -208,7 +191,8 @@ void FindCovering(planner::PlannerNode& node, const std::string& query, Window w
     if (!page.ok()) return done(page.status());
     if (page->lines.empty() && page->next)
       return FindCovering(node, query, window, *page->next, none, done);
-    if (page->lines.empty() || !HadBegunBy(page->lines[0], window, node.context().WindowLength()))
+    if (page->lines.empty() ||
+        !archive::HadBegunBy(page->lines[0], window, node.context().WindowLength()))
       return done(none);
     done(std::move(page->lines[0]));
   };

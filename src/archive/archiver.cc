@@ -300,6 +300,7 @@ void Archiver::Judge() {
   if (const Nanos now = context_.environment.Steady(); now >= next_deadline_) {
     next_deadline_ =
         now + static_cast<Nanos>(kCopyPatience * std::max(1.0, context_.cluster.speed));
+    if (due_ == 0) due_ = inventory.floor;  // What had left the store was due before this start.
     overdue_ = std::exchange(due_, inventory.closed - SegmentWindows());
   }
   const Window first = std::max(inventory.lineage.start, context_.cluster.timeline.AtOrAfter(0));

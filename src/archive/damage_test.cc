@@ -1,5 +1,6 @@
 // One damaged record in the store costs only itself.
 #include "archive/test_archives.h"
+#include "base/known_bug.h"
 
 namespace needlepoint::archive {
 namespace {
@@ -36,6 +37,12 @@ class DamageTest : public ArchivesTest {
 };
 
 TEST_F(DamageTest, AResult) { ExpectTheRestToGoOn(store::kResults.Key(kFirst + 4, "a")); }
+
+TEST_F(DamageTest, KnownBugTheHistoryNamesAResultThatWasSkipped) {
+  ExpectTheRestToGoOn(store::kResults.Key(kFirst + 4, "a"));
+  ASSERT_EQ(History(0, "a").value().size() + 1, Committed("a").size());
+  KNOWN_BUG(EXPECT_FALSE(lost_.empty()));
+}
 
 TEST_F(DamageTest, AnEvent) { ExpectTheRestToGoOn(delivery::kEventLog.keys.Key(kFirst + 1, "a")); }
 

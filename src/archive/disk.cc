@@ -1,5 +1,8 @@
 #include "archive/disk.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <vector>
 
@@ -31,7 +34,9 @@ class FolderDisk : public Disk {
       for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
         const fs::path& file = entry.path();
         if (file.extension() == kSegmentSuffix) {
-          sizes[file.filename()] = entry.file_size();
+          // One that this user may not read is no copy.
+          if (faccessat(AT_FDCWD, file.c_str(), R_OK, AT_EACCESS) == 0 || errno != EACCES)
+            sizes[file.filename()] = entry.file_size();
         } else if (IsOfArchive(file) && file.extension() == ".part" &&
                    fs::file_time_type::clock::now() - entry.last_write_time() > kDraftLife) {
           Remove(file.filename());

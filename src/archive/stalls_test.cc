@@ -1,5 +1,9 @@
 // What the history survives when disks, alerts or other planners do not do their part.
+#include "archive/begun_by.h"
 #include "archive/test_archives.h"
+#include "base/file.h"
+#include "base/time_format.h"
+#include "net/test_users.h"
 
 namespace needlepoint::archive {
 namespace {
@@ -55,6 +59,43 @@ TEST_F(StallsTest, ALowerKeepHasItsGraceBesideAPlannerOfTheLastRelease) {
     Play(25);
   }
   ExpectWholeAt(0);
+}
+
+TEST_F(StallsTest, PlannersThatHaveJustStartedSayThatOneCopyIsLeft) {
+  Start();
+  Play(40);
+  for (const int planner : {1, 2}) {
+    DiskOf(planner).files.clear();
+    DiskOf(planner).full = true;
+  }
+  for (const int planner : {0, 1, 2}) Restart(planner);
+  Play(2);
+  EXPECT_THAT(Problems(), testing::HasSubstr("Too few planners"));
+}
+
+TEST(BegunBy, NamesALaterLossThatMayHaveHeldTheCoveringResult) {
+  const auto lost_beside = [](Window first, Window last) {
+    HistoryPage page;
+    page.lines = {
+        fmt::format(R"({{"window":{},"start":"{}"}})", last, FormatInstant(first * kSecond))};
+    page.lost += Span(1'900, 2'100);
+    KeepBegunBy(1'500, /*events=*/false, kSecond, page);
+    return length(page.lost);
+  };
+  EXPECT_EQ(lost_beside(0, 999), 200);
+  EXPECT_EQ(lost_beside(1'400, 1'599), 0);
+}
+
+TEST(ArchiveDisk, ListsNoSegmentThatItMayNotRead) {
+  if (!net::AsAnotherUser::Possible()) GTEST_SKIP() << "needs root";
+  const TemporaryFolder folder;
+  std::filesystem::permissions(folder.path(), std::filesystem::perms::all);
+  ASSERT_TRUE(ReplaceFile(folder.path() / "open.segment", "").ok());
+  std::filesystem::permissions(folder.path() / "open.segment", std::filesystem::perms::all);
+  ASSERT_TRUE(ReplaceFile(folder.path() / "roots.segment", "", Readers::kOwner).ok());
+  const net::AsAnotherUser user;
+  if (!ReadFile(folder.path() / "open.segment", 1).ok()) GTEST_SKIP() << "needs a public TMPDIR";
+  EXPECT_EQ(OpenFolder(folder.path(), 0)->List().value(), (Disk::Sizes{{"open.segment", 0}}));
 }
 
 TEST(ArchiveDisk, LeavesTheStoreItsQuotaAndRoomToStart) {

@@ -8,4 +8,4 @@
 
 **Fix.** The limit is 208 MiB, which is twice what the files may hold.
 
-**Test.** The `static_assert` in `src/api/limits.h` now demands the factor of two. A test that sends 200 MB was left out for its cost. The tester's script now passes, with and without its trigger.
+**Test.** The `static_assert` in `src/api/limits.h` now demands the factor of two. `ServerTest.HasRoomForTheLargestTableThoughEveryCellIsQuoted` measures the growth on 1 MiB, and asks the server for that much room. The tester's script now passes, with and without its trigger.

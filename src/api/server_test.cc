@@ -110,6 +110,21 @@ TEST_F(ServerTest, BadInputIsExplainedAndChangesNothing) {
   EXPECT_EQ(Connect()->Get({"status"}).value()["plan"]["sequence"], 1);
 }
 
+TEST_F(ServerTest, HasRoomForTheLargestTableThoughEveryCellIsQuoted) {
+  Start();
+  std::string rows;
+  while (rows.size() < 1 << 20) rows += "\"1\",\"a\"\r\n";
+  const std::string body = FormatChangeRequest({.sources = {query::WithTable({}, "t.csv", rows)}});
+  ASSERT_GT(body.size(), rows.size() * 3 / 2);
+  net::asio::ip::tcp::socket socket =
+      Send(fmt::format("POST /v1/changes HTTP/1.1\r\nHost: localhost\r\n{}Expect: 100-continue\r\n"
+                       "Content-Length: {}\r\n\r\n",
+                       kJson, body.size() * query::kMaxTableBytes / rows.size()));
+  std::string text;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(text), "\r\n");
+  EXPECT_THAT(text, testing::StartsWith("HTTP/1.1 100"));
+}
+
 TEST_F(ServerTest, RefusesALargeRequestBeforeReadingIt) {
   Start();
   EXPECT_THAT(

@@ -71,6 +71,41 @@ The testers of the release's last changes left these. None was looked into.
 | A live switch ignores `rx_length_errors` and `rx_crc_errors`; a fast stream node may be confirmed by one switch on its own host | Only read |
 | A stream node with 24 to 80 costly joins peaks at 2.1 to 3.3 GB | Measured; 2.4 to 2.8 GB before it had more threads |
 
+## Leads on the store, restores, members and history
+
+Models that read or tested 0.6.0 left these. "By reading" means that the verdict was not run.
+
+| lead | verdict |
+|---|---|
+| One unreadable record stops a whole service | True; [fixed](bugs/one-damaged-record-stops-all.md). That `history` then names no gap is reproduced, and open. |
+| Housekeeping fails silently | True; [fixed](bugs/housekeeping-fails-silently.md) |
+| The catalog grows for ever | True; [fixed](bugs/removed-names-pile-up.md) |
+| `repeats/` is read with no limit | True; [fixed](bugs/repeats-read-whole.md) |
+| An unreadable list lets a revoked token return | Reproduced; [fixed](bugs/restore-revives-tokens.md) |
+| Nodes disagree on their shares of the budget | True; [fixed](bugs/budget-mismatch.md) |
+| `why` answers about the past by today's plan | True; fixed for [keys](bugs/why-refuses-key-after-edit.md) and [windows](bugs/why-answers-for-another-window.md) |
+| A segment that cannot be opened counts as a copy; a new planner cannot say that copies are too few; `--to` hides a lost long result | All three reproduced; [fixed](bugs/history-seems-safer-than-it-is.md) |
+| A full archive leaves a guard too little room to start | True by reading. It now leaves 384 MiB, but still only a tenth of a smaller disk, which is too little under 1.9 GB. |
+| `backup` replaces the last copy of the history | True; [fixed](bugs/backup-replaces-last-copy.md) |
+| `restore --planner` lacks the backup's last hour | True by reading, and left. The file keeps that hour for a whole restore, as the manual now says. |
+| A lost stretch's earlier windows are not in `lost` | True by reading, and left. Those results were blank, and the gap after them is named. |
+| After an old backup is restored, windows that have expired since count as lost | True by reading, and left. They are gone, and `restore --planner` brings them back from that backup. |
+| A restore waits for a host that is gone | True, as the tester saw. The manual now gives the step that worked. |
+| A read-only disk keeps two sound ones waiting | No longer so: `test_a_read_only_disk_holds_nobody_up` |
+| A crowded store never logs that it has room again | False by reading: it logs "the store takes results again", under 80% of the quota. |
+| On a crowded store, `apply --prune` gives a scheduled query a new version | Not run. It can cost one plan's room, and no answer. |
+| The guards against two of etcd's faults met only scripted members | Still so |
+| A switch that was renamed and moved since a backup leaves its old name missing | True by reading. Results name it, and the manual asks for `node add`. |
+| A site that is edited away and back is ignored | True by reading for a switch whose site a request gave, by the rule of [that fix](bugs/site-by-request.md). Not run. |
+| A drain outlasts a scheduled removal and return | True by reading, and left. Results name the switch under `drained`. |
+| A first start takes 72 s if each switch's file lists only itself | The tester saw it, and it is left. It costs only that time. |
+| A new switch on an upgraded cluster stays `down` until `certs` is run | Not run. A switch without its key exits and names the command, as `KeysTest` shows. |
+| The level rises under a switch that is still to leave | True; [fixed](bugs/upgrade-kills-leaving-switch.md) |
+| A switch's key can undo its own removal by saying that it returns | True by reading, and left. It takes a changed program, and `node revoke` stops it. |
+| A revoked switch still votes in `set-time` | True by reading, and left. It takes a changed program, and an operator whose own clock is wrong. |
+| `node restart` starts the old release if a symbolic link was turned | True by reading, and left. Replace the file itself. |
+| An old `watch` ends in an upgrade; an empty `group_alerts_by` ends alerts as `cleared`; connections outlast their certificates; a larger model of switch refuses the plan | Not run |
+
 ## Leads on 0.7.0
 
 Model testers and the models that made the fixes left these. None has a verdict.
@@ -88,12 +123,11 @@ Model testers and the models that made the fixes left these. None has a verdict.
 **By reading**
 
 - After stream nodes are removed, a query may not regain its reservation if it and the older ones hold 30% of the smaller budget.
-- `history --events --key VICTIM` misses alerts that are grouped by customer. `history --to TIME` hides a lost stretch after that time, though it may hold the long result that covers it.
+- `history --events --key VICTIM` misses alerts that are grouped by customer.
 - A new webhook takes over the place of a failing one with its origin that was removed long ago.
 - After a restore, an alert whose `start` was archived but whose `end` was not has no end in the history.
 - The past of a version that has left the plan may be swept while it still owes results.
 - Merged parts may lose suspects, and shared reads may go wrong at a switch that missed a plan.
-- The archiver skips a damaged result, so `history` may have a gap and exit with 0.
 - A `restored` end has the restored labels, which may be another customer's. A query that is removed and added within one window inherits its past.
 - One restarted switch may blank a backlog while the others are briefly silent.
 - Attacks on one query after another may take reservations as [edits do](bugs/edits-take-reservation.md).

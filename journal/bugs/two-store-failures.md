@@ -16,4 +16,14 @@ without those writes. So this would cost the rule that lets a pair restart alone
 
 Only an operator knows that a disk is not old. `--trust-disk` says so, and [now works in both orders](trust-disk-fails.md). If it is true, nothing is lost.
 
+**Beside plain etcd.** I ran three members of etcd 3.4.23 with no guards, once for each history. A paused process stood in for a cut.
+
+| history | plain etcd | with guards |
+|---|---|---|
+| C is lost, and B restarts at once. | Took a write after 0.2 s. | Waits. |
+| One member is away for a minute, and returns as another goes. | Took a write after 4.4 s. | [Waits](zone-lost-link-by-link.md). |
+| The second history above. | Took a write after 1.7 s, and had lost the acknowledged one. | Waits, and loses nothing. |
+
+So the guards are less available than plain etcd in the first two. The first and the third look the same to A and B, so serving in one means losing the write in the other.
+
 **Test.** `BadDiskTest.test_an_old_disk_forms_no_quorum_with_a_member_that_lags` stages the second history.

@@ -206,9 +206,9 @@ void NoteFirstVersions(const store::Catalog& before, store::Catalog& catalog) {
   for (const store::Catalog::Query& query : catalog.queries)
     ends.emplace(query.name, query.last_window);
   for (const store::Catalog::Query& query : catalog.queries) {
-    const bool takes_over =
-        ends.contains({query.name, query.period.FirstOf(query.first_window) - 1});
-    if (query.version > 1 && last_windows[query.name] < query.first_window && !takes_over &&
+    const Window begins = query.period.FirstOf(query.first_window);
+    const bool takes_over = ends.contains({query.name, begins - 1});
+    if (query.version > 1 && last_windows[query.name] < begins && !takes_over &&
         query.first_window <= query.last_window) {
       catalog.first_versions[query.name] = query.version;
     } else if (before.first_versions.contains(query.name)) {

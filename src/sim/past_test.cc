@@ -9,14 +9,13 @@ namespace {
 
 using nlohmann::json;
 
-std::multiset<std::string> EventsIn(World& world) {
+std::multiset<std::string> EventsIn(World& world, const char* field = "event") {
   const auto stored =
       world.database().Apply({.then = {store::Get(delivery::kEventLog.keys.From(0))}});
   std::multiset<std::string> events;
   for (const store::Entry& entry : stored->entries[0]) {
     const delivery::Record record = delivery::kEventLog.Decode(entry).value();
-    for (const std::string& line : record.lines)
-      events.insert(json::parse(line)["event"].get<std::string>());
+    for (const std::string& line : record.lines) events.insert(json::parse(line).value(field, ""));
   }
   return events;
 }
@@ -428,6 +427,40 @@ TEST_F(PastTest, ARemovalThatIsCalledOffCostsNoResultAndEndsNoAlert) {
       EXPECT_EQ(EventsIn(*world_).count("end"), 0);
     }
   }
+}
+
+TEST_F(PastTest, ARemovalThatIsCalledOffAtALongWindowsStartEndsNoAlert) {
+  const auto version = [](int least) {
+    return query::CompileText(fmt::format(
+        "query q every 18s {{ packets | reduce n = count() by ip.dst | filter n > {} }}", least));
+  };
+  Send(1, 0, 30);
+  Start(version(1));
+  RunInto(7);
+  Submit({.changes = {{"q"}}, .window = kFirstWindow + 15});
+  RunInto(10);
+  Submit({.changes = {{"q", version(2).front()}}, .window = kFirstWindow + 12});
+  RunInto(20);
+  ASSERT_EQ(Results()[17]["version"], 2);
+  const std::multiset<std::string> events = EventsIn(*world_);
+  EXPECT_EQ(events.count("start"), 1);
+  EXPECT_EQ(events.count("end"), 0);
+}
+
+TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsClearsNoAlert) {
+  Send(1, 0, 30);
+  workload_.level = 2;
+  Start(
+      "query q every 18s { let x = packets | reduce n = count() by ip.dst | filter n > 17;"
+      " previous(x) }");
+  RunInto(12);
+  Submit({.drain = {"s0"}});
+  RunInto(14);
+  Submit({.undrain = {"s0"}});
+  RunInto(26);
+  const std::multiset<std::string> reasons = EventsIn(*world_, "reason");
+  ASSERT_EQ(EventsIn(*world_).count("end"), 1);
+  KNOWN_BUG(EXPECT_EQ(reasons.count("cleared"), 0));
 }
 
 TEST_F(PastTest, ARefusedVersionCallsOffNoRemoval) {

@@ -158,13 +158,13 @@ Leavings LeftToACountWithRows(double fewest_slots) {
   NP_CHECK(slots_alone * rows_alone > 0);
   Leavings left;
   int added = 0;
-  while (added < 127 &&
-         cluster.Add({count_over(added++, 100'000)}).at(0).kind != Verdict::Kind::kRefused) {
+  for (; added < 127; ++added) {
+    if (cluster.Add({count_over(added, 100'000)}).at(0).kind == Verdict::Kind::kRefused) break;
     left.slots = std::min(left.slots, slots() / slots_alone);
     left.host_rows = std::min(left.host_rows, static_cast<double>(host_rows()) / rows_alone);
     if (left.slots < fewest_slots) return left;
   }
-  EXPECT_THAT(added, testing::AllOf(testing::Gt(21), testing::Lt(127)));
+  EXPECT_THAT(added, testing::AllOf(testing::Gt(20), testing::Lt(127)));
   return left;
 }
 

@@ -181,5 +181,21 @@ TEST_F(PastRoutesTest, ARestartedPlannerHasTheMetricsOfALongQuery) {
   EXPECT_THAT(reply.body, testing::HasSubstr(R"(query_rows{query="long"} 1)"));
 }
 
+TEST_F(PastRoutesTest, SoHasOneThatWasCutOffAtItsClose) {
+  Change(control::TestChange(
+      "query long every 1m { packets | reduce n = count() by ip.dst | filter n > 1000 }"));
+  query::Result result = control::TestResult("long", kFirst + 39, {{"192.0.2.7", 5}});
+  result.length = 20 * kLength;
+  time_.RunUntil((result.window + 1) * kLength);
+  for (const query::Result& unheard :
+       {control::TestResult("a", kFirst + 39), result, control::TestResult("b", kFirst + 39)})
+    control::PutResults(database_, {unheard});
+  ASSERT_TRUE(database_.Compact(database_.revision()).ok());
+  time_.RunFor(3 * kLength);
+  const Call scrape{.method = "GET", .path = "/metrics"};
+  const Reply reply = Await<Reply>([&](auto done) { routes_->Answer(scrape, done); }).value();
+  EXPECT_THAT(reply.body, testing::HasSubstr(R"(query_rows{query="long"} 1)"));
+}
+
 }  // namespace
 }  // namespace needlepoint::api

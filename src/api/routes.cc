@@ -112,6 +112,7 @@ Routes::Routes(planner::PlannerNode& node, AccessControl access_control, NodeSou
       started_(node.calendar().Current()),
       tokens_(node.context(), std::move(revoked_tokens)) {
   node.results().Observe([this](const delivery::SharedRecord& record) { feeder_.Note(record); });
+  node.results().OnTail([this] { RecallLongResults(); });
   RecallLongResults();
 }
 

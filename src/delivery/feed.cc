@@ -64,6 +64,7 @@ void Feed::ReadMark() {
       if (through_ == 0) {
         start_ = through_ = read->revision;
         ++tails_;
+        if (on_tail_) on_tail_();
         Tail();
       }
     }

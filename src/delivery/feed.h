@@ -31,6 +31,9 @@ class Feed {
     observers_.push_back(std::move(observer));
   }
 
+  // Is called whenever they begin to see records again.
+  void OnTail(std::function<void()> hook) { on_tail_ = std::move(hook); }
+
   // How often observers have begun to see records again after missing some.
   int gaps() const { return std::max(tails_ - 1, 0); }
 
@@ -65,6 +68,7 @@ class Feed {
   store::Store& store_;
   const Log log_;
   std::vector<std::function<void(const SharedRecord&)>> observers_;
+  std::function<void()> on_tail_;
 
   // All records committed in (start_, through_], by revision and then by key.
   std::deque<SharedRecord> recent_;

@@ -35,26 +35,35 @@ int64_t LengthIn(const Value& cell, const Prefix& address) {
   return host_bits < kFewestBitsOfARange ? 0 : address.length - host_bits;
 }
 
+// On a link of two hosts, one of them has the network's address.
+bool IsMask(const Value& cell) {
+  const auto* text = std::get_if<std::string>(&cell);
+  return text != nullptr && text->starts_with("255.") && !text->ends_with(".254");
+}
+
 }  // namespace
 
+bool IsRound(const Prefix& address) {
+  return BeginsNetworkOf(address, address.v6 ? kUsualIpv6Length : kUsualIpv4Length);
+}
+
 bool BeginNetworks(const TableColumn& addresses, std::span<const TableColumn> columns) {
-  const auto is_round = [](const Value& value) {
-    const auto& address = std::get<Prefix>(value);
-    return BeginsNetworkOf(address, address.v6 ? kUsualIpv6Length : kUsualIpv4Length);
-  };
   const auto has_lengths = [&](const TableColumn& column) {
     bool some_network = false;
     for (size_t row = 0; row < column.codes.size(); ++row) {
       const auto& address = std::get<Prefix>(addresses.values[addresses.codes[row]]);
       if (column.codes[row] == 0 || (address.high | address.low) == 0) continue;
-      const int64_t length = LengthIn(column.values[column.codes[row]], address);
-      if (!BeginsNetworkOf(address, length)) return false;
+      const Value& cell = column.values[column.codes[row]];
+      const int64_t length = LengthIn(cell, address);
+      if (!BeginsNetworkOf(address, length)) {
+        if (IsMask(cell)) continue;  // It may be an interface's address.
+        return false;
+      }
       some_network |= length < address.length;
     }
     return some_network;
   };
-  return std::all_of(addresses.values.begin() + 1, addresses.values.end(), is_round) ||
-         std::ranges::any_of(columns, has_lengths);
+  return std::ranges::any_of(columns, has_lengths);
 }
 
 }  // namespace needlepoint::query

@@ -7,7 +7,10 @@
 
 namespace needlepoint::query {
 
-// Whether these addresses all begin networks: by their form, or by what another of the table's
+// Whether it begins a network of the usual length.
+bool IsRound(const Prefix& address);
+
+// Whether these addresses begin networks, by what another of the table's
 // `columns` holds, which is a length, a mask or a range's end.
 bool BeginNetworks(const TableColumn& addresses, std::span<const TableColumn> columns);
 

@@ -68,21 +68,34 @@ class ColumnReader {
 
   const std::string& name() const { return column_.name; }
 
+  // The line of one that ends in zeros, if most of the addresses without a length do.
+  std::optional<uint32_t> FindBareNetwork() const {
+    std::optional<uint32_t> line;
+    int64_t surplus = 0;
+    for (const Text& one : texts_) {
+      const auto address = absl::StrContains(one.text, '/') ? std::nullopt : ParsePrefix(one.text);
+      if (!address) continue;
+      surplus += IsRound(*address) ? 1 : -1;
+      if (!line && IsRound(*address)) line = one.line;
+    }
+    return surplus > 0 ? line : std::nullopt;
+  }
+
   bool HasLengths() const {
     return std::ranges::any_of(texts_,
                                [](const Text& one) { return absl::StrContains(one.text, '/'); });
   }
 
-  // Returns whether the row has this cell.
-  bool Add(uint32_t line, std::span<const std::string> cells) {
+  // Returns the bytes of the row's cell.
+  size_t Add(uint32_t line, std::span<const std::string> cells) {
     if (position_ >= cells.size() || cells[position_].empty()) {
       column_.codes.push_back(0);
-      return false;
+      return 0;
     }
     const auto [known, is_new] = codes_.try_emplace(cells[position_], texts_.size());
     if (is_new) texts_.push_back({cells[position_], line});
     column_.codes.push_back(known->second);
-    return true;
+    return cells[position_].size();
   }
 
   absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, ParsedTable& parsed) && {
@@ -200,6 +213,14 @@ std::vector<ColumnReader> ReadersFor(const std::vector<std::string>& names,
   return readers;
 }
 
+// What lies between two ditto marks of a column is read as one cell in quotes.
+bool LiesBetweenDittos(std::span<const std::string> cells, size_t at, char separator) {
+  const std::string& cell = cells[at];
+  return cells.size() > 1 && (at + 1 == cells.size() || cell.starts_with(separator)) &&
+         (at == 0 || cell.ends_with(separator)) &&
+         std::ranges::count(cell, separator) % (std::ssize(cells) - 1) == 0;
+}
+
 // A separator inside a cell moves all that follows it into the next columns.
 absl::Status CheckAlignment(const std::string& path, uint32_t line,
                             std::span<const std::string> cells, const CsvHeader& header,
@@ -211,6 +232,12 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
   if (cells.size() > header.names.size()) {
     return shifted(fmt::format("this row has {} cells, and the header on line {} has {}",
                                cells.size(), header.line, header.names.size()));
+  }
+  for (size_t i = 0; i < cells.size(); ++i) {
+    if (!LiesBetweenDittos(cells, i, header.separator)) continue;
+    return BadInput(
+        "{}:{}: a lone `\"` begins a cell that takes in the next rows; write the value out", path,
+        line);
   }
   for (size_t i = 1; i < cells.size(); ++i) {
     if (i >= header.headed && !cells[i].empty()) {
@@ -269,10 +296,19 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
   ParsedTable parsed;
   std::vector<TableColumn> columns;
   std::vector<size_t> bare;  // Keys of addresses that have no lengths.
+  const auto refuse_networks = [&](uint32_t line, const std::string& key) {
+    return BadInput(
+        "{}:{}: `{}` seems to hold networks without their lengths, and each would match a single "
+        "host; write a network as 192.0.2.0/24, or such a host as 192.0.2.0/32",
+        path, line, key);
+  };
   for (ColumnReader& reader : readers) {
     const bool is_key = columns.size() < keys.size();
+    const std::optional<uint32_t> network = is_key ? reader.FindBareNetwork() : std::nullopt;
     const bool has_lengths = is_key && reader.HasLengths();
     NP_ASSIGN_OR_RETURN(columns.emplace_back(), std::move(reader).Finish(path, is_key, parsed));
+    if (network && columns.back().type != Type::kText)
+      return refuse_networks(*network, columns.back().name);
     if (columns.back().type == Type::kAddress && !has_lengths) bare.push_back(columns.size() - 1);
     if (std::ranges::count(columns, Type::kPrefix, &TableColumn::type) > 1) {
       return BadInput("{}:{}: only one key may hold prefixes, and `{}` is the second", path,
@@ -280,11 +316,7 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
     }
   }
   for (const size_t key : bare) {
-    if (lines.empty() || !BeginNetworks(columns[key], columns)) continue;
-    return BadInput(
-        "{}:{}: `{}` seems to hold networks without their lengths, and each would match a single "
-        "host; write a network as 192.0.2.0/24, or such a host as 192.0.2.0/32",
-        path, lines.front(), keys[key]);
+    if (BeginNetworks(columns[key], columns)) return refuse_networks(lines.front(), keys[key]);
   }
   NP_RETURN_IF_ERROR(SortRows(path, lines, keys.size(), columns));
   parsed.table = Table::Make(std::move(columns), keys.size());

@@ -32,6 +32,19 @@ TEST(TableForms, KnownBugHostsAreReadThoughTheirLimitsLookLikeLengths) {
   KNOWN_BUG(EXPECT_EQ(FaultOf("net,limit\n198.51.100.8,30\n198.51.100.20,30\n"), ""));
 }
 
+TEST(TableForms, DittoMarksSwallowNoRow) {
+  for (const char* csv : {"net,who,most\n::/0,a,1\n::/1,\",1\n::/2,\",1\n",
+                          "net,most,who\n::/0,1,a\n::/1,1,\"\n::/2,1,b\n::/3,1,\"\n",
+                          "who,net\na,::/0\n\",::/1\n\",::/2\n"})
+    EXPECT_THAT(FaultOf(csv), HasSubstr("t.csv:3: a lone")) << csv;
+  EXPECT_EQ(FaultOf("net,who,most\n::/0,\"1 High St,\nLeeds, UK\",1\n"), "");
+}
+
+TEST(TableForms, ACellHasALimit) {
+  EXPECT_EQ(FaultOf("net,who\n::/0," + std::string(1'024, 'a')), "");
+  EXPECT_THAT(FaultOf("net,who\n::/0," + std::string(1'025, 'a')), HasSubstr("at most 1024 bytes"));
+}
+
 TEST(TableForms, AFileThatWasCutOffIsRefused) {
   EXPECT_THAT(FaultOf("net,who,most\n::/0,a,1\n10.0.0.0/8,ac"), HasSubstr("t.csv:3: "));
   EXPECT_EQ(FaultOf("net,who,most\n::/0,a\n10.0.0.0/8,b"), "");
@@ -48,11 +61,13 @@ TEST(TableForms, NetworksAreNotTakenForHosts) {
   for (const char* rows :
        {"10.0.0.128,25\n10.0.1.7,32", "10.0.0.64,/26", "10.0.0.64,26\n0.0.0.0,0\n10.0.0.9,",
         "10.0.0.16,255.255.255.240", "10.0.0.16,0.0.0.15", "10.0.0.16,10.0.0.31",
-        "10.0.0.0,a\n2001:db8::,b"}) {
+        "10.0.0.0,a\n2001:db8::,b", "10.0.0.0,a\n10.0.0.64,b\n10.0.1.0,c",
+        "10.0.0.0,a\n10.0.1.0/24,b", "10.0.0.0,255.255.255.0\n10.0.1.1,255.255.255.0"}) {
     EXPECT_THAT(FaultOf(fmt::format("net,x\n{}\n", rows)), HasSubstr("single host")) << rows;
   }
-  for (const char* rows : {"10.0.0.7,24", "10.0.0.0,a\n10.0.0.1,b", "10.0.0.0/32,24", "10.0.0.8,32",
-                           "10.0.0.8,500", "10.0.0.8,"}) {
+  for (const char* rows :
+       {"10.0.0.7,24", "10.0.0.0,a\n10.0.0.1,b", "10.0.0.0/32,24", "10.0.0.8,32", "10.0.0.8,500",
+        "10.0.0.7,255.255.255.0", "10.0.0.0/24,a\n10.0.1.7,b", "10.0.0.8,"}) {
     EXPECT_EQ(FaultOf(fmt::format("net,x\n{}\n", rows)), "") << rows;
   }
 }

@@ -49,7 +49,8 @@ Late runs also filled the last second before each close, and held grants for the
 Late runs leave two thirds of that last second, and get no grants in advance.
 
 In nine simulated pairs, no check of exactness now fails. Seven still fail on rows: `suddenly_popular_19` names 9 to 15 of about 23, all in the surge's first window, and `many_source_ddos_7` once named 462 of 1,012.
-All six pairs without newcomers pass. On real processes, the first run failed one check: `many_source_ddos_7` named 355 of 715 rows.
+All six pairs without newcomers pass. **On real processes, all four runs failed,** on a machine with about three runnable processes to a core. The first failed one check: `many_source_ddos_7` named 355 of 715 rows.
+Two that shared their cores with other fault tests failed three and four. In the last, that query named 282 of 622, and two SYN queries were degraded 6 and 4 times. The reference's check was left out of all.
 
 **What is left.** Whole newcomers rightly take their 4,500 reserved tuples, and the few queries at the margin bear all of that. They also hold registers that older queries would have grown into.
 Placement is a heuristic, so at its edge a plan can fall below the half, to 30% in one seed, and the next check asks only for what that plan has. Prefix rows and the pool have no guarantee.

@@ -13,6 +13,9 @@ namespace {
 // cross.
 constexpr int64_t kPinDivisor = 8;
 
+// If there may be too few pins, the smaller keys in doubt take turns at this part of them.
+constexpr size_t kTurnDivisor = 16;
+
 // A standing bound is this many times what the cell held, so that drift seldom breaks it.
 constexpr double kStandingMargin = 2;
 constexpr double kLeastStandingMargin = 1.25;
@@ -66,11 +69,39 @@ std::vector<std::pair<double, program::Key>> KeyedReader::PinCandidates() const 
   return candidates;
 }
 
+// The largest go first. Turns go by lot, and take the last of the pins that are sure to be granted.
+std::vector<program::Key> KeyedReader::PinsInOrder(size_t most) const {
+  const program::View& view = map_.view();
+  const size_t reserved = view.pin_quota - std::min(view.pin_quota, view.pooled_pins);
+  const size_t sure = std::max<size_t>(reserved * std::popcount(slices()) / program::kSlices, 1);
+  const size_t turns = std::max<size_t>(sure / kTurnDivisor, 1);
+  std::vector<program::Key> pins = Largest(PinCandidates(), ledger_.keys().size());
+  if (pins.size() > sure) {
+    std::set<program::Key> in_doubt;
+    for (const uint64_t packed : unsettled_) {
+      const Doubt doubt = Doubt::Unpack(packed);
+      if (doubt.about == Doubt::About::kKey && !ledger_.keys()[doubt.index].IsPinned())
+        in_doubt.insert(ledger_.keys()[doubt.index].key);
+    }
+    const std::span others = std::span(pins).subspan(sure - turns);
+    std::vector<std::pair<double, program::Key>> lots;
+    for (const program::Key& key : others) {
+      if (in_doubt.contains(key)) lots.emplace_back(HashWords(key, Mix(setup_.window)), key);
+    }
+    std::vector<program::Key> drawn = Largest(std::move(lots), turns);
+    std::ranges::sort(drawn);
+    std::ranges::stable_partition(
+        others, [&](const program::Key& key) { return std::ranges::binary_search(drawn, key); });
+  }
+  pins.resize(std::min(pins.size(), most));
+  return pins;
+}
+
 void KeyedReader::KeepSoonPinned(program::Slices slices, std::set<uint32_t>& keys) const {
   // A result's parts share the view's pins.
   const size_t room = size_t{map_.view().pin_quota} * std::popcount(slices) / program::kSlices;
   if (keys.size() > room) return keys.clear();
-  std::vector<program::Key> largest = Largest(PinCandidates(), room);
+  std::vector<program::Key> largest = PinsInOrder(room);
   std::ranges::sort(largest);
   std::erase_if(keys, [&](uint32_t index) {
     const KeyRecord& key = ledger_.keys()[index];
@@ -83,8 +114,7 @@ void KeyedReader::SeekHotElements(RoundBuilder& round) {
 }
 
 program::Focus KeyedReader::Focus() const {
-  program::Focus focus{.tap = map_.view().tap,
-                       .pins = Largest(PinCandidates(), map_.view().pin_quota)};
+  program::Focus focus{.tap = map_.view().tap, .pins = PinsInOrder(map_.view().pin_quota)};
   skipper_.AddTo(focus, quiet_.value_or(0), askable_);
   focus.zooms = ZoomsForDoubts();
   if (!map_.Zooms()) return focus;

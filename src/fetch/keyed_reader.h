@@ -272,6 +272,7 @@ class KeyedReader : public Reader {
 
   // keyed_lessons.cc
   std::vector<std::pair<double, program::Key>> PinCandidates() const;
+  std::vector<program::Key> PinsInOrder(size_t most) const;
   std::vector<Prefix> CloseHosts() const;
   void LearnCutoffs(ReaderHints& hints) const;
   void LearnStandingBounds(ReaderHints& hints) const;

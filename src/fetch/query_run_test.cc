@@ -44,8 +44,8 @@ class QueryRunTest : public testing::Test {
     }
   }
 
-  // Each switch sees 500 hosts once, and then the victim.
-  void Count(const std::function<int(uint32_t)>& victim_packets_at) {
+  // Each switch sees 500 hosts once, and then the victims in turn.
+  void Count(const std::function<int(uint32_t)>& victim_packets_at, uint32_t victims = 1) {
     snapshots_.clear();
     ++window_;
     const auto batch = std::make_unique<PacketBatch>();
@@ -53,8 +53,8 @@ class QueryRunTest : public testing::Test {
       planes_[s]->Begin(window_);
       for (int i = 0; i < 500 + victim_packets_at(s); ++i) {
         batch->size = 1;
-        batch->packets[0] =
-            MakeTcp({Prefix::V4(1), Prefix::V4(i < 500 ? 0x0b000000 + i : kVictim)}, 0x02);
+        batch->packets[0] = MakeTcp(
+            {Prefix::V4(1), Prefix::V4(i < 500 ? 0x0b000000 + i : kVictim + i % victims)}, 0x02);
         planes_[s]->Process(*batch);
       }
       snapshots_.push_back(planes_[s]->Seal());
@@ -136,6 +136,36 @@ TEST_F(QueryRunTest, ASwitchThatCountsPacketsAgainGivesOnlySuspects) {
     }
   }
 }
+
+// The parameter is the pins that the query may ask for beyond the 16 that the switches have.
+class FewPinsTest : public QueryRunTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(FewPinsTest, EveryKeyInDoubtIsExactInSomeWindow) {
+  constexpr uint32_t kVictims = 24;
+  Install("filter n > 100", 256);
+  auto program = std::make_shared<program::Program>(*layout_.program);
+  program->views[0].pin_quota += program->views[0].pooled_pins = GetParam();
+  layout_.program = program;
+  std::set<Value> named;
+  std::set<Value> exact;
+  for (int window = 0; window < 60; ++window) {
+    Count([](uint32_t) { return 40 * kVictims; }, kVictims);
+    const Outcome outcome = Answer();
+    Refocus(outcome);
+    std::set<Value> rows;
+    for (const query::Row& row : outcome.result.rows) rows.insert(row[0]);
+    named.insert(rows.begin(), rows.end());
+    for (const query::Affected& entry : outcome.result.affected) {
+      for (const auto& [column, key] : entry.keys) rows.erase(std::get<Value>(key));
+    }
+    EXPECT_GE(rows.size(), window > 0 ? 16 : 0);
+    exact.merge(rows);
+  }
+  EXPECT_GT(named.size(), 20);
+  EXPECT_EQ(exact.size(), named.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(, FewPinsTest, testing::Values(0, 100));
 
 TEST_F(QueryRunTest, ARunThatTakesTooMuchWorkEndsDegraded) {
   std::string columns;

@@ -18,3 +18,4 @@ Two designs were rejected on paper. Exempting the cells of keys that were named 
 **Limits.** A turn comes within 64 windows, so a short attack may get only the alert without a key. So may one in a slice with more large keys than a run can list, or in a query that names no key at all.
 
 **Tests.** `UnseenTest` and `LastingFlood`. The latter replaces a test with a flood of four windows. Both of its cases fail without turns.
+`LastingFlood.KnownBugSoIsOneThatEndsBeforeItsTurn` shows the first limit.

@@ -10,6 +10,9 @@
 A late run that has heard a switch does not wait for a silent peer.
 
 **A wrong guess.** The test that was expected to fail still did so after the fix. It had never reached this bug: its store held no time, and one switch in four cannot [tell the time](../../docs/operations/time.md#when-a-node-starts).
-That case is still open, as `KnownBugResultsCatchUpThoughTooFewSwitchesTellTheTime`. Trusting fewer clocks would bring back [results dated in the future](wrong-clocks-spend-the-future.md).
+
+**That case cannot be fixed.** In one history, hours have passed and three switches are down. In another, no time has passed, the nodes and one switch have booted with a time source that is hours ahead, and the other three are out of reach.
+A node reads the same store, clock and answers in both. If it commits the backlog in the first, it [spends hours of the future](wrong-clocks-spend-the-future.md) in the second, and those windows never get their true results. Waiting costs only time.
+`TooFewClocksTest` runs both histories. It replaces the test that was expected to fail, and checks that results wait, and are live once most switches answer.
 
 **Tests.** `LongStopTest.ResultsCatchUpThoughMostSwitchesAreDown` and `MostSwitchesDownTest`. `ANodeThatHearsOneSwitchLeavesItsBacklogToAPeerThatHearsAll` guards the other side.

@@ -22,3 +22,6 @@ the clients alone took over a second to start, against 0.4 s otherwise. That was
 - A client that moves to the lost planner over 3.75 s after a close, and waits 2 s, gets that window's open results late. With 1 s, the same holds from 4.75 s.
   Ending runs sooner would not be enough, as results that were taken over come at up to 4.95 s. Only reading from two planners, as `watch` does, is safe.
   The test's watchers wait 2 s again, so they can be late in this way.
+
+**A test for the last margin.** In `TimingTest.KnownBugALateTakeoverLeavesAClientTimeToChangePlanners`, an owner dies 3.4 s after the close with its result open. The result is committed in time, but not 2 s before that time ends.
+Noticing the death takes 0.45 s, so only a far earlier deadline for every run would leave the client its 2 s. That was not tried, as it would degrade every result that waits for a switch.

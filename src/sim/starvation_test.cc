@@ -112,9 +112,8 @@ class LastingFlood : public Starvation {
     sources_per_victim_ = 2'000;
   }
 
-  void ExpectSmallerAttackToBeNamedBeside(uint32_t victims) {
-    AddFloodedQuery("a", victims);
-    for (Window window = kFloodStart; window < kFloodStart + flood_windows_; ++window) {
+  void AddSmallerAttack(Window first, Window end) {
+    for (Window window = first; window < end; ++window) {
       for (uint32_t i = 0; i < 4U * threshold_; ++i) {
         const Flow flow{Prefix::V4(static_cast<uint32_t>(dice_.Next())), Prefix::V4(10 << 24 | 200),
                         40'000, 80};
@@ -122,6 +121,9 @@ class LastingFlood : public Starvation {
             {i % 4, dice_.Between(StartOf(window), CloseOf(window) - 1), MakeTcp(flow, 0x02)});
       }
     }
+  }
+
+  std::set<std::string> NamedAmong(uint32_t victims) {
     RunFlood();
     std::set<std::string> named;
     for (const nlohmann::json& result : results_.at("a")) {
@@ -129,7 +131,13 @@ class LastingFlood : public Starvation {
       for (const nlohmann::json& row : result["rows"])
         named.insert(row["ip.dst"].get<std::string>());
     }
-    EXPECT_THAT(named, AllOf(testing::Contains("10.0.0.200"), SizeIs(victims + 1)));
+    return named;
+  }
+
+  void ExpectSmallerAttackToBeNamedBeside(uint32_t victims) {
+    AddFloodedQuery("a", victims);
+    AddSmallerAttack(kFloodStart, kFloodStart + flood_windows_);
+    EXPECT_THAT(NamedAmong(victims), AllOf(testing::Contains("10.0.0.200"), SizeIs(victims + 1)));
   }
 };
 
@@ -138,6 +146,15 @@ TEST_F(LastingFlood, ASmallerAttackIsNamedInSomeWindow) { ExpectSmallerAttackToB
 TEST_F(LastingFlood, SoIsOneThatNoListOfTheLargestKeysReaches) {
   workload_.cluster.config.budget = 1'500;
   ExpectSmallerAttackToBeNamedBeside(100);
+}
+
+TEST_F(LastingFlood, KnownBugSoIsOneThatEndsBeforeItsTurn) {
+  flood_windows_ = 6;
+  AddFloodedQuery("a", 60);
+  AddSmallerAttack(kFloodStart + 2, kFloodStart + 5);
+  const std::set<std::string> named = NamedAmong(60);
+  ASSERT_FALSE(named.empty());
+  KNOWN_BUG(EXPECT_THAT(named, testing::Contains("10.0.0.200")));
 }
 
 // The sample that proves a count over 600 is about 205 tuples.

@@ -1,6 +1,5 @@
 #include "stream/pending_results.h"
 
-#include "base/known_bug.h"
 #include "stream/test_rig.h"
 #include "timekeeping/stored_time.h"
 
@@ -213,11 +212,30 @@ TEST_F(LongStopTest, ResultsCatchUpThoughMostSwitchesAreDown) {
   ExpectToCatchUp(3);
 }
 
-TEST_F(LongStopTest, KnownBugResultsCatchUpThoughTooFewSwitchesTellTheTime) {
-  Restart(3);
+// The node hears the same after a long stop as when it and one switch boot with clocks far ahead.
+// The parameter says whether the time has really passed.
+class TooFewClocksTest : public LongStopTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(TooFewClocksTest, ResultsWaitForMostSwitchesAndAreThenLive) {
+  const Nanos error = GetParam() ? 0 : kMissed * kWindow;
+  Publish(kFirst, {Query("a", 0)});
+  time_.RunFor(kMissed * kWindow - error);
+  hosts_.emplace_back().clock_error = error;
+  Launch(1, 4);
+  for (FakeSwitch& fake : switches_)
+    fake = {.deaf_until = time_.Now() + 4 * kWindow, .windows_held = 5};
+  switches_[3] = {.clock_error = error, .windows_held = 0};
   time_.RunFor(4 * kWindow);
-  KNOWN_BUG(EXPECT_GT(Results("a").size(), kMissed));
+  EXPECT_LE(Results("a").size(), 4);
+  time_.RunFor(6 * kWindow);
+  const std::vector<Delivery> results = Results("a");
+  ASSERT_FALSE(results.empty());
+  EXPECT_LT(Close(results.back().window), time_.Now());
+  EXPECT_GE(Close(results.back().window + 2), time_.Now());
+  EXPECT_EQ(results.back().missing, 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(, TooFewClocksTest, testing::Bool());
 
 // The parameters say whether the peer runs, and how many windows the switch that is up holds.
 class MostSwitchesDownTest : public PendingResultsTest,

@@ -130,6 +130,20 @@ TEST_P(ElectionTest, AResultIsOnTimeThoughAnElectionTakesSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(, ElectionTest, testing::Range(2'550, 4'000, 200));
 
+// The client's planner may fail just before the result comes.
+TEST_F(TimingTest, KnownBugALateTakeoverLeavesAClientTimeToChangePlanners) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(3, 3);
+  switches_[1].loses_asks_until = kNever;
+  time_.RunUntil(Close(kFirst + 1) + 3'400 * kMillisecond);
+  ASSERT_EQ(Results("a").size(), 1);
+  hosts_[0].process.reset();
+  time_.RunUntil(Close(kFirst + 4));
+  const Nanos delay = Results("a").at(1).delay;
+  EXPECT_LE(delay, 2 * kWindow);
+  KNOWN_BUG(EXPECT_LE(delay + Timing(kWindow).client_failover, 2 * kWindow));
+}
+
 TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote) {
   cluster_.config.budget = 1'000;
   Publish(kFirst, {Query("a", 0, 1'000)});

@@ -367,17 +367,22 @@ std::vector<uint32_t> Job::Unheard() const {
 
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
-  const bool out_of_time = awaited_ > 0 && !throttled();
-  return out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
+  // Between rounds it may also be stopped, or kept waiting, for another part that lacks tuples.
+  const bool out_of_time =
+      awaited_ > 0 || (!shared_ && (SinceClose() >= Deadline() || TooSlowToGoOn()));
+  return out_of_time && !throttled() ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
 void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   std::optional<query::Reason> stopped = WhyStopped();
   const bool waited = throttled();
+  // For the questions that are not sent yet, which then wait for a slow link or for the next step.
+  const bool has_room =
+      Survey().unsent < static_cast<double>(context_.budget.Available() - account_->leave_free);
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!IsExcused(index)) continue;
     worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });
-    const bool out_of_time = !waited && questions_[index].request->first_sent;
+    const bool out_of_time = !waited && (questions_[index].request->first_sent || has_room);
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
     }

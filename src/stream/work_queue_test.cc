@@ -100,6 +100,14 @@ TEST_F(WorkQueueTest, TooManyCostlyQueriesAreOnTimeAndTheOldestAreExact) {
   ExpectAlwaysExact(12, kSecond);
 }
 
+TEST_F(WorkQueueTest, ARunThatIsTooSlowForItsNextRoundDoesNotBlameTheBudget) {
+  Add(1, kLight, kCostly);
+  Run({700 * kMillisecond});
+  EXPECT_LT(ExactOf(0), 2);
+  for (const Delivery& result : Results(queries_[0].name))
+    EXPECT_TRUE(result.exact || result.blames_deadline) << result.window;
+}
+
 TEST_F(WorkQueueTest, NewerCostlyQueriesLeaveAHeavyOneExact) {
   Add(1, 3'000);
   Add(40, kLight, kCostly);

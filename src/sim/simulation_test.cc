@@ -6,7 +6,6 @@
 #include <array>
 #include <set>
 
-#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -132,9 +131,8 @@ TEST_F(Simulation, ALightResultIsPromptWhenANodePausesJustBeforeTheClose) {
   for (const Violation& violation : Simulate(6'853).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, KnownBugALightResultIsPromptWhenANodePausesAtTheClose) {
-  const auto violations = Simulate(9'781).violations;
-  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
+TEST_F(Simulation, ALightResultIsPromptWhenANodePausesAtTheClose) {
+  for (const Violation& violation : Simulate(9'781).violations) ADD_FAILURE() << violation.what;
 }
 
 TEST_F(Simulation, ANodeThatMissedAPlanReleasesNoWindowThatPreviousReads) {

@@ -259,6 +259,20 @@ int64_t Runner::Kept(Window closed) const {
   return std::max<int64_t>(wanted - freed_anyway, 0);
 }
 
+// Its price may be from before a surge, and the flooded runs have a head start. So they leave it
+// the most that a light result takes, or it would wait a second or two for room.
+bool Runner::TakesOverALightResult() const {
+  return std::ranges::any_of(slots_, [&](const auto& entry) {
+    const Pending& pending = entry.second.coordinator->pending();
+    if (pending.rank == 0 || pending.query->late ||
+        partitions_.Price(*pending.query) > PartSize(context_) ||
+        context_.SinceClose(pending.window) > context_.timing.window)
+      return false;
+    const auto state = results_.queries().find(pending.query->name);
+    return state != results_.queries().end() && !state->second.last_was_ours;
+  });
+}
+
 void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
@@ -272,6 +286,11 @@ void Runner::Grant(Window closed) {
     std::ranges::copy(slot.coordinator->MakeClaims(), std::back_inserter(claims));
   }
   claims.insert(claims.end(), looming_.begin(), looming_.end());
+  if (TakesOverALightResult()) {
+    const int64_t size = PartSize(context_);
+    claims.push_back(
+        {.need = size, .capacity = context_.budget.Capacity(context_.timing.least_run)});
+  }
   // Each switch's report is a tuple, whatever it holds.
   const int64_t reports = jobs.empty() ? 0 : context_.switches();
   const int64_t placing =

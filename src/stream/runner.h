@@ -55,6 +55,7 @@ class Runner {
   void Open(const Pending& pending);
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);
+  bool TakesOverALightResult() const;
   void Grant(Window closed);
   int64_t Kept(Window closed) const;
 

@@ -75,7 +75,7 @@ One machine cannot run 1,320 processes in real time, nor saturate separate hosts
 
 A switch that is short of CPU is another matter. Once it is over a window behind it skips packets, and results must name it.
 
-**Still open.** In the first slow window a node at the back hears nothing, so it cannot know that it is not cut off. From 1.7 s a round, the probes and takeovers of that window fill the links for good.
+**That left this open.** In the first slow window a node at the back hears nothing, so it cannot know that it is not cut off. From 1.7 s a round, the probes and takeovers of that window fill the links for good.
 
 **On real processes,** the independent model tester `record` showed it with links that the calm questions fill to 70% (`slow_links_clog`). Three more changes were tried there, one run each, and none was kept.
 
@@ -89,6 +89,23 @@ A switch that is short of CPU is another matter. Once it is over a window behind
 
 So new connections add to the load. The guess for the rest is TCP's own retransmissions, as the queue jumps from nothing to 2 s at each close. When the limit was lifted, all results were exact again at once.
 
-**Test.** `CongestionTest.KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow`, expected to fail.
+**A fifth attempt** recorded every packet on one link of that script. The link carries 13.5 kB a window, and the calm cluster sends 9.4 kB. Each loop that was cut showed the next, and each row is one run.
+
+| what kept the link full | what was changed | exact of 240 in the last window |
+|---|---|---|
+| Two of TCP's timeouts ended a connection. From the third window on, the link carried nothing but new calls and their resets. | A stalled connection is given up only when a later call overtakes it, or after 20 s. | 0 |
+| Probes went on at a fixed rate, and answers to expired pulls taught nothing. | A delay that two answers running show prolongs every wait in full. | 0 |
+| Nodes took over each other's queries, which made two to three times the runs. | A successor allows for its own links' delay, both before the deadline and after it. | 0 |
+| Pulls expired in the queue, and were followed by others. | A link whose queue outlasts a credit rests for as long. | 0, with 20 to 40 in some |
+| A run that timed out made the next one ask for summaries, in pulls of 590 bytes for 400. Probes still came faster than their answers. | Such a run keeps the old hints, and a probe waits for twice the queue. | 240, from the 13th window on |
+
+On virtual time, a first form clogged again every ten windows, as a link's delay was forgotten whole once it had halved. It now falls to that of the last answers.
+The rig also showed that three switches had clogged for good at 1.5 s a round, where 50 did not, as all probes fall on the same links. Its switches now answer a very late pull with their clock, as real ones do.
+
+**Cost.** Behind slow links, a node that is really cut off is replaced later, so its results are degraded for some windows. Messages from before a cut of under 20 s may arrive after it.
+
+**What is left.** In the first slow window, TCP's own retransmissions double the load, and draining that takes about a dozen windows. Planners add to it, as they answer each poll of a switch that is behind with their whole list of plans. On the rig, rounds of 2.4 s do not recover.
+
+**Tests.** `StalledPathTest`, and `CloggedLinksDrainAndStayClear` with its neighbours in `CongestionTest`. `KnownBugResultsAreExactWhileARoundTakesTwoThirdsOfAWindow` still fails, on the first slow windows.
 
 **On many hosts again.** After these changes, [a run at a quarter of the packet rate](../wide-on-many-hosts.md) had no late result. But a few switches were short of CPU, most results named one, and p99 was 5.0 s.

@@ -73,9 +73,15 @@ void Connection::Flush() {
 void Connection::CheckPath(Nanos now) {
   if (!NeedsCheck() || now < next_check_) return;
   const Socket::Path path = socket_->CheckPath();
-  if (path == Socket::Path::kLost) return Lose();
+  stalled_since_ =
+      path == Socket::Path::kLost ? std::optional(stalled_since_.value_or(now)) : std::nullopt;
+  if (now - stalled_since_.value_or(now) > Socket::kSilenceLimit) return Lose();
   if (path == Socket::Path::kInFlight) next_check_ = now + kQuickestLoss;
   unconfirmed_ = path != Socket::Path::kClear || !writing_.empty();
+}
+
+void Connection::NoteOvertaken() {
+  if (stalled() && socket_->CheckPath() == Socket::Path::kLost) Lose();
 }
 
 void Connection::Close() {

@@ -40,8 +40,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t queued_bytes() const { return closed_ ? 0 : writing_.size() + queued_.size(); }
   Nanos last_progress() const { return last_progress_; }
 
-  // Gives up on a path that has stopped delivering, rather than wait out TCP's back-off.
+  // Notes whether the path has stalled, and gives it up once no queue could explain that.
   void CheckPath(Nanos now);
+  bool stalled() const { return stalled_since_.has_value(); }
+  // A packet that was sent later has been answered. So if the path is still stalled, it has lost
+  // data and is not just slow, and it is given up rather than wait out TCP's back-off.
+  void NoteOvertaken();
   bool NeedsCheck() const { return unconfirmed_ && !closed_; }
 
   void Close();
@@ -59,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
   bool unconfirmed_ = false;  // Something was written since the path was last clear.
   Nanos next_check_ = 0;
+  std::optional<Nanos> stalled_since_;
 
   std::string input_;
   size_t input_bytes_ = 0;

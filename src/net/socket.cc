@@ -77,13 +77,14 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   using Done = std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)>;
 
-  Dialer(asio::io_context& io, Address address, Tls tls, Done done)
+  Dialer(asio::io_context& io, Address address, Tls tls, Done done, std::function<bool()> is_needed)
       : address_(std::move(address)),
         tls_(std::move(tls)),
         socket_(std::make_shared<Socket>(tcp::socket(io), nullptr)),
         names_(asio::use_service<Names>(io)),
         timer_(io),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        is_needed_(std::move(is_needed)) {}
 
   void Start(Nanos timeout) {
     connect_timeout_ = timeout;
@@ -130,6 +131,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
   void Handshake() {
+    if (is_needed_ && !is_needed_()) {
+      socket_->Abort();
+      return Finish(asio::error::operation_aborted);
+    }
     if (!tls_) return Finish({});
     // Not sooner, as TLS's buffers cost more than all the rest of a call that is refused.
     socket_ = std::make_shared<Socket>(std::move(socket_->tcp()), tls_);
@@ -167,6 +172,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   bool is_name_ = false;
   bool handshaking_ = false;
   Done done_;
+  const std::function<bool()> is_needed_;
 };
 
 // A planner has two listeners, and strangers must leave it some descriptors.
@@ -337,8 +343,9 @@ std::optional<SwitchKey> Socket::PeerSwitchKey() {
 }
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
-          std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done) {
-  std::make_shared<Dialer>(io, address, tls, std::move(done))->Start(timeout);
+          std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done,
+          std::function<bool()> is_needed) {
+  std::make_shared<Dialer>(io, address, tls, std::move(done), std::move(is_needed))->Start(timeout);
 }
 
 bool IsRefused(const absl::Status& status) {

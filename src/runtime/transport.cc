@@ -163,7 +163,7 @@ void Transport::Send(NodeId to, protocol::Message message) {
 }
 
 void Transport::DialIfDue(NodeId to, Peer& peer) {
-  if (!peer.wanted || peer.dialing || peer.Current() != nullptr) return;
+  if (peer.dialing || !peer.NeedsDial() || !options_.addresses.contains(to)) return;
   const Nanos now = net::SteadyNow();
   // An observer has nothing else to do, and would take a node that it had not dialed for down.
   const bool paced = options_.self.role != protocol::Role::kConductor;
@@ -173,11 +173,22 @@ void Transport::DialIfDue(NodeId to, Peer& peer) {
   peer.last_dial = now;
   peer.next_dial = now + peer.backoff.Next(now, loop_.Random());
   const net::Address& address = options_.addresses.at(to);
-  net::Dial(loop_.io(), address, options_.tls, kDialTimeout,
-            [this, to, address](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
-              if (options_.addresses.at(to) != address) socket = absl::AbortedError("it has moved");
-              Dialed(to, std::move(socket));
-            });
+  net::Dial(
+      loop_.io(), address, options_.tls, kDialTimeout,
+      [this, to, address](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+        if (options_.addresses.at(to) != address) socket = absl::AbortedError("it has moved");
+        Dialed(to, std::move(socket));
+      },
+      [this, to, replaces = peer.Current() != nullptr] { return !replaces || Overtake(to); });
+}
+
+// Handshakes would fill a link that is only slow. Returns whether a new connection is needed.
+bool Transport::Overtake(NodeId to) {
+  const Peer& peer = Watch(to);
+  for (const auto& connection : {peer.dialed, peer.accepted}) {
+    if (connection) connection->NoteOvertaken();
+  }
+  return peer.wanted && peer.Current() == nullptr;
 }
 
 void Transport::Dialed(NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
@@ -357,7 +368,7 @@ void Transport::Sweep() {
     }
     peer.watched = false;
     const bool connected = peer.Current() != nullptr;
-    if (peer.wanted && !connected) to_dial.emplace(peer.last_dial, id);
+    if (peer.NeedsDial()) to_dial.emplace(peer.last_dial, id);
     if (in_flight || (peer.wanted && !connected)) {
       Watch(id);
     } else if (!connected) {

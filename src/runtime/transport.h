@@ -111,6 +111,7 @@ class Transport {
     net::Connection* Current() const {
       return (accepted && (prefer_accepted || !dialed) ? accepted : dialed).get();
     }
+    bool NeedsDial() const { return Current() != nullptr ? Current()->stalled() : wanted; }
   };
 
   struct HashOfId {
@@ -120,6 +121,7 @@ class Transport {
   // The peer, which the next sweep will look at.
   Peer& Watch(protocol::NodeId id);
   void DialIfDue(protocol::NodeId to, Peer& peer);
+  bool Overtake(protocol::NodeId to);
   void Dialed(protocol::NodeId to, absl::StatusOr<std::shared_ptr<net::Socket>> socket);
   void Accepted(std::shared_ptr<net::Socket> socket);
   absl::StatusOr<protocol::NodeId> ReadHello(std::string_view payload, const net::Connection& via);

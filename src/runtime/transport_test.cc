@@ -1,6 +1,7 @@
 #include "runtime/transport.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <openssl/x509v3.h>
 
 #include "net/credentials.h"
@@ -128,6 +129,60 @@ TEST_F(TransportTest, FindsARestartedNodeWithoutBeingAsked) {
   target.reset();
   target = Start(kSwitch);
   EXPECT_TRUE(Reaches(*target, *conductor, kConductor));
+}
+
+// The switch's sockets ignore all packets, until the stream node's TCP has timed out three times.
+class StalledPathTest : public TransportTest {
+ protected:
+  void SetUp() override {
+    stream_->loop.Send(kSwitch, protocol::Proceed{});
+    ASSERT_TRUE(RunUntil(*stream_, *switch_, [&] { return !switch_->received.empty(); }));
+    switch_->received.clear();
+    accepted_ = FindSocket(getsockname);
+    const int dialed = FindSocket(getpeername);
+    SetDeaf(accepted_, true);
+    SetDeaf(switch_->transport.ListeningSocket(), true);
+    stream_->loop.Send(kSwitch, Bulky(1));
+    ASSERT_TRUE(RunUntil(*stream_, *switch_, [&] {
+      tcp_info info{};
+      socklen_t size = sizeof info;
+      return getsockopt(dialed, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+             info.tcpi_retransmits >= 3;
+    }));
+  }
+
+  // The connected one that has the switch's port at that end.
+  int FindSocket(int (*end)(int, sockaddr*, socklen_t*)) {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int number = std::stoi(entry.path().filename());
+      net::asio::ip::tcp::endpoint at;
+      socklen_t size = at.capacity();
+      if (getpeername(number, at.data(), &size) == 0 && end(number, at.data(), &size) == 0 &&
+          at.data()->sa_family == AF_INET && at.port() == addresses_[kSwitch].port)
+        return number;
+    }
+    return -1;
+  }
+
+  static void SetDeaf(int socket, bool deaf) {
+    sock_filter verdict{.code = BPF_RET | BPF_K, .k = deaf ? 0 : ~0U};
+    const sock_fprog filter{1, &verdict};
+    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  }
+
+  const std::unique_ptr<Endpoint> stream_ = Start(kStream);
+  const std::unique_ptr<Endpoint> switch_ = Start(kSwitch);
+  int accepted_ = -1;
+};
+
+TEST_F(StalledPathTest, AConnectionOutlastsADelayThatANewOneWouldShare) {
+  SetDeaf(accepted_, false);
+  EXPECT_TRUE(RunUntil(*stream_, *switch_, [&] { return !switch_->received.empty(); }));
+}
+
+TEST_F(StalledPathTest, AConnectionIsReplacedOnceANewOneGetsThrough) {
+  SetDeaf(switch_->transport.ListeningSocket(), false);
+  EXPECT_TRUE(Reaches(*stream_, *switch_, kSwitch, kMaxSlices / 4));
 }
 
 TEST_F(TransportTest, DropsMessagesForAPeerThatDoesNotRead) {

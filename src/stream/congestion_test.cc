@@ -9,15 +9,20 @@ class CongestionTest : public Rig {
  protected:
   static constexpr uint32_t kNodes = 16;
 
-  void ExpectExactWhenARoundTakes(Nanos round, Nanos wait = 0) {
+  std::vector<plan::PlannedQuery> SlowDown(Nanos round, uint32_t switches) {
     std::vector<plan::PlannedQuery> queries;
     for (uint32_t owner = 0; owner < kNodes; ++owner) {
       queries.push_back(Query(fmt::format("q{:02}", owner), owner, 1));
     }
     Publish(kFirst, queries);
-    Launch(kNodes, 50);
+    Launch(kNodes, switches);
     time_.RunUntil(Close(kFirst + 1) - kSecond);
     for (FakeSwitch& fake : switches_) fake.time_per_pull = round / kNodes;
+    return queries;
+  }
+
+  void ExpectExactWhenARoundTakes(Nanos round, Nanos wait = 0) {
+    const std::vector<plan::PlannedQuery> queries = SlowDown(round, 50);
     time_.RunUntil(Close(kFirst + 4) + wait);
     for (const plan::PlannedQuery& query : queries) ExpectExact(query.name, 5, 2 * kWindow);
   }
@@ -29,6 +34,43 @@ TEST_F(CongestionTest, ResultsAreExactWhilePullsQueueForLessThanTheirLife) {
 
 TEST_F(CongestionTest, ResultsAreExactWhileARoundTakesHalfAWindow) {
   ExpectExactWhenARoundTakes(kWindow / 2);
+}
+
+TEST_F(CongestionTest, NodesAtTheFrontOfTheQueuesLeaveThoseAtTheBackTheirQueries) {
+  ExpectExactWhenARoundTakes(1'700 * kMillisecond);
+}
+
+// With so few switches, the first slow window's probes all fall on the same links.
+TEST_F(CongestionTest, CloggedLinksDrainAndStayClear) {
+  const std::vector<plan::PlannedQuery> queries = SlowDown(kWindow / 2, 3);
+  time_.RunUntil(Close(kFirst + 25));
+  for (const plan::PlannedQuery& query : queries) {
+    const std::vector<Delivery> results = Results(query.name);
+    for (size_t i = 8; i < 24; ++i) EXPECT_TRUE(results.at(i).exact) << query.name << " " << i;
+    for (const Delivery& result : results) {
+      EXPECT_TRUE(result.exact || result.missing > 0 || result.blames_deadline);
+      EXPECT_LE(result.delay, 2 * kWindow);
+    }
+  }
+}
+
+TEST_F(CongestionTest, SoDoLinksWhoseRoundTakesTwoThirdsOfAWindow) {
+  const std::vector<plan::PlannedQuery> queries = SlowDown(2 * kWindow / 3, 50);
+  time_.RunUntil(Close(kFirst + 21));
+  for (const plan::PlannedQuery& query : queries) {
+    const std::vector<Delivery> results = Results(query.name);
+    for (size_t i = 13; i < 20; ++i) EXPECT_TRUE(results.at(i).exact) << query.name << " " << i;
+  }
+}
+
+TEST_F(CongestionTest, AnOwnerThatIsCutOffIsStillReplacedBehindSlowLinks) {
+  const std::vector<plan::PlannedQuery> queries = SlowDown(kSecond, 50);
+  time_.RunUntil(Close(kFirst + 4) - kSecond);
+  hosts_[kNodes - 1].cut_from_switches = true;
+  time_.RunUntil(Close(kFirst + 16));
+  const std::vector<Delivery> results = Results(queries.back().name);
+  for (size_t i = 8; i < 15; ++i) EXPECT_TRUE(results.at(i).exact) << i;
+  for (const Delivery& result : results) EXPECT_LE(result.delay, 2 * kWindow);
 }
 
 TEST_F(CongestionTest, ARestartedNodeLeavesRoomForOldCreditUntilEverySwitchHasAnswered) {

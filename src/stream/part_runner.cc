@@ -237,7 +237,9 @@ void PartRunner::End(Part& part) {
   part.job->Finish([this, &part, report](fetch::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
     Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];
-    if (pending.window >= memory.window && conclusion.findings.usage.rounds > 0) {
+    // After a first round that ran out of time, the next run's questions would only be longer.
+    const int vain_rounds = conclusion.findings.stopped == query::Reason::kDeadline ? 1 : 0;
+    if (pending.window >= memory.window && conclusion.findings.usage.rounds > vain_rounds) {
       memory = {pending.window, std::move(conclusion.hints), part.job->proved_costly()};
     }
     committer_.AddFocus(pending.window, std::exchange(conclusion.findings.focus, {}));

@@ -67,6 +67,11 @@ Peers::Health Peers::Check(uint32_t node) {
   return peer.health;
 }
 
+bool Peers::MayOnlyQueue(uint32_t node) const {
+  const Peer& peer = peers_.at(node);
+  return peer.health == Health::kCutOff && context_.clock.Awake() - peer.since < QueueAllowance();
+}
+
 Nanos Peers::Silence(uint32_t node) const {
   const auto peer = peers_.find(node);
   if (peer == peers_.end() || !peer->second.unanswered_since) return 0;
@@ -132,9 +137,10 @@ void Peers::Receive(uint32_t node, const protocol::Pong& pong) {
   for (const uint32_t index : pong.heard) puller_.NoteHeardByPeer(index);
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
-  peer.health = pong.able               ? Health::kAble
-                : pong.reaches_switches ? Health::kLacksStore
-                                        : Health::kCutOff;
+  const Health health = pong.able               ? Health::kAble
+                        : pong.reaches_switches ? Health::kLacksStore
+                                                : Health::kCutOff;
+  if (std::exchange(peer.health, health) != health) peer.since = *peer.ponged;
   context_.wake();
 }
 

@@ -24,6 +24,11 @@ class Peers {
   // Pings the node, if it is time.
   Health Check(uint32_t node);
 
+  // For how long this node's slow links would explain that another hears nothing.
+  Nanos QueueAllowance() const { return 2 * puller_.UsualLeeway(); }
+  // After Check. It says that it is cut off, but for no longer than that.
+  bool MayOnlyQueue(uint32_t node) const;
+
   // For how long it has owed an answer.
   Nanos Silence(uint32_t node) const;
 
@@ -49,6 +54,7 @@ class Peers {
     std::optional<Nanos> ponged;
     Nanos disagreed = 0;               // With this node's clock, which does not count as an answer.
     Health health = Health::kUnknown;  // As it said.
+    Nanos since = 0;                   // When it first said so.
   };
 
   int64_t MostPingers() const;

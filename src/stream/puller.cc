@@ -29,6 +29,9 @@ constexpr uint64_t kPullsPerSizeSample = 17;
 constexpr int64_t kLeastPiece = 32;
 constexpr int64_t kLeastPieceFraction = 32;
 
+// A node that is cut off after it still shows that in time for a successor.
+Nanos MostLagOfOneAnswer(const Timing& timing) { return timing.silent_after * 3 / 8; }
+
 // A report gives the size of its queued answers together, so it is divided as was expected.
 void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
   double all = 0;
@@ -48,7 +51,7 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
 Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
     : context_(context),
       time_(time),
-      next_id_(context.environment.Random() / 4 + 1),
+      first_id_(context.environment.Random() / 4 + 1),
       first_to_probe_(Mix(context.index) >> 40) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
@@ -69,7 +72,7 @@ int64_t Puller::MostTuples(const Link& link) const {
   // What waits for a slow link here goes in one pull, and does not lengthen the link's queue.
   const bool is_busy =
       IsSlow(link) && link.unanswered_since.value_or(kNever) <= context_.clock.Awake();
-  if (link.silent || is_busy) return 0;
+  if (link.silent || is_busy || context_.clock.Awake() < link.rests_until) return 0;
   const bool recent = context_.clock.Awake() - link.limited < context_.timing.window;
   return link.most_tuples > 0 && recent ? link.most_tuples : kMaxPullTuples;
 }
@@ -81,33 +84,57 @@ void Puller::NoteLoss(Link& link, SwitchRequest& request) {
   link.limited = context_.clock.Awake();
 }
 
-void Puller::NoteLag(Link& link, const Sent& sent) const {
-  const Nanos awake = context_.clock.Awake();
-  const Nanos lag = awake - sent.answerable - context_.timing.round_trip;
+void Puller::NoteLag(Link& link, Nanos lag) const {
   if (lag < link.lag / 2) return;
   link.lag = std::max(link.lag, lag);
-  link.lagged = awake;
+  link.lagged = context_.clock.Awake();
+}
+
+void Puller::NoteQueue(uint32_t switch_index, Nanos lag) {
+  if (switch_index >= links_.size()) return;
+  Link& link = links_[switch_index];
+  link.last_lags = {link.last_lags[1], lag};
+  const Nanos queue = std::ranges::min(link.last_lags);
+  link.queue = std::max(link.queue, queue);
+  NoteLag(link, queue);
+  // Pulls would expire in such a queue, and so only keep it from draining.
+  const bool clogged = queue > context_.timing.pull_life + context_.timing.slow_link_grace;
+  link.rests_until = clogged ? context_.clock.Awake() + queue : 0;
 }
 
 void Puller::FindUsualLag() {
   const Nanos since = context_.clock.Awake() - kLagWindows * context_.timing.window;
   std::vector<Nanos> lags;
   for (Link& link : links_) {
-    if (link.lagged < since) link.lag = 0;
-    if (link.lag > 0) lags.push_back(link.lag);
+    // A queue that has grown shorter may still be long.
+    if (link.lag > 0 && link.lagged < since) {
+      link.lagged = link.heard.value_or(0);
+      link.lag = link.queue =
+          link.lagged < since ? 0 : std::max<Nanos>(std::ranges::min(link.last_lags), 0);
+    }
+    if (link.lag > 0) lags.push_back(ExpectedLag(link));
   }
   const int64_t half = context_.switches() / 2;
   if (std::ssize(lags) > half) std::ranges::nth_element(lags, lags.begin() + half, std::greater());
   usual_lag_ = std::ssize(lags) > half ? lags[half] : 0;
 }
 
-// What every wait for the switch is prolonged by. A node that is then cut off still shows it in
-// time for a successor.
-Nanos Puller::Leeway(const Link& link) const {
-  return std::min(2 * std::max(link.lag, usual_lag_), context_.timing.silent_after * 3 / 4);
+// A lasting queue counts in full, as probes and takeovers would keep it long.
+Nanos Puller::ExpectedLag(const Link& link) const {
+  return std::min(link.lag, std::max(link.queue, MostLagOfOneAnswer(context_.timing)));
 }
 
-Nanos Puller::Patience() const { return context_.timing.straggler_wait + Leeway(Link{}); }
+// What every wait for the switch is prolonged by.
+Nanos Puller::Leeway(const Link& link) const { return 2 * std::max(ExpectedLag(link), usual_lag_); }
+
+// It goes by the queue of now, so that a link that is fast again soon makes up for lost pulls.
+Nanos Puller::ProbeGap(const Link& link) const {
+  const Nanos usual = std::min(Leeway(link), 2 * MostLagOfOneAnswer(context_.timing));
+  return context_.timing.probe_interval +
+         std::max(usual, 2 * std::min(link.queue, std::ranges::min(link.last_lags)));
+}
+
+Nanos Puller::Patience() const { return context_.timing.straggler_wait + UsualLeeway(); }
 
 std::vector<uint32_t> Puller::Laggards() const {
   const Nanos most_lag = Patience() - context_.timing.round_trip;
@@ -148,7 +175,7 @@ void Puller::SendProbes() {
     const uint32_t index = (first + turn) % links_.size();
     Link& link = links_[index];
     std::erase_if(link.requests, [](const auto& weak) { return weak.expired(); });
-    if (link.last_sent && awake - *link.last_sent < interval + Leeway(link)) continue;
+    if (link.last_sent && awake - *link.last_sent < ProbeGap(link)) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since
                                 : !link.last_sent && !time_.Agreed();
@@ -291,7 +318,7 @@ void Puller::Tick() {
       lapsed_before_ = pull->first;
   }
   while (!sent_.empty() && awake - sent_.begin()->second.awake > kRememberedLives * life)
-    sent_.erase(sent_.begin());
+    forgotten_before_ = sent_.extract(sent_.begin()).key() + 1;
   FindUsualLag();
   none_owes_before_ = awake;
   for (Link& link : links_) {
@@ -340,7 +367,11 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   // What a faulty switch claims beyond its credit must not cost the others theirs.
   context_.budget.Receive(tuples, bytes, was_asked ? found->second.granted : 1);
   if (report.lacks_keys) context_.keys->Forget(switch_index);
-  if (!was_asked) return;
+  if (!was_asked) {
+    if (report.id >= first_id_ && report.id < forgotten_before_)
+      NoteQueue(switch_index, kRememberedLives * context_.timing.grant_life);
+    return;
+  }
   Sent sent = std::move(sent_.extract(found).mapped());
   Release(sent);
   if (sent.sweep == sweep_ && !sent.parts.empty()) {
@@ -353,6 +384,8 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     if (!time_.NotAhead()) ForgiveSilence();
     return;
   }
+  const Nanos lag = context_.clock.Awake() - sent.answerable - context_.timing.round_trip;
+  NoteQueue(switch_index, lag);
   if (report.only_clock) return;
   if (report.sample) recounts_.AddSample(sent.window, switch_index, *std::move(report.sample));
   // A switch that answers only probes that name no window is still of no use.
@@ -376,7 +409,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     link.unanswered_since.reset();
     link.silent = false;
   }
-  NoteLag(link, sent);
+  NoteLag(link, lag);
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
   std::erase_if(link.requests, [](const auto& weak) {

@@ -1,6 +1,7 @@
 // Carries asks to switches and answers back, within the budget, and notices silent switches.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -42,6 +43,9 @@ class Puller {
 
   // How long a round waits for a switch, which is longer while most links are slow.
   Nanos Patience() const;
+
+  // What most links' slowness prolongs every wait by.
+  Nanos UsualLeeway() const { return 2 * usual_lag_; }
 
   // The switches that answer, but have lately taken longer than that.
   std::vector<uint32_t> Laggards() const;
@@ -97,6 +101,10 @@ class Puller {
     bool silent = false;
     Nanos lag = 0;     // The most by which a recent answer exceeded a round trip.
     Nanos lagged = 0;  // When that was, in awake time.
+    // The lags of its last two answers, expired ones too. A pause makes only one of them late.
+    std::array<Nanos, 2> last_lags{};
+    Nanos queue = 0;        // The most of `lag` that two answers running have shown.
+    Nanos rests_until = 0;  // In awake time.
     Window holds_from = protocol::Report{}.holds_from;
     // The first and last times, in awake time, that a peer has heard it while it was overdue here.
     std::optional<std::pair<Nanos, Nanos>> heard_by_peers;
@@ -123,8 +131,11 @@ class Puller {
   bool IsSlow(const Link& link) const;
   int64_t MostTuples(const Link& link) const;
   void NoteLoss(Link& link, SwitchRequest& request);
-  void NoteLag(Link& link, const Sent& sent) const;
+  void NoteLag(Link& link, Nanos lag) const;
+  void NoteQueue(uint32_t switch_index, Nanos lag);
   void FindUsualLag();
+  Nanos ExpectedLag(const Link& link) const;
+  Nanos ProbeGap(const Link& link) const;
   Nanos Leeway(const Link& link) const;
   Nanos AnswerableAt(Window window) const;
   bool Overdue(const Link& link, Nanos awake) const;
@@ -147,12 +158,14 @@ class Puller {
   std::vector<Link> links_;
   std::map<uint64_t, Sent> sent_;
   uint64_t lapsed_before_ = 0;  // No earlier pull has any credit.
+  uint64_t forgotten_before_ = 0;
   std::optional<Nanos> lapse_;  // When a switch last stopped answering, in awake time.
   Nanos none_owes_before_ = 0;  // In awake time. It spares most walks over the links.
   std::vector<uint32_t> unheard_;
   Nanos usual_lag_ = 0;  // The median of the links'.
   bool peers_reach_more_ = false;
-  uint64_t next_id_;
+  const uint64_t first_id_;
+  uint64_t next_id_ = first_id_;
   Credits credits_;
   int64_t slow_credit_ = 0;
   // New requests wait until the last ones' pulls are answered, or their answers have stopped

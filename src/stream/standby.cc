@@ -37,8 +37,10 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   const Nanos stuck_for = seen_open - StuckSince(state, pending);
   // If the near nodes are all alive and stuck, overload is likely, and more runs would add to it.
   const int64_t reluctance = pending.turn > kNearRank ? pending.turn - kNearRank : 1;
+  // Behind slow links, the owner may wait until the last resort.
+  const Nanos owners_end = std::min(timing.deadline + peers_.QueueAllowance(), timing.last_resort);
   const Nanos patience =
-      timing.deadline + timing.round_trip + (pending.turn - 1) * reluctance * timing.next_in_line;
+      owners_end + timing.round_trip + (pending.turn - 1) * reluctance * timing.next_in_line;
   // An owner that works off a backlog holds the later results too.
   if (stuck_for >= patience && !behind_ && !MayBeHeld(state, state.open.front()))
     return Standing::kDue;
@@ -63,7 +65,8 @@ bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending,
     if (health == Health::kAble) return false;
     yield &= needs_proof
                  ? peers_.Silence(node) >= context_.timing.silent_after
-                 : health == Health::kSilent || (health != Health::kUnknown && outrank_unable);
+                 : health == Health::kSilent ||
+                       (health != Health::kUnknown && outrank_unable && !peers_.MayOnlyQueue(node));
   }
   return yield;
 }

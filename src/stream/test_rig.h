@@ -291,7 +291,11 @@ class Rig : public testing::Test {
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
       const Nanos way = fake.link_free - time_.Now() + kOneWay;
       const Nanos lateness = way - (pull->expires - pull->sent);
-      if (lateness > 2 * kSecond) return;
+      if (lateness > 2 * kSecond) {
+        const Nanos clock = time_.Now() + way + fake.clock_error;
+        const protocol::Report report{.id = pull->id, .clock = clock, .only_clock = true};
+        return time_.After(way, [=, this] { Post(to, from, report, 1); });
+      }
       protocol::Pull arrived = *pull;
       for (protocol::Turn& turn : arrived.turns) turn.credit = lateness > 0 ? 0 : turn.credit;
       arrived.asks = keys_[{to.index, from}].UnpackAsks(pull->packed_asks);

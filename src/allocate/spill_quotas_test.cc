@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/known_bug.h"
+
 namespace needlepoint::allocate {
 namespace {
 
@@ -91,6 +93,17 @@ TEST(DivideSpills, GuessesAtASmallNetworksPeaksLeaveALateClaimSomeSpills) {
   EXPECT_EQ(tables[0].regions[0].spill_quota, 2'000);
   EXPECT_EQ(tables[1].regions[1].spill_quota, 2'000);
   EXPECT_THAT(tables, ElementsAre(Pool(0), Pool(30'100), Pool(30'100)));
+}
+
+TEST(LimitMirrors, KnownBugGuessedPeaksLeaveASmallMirrorItsUsualSpills) {
+  const SpillClaim guess{.usual = 100, .peak = 65'536, .unpaced = true};
+  std::vector<std::vector<SpillClaim>> claims = {
+      {guess}, {guess}, {{.need = 32, .usual = 400, .peak = 400}}};
+  program::Program program;
+  program.tables.resize(3);
+  program.tables[1].kind = program.tables[2].kind = program::TableKind::kMirror;
+  ASSERT_TRUE(LimitMirrors(claims, 1'000'000'000, 64'000, program).ok());
+  KNOWN_BUG(EXPECT_GE(claims[2][0].peak, 400));
 }
 
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {

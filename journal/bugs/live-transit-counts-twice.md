@@ -18,6 +18,15 @@
 | Sample by destination | One forged twin for each destination would be cheap. By packet, a sender needs a twentieth of two switches' traffic. |
 | Match the two ends of a link by their MAC addresses | Bridged traffic shows the same pairs without any transit. |
 
-**Cost.** A live switch hashes each packet once more, and sends each stream node about 1 kB a window, which counts as part of one report. A sender who can put the same packets into two switches at once, as a twentieth of their traffic, has one named as missing. Those are the same bytes as transit.
+**A new tester broke the first form in four ways.**
+
+| what happened | what changed | test |
+|---|---|---|
+| On a short budget, the second run took all tuples, and a victim at the marked switch had no name. | The run with all switches goes first. | `ASwitchThatCountsPacketsAgainIsAskedBeforeTheOthersAreAskedAnew` |
+| A drained or removed twin had the switch in service marked. | A switch that is out of service takes no sample. | `ASwitchThatIsOutOfServiceTakesNoSample` |
+| A pulse of 0.2 s with random identifications passed for transit. | Most delays between two switches must agree within 10 ms. | `NorIsAShortPulseOfOne` |
+| A node that had not pulled the window gave an exact double, for `previous` or `every`. | Nodes tell the switch of a finding, and it tells the others. | `AFindingReachesOtherNodesThroughItsSwitch` |
+
+**Cost.** A live switch hashes each packet once more, and sends each stream node about 1 kB a window, which counts as part of one report. A sender who can put the same packets into two switches at once, as a twentieth of their traffic, has one named as missing. Those are the same bytes as transit. Whoever has a switch's key can read the hash's secret, and needs only six such packets.
 
 **Still open.** A smaller share of transit is mostly missed (`KnownBugTransitOfAHundredthOfASwitchsPacketsIsFound`). To find any share, switches would have to report every packet, which is what the product exists to avoid.

@@ -142,8 +142,8 @@ class SharingPoll {
 // off. Those that are equal by chance do not.
 class DelayPoll {
  public:
-  void Add(Sightings all) {
-    all = all.first(std::min(all.size(), kMostSightings));
+  void Add(Sightings every) {
+    const Sightings all = every.first(std::min(every.size(), kMostSightings));
     std::set<Pair> ways;
     for (const Sighting& from : all) {
       for (const Sighting& to : all) {
@@ -154,16 +154,20 @@ class DelayPoll {
         ways_[way].delays.push_back(to.entry.time - from.entry.time);
       }
     }
-    const auto count = [&](size_t at) { return std::ranges::count(all, at, &Sighting::sample); };
     for (const Pair& way : ways) {
       ++ways_[way].different;
-      ways_[way].possible += std::min(count(way.first), count(way.second));
+      ways_[way].passages += MostPassages(every, way);
+      ways_[way].possible += MostPassages(all, way);
     }
   }
 
-  std::optional<Pair> Finish() {
+  // TCP resends a few packets after a steady delay too, and those may take another way.
+  std::optional<Pair> Finish(std::span<const PacketSample> samples) {
     for (auto& [pair, way] : ways_) {
-      if (way.different >= kFewestShared && 2 * HighestPeak(way.delays) > way.possible)
+      const auto fewer = std::min(std::ssize(samples[pair.first].entries()),
+                                  std::ssize(samples[pair.second].entries()));
+      if (way.different >= kFewestShared && way.passages * kMostResentFraction > fewer &&
+          2 * HighestPeak(way.delays) > way.possible)
         return std::minmax(pair.first, pair.second);
     }
     return std::nullopt;
@@ -171,13 +175,20 @@ class DelayPoll {
 
  private:
   static constexpr size_t kMostSightings = 16;
+  static constexpr int64_t kMostResentFraction = 20;
   static constexpr Nanos kJitter = 20 * kMillisecond;
 
   struct Way {
     int64_t different = 0;  // Packets.
-    int64_t possible = 0;   // Passages.
+    int64_t passages = 0;   // At most.
+    int64_t possible = 0;   // Those among the sightings that gave delays.
     std::vector<Nanos> delays;
   };
+
+  static int64_t MostPassages(Sightings all, Pair way) {
+    return std::min(std::ranges::count(all, way.first, &Sighting::sample),
+                    std::ranges::count(all, way.second, &Sighting::sample));
+  }
 
   // The most by which those within kJitter outnumber those of the spans on either side.
   static int64_t HighestPeak(std::vector<Nanos>& delays) {
@@ -224,14 +235,15 @@ std::optional<std::pair<size_t, size_t>> PacketSample::FindSharing(
   if (const auto pair = poll.Finish()) return pair;
   DelayPoll routed;
   ForEachPacket(gathered, [&](Sightings all) { routed.Add(all); });
-  if (const auto pair = routed.Finish()) return pair;
+  if (const auto pair = routed.Finish(samples)) return pair;
   // Without their ends, only TCP's packets have enough to be told apart.
   DelayPoll translated;
   const auto differ = [](const auto& a, const auto& b) { return a.key != b.key; };
   ForEachStretch(gathered, differ, [&](Sightings all) {
-    if (all.size() > 1 && all[0].entry.is_tcp && !RecursInASample(all)) translated.Add(all);
+    if (all.size() > 1 && all[0].entry.has_sequence_number && !RecursInASample(all))
+      translated.Add(all);
   });
-  return translated.Finish();
+  return translated.Finish(samples);
 }
 
 }  // namespace needlepoint

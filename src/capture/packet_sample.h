@@ -26,6 +26,7 @@ class PacketSample {
     uint8_t hops_left = 0;
     bool has_identification = false;
     bool is_tcp = false;
+    bool has_sequence_number = false;
 
     auto operator<=>(const Entry&) const = default;
   };

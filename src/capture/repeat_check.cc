@@ -66,7 +66,8 @@ void RepeatCheck::Take(const IpView& ip, const Fingerprint& print, uint32_t port
   if (sightings.size() == kMostSightings) return;
   if (sightings.empty()) ++open_keys_;
   sightings.push_back({time, open.frames, ip.Flow(), port, ip.hops_left, print.HasIdentification(),
-                       ip.protocol == kProtoTcp, std::string(print.FurtherBytes())});
+                       ip.protocol == kProtoTcp, print.HasSequenceNumber(),
+                       std::string(print.FurtherBytes())});
   while (open.by_key.size() > kMostKeysInWindow) {
     ++open.halvings;
     open_keys_ -= absl::erase_if(
@@ -100,7 +101,7 @@ void RepeatCheck::AddToSample(uint64_t key, Sightings all, Nanos copies_within) 
     if (std::ranges::any_of(all.first(i), is_original)) continue;
     sample_.Add({key, one.flow, one.time, static_cast<uint32_t>(HashBytes(one.further)),
                  static_cast<uint8_t>(one.further.size()), static_cast<uint8_t>(one.hops_left),
-                 one.has_identification, one.is_tcp});
+                 one.has_identification, one.is_tcp, one.has_sequence_number});
   }
 }
 

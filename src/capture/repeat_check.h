@@ -48,6 +48,7 @@ class RepeatCheck {
     uint32_t hops_left = 0;
     bool has_identification = false;
     bool is_tcp = false;
+    bool has_sequence_number = false;
     std::string further;
   };
   using Sightings = std::span<const Sighting>;  // Of one key, in the order of time.

@@ -412,6 +412,13 @@ TEST_F(RepeatCheckTest, TransitIsFoundThoughItsAddressesAreTranslated) {
   EXPECT_THAT(Refusal(inside, outside), testing::HasSubstr("in common"));
 }
 
+TEST_F(RepeatCheckTest, AFewSynsThatAreResentByAnotherWayAreNoTransit) {
+  std::string resent;
+  for (int i = 0; i < 10; ++i)
+    resent += RecordAt(2'000'000 + i * 100, Segment(10'000 + i, kEnds, "3f"));
+  EXPECT_EQ(Refusal(Repeated(1, 500, {0}), resent + Repeated(3, 500, {0})), "");
+}
+
 TEST_F(RepeatCheckTest, KnownBugTranslatedDatagramsAreFoundInTransit) {
   const auto datagrams = [](int64_t delay, const std::string& ends, const std::string& ttl) {
     std::string blocks;

@@ -167,6 +167,14 @@ TEST_P(FewPinsTest, EveryKeyInDoubtIsExactInSomeWindow) {
 
 INSTANTIATE_TEST_SUITE_P(, FewPinsTest, testing::Values(0, 100));
 
+TEST_F(QueryRunTest, ASwitchThatCountsPacketsAgainIsAskedBeforeTheOthersAreAskedAnew) {
+  Install("filter n > 1000");
+  const auto run =
+      QueryRun::Create({.topology = &topology_, .window = window_, .layouts = {layout_}});
+  run->NoteRecounts(3);
+  EXPECT_FALSE(run->Next(run->Wanted(kAmpleBudget)).asks.at(3).empty());
+}
+
 TEST_F(QueryRunTest, ARunThatTakesTooMuchWorkEndsDegraded) {
   std::string columns;
   for (int i = 0; i < 60; ++i) columns += fmt::format(", c{} = n", i);

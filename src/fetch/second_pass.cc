@@ -40,7 +40,7 @@ class TwoPassRun : public QueryRun {
       : setup_(std::move(setup)), create_(std::move(create)), first_(create_(setup_)) {}
 
   int64_t Wanted(int64_t budget) override {
-    if (PrepareSecond() && FirstIsCheaper()) {
+    if (PrepareSecond() && FirstGoesFirst()) {
       second_asks_ = false;
       if (const int64_t wanted = first_->Wanted(budget); wanted > 0) return wanted;
     }
@@ -50,7 +50,7 @@ class TwoPassRun : public QueryRun {
   }
 
   Demand Outlook() override {
-    const Demand demand = PrepareSecond() && !FirstIsCheaper() ? second_->Outlook() : Demand{};
+    const Demand demand = PrepareSecond() && !FirstGoesFirst() ? second_->Outlook() : Demand{};
     return demand.round > 0 ? demand : first_->Outlook();
   }
 
@@ -135,8 +135,10 @@ class TwoPassRun : public QueryRun {
     return recounting_.empty() && first_->CanEstimate() && first_->UnevenSwitches() == uneven_;
   }
 
-  // With more of a key's packets, it takes a smaller sample to pass the threshold.
-  bool FirstIsCheaper() {
+  // Only it can name the victims at a switch that recounts. Otherwise it goes first if it is
+  // cheaper: with more of a key's packets, it takes a smaller sample to pass the threshold.
+  bool FirstGoesFirst() {
+    if (!recounting_.empty()) return uneven_.empty() && first_->Outlook().round > 0;
     if (!Estimates()) return false;
     const Demand second = second_->Outlook();
     if (second.held == 0 && second.least == 0) return false;  // It asks for no spills yet.

@@ -14,9 +14,8 @@ class Fingerprint {
 
   // Whether it has an identification, a sequence number or a payload. Other packets are equal by
   // chance, as in generated traffic.
-  bool IsNumbered() const {
-    return HasIdentification() || Numbers().find_first_not_of('\0') != std::string_view::npos;
-  }
+  bool IsNumbered() const { return HasIdentification() || HasNumbers(); }
+  bool HasSequenceNumber() const { return ip_.protocol == kProtoTcp && HasNumbers(); }
 
   uint64_t Key() const {
     // TCP's flags and window, or a type and code.
@@ -32,6 +31,7 @@ class Fingerprint {
   std::string_view FurtherBytes() const { return Part(20, ip_.IsSyn() ? 0 : 64); }
 
  private:
+  bool HasNumbers() const { return Numbers().find_first_not_of('\0') != std::string_view::npos; }
   std::string_view Part(size_t at, size_t count) const {
     return After(ip_.payload, at).substr(0, count);
   }

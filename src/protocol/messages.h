@@ -55,6 +55,8 @@ struct Pull {
   bool time_agreed = false;        // `sent` is the cluster's time, and not the sender's best guess.
   std::string packed_asks;         // In place of `asks`: see key_book.h.
   std::optional<bool> has_sample;  // Set if the sender has the switch's of `window`.
+  // The last window in which the switch was found to count another's packets. It passes that on.
+  std::optional<Window> recounted;
 };
 
 // One tuple, besides its sections.
@@ -79,6 +81,7 @@ struct Report {
   bool lacks_keys = false;  // Of the node's KeyBook.
   // Of a live switch's packets in `window`: see packet/transit_sample.h. From level 2 on.
   std::optional<std::vector<uint64_t>> sample;
+  std::optional<Window> recounted;  // The latest that a pull has named.
 };
 
 // Stream node to switch, after a window's runs or an audit.

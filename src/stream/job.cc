@@ -108,7 +108,7 @@ void Job::Advance() {
 void Job::NoteRecounts() {
   const bounds::SplitQuery& query = pending_.query->split;
   const Window oldest = pending_.window - bounds::Lookback(query) * query.period.windows;
-  for (const uint32_t index : puller_.recounts().Since(query.period.FirstOf(oldest))) {
+  for (const uint32_t index : puller_.FindRecounts(query.period.FirstOf(oldest))) {
     if (index < questions_.size())
       worker_.Apply([index](fetch::QueryRun& run) { run.NoteRecounts(index); });
   }

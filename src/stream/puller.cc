@@ -179,7 +179,9 @@ void Puller::SendProbes() {
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since
                                 : !link.last_sent && !time_.Agreed();
-    if (!untried && !(NeedsProbe(link) && vain_probes_.At(awake) < most_vain)) continue;
+    if (!untried &&
+        !((NeedsProbe(link) || recounts_.Untold(index)) && vain_probes_.At(awake) < most_vain))
+      continue;
     if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
     }
@@ -287,6 +289,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
   if (recounts_.HasSample(sent.window, sent.switch_index)) pull.has_sample = true;
+  pull.recounted = link.recounted = recounts_.Untold(sent.switch_index);
   context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
                                      : 0);
@@ -298,6 +301,15 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
 void Puller::Release(Sent& sent) {
   if (sent.grace > 0) slow_credit_ -= sent.credit;
   context_.budget.Release(std::exchange(sent.credit, 0));
+}
+
+std::set<uint32_t> Puller::FindRecounts(Window since) {
+  std::set<uint32_t> found = recounts_.Since(since);
+  for (const uint32_t index : found) {
+    if (recounts_.Untold(index) > links_[index].recounted && context_.budget.Available() > 0)
+      Probe(index);
+  }
+  return found;
 }
 
 bool Puller::HasHeardAll() const {
@@ -388,6 +400,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   NoteQueue(switch_index, lag);
   if (report.only_clock) return;
   if (report.sample) recounts_.AddSample(sent.window, switch_index, *std::move(report.sample));
+  recounts_.Hear(switch_index, report.recounted, WindowOf(sent.clock, context_.timing.window));
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();

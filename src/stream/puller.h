@@ -87,6 +87,8 @@ class Puller {
   bool PeersHearMore() const;
 
   Recounts& recounts() { return recounts_; }
+  // See Recounts::Since. It tells them at once, as this node may fail after its next commit.
+  std::set<uint32_t> FindRecounts(Window since);
 
  private:
   struct Link {
@@ -99,8 +101,9 @@ class Puller {
     std::optional<Nanos> heard;  // Likewise.
     bool doubted = false;        // It is to be probed, though it owes no answer.
     bool silent = false;
-    Nanos lag = 0;     // The most by which a recent answer exceeded a round trip.
-    Nanos lagged = 0;  // When that was, in awake time.
+    std::optional<Window> recounted;  // In the last pull.
+    Nanos lag = 0;                    // The most by which a recent answer exceeded a round trip.
+    Nanos lagged = 0;                 // When that was, in awake time.
     // The lags of its last two answers, expired ones too. A pause makes only one of them late.
     std::array<Nanos, 2> last_lags{};
     Nanos queue = 0;        // The most of `lag` that two answers running have shown.

@@ -19,6 +19,7 @@ constexpr Nanos kLongestTransit = 500 * kMillisecond;  // With the error between
 // further apart than this part of a window, and each such outweighs several that are not.
 constexpr int64_t kTransitFraction = 8;
 constexpr int64_t kWeightOfChance = 4;
+constexpr int kJitterMilliseconds = 10;  // In a short burst, only their scattered delays show it.
 constexpr int64_t kFewestInTransit = 6;
 
 struct Passage {
@@ -27,10 +28,22 @@ struct Passage {
 };
 using Passages = absl::InlinedVector<Passage, 1>;  // Of one packet.
 
+int MillisecondsBetween(const Passage& from, const Passage& to) {
+  return static_cast<int16_t>(to.mark.millisecond - from.mark.millisecond);
+}
+
+// By how many those near their median outnumber the others.
+int64_t SurplusOfSteady(std::vector<int> delays) {
+  std::ranges::sort(delays);
+  const auto is_steady = [median = delays[delays.size() / 2]](int delay) {
+    return std::abs(delay - median) <= kJitterMilliseconds;
+  };
+  return 2 * std::ranges::count_if(delays, is_steady) - std::ssize(delays);
+}
+
 bool AreWithin(Nanos span, const Passages& all) {
   return std::ranges::all_of(all, [&](const Passage& one) {
-    const auto apart = static_cast<int16_t>(one.mark.millisecond - all[0].mark.millisecond);
-    return std::abs(apart) * kMillisecond <= span;
+    return std::abs(MillisecondsBetween(all[0], one)) * kMillisecond <= span;
   });
 }
 
@@ -67,7 +80,7 @@ void Recounts::Judge(Window window, Samples& samples) {
   }
   struct Poll {
     int64_t surplus = 0;
-    uint32_t entry = UINT32_MAX;
+    std::map<uint32_t, std::vector<int>> delays;  // By the switch at which they entered.
   };
   std::map<uint32_t, Poll> polls;
   for (const auto& [hash, all] : packets) {
@@ -78,17 +91,38 @@ void Recounts::Judge(Window window, Samples& samples) {
     for (const Passage& later : all) {
       if (&later == &first) continue;
       Poll& poll = polls[later.switch_index];
-      poll.surplus += is_transit ? 1 : -kWeightOfChance;
-      if (is_transit) poll.entry = std::min(poll.entry, first.switch_index);
+      if (is_transit) {
+        poll.delays[first.switch_index].push_back(MillisecondsBetween(first, later));
+      } else {
+        poll.surplus -= kWeightOfChance;
+      }
     }
   }
-  for (const auto& [switch_index, poll] : polls) {
+  for (auto& [switch_index, poll] : polls) {
+    for (const auto& [entry, delays] : poll.delays) poll.surplus += SurplusOfSteady(delays);
     // Once it has been found, less will do to show that it goes on.
     const auto known = found_.find(switch_index);
     const bool goes_on = known != found_.end() && known->second.last >= window - 1;
     if (poll.surplus < (goes_on ? 1 : kFewestInTransit)) continue;
-    found_[switch_index] = {goes_on ? std::max(known->second.last, window) : window, poll.entry};
+    Finding& finding = found_[switch_index];
+    finding.entry = poll.delays.begin()->first;
+    finding.told &= finding.last >= window;
+    finding.last = std::max(finding.last, window);
   }
+}
+
+std::optional<Window> Recounts::Untold(uint32_t switch_index) const {
+  const auto known = found_.find(switch_index);
+  if (known == found_.end() || known->second.told) return std::nullopt;
+  return known->second.last;
+}
+
+void Recounts::Hear(uint32_t switch_index, std::optional<Window> told, Window now) {
+  if (!told && !found_.contains(switch_index)) return;
+  Finding& finding = found_[switch_index];
+  finding.last = std::max(finding.last, told.value_or(0));
+  finding.told = told == finding.last;
+  if (finding.last > now) found_.erase(switch_index);  // The time has gone back.
 }
 
 std::set<uint32_t> Recounts::Since(Window window) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,10 @@ class Recounts {
   bool HasSample(Window window, uint32_t switch_index) const;
   void AddSample(Window window, uint32_t switch_index, std::vector<uint64_t> marks);
 
+  // A node sees only the windows that it pulls, so each switch keeps the last finding against it.
+  std::optional<Window> Untold(uint32_t switch_index) const;
+  void Hear(uint32_t switch_index, std::optional<Window> told, Window now);
+
   // The switches that have done it in that window or since, as far as the samples so far show.
   std::set<uint32_t> Since(Window window);
   // The same, for a person.
@@ -32,7 +37,8 @@ class Recounts {
   };
   struct Finding {
     Window last = 0;
-    uint32_t entry = 0;  // A switch at which some of the packets entered.
+    uint32_t entry = UINT32_MAX;  // A switch at which some of the packets entered, if known.
+    bool told = false;
   };
 
   void Judge(Window window, Samples& samples);

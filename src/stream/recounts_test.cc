@@ -74,6 +74,27 @@ TEST_F(RecountsTest, AFloodWithFewDifferentPacketsIsNoTransit) {
   }
 }
 
+TEST_F(RecountsTest, NorIsAShortPulseOfOne) {
+  for (uint64_t window = 0; window < 20; ++window) {
+    for (uint64_t i = 0; i < 40'000; ++i)
+      Pass(i % 2, Mix(window, i) % 65'536, static_cast<Nanos>(i) * 5'000);
+    EXPECT_THAT(Close(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RecountsTest, AFindingReachesOtherNodesThroughItsSwitch) {
+  PassTraffic(1);
+  Close();
+  Recounts other(kLength);
+  for (Recounts* node : {&other, &recounts_}) node->Hear(0, recounts_.Untold(0), window_ + 1);
+  EXPECT_EQ(recounts_.Untold(0), std::nullopt);
+  EXPECT_THAT(other.Since(window_), testing::ElementsAre(0));
+  other.Hear(0, std::nullopt, window_ + 1);  // The switch has restarted.
+  EXPECT_EQ(other.Untold(0), window_);
+  other.Hear(0, std::nullopt, window_ - 1);
+  EXPECT_THAT(other.Since(0), testing::IsEmpty());
+}
+
 TEST_F(RecountsTest, AFewForgedTwinsAmongOtherTrafficAreNoTransit) {
   for (int i = 0; i < 20; ++i) {
     PassTraffic(200);

@@ -206,6 +206,9 @@ emulator::Snapshot* Archive::SnapshotFor(const program::Ask& ask) const {
 void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   if (environment_.Now() > pull.expires) return;
   protocol::Report report{.id = pull.id, .window = pull.window};
+  recounted_ = std::max(recounted_, pull.recounted);
+  if (recounted_ > expected_) recounted_.reset();  // The time has gone back.
+  report.recounted = recounted_;
   report.holds_from = snapshots_.empty() ? expected_ : snapshots_.begin()->first;
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
     report.plan_from = held->second.sealed.plan_from;

@@ -117,6 +117,7 @@ class Archive {
   std::deque<uint64_t> line_;  // Arrivals. A timer is due for each, in this order.
   Window expected_ = std::numeric_limits<Window>::min();
   Window last_read_ = std::numeric_limits<Window>::min();
+  std::optional<Window> recounted_;
   std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
   uint64_t arrivals_ = 0;
   std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.

@@ -275,7 +275,8 @@ std::vector<program::Focus> SwitchNode::TakeFocus(Window window) {
 
 void SwitchNode::Begin(Nanos from, const std::shared_ptr<const plan::Plan>& plan) {
   Pump::Opening opening{window_, from, std::exchange(must_reopen_, false)};
-  if (plan && plan->members.level >= kTransitSampleLevel && !CountsRepeats(cluster_.config))
+  if (plan && plan->members.level >= kTransitSampleLevel && !CountsRepeats(cluster_.config) &&
+      plan::InService(plan->drains, plan->members, index_).Serves(window_))
     opening.sample_seed = program::SampleSeed(plan->program.secret, window_);
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
   open_ = {from, packets()};

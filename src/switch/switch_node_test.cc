@@ -30,6 +30,7 @@ struct Faults {
   absl::Status error;
   bool can_wait = false;
   int reads = 0;
+  bool samples = false;
 };
 
 class FaultySource : public PacketSource {
@@ -44,6 +45,7 @@ class FaultySource : public PacketSource {
       faults_.dropped += batch.size;
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
+  void SampleInto(TransitSample* sample) override { faults_.samples = sample != nullptr; }
   uint64_t Lost() override { return faults_.lost; }
   uint64_t Dropped() const override { return faults_.dropped; }
   uint64_t CarriedOver() const override { return faults_.carried_over; }
@@ -330,6 +332,17 @@ TEST_F(RunningSwitchTest, APlanThatIsReplacedAfterItWasPreparedNeverRuns) {
   EXPECT_EQ(std::get<protocol::Report>(sent_.at(0)).plan_from, kFirst);
   EXPECT_EQ(Read(2, 7).state, State::kUnknown);
   EXPECT_EQ(Read(2, 8).summary.value().packets, kPacketsPerWindow);
+}
+
+TEST_F(SwitchNodeTest, ASwitchThatIsOutOfServiceTakesNoSample) {
+  members_.level = 2;
+  members_.switches[0].terms = {{0, kFirst}};
+  Publish(0);
+  Start();
+  RunTo(0.5);
+  EXPECT_TRUE(faults_.samples);
+  RunTo(1.5);
+  EXPECT_FALSE(faults_.samples);
 }
 
 TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {

@@ -9,3 +9,5 @@
 **Fix.** The past is kept, and the stream node converts its cells to the present version's types. A number becomes its plain digits, so one that the file writes as `12000.0` is another key once the column is text, as it is in results.
 
 **Test.** `PastTest.ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText`. It failed when we undid the fix.
+
+**Still open.** A `left lookup` gives an unmatched row 0 in a column of numbers, and nothing in one of text, where `reduce` drops it. So after a change from text to numbers, the key 0 has no past: `KnownBugUnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers`. Putting the whole past in doubt would make every other key a suspect, and doubt about one key was not tried.

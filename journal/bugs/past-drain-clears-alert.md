@@ -9,3 +9,5 @@
 **Fix.** None has been tried. Results would have to name the drains of all the windows that they read, which plans do not keep for `earlier`. Every alert of such a query would then end as `switch_drained` for up to a day, unless the rule also knew whether a lower past can take a row away.
 
 **Test.** `PastTest.KnownBugADrainThatOnlyPreviousReadsClearsNoAlert`.
+
+The same drain can start a certain alert for a jump: `KnownBugADrainThatOnlyPreviousReadsStartsNoAlert`. Naming that switch in `cut_short` would stop this, but would also hide a real flood there for a whole long window, so we did not.

@@ -13,3 +13,5 @@
 **What is left.** A new flood that enters only at the restarted switch leaves the same counts as a steady host there, so no rule can suspect the one without the other. There is no estimate for a query that also uses `earlier`, or whose `previous` has other keys or mirrors packets. Nor is there for the parts of a query whose owner ranks or adds up their rows: the property tests found a `top` that mixed the two runs' values.
 
 **Tests.** `SuspectedAlerts.ARestartCostsNoneOnAShortBudget`, and `PastTest.ANewcomerIsSuspectedThoughItNeedsARestartedSwitchAndASteadyHostIsNot`, which was expected to fail before. `KnownBugANewcomerThatOnlyARestartedSwitchSeesIsSuspected` shows what is left.
+
+An independent model tester then found 13 suspects in a `top 10`, as the two runs' lists were united. No query with `top` has an estimate now: `ATopHasNoMoreSuspectsThanRowsAfterARestart`.

@@ -68,9 +68,12 @@ Versions LatestVersions(const std::vector<AllocatedQuery>& queries) {
   return versions;
 }
 
-bool HasSteps(const AllocatedQuery* latest, const Change& change, Nanos window_length) {
-  return latest != nullptr && latest->meaning == MeaningOf(*change.query, window_length) &&
-         latest->last_window == kNever && change.windows == 0;
+// A query keeps an earlier release's rounding for as long as a new version would have no past.
+bool HasSteps(const AllocatedQuery* latest, const Change& change, Nanos window_length,
+              uint32_t level) {
+  if (latest == nullptr || latest->last_window != kNever || change.windows != 0) return false;
+  return latest->meaning == MeaningOf(*change.query, window_length) ||
+         (level < kInheritedPastLevel && latest->meaning == HashOfSteps(*change.query));
 }
 
 // Lifts each scheduled removal that one of the additions comes no later than. Returns them.
@@ -129,7 +132,8 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, bool was_to_e
                                  period.LastOf(change.not_before - 1) + period.windows);
   if (latest != nullptr)
     first_window = AfterHandover(first_window, period, change.name, plan.queries);
-  const bool same_steps = HasSteps(latest, change, length) && latest->first_window <= first_window;
+  const bool same_steps =
+      HasSteps(latest, change, length, plan.members.level) && latest->first_window <= first_window;
   if (same_steps && latest->labels == query.labels && !was_to_end) {
     addition.verdict = {change.name, Verdict::Kind::kUnchanged, latest->version,
                         latest->first_window};
@@ -382,7 +386,8 @@ Window AfterHandover(Window first, Period period, const std::string& name,
 bool AddsQuery(const Change& change, const Allocation& plan, Nanos window_length) {
   if (!change.query) return false;
   const AllocatedQuery* latest = LatestVersion(change.name, plan.queries);
-  return !HasSteps(latest, change, window_length) || latest->labels != change.query->labels;
+  return !HasSteps(latest, change, window_length, plan.members.level) ||
+         latest->labels != change.query->labels;
 }
 
 void RemoveQueries(std::span<const Change> changes, Decision& decision) {

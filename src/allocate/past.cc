@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "allocate/candidates.h"
 #include "base/wire.h"
 #include "fetch/kept_order.h"
 #include "query/compile.h"
 
 namespace needlepoint::allocate {
 namespace {
-
-constexpr uint32_t kInheritedPastLevel = 2;
 
 // One cell can turn a table's column of numbers into text, or back.
 void ForgetWhetherText(Type& type) {
@@ -67,6 +66,35 @@ std::optional<uint64_t> MeaningOfPast(const AllocatedQuery& query) {
   return hash;
 }
 
+bool HasOp(const query::Expr& expr, query::Op op) {
+  return expr.op == op ||
+         std::ranges::any_of(expr.args, [op](const query::Expr& arg) { return HasOp(arg, op); });
+}
+
+bool ScalesColumnByRate(const query::Expr& expr) {
+  if (expr.op == query::Op::kMultiply || expr.op == query::Op::kDivide)
+    return HasOp(expr, query::Op::kRate) && HasOp(expr, query::Op::kColumn);
+  return std::ranges::any_of(expr.args, ScalesColumnByRate);
+}
+
+// Whether the rounding of a rate can change its kept rows by more than a threshold's last digits.
+bool KeepsScaledRows(const AllocatedQuery& query) {
+  const auto scales = [](const query::Step& step) {
+    return ScalesColumnByRate(step.condition) ||
+           std::ranges::any_of(step.items, ScalesColumnByRate, &query::Item::expr) ||
+           std::ranges::any_of(step.aggregates, ScalesColumnByRate, &query::Aggregate::argument);
+  };
+  const auto compiled = query::CompileStored({query.name, query.text});
+  if (!compiled.ok()) return true;
+  const std::vector<query::Step>& steps = compiled->at(0).steps;
+  for (uint32_t i = 0; i < steps.size(); ++i) {
+    if (steps[i].kind == query::StepKind::kEarlier &&
+        std::ranges::any_of(query::StepsLeadingTo(i, steps), scales))
+      return true;
+  }
+  return false;
+}
+
 bool ChangesHands(const AllocatedQuery& old, const Change& change) {
   std::vector<std::pair<std::string, std::string>> edited;
   std::ranges::set_symmetric_difference(old.labels, change.query->labels,
@@ -94,6 +122,9 @@ std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQue
   const std::optional<uint64_t> meaning = MeaningOfPast(next);
   if (!meaning || meaning != MeaningOfPast(*old)) return std::nullopt;
   plan::Past past = old->past.value_or(plan::Past{old->version, old->first_window});
+  // No rows are stored under that version, so those windows are in doubt, and not empty.
+  if (RoundsOtherwise(*old, next) && KeepsScaledRows(next))
+    return plan::Past{old->version + 1, past.first_window};
   if (past.columns.empty()) past.columns = fetch::KeptColumns(old->split);
   if (past.columns == fetch::KeptColumns(next.split)) past.columns.clear();
   return past;

@@ -5,6 +5,8 @@
 
 namespace needlepoint::allocate {
 
+inline constexpr uint32_t kInheritedPastLevel = 2;
+
 // It says whose a query is, as its token may be made only after the query has been relabelled.
 inline constexpr const char* kCustomerLabel = "customer";
 

@@ -52,12 +52,15 @@ TEST(Refit, AQueryThatWasPlannedWithEarlyRoundingGetsOneNewVersion) {
     query kilobits { packets | reduce bytes = sum(ip.len) | map rate = bytes / 1 kbps }
     query over { packets | reduce bytes = sum(ip.len) | filter bytes > 100 bps })"}}));
   allocate::Allocation plan = planner->Start(queries, 0, 1).plan;
+  plan.members.level = 2;
   for (allocate::AllocatedQuery& old : plan.queries)
     old.meaning = allocate::HashOfSteps(*std::ranges::find(queries, old.name, &query::Query::name));
   Snapshot base{.plan = std::make_shared<const allocate::Allocation>(plan),
                 .catalog = MakeCatalog(plan)};
   base.catalog.authors["bits"] = "ann";
   EXPECT_EQ(planner->Admit(plan, {{"bits", queries[0]}}, 5).verdicts.at(0).version, 2);
+  plan.members.level = 1;
+  EXPECT_EQ(planner->Admit(plan, {{"bits", queries[0]}}, 5).verdicts.at(0).version, 1);
 
   const Revision revision = RoundAnew(*planner, config, base, 5);
   ASSERT_TRUE(revision.plan);
@@ -67,6 +70,28 @@ TEST(Refit, AQueryThatWasPlannedWithEarlyRoundingGetsOneNewVersion) {
   EXPECT_EQ(FindQuery(next, "over")->version, 1);
   EXPECT_EQ(revision.catalog.authors.at("bits"), "ann");
   EXPECT_TRUE(RoundedTooSoon(next, config, 10).empty());
+}
+
+TEST(Refit, APastThatWasScaledWithEarlyRoundingIsInDoubt) {
+  const Config config;
+  const auto planner = allocate::Planner::Create(config, MakeTopology(config, {"a", "b"}), {});
+  for (const auto& [test, version] :
+       {std::pair("b / 1 bps > 9_000", 2), std::pair("b > 2 * 9_000 bps", 1)}) {
+    const std::string text = fmt::format(
+        "query q {{ let x = packets | reduce b = sum(ip.len) by ip.dst | filter {};"
+        " x | anti join earlier(x, 1h, 3s) on ip.dst }}",
+        test);
+    const std::vector<query::Query> queries = Must(query::Compile({{"q.npq", text}}));
+    allocate::Allocation plan = planner->Start(queries, 0, 1).plan;
+    plan.members.level = 2;
+    plan.queries.at(0).meaning = allocate::HashOfSteps(queries[0]);
+    const Snapshot base{.plan = std::make_shared<const allocate::Allocation>(plan),
+                        .catalog = MakeCatalog(plan)};
+    const Revision revision = RoundAnew(*planner, config, base, 5);
+    const auto past = FindQuery(revision.plan.value(), "q")->past.value();
+    EXPECT_EQ(past.version, version) << test;
+    EXPECT_EQ(past.first_window, 0);
+  }
 }
 
 }  // namespace

@@ -58,6 +58,8 @@ double KeyedReader::ShareOutside(const program::Key& key, const std::set<uint32_
 }
 
 bool ReaderSet::CanEstimate() const {
+  // Its list and the second run's would together be too long.
+  if (std::ranges::count(query_.steps, query::StepKind::kTop, &query::Step::kind) > 0) return false;
   if (leader_ == nullptr || leader_->window() != setup_.window || query::UsesEarlier(query_.steps))
     return false;
   const std::set<uint32_t> uneven = UnevenSwitches();

@@ -463,6 +463,51 @@ TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsClearsNoAlert) {
   KNOWN_BUG(EXPECT_EQ(reasons.count("cleared"), 0));
 }
 
+TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsStartsNoAlert) {
+  Send(1, 0, 30);
+  workload_.level = 2;
+  Start(
+      "query q every 18s { let x = packets | reduce n = count() by switch;"
+      " let p = previous(x) | map switch, old = n; x | join p on switch | filter n > old }");
+  RunInto(12);
+  Submit({.drain = {"s0"}});
+  RunInto(14);
+  Submit({.undrain = {"s0"}});
+  RunInto(26);
+  KNOWN_BUG(EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0));
+}
+
+TEST_F(PastTest, KnownBugUnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
+  const auto version = [](const std::string& name) {
+    return query::CompileWithTable(
+        "let x = packets | left lookup t on ip.dst | reduce n = count() by customer | filter n > 1;"
+        "x | anti join earlier(x, 1h, 3s) on customer",
+        "prefix,customer\n10.0.0.0/8," + name + "\n");
+  };
+  Send(1, 0, 12);
+  workload_.level = 2;
+  Start({version("0420")});
+  RunInto(5);
+  Submit({.changes = {{"q", version("420")}}});
+  RunInto(12);
+  ASSERT_EQ(Results()[10]["version"], 2);
+  KNOWN_BUG(EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0));
+}
+
+TEST_F(PastTest, ATopHasNoMoreSuspectsThanRowsAfterARestart) {
+  Send(1, 5, 5, 12);
+  Send(2, 5, 5, 10);
+  for (MemoryPacket& packet : std::span(workload_.packets).last(30)) packet.switch_index = 1;
+  Start(
+      "query q { let x = packets | reduce n = count() by ip.dst | filter n > 20;"
+      " x | anti join previous(x) on ip.dst | top 1 by n }");
+  RunInto(4);
+  world_->Kill({Role::kSwitch, 0});
+  world_->Boot({Role::kSwitch, 0});
+  RunInto(8);
+  EXPECT_EQ(Results().at(5).at("suspects").size(), 1);
+}
+
 TEST_F(PastTest, ARefusedVersionCallsOffNoRemoval) {
   Start("query q { packets | reduce n = count() }");
   Submit({.changes = {{"q"}}, .window = kFirstWindow + 8});

@@ -28,7 +28,7 @@ VICTIM_COLUMNS = ("ip.dst", "ipv6.dst", "net.dst", "net")
 SHORTEST_PREFIX = {4: 24, 6: 48}
 LEAST_SHARE = 0.1  # Of the victim's packets, for a kind to be blocked.
 RETRY_SECONDS = 30
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 
 
 @dataclass

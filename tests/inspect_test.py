@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import runpy
 import signal
 import subprocess
@@ -103,6 +104,16 @@ class InspectTest(ClusterTestCase):
         self.assertEqual(sample - truth, Counter())
         self.assertEqual(sample.total(), report["sample"]["packets"])
         self.assertGreater(sample.total(), 100)
+
+    def test_the_manuals_blocker_hears_of_an_alert_that_is_already_open(self):
+        self.start()
+        self.add_query("steady")
+        start = self.succeed("watch", "steady", "--events", "--from=oldest", "--count=1")
+        manual = (ROOT / "docs" / "operations" / "inspect.md").read_text()
+        (watch,) = re.findall(r"^needlepoint (.*) \| examples/block_with", manual, re.MULTILINE)
+        heard = self.folder / "heard"
+        self.background(*watch.split(), "--out", heard, "--dir", self.dir)
+        eventually(lambda: heard.exists() and start in heard.read_text())
 
     def test_the_blocker_keeps_to_its_list_its_cap_and_certain_alerts(self):
         never, suspected, unlabelled, other, first, third = (f"198.51.100.{i}" for i in range(1, 7))

@@ -1,16 +1,21 @@
 """Alerts reach a real Alertmanager, and results a real PostgreSQL, whatever fails meanwhile."""
 
 import contextlib
+import http.server
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 from clocks_test import HOURS, ClocksTestCase, window_now
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
+from tutorial import ROOT
+from webhook_test import Pager
 
 SCENARIO = """
 network = {switches = 1, packets_per_second = 300}
@@ -52,8 +57,8 @@ class OutputTestCase(ClusterTestCase):
 
 
 class AlertmanagerTest(OutputTestCase):
-    def start_server(self):
-        config = self.write("am.yml", "route: {receiver: none}\nreceivers: [{name: none}]\n")
+    def start_server(self, settings="route: {receiver: none}\nreceivers: [{name: none}]\n"):
+        config = self.write("am.yml", settings)
         self.serve(
             [
                 "prometheus-alertmanager",
@@ -67,6 +72,25 @@ class AlertmanagerTest(OutputTestCase):
     def of_tcp(self):
         with contextlib.suppress(OSError):
             return json.loads(fetch(f"127.0.0.1:{self.port}", '/api/v2/alerts?filter=ip_proto="6"'))
+
+    def test_the_manuals_route_pages_for_a_short_attack(self):
+        pager = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Pager))
+        pager.calls = []
+        threading.Thread(target=pager.serve_forever, daemon=True).start()
+        self.addCleanup(pager.shutdown)
+        manual = (ROOT / "docs" / "operations" / "outputs.md").read_text()
+        (route,) = re.findall(r"```yaml\n(route:.*?)```", manual, re.DOTALL)
+        hook = {"url": f"http://127.0.0.1:{pager.server_port}/", "send_resolved": False}
+        receivers = [{"name": "tickets"}, {"name": "pager", "webhook_configs": [hook]}]
+        self.start_server(f"{route}receivers: {json.dumps(receivers)}\n")
+        eventually(lambda: self.of_tcp() == [])
+        self.up(f'alerts.alertmanagers = ["http://127.0.0.1:{self.port}"]')
+        text = 'query short [severity = "high"] { packets | reduce n = count() }'
+        self.succeed("query", "add", self.write("q.npq", text))
+        self.succeed("watch", "short", "--events", "--from=oldest", "--count=1")
+        self.succeed("query", "rm", "short")
+        _, _, page = eventually(lambda: pager.calls)[0]
+        self.assertEqual((page["status"], page["groupLabels"]), ("firing", {"alertname": "short"}))
 
     def test_an_alert_fires_outlasts_both_sides_and_ends(self):
         self.up(f'alerts.alertmanagers = ["http://user:secret@127.0.0.1:{self.port}"]')
@@ -129,6 +153,10 @@ class PostgresTestCase(OutputTestCase):
             f"SELECT {ends} FROM needlepoint_results WHERE query = 'leap' AND {dated}"
         )
 
+    def alter(self, sql):
+        command = [self.programs / "psql", self.url, "-Xc", sql]
+        subprocess.run(command, capture_output=True, check=True)
+
     def assert_has_every_value_once(self):
         last = self.status()["window"]
         eventually(
@@ -185,22 +213,25 @@ class PostgresTest(PostgresTestCase):
         eventually(lambda: "PostgreSQL" not in self.problems())
 
     def test_older_tables_get_the_columns_that_name_a_drain(self):
-        def alter(sql):
-            command = [self.programs / "psql", self.url, "-Xc", sql]
-            subprocess.run(command, capture_output=True, check=True)
-
         scenario = self.settings + SCENARIO.replace("switches = 1", "switches = 2")
         self.succeed("up", "--scenario", self.write("s.toml", scenario), "--speed", 3)
         eventually(lambda: self.select("SELECT FROM needlepoint_values"))
-        alter("ALTER TABLE needlepoint_values DROP IF EXISTS drained")
+        self.alter("ALTER TABLE needlepoint_values DROP IF EXISTS drained")
         columns = (f"DROP IF EXISTS {name}" for name in ("drained", "suspects", "seconds"))
-        alter(f"ALTER TABLE needlepoint_results {', '.join(columns)}")
+        self.alter(f"ALTER TABLE needlepoint_results {', '.join(columns)}")
         self.assert_has_every_value_once()
         name = self.processes("switch")[0]["id"]
         self.succeed("drain", name)
         sql = """SELECT r.drained, suspects, seconds FROM needlepoint_results r
             JOIN needlepoint_values v USING (query, window_number) WHERE v.drained"""
         self.assertEqual(eventually(lambda: self.select(sql))[0], [[name], [], 3])
+
+    def test_an_operators_own_column_gets_its_default(self):
+        self.up(self.settings)
+        eventually(lambda: self.select("SELECT FROM needlepoint_values"))
+        self.alter("""ALTER TABLE needlepoint_values ADD own int;
+                      ALTER TABLE needlepoint_values ALTER own SET DEFAULT 7""")
+        eventually(lambda: self.select("SELECT FROM needlepoint_values WHERE own = 7"))
 
     def test_a_replay_waits_for_it_and_a_second_one_adds_nothing(self):
         scenario = self.write("s.toml", self.settings + SCENARIO)
@@ -284,6 +315,7 @@ class DiscardTest(PostgresTestCase, ClocksTestCase):
         eventually(lambda: self.has(future))
         first = window_now() - 100
         self.plant_stretch(first, future)
+        self.alter("CREATE PUBLICATION copy FOR ALL TABLES")
         self.put_clocks_right("needlepoint set-time --discard")
         self.assert_repairs("--discard")
         present = self.await_exact()

@@ -76,6 +76,45 @@ class DoubtTest(OnCallTestCase):
         self.browser.execute_script("location.hash = 'view=history&filter=total'")
         self.see("#attacks", "the whole query")
 
+    def test_an_edit_of_a_table_does_not_show_an_attack_as_cleared(self):
+        self.start_quiet()
+        source = """table t from "t.csv" by prefix;
+            query q { packets | lookup t on ip.dst | reduce n = count() by name }"""
+        for name in "acme", "apex":
+            self.write("t.csv", f"prefix,name\n0.0.0.0/0,{name}\n")
+            self.add(source)
+            self.see("#alerts", name)
+        self.see("#events td:nth-child(2)", "end")
+        self.assertNotIn("cleared", self.texts("#events")[0])
+
+    def test_a_victim_that_shares_an_alert_is_found(self):
+        self.start_quiet()
+        shared = alert("h", 1, key=None, shared_by=[{"ip.dst": "10.1.0.0/16"}])
+        self.assertIn("many keys in ip.dst 10.1.0.0/16", self.attacks(shared))
+        for victim, count in ("10.1.2.3", "1"), ("10.2.2.3", "0"):
+            found = f"`${{m.filterAttacks(data, '{victim}').length}}`"
+            self.assertEqual(self.drawn("attacks", found, [shared]), count)
+
+    def test_a_time_in_the_future_is_not_taken_for_now_without_a_word(self):
+        self.start_quiet()
+        later = self.status()["window"] + 10_000
+        self.browser.execute_script(f"location.hash = 'view=history&from={later}&to={later + 9}'")
+        self.see("#attacks", "That time has not come yet")
+
+    def test_charts_keep_their_order_and_can_be_read_on_a_phone(self):
+        self.start_quiet()
+        phone = {"width": 380, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+        self.add("query q { packets | reduce z = count(), a = sum(ip.len) }")
+        self.click("#alerts a[href*='graph=q']")
+        self.see("#graph h3", "a peak")
+        self.assertEqual([text[0] for text in self.texts("#graph h3")], ["a", "z"])
+        script = """return [document.querySelector("#graph text").getBoundingClientRect().height,
+                            document.documentElement.scrollWidth]"""
+        label_height, page_width = self.browser.execute_script(script)
+        self.assertGreaterEqual(label_height, 9)
+        self.assertLessEqual(page_width, phone["width"])
+
     def test_a_read_token_is_offered_no_change(self):
         scenario = QUIET_SCENARIO + '[queries]\ntext = "query q { packets | reduce n = count() }"'
         token = self.start_with_credentials(scenario, "#query=q")

@@ -116,7 +116,7 @@ class HistoryTest(OnCallTestCase):
         self.pick_times(last["start"], last["start"])
         self.see("#attacks", "198.51.100.7")
         self.see("#graph h3", f"syns peak {last['rows'][0]['syns']:,}")
-        self.find("#graph .value").click()
+        self.find("#graph .chart-frame:last-of-type .value").click()
         self.see("#detail", f"window {last['window']} ")
         self.see("#result", "198.51.100.7")
 

@@ -12,4 +12,4 @@
 
 **Then.** `GET /v1/alerts` built one text of all alerts, and copied it for each client. With 300 queries of 1,000 alerts, another model tester still killed a planner of 2 GiB by one request. A list of over 8 MiB is now compressed as it is made, shared by its clients, and sent in pieces.
 
-A stream's unsent text did not count in the limit on unread replies, and each stream kept two buffers of its largest piece. It now counts, and the buffers are freed. When the room is gone, stalled streams are dropped first, then the token's slow ones, and then the one with the new piece ends. Without the second step, another tester's slow readers starved a fast one. Each resumes from its last id. `LargeRepliesTest` has both cases.
+A stream's unsent text did not count in the limit on unread replies, and each stream kept two buffers of its largest piece. It now counts, and the buffers are freed. When the room is gone, stalled streams are dropped first, then the token's slow ones, and then the one with the new piece ends. Without the second step, another tester's slow readers starved a fast one. Each resumes from its last id. `LargeRepliesTest` has all these cases.

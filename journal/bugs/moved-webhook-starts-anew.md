@@ -6,6 +6,8 @@
 
 **Cause.** A predecessor was found only by its scheme, host and port.
 
-**Fix.** Failing that, a new output goes on from any of its kind that is no longer configured, and was failing in the last day. Without the day, a new Alertmanager would page for all alerts since a dead one was removed months ago. The predecessor is not used up, as nothing says which of two new URLs replaces it.
+**Fix.** Failing that, a new output goes on from any failing one of its kind that is no longer configured. The predecessor is not used up, as nothing says which of two new URLs replaces it.
 
-**Test.** `OutputCursorTest.SoDoesOneWithAnotherHostForADay`.
+I first allowed that for a day after its last failure, and for ever at the same host. An independent model tester then gave an unrelated webhook all alerts since an old one had failed (`new_webhook_gets_old_history`). The leader now forgets a removed output's failure after an hour.
+
+**Test.** `OutputCursorTest.SoDoesOneWithAnotherHostButNoneThatComesAnHourLater`.

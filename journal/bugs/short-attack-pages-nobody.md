@@ -8,4 +8,4 @@
 
 **Fix.** The route sets `group_wait` and `group_interval`, and the manual says that a page can come late.
 
-**Test.** None in the repository, as only the manual changed.
+**Test.** `test_the_manuals_route_pages_for_a_short_attack` gives a real Alertmanager the manual's route.

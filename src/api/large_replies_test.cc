@@ -1,3 +1,5 @@
+#include <absl/time/clock.h>
+
 #include "api/firing.h"
 #include "api/limits.h"
 #include "api/test_server.h"
@@ -42,20 +44,34 @@ TEST_F(LargeRepliesTest, ALongListOfAlertsComesWholeAndTakesLittleMemory) {
   EXPECT_EQ(Json::parse(text.substr(text.find("\r\n\r\n")))["alerts"].size(), 5'000);
 }
 
+constexpr size_t kPieceBytes = kMaxUnsentBytesOfToken / 3 + 1;
+
+struct OnePiece : Stream {
+  void Next(std::function<void(Piece)> done) override {
+    done({std::string(kPieceBytes, 'x'), true});
+  }
+  Piece Heartbeat() override { return {}; }
+};
+
 TEST_F(LargeRepliesTest, StalledStreamsShareTheRoomForUnreadReplies) {
-  static constexpr size_t kPieceBytes = kMaxUnsentBytesOfToken / 3 + 1;
-  struct OnePiece : Stream {
-    void Next(std::function<void(Piece)> done) override {
-      done({std::string(kPieceBytes, 'x'), true});
-    }
-    Piece Heartbeat() override { return {}; }
-  };
   Serve([] { return Reply{.stream = std::make_shared<OnePiece>()}; });
   std::vector<asio::ip::tcp::socket> sockets;
   for (int i = 0; i < 3; ++i) Read(sockets.emplace_back(Send("GET / HTTP/1.0\r\n\r\n")), 2'000);
   int whole = 0;
   for (asio::ip::tcp::socket& socket : sockets) whole += Read(socket).size() >= kPieceBytes - 2'000;
   EXPECT_THAT(whole, testing::AnyOf(1, 2));
+}
+
+TEST_F(LargeRepliesTest, SlowStreamsThatNeverStallGiveWayToAFastOne) {
+  Serve([] { return Reply{.stream = std::make_shared<OnePiece>()}; });
+  std::vector<asio::ip::tcp::socket> slow;
+  for (int i = 0; i < 2; ++i) Read(slow.emplace_back(Send("GET / HTTP/1.0\r\n\r\n")), 2'000);
+  for (int i = 0; i < 25; ++i) {
+    absl::SleepFor(absl::Milliseconds(100));
+    for (asio::ip::tcp::socket& socket : slow) Read(socket, 200'000);
+  }
+  asio::ip::tcp::socket fast = Send("GET / HTTP/1.0\r\n\r\n");
+  EXPECT_GT(Read(fast).size(), kPieceBytes);
 }
 
 }  // namespace

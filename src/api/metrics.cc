@@ -122,7 +122,7 @@ void AddSwitches(Families& out, const runtime::Cluster& cluster, const ResultBoa
     const Topology::Switch& entry = members.topology.switches[id];
     const Labels labels = {{"switch", query::EscapeText(entry.name)}};
     out.Add("switch_missing", "1 if the latest results lack the switch.",
-            std::ranges::binary_search(missing, entry.name), labels);
+            std::ranges::binary_search(missing, query::EscapeText(entry.name)), labels);
     out.Add("switch_drained", "1 if the switch is drained.",
             plan::IsDrained(snapshot.plan->drains, entry.name, now), labels);
   }

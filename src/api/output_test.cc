@@ -87,18 +87,20 @@ TEST_F(ServerTest, ANewLeaderEndsAnAlertUnderItsOldLabelsAtAlertmanager) {
     query::Result result = control::TestResult("q", window, {{"192.0.2.7", 500}});
     result.labels["severity"] = severity;
     Commit({result});
-    while (Http("GET /v1/alerts").find(severity) == std::string::npos)
-      absl::SleepFor(absl::Milliseconds(20));
   };
   cluster_.config.alertmanagers = {fmt::format("http://127.0.0.1:{}", receiver->port())};
   Start();
   commit(first_, "minor");
   await([&] { return firing.contains("minor"); });
-  commit(first_ + 1, "major");
+  await([&] {
+    const auto notes = database_.Apply({.then = {store::Get(delivery::AllOutputNotes())}});
+    return !notes->entries[0].empty();
+  });
   OnLoop([&] {
     for (const auto& planner : planners_)
       planner->store.cut_off = planner->node.leadership().Leading();
   });
+  commit(first_ + 1, "major");
   await([&] { return firing.contains("major"); });
   TearDown();
   EXPECT_FALSE(firing["minor"]);

@@ -27,6 +27,7 @@ BEGIN
       query text NOT NULL, window_number bigint NOT NULL, start timestamptz NOT NULL,
       key jsonb NOT NULL, name text, low bigint, high bigint, exact boolean NOT NULL);
     CREATE INDEX ON needlepoint_values (query, start);
+    ALTER TABLE needlepoint_values REPLICA IDENTITY FULL;  -- Or a publication forbids deleting.
   END IF;
   IF (SELECT count(*) FROM pg_attribute WHERE attname = 'drained' AND attrelid IN (
         to_regclass('needlepoint_results'), to_regclass('needlepoint_values'))) < 2 THEN
@@ -83,8 +84,9 @@ WITH added AS (
       AND n.window_number > r.window_number
     ORDER BY n.start LIMIT 1) IS NOT TRUE
   ON CONFLICT DO NOTHING RETURNING query, window_number)
-INSERT INTO needlepoint_values
-SELECT * FROM json_populate_recordset(NULL::needlepoint_values, $2)
+INSERT INTO needlepoint_values (query, window_number, start, key, name, low, high, exact, drained)
+SELECT query, window_number, start, key, name, low, high, exact, drained
+FROM json_populate_recordset(NULL::needlepoint_values, $2)
 WHERE (query, window_number) IN (
   TABLE added UNION ALL SELECT query, window_number FROM needlepoint_results
   WHERE window_number = $4 AND xmin::text = (txid_current() % 4294967296)::text))";

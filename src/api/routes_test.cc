@@ -72,6 +72,24 @@ TEST_F(RoutesTest, ASuspectedAlertIsListedAndCountedAsSuch) {
   EXPECT_EQ(alerts[1]["latest"]["values"]["n"], 800);
 }
 
+class OddSwitchTest : public planner::PlannersTest {};
+
+TEST_F(OddSwitchTest, OneWhoseNameResultsEscapeIsMissingInTheMetrics) {
+  const std::string name = cluster_.topology.switches.at(0).name = "k\xf6ln";
+  Start();
+  const Outputs outputs;
+  Routes routes(Node(), AccessControl(false, std::nullopt), nullptr, outputs);
+  query::Result result = control::TestResult("q", kFirst, {}, {"0.0.0.0/0"});
+  result.affected[0].reason = query::Reason::kSwitchMissing;
+  result.affected[0].switches = {name};
+  control::PutResults(database_, {result});
+  std::string metrics;
+  time_.RunFor(2 * control::kBeat);
+  routes.Answer({.method = "GET", .path = "/metrics"}, [&](Reply reply) { metrics = reply.body; });
+  time_.RunFor(kSecond);
+  EXPECT_THAT(metrics, HasSubstr(R"(switch_missing{switch="k\\xf6ln"} 1)"));
+}
+
 class RelabelledQueryTest : public RoutesTest {
  protected:
   void CommitFor(const std::string& customer, Window window, int64_t value) {

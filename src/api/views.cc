@@ -199,7 +199,7 @@ Json Views::Switches() const {
     switches.push_back(
         {{"name", entry.name},
          {"site", topology.sites[entry.site]},
-         {"missing", std::ranges::binary_search(missing, entry.name)},
+         {"missing", std::ranges::binary_search(missing, query::EscapeText(entry.name))},
          {"drained", plan::IsDrained(plan_.drains, entry.name, node_.calendar().Current())}});
   }
   const SwitchLimits& limits = config().limits;

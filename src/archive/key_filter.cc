@@ -25,15 +25,15 @@ class TypedKey {
     return result.NarrowedTo(*readings->second);
   }
 
-  // Asks a result whose only row is the event's key.
-  bool Matches(const Json& columns) {
-    if (!columns.is_object() || columns.empty()) return false;
+  // Asks a result whose only row is the event's key. Nothing if the text does not fit its columns.
+  std::optional<bool> Matches(const Json& columns) {
+    if (!columns.is_object() || columns.empty()) return std::nullopt;
     Json names = Json::array();
     for (const auto& [name, value] : columns.items()) names.push_back(name);
     const absl::StatusOr<ResultView> result = ResultView::Of(
         {{"keys", names}, {"rows", Json::array({columns})}, {"affected", Json::array()}});
     const absl::StatusOr<Json> narrowed = result.ok() ? Narrow(*result) : result.status();
-    return narrowed.ok() && !narrowed->at("rows").empty();
+    return narrowed.ok() ? std::optional(!narrowed->at("rows").empty()) : std::nullopt;
   }
 
  private:
@@ -45,7 +45,9 @@ class TypedKey {
 std::string PartWithKey(const std::string& event) {
   const size_t first = event.find(R"("key":)");
   const size_t end = event.rfind(R"("values":)");
-  return first < end ? event.substr(first, end - first) : event;
+  return first < end && !std::string_view(event).substr(first).starts_with(R"("key":null)")
+             ? event.substr(first, end - first)
+             : event;
 }
 
 }  // namespace
@@ -78,7 +80,13 @@ std::vector<std::string> EventsForKey(std::vector<std::string> events, const std
     const auto [match, is_new] = matches.try_emplace(PartWithKey(line));
     if (!is_new) return !match->second;
     const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    match->second = event.contains("key") && typed.Matches(event["key"]);
+    if (!event.contains("key")) return true;
+    const auto may_cover = [&](const Json& pattern) {
+      return typed.Matches(pattern).value_or(true);
+    };
+    const Json shared_by = event.value("shared_by", Json::array());
+    match->second = typed.Matches(event["key"]).value_or(false) ||
+                    std::any_of(shared_by.begin(), shared_by.end(), may_cover);
     return !match->second;
   });
   return events;

@@ -130,6 +130,14 @@ TEST(KeyFilterTest, EventsWithOtherKeysAreLeftOut) {
               ElementsAre(wanted));
 }
 
+TEST(KeyFilterTest, AnAlertThatTheKeyMayShareIsKept) {
+  const std::string shared = R"({"key":null,"values":{},"shared_by":[{"ip.dst":"10.1.0.0/16"}]})";
+  const std::string other = R"({"key":null,"values":{},"shared_by":[{"ip.dst":"10.2.0.0/16"}]})";
+  const std::string any = R"({"key":null,"values":{},"shared_by":[{}]})";
+  EXPECT_THAT(EventsForKey({other, shared, any}, "10.1.2.3"), ElementsAre(shared, any));
+  EXPECT_THAT(EventsForKey({shared}, "10.1.2.3,53"), ElementsAre(shared));
+}
+
 TEST(SegmentAgeTest, WindowsThatGotTheirResultsLongAfterwardsDoNotCount) {
   std::vector<delivery::SharedRecord> results;
   for (Window window = 0; window < 110; ++window) {

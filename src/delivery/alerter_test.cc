@@ -351,8 +351,8 @@ TEST_F(HandOverTest, AnAlertStaysWithItsCustomerAndOutlastsOtherLabels) {
   CommitWith({{"customer", "acme"}, {"severity", "high"}});
   CommitWith({{"customer", "globex"}});
   CommitWith({{"customer", "zeta"}, {"alerts", "off"}});
-  EXPECT_THAT(StoryOf("customer"),
-              ElementsAre("start acme", "relabelled acme", "start globex", "turned_off globex"));
+  EXPECT_THAT(StoryOf("customer"), ElementsAre("start acme", "update acme", "relabelled acme",
+                                               "start globex", "turned_off globex"));
 }
 
 TEST_F(HandOverTest, AnyLabelThatLimitsATokenHoldsItsAlerts) {

@@ -116,6 +116,10 @@ class Step {
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
     const bool keys_take_turns = NamesOnlySome(result);
+    // A key can also vanish from the suspects because its past is in doubt.
+    const bool lacks_only_switches = result.SuspectsAreComplete() &&
+                                     !result.MissingSwitches().empty() &&
+                                     !result.json().contains("missing_earlier");
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
       if (present.contains(key) || !alert.end.empty()) return false;
@@ -123,7 +127,7 @@ class Step {
       if (alert.suspected) return LoseSuspect(key, alert, keys_take_turns);
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
-      if (!lingering.contains(key)) return Doubt(key, alert, result.SuspectsAreComplete());
+      if (!lingering.contains(key)) return Doubt(key, alert, lacks_only_switches);
       alert.unseen_since = alert.quiet_since = kNever;
       return false;
     });
@@ -309,6 +313,7 @@ class Step {
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
     alert.of_earlier_version = alert.behind_drain = false;
+    const bool has_new_labels = std::exchange(alert.has_new_labels, false);
     const bool may_start = Span(alert.since) >= StartHold(sighting);
     const std::string new_keys =
         alert.started || may_start ? sighting.shared.NameNew(window_, alert.named) : "";
@@ -319,7 +324,7 @@ class Step {
     // An alert that has been announced as certain stays so, and takes its values only from rows.
     if (alert.started && !alert.suspected && sighting.suspected) {
       const bool again = !alert.suspect_values.empty();
-      if (is_back || has_more_keys ||
+      if (is_back || has_more_keys || has_new_labels ||
           IsStale(again ? alert.suspect_values : alert.values,
                   again ? alert.suspect_window : alert.announced, sighting))
         SuspectAgain(key, alert, sighting, new_keys);
@@ -329,8 +334,8 @@ class Step {
         std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
     if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     Follow(alert.course, sighting.values, exact);
-    const bool is_news =
-        std::exchange(alert.awaits_row, false) || confirmed || is_back || has_more_keys;
+    const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back ||
+                         has_more_keys || has_new_labels;
     bytes_ -= std::exchange(alert.suspect_values, {}).size();
     const bool due =
         alert.started ? is_news || IsStale(alert.values, alert.announced, sighting) : may_start;
@@ -511,7 +516,10 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   const Period period = Period::Of(alerts.own_window, config.window_length);
   for (auto& [key, alert] : alerts.by_key)
     alert.behind_drain |= period.FirstOf(alert.course.window) < circumstances.last_removal;
-  alerts.labels = result.Labels().dump();
+  if (const std::string labels = result.Labels().dump();
+      std::exchange(alerts.labels, labels) != labels) {
+    for (auto& [key, alert] : alerts.by_key) alert.has_new_labels = true;
+  }
   if (std::exchange(alerts.own_window, result.Length()) != result.Length())
     alerts.period_since = window;
   if (RaisesAlerts(result)) {

@@ -62,6 +62,7 @@ struct Alert {
   // Until then it counts as not started, and has no other event.
   std::string end;
   Window end_window = 0;
+  bool has_new_labels = false;  // Since its latest event.
   bool operator==(const Alert&) const = default;
 };
 
@@ -84,7 +85,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
                                                 unseen_since, quiet_since, values, exact, suspected,
                                                 awaits_row, course, began, suspect_values,
                                                 suspect_window, of_earlier_version, behind_drain,
-                                                unseen, id, shared_by, named, end, end_window)
+                                                unseen, id, shared_by, named, end, end_window,
+                                                has_new_labels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since, owed_labels,
                                                 drained_since)

@@ -322,6 +322,29 @@ TEST_F(AlertRulesTest, KnownBugASecondLinkThatFailsAtASwitchEndsNoAlert) {
   KNOWN_BUG(EXPECT_THAT(story, ElementsAre("start 0")));
 }
 
+TEST_F(AlertRulesTest, APastInDoubtEndsNoAlert) {
+  for (const std::vector<std::string>& named : {std::vector<std::string>{}, {"b"}, {"a", "b"}}) {
+    alerts_ = {};
+    ASSERT_THAT(Play("A"), ElementsAre("start 0"));
+    for (Window window = 1; window < 6; ++window) {
+      query::Result result = Lacking(named, window, {{"198.51.100.1", 9}});
+      if (!named.empty()) result.missing_earlier = {"b"};
+      EXPECT_EQ(Take(result)["no_longer_seen"], 0);
+    }
+  }
+}
+
+TEST_F(AlertRulesTest, NewLabelsAreAnnouncedWithTheNextSighting) {
+  ASSERT_THAT(Play("P"), ElementsAre("start 0"));
+  for (Window window = 1; window < 4; ++window) {
+    query::Result result = control::TestResult("q", window, kFlood);
+    result.labels["severity"] = "high";
+    if (window == 1) result.rows.clear();
+    alerts_ = nlohmann::json(alerts_);
+    EXPECT_EQ(Take(result)["update"], window == 2 ? 1 : 0);
+  }
+}
+
 TEST_F(AlertRulesTest, AnAlertLastsWhileTheOtherSwitchesMayHaveItsKey) {
   ASSERT_THAT(Play("A"), ElementsAre("start 0"));
   for (Window window = 1; window < 9; ++window) {

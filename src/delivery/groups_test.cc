@@ -89,7 +89,8 @@ TEST_F(GroupsTest, OnlySuspectsThatAreNotRuledOutCount) {
 TEST_F(GroupsTest, ANewGroupingDoesNotSayThatTheAttackHasCleared) {
   Take(Next({{"192.0.2.1", 10}}));
   label_ = " ip.dst/24 ";
-  EXPECT_EQ(Take(Next({{"192.0.2.1", 10}})), "");
+  EXPECT_EQ(Take(Next({{"192.0.2.1", 10}})),
+            "update {ip.dst:192.0.2.0/24} {n:10,rows_in_group:1};");
   label_ = "ip.dst/16";
   EXPECT_EQ(Take(Next({{"192.0.2.1", 10}})),
             "regrouped {ip.dst:192.0.2.0/24} {n:10,rows_in_group:1};"

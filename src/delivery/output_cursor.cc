@@ -12,8 +12,6 @@ namespace {
 constexpr const char* kCursorPrefix = "webhooks/";
 constexpr const char* kProblemPrefix = "output-problems/";
 constexpr const char* kNotesPrefix = "output-notes/";
-constexpr Nanos kFailureDatingGap = 600 * kSecond;
-constexpr Nanos kLongestSuccession = 86'400 * kSecond;
 
 std::optional<Position> PositionOf(const std::string& id,
                                    const std::vector<store::Entry>& entries) {
@@ -62,6 +60,24 @@ std::vector<Destination> DestinationsOf(const Config& config) {
 store::KeyRange OutputCursors() { return store::PrefixRange(kCursorPrefix); }
 store::KeyRange AllOutputNotes() { return store::PrefixRange(kNotesPrefix); }
 
+void ForgetRemovedOutputs(const control::Context& context) {
+  const auto forget = [&context](absl::StatusOr<store::TxnResult> read) {
+    if (!read.ok()) return;
+    std::vector<store::Entry>& problems = read->entries[1];
+    for (const Destination& output : DestinationsOf(context.cluster.config)) {
+      if (!output.PositionIn(read->entries[0])) return;
+      std::erase_if(problems,
+                    [&](const auto& one) { return one.key == kProblemPrefix + output.Id(); });
+    }
+    for (const store::Entry& problem : problems)
+      context.store.Run({.then = {store::Delete({problem.key})}},
+                        [](const auto& /*tried_again*/) {});
+  };
+  context.store.Run(
+      {.then = {store::Get(OutputCursors()), store::GetKeys(store::PrefixRange(kProblemPrefix))}},
+      forget);
+}
+
 OutputCursor::OutputCursor(const control::Context& context, Destination to,
                            std::function<void()> on_change)
     : context_(context),
@@ -96,12 +112,11 @@ void OutputCursor::Load(const std::string& failing,
         position_.reset();
         notes_ = {};
         taken_over_.clear();
-        if (to_.PositionIn(found)) return LoadNotes(found, {to_.Id()}, false, done);
-        const std::vector<std::string> mended = Predecessors(failing, *read);
-        if (mended.empty())
-          return LoadNotes(read->entries[2], Predecessors(kIsFailing, *read), true, done);
-        taken_over_ = mended.front();
-        LoadNotes(read->entries[2], mended, false, done);
+        if (to_.PositionIn(found)) return LoadNotes(found, to_.Id(), done);
+        std::vector<std::string> ids = Predecessors(failing, *read);
+        if (!ids.empty()) taken_over_ = ids.front();
+        if (ids.empty()) ids = Predecessors(kIsFailing, *read);
+        ids.empty() ? done(position_) : LoadNotes(read->entries[2], ids.front(), done);
       });
 }
 
@@ -123,23 +138,17 @@ std::vector<std::string> OutputCursor::Predecessors(std::string_view failing,
   return ids;
 }
 
-// Goes on as the first of those outputs that will do.
-void OutputCursor::LoadNotes(const std::vector<store::Entry>& cursors, std::vector<std::string> ids,
-                             bool must_be_recent,
+// Goes on as that output.
+void OutputCursor::LoadNotes(const std::vector<store::Entry>& cursors, const std::string& id,
                              const control::Callback<std::optional<Position>>& done) {
-  if (ids.empty()) return done(std::optional<Position>());
   const auto take = [=, this](const absl::StatusOr<store::TxnResult>& read) {
     if (!read.ok()) return done(read.status());
-    OutputNotes notes = NotesOf(ids[0], read->entries[0]);
-    const Position left = PositionOf(ids[0], cursors).value_or(Position{});
-    const Window earliest = context_.WindowAt(context_.environment.Now() - kLongestSuccession);
-    if (must_be_recent && std::max(context_.WindowAt(notes.failed), left.Oldest()) < earliest)
-      return LoadNotes(cursors, {ids.begin() + 1, ids.end()}, must_be_recent, done);
-    notes_ = std::move(notes);
-    notes_changed_ = ids[0] != to_.Id();
-    done(position_ = left);
+    notes_ = NotesOf(id, read->entries[0]);
+    notes_changed_ = id != to_.Id();
+    position_ = PositionOf(id, cursors);
+    done(position_);
   };
-  context_.store.Run({.then = {store::Get({kNotesPrefix + ids[0]})}}, take);
+  context_.store.Run({.then = {store::Get({kNotesPrefix + id})}}, take);
 }
 
 void OutputCursor::Advance(Position position, size_t events) {
@@ -151,12 +160,6 @@ void OutputCursor::Advance(Position position, size_t events) {
 
 void OutputCursor::SetProblem(const std::string& problem) {
   changed_ |= std::exchange(problem_, problem) != problem;
-  const Nanos now = context_.environment.Now();
-  if (problem.find(kIsFailing) != std::string::npos &&
-      std::abs(now - notes_.failed) > kFailureDatingGap) {
-    notes_.failed = now;
-    notes_changed_ = true;
-  }
   WriteNext();
 }
 

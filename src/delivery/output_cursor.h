@@ -37,13 +37,16 @@ std::vector<Destination> DestinationsOf(const Config& config);
 store::KeyRange OutputCursors();
 store::KeyRange AllOutputNotes();
 
+// Deletes the problems of outputs that are no longer configured, so that no later one is taken for
+// their successor. It does nothing while a configured one has yet to start.
+void ForgetRemovedOutputs(const control::Context& context);
+
 struct OutputNotes {
   std::vector<RefusedEvent> refused;  // Of those before its position.
-  Nanos failed = 0;                   // About when it last did, by the cluster's time.
   std::string memory;                 // The sink's own.
   bool operator==(const OutputNotes&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, failed, memory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, memory)
 
 // Stores positions in the background, one write at a time, so that no event waits for a commit.
 // Each write checks the one before, which stops a planner that has lost the lead without knowing.
@@ -54,7 +57,7 @@ class OutputCursor {
 
   // Forgets what is not saved, and gives the stored position, if there is one. Or else it takes
   // over from an output that is no longer configured, and whose problem has `failing` in it.
-  // Without one, it takes any of its kind that was failing in the last day.
+  // Without one, it takes any of its kind that was failing.
   void Load(const std::string& failing, control::Callback<std::optional<Position>> done);
 
   // Only that, for a planner that does not lead.
@@ -80,8 +83,8 @@ class OutputCursor {
  private:
   void Write(const store::Txn& txn, size_t events);
   void WriteNext();
-  void LoadNotes(const std::vector<store::Entry>& cursors, std::vector<std::string> ids,
-                 bool must_be_recent, const control::Callback<std::optional<Position>>& done);
+  void LoadNotes(const std::vector<store::Entry>& cursors, const std::string& id,
+                 const control::Callback<std::optional<Position>>& done);
   std::vector<std::string> Predecessors(std::string_view failing,
                                         const store::TxnResult& read) const;
 

@@ -29,14 +29,14 @@ TEST_F(OutputCursorTest, AMendedUrlGoesOnWhereTheFailingOneWas) {
   EXPECT_EQ(RunWebhook("http://a/added", "a is failing", ""), std::nullopt);
 }
 
-TEST_F(OutputCursorTest, SoDoesOneWithAnotherHostForADay) {
+TEST_F(OutputCursorTest, SoDoesOneWithAnotherHostButNoneThatComesAnHourLater) {
   Start();
   RunWebhook("http://well", "well is failing", "");
   ASSERT_EQ(RunWebhook("http://a", "a is failing", "a is failing: no route"), std::nullopt);
   EXPECT_EQ(RunWebhook("http://b", "b is failing", ""), 7);
   EXPECT_EQ(RunWebhook("http://c", "c is failing", ""), 7);
-  time_.RunFor(25 * (3'600 * kSecond));
-  EXPECT_EQ(RunWebhook("http://d", "d is failing", ""), std::nullopt);
+  time_.RunFor(3'700 * kSecond);
+  EXPECT_EQ(RunWebhook("http://a/new", "a is failing", ""), std::nullopt);
 }
 
 }  // namespace

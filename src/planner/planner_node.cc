@@ -1,5 +1,7 @@
 #include "planner/planner_node.h"
 
+#include "delivery/output_cursor.h"
+
 namespace needlepoint::planner {
 namespace {
 
@@ -78,6 +80,11 @@ void PlannerNode::Beat() {
     }
     scheduler_.WarmUp();
     alerter_.SetActive(LeadsAlerts());
+    led_for_ = LeadsAlerts() ? led_for_ + control::kBeat : 0;
+    if (led_for_ > std::clamp(context_.cluster.config.retention, 30 * kSecond, 3'600 * kSecond)) {
+      led_for_ = 0;
+      delivery::ForgetRemovedOutputs(context_);
+    }
     if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
       janitor_.Sweep(archiver_.Unarchived());
     usage_.Trim(reported_);

@@ -90,6 +90,7 @@ class PlannerNode : public runtime::Node {
   UsageBoard usage_;
 
   int64_t beats_ = 0;
+  Nanos led_for_ = 0;     // Since it took the lead, or last forgot removed outputs.
   Window reported_ = -1;  // The latest window that usage came for.
   bool proceeding_ = false;
   std::map<uint32_t, uint64_t> dropped_by_switch_;

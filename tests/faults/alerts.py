@@ -32,6 +32,9 @@ class _Rows:
         )
         missing = {name for entry in self._affected for name in entry.get("switches", [])}
         missing -= set(result.get("missing_earlier", []))
+        self._lacks_only_switches = (
+            self.suspects_complete and bool(missing) and "missing_earlier" not in result
+        )
         silent = missing - set(result.get("partial", []))
         self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
         self._silent, self._partial = silent, missing - silent
@@ -85,7 +88,7 @@ class _Rows:
         return key in self.keys or (key in self.suspects and self.may_hold(dict(key)))
 
     def reporters_lack(self, key):
-        return not self.shows(key) and (self.suspects_complete or not self.may_hold(dict(key)))
+        return not self.shows(key) and (self._lacks_only_switches or not self.may_hold(dict(key)))
 
     def may_hold(self, key):
         if key.keys() != set(self._columns):
@@ -239,7 +242,8 @@ def _advance(firing, told, event, rows):
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
         is_back = _is_back(key, window, rows) if key is not None else was_silent
         is_news = _is_news(event, told[key], rows) or event.get("unseen") != told[key].get("unseen")
-        if event["event"] == "update" and (is_back or is_news or "suspected_keys" in event):
+        has_more = "suspected_keys" in event or event.get("labels") != told[key].get("labels")
+        if event["event"] == "update" and (is_back or is_news or has_more):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"
     firing[key] = event

@@ -45,8 +45,9 @@ export class Attacks {
 // An address or a prefix matches the keys that overlap it. Any other word is looked for in the text.
 function testOf(word) {
   const bits = /^(\d+(\.\d+){3}|.*:.*:[^/]*)(\/\d+)?$/.test(word) && bitsOf(word);
-  return ({ query, labels, key, reason, certainty, isFiring }) => {
-    if (bits) return Object.values(key ?? {}).some((value) => overlap(bits, bitsOf(value)));
+  return ({ query, labels, key, reason, certainty, isFiring, shared_by: shared = [] }) => {
+    const meets = (cells) => Object.values(cells).some((value) => overlap(bits, bitsOf(value)));
+    if (bits) return meets(key ?? {}) || shared.some((cells) => meets(cells) || Object.keys(cells).length === 0);
     const parts = [query, pairsText(key, keyText), reason, certainty, isFiring ? "firing" : ""];
     const text = [...parts, ...Object.entries(labels).map((label) => label.join("="))].join(" ");
     return text.toLowerCase().includes(word);

@@ -73,9 +73,10 @@ function heading(series, name) {
 
 export function graphView(series, query, status) {
   if (series.steps.length === 0) return null;
-  const names = series.columns.size > 0 ? [...series.columns] : [null];
+  const names = series.columns.size > 0 ? [...series.columns].sort() : [null];
   return [
-    names.map((name) => [name && heading(series, name), chart(series, name, query, status)]),
+    names.map((name) =>
+      [name && heading(series, name), html("div", { class: "chart-frame" }, chart(series, name, query, status))]),
     series.drained.size > 0 &&
       note(`Some of these results leave out drained switches: ${[...series.drained].join(", ")}.`),
     series.stepWindows > 1 &&

@@ -123,11 +123,13 @@ export class HistoryView {
     this.filter = parts.filter;
     const all = attacks.list(firing);
     const listed = filterAttacks(all, parts.filter ?? "");
+    const isAhead = wholeNumberIn(parts.from) > attacks.range.last;
     const empty = reading.isWhole && (all.length > 0 ? "No attack matches." : "No alert fired in this time.");
     const { view, hasMore } = attacksTable(listed, parts, this.status, { limit, empty });
     const earlier = linkTo({ ...parts, ...NO_TIMES, from: attacks.range.first, to: reading.stoppedAt - 1 });
     render(byId("attacks"),
       reading.notes(),
+      isAhead && warning("That time has not come yet, so this is the present."),
       reading.stoppedAt !== null && warning([
         `There are so many that those before ${windowDate(reading.stoppedAt, this.status)} were not read. `,
         html("a", { href: earlier }, "Show those"), ", or choose one query.",

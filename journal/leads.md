@@ -136,3 +136,25 @@ Model testers and the models that made the fixes left these. None has a verdict.
 - A rename may clear an alert that is keyed by `switch`. A note of a move that is dated in the future may refuse a move back.
 - A cut-off planner serves stale metrics of queries. `init --etcd-hosts A,B` puts a quorum on one disk.
 - The blocker takes a key `net` for the victim even if it is a source's.
+
+## Leads on clients, outputs and limits
+
+The independent model testers `clients`, `services`, `limits` and `use` left these. "By reading" means that nothing was run.
+
+| lead | verdict |
+|---|---|
+| A refused dry run is compiled first; `why` on a large result; one token holds all streams | True; fixed ([dry run](bugs/refused-dry-run-blocks-others.md), [`why`](bugs/why-shuts-out-operators.md), [streams](bugs/customer-token-locks-out-operators.md)) |
+| Doubt ends a suspected alert | True; fixed for [a lost switch](bugs/suspected-ends-with-its-switch.md) and for [turns](bugs/turns-flap-suspected-alerts.md) |
+| `turned_off` has the new labels; an alert follows its key's first row | True; fixed ([labels](bugs/events-keep-dropped-labels.md), [row](bugs/alert-follows-first-row.md)) |
+| `replaces` misses a scheduled removal; a scheduled long change starts early; a retry names a table that is gone | True; fixed ([removal](bugs/replaces-undoes-scheduled-removal.md), [change](bugs/scheduled-long-change-starts-early.md), [retry](bugs/retry-with-table-hash.md)) |
+| PostgreSQL: an added column, a publication, a shared search path | True; fixed ([the first two](bugs/postgres-tables-in-use.md), [the path](bugs/postgres-schema-shares-tables.md)) |
+| PostgreSQL: a role that may not delete; a discard's scan or one result takes over 60 s | True by reading. The output then fails in `status`, and skips nothing. The manual now names the right |
+| PostgreSQL: a failover to an asynchronous standby leaves a hole | True by reading, and left: the database lost what it had confirmed. The history has the rows, and the manual says that they are not written again |
+| An output skips what lies before a gap; old labels and "null" at Alertmanager | True; fixed ([gap](bugs/output-skips-kept-history.md), [labels](bugs/alertmanager-keeps-old-labels.md), ["null"](bugs/empty-cell-is-null-label.md)) |
+| The blocker keeps an old label, ignores `net`, and leaves its rules on SIGQUIT | True; fixed ([label](bugs/blocker-acts-on-removed-label.md), [`net`](bugs/carpet-bombing-never-blocked.md)). SIGQUIT is now handled like SIGTERM, with no test of its own |
+| A switch with an odd name is not missing in the metrics | True; [fixed](bugs/escaped-switch-not-missing.md) |
+| A forged segment name moves the expiry; a folder or dangling link named `.segment` stops an archive | Still true by reading, and left. Both need a stray file in the archive's folder |
+| `inspect` of jumbo frames may give no rule | True by reading, and left. The blocker inspects again |
+| `start_hold` mutes `suddenly_popular` | True by reading: that is what a hold does. The manual now says so |
+| A table's edit or first IPv6 prefix clears alerts; no warning of IPv6 in a table | True; fixed ([edit](bugs/table-edit-clears-alert.md), [prefix](bugs/new-key-column-clears-alert.md), [warning](bugs/table-ipv6-unwarned.md)) |
+| An undrain may raise `newly_popular` alerts; `held_connections` over IPv6; missing warnings of `query check`; control characters in `status` and `watch --json`; GoBGP and IPv4-mapped prefixes; etcd 3.5; a webhook's absurd `Content-Length`; the page below 1 Mbit/s | Not looked into |

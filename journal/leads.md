@@ -158,3 +158,11 @@ The independent model testers `clients`, `services`, `limits` and `use` left the
 | `start_hold` mutes `suddenly_popular` | True by reading: that is what a hold does. The manual now says so |
 | A table's edit or first IPv6 prefix clears alerts; no warning of IPv6 in a table | True; fixed ([edit](bugs/table-edit-clears-alert.md), [prefix](bugs/new-key-column-clears-alert.md), [warning](bugs/table-ipv6-unwarned.md)) |
 | An undrain may raise `newly_popular` alerts; `held_connections` over IPv6; missing warnings of `query check`; control characters in `status` and `watch --json`; GoBGP and IPv4-mapped prefixes; etcd 3.5; a webhook's absurd `Content-Length`; the page below 1 Mbit/s | Not looked into |
+
+## Verdicts on the leads about time
+
+| lead | verdict |
+|---|---|
+| Results are late, or the cluster sticks, when the store's leader fails under load | Not reproduced. The leader was killed or paused 19 times, each with a stream node's death, in calm traffic on three cores that also ran the unit tests. No result took over 1.3 s, and every member was up within 4.3 s of its return. |
+| Stream nodes that are short of CPU [catch up slowly](bugs/backlog-collapse.md) | In one run, three nodes on one busy core were paused for 30 s, and all 1,200 light queries had made that time up 15 s later. Each step still looks at every open result, so it stays open, without a test. |
+| The past of a version that has left the plan may be swept while it still owes results | True by reading, but only while the store is near its quota, as the sweeper looks only at the latest plan. Not run, and not fixed. |

@@ -42,3 +42,20 @@ Keeping [running queries' slots](bugs/newcomers-take-slots.md) costs admissions.
 - On `small-calm`, 7 of 17 small newcomers were refused, where none was.
 
 A switch that is drained in a long window now counts until then. So that window lacks it if it stops before the close, or hears late of its drain, where the window was exact without it.
+
+## With reservations served first, and the checks for transit
+
+Commits 1f5320cc and 0e36263d ran in the same way, on three more seeds.
+
+| scenario, seed | exact, of 1,196 | tuples a second | p99 delivery, s |
+|---|---|---|---|
+| small-storm 9107 | 1,196; 1,196 | 4,734; 4,727 | 0.44; 0.44 |
+| small-storm 9108 | 1,171; 1,171 | 5,687; 6,089 | 1.36; 1.24 |
+| small-storm 9109 | 1,196; 1,196 | 3,560; 3,453 | 0.36; 0.36 |
+| small-surge 9107 | 1,167; 1,165 | 17,925; 18,052 | 2.68; 2.60 |
+| small-surge 9108 | 1,139; 1,140 | 18,020; 18,127 | 2.72; 2.88 |
+| small-surge 9109 | 1,160; 1,156 | 17,537; 17,984 | 2.68; 2.72 |
+
+No compared result was wrong or missing, and no query was refused. The storms named the same attack rows, and the surges' were not recorded. Both scenarios with their checks took 26.1, 27.1 and 27.7 s before, and 25.9, 27.9 and 29.4 s after.
+
+In one run, Kestrel's 500 queries in 50 requests gave 436 whole, 60 coarse and 4 refused. A live switch's sample for transit, and the planners' sync of a file for each burst of alerts, were not timed.

@@ -166,3 +166,17 @@ The independent model testers `clients`, `services`, `limits` and `use` left the
 | Results are late, or the cluster sticks, when the store's leader fails under load | Not reproduced. The leader was killed or paused 19 times, each with a stream node's death, in calm traffic on three cores that also ran the unit tests. No result took over 1.3 s, and every member was up within 4.3 s of its return. |
 | Stream nodes that are short of CPU [catch up slowly](bugs/backlog-collapse.md) | In one run, three nodes on one busy core were paused for 30 s, and all 1,200 light queries had made that time up 15 s later. Each step still looks at every open result, so it stays open, without a test. |
 | The past of a version that has left the plan may be swept while it still owes results | True by reading, but only while the store is near its quota, as the sweeper looks only at the latest plan. Not run, and not fixed. |
+
+## Leads on inputs and tables
+
+| lead | verdict |
+|---|---|
+| Two switches of a host on one interface; `m0:1,m1` gives both one port; `ports` that name no port with frames | True, and fixed: each is refused or degraded |
+| An interface's offloads are checked only when it opens; a port may join and leave a bridge between two looks | No longer true, by reading: `InterfaceWatch` looks each time, and `LinkLosses` hears the kernel's news |
+| A renamed `net` column groups IPv6 by /24; `::ffff:` rows match nothing; a file is cut off in its last row | True, and fixed: each is refused |
+| Ditto marks, more networks without lengths, and the limit on a cell | True; [fixed](bugs/more-tables-misread.md) |
+| Only a table's keys match in any case | True, and left: the error suggests the right name |
+| IP over InfiniBand is spared the check on `mtu` | True by reading, and not run |
+| `up` just after a live switch is killed finds its port in use; many small pieces replay slowly | Not looked into |
+
+Of 120 variants of two tables, as people and spreadsheets save them, none was misread. Of the 22 public captures, 19 gave the same results or refusal as 1f5320cc, and the other three are [still degraded](capture-copies.md).

@@ -6,8 +6,10 @@
 
 **Cause.** The first is valid CSV. The check for networks needed every row to agree. The limit on a cell compared a `bool` with 1,024.
 
-**Fix.** A cell that has just the separators of the rows that it would swallow is refused. So are addresses without lengths of which most end in zeros, or of which one begins the network of its mask.
+**Fix.** A cell of several lines that has just the separators of the rows that it would swallow is refused. So are addresses without lengths of which most end in zeros, or of which one begins the network of its mask.
 
 **Test.** `DittoMarksSwallowNoRow`, `ACellHasALimit`, and more cases in `NetworksAreNotTakenForHosts`.
+
+The first form also refused the one-line cell `"80,443,"`, as a new tester found.
 
 **No fix is possible** for `1,500` before a spare column, which is the same bytes as the two cells 1 and 500, nor for a file that is cut off inside its last cell.

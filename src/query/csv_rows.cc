@@ -41,6 +41,14 @@ std::string_view TakeLine(std::string_view& text) {
   return line;
 }
 
+// What lies between two ditto marks of a column is read as one cell in quotes.
+bool LiesBetweenDittos(std::span<const std::string> cells, size_t at, char separator) {
+  const std::string& cell = cells[at];
+  return cells.size() > 1 && (at + 1 == cells.size() || cell.starts_with(separator)) &&
+         (at == 0 || cell.ends_with(separator)) &&
+         std::ranges::count(cell, separator) % (std::ssize(cells) - 1) == 0;
+}
+
 // Is fed a line at a time, so that it has at most one row to give.
 class CsvParser {
  public:
@@ -130,6 +138,12 @@ absl::Status ForEachCsvRow(const std::string& path, std::string_view text, char 
     const std::vector<std::string>& cells = parser.cells();
     if (parser.has_row() && cells.size() > kMaxListItems && !cells.back().empty()) {
       return BadInput("{}:{}: a table may have at most {} columns", path, first, kMaxListItems);
+    }
+    for (size_t i = 0; parser.has_row() && first < number && i < cells.size(); ++i) {
+      if (!LiesBetweenDittos(cells, i, separator)) continue;
+      return BadInput(
+          "{}:{}: a lone `\"` begins a cell that takes in the next rows; write the value out", path,
+          first);
     }
     if (parser.has_row() && !std::ranges::all_of(cells, &std::string::empty))
       NP_RETURN_IF_ERROR(take(first, cells));

@@ -213,14 +213,6 @@ std::vector<ColumnReader> ReadersFor(const std::vector<std::string>& names,
   return readers;
 }
 
-// What lies between two ditto marks of a column is read as one cell in quotes.
-bool LiesBetweenDittos(std::span<const std::string> cells, size_t at, char separator) {
-  const std::string& cell = cells[at];
-  return cells.size() > 1 && (at + 1 == cells.size() || cell.starts_with(separator)) &&
-         (at == 0 || cell.ends_with(separator)) &&
-         std::ranges::count(cell, separator) % (std::ssize(cells) - 1) == 0;
-}
-
 // A separator inside a cell moves all that follows it into the next columns.
 absl::Status CheckAlignment(const std::string& path, uint32_t line,
                             std::span<const std::string> cells, const CsvHeader& header,
@@ -232,12 +224,6 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
   if (cells.size() > header.names.size()) {
     return shifted(fmt::format("this row has {} cells, and the header on line {} has {}",
                                cells.size(), header.line, header.names.size()));
-  }
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (!LiesBetweenDittos(cells, i, header.separator)) continue;
-    return BadInput(
-        "{}:{}: a lone `\"` begins a cell that takes in the next rows; write the value out", path,
-        line);
   }
   for (size_t i = 1; i < cells.size(); ++i) {
     if (i >= header.headed && !cells[i].empty()) {

@@ -38,6 +38,7 @@ TEST(TableForms, DittoMarksSwallowNoRow) {
                           "who,net\na,::/0\n\",::/1\n\",::/2\n"})
     EXPECT_THAT(FaultOf(csv), HasSubstr("t.csv:3: a lone")) << csv;
   EXPECT_EQ(FaultOf("net,who,most\n::/0,\"1 High St,\nLeeds, UK\",1\n"), "");
+  EXPECT_EQ(FaultOf("net,who,ports\n::/0,a,\"80,443,\"\n"), "");
 }
 
 TEST(TableForms, ACellHasALimit) {

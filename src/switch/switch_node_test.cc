@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
 #include "program/periods.h"
@@ -564,6 +565,19 @@ TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
   environment_.Resume();
   RunTo(5.1);
   EXPECT_EQ(States(0, 4), "CPUPC");
+}
+
+TEST_F(SwitchNodeTest, KnownBugALiveSwitchThatIsTwoWindowsBehindCountsWhatItDrops) {
+  live_ = true;
+  Publish(0);
+  Start();
+  RunTo(1.5);
+  environment_.Pause();
+  RunTo(3.8);
+  environment_.Resume();
+  RunTo(5.1);
+  ASSERT_EQ(States(1, 1), "P");
+  KNOWN_BUG(EXPECT_TRUE(Read(1).dropped));
 }
 
 TEST_F(SwitchNodeTest, ALiveSwitchThatIsAWindowBehindCountsWhatItDrops) {

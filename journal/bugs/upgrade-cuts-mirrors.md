@@ -7,6 +7,7 @@
 **Likely cause.** `query explain` shows that both mirror packets, with quotas as low as 32 spills, so they depend on lent ones. The rest is from reading the code.
 `LimitMirrors` [now](mirror-takes-spills.md) leaves the counts four times the spills that they want, which on a small network is a guess of every packet. It then cuts all mirrors in one proportion, and their usual spills too.
 
-**Fix.** None has been tried. One would cut the mirrors' headroom before their usual spills, and the largest mirrors first.
+**What we tried.** Each had about 840 spills from its pool before the upgrade, and none after it. So the needs of all mirrors seem to pass their quarter of the spills already.
+We cut the largest mirrors first, and exempted those that `ResumePlan` had marked. The case passed once and then failed, again with no pools. By reading, this upgrade keeps the stored plan and never calls `ResumePlan`.
 
 **Test.** `LimitMirrors.KnownBugGuessedPeaksLeaveASmallMirrorItsUsualSpills` shows that cut, but not the upgrade.

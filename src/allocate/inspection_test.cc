@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "allocate/test_cluster.h"
+#include "base/known_bug.h"
 #include "program/packet_sample.h"
 #include "split/test_inputs.h"
 
@@ -125,15 +126,18 @@ class InspectionRoom : public testing::Test {
     }
     EXPECT_LE(plan_.queries.size(), queries.size());
   }
+  std::vector<Verdict> Inspect(const char* victim) {
+    std::vector<Change> changes;
+    for (const std::string& body : {InspectionCount(victim), InspectionSample(victim)}) {
+      query::Query query = query::CompileBody(body, fmt::format("inspection_{}", changes.size()));
+      query.labels[kInspectionLabel] = "64";
+      changes.push_back({query.name, query, 1});
+    }
+    return planner_->Admit(plan_, changes, 0).verdicts;
+  }
   void ExpectRoom() {
     for (const char* victim : {"198.51.100.7/32", "10.0.0.0/8", "2001:db8::/48"}) {
-      std::vector<Change> changes;
-      for (const std::string& body : {InspectionCount(victim), InspectionSample(victim)}) {
-        query::Query query = query::CompileBody(body, fmt::format("inspection_{}", changes.size()));
-        query.labels[kInspectionLabel] = "64";
-        changes.push_back({query.name, query, 1});
-      }
-      for (const Verdict& verdict : planner_->Admit(plan_, changes, 0).verdicts)
+      for (const Verdict& verdict : Inspect(victim))
         EXPECT_EQ(verdict.kind, Verdict::Kind::kAdmitted) << victim << ": " << verdict.why;
     }
   }
@@ -172,6 +176,24 @@ TEST_F(InspectionRoom, IsLeftByTheFirstRequest) {
   Start(LongQueriesOfCustomers(96));
   EXPECT_LT(plan_.queries.size(), 96);
   ExpectRoom();
+}
+
+TEST_F(InspectionRoom, KnownBugIsMadeInAPlanThatAnEarlierReleaseFilled) {
+  Start({});
+  Allocation full = plan_;
+  for (int i = 0; i < 400; ++i) {
+    Start({query::CompileBody(
+        fmt::format("packets | filter frame.len > {} | reduce n = count()", 900 + i),
+        fmt::format("q{:03}", i))});
+    Allocation fuller = full;
+    fuller.queries.push_back(plan_.queries.at(0));
+    const absl::StatusOr<Allocation> resumed = planner_->Resume(fuller);
+    if (!resumed.ok()) break;
+    full = *resumed;
+  }
+  plan_ = full;
+  const std::vector<Verdict> verdicts = Inspect("198.51.100.7/32");
+  KNOWN_BUG(EXPECT_EQ(std::ranges::count(verdicts, Verdict::Kind::kAdmitted, &Verdict::kind), 2));
 }
 
 TEST_F(InspectionTest, ASampleThatIsFarTooDenseKeepsToItsReservation) {

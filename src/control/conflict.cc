@@ -1,5 +1,7 @@
 #include "control/conflict.h"
 
+#include <ranges>
+
 #include <algorithm>
 #include <set>
 
@@ -60,9 +62,12 @@ std::string FindLateHandover(const Request& request, const Snapshot& base) {
 
 // Empty if there is none.
 std::string FindConflict(const Request& request, const Snapshot& base, Window from, bool opening) {
-  for (const allocate::Change& change : request.changes) {
-    if (!IsAnothers(change.name, request.by, base, from)) continue;
-    return fmt::format("{} is the name of a query that lacks this token's label", change.name);
+  std::vector<std::string> names;
+  std::ranges::transform(request.changes, std::back_inserter(names), &allocate::Change::name);
+  std::ranges::copy(std::views::keys(request.replaces), std::back_inserter(names));
+  for (const std::string& name : names) {
+    if (!IsAnothers(name, request.by, base, from)) continue;
+    return fmt::format("{} is the name of a query that lacks this token's label", name);
   }
   if (HasTooManyTables(request, base, from)) {
     return fmt::format(

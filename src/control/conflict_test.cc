@@ -146,6 +146,16 @@ TEST_F(ConflictTest, OnlyTheRequestsOwnQueriesCanBeNamed) {
       absl::IsInvalidArgument(Submit({.changes = {Edit(2)}, .replaces = {{"p", 1}}}).status()));
 }
 
+TEST_F(ConflictTest, APruneDoesNotTellAnothersVersion) {
+  const Caller red{.label = "team", .label_value = "red", .nets = {"all"}};
+  const allocate::Change own = TestChange(TestSource(R"(own [team = "red"])"));
+  for (const int64_t version : {0, 1, 9}) {
+    EXPECT_EQ(
+        ConflictOf({.changes = {own}, .prune = true, .replaces = {{"q", version}}, .by = red}),
+        "q is the name of a query that lacks this token's label");
+  }
+}
+
 TEST_F(ConflictTest, NoKindOfChangeIsMovedPastItsWindow) {
   const store::Revision published = Latest()->head.published;
   Window next = kFirst + 10;

@@ -183,7 +183,20 @@ TEST_P(RightsTest, ReadersDryRunsLeaveRoomForEachOtherAndForOperators) {
   EXPECT_EQ(statuses['W'], std::vector{200});
 }
 
+TEST_P(RightsTest, NoTokenGetsNetsWhileAnOldPlannerCouldIgnoreThem) {
+  const Call add{.method = "POST",
+                 .path = "/v1/tokens/early",
+                 .body = R"({"label": "a=b", "write": true, "nets": ["192.0.2.0/24"]})"};
+  const Reply refusal = Ask('W', add);
+  EXPECT_EQ(refusal.status, 400);
+  EXPECT_THAT(refusal.body, testing::HasSubstr("upgrade"));
+  EXPECT_THAT(Stored({"tokens/early"}), testing::IsEmpty());
+  ASSERT_TRUE(Submit({.level = 2}, /*planner=*/1).ok());
+  EXPECT_EQ(Ask('W', add).status, 200);
+}
+
 TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
+  ASSERT_TRUE(Submit({.level = 2}).ok());
   AddToken('n', Json::parse(R"({"label": "customer=acme", "write": true,
                                 "nets": ["192.0.2.0/24", "2001:db8::/32"]})"));
   const auto status = [&](const std::string& rest, const char* path = "/v1/changes") {

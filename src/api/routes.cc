@@ -487,7 +487,7 @@ void Routes::ListTokens(const Call& /*call*/, const Respond& respond) {
 }
 
 void Routes::AddToken(const Call& call, const Respond& respond) {
-  AnswerAddToken(tokens_, call, respond);
+  AnswerAddToken(tokens_, node_.latest(), call, respond);
 }
 
 void Routes::RevokeToken(const Call& call, const Respond& respond) {

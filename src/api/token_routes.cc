@@ -12,6 +12,7 @@
 namespace needlepoint::api {
 namespace {
 
+constexpr uint32_t kTokenNetsLevel = 2;  // Earlier planners let a token ask about any traffic.
 constexpr size_t kMaxTokenRequestBytes = 8'192;
 constexpr size_t kSha256Digits = 64;
 
@@ -92,16 +93,27 @@ void AnswerTokens(control::TokenBook& tokens, const Respond& respond) {
   }));
 }
 
-void AnswerAddToken(control::TokenBook& tokens, const Call& call, const Respond& respond) {
+void AnswerAddToken(control::TokenBook& tokens, control::LatestPlan& latest, const Call& call,
+                    const Respond& respond) {
   absl::StatusOr<control::Caller> added = ParseTokenRequest(call.body);
   if (!added.ok()) return respond(Reply::Error(added.status()));
   added->name = call.Parameter("name");
   const std::string secret = added->sha256.empty() ? NewSecret() : "";
   if (!secret.empty()) added->sha256 = Sha256Of(secret);
-  tokens.Add(*added, call.caller, OrFail<control::Token>(respond, [=](const control::Token& token) {
-    Json json = TokenJson(token);
-    if (!secret.empty()) json["secret"] = secret;
-    respond(Reply::Of(json));
+  const auto add = [&tokens, caller = *added, by = call.caller, secret, respond] {
+    tokens.Add(caller, by, OrFail<control::Token>(respond, [=](const control::Token& token) {
+                 Json json = TokenJson(token);
+                 if (!secret.empty()) json["secret"] = secret;
+                 respond(Reply::Of(json));
+               }));
+  };
+  if (added->nets.empty() || std::ranges::count(added->nets, control::kAllNets) > 0) return add();
+  latest.Read(OrFail<control::SharedSnapshot>(respond, [add, respond](const auto& snapshot) {
+    if (snapshot->plan->members.level >= kTokenNetsLevel) return add();
+    respond(Reply::Error(
+        BadInput("a planner of the last release would ignore this token's nets; finish the "
+                 "upgrade, and wait until `needlepoint status` shows level {}",
+                 kTokenNetsLevel)));
   }));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/http.h"
+#include "control/latest_plan.h"
 #include "control/token_book.h"
 
 namespace needlepoint::api {
@@ -10,7 +11,8 @@ namespace needlepoint::api {
 absl::StatusOr<control::Caller> ParseTokenRequest(const std::string& body);
 
 void AnswerTokens(control::TokenBook& tokens, const Respond& respond);
-void AnswerAddToken(control::TokenBook& tokens, const Call& call, const Respond& respond);
+void AnswerAddToken(control::TokenBook& tokens, control::LatestPlan& latest, const Call& call,
+                    const Respond& respond);
 void AnswerRevokeToken(control::TokenBook& tokens, const Call& call, const Respond& respond);
 void AnswerChangeLog(const control::Context& context, const Call& call, const Respond& respond);
 

@@ -21,8 +21,6 @@ constexpr int64_t kBeatsBetweenCopies = 60;  // Events are missed while the stor
 constexpr Nanos kLongestHoldOfAlerts = 10 * kSecond;
 // For so long an ended alert keeps its key, if a later one is to take that over.
 constexpr Window kWindowsToHandOver = 5;
-constexpr size_t kMaxEndBytes = 1'000'000;
-constexpr Window kWindowsToArchiveEnd = 3 * kSegmentWindows;
 
 enum LedgerRead : uint8_t {
   kStoreEpoch,
@@ -37,7 +35,7 @@ struct LedgerFile {
   std::string epoch;
   std::vector<store::Entry> states;
   store::Revision revision = 0;
-  std::vector<std::string> ends;
+  std::vector<RecentEnds::Batch> ends;
 };
 
 std::string EpochIn(const store::TxnResult& read) {
@@ -199,15 +197,10 @@ void AlertLedger::Start() {
   };
   context_.environment.After(kLongestHoldOfAlerts, [this] { overdue_ = true; });
   context_.ComputeApart(kWritingLane, load, [this](auto loaded) {
-    std::vector<std::string> ends;
     std::vector<std::string> starts;
-    std::tie(epoch_, orphans_, revision_, ends, starts) = std::move(loaded);
+    std::tie(epoch_, orphans_, revision_, loaded_ends_, starts) = std::move(loaded);
     new_alerts_.Begin(starts);
-    for (const std::string& end : ends) {
-      undone_ends_[std::string(delivery::AlertIdIn(end))] = end;
-      end_bytes_ += end.size();
-    }
-    ends_.insert(ends_.begin(), ends.begin(), ends.end());
+    ends_.AddEarlier(loaded_ends_);
     busy_ = false;
     Beat();
   });
@@ -218,13 +211,7 @@ void AlertLedger::NoteEvents(const delivery::Record& events) {
   if (orphans_.contains(events.query)) {
     for (const std::string& event : events.lines) DropIfEnded(event);
   }
-  for (const std::string& event : events.lines) {
-    if (delivery::WindowOfEnd(event)) end_bytes_ += ends_.emplace_back(event).size();
-  }
-  for (; !ends_.empty() && (end_bytes_ > kMaxEndBytes || delivery::WindowOfEnd(ends_.front()) <
-                                                             events.window - kWindowsToArchiveEnd);
-       ends_.pop_front())
-    end_bytes_ -= ends_.front().size();
+  ends_.Note(events.window, events.lines);
   stale_ = true;
   Look();
 }
@@ -235,7 +222,22 @@ void AlertLedger::LookAgain() {
   Look();
 }
 
+void AlertLedger::SearchLoadedEnds(const store::TxnResult& read) {
+  const auto find = [ends = std::exchange(loaded_ends_, {}), states = read.entries[kOpenStates]] {
+    std::set<std::string> ids;
+    for (const auto& [query, alerts] : UnpackStates(states)) {
+      for (const auto& [key, alert] : alerts.by_key) ids.insert(IdOf(query, key, alert));
+    }
+    return RecentEnds::Find(ends, ids);
+  };
+  context_.Compute(find, [this](std::map<std::string, std::string> found) {
+    undone_ends_ = std::move(found);
+    LookAgain();
+  });
+}
+
 void AlertLedger::MarkEnded(const store::TxnResult& read) {
+  if (!loaded_ends_.empty()) return SearchLoadedEnds(read);
   const auto act = [this, read](Marking marking) {
     if (!marking.txn.then.empty()) {
       return context_.store.Run(BehindAlerter(std::move(marking.txn), read),
@@ -318,7 +320,10 @@ void AlertLedger::Look() {
       stale_ |= !marked_;
       if (!marked_) return MarkEnded(*read);
     }
-    if (marked_) undone_ends_.clear();
+    if (marked_) {
+      undone_ends_.clear();
+      loaded_ends_.clear();
+    }
     if (read.ok() && EpochIn(*read) == epoch_) orphans_.clear();
     if (read.ok() && orphans_.empty()) return Save(*read);
     stale_ = true;
@@ -329,7 +334,7 @@ void AlertLedger::Look() {
 
 // The archiver reports a disk that fails.
 void AlertLedger::Save(const store::TxnResult& read) {
-  const LedgerFile file{EpochIn(read), StatesIn(read), read.revision, {ends_.begin(), ends_.end()}};
+  const LedgerFile file{EpochIn(read), StatesIn(read), read.revision, ends_.Batches()};
   context_.ComputeApart(
       kWritingLane,
       std::bind_front(&Disk::Write, disk_, std::string(kLedgerFile), wire::Encode(file)),

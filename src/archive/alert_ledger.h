@@ -11,6 +11,7 @@
 
 #include "archive/history.h"
 #include "archive/new_alerts.h"
+#include "archive/recent_ends.h"
 #include "delivery/alerter.h"
 
 namespace needlepoint::archive {
@@ -32,6 +33,7 @@ class AlertLedger {
   void Look();
   void Save(const store::TxnResult& read);
   void MarkEnded(const store::TxnResult& read);
+  void SearchLoadedEnds(const store::TxnResult& read);
   void SearchEnds(const HistoryCursor& from, std::set<std::string> ids);
   void LookAgain();
   void DropIfEnded(const std::string& event);
@@ -46,8 +48,8 @@ class AlertLedger {
   std::string epoch_;             // Of the copy that was on the disk at the start,
   delivery::OpenAlerts orphans_;  // and its alerts, until they are known to need no `end`.
   store::Revision revision_ = 0;  // At which that copy was made.
-  std::deque<std::string> ends_;  // The latest such events.
-  size_t end_bytes_ = 0;
+  RecentEnds ends_;
+  std::vector<RecentEnds::Batch> loaded_ends_;      // Until they have been searched.
   std::map<std::string, std::string> undone_ends_;  // By id.
   std::optional<HistoryCursor> next_ends_;
   bool read_ends_ = false;

@@ -597,6 +597,36 @@ TEST_P(EndedBeforeRestoreTest, AnAlertThatIsOpenInTheBackupOnlyRepeatsItsEnd) {
   EXPECT_THAT(past, testing::ElementsAre(end));
 }
 
+TEST_F(EndedBeforeRestoreTest, AnEndIsNotForgottenBehindThousandsOfOthers) {
+  cluster_.config.retention = 10 * kSegmentWindows * kLength;  // So nothing is archived early.
+  Start();
+  Change(control::TestChange(control::TestSource("a")));
+  Change(control::TestChange(control::TestSource("b")));
+  attacked_ = true;
+  Play(5);
+  const Backup backup = TakeBackup();
+  const Window undone = next_;
+  Play(5);
+  attacked_ = false;
+  while (!delivery::WindowOfEnd(OfVictim(Committed("")).back())) Play(1);
+  const std::string end = OfVictim(Committed("")).back();
+  for (int wave = 1; wave <= 9; ++wave) {
+    std::map<std::string, int64_t> rows;
+    for (int i = 0; i < 900; ++i) rows[fmt::format("10.{}.{}.{}", wave, i / 256, i % 256)] = 500;
+    time_.RunFor(kLength);
+    control::PutResults(database_, {control::TestResult("b", next_, rows)});
+    control::PutResults(database_, {RandomResult("a", next_)}, next_ + 1);
+    ++next_;
+    Play(5);
+  }
+  const auto is_end = [](const std::string& one) { return delivery::WindowOfEnd(one).has_value(); };
+  ASSERT_GE(std::ranges::count_if(Committed(""), is_end), 8'000);
+  ASSERT_LE(upper(Node().archive().Held() + Span(0, 1)), undone);
+  Restore(backup);
+  Play(30);
+  EXPECT_THAT(OfVictim(Committed("", undone)), testing::ElementsAre(end));
+}
+
 INSTANTIATE_TEST_SUITE_P(, EndedBeforeRestoreTest, testing::Values(1, 40, 4 * kSegmentWindows));
 
 TEST_F(RestoredTest, GoingBackToALaterBackupGivesItsOwnResults) {

@@ -75,6 +75,8 @@ void Output::Start() {
     if (!position.ok() || !node_.leadership().Leading()) return Restart();
     refused_ = delivery::RefusedEvents(cursor_.notes().refused);
     sink_->Recall(cursor_.notes().memory);
+    if (cursor_.overtaken())
+      NoteLoss(std::string(kRefusedEvent) + ": a planner of an earlier release has led since");
     // A new output starts with what the store holds, and not with months of history.
     Subscribe({.position = *position, .older = *position ? &node_.archive() : nullptr});
   });

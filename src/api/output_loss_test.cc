@@ -105,6 +105,25 @@ TEST_F(OutputLossTest, ARefusedEventHoldsUpNoOtherAndComesBeforeItsAlertsNext) {
   EXPECT_THAT(Problem(), IsEmpty());
 }
 
+TEST_F(OutputLossTest, ARefusedStartDoesNotFollowTheEndThatTheLastReleasePosted) {
+  receiver_ = {.refuses = testing::AnyOf("start 192.0.2.1", "end 192.0.2.2"),
+               .is_away_for = "start 192.0.2.3"};
+  StartOutput();
+  Attack({"192.0.2.1", "192.0.2.2"});
+  Attack({"192.0.2.1"});
+  Attack({"192.0.2.1", "192.0.2.3"});
+  Attack({"192.0.2.3"});
+  // That release moves the position past the end, and knows of no refused events.
+  const store::Revision last = Stored(store::PrefixRange("events/")).back().modified;
+  const delivery::Position past{.low = next_, .done = last, .through = last};
+  const std::string key = Stored(delivery::OutputCursors()).at(0).key;
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(key, past.ToString())}}).ok());
+  receiver_ = {};
+  StartOutput();
+  EXPECT_THAT(receiver_.taken, ElementsAre("end 192.0.2.2"));
+  EXPECT_THAT(Problem(), HasSubstr("refused an event, which was skipped"));
+}
+
 class SuccessorTest : public OutputLossTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(SuccessorTest, PostsWhatWasRefused) {

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kCursorPrefix = "webhooks/";
 constexpr const char* kProblemPrefix = "output-problems/";
 constexpr const char* kNotesPrefix = "output-notes/";
+constexpr const char* kNotedAtPrefix = "output-noted-at/";
 
 std::optional<Position> PositionOf(const std::string& id,
                                    const std::vector<store::Entry>& entries) {
@@ -25,6 +26,17 @@ OutputNotes NotesOf(const std::string& id, const std::vector<store::Entry>& entr
   const auto found = std::ranges::find(entries, kNotesPrefix + id, &store::Entry::key);
   if (found == entries.end()) return {};
   return control::UnpackRecord<OutputNotes>(found->value).value_or(OutputNotes{});
+}
+
+// Without the windows that `set-time --discard` lowers.
+std::string ProgressOf(Position position) {
+  position.low = position.from = 0;
+  return position.ToString();
+}
+
+bool IsNoEnd(const RefusedEvent& refused) {
+  const auto event = nlohmann::json::parse(refused.line, nullptr, /*allow_exceptions=*/false);
+  return !event.contains("event") || event["event"] != "end";
 }
 
 }  // namespace
@@ -100,23 +112,21 @@ void OutputCursor::Load(const std::string& failing,
                         control::Callback<std::optional<Position>> done) {
   ++loads_;
   unsaved_ = 0;
-  writing_ = lost_ = changed_ = notes_changed_ = false;
+  writing_ = lost_ = changed_ = notes_changed_ = overtaken_ = false;
   context_.store.Run(
       {.then = {store::Get({key_}), store::Get({kProblemPrefix + to_.Id()}),
-                store::Get(OutputCursors()), store::Get(store::PrefixRange(kProblemPrefix))}},
+                store::Get(OutputCursors()), store::Get(store::PrefixRange(kProblemPrefix)),
+                store::Get(AllOutputNotes()), store::Get(store::PrefixRange(kNotedAtPrefix))}},
       [this, failing, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return done(read.status());
         const std::vector<store::Entry>& found = read->entries[0];
         revision_ = found.empty() ? 0 : found[0].modified;
         problem_ = read->entries[1].empty() ? "" : read->entries[1][0].value;
-        position_.reset();
-        notes_ = {};
+        position_ = to_.PositionIn(found);
+        notes_ = position_ ? ReadNotes(to_.Id(), *read) : OutputNotes{};
         taken_over_.clear();
-        if (to_.PositionIn(found)) return LoadNotes(found, to_.Id(), done);
-        std::vector<std::string> ids = Predecessors(failing, *read);
-        if (!ids.empty()) taken_over_ = ids.front();
-        if (ids.empty()) ids = Predecessors(kIsFailing, *read);
-        ids.empty() ? done(position_) : LoadNotes(read->entries[2], ids.front(), done);
+        if (!position_) TakeOver(failing, *read);
+        done(position_);
       });
 }
 
@@ -138,17 +148,41 @@ std::vector<std::string> OutputCursor::Predecessors(std::string_view failing,
   return ids;
 }
 
-// Goes on as that output.
-void OutputCursor::LoadNotes(const std::vector<store::Entry>& cursors, const std::string& id,
-                             const control::Callback<std::optional<Position>>& done) {
-  const auto take = [=, this](const absl::StatusOr<store::TxnResult>& read) {
-    if (!read.ok()) return done(read.status());
-    notes_ = NotesOf(id, read->entries[0]);
-    notes_changed_ = id != to_.Id();
-    position_ = PositionOf(id, cursors);
-    done(position_);
+// A planner of protocol level 1 moves the position and ignores the notes. It may have ended an
+// alert, which any refused event but an end would open again.
+OutputNotes OutputCursor::ReadNotes(const std::string& id, const store::TxnResult& read) {
+  OutputNotes notes = NotesOf(id, read.entries[4]);
+  const auto noted_at = std::ranges::find(read.entries[5], kNotedAtPrefix + id, &store::Entry::key);
+  const std::string progress = ProgressOf(PositionOf(id, read.entries[2]).value_or(Position{}));
+  if (noted_at != read.entries[5].end() && noted_at->value != progress &&
+      std::erase_if(notes.refused, IsNoEnd) > 0)
+    overtaken_ = notes_changed_ = true;
+  return notes;
+}
+
+// Nothing says which new URL replaces which old one, so each takes what waited for any of them.
+void OutputCursor::TakeOver(std::string_view failing, const store::TxnResult& read) {
+  std::vector<std::string> ids = Predecessors(failing, read);
+  const auto is_rival = [&](const Destination& other) {
+    return other.Id() != to_.Id() && !other.PositionIn(read.entries[2]);
   };
-  context_.store.Run({.then = {store::Get({kNotesPrefix + id})}}, take);
+  if (ids.size() == 1 && std::ranges::none_of(DestinationsOf(context_.cluster.config), is_rival))
+    taken_over_ = ids.front();
+  if (ids.empty()) ids = Predecessors(kIsFailing, read);
+  for (const std::string& id : ids) notes_.replaced.merge(NotesOf(id, read.entries[4]).replaced);
+  for (const std::string& id : ids) {
+    if (!notes_.replaced.insert(id).second) continue;  // Another of them went on from it.
+    OutputNotes theirs = ReadNotes(id, read);
+    if (!position_) {
+      position_ = PositionOf(id, read.entries[2]);
+      notes_.memory = std::move(theirs.memory);
+    }
+    for (RefusedEvent& event : theirs.refused) {
+      std::erase_if(notes_.refused, [&](const auto& one) { return one.line == event.line; });
+      notes_.refused.push_back(std::move(event));
+    }
+    notes_changed_ = true;
+  }
 }
 
 void OutputCursor::Advance(Position position, size_t events) {
@@ -182,7 +216,9 @@ void OutputCursor::WriteNext() {
                  .otherwise = {store::Get({key_})}};
   if (notes_changed_)
     txn.then.push_back(store::Put(kNotesPrefix + to_.Id(), control::PackRecord(notes_)));
-  for (const char* prefix : {kProblemPrefix, kNotesPrefix}) {
+  if (!notes_.refused.empty())
+    txn.then.push_back(store::Put(kNotedAtPrefix + to_.Id(), ProgressOf(*position_)));
+  for (const char* prefix : {kProblemPrefix, kNotesPrefix, kNotedAtPrefix}) {
     if (!taken_over_.empty()) txn.then.push_back(store::Delete({prefix + taken_over_}));
   }
   writing_ = true;

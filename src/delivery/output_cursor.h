@@ -3,10 +3,12 @@
 //   webhooks/<id>            the position after the last line that it took, for any kind of output
 //   output-problems/<id>     why it is failing, or nothing
 //   output-notes/<id>        what else its next leader must know
+//   output-noted-at/<id>     the position for which the refused events in those notes hold
 //   discards/<first>/<last>  the last of those windows, which `set-time --discard` took back
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "control/context.h"
 #include "delivery/log.h"
@@ -44,9 +46,10 @@ void ForgetRemovedOutputs(const control::Context& context);
 struct OutputNotes {
   std::vector<RefusedEvent> refused;  // Of those before its position.
   std::string memory;                 // The sink's own.
+  std::set<std::string> replaced;     // The ids of the outputs that it went on from.
   bool operator==(const OutputNotes&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, memory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, memory, replaced)
 
 // Stores positions in the background, one write at a time, so that no event waits for a commit.
 // Each write checks the one before, which stops a planner that has lost the lead without knowing.
@@ -57,7 +60,7 @@ class OutputCursor {
 
   // Forgets what is not saved, and gives the stored position, if there is one. Or else it takes
   // over from an output that is no longer configured, and whose problem has `failing` in it.
-  // Without one, it takes any of its kind that was failing.
+  // Without one, it takes any of its kind that was failing. Of several, it takes all that waited.
   void Load(const std::string& failing, control::Callback<std::optional<Position>> done);
 
   // Only that, for a planner that does not lead.
@@ -75,6 +78,9 @@ class OutputCursor {
   void SetRefused(const std::vector<RefusedEvent>& refused);
   void SetMemory(std::string memory);
 
+  // Whether Load gave up refused events, as an earlier release may have posted later ones.
+  bool overtaken() const { return overtaken_; }
+
   // The events that a successor would post again.
   size_t unsaved() const { return unsaved_; }
   // Another planner has written the cursor since Load.
@@ -83,8 +89,8 @@ class OutputCursor {
  private:
   void Write(const store::Txn& txn, size_t events);
   void WriteNext();
-  void LoadNotes(const std::vector<store::Entry>& cursors, const std::string& id,
-                 const control::Callback<std::optional<Position>>& done);
+  OutputNotes ReadNotes(const std::string& id, const store::TxnResult& read);
+  void TakeOver(std::string_view failing, const store::TxnResult& read);
   std::vector<std::string> Predecessors(std::string_view failing,
                                         const store::TxnResult& read) const;
 
@@ -99,7 +105,8 @@ class OutputCursor {
   bool changed_ = false;  // Either of those, since the last write began.
   OutputNotes notes_;
   bool notes_changed_ = false;
-  std::string taken_over_;  // That output's id, if it had the same origin.
+  std::string taken_over_;  // That output's id, if no other can be its successor.
+  bool overtaken_ = false;
   size_t unsaved_ = 0;
   bool writing_ = false;
   bool lost_ = false;

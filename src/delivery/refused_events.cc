@@ -73,6 +73,7 @@ size_t RefusedEvents::NoteRefused(const std::string& line, Nanos now) {
   if (!again_.empty()) {
     ++refusals_in_turn_;
     again_.pop_front();
+    if (!again_.empty()) again_.erase(again_.begin(), again_.end() - 1);
     return std::erase_if(kept_, [&](const RefusedEvent& event) {
       return event.line == line && now - event.since > kRefusedEventLife;
     });

@@ -2,6 +2,7 @@
 //
 // Each alert's events stay in order: before one is posted, the earlier ones get another try. If the
 // receiver refuses those and takes the later one, they are given up, as they would now undo it.
+// After one refusal, a try goes on to the newest, so that it stays short as events pile up.
 #pragma once
 
 #include <deque>

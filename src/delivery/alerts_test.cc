@@ -10,6 +10,7 @@
 #include "base/known_bug.h"
 #include "base/wire.h"
 #include "control/test_support.h"
+#include "delivery/log.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -724,6 +725,20 @@ TEST_F(AlertRulesTest, OneLengthIsRefusedForARenamedColumnOfBothVersions) {
   const auto of_one = query::Compile({{"q.npq", R"(query q [group_alerts_by = "victim/24"] {
       packets | reduce n = count() by victim = ip.dst, net.src })"}});
   EXPECT_EQ(of_one.status(), absl::OkStatus());
+}
+
+// The last release stored labels that are over today's limit.
+TEST_F(AlertRulesTest, KnownBugEventsHoldAStoredQuerysLongLabelsOnce) {
+  query::Result result = control::TestResult("q", 0);
+  result.rows = Hosts(1, 100);
+  for (int i = 0; i < 16; ++i) result.labels[fmt::format("l{}", i)] = std::string(1'024, 'x');
+  const std::vector<std::string> events = AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  ASSERT_EQ(events.size(), 100);
+  const auto record =
+      kEventLog.Decode({.key = kEventLog.keys.Key(0, "q"), .value = EncodeEvents(events)});
+  ASSERT_EQ(record.status(), absl::OkStatus());
+  ASSERT_EQ(record->LineCount(), 100);
+  KNOWN_BUG(EXPECT_LT(record->Bytes(), 200'000));
 }
 
 }  // namespace

@@ -20,7 +20,10 @@ std::vector<std::string> HarmsWith(const ClusterFile& cluster, const plan::Membe
   const auto streams = static_cast<int64_t>(left.count(kStreamRole));
   Config config = plan::ConfigFor(cluster.config, members);
   config.spare_stream_nodes = config.stream_nodes - streams;
-  const int64_t served = allocate::ServedTuples(config, std::ssize(members.SwitchesIn(kNever)));
+  // The last release's planners leave no room for the switches' reports.
+  const int64_t reporting =
+      members.level < plan::kShareLevel ? 0 : std::ssize(members.SwitchesIn(kNever));
+  const int64_t served = allocate::ServedTuples(config, reporting);
   if (streams == 0) {
     harms.emplace_back("no stream node would be left");
   } else if (served < reserved) {

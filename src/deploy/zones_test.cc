@@ -18,6 +18,7 @@ class ZonesTest : public testing::Test {
     const std::vector<std::string> hosts = {"a1", "a2", "a3", "b1", "c1"};
     EXPECT_TRUE(PlaceNodes(cluster_, {{"tap"}, hosts, hosts, hosts}, PortsFrom(7'400)).ok());
     members_ = cluster_.MakeMembers();
+    members_.level = plan::kShareLevel;
   }
 
   // Those that the cluster would not survive.
@@ -87,6 +88,15 @@ TEST_F(ZonesTest, AdmissionLeavesRoomForTheLargestOnlyIfAsked) {
   cluster_.config.spare_zone = true;
   EXPECT_THAT(Fatal(MostReserved()), ElementsAre());
   EXPECT_THAT(Fatal(MostReserved() + 100), ElementsAre(HasSubstr("zone a")));
+}
+
+TEST_F(ZonesTest, TheSwitchesReportsCountOnlyOnceThePlannersAllowForThem) {
+  cluster_.config.spare_zone = true;
+  members_.switches.resize(40);
+  const int64_t reserved = allocate::ServedTuples(plan::ConfigFor(cluster_.config, members_), 0);
+  EXPECT_THAT(Fatal(reserved), testing::Contains(HasSubstr("zone a")));
+  members_.level = 1;
+  EXPECT_THAT(Fatal(reserved), ElementsAre());
 }
 
 TEST_F(ZonesTest, AStreamNodeWithoutOneMayBeInAny) {

@@ -239,6 +239,16 @@ void KeepLateOutOfPools(Claims& claims, int64_t left) {
   }
 }
 
+// Lets the claims have at most `share` times what they want beyond their needs.
+void Scale(double share, std::vector<SpillClaim>& claims) {
+  for (SpillClaim& claim : claims) {
+    claim.most_enlargement = std::max(1.0, share);
+    if (share >= 1) continue;
+    for (int64_t* spills : {&claim.usual, &claim.peak, &claim.steady})
+      *spills = claim.need + Times(share, std::max<int64_t>(0, *spills - claim.need));
+  }
+}
+
 }  // namespace
 
 int64_t WantedSpills(const std::vector<SpillClaim>& claims) {
@@ -268,6 +278,7 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
   Amount needed;
   Amount wished;
   bool inherited = true;
+  std::vector<Pool> pools(claims.size());
   for (size_t t = 0; t < claims.size(); ++t) {
     const auto add = [bytes = program::SpillBytes(program.tables[t])](int64_t spills, Amount& to) {
       to.spills += spills;
@@ -277,7 +288,7 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
       add(WantedSpills(claims[t]), counted);
       continue;
     }
-    Pool pool;
+    Pool& pool = pools[t];
     for (const SpillClaim& claim : claims[t]) {
       add(claim.need, needed);
       if (claim.need > 0) inherited &= claim.inherited;
@@ -291,19 +302,25 @@ absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t 
     return static_cast<double>(std::max<int64_t>(0, room - needed.*unit)) /
            static_cast<double>(wished.*unit + 1);
   };
-  const double share = std::min(
-      share_of(&Amount::bytes, memory - std::min(kCountsMargin * counted.bytes, memory / 2)),
-      share_of(&Amount::spills, SpillsBesideCounts(counted.spills, budget)));
+  const int64_t room = SpillsBesideCounts(counted.spills, budget);
+  const double of_spills = share_of(&Amount::spills, room);
+  const double of_memory =
+      share_of(&Amount::bytes, memory - std::min(kCountsMargin * counted.bytes, memory / 2));
+  // Large mirrors' needs can fill the room, so each may still have as much as an average table.
+  const int64_t average = Unneeded(claims, budget) / std::max<int64_t>(1, std::ssize(claims));
+  const int64_t left = ShareFairly(std::max<int64_t>(0, room - needed.spills), pools,
+                                   [](const Pool& pool) { return pool.usual; });
+  ShareFairly(left, pools, [](const Pool& pool) { return pool.usual + pool.headroom; });
   for (size_t t = 0; t < claims.size(); ++t) {
     if (!mirrors(t)) continue;
-    for (SpillClaim& claim : claims[t]) {
-      claim.most_enlargement = std::max(1.0, share);
-      if (share >= 1) continue;
-      for (int64_t* spills : {&claim.usual, &claim.peak, &claim.steady}) {
-        const auto more = static_cast<double>(std::max<int64_t>(0, *spills - claim.need));
-        *spills = claim.need + static_cast<int64_t>(share * more);
-      }
-    }
+    int64_t least = std::min(average, budget / kMirrorsDivisor);
+    for (const SpillClaim& claim : claims[t]) least -= claim.need;
+    pools[t].granted = std::max(pools[t].granted, least);
+    const int64_t wish = pools[t].usual + pools[t].headroom;
+    const double fair = pools[t].granted < wish
+                            ? static_cast<double>(pools[t].granted) / static_cast<double>(wish)
+                            : std::max(1.0, of_spills);
+    Scale(std::min(of_memory, fair), claims[t]);
   }
   return absl::OkStatus();
 }

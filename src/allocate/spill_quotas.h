@@ -38,7 +38,7 @@ int64_t SpillsBesideCounts(int64_t wanted, int64_t budget);
 
 // Mirrors take far more of the agent's `memory` than counts do, so they get only what leaves
 // the counts a margin, or else half. Cuts their claims to that, and fails if their needs pass half,
-// unless all are inherited. Beyond their needs, they also keep to SpillsBesideCounts.
+// unless all are inherited. Beyond their needs, large ones also keep to SpillsBesideCounts.
 absl::Status LimitMirrors(std::vector<std::vector<SpillClaim>>& claims, int64_t memory,
                           int64_t budget, const program::Program& program);
 

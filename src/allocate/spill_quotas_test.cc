@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/known_bug.h"
-
 namespace needlepoint::allocate {
 namespace {
 
@@ -95,7 +93,7 @@ TEST(DivideSpills, GuessesAtASmallNetworksPeaksLeaveALateClaimSomeSpills) {
   EXPECT_THAT(tables, ElementsAre(Pool(0), Pool(30'100), Pool(30'100)));
 }
 
-TEST(LimitMirrors, KnownBugGuessedPeaksLeaveASmallMirrorItsUsualSpills) {
+TEST(LimitMirrors, GuessedPeaksLeaveASmallMirrorItsUsualSpills) {
   const SpillClaim guess{.usual = 100, .peak = 65'536, .unpaced = true};
   std::vector<std::vector<SpillClaim>> claims = {
       {guess}, {guess}, {{.need = 32, .usual = 400, .peak = 400}}};
@@ -103,7 +101,19 @@ TEST(LimitMirrors, KnownBugGuessedPeaksLeaveASmallMirrorItsUsualSpills) {
   program.tables.resize(3);
   program.tables[1].kind = program.tables[2].kind = program::TableKind::kMirror;
   ASSERT_TRUE(LimitMirrors(claims, 1'000'000'000, 64'000, program).ok());
-  KNOWN_BUG(EXPECT_GE(claims[2][0].peak, 400));
+  EXPECT_GE(claims[2][0].peak, 400);
+}
+
+TEST(LimitMirrors, NeedsOverAQuarterOfTheSpillsLeaveASmallMirrorItsPool) {
+  std::vector<std::vector<SpillClaim>> claims = {{{.peak = 65'536}},
+                                                 {{.need = 20'000, .peak = 65'536}},
+                                                 {{.need = 32, .usual = 400, .peak = 400}}};
+  program::Program program;
+  program.tables.resize(3);
+  program.tables[1].kind = program.tables[2].kind = program::TableKind::kMirror;
+  ASSERT_TRUE(LimitMirrors(claims, 1'000'000'000, 64'000, program).ok());
+  EXPECT_EQ(claims[1][0].peak, 20'000);
+  EXPECT_EQ(claims[2][0].peak, 400);
 }
 
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {

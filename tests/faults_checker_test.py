@@ -230,6 +230,31 @@ class AlertsTest(unittest.TestCase):
         self.results[2]["suspects"] = ROWS[:1]
         self.assertIn("after an event", self.faults_of(("start", 1), update, ("update", 3)))
 
+    def test_new_labels_need_an_update(self):
+        self.results[2] = self.results[3] = self.results[1] | {"labels": {"team": "noc"}}
+        self.assertEqual(self.faults_of(("start", 1), ("update", 2)), "")
+        self.assertIn("lacks its update in 2", self.faults_of(("start", 1)))
+
+    def test_only_a_change_in_the_suspects_that_share_an_alert_excuses_its_update(self):
+        def update(window, *rows, key=None):
+            listed = [{"ip.dst": row["ip.dst"]} for row in rows]
+            return "update", window, shared | SUSPECTED | {"key": key, "suspected_keys": listed}
+
+        shared = {"key": None, "values": {"rows_without_alert": 1}}
+        row = self.results[1]
+        self.suspect_in(2, 3)
+        self.results[1] = row
+        start, first = ("start", 1, shared), update(2, ROWS[0])
+        self.assertEqual(self.faults_of(start, first), "")
+        self.assertIn("after an event", self.faults_of(start, update(2, *ROWS)))
+        self.assertIn("after an event", self.faults_of(start, first, update(3, ROWS[0])))
+        keyed = update(2, ROWS[0], key={"ip.dst": ROWS[0]["ip.dst"]})
+        self.assertIn("after an event", self.faults_of(("start", 1), keyed))
+        self.results[3] = self.results[3] | {"suspects": ROWS}
+        self.assertEqual(self.faults_of(start, first, update(3, *ROWS)), "")
+        self.results[2], self.results[3] = self.results[3], self.results[2]
+        self.assertEqual(self.faults_of(start, update(2, *ROWS), update(3, ROWS[0])), "")
+
     def test_a_suspect_that_may_have_gone_with_a_switch_keeps_its_alert(self):
         self.suspect_in(1)
         self.results[2]["affected"] = [missing("a"), missing("b")]

@@ -208,7 +208,7 @@ TEST_F(ServerTest, AnEventThatAWebhookRefusesForASecondStillReachesIt) {
   Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}, {"192.0.2.8", 500}})});
   ended.get_future().wait_for(std::chrono::minutes(1));
   TearDown();
-  EXPECT_THAT(taken, testing::IsSupersetOf({"192.0.2.7", "192.0.2.8"}));
+  EXPECT_THAT(taken, testing::UnorderedElementsAre("192.0.2.7", "192.0.2.8"));
 }
 
 }  // namespace

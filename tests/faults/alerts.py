@@ -18,7 +18,8 @@ class _Rows:
     """What one result says about a key."""
 
     def __init__(self, result):
-        self.raises_alerts = result["labels"].get("alerts") != "off"
+        self.labels = result["labels"]
+        self.raises_alerts = self.labels.get("alerts") != "off"
         self._columns = result["keys"]
         self._affected = result["affected"]
         self.by_key = self._by_key(result["rows"])
@@ -96,6 +97,39 @@ class _Rows:
         return frozenset(key.items()) in self.keys or bool(self._cover.narrowest(key))
 
 
+class _SharedKeys:
+    """The keys that the alert without a key has named, and that still share it."""
+
+    def __init__(self):
+        self._named = {"keys": set(), "suspected_keys": set()}
+        self._suspects = None
+        self._may_repeat = self._has_more = False
+
+    def begin(self, window, events, rows):
+        self._suspects = None
+        if window not in rows:
+            return
+        started = {_key_of(event) for event in events if event["event"] == "start"}
+        self._suspects = rows[window].suspected.keys() - started
+        sharing = {"keys": rows[window].keys - started, "suspected_keys": self._suspects}
+        still = {field: keys & sharing[field] for field, keys in self._named.items()}
+        # Keys are named by bucket, so one that leaves has its neighbours named again.
+        self._may_repeat = still != self._named or self._has_more or window - 1 not in rows
+        self._named, self._has_more = still, False
+
+    def take(self, event):
+        """Whether its `suspected_keys` are a reason for the event."""
+        if event["key"] is not None:
+            return False
+        listed = {f: {frozenset(key.items()) for key in event.get(f, [])} for f in self._named}
+        suspects = listed["suspected_keys"]
+        is_new = self._may_repeat or not suspects <= self._named["suspected_keys"]
+        self._named = {field: keys | listed[field] for field, keys in self._named.items()}
+        self._has_more = "more_keys" in event
+        is_sound = self._suspects is None or (is_new and suspects <= self._suspects)
+        return bool(suspects) and is_sound
+
+
 def find_disorder(events):
     windows = [event["window"] for event in events]
     if windows != sorted(windows):
@@ -117,12 +151,15 @@ def find_faults(events, results):
     firing = {}  # The latest events, by key. Rows past the limit share the key None.
     told = {}  # The same, with the suspected updates of certain alerts.
     blind = set()  # The windows with unseen keys, each with its version.
+    shared = _SharedKeys()
     for window in sorted(by_window.keys() | rows.keys()):
+        shared.begin(window, by_window[window], rows)
         for (_, kind), count in Counter((e["id"], e["event"]) for e in by_window[window]).items():
             if count > 1:
                 yield f"one {kind} in {window} comes {count} times"
         for event in by_window[window]:
-            if why := _advance(firing, told, event, rows) or _lacks_cause(event, rows):
+            names_more = shared.take(event)
+            if why := _advance(firing, told, event, rows, names_more) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
             told[_key_of(event)] = event
         for key in firing.keys() - {None} - set(map(_key_of, by_window[window])):
@@ -160,6 +197,8 @@ def _overdue(latest, told, window, rows):
     if row is None or told["window"] == window:
         return None
     if key in rows[window].keys and _is_suspected(told):
+        return "update"
+    if told["window"] in rows and rows[told["window"]].labels != rows[window].labels:
         return "update"
     values = [(old, row.get(column)) for column, old in told["values"].items()]
     doubled = any(type(old) is type(new) is int and 0 < 2 * old <= new for old, new in values)
@@ -230,7 +269,7 @@ def _keeps_alive(event, window, rows):
     )
 
 
-def _advance(firing, told, event, rows):
+def _advance(firing, told, event, rows, names_more):
     key = _key_of(event)
     if event["event"] == "start":
         if key in firing:
@@ -242,7 +281,7 @@ def _advance(firing, told, event, rows):
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
         is_back = _is_back(key, window, rows) if key is not None else was_silent
         is_news = _is_news(event, told[key], rows) or event.get("unseen") != told[key].get("unseen")
-        has_more = "suspected_keys" in event or event.get("labels") != told[key].get("labels")
+        has_more = names_more or event.get("labels") != told[key].get("labels")
         if event["event"] == "update" and (is_back or is_news or has_more):
             return None  # The alert stays certain.
         return "is suspected, after an event that was certain"

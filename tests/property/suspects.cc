@@ -1,5 +1,7 @@
 #include "property/suspects.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <set>
 
@@ -53,12 +55,73 @@ std::vector<MemoryPacket> Known(const Trial& trial, Window window) {
   return packets;
 }
 
-// One that has reported all of this window, and lacks an earlier one.
-bool HasReturnedSwitch(const Trial& trial, const std::set<int>& lags, Window window) {
-  return std::ranges::any_of(trial.outages, [&](const auto& outage) {
-    const auto [at, when] = outage.first;
-    return lags.contains(static_cast<int>(window - when)) && !trial.outages.contains({at, window});
+// Those that have reported all of this window, and lack an earlier one.
+std::set<uint32_t> ReturnedSwitches(const Trial& trial, const std::set<int>& lags, Window window) {
+  std::set<uint32_t> returned;
+  for (const auto& [place, outage] : trial.outages) {
+    const auto [at, when] = place;
+    if (lags.contains(static_cast<int>(window - when)) && !trial.outages.contains({at, window}))
+      returned.insert(at);
+  }
+  return returned;
+}
+
+struct KeyShare {
+  int64_t all = 0;
+  int64_t others = 0;  // At the switches that have not returned.
+};
+
+std::map<query::Row, KeyShare> SharesOfKeys(const Trial& trial, const query::Query& counts,
+                                            const std::set<uint32_t>& returned, Window window) {
+  std::map<query::Row, KeyShare> shares;
+  for (uint32_t at = 0; at < trial.topology.switches.size(); ++at) {
+    std::vector<MemoryPacket> packets = Known(trial, window);
+    std::erase_if(packets, [&](const MemoryPacket& packet) { return packet.switch_index != at; });
+    const query::Result counted = TruthOn(std::move(packets), trial, counts, window);
+    for (const query::Row& row : counted.rows) {
+      KeyShare& share = shares[reference::KeyOf(row, counted.columns)];
+      const int64_t count = std::get<int64_t>(row.back());
+      share.all += count;
+      if (!returned.contains(at)) share.others += count;
+    }
+  }
+  return shares;
+}
+
+// The rows that returned switches may add to the suspects. The others have a quarter of each, and
+// it would be a row even if they had always had only that share.
+std::vector<query::Row> EstimatedRows(const Trial& trial, const query::Query& query,
+                                      const std::set<uint32_t>& returned, Window window) {
+  if (returned.empty() || query::UsesEarlier(query.steps) ||
+      std::ranges::count(query.steps, query::StepKind::kTop, &query::Step::kind) > 0)
+    return {};
+  query::Result known = TruthOn(Known(trial, window), trial, query, window);
+  const auto threshold = trial.thresholds.find(query.name);
+  if (threshold == trial.thresholds.end()) return known.rows;  // Its count is not known.
+  if (!threshold->second) return {};
+  const std::string& hosts = *threshold->second;
+  const size_t filter = hosts.rfind("| filter");
+  auto shares = SharesOfKeys(trial, query::CompileBody(hosts.substr(0, filter)), returned, window);
+  std::erase_if(known.rows, [&](const query::Row& row) {
+    const query::Row key = reference::KeyOf(row, known.columns);
+    const KeyShare share = shares[key];
+    if (share.others == 0 || 4 * share.others < share.all) return true;
+    const auto scaled = [&](std::string_view column) {
+      return fmt::format(" | map net.dst, {0} = ({0} * {1} + {2} - 1) / {2} ", column, share.all,
+                         share.others);
+    };
+    // These are the names that trial.cc gives to the parts of a query with a known threshold.
+    const std::string past = hosts.substr(0, filter) + scaled("n") + hosts.substr(filter);
+    const size_t begin = query.text.find('{') + 1;
+    const query::Query estimate = query::CompileBody(
+        absl::StrReplaceAll(query.text.substr(begin, query.text.rfind('}') - begin),
+                            {{";\nlet hosts", scaled("m") + "; let past = " + past + "; let hosts"},
+                             {"previous(hosts)", "previous(past)"},
+                             {"last = hosts", "last = past"}}));
+    const query::Result estimated = TruthOn(Known(trial, window), trial, estimate, window);
+    return !KeysIn(estimated.rows, estimated.columns).contains(key);
   });
+  return known.rows;
 }
 
 }  // namespace
@@ -93,9 +156,9 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
       result.suspects_over_threshold ? unless_rows(*result.suspects) : KeySet{};
   const KeySet reported = unless_rows(answer_on_reported().rows);
   KeySet allowed = reported;
-  if (!recalls && HasReturnedSwitch(trial, lags, result.window))
-    allowed.merge(
-        unless_rows(TruthOn(Known(trial, result.window), trial, query, result.window).rows));
+  if (!std::ranges::includes(allowed, suspected))
+    allowed.merge(unless_rows(
+        EstimatedRows(trial, query, ReturnedSwitches(trial, lags, result.window), result.window)));
   if (is_determined && !std::ranges::includes(allowed, suspected))
     return "a suspect is no row on the switches that reported";
   if (owes_all && !std::ranges::includes(suspected, reported))

@@ -243,3 +243,14 @@ Seeds 1 to 1,252 of the trials of outages pass, and CI runs 300. Seed 1,253 fail
 The same review found that the alerts' checker excused any suspected update with `suspected_keys`. The alert must now have no key, and list only that window's suspects, of which one is new. None need be new if a key has just left, if some were waiting, or if the record lacks the window before, as keys are named by bucket. The update for new labels is now demanded, except of the alert without a key.
 
 `AnEventThatAWebhookRefusesForASecondStillReachesIt` passed duplicates, and no longer does. It demanded the events in order while it was a known bug. That order is lost: other alerts' events may now overtake a refused one.
+
+## Testers' scripts that cannot judge their fixes
+
+A model that wrote none of the changes ran the first three rows' replacements.
+
+| script | why not | what stands in for it |
+|---|---|---|
+| `prune_removes_anothers_query`, `query_show_sends_escapes` | A limited write token now needs `--net`. | Copies with `--net all` pass, and were judged as strict. |
+| `discard_and_drain_wait_for_each_other` | The way out is `--without`. | The fix's own test. The flag was judged a right fix. |
+| `long_labels_kill_planners` | Its labels are refused. | A copy with shorter ones passes. It was judged weaker, and [stored labels](bugs/stored-long-labels.md) still show the bug. |
+| `history_prefix_key_hides_doubt` | Its two captures are the same bytes, and are refused. | A copy with one capture's packets in reverse order passes. Nobody has reviewed it. |

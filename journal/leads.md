@@ -180,3 +180,9 @@ The independent model testers `clients`, `services`, `limits` and `use` left the
 | `up` just after a live switch is killed finds its port in use; many small pieces replay slowly | Not looked into |
 
 Of 120 variants of two tables, as people and spreadsheets save them, none was misread. Of the 22 public captures, 19 gave the same results or refusal as 1f5320cc, and the other three are [still degraded](capture-copies.md).
+
+## Seen once, and not explained
+
+- After an upgrade on a tight budget, five whole queries went from always exact to almost never, while six others recovered. Lack of CPU was not ruled out.
+- In one of four recorded runs with outages and windows of 1 s, healthy switches were named for four windows, and a client of events ended 75 windows behind.
+- Outage seed 1253 of the suspects' property test fails. `make test` runs the first 300.

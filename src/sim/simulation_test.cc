@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -133,6 +134,11 @@ TEST_F(Simulation, ALightResultIsPromptWhenANodePausesJustBeforeTheClose) {
 
 TEST_F(Simulation, ALightResultIsPromptWhenANodePausesAtTheClose) {
   for (const Violation& violation : Simulate(9'781).violations) ADD_FAILURE() << violation.what;
+}
+
+TEST_F(Simulation, KnownBugANodeThatRestartsBehindASlowLinkKeepsToItsShare) {
+  const std::vector<Violation> violations = Simulate(9'464).violations;
+  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
 }
 
 TEST_F(Simulation, ANodeThatMissedAPlanReleasesNoWindowThatPreviousReads) {

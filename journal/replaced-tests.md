@@ -253,4 +253,4 @@ A model that wrote none of the changes ran the first three rows' replacements.
 | `prune_removes_anothers_query`, `query_show_sends_escapes` | A limited write token now needs `--net`. | Copies with `--net all` pass, and were judged as strict. |
 | `discard_and_drain_wait_for_each_other` | The way out is `--without`. | The fix's own test. The flag was judged a right fix. |
 | `long_labels_kill_planners` | Its labels are refused. | A copy with shorter ones passes. It was judged weaker, and [stored labels](bugs/stored-long-labels.md) still show the bug. |
-| `history_prefix_key_hides_doubt` | Its two captures are the same bytes, and are refused. | A copy with one capture's packets in reverse order passes. Nobody has reviewed it. |
+| `history_prefix_key_hides_doubt` | Its two captures are the same bytes, and are refused. | A copy with one capture's packets in reverse order passes. Another model judged it as strict, and saw it fail on 1f5320cc. |

@@ -102,6 +102,14 @@ TEST_F(RecountsTest, AFewForgedTwinsAmongOtherTrafficAreNoTransit) {
   }
 }
 
+TEST_F(RecountsTest, KnownBugTransitThroughAQueueIsFound) {
+  for (uint32_t i = 2; i < 1'000; ++i) {
+    Pass(2, i, i * kMillisecond);
+    Pass(0, i, (i + i % 100) * kMillisecond, 63);
+  }
+  KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
+}
+
 TEST_F(RecountsTest, KnownBugTransitOfAHundredthOfASwitchsPacketsIsFound) {
   PassTraffic(100);
   KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "base/wire.h"
 #include "net/local_peer.h"
@@ -18,6 +19,7 @@ constexpr Nanos kSweepPeriod = 100 * kMillisecond;
 constexpr Nanos kHelloTimeout = net::Socket::kSilenceLimit;
 // Sweeps come later while the loop is busy, so a thousand handshakes do not hold up all else.
 constexpr size_t kMaxDialsPerSweep = 128;
+constexpr Nanos kPortPatience = kSecond;
 constexpr Nanos kStallLimit = kSecond;
 constexpr Nanos kComplaintGap = 10 * kSecond;
 constexpr size_t kMaxHelloBytes = 1'024;
@@ -99,11 +101,16 @@ void Transport::SetAddress(NodeId node, const net::Address& address) {
 
 absl::Status Transport::Listen(Descriptor listening) {
   listening_as_ = options_.addresses.at(options_.self);
-  NP_ASSIGN_OR_RETURN(
-      listener_, net::Listener::Open(
-                     loop_.io(), listening_as_, options_.tls,
-                     [this](std::shared_ptr<net::Socket> socket) { Accepted(std::move(socket)); },
-                     std::move(listening)));
+  const auto accept = [this](std::shared_ptr<net::Socket> socket) { Accepted(std::move(socket)); };
+  auto opened =
+      net::Listener::Open(loop_.io(), listening_as_, options_.tls, accept, std::move(listening));
+  // A live switch that has just ended keeps its port while the kernel frees its rings.
+  const Nanos patience = options_.self.role == protocol::Role::kSwitch ? kPortPatience : 0;
+  for (Nanos waited = 0; !opened.ok() && waited < patience; waited += kSweepPeriod) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kSweepPeriod));
+    opened = net::Listener::Open(loop_.io(), listening_as_, options_.tls, accept, Descriptor());
+  }
+  NP_ASSIGN_OR_RETURN(listener_, std::move(opened));
   return absl::OkStatus();
 }
 

@@ -141,6 +141,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [An independent check of the promises](promise-check.md)
 - [Mixing the newer features with faults](mixed-tests.md)
 - [What the fixes for 0.7.0 cost](cost-of-0.7.0.md)
+- [The last checks of 0.7.0](checks-of-0.7.0.md)
 - [Replaced tests](replaced-tests.md)
 - [Every outside bug script, on the final build](bug-scripts.md)
 - [Verdicts on the leads](leads.md)

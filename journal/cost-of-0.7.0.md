@@ -59,3 +59,40 @@ Commits 1f5320cc and 0e36263d ran in the same way, on three more seeds.
 No compared result was wrong or missing, and no query was refused. The storms named the same attack rows, and the surges' were not recorded. Both scenarios with their checks took 26.1, 27.1 and 27.7 s before, and 25.9, 27.9 and 29.4 s after.
 
 In one run, Kestrel's 500 queries in 50 requests gave 436 whole, 60 coarse and 4 refused. A live switch's sample for transit, and the planners' sync of a file for each burst of alerts, were not timed.
+
+## With 200 switches
+
+Commits 1f5320cc and 7f0fa003 ran in the same way, on three more seeds. So did `kestrel-storm` and `kestrel-surge`, cut to 3 windows and a twentieth of their packets (`packets_per_second = 2e8`). They kept all 200 switches and 500 queries, the surge had `start_window = 1`, and their checks had `--sample 5`.
+
+| scenario, seed | exact | attack rows named | tuples a second | p99 delivery, s | the run, s |
+|---|---|---|---|---|---|
+| small-storm 9110 | 1,196; 1,196 of 1,196 | 28; 28 of 28 | 3,086; 2,904 | 0.36; 0.36 | 5; 4 |
+| small-storm 9111 | 1,196; 1,196 of 1,196 | 25; 25 of 25 | 3,030; 2,937 | 0.36; 0.36 | 5; 5 |
+| small-storm 9112 | 1,196; 1,196 of 1,196 | 15; 15 of 15 | 5,182; 5,171 | 0.52; 0.52 | 5; 5 |
+| small-surge 9110 | 1,184; 1,183 of 1,196 | 17,858; 17,858 of 17,860 | 9,495; 9,538 | 1.84; 1.84 | 6; 6 |
+| small-surge 9111 | 1,157; 1,164 of 1,196 | 13,427; 13,547 of 18,809 | 17,323; 16,999 | 2.72; 2.72 | 8; 9 |
+| small-surge 9112 | 1,155; 1,159 of 1,196 | 17,105; 17,448 of 23,815 | 18,435; 17,730 | 2.68; 2.80 | 8; 8 |
+| cut kestrel-storm 9110 | 1,499; 1,499 of 1,499 | 5; 5 of 5 | 129,807; 128,881 | 0.60; 0.60 | 16; 17 |
+| cut kestrel-storm 9111 | 1,498; 1,498 of 1,499 | 5; 5 of 5 | 241,738; 240,735 | 0.76; 0.68 | 16; 20 |
+| cut kestrel-storm 9112 | 1,499; 1,499 of 1,499 | 2; 2 of 2 | 248,703; 247,804 | 0.76; 0.68 | 20; 19 |
+| cut kestrel-surge 9110 | 1,469; 1,474 of 1,499 | not checked | 991,490; 942,661 | 2.60; 2.60 | 27; 30 |
+| cut kestrel-surge 9111 | 1,462; 1,466 of 1,499 | not checked | 934,005; 886,778 | 2.72; 2.84 | 32; 35 |
+| cut kestrel-surge 9112 | 1,459; 1,451 of 1,499 | not checked | 1,029,470; 1,011,915 | 2.76; 2.76 | 35; 37 |
+
+The large surge's answers were not compared, as all six checks were stopped at their limit of 60 s. Elsewhere, no compared result was wrong or missing: 32 to 51% of the small scenarios' results were compared, and 7 to 10% of the large storm's. No query was refused.
+
+All four scenarios with their checks, the stopped one included, took 134.2, 138.9 and 147.1 s before, and 136.8, 147.8 and 147.6 s after. They used 2,067, 2,210 and 2,378 s of CPU before, and 2,170, 2,430 and 2,419 s after, which is 2 to 10% more. The old commit ran first in each pair.
+
+These runs are unpaced, and say nothing of the full packet rate or of a long surge at this size.
+
+## Fixes after those runs
+
+These were not timed against the earlier code.
+
+- Each short result is compressed once more, which takes CPU time on stream nodes and readers.
+- A switch that has moved needs a plain restart in the upgrade, and is missing from a few windows.
+- A live switch sends 1 to 2 kB more for each long window.
+- After a drain, a real attack is only suspected while `previous` or `earlier` still reads the drained windows.
+- A restarted switch takes a dead link for a new failure, which keeps alerts open for longer.
+- A planner's file of alerts' ends can reach 64 MB. If new webhook URLs outnumber the failing ones that they replace, each gets the store's events again.
+- A search of the history by address shows every customer's alerts if they are grouped by customer.

@@ -165,6 +165,7 @@ The independent model testers `clients`, `services`, `limits` and `use` left the
 |---|---|
 | Results are late, or the cluster sticks, when the store's leader fails under load | Not reproduced. The leader was killed or paused 19 times, each with a stream node's death, in calm traffic on three cores that also ran the unit tests. No result took over 1.3 s, and every member was up within 4.3 s of its return. |
 | Stream nodes that are short of CPU [catch up slowly](bugs/backlog-collapse.md) | In one run, three nodes on one busy core were paused for 30 s, and all 1,200 light queries had made that time up 15 s later. Each step still looks at every open result, so it stays open, without a test. |
+| `Rebase` may change a long `previous` query's tables without `former_tables` | True in a unit test, and [fixed](bugs/overtaken-layout-forgets-tables.md). By reading it degraded a result, and we found no wrong answer. |
 | The past of a version that has left the plan may be swept while it still owes results | True by reading, but only while the store is near its quota, as the sweeper looks only at the latest plan. Not run, and not fixed. |
 
 ## Leads on inputs and tables
@@ -181,8 +182,37 @@ The independent model testers `clients`, `services`, `limits` and `use` left the
 
 Of 120 variants of two tables, as people and spreadsheets save them, none was misread. Of the 22 public captures, 19 gave the same results or refusal as 1f5320cc, and the other three are [still degraded](capture-copies.md).
 
+## Last leads on the API
+
+| lead | verdict |
+|---|---|
+| Two tokens' request ids collide, so that one gets the other's answer | Reproduced; [fixed](bugs/id-shared-by-tokens.md) |
+| `history --key` loses or repeats a group's events across pages | An event could be lost, as its fate hung on the others of its page; [fixed](bugs/history-key-trusts-largest.md). None is repeated, by reading, as the filter only drops lines |
+| A token with two adjacent nets cannot ask about the prefix that they fill | Reproduced; [fixed](bugs/token-adjacent-nets.md) |
+| The API's limits lack those on tokens, names, ids and a body's values | True; the manual now lists them |
+
+## Leads on the outputs and the archive
+
+| lead | verdict |
+|---|---|
+| `NewAlerts::Load` may read an earlier release's file as empty | No bug. No release wrote that file: it came after 1f5320cc. |
+| `Subscription::TakeOlder` may pass a damaged stretch's earlier windows without a gap | Half true in a unit test. `history` names them all, and `watch` ends before it gives a later result of that query. But its error named only the stretch's last window, and now names all: `DamageTest.AllTheWindowsOfAStretchAreNamed`. |
+| `OutputCursor::TakeOver` may post more again than the manual allows | True by reading, and left: a new URL takes what waited for any that was removed in the last hour, and not only in the same edit. Posting less could lose events, so the manual now says so. A tester then found that it could also post [too little](bugs/slow-hook-loses-backlog.md). |
+
 ## Seen once, and not explained
 
 - After an upgrade on a tight budget, five whole queries went from always exact to almost never, while six others recovered. Lack of CPU was not ruled out.
 - In one of four recorded runs with outages and windows of 1 s, healthy switches were named for four windows, and a client of events ended 75 windows behind.
 - Outage seed 1253 of the suspects' property test fails. `make test` runs the first 300.
+
+## Left untraced
+
+Independent model testers saw each of these once, or found it by reading. None is confirmed or ruled out.
+
+- In two upgrades from 1f5320cc under load, a tester's checker reported 13 and 8 missing results, all after the last planner's upgrade. In one it also reported 11 `exact` results of `earlier` queries that lacked rows, which an edit during the upgrade may explain.
+- Alertmanager never notified 12 of 33,703 alerts as firing, in one run with faults.
+- `down` during `node restart` left a port listening.
+- Edits that needed about 45 tuples were refused with "0 are left", even between surges.
+- If two switches are drained in turn, a query on `earlier`'s keys or maximum may give a false certain alert or `cleared`.
+- A packet that a switch sees three times gets no mark, so a very long flow of equal packets may pass two switches unnoticed in a long window.
+- `speed = 1e-300` overflows a cast in a switch's restart.

@@ -254,3 +254,16 @@ A model that wrote none of the changes ran the first three rows' replacements.
 | `discard_and_drain_wait_for_each_other` | The way out is `--without`. | The fix's own test. The flag was judged a right fix. |
 | `long_labels_kill_planners` | Its labels are refused. | A copy with shorter ones passes. It was judged weaker, and [stored labels](bugs/stored-long-labels.md) still show the bug. |
 | `history_prefix_key_hides_doubt` | Its two captures are the same bytes, and are refused. | A copy with one capture's packets in reverse order passes. Another model judged it as strict, and saw it fail on 1f5320cc. |
+
+## Tests that the last fixes changed
+
+An independent model tester (tester33) judged these by reading.
+
+| test | verdict |
+|---|---|
+| `faults/alerts.py` | It has one more check, but is looser in that it trusts `back_from_drain` and `link_down_since` without comparing them with the faults. Its exemptions for links have no test. |
+| `faults/nemesis.py`, `store_test.py` | They are as strict, and only skip drafts in a copy. |
+| `KeyFilterTest`'s two tests of groups | They are stricter on what must match, and looser on what must be left out, as the rule now is. |
+| `VacatedSeatsTest`'s former spare | It is stricter. |
+| `ResultLog.FormatVersionOneIsStable` | It pins the same bytes, but no longer goes through `PackLine`. |
+| `PastTest.UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers` | It checks alerts up to window 8 in place of 12, and also checks an exact row. |

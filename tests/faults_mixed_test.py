@@ -107,6 +107,21 @@ class GapsTest(unittest.TestCase):
         self.assertEqual(list(alerts.find_faults([start], results)), [])
         self.assertIn("where it was seen", " ".join(alerts.find_faults([start, end], results)))
 
+    def test_a_row_is_only_suspected_while_its_past_lacks_a_drained_switch(self):
+        whole = {"version": 1, "labels": {}, "keys": ["net"], "rows": [KEY], "affected": []}
+        results = {1: whole | {"back_from_drain": ["a"]}, 2: whole}
+        start = {"event": "start", "id": "x", "window": 1, "since_window": 1, "key": KEY}
+        start |= {"certainty": "suspected", "values": {}}
+        update = start | {"event": "update", "window": 2, "certainty": "certain"}
+
+        def faults_of(*events):
+            return " ".join(alerts.find_faults(list(events), results))
+
+        self.assertEqual(faults_of(start, update), "")
+        self.assertIn("rows of 1", faults_of())
+        self.assertIn("rows of 2", faults_of(start))
+        self.assertIn("past lacks a switch", faults_of(start | {"certainty": "certain"}))
+
 
 class ChangesTest(unittest.TestCase):
     """One query is added, from window 6 on."""

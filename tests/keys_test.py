@@ -204,6 +204,35 @@ class KeysTest(DeploymentTestCase):
         self.await_counts(BOTH)
         self.assertNotIn("moved away", self.call("status").stderr)
 
+    def test_a_switch_that_joined_and_moved_since_a_backup_is_not_counted_at_its_old_host(self):
+        def start_c(label, address, capture):
+            entry = f'name = "c"\naddress = "{address}"\ncapture = "../{capture}"\n'
+            file = self.tap(label, "c", lambda text: f"{text}\n[[cluster.nodes.switch]]\n{entry}")
+            self.start(label, "switch", "c", file)
+
+        def move():
+            self.call("node", "add", "switch", "c", SPARE_ADDRESS).check_returncode()
+            self.await_counts(BOTH | {"c": 2})
+
+        backup = self.folder / "backup"
+        self.call("backup", backup).check_returncode()
+        needlepoint("certs", "--out", self.keys, "--switch", "c").check_returncode()
+        (self.folder / "old.pcap").write_bytes(pcap(WINDOWS))
+        start_c("old", "127.0.0.1:7497", "old.pcap")
+        self.await_counts(BOTH | {"c": 1})
+        self.stop("old")
+        start_c("new", SPARE_ADDRESS, "spare.pcap")
+        move()
+        self.stop("new")
+        self.stop_store_and_restore(backup)
+        for label in "planner", "stream", "old", "etcd":
+            self.restart(label)
+        eventually(lambda: self.log("planner").count("node c joins") == 2)
+        self.assertNotIn(BOTH | {"c": 1}, self.counts(8))
+        self.assertIn("Switch c moved away", self.call("status").stderr)
+        self.restart("new")
+        move()
+
     def test_a_move_outlasts_a_restore_though_the_old_process_still_runs(self):
         backup = self.folder / "backup"
         self.call("backup", backup).check_returncode()

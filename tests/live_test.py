@@ -27,6 +27,18 @@ def send(link, count, length):
             sender.send(frame)
 
 
+def send_numbered(link, hops_left, seconds=0):
+    """The same 100 packets each time, spread over so long."""
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+        sender.bind((link, 0))
+        began = time.monotonic()
+        for number in range(100):
+            frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
+            frame[19], frame[22] = 2 + number, hops_left
+            time.sleep(max(0, began + seconds * number / 100 - time.monotonic()))
+            sender.send(frame)
+
+
 def sleep_into_next_window():
     window = int(time.time() // WINDOW_SECONDS) + 1
     time.sleep(window * WINDOW_SECONDS + 0.1 - time.time())
@@ -99,6 +111,13 @@ class LiveTest(ClusterTestCase):
         self.succeed("restore", self.folder / "split")
         self.assertEqual(layout(), {"local": ["near0"], "b": ["near1"]})
 
+    def test_down_returns_only_once_the_switch_has_given_up_its_port(self):
+        self.succeed("up", "--interface", "near0,near1")
+        nodes = tomllib.loads((self.dir / "cluster.toml").read_text())["cluster"]["nodes"]
+        host, port = nodes["switch"][0]["address"].split(":")
+        self.succeed("down")
+        socket.create_server((host, int(port))).close()
+
     def test_two_switches_never_read_the_same_frames(self):
         batch = "link add joint type bridge\nlink set near0 master joint\nlink set joint up"
         subprocess.run(["ip", "-batch", "-"], input=batch, text=True, check=True)
@@ -159,6 +178,31 @@ class LiveTest(ClusterTestCase):
         self.succeed("node", "restart", "next")
         result = pass_both()
         self.assertEqual((result["status"], result["rows"]), ("exact", [{"n": 100}]))
+
+    def start_two_switches(self, query):
+        self.succeed("up", "--interface", "near0", "--queries", self.write("q.npq", query))
+        added = self.succeed("node", "add", "switch", "next", "--interface", "near1", "--json")
+        self.succeed("watch", "--from", json.loads(added)["from"], "--count", 1)
+
+    def assert_counts_once(self, window):
+        result = json.loads(self.succeed("watch", "--json", "--from", window, "--count", 1))
+        self.assertEqual((result["status"], result["rows"]), ("degraded", [{"n": 100}]))
+        self.assertEqual(result["affected"][0]["switches"], ["next"])
+
+    def test_transit_through_a_queue_counts_once(self):
+        self.start_two_switches("query q { packets | reduce n = count() }")
+        window = sleep_into_next_window()
+        send_numbered("far0", hops_left=64)
+        send_numbered("far1", hops_left=63, seconds=0.1)
+        self.assert_counts_once(window)
+
+    def test_transit_early_in_a_long_window_counts_once(self):
+        self.start_two_switches("query q every 9s { packets | reduce n = count() }")
+        while (window := sleep_into_next_window()) % 3 == 2:
+            pass
+        send_numbered("far0", hops_left=64)
+        send_numbered("far1", hops_left=63)
+        self.assert_counts_once(window)
 
     def test_starts_nothing_for_bad_interfaces(self):
         config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")

@@ -13,6 +13,7 @@ import threading
 from pathlib import Path
 
 from clocks_test import HOURS, ClocksTestCase, window_now
+from known_bug import known_bug
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
 from tutorial import ROOT
 from webhook_test import Pager
@@ -137,9 +138,9 @@ class PostgresTestCase(OutputTestCase):
         lines = subprocess.run(command, capture_output=True, text=True, check=False).stdout
         return [list(json.loads(line).values()) for line in lines.splitlines()]
 
-    def plant_stretch(self, first, last):
+    def plant_stretch(self, first, last, query="leap"):
         """As a clock that leapt from the one window to the other leaves it."""
-        row = f"'leap', {last}, to_timestamp({3 * last}), {last - first + 1}"
+        row = f"'{query}', {last}, to_timestamp({3 * last}), {last - first + 1}"
         sql = f"INSERT INTO needlepoint_results VALUES ({row}, 1, '{{}}', false, 0, '[]', 1)"
         command = [self.programs / "psql", self.url, "-Xc", sql]
         eventually(
@@ -299,6 +300,59 @@ class PostgresTest(PostgresTestCase):
         ((kept_from, kept_to),) = self.planted_stretch()
         self.assertEqual(kept_from, first)
         self.assertLessEqual(kept_to, eventually(lambda: self.status()["window"]) + 5)
+
+    def restore_while_deletions_do(self, statement):
+        """Returns the stretch that was planted before the restore."""
+        self.up(self.settings)
+        first = eventually(lambda: self.status()["window"])
+        self.succeed("backup", self.folder / "backup")
+        self.plant_stretch(first, first + 10_000)
+        self.alter(f"""CREATE SEQUENCE tries;
+            CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN PERFORM nextval('tries'); {statement}; RETURN NULL; END $$;
+            CREATE TRIGGER fail BEFORE DELETE ON needlepoint_results EXECUTE FUNCTION fail()""")
+        self.succeed("restore", self.folder / "backup")
+        eventually(lambda: self.select("SELECT FROM tries WHERE is_called"))
+        return [[first, first + 10_000]]
+
+    def test_the_future_is_cleared_though_the_first_try_loses_its_connection(self):
+        planted = self.restore_while_deletions_do(
+            "PERFORM pg_terminate_backend(pg_backend_pid()) WHERE currval('tries') = 1"
+        )
+        eventually(lambda: self.planted_stretch() != planted)
+
+    def test_a_role_that_may_not_delete_gets_results_after_a_restore(self):
+        self.restore_while_deletions_do("RAISE insufficient_privilege")
+        now = eventually(lambda: self.status()["window"])
+        eventually(
+            lambda: self.select(f"SELECT FROM needlepoint_values WHERE window_number > {now}")
+        )
+
+    def outage_after_restore(self, leap):
+        """Whether a window of the outage gets its result, though a leap had left a row for it."""
+        self.alter("CREATE ROLE writer LOGIN SUPERUSER")
+        self.up(self.settings.replace("noc", "writer"))
+        eventually(lambda: self.select("SELECT FROM needlepoint_values"))
+        self.succeed("backup", self.folder / "backup")
+        self.alter("ALTER ROLE writer NOLOGIN")
+        self.succeed("restore", self.folder / "backup")
+        self.succeed("watch", "--count=1")
+        missed = eventually(lambda: self.status()["window"]) + 1
+        self.plant_stretch(missed, missed + leap, "busy")
+        eventually(lambda: (self.status()["window"] or 0) > missed + 5)
+        self.alter("ALTER ROLE writer LOGIN")
+        real = "SELECT FROM needlepoint_results WHERE revision > 1 AND"
+        eventually(lambda: self.select(f"{real} window_number > {missed + 5}"))
+        covers = f"{missed} BETWEEN window_number - windows + 1 AND window_number"
+        return bool(self.select(f"{real} {covers}"))
+
+    def test_an_outage_just_after_a_restore_leaves_no_row_of_the_wrong_time(self):
+        self.assertTrue(self.outage_after_restore(leap=10_000))
+
+    def test_known_bug_nor_does_one_that_lasts_until_that_time(self):
+        has_result = self.outage_after_restore(leap=2)
+        with known_bug():
+            self.assertTrue(has_result)
 
 
 class DiscardTest(PostgresTestCase, ClocksTestCase):

@@ -43,9 +43,8 @@ class BadDiskTest(ClusterTestCase):
     def back_up(self, member):
         pid = self.processes("etcd")[member]["pid"]
         os.kill(pid, signal.SIGSTOP)
-        shutil.copytree(
-            self.data(member), self.folder / "backup", ignore=shutil.ignore_patterns("*.tmp")
-        )
+        drafts = shutil.ignore_patterns("*.tmp", "*.part")  # The guard goes on renaming its own.
+        shutil.copytree(self.data(member), self.folder / "backup", ignore=drafts)
         os.kill(pid, signal.SIGCONT)
 
     def restore(self, member):

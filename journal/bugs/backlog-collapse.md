@@ -19,8 +19,8 @@ At first the limit on late runs let a query begin a later window out of turn, wi
 
 **Left.** Each step still looks at every open result, and one commit goes out for each step. On a third of a core each, the nodes catch up only slowly after longer faults.
 32 s after an outage of 60 s, a sixth of the queries had results; that was before the last rule covered nodes that are slow to answer.
-47 s after all three nodes were paused for 30 s, 730 of 1,200 had caught up. Virtual time has no cost of CPU, so no test shows this, nor the pause between steps.
+47 s after all three nodes were paused for 30 s, 730 of 1,200 had caught up. On virtual time the node's own thread costs no CPU, so no test shows this, nor the pause between steps.
 
 **Cost.** While a node has a backlog, it takes over from a dead node 1.5 s later, and not at all from one that answers. A step may come 40 ms later on a busy node.
 
-**Tests.** `BacklogTest`.
+**Tests.** `BacklogTest`. `CatchingUp.KnownBugSoIsOneWithLittle` shows a slow catch-up where the worker threads lack CPU, which virtual time can model. That node keeps up in calm, but its results are late for about 20 s after a pause of 30 s.

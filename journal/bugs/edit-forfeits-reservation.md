@@ -9,3 +9,7 @@
 **Fix.** It inherits the whole reservation if training underrated its predecessor. Each tap that counts the same also inherits the measured load and the room that it kept.
 
 **Test.** `ReservationsTest.EditsKeepTheReservationAndTheCellsThatWereLearned`.
+
+## Left open
+
+The script showed the bug again in one run on 57369e13, on a machine with seven times more work than cores: the reservation fell from 1,769 to 32. The next run, with more CPU, passed. The cause was not traced, and no test shows it.

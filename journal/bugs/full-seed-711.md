@@ -60,3 +60,5 @@ The test above passes, and is no longer expected to fail. The long fault test wa
 
 Many light newcomers that are past their reservations still go before a dear running result that is past its own: `FloodedNewcomers.KnownBugADearResultStaysExactBesideABurstOfLightOnes`.
 We did not rank them by age. Where queries were added one at a time, an old flooded query would then starve every light one that an attack has just hit.
+
+We also tried ranking a light result with the steady ones only once it is steady itself. The test still failed, and so did `Schedule.NoNumberOfRowsOutbidsALightResult`.

@@ -25,6 +25,8 @@ A replay and a cluster at level 1 keep the single queue, as an earlier planner w
 
 **Still open.** I ran the tester's script with alerts on for its 32 large queries, on three busy cores. Before the fix, the older query's events were 28 s late at once. After it, they took under 0.6 s for 15 windows in one run and 11 in another, and then fell behind, by 36 s after 90 s. I did not trace that. My guess is that a reader drops out of a feed's 32 MiB, and then scans the store, where the alerter unpacks each large result only to pass it.
 
+One cause is shown: the feed unpacks results in their order, so a small one waits for the large ones before it (`AlertBacklogTest.KnownBugUnpackingALargeResultDelaysNoOtherQuerysAlerts`). A fix would have the feed hand on large results still packed, which changes all of its readers. It was not tried.
+
 **Cost.** `status` and the metrics show a large result a moment later. If 256 MB of them wait, the oldest are left out of those figures. Alerts leave out none.
 
 **Test.** `AlerterTest.ALargeResultIsReadOffTheEventLoop`, `BoardFeederTest.ALargeResultHoldsUpNeitherTheLoopNorSmallOnes`.

@@ -1,4 +1,4 @@
-# Two webhooks that are mended at once can get an end before its start (open)
+# Two webhooks that are mended at once can get an end before its start
 
 **Found by** an independent model tester of the fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading, our fix for two mended webhooks joins the earliest position with the refused events of both, and those go first.
 
-**Fix.** None was tried yet.
+**Fix.** A refused event records its place in the log. A successor drops those that the log will bring again, and sorts the rest.
 
-**Test.** None yet.
+**Test.** `UrlEditsTest`, with 100 seeds. It fails without the fix. The case was not run on real processes.

@@ -1,4 +1,4 @@
-# A webhook that moves to the host of another that is replaced too loses its backlog (open)
+# A webhook that moves to the host of another that is replaced too loses its backlog
 
 **Found by** an independent model tester of the fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading, `TakeOver` looks at other hosts only if no predecessor has its own.
 
-**Fix.** None was tried yet.
+**Fix.** A new output starts before all failing ones that were removed, at any host. It passes over one only if another went on from its latest write. Going by its position instead failed one seed.
 
-**Test.** None yet.
+**Test.** `UrlEditsTest`, with 100 seeds. It fails without the fix. The case was not run on real processes.

@@ -10,4 +10,13 @@
 
 **Test.** `PastTest.ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText`. It failed when we undid the fix.
 
-**Still open.** A `left lookup` gives an unmatched row 0 in a column of numbers, and nothing in one of text, where `reduce` drops it. So after a change from text to numbers, the key 0 has no past: `KnownBugUnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers`. Putting the whole past in doubt would make every other key a suspect, and doubt about one key was not tried.
+**A second case.** A `left lookup` gives an unmatched row 0 in a column of numbers, and nothing in one of text, where `reduce` drops it. So after a change from text to numbers, the key 0 had no past, and raised a certain alert.
+
+Those rows were never kept, so nothing can convert them. The plan now records up to which window the column was text. While `earlier` reaches that far, it allows for any rows with 0 there, and other keys stay exact. Putting the whole past in doubt would have made every key a suspect. The key 0 can still be suspected, as after any hole in the past.
+
+`PastTest.UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers` failed before this. After the reverse change the key 0 has no more rows, like a customer who was deleted from the table.
+
+## A past without that column
+
+An independent model tester (tester32) found, in one run, that nothing is put in doubt if `earlier` does not keep the retyped column. A query that compared the busiest customer with the past's busiest raised a certain alert in the edit's window, for 26,036 against 2,682.
+By reading, `NoteFormerText` looks only at the columns of the `earlier` step. This is open, and has no test.

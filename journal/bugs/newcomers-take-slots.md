@@ -61,3 +61,32 @@ Leaving the older queries every slot was not tried, as a first plan leaves no ot
 **Cost.** Late queries get about a fifth fewer tuples in calm traffic. Kestrel's 500 in 50 requests give 436 whole, 60 coarse and 4 refused, where they gave 426, 73 and 1. The 66 changes of both storms are still whole.
 
 **Tests.** `Newcomers.TheyLeaveACountWithRowsAThirdOfItsSlotsAndTheHostRows`, `ScheduledNode.LateResultsLeaveMostOfTheShareFreeAtEachClose` and `Newcomers.KnownBugTheyLeaveACountWithRowsAllItsSlots`.
+
+## The third attempt
+
+**One cause is fixed.** When a surge's growth left too few units for all the guaranteed tables, those with most readers got slots first. `heavy_hitters_bytes_9` then got none, and was degraded four times in seed 2.
+The table that has most slots now loses them last (`Newcomers.TheTableWithMostSlotsIsTheLastToLoseThem`). In 12 simulated runs beside newcomers since, ten of them with the trials below, no check of exactness failed.
+Smaller tables now lose their slots sooner. One real run had `carpet_bombing_8` throttled in eight windows, against four before. The simulated runs showed no such loss.
+
+**The check of rows still fails.** These are the rows named in `twins_bench`, in seeds 1 and 2. Every line but the first has that fix.
+
+| | `many_source_ddos_7` | `many_source_ddos_39` | `suddenly_popular_19` | pairs that pass |
+|---|---|---|---|---|
+| alone, before the fix | 687, 1,014 | 407, 206 | 24, 24 | |
+| alone | 695, 1,005 | 412, 204 | 24, 24 | |
+| alone, with 5% less budget | 519, 766 | 312, 168 | 24, 18 | 2 of 2 |
+| beside newcomers | 392, 471 | 211, 229 | 4, 10 | 0 of 2 |
+| and late runs stay on their owners, and leave all of the last second | 385, 571 | 284, 97 | 12, 14 | 1 of 2 |
+
+In the surge, both twins take in about 93,000 tuples a window. Late newcomers get next to none, and the 17 whole ones take their reserved 4,600.
+That 5% comes out of the two flooded distinct counts that are served last, which must list their keys before they name any. So it costs them a quarter of their rows, as the smaller budget shows.
+That explains about half of the loss. The rest was not traced. One guess is that light newcomers also enlarge the room that is kept for the next window.
+
+**What did not help.** None of these was kept.
+
+- Late runs that leave all of the last second before a close failed in three seeds of three. If they also stay on their owners, two of three failed. The third seed was compared with the first one's twin.
+- Newcomers that must leave every table half of its slots, or all of them, still failed in one seed of two. Only 50 to 65 were then admitted, against 81 to 83.
+
+The test is noisy, but it is not wrong, so it is unchanged. On real processes it failed before the fix, with 88 of 201 rows of `many_source_ddos_39`, and after it, with 189 of 624 of `many_source_ddos_7`.
+Those runs had five shared cores, and left out the reference's check.
+A second run after the fix, at a load of 50 on 32 cores, failed four checks, and 212 fewer of its results were exact.

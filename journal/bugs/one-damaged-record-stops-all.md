@@ -8,8 +8,10 @@
 
 **Fix.** The alerter, the archiver and the outputs skip the record, and `status` names it. The janitor makes a damaged cursor again from the results. Skipping would not have done there, as no commit of that query could pass. A damaged mark, or the alerter's own cursor, is named but not mended.
 
-**Cost.** The archive lacks a skipped record, and `history` does not say so.
+**Then.** Once a skipped result had left the store, `history` had a gap there and did not name it. Losses are recorded by window, for all queries, so leaving the window out of the archive would have lost the other queries' results too.
 
-**Tests.** `DamageTest`.
+A segment now lists an empty block for each skipped record, under a name that gives its windows and its query. That needs no new format, as earlier releases find no record in it. `history` names those windows as lost, and `watch` ends there with an error, as it does while the record is in the store.
 
-**Open.** Once the skipped result has left the store, `history` has a gap there and does not name it (`DamageTest.KnownBugTheHistoryNamesAResultThatWasSkipped`). Losses are recorded by window, for all queries, so leaving the window out of the archive would lose the other queries' results too. A mark for one result needs a new format of segment, which was not built.
+**Cost.** The archive lacks a skipped record.
+
+**Tests.** `DamageTest`. `TheHistoryNamesAResultThatWasSkipped` was expected to fail before.

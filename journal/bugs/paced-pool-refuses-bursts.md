@@ -25,3 +25,5 @@ An overdraft at half the rank let a count of little worth take a better one's sp
 **What is left.** The burst, and a flood that begins before the count has shown itself steady, as at 0.1 s.
 
 **Tests.** `SpillPool.AWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills`, `KnownBugNorDoesOneThatBeginsEarlyInTheWindow` and `KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld`.
+
+**A deeper bucket** of an eighth of the pool was tried too. It held this burst, but only moves the limit, and did nothing for the early flood. A flood could then use under nine tenths of the pool, which `AFloodCanUseMostOfThePoolAndStillLeavesAQuietCountItsSpills` forbids.

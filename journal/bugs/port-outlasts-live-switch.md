@@ -4,8 +4,9 @@
 
 **How it showed.** `test_a_restore_gives_each_interface_back_to_its_switch` failed with "Address already in use".
 
-**Cause.** Not proved. The ending process seems to give up its lock before its listener, with the slow closing of its packet rings in between.
+**Cause.** `down` and `restore` waited only for the nodes' locks. The kernel drops a killed process's locks first, and frees its sockets afterwards, among them the slow packet rings. A `bind` just after `down` shows that the port is still taken.
 
-**Fix.** A switch tries its port for a second before it gives up.
+**Fix.** They wait until each process that they killed has ended.
+The first fix, in which a switch tries its port for a second, stays for an `up` just after a `kill`, as no lock then names the process.
 
-**Test.** None that fails at will.
+**Test.** `test_down_returns_only_once_the_switch_has_given_up_its_port`, which failed before.

@@ -12,4 +12,6 @@
 ## Left open
 
 Without training, only queries that join others are [put on trial](../../docs/internals/planner.md#the-budget). A first request's queries all stay whole, and are throttled if they want too much.
-No fix was tried. The test is `ReservationsTest.KnownBugUnpricedFirstQueriesStayWholeOnlyAsFarAsTheirUsageFits`.
+Putting them on trial too cured the test, and passed the planner's tests and 100 seeds of the simulator. It was not kept, for two reasons that come from reading the code.
+A trial cannot tell a flood from ordinary usage, so a cluster or a replay that begins in an attack would make late the very queries that name its victims. And a first plan is made before its level is known, so older nodes might get a trial that they cannot read.
+The test is `ReservationsTest.KnownBugUnpricedFirstQueriesStayWholeOnlyAsFarAsTheirUsageFits`.

@@ -16,3 +16,9 @@ Ordering alone, and holding room only while the reserved run waited, both still 
 **Tests.** `BesideUnreservedResults`, whose 12 cases all failed before. `WhenAZoneIsLost` kills one node of three in a flood, and 4 of its 28 cases failed before.
 That is the symptom of [the fault test's throttled bystander](zone-test-margins.md), but we did not show that the cause is the same.
 The simulator now checks every seed for results that are throttled within their reservations. It found none in 600 seeds before the fix, so it only guards.
+
+## Left open
+
+A sweep of 216 cases varied the moment of the loss, the bystander's size, the number of nodes and the other reservations. In one, a bystander of 700 tuples was throttled in the window after the loss.
+Reservations there took 85% of what the remaining nodes can serve. The cause was not traced. The test is `ReservedResults.KnownBugALightOneIsExactWhenAFullClusterLosesAZone`.
+As it rests on one moment, a change of timing may make it pass without a fix.

@@ -1,4 +1,4 @@
-# A webhook whose URL is changed and changed back loses its refused events (open)
+# A webhook whose URL is changed and changed back loses its refused events
 
 **Found by** an independent model tester of the fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading, the takeover deletes the old URL's notes but leaves its position, so its return is no takeover.
 
-**Fix.** None was tried yet.
+**Fix.** A replaced output keeps its notes with its position.
 
-**Test.** None yet.
+**Test.** `OutputCursorTest.AUrlThatIsPutBackKeepsItsRefusedEvents`.

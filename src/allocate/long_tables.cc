@@ -196,6 +196,13 @@ bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level) {
          (level >= kFormerTablesLevel || bounds::Lookback(query.split) == 0);
 }
 
+void FollowTables(AllocatedQuery running, Window from, AllocatedQuery& query) {
+  if (wire::Encode(running.long_tables) != wire::Encode(query.long_tables))
+    RetireTables(from, running);
+  ForgetUnreadTables(from, running);
+  query.former_tables = std::move(running.former_tables);
+}
+
 bool RecallLoans(const std::map<size_t, AllocatedQuery>& grown, const Training& training,
                  const Network& network, Allocation& plan) {
   if (grown.empty()) return false;

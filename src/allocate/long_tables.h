@@ -42,6 +42,10 @@ bool MatchInPlace(const AllocatedQuery& form, AllocatedQuery& running);
 // Whether a plan from that window on, and at that protocol level, can give the query other tables.
 bool CanChangeTables(const AllocatedQuery& query, Window from, uint32_t level);
 
+// For a query that comes from another plan than the one before `from`, in which it is `running`.
+// `previous` must read the tables that have in fact counted.
+void FollowTables(AllocatedQuery running, Window from, AllocatedQuery& query);
+
 // A long table gives back what it was lent only when it is laid out anew. This has that done to as
 // few younger queries as it takes for the oldest of `grown` to be lent the same share of its new
 // wants. Those are by their places in the plan. Returns whether there were any.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "allocate/slot_room.h"
 #include "allocate/test_cluster.h"
 #include "base/known_bug.h"
 #include "program/limits.h"
@@ -177,6 +178,29 @@ TEST(Newcomers, TheyLeaveACountWithRowsAThirdOfItsSlotsAndTheHostRows) {
 TEST(Newcomers, KnownBugTheyLeaveACountWithRowsAllItsSlots) {
   const Leavings left = LeftToACountWithRows(1);
   KNOWN_BUG(EXPECT_EQ(left.slots, 1));
+}
+
+// A surge's growth can leave the switches that full, once newcomers have taken the rest.
+TEST(Newcomers, TheTableWithMostSlotsIsTheLastToLoseThem) {
+  const auto storm = Storm();
+  const TestCluster cluster(storm->config(), storm->traffic(), storm->SampleTraining(100'000),
+                            Must(query::Compile({storm->Queries()})));
+  const Allocation& plan = cluster.latest_plan();
+  const Network network{storm->config(), storm->traffic().topology};
+  const Training training(storm->SampleTraining(100'000), network.config.window_length);
+  const auto holds_one = [](const program::Program& program) {
+    const auto has_slots = [](const program::Table& table) { return table.shared_slots > 0; };
+    return std::ranges::count_if(program.tables, has_slots) > 1 ? OverLimit("no unit is left")
+                                                                : absl::OkStatus();
+  };
+  const auto table_with_most = [](const program::Program& program) {
+    return std::ranges::max_element(program.tables, {}, &program::Table::shared_slots) -
+           program.tables.begin();
+  };
+  ASSERT_FALSE(holds_one(plan.program).ok());
+  EXPECT_EQ(table_with_most(LendSlots(Share(plan.queries, training, network), plan, network,
+                                      holds_one, WithoutSlots(plan.program))),
+            table_with_most(plan.program));
 }
 
 int64_t TapsThatLoseCellsToGreedyQueries(TestCluster& cluster) {

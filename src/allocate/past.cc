@@ -95,6 +95,38 @@ bool KeepsScaledRows(const AllocatedQuery& query) {
   return false;
 }
 
+bool GivesZeroIfUnmatched(const query::Item& item) {
+  return item.expr.op == query::Op::kLookup && item.expr.literals.back() == Value(int64_t{0});
+}
+
+std::set<std::string> KeptColumnsOfType(Type type, const AllocatedQuery& query) {
+  std::set<std::string> names;
+  for (const query::Step& step : query.split.steps) {
+    for (const query::Column& column : step.columns) {
+      if (step.kind == query::StepKind::kEarlier && column.type == type) names.insert(column.name);
+    }
+  }
+  return names;
+}
+
+// An unmatched row had nothing in a column of text, and has 0 in one of numbers.
+void NoteFormerText(const AllocatedQuery& old, const AllocatedQuery& next, Window last,
+                    plan::Past& past) {
+  std::set<std::string> columns;
+  std::ranges::set_intersection(KeptColumnsOfType(Type::kText, old),
+                                KeptColumnsOfType(Type::kNumber, next),
+                                std::inserter(columns, columns.end()));
+  if (columns.empty()) return;
+  const auto compiled = query::CompileStored({next.name, next.text});
+  const auto gives_zero = [](const query::Step& step) {
+    return std::ranges::any_of(step.items, GivesZeroIfUnmatched);
+  };
+  if (compiled.ok() && std::ranges::none_of(compiled->at(0).steps, gives_zero)) return;
+  if (past.former_text)
+    columns.insert(past.former_text->columns.begin(), past.former_text->columns.end());
+  past.former_text = {last, {columns.begin(), columns.end()}};
+}
+
 bool ChangesHands(const AllocatedQuery& old, const Change& change) {
   std::vector<std::pair<std::string, std::string>> edited;
   std::ranges::set_symmetric_difference(old.labels, change.query->labels,
@@ -127,6 +159,7 @@ std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQue
     return plan::Past{old->version + 1, past.first_window};
   if (past.columns.empty()) past.columns = fetch::KeptColumns(old->split);
   if (past.columns == fetch::KeptColumns(next.split)) past.columns.clear();
+  NoteFormerText(*old, next, before, past);
   return past;
 }
 

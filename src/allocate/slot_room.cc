@@ -98,8 +98,8 @@ std::vector<SlotWish> WishesOf(const std::vector<SharedTable>& shared, const Net
   return wishes;
 }
 
-// By each table's oldest readers, and then by how many those are. So no later query can change the
-// order.
+// By each table's oldest readers, then by the slots that it keeps, and then by how many those
+// readers are. So no later query can change the order.
 void SortBySeniority(const std::vector<SharedTable>& shared,
                      const std::vector<AllocatedQuery>& queries, std::vector<SlotWish>& wishes) {
   absl::flat_hash_map<const Tap*, Seniority> ranks;
@@ -112,7 +112,10 @@ void SortBySeniority(const std::vector<SharedTable>& shared,
     for (const Tap* tap : table.taps) ++readers[ranks[tap]];
     places.emplace_back(readers.begin()->first, -readers.begin()->second);
   }
-  std::ranges::stable_sort(wishes, {}, [&](const SlotWish& wish) { return places[wish.table]; });
+  std::ranges::stable_sort(wishes, {}, [&](const SlotWish& wish) {
+    const auto& [rank, fewer_readers] = places[wish.table];
+    return std::tuple(rank, -wish.kept * wish.shared, fewer_readers);
+  });
 }
 
 // Each table gets `scale` of its wish, or what it keeps up to `kept_scale`, whichever is more.

@@ -11,6 +11,7 @@
 #include "base/time_format.h"
 #include "delivery/look_up.h"
 #include "delivery/typed_key.h"
+#include "packet/prefix.h"
 
 namespace needlepoint::api {
 namespace {
@@ -75,24 +76,50 @@ bool LooksLikeUnixTime(int64_t number) {
   return is_seconds(number) || is_seconds(number / 1'000);
 }
 
-bool IsKeyOfRunning(const control::SharedSnapshot& latest, const std::string& query,
-                    const std::string& key) {
-  const auto* running = latest ? control::FindQuery(*latest->plan, query) : nullptr;
-  if (running == nullptr) return false;
+// The key that a request asks for, and what may show that it fits some result of the query.
+struct AskedKey {
+  // Each page is narrowed alone, so another version's results may be on an earlier or a later one.
+  bool MayFitOutside(const HistoryPage& page) const {
+    if (fits_running) return true;
+    if (page.lines.empty() || !delivery::CheckKeyOfAnyQuery(text).ok()) return false;
+    const auto version_of = [](const std::string& line) {
+      const Json result = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+      return result.contains("version") ? result["version"] : Json();
+    };
+    if (follows_a_page && (text.find('=') != text.npos || version_of(page.lines.front()) != 1))
+      return true;
+    // No page has checked any other key yet, and it is more likely to be mistyped.
+    return page.next && ParsePrefix(text) && version_of(page.lines.back()) != running_version;
+  }
+
+  std::string text;
+  bool follows_a_page = false;
+  bool fits_running = false;
+  int64_t running_version = 0;
+};
+
+AskedKey KeyAskedOf(const control::SharedSnapshot& latest, const Call& call) {
+  AskedKey key{call.Parameter("key"), call.parameters.contains("after")};
+  const auto* running =
+      latest ? control::FindQuery(*latest->plan, call.Parameter("query")) : nullptr;
+  if (running == nullptr) return key;
   std::vector<query::Column> columns = running->split.steps.back().columns;
   std::erase_if(columns, [](const query::Column& column) { return column.is_value; });
-  return !columns.empty() && delivery::ReadingsOfKey(columns, key).ok();
+  key.fits_running = !columns.empty() && delivery::ReadingsOfKey(columns, key.text).ok();
+  key.running_version = running->version;
+  return key;
 }
 
 Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
-                const std::optional<std::string>& key, bool key_fits, Nanos window_length,
+                const std::optional<AskedKey>& key, Nanos window_length,
                 const control::Caller& caller) {
   if (begun_by) KeepBegunBy(*begun_by, events, window_length, page);
   std::erase_if(page.lines, [&](const std::string& line) { return !SeesLine(caller, line); });
+  const bool key_fits = key && !events && key->MayFitOutside(page);
   absl::StatusOr<std::vector<std::string>> lines = std::move(page.lines);
   if (key) {
-    lines = events ? archive::EventsForKey(*std::move(lines), *key)
-                   : archive::ResultsForKey(*std::move(lines), *key, key_fits);
+    lines = events ? archive::EventsForKey(*std::move(lines), key->text)
+                   : archive::ResultsForKey(*std::move(lines), key->text, key_fits);
   }
   if (!lines.ok()) return Reply::Error(lines.status());
   const auto instant = [&](Window window) { return Json(FormatInstant(window * window_length)); };
@@ -134,26 +161,21 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
   if (!events && queries.size() != 1) return respond(Reply::Error(BadInput("name one `query`")));
   const absl::StatusOr<HistoryRange> range = RangeOf(context, call);
   if (!range.ok()) return respond(Reply::Error(range.status()));
-  std::optional<std::string> key;
+  std::optional<AskedKey> key;
   if (call.parameters.contains("key")) {
-    key = call.Parameter("key");
+    const std::string text = call.Parameter("key");
     const absl::Status valid =
-        events ? delivery::CheckKeyOfAnyQuery(*key) : delivery::CheckSizeOfKey(*key);
+        events ? delivery::CheckKeyOfAnyQuery(text) : delivery::CheckSizeOfKey(text);
     if (!valid.ok()) return respond(Reply::Error(valid));
+    key = KeyAskedOf(node.latest().Cached(), call);
   }
-  // A key that names its columns may have fitted the results of an earlier page.
-  const bool was_tried = key && call.parameters.contains("after") && key->find('=') != key->npos &&
-                         delivery::CheckKeyOfAnyQuery(*key).ok();
-  const bool key_fits =
-      key && !events &&
-      (was_tried || IsKeyOfRunning(node.latest().Cached(), *queries.begin(), *key));
   archive::ReadHistory(context, node.archive(), {feed, queries, range->cursor},
                        [=, &context](absl::StatusOr<HistoryPage> page) {
                          if (!page.ok()) return respond(Reply::Error(page.status()));
                          context.ComputeApart(
                              archive::kReadingLane,
                              std::bind_front(PageReply, *std::move(page), range->begun_by, events,
-                                             key, key_fits, context.WindowLength(), call.caller),
+                                             key, context.WindowLength(), call.caller),
                              respond);
                        });
 }

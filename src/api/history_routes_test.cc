@@ -102,6 +102,32 @@ TEST_F(PastRoutesTest, APageHoldsFewLargeResults) {
   EXPECT_EQ(Get("history/results", {{"query", "q"}, {"after", first["next"]}})["items"].size(), 2);
 }
 
+TEST_F(PastRoutesTest, AKeyOutlastsPagesOfOtherColumns) {
+  for (Window window = kFirst + 1; window <= kFirst + 6; ++window) {
+    query::Result result = control::TestResult("ports", window, {{"192.0.2.7", window}});
+    result.version = (window - kFirst + 1) / 2;
+    if (result.version != 2) {
+      result.columns[0] = {"tcp.dstport", Type::kNumber};
+      result.rows[0][0] = int64_t{80};
+    }
+    result.columns.push_back({"note", Type::kText});
+    result.rows[0].emplace_back(std::string(600'000, 'x'));
+    result.labels["alerts"] = "off";
+    Commit(result);
+  }
+  const auto count = [this](const std::string& key) {
+    size_t results = 0;
+    for (std::pair<std::string, std::string> from = {"from", "1h"};;) {
+      const Json page = Get("history/results", {{"query", "ports"}, {"key", key}, from});
+      results += page.value("items", Json()).size();
+      if (!page.value("next", Json()).is_string()) return results;
+      from = {"after", page["next"]};
+    }
+  };
+  for (const char* key : {"192.0.2.7", "80,x", "tcp.dstport=80"}) EXPECT_EQ(count(key), 6) << key;
+  EXPECT_EQ(count("ip.src=192.0.2.7"), 0);
+}
+
 TEST_F(PastRoutesTest, APrefixKeepsTheDoubtOfAllItsKeys) {
   Commit(control::TestResult("q", kFirst + 1, {}, {"192.0.2.7", "192.0.2.9", "10.0.0.1"}));
   const Asked asked = {{"query", "q"}, {"from", "1h"}, {"key", "192.0.2.0/24"}};

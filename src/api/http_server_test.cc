@@ -7,6 +7,7 @@
 #include <list>
 
 #include "api/limits.h"
+#include "base/known_bug.h"
 #include "net/trace_clock.h"
 
 namespace needlepoint::api {
@@ -22,6 +23,10 @@ class HttpSharesTest : public testing::Test {
     Piece Heartbeat() override { return {":\n\n"}; }
   };
 
+  struct EndlessStream : QuietStream {
+    void Next(std::function<void(Piece)> done) override { done({std::string(1 << 20, 'x')}); }
+  };
+
   std::optional<Reply> Screen(Call& call) const {
     const std::string token = call.Parameter("token");
     call.is_public = token.empty();
@@ -35,7 +40,8 @@ class HttpSharesTest : public testing::Test {
 
   void Answer(const Call& call, const Respond& respond) {
     if (call.path.starts_with("/slow")) return unanswered_.push_back(respond);
-    const auto stream = call.path == "/stream" ? std::make_shared<QuietStream>() : nullptr;
+    auto stream = call.path == "/stream" ? std::make_shared<QuietStream>() : nullptr;
+    if (call.path == "/endless") stream = std::make_shared<EndlessStream>();
     stream_ = stream;
     respond({.stream = stream});
   }
@@ -159,6 +165,25 @@ TEST_F(HttpSharesTest, AStreamEndsWhenItsClientVanishes) {
   const sock_fprog deaf{1, &drop};
   ASSERT_EQ(setsockopt(link.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &deaf, sizeof deaf), 0);
   EXPECT_TRUE(RunUntil([&] { return stream_->expired(); }));
+}
+
+// It reads so slowly that its kernel's window stays shut, however slow the machine is.
+TEST_F(HttpSharesTest, KnownBugAClientThatKeepsReadingKeepsItsStream) {
+  server_ = Serve(2 * kSecond);
+  Link& link = Connect();
+  Write(link, "GET /endless?token=acme HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(RunUntil([&] { return stream_.has_value(); }));
+  Nanos next_read = 0;
+  const auto is_cut_off = [&] {
+    if (net::SteadyNow() >= next_read) {
+      std::array<char, 10> bytes{};
+      net::ErrorCode none_yet;
+      link.read_some(net::asio::buffer(bytes), none_yet);
+      next_read = net::SteadyNow() + 100 * kMillisecond;
+    }
+    return stream_->expired();
+  };
+  KNOWN_BUG(EXPECT_FALSE(RunUntil(is_cut_off)));
 }
 
 }  // namespace

@@ -168,9 +168,11 @@ void Output::Finish(const Sink::Outcome& outcome, Nanos began) {
   const std::string why(outcome.failure.message());
   size_t given_up = 0;
   for (size_t i = 0; i < outcome.finished; ++i) {
-    const std::string& line = (is_retry_ ? chosen_ : pending_)[i].line();
-    given_up += outcome.failure.ok() ? refused_.NoteTaken(line)
-                                     : refused_.NoteRefused(line, net::WallNow());
+    const delivery::Delivery& sent = (is_retry_ ? chosen_ : pending_)[i];
+    given_up += outcome.failure.ok()
+                    ? refused_.NoteTaken(sent.line())
+                    : refused_.NoteRefused(sent.line(), net::WallNow(), sent.record->revision,
+                                           sent.record->window);
   }
   cursor_.SetRefused(refused_.kept());
   cursor_.SetMemory(sink_->Memory());

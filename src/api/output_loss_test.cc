@@ -1,4 +1,5 @@
 #include "api/output.h"
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::api {
@@ -124,6 +125,19 @@ TEST_F(OutputLossTest, ARefusedStartDoesNotFollowTheEndThatTheLastReleasePosted)
   EXPECT_THAT(Problem(), HasSubstr("refused an event, which was skipped"));
 }
 
+TEST_F(OutputLossTest, KnownBugAnOpenAlertsRefusedStartOutlastsALeaderOfTheLastRelease) {
+  receiver_ = {.refuses = "start 192.0.2.1", .is_away_for = "start 192.0.2.2"};
+  StartOutput();
+  Attack({"192.0.2.1", "192.0.2.2"});
+  const store::Revision last = Stored(store::PrefixRange("events/")).back().modified;
+  const delivery::Position past{.low = next_, .done = last, .through = last};
+  const std::string key = Stored(delivery::OutputCursors()).at(0).key;
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(key, past.ToString())}}).ok());
+  receiver_ = {};
+  StartOutput();
+  KNOWN_BUG(EXPECT_THAT(receiver_.taken, testing::Contains("start 192.0.2.1")));
+}
+
 class SuccessorTest : public OutputLossTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(SuccessorTest, PostsWhatWasRefused) {
@@ -163,6 +177,20 @@ TEST_F(ManyRefusalsTest, OneThatTakesSomeIsNotHeldUpByTheRest) {
   AttackWidely();
   EXPECT_EQ(receiver_.taken.size(), 6);
   EXPECT_THAT(Problem(), testing::ContainsRegex("refused 1000 events.*was skipped"));
+}
+
+TEST_F(ManyRefusalsTest, KnownBugAMendedReceiverGetsAllThatItRefused) {
+  receiver_ = {.refuses = testing::Not(testing::EndsWith(".99")),
+               .is_away_for = testing::StartsWith("end")};
+  AttackWidely();
+  Attack({});
+  ASSERT_EQ(receiver_.taken.size(), 6);
+  receiver_ = {.taken = receiver_.taken};
+  StartOutput();
+  const auto starts = std::ranges::count_if(
+      receiver_.taken, [](const std::string& event) { return event.starts_with("start"); });
+  ASSERT_GE(starts, delivery::kMaxRefusedEvents);
+  KNOWN_BUG(EXPECT_EQ(starts, 1'200));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kStatementPatience = 60 * kSecond;
 constexpr int kStopCheckMilliseconds = 50;
+constexpr std::string_view kInsufficientPrivilege = "42501";
 
 absl::Status FirstLineOf(std::string_view message) {
   return absl::UnavailableError(query::EscapeText(message.substr(0, message.find('\n'))));
@@ -69,6 +70,9 @@ absl::Status PostgresConnection::AwaitResults() {
       const std::unique_ptr<PGresult, void (*)(PGresult*)> result(PQgetResult(connection), PQclear);
       if (!result) return absl::OkStatus();
       const std::string_view error = PQresultErrorMessage(result.get());
+      const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
+      if (state != nullptr && state == kInsufficientPrivilege)
+        return absl::PermissionDeniedError(FirstLineOf(error).message());
       if (!error.empty()) return FirstLineOf(error);
     }
     pollfd socket{PQsocket(connection), static_cast<int16_t>(POLLIN | (unsent > 0 ? POLLOUT : 0))};

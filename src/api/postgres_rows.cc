@@ -42,11 +42,15 @@ BEGIN
 END $$)";
 
 // A stretch that began before the first of those windows is cut there. $4 is the cluster's window
-// in seconds. With $5, it spares what is not in the future by the database's own clock.
+// in seconds. With a window in $5, it acts only if a row lies that far ahead, and in the future by
+// the database's own clock. It then begins later by as much as that clock is past $5.
 const char* const kDiscardSql = R"(
 WITH bound AS (
-  SELECT greatest($1::bigint, CASE WHEN $5::boolean
-                  THEN ceil(extract(epoch FROM now())::numeric / $4::numeric)::bigint END) AS first),
+  SELECT $1::bigint + greatest(0, present - ahead) AS first
+  FROM (SELECT nullif($5::text, '')::bigint AS ahead,
+               ceil(extract(epoch FROM now())::numeric / $4::numeric)::bigint AS present) clocks
+  WHERE ahead IS NULL
+     OR (SELECT max(window_number) FROM needlepoint_results) >= greatest(ahead, present)),
 discarded AS (
   DELETE FROM needlepoint_results WHERE window_number BETWEEN (TABLE bound) AND $2 AND revision < $3
   RETURNING *, window_number + 1 - round(extract(epoch FROM start)::numeric / $4::numeric) AS step),

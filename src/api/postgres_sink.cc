@@ -45,31 +45,40 @@ void PostgresSink::Write(Results results, const std::function<void(absl::Status)
           if (!read.ok()) return done(read.status());
           discards_ = read->entries[0];
           may_hold_future_ = !read->entries[1].empty();
+          if (may_hold_future_) epoch_began_ = read->entries[1][0].modified;
           Write(results, done);
         });
   }
-  const std::optional<Window> future = FutureToClear(results);
+  const std::optional<Future> future = FutureToClear(results);
   net::asio::post(thread_, [this, done, future, results = std::move(results)] {
     net::asio::post(io_, [done, status = Insert(results, future)] { done(status); });
   });
 }
 
 // A restore may have undone results that a wrong clock dated ahead, and they would keep the real
-// ones out. Only a live result shows that the cluster knows the time. One try is made, as the role
-// may not delete.
-std::optional<Window> PostgresSink::FutureToClear(const Results& results) {
+// ones out. Nothing that comes before a result in the log is dated after its commit, so the log
+// has yet to bring every real result of the later windows, however long the database was away.
+std::optional<PostgresSink::Future> PostgresSink::FutureToClear(const Results& results) const {
+  if (!may_hold_future_) return std::nullopt;
+  Window committed_in = kNever;
+  for (const delivery::SharedRecord& result : results) {
+    if (result->revision <= epoch_began_) continue;
+    committed_in =
+        std::min(committed_in, std::max(result->window, result->committed / window_length_));
+  }
   const Window now = environment_.Now() / window_length_;
-  const bool is_live = !results.empty() && std::abs(now - results.back()->window) <= kLiveWindows;
-  if (!is_live || !std::exchange(may_hold_future_, false)) return std::nullopt;
-  return now + kLiveWindows;
+  if (committed_in > now + kLiveWindows) return std::nullopt;
+  return Future{.first = committed_in + 1,
+                .ahead = now + kLiveWindows,
+                .is_live = std::abs(now - results.back()->window) <= kLiveWindows};
 }
 
-absl::Status PostgresSink::Insert(const Results& results, std::optional<Window> future) {
+absl::Status PostgresSink::Insert(const Results& results, std::optional<Future> future) {
   const auto remove = [&](Window first, const std::string& last, store::Revision before,
-                          bool only_future) {
-    return connection_.Run(kDiscardSql,
-                           {std::to_string(first), last, std::to_string(before),
-                            fmt::format("{}e-9", window_length_), only_future ? "true" : "false"});
+                          std::optional<Window> ahead) {
+    return connection_.Run(
+        kDiscardSql, {std::to_string(first), last, std::to_string(before),
+                      fmt::format("{}e-9", window_length_), ahead ? std::to_string(*ahead) : ""});
   };
   if (!connection_.is_open()) {
     NP_RETURN_IF_ERROR(connection_.Open());
@@ -77,10 +86,17 @@ absl::Status PostgresSink::Insert(const Results& results, std::optional<Window> 
     for (const store::Entry& discard : *discards_) {
       const auto first = delivery::kDiscards.Parse(discard.key);
       if (!first) continue;
-      NP_RETURN_IF_ERROR(remove(first->window, discard.value, discard.modified, false));
+      NP_RETURN_IF_ERROR(remove(first->window, discard.value, discard.modified, std::nullopt));
     }
   }
-  if (future) NP_RETURN_IF_ERROR(remove(*future, std::to_string(kNever), INT64_MAX, true));
+  if (future) {
+    const absl::Status removed =
+        remove(future->first, std::to_string(kNever), INT64_MAX, future->ahead);
+    // A role that may not delete can still add results.
+    if ((removed.ok() && future->is_live) || absl::IsPermissionDenied(removed))
+      may_hold_future_ = false;
+    NP_RETURN_IF_ERROR(removed);
+  }
   bool begun = false;
   return InsertResults(results, window_length_,
                        [&](const auto& parameters, bool is_last) -> absl::Status {

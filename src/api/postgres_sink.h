@@ -1,6 +1,7 @@
 // Writes results to PostgreSQL, on a thread of its own.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/thread_pool.hpp>
 
 #include "api/postgres_connection.h"
@@ -27,9 +28,16 @@ class PostgresSink : public Sink {
  private:
   using Results = std::vector<delivery::SharedRecord>;
 
+  // The rows from `first` on were dated ahead of their time, if there is one from `ahead` on.
+  struct Future {
+    Window first = 0;
+    Window ahead = 0;
+    bool is_live = false;  // The cluster knows the time, so there is no need to look again.
+  };
+
   void Write(Results results, const std::function<void(absl::Status)>& done);
-  absl::Status Insert(const Results& results, std::optional<Window> future);
-  std::optional<Window> FutureToClear(const Results& results);
+  absl::Status Insert(const Results& results, std::optional<Future> future);
+  std::optional<Future> FutureToClear(const Results& results) const;
 
   net::asio::io_context& io_;
   runtime::Environment& environment_;
@@ -37,7 +45,8 @@ class PostgresSink : public Sink {
   const Nanos window_length_;
   // Read once, as a planner starts again after each.
   std::optional<std::vector<store::Entry>> discards_;
-  bool may_hold_future_ = false;
+  store::Revision epoch_began_ = 0;
+  std::atomic<bool> may_hold_future_ = false;
   std::stop_source stop_;
   PostgresConnection connection_;
   net::asio::thread_pool thread_{1};  // Last, so that it ends first.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "api/limits.h"
+#include "base/json_floats.h"
 #include "base/suggest.h"
 
 namespace needlepoint::api {
@@ -205,6 +206,9 @@ Json AnswerJson(const control::Answer& answer) {
 }
 
 absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
+  if (HoldsFloat(json)) {
+    return absl::InternalError("cannot read the planner's answer: expected whole numbers");
+  }
   try {
     control::Answer answer{json.at("from")};
     for (const Json& verdict : json.at("verdicts")) {

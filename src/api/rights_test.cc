@@ -3,6 +3,7 @@
 
 #include "api/postgres_rows.h"
 #include "api/routes.h"
+#include "api/token_routes.h"
 #include "control/token_nets.h"
 #include "planner/test_planners.h"
 
@@ -223,13 +224,28 @@ TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
             403);
 }
 
+TEST_P(RightsTest, ALimitedWriterMayAskAboutAPrefixThatItsNetsFill) {
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  AddToken('n', Json::parse(R"({"label": "customer=acme", "write": true, "nets": [
+      "10.0.3.0/24", "10.0.1.0/24", "10.0.2.0/25", "10.0.2.128/25", "10.0.2.7", "10.0.4.0/24"]})"));
+  const auto status = [&](const std::string& net) {
+    Json change = Json::parse(R"({"sources": [{}]})");
+    change["sources"][0]["text"] = R"(query own [customer = "acme"] = syn_flood()" + net + ");";
+    return Ask('n', {.method = "POST", .path = "/v1/plans", .body = change.dump()}).status;
+  };
+  for (const char* net : {"10.0.2.0/23", "10.0.1.0/24", "10.0.3.9", "10.0.4.255"})
+    EXPECT_EQ(status(net), 200) << net;
+  for (const char* net : {"10.0.0.0/22", "10.0.0.255", "10.0.4.0/23", "10.0.5.0", "a00:300::/24"})
+    EXPECT_EQ(status(net), 403) << net;
+}
+
 TEST_P(RightsTest, ALimitedWriterHasNoTrafficByDefault) {
   for (const char* body :
        {R"({"label": "a=b", "write": true})", R"({"write": true, "nets": ["192.0.2.0/24"]})",
         R"({"label": "a=b", "write": true, "nets": [""]})"})
     EXPECT_EQ(Ask('W', {.method = "POST", .path = "/v1/tokens/new", .body = body}).status, 400);
   const control::Caller of_last_release{.label = "customer", .label_value = "acme"};
-  EXPECT_TRUE(absl::IsPermissionDenied(control::CheckNetsOf(of_last_release, {})));
+  EXPECT_TRUE(absl::IsPermissionDenied(control::TokenNets(of_last_release).Check({})));
 }
 
 query::Result SampledPassword(Window window) {
@@ -263,6 +279,21 @@ TEST(PostgresRights, AnInspectionsPayloadsStayOut) {
     return absl::OkStatus();
   };
   EXPECT_TRUE(InsertResults({&record, 1}, kSecond, insert).ok());
+}
+
+TEST(TokenRequestTest, ATokenHasAsManyNetsAsASet) {
+  const auto parse = [](size_t nets) {
+    const std::vector<std::string> list(nets, "2001:1db8:1111:2222:3333:4444:5555:6666/128");
+    return ParseTokenRequest(Json{{"write", true}, {"label", "a=b"}, {"nets", list}}.dump());
+  };
+  EXPECT_EQ(parse(4'096).value_or(control::Caller()).nets.size(), 4'096);
+  for (const size_t nets : {4'097, 10'000})
+    EXPECT_THAT(parse(nets).status().ToString(), testing::HasSubstr("4096 nets"));
+}
+
+TEST(TokenRequestTest, DeepNestingIsRefused) {
+  const std::string nets = std::string(130'000, '[') + std::string(130'000, ']');
+  EXPECT_FALSE(ParseTokenRequest(R"({"nets":)" + nets + R"(,"write":true,"label":"a=b"})").ok());
 }
 
 }  // namespace

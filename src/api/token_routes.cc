@@ -4,16 +4,19 @@
 #include <absl/strings/numbers.h>
 
 #include "api/access_control.h"
+#include "api/limits.h"
 #include "base/suggest.h"
 #include "control/change_log.h"
 #include "control/token_nets.h"
 #include "packet/prefix.h"
+#include "query/limits.h"
 
 namespace needlepoint::api {
 namespace {
 
 constexpr uint32_t kTokenNetsLevel = 2;  // Earlier planners let a token ask about any traffic.
-constexpr size_t kMaxTokenRequestBytes = 8'192;
+constexpr size_t kMaxTokenNets = query::kMaxSetMembers;
+constexpr size_t kMaxTokenRequestBytes = 64 * kMaxTokenNets;  // A prefix has up to 49 letters.
 constexpr size_t kSha256Digits = 64;
 
 Json TokenJson(const control::Token& token) {
@@ -46,15 +49,28 @@ absl::Status ReadTokenNets(const Json& nets, control::Caller& to) {
   };
   if (!nets.is_array() || !std::all_of(nets.begin(), nets.end(), is_net))
     return BadInput("a token's nets are a list of prefixes, such as 198.51.100.0/24, or of `all`");
+  if (nets.size() > kMaxTokenNets)
+    return BadInput("a token has at most {} nets, and this one has {}", kMaxTokenNets, nets.size());
   nets.get_to(to.nets);
   return absl::OkStatus();
+}
+
+// What is nested too deeply is dropped, as copying it would exhaust the stack.
+Json ParseTokenBody(const std::string& body) {
+  const auto is_shallow = [](int depth, auto /*event*/, auto& /*value*/) {
+    return depth <= kMaxBodyDepth;
+  };
+  return Json::parse(body, is_shallow, /*allow_exceptions=*/false);
 }
 
 }  // namespace
 
 absl::StatusOr<control::Caller> ParseTokenRequest(const std::string& body) {
-  if (body.size() > kMaxTokenRequestBytes) return BadInput("the body is too long");
-  const Json json = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (body.size() > kMaxTokenRequestBytes) {
+    return BadInput("a token's request has at most {} bytes, which hold its {} nets",
+                    kMaxTokenRequestBytes, kMaxTokenNets);
+  }
+  const Json json = ParseTokenBody(body);
   if (!json.is_object()) return BadInput("the body must be a JSON object");
   control::Caller caller{.writes = false};
   for (const auto& [name, value] : json.items()) {
@@ -118,9 +134,7 @@ void AnswerAddToken(control::TokenBook& tokens, control::LatestPlan& latest, con
 }
 
 void AnswerRevokeToken(control::TokenBook& tokens, const Call& call, const Respond& respond) {
-  const Json body = call.body.size() > kMaxTokenRequestBytes
-                        ? Json()
-                        : Json::parse(call.body, nullptr, /*allow_exceptions=*/false);
+  const Json body = call.body.size() > kMaxTokenRequestBytes ? Json() : ParseTokenBody(call.body);
   const bool has_id = body.contains("id") && body["id"].is_string();
   tokens.Revoke(call.Parameter("name"), call.caller,
                 OrFail<control::Token>(respond,

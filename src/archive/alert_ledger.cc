@@ -103,6 +103,7 @@ Owing OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
     if (!owing.Add(key, alert, lost.labels, alerts)) continue;
     if (!alerts.by_key.empty()) continue;
     alerts.version = lost.version;
+    alerts.own_window = lost.own_window;
     alerts.labels = lost.labels;
     // If the query is gone, this dates the `end` after the `start`.
     alerts.period_since = std::max(alerts.period_since, std::min(alert.announced, present));
@@ -192,12 +193,12 @@ void AlertLedger::Start() {
     const std::string bytes = disk->Read(std::string(kLedgerFile), 0, UINT64_MAX).value_or("");
     const LedgerFile file = wire::Decode<LedgerFile>(bytes).value_or(LedgerFile{});
     OpenAlerts copy = UnpackStates(file.states);
-    std::vector<std::string> starts = NewAlerts::Load(*disk, copy);
+    NewAlerts::Starts starts = NewAlerts::Load(*disk, copy);
     return std::tuple(file.epoch, std::move(copy), file.revision, file.ends, std::move(starts));
   };
   context_.environment.After(kLongestHoldOfAlerts, [this] { overdue_ = true; });
   context_.ComputeApart(kWritingLane, load, [this](auto loaded) {
-    std::vector<std::string> starts;
+    NewAlerts::Starts starts;
     std::tie(epoch_, orphans_, revision_, loaded_ends_, starts) = std::move(loaded);
     new_alerts_.Begin(starts);
     ends_.AddEarlier(loaded_ends_);
@@ -211,7 +212,9 @@ void AlertLedger::NoteEvents(const delivery::Record& events) {
   if (orphans_.contains(events.query)) {
     for (const std::string& event : events.lines) DropIfEnded(event);
   }
-  ends_.Note(events.window, events.lines);
+  const bool archives = disk_ && archive_.inventory().AgreedKeep() > 0;
+  ends_.Note(events.window, events.lines, events.long_labels,
+             archives ? upper(archive_.Held() + Span(0, 1)) : kNever);
   stale_ = true;
   Look();
 }

@@ -24,6 +24,7 @@ class AlertLedger {
 
   void Start();  // Does nothing without a disk.
   void NoteEvents(const delivery::Record& events);
+  const RecentEnds& ends() const { return ends_; }
 
   // Until then the store's open alerts may have ended long ago. It takes at most some seconds.
   bool HasLookedForRestore() const { return !disk_ || marked_ || overdue_; }

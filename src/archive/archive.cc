@@ -35,7 +35,7 @@ void Archive::Survey(Done done, bool for_client, std::optional<Window> backup_en
         Inventory::Decode(*read, context_.cluster.config.planner_nodes,
                           context_.cluster.planner_zones, backup_end.value_or(0));
     if (!next.ok()) return done(next.status());
-    if (disk_ && next->lineage.id == 0 && !backup_end) {
+    if (disk_ && next->lineage_is_new && !backup_end) {
       return ReadResultsEnd(context_.store, next->epoch_revision,
                             [=, this](const absl::StatusOr<Window>& end) {
                               end.ok() ? Survey(done, for_client, *end) : done(end.status());
@@ -185,6 +185,7 @@ void Archive::ReadLayer(Layer layer, const Wanted& wanted,
       if (!part.ok()) return Outcome(part.status(), piece.segment);
       for (const delivery::SharedRecord& record : part->records) bytes += record->Bytes();
       std::ranges::move(part->records, std::back_inserter(batch.records));
+      std::ranges::move(part->damaged, std::back_inserter(batch.damaged));
       if (part->end == piece.end && bytes < kBatchBytes) continue;
       batch.end = part->end;
       break;

@@ -13,6 +13,7 @@ constexpr size_t kSegmentRecordBytes = 64 << 20;  // In memory, for each log.
 // A segment is made early if the windows that wait take this part of what the store may keep.
 constexpr size_t kSegmentsPerStore = 16;
 constexpr size_t kSpanningPerRead = 32;
+constexpr uint32_t kLabelsOnceLevel = 2;
 constexpr Nanos kListingPeriod = 30 * kSecond;
 constexpr Nanos kGraceOfLowerKeep = kSecond * 3'600 * 24 * 7;
 constexpr uint64_t kSparedBytesPerFailure = 64 << 20;  // They make room on a disk that is full.
@@ -39,16 +40,23 @@ void AddResults(store::Store& store, std::vector<std::string> keys, delivery::Ba
 }
 
 // Adds the stretches and bundles that begin before the batch's end, and are stored after it.
+// Also finds where the damaged ones began.
 void AddSpanning(store::Store& store, delivery::Batch batch,
                  const control::Callback<delivery::Batch>& done) {
   const Window end = batch.end;
+  Window from = end;
+  for (const store::RepeatedWindows& one : batch.damaged) from = std::min(from, one.last);
   auto add = [&store, done, batch = std::move(batch)](
                  const absl::StatusOr<std::vector<store::Entry>>& spanning) mutable {
     if (!spanning.ok()) return done(spanning.status());
     std::vector<std::string> keys;
     for (const store::Entry& entry : *spanning) {
-      if (const auto id = store::kRepeats.Parse(entry.key))
-        keys.push_back(store::kResults.Key(id->window, id->query));
+      const std::optional<store::RepeatedWindows> one = store::ParseRepeated(entry);
+      if (!one) continue;
+      if (one->last >= batch.end) keys.push_back(store::kResults.Key(one->last, one->query));
+      for (store::RepeatedWindows& damaged : batch.damaged) {
+        if (damaged.last == one->last && damaged.query == one->query) damaged = *one;
+      }
     }
     // The floor shows that none was deleted before it was read.
     store.Run({.then = {store::kFloor.Read()}},
@@ -62,7 +70,7 @@ void AddSpanning(store::Store& store, delivery::Batch batch,
               });
   };
   store::ReadRepeats(
-      store, end, [end](const auto& one) { return one.first < end; }, std::move(add));
+      store, from, [end](const auto& one) { return one.first < end; }, std::move(add));
 }
 
 }  // namespace
@@ -118,7 +126,8 @@ void Archiver::Work() {
   const Window behind =
       std::max<Window>(context_.WindowAt(context_.environment.Now()) - inventory.closed, 0);
   lineage.SetKeep(inventory.AgreedKeep(), inventory.closed, behind + WindowsIn(kGraceOfLowerKeep));
-  if (lineage != inventory.lineage) return Write(inventory.PutLineage(lineage));
+  if (lineage != inventory.lineage || inventory.lineage_is_new)
+    return Write(inventory.PutLineage(lineage));
   if (context_.environment.Steady() >= next_listing_) {
     return archive_.List([this](const absl::Status& listed) {
       next_listing_ = context_.environment.Steady() + kListingPeriod;
@@ -226,7 +235,8 @@ std::optional<Span> Archiver::DueFromStore() const {
   size_t bytes = 0;
   for (auto at = weights.lower_bound(span.lower()); at != weights.end(); ++at) bytes += at->second;
   const bool due = inventory.closed - span.lower() >= SegmentWindows() ||
-                   bytes >= source_.max_retained_bytes / kSegmentsPerStore;
+                   bytes >= source_.max_retained_bytes / kSegmentsPerStore ||
+                   source_.ends.AreManyIn(span.lower(), span.upper());
   return due ? std::optional(span) : std::nullopt;
 }
 
@@ -240,13 +250,15 @@ void Archiver::ArchiveFromStore(Span span) {
   };
   const auto save = [this, span, lineage = archive_.inventory().lineage.id](const Batch& events,
                                                                             Batch results) {
+    SegmentExtras extras{results.damaged, events.damaged, source_.level() >= kLabelsOnceLevel};
+    std::erase_if(extras.damaged_events, [&](const auto& one) { return one.last >= results.end; });
     context_.ComputeApart(
         kPackingLane,
         [=, length = context_.WindowLength(), results = std::move(results)] {
           const auto later =
               std::ranges::lower_bound(events.records, results.end, {}, &delivery::Record::window);
           return MakeSegment(span.lower(), results.end, lineage, length, results.records,
-                             {events.records.begin(), later});
+                             {events.records.begin(), later}, extras);
         },
         std::bind_front(&Archiver::Save, this));
   };

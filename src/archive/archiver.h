@@ -6,6 +6,7 @@
 
 #include "archive/archive.h"
 #include "archive/fetcher.h"
+#include "archive/recent_ends.h"
 #include "delivery/scales.h"
 
 namespace needlepoint::archive {
@@ -21,8 +22,10 @@ class Archiver {
     delivery::Feed& results;
     delivery::Feed& events;
     const delivery::Scales& scales;
+    const RecentEnds& ends;
     size_t max_retained_bytes = 0;
     std::function<bool()> knows_time;
+    std::function<uint32_t()> level;  // Of the cluster's protocol.
   };
 
   struct Standing {

@@ -442,9 +442,23 @@ class RestoredTest : public ArchivesTest {
     std::tie(database_, results_, events_, next_) = backup;
     ASSERT_TRUE(
         database_.Apply({.then = {store::Put(store::kEpochKey, std::to_string(++seeds_))}}).ok());
+    if (old_planner_is_first_) WriteLineageAsLevel1();
     for (const int planner : {0, 1}) Restart(planner);
     Leap(present - next_);
     time_.RunFor(kSecond);
+  }
+
+  // Such a planner writes only the fields that it knows, and gives a new epoch its id.
+  void WriteLineageAsLevel1() {
+    auto lineage = nlohmann::json::parse(Stored({"archive/lineage"}).at(0).value);
+    for (const char* field : {"undone", "undone_archived", "backed_up"}) lineage.erase(field);
+    const std::string epoch = Stored({store::kEpochKey}).at(0).value;
+    if (std::exchange(lineage["epoch"], epoch) != epoch) {
+      const nlohmann::json ending = {{"window", Floor()}, {"carried_over", Lines{}}};
+      lineage["earlier"].push_back({std::exchange(lineage["id"], ++seeds_), ending});
+    }
+    for (nlohmann::json& earlier : lineage["earlier"]) earlier[1].erase("discarded_from");
+    ASSERT_TRUE(database_.Apply({.then = {store::Put("archive/lineage", lineage.dump())}}).ok());
   }
 
   // Watchers follow the restored store alone.
@@ -472,7 +486,37 @@ class RestoredTest : public ArchivesTest {
 
   Log first_results_;
   std::set<std::string> all_events_;
+  bool old_planner_is_first_ = false;
 };
+
+TEST_F(RestoredTest, APlannerOfTheLastReleaseHidesNothingThatWasUndone) {
+  Start();
+  Play(45);
+  for (const bool is_first : {true, false, true}) {
+    old_planner_is_first_ = is_first;
+    const Backup backup = TakeBackup();
+    Play(40);
+    Restore(backup);
+    ExpectWhatWasFirstDelivered(0);
+    WriteLineageAsLevel1();
+    Play(50);
+    ExpectWhatWasFirstDelivered(1);
+  }
+}
+
+TEST_F(RestoredTest, KnownBugNorDoesItWithABackupThatItsReleaseTook) {
+  Start();
+  Play(45);
+  Backup backup = TakeBackup();
+  ASSERT_TRUE(std::get<0>(backup).Apply({.then = {store::Delete({"archive/whole-lineage"})}}).ok());
+  const Window undone = next_ + 5;
+  Play(40);
+  const Lines delivered = Committed("a", undone, undone);
+  old_planner_is_first_ = true;
+  Restore(backup);
+  const Lines found = History(0, "a", undone, undone).value();
+  KNOWN_BUG(EXPECT_EQ(found, delivered));
+}
 
 TEST_F(RestoredTest, WhatWasArchivedSinceTheBackupStaysInTheHistory) {
   Start();
@@ -622,6 +666,35 @@ TEST_F(EndedBeforeRestoreTest, AnEndIsNotForgottenBehindThousandsOfOthers) {
   const auto is_end = [](const std::string& one) { return delivery::WindowOfEnd(one).has_value(); };
   ASSERT_GE(std::ranges::count_if(Committed(""), is_end), 8'000);
   ASSERT_LE(upper(Node().archive().Held() + Span(0, 1)), undone);
+  Restore(backup);
+  Play(30);
+  EXPECT_THAT(OfVictim(Committed("", undone)), testing::ElementsAre(end));
+}
+
+TEST_P(EndedBeforeRestoreTest, AnEndIsNotForgottenBehindMegabytesOfOthers) {
+  cluster_.config.retention = 10 * kSegmentWindows * kLength;
+  Start();
+  Change(control::TestChange(control::TestSource("a")));
+  attacked_ = true;
+  Play(5);
+  const Backup backup = TakeBackup();
+  const Window undone = next_;
+  Play(5);
+  attacked_ = false;
+  while (!delivery::WindowOfEnd(OfVictim(Committed("")).back())) Play(1);
+  const std::string end = OfVictim(Committed("")).back();
+  for (int query = 0; query < 50; ++query) {  // Each is 100 kB when compressed.
+    std::string other =
+        fmt::format(R"({{"event":"end","window":{},"id":"0","labels":{{}},"key":")", next_);
+    for (int i = 0; i < 150'000; ++i) other += static_cast<char>('a' + dice_.Below(26));
+    const std::string key = delivery::kEventLog.keys.Key(next_, fmt::format("c{}", query));
+    ASSERT_TRUE(
+        database_.Apply({.then = {store::Put(key, delivery::EncodeEvents({other + R"("})"}))}})
+            .ok());
+  }
+  time_.RunFor(2 * kSecond);
+  Play(GetParam() - 1);
+  EXPECT_EQ(contains(Node().archive().Held(), undone), GetParam() > 1);
   Restore(backup);
   Play(30);
   EXPECT_THAT(OfVictim(Committed("", undone)), testing::ElementsAre(end));

@@ -28,13 +28,23 @@ struct PeriodicBlock {
   std::vector<int64_t> periods;  // By record.
 };
 
+// And only one of events with long labels has those.
+struct LabelledBlock {
+  PeriodicBlock periodic;
+  delivery::LongLabels long_labels;
+};
+
 absl::Status DamagedBlock() { return absl::DataLossError("a block is damaged"); }
 
-absl::StatusOr<PeriodicBlock> ParseBlock(std::string_view bytes) {
+absl::StatusOr<LabelledBlock> ParseBlock(std::string_view bytes) {
   absl::StatusOr<BareBlock> bare = wire::Decode<BareBlock>(bytes);
-  if (!bare.ok()) return wire::Decode<PeriodicBlock>(bytes);
+  if (!bare.ok()) {
+    absl::StatusOr<PeriodicBlock> periodic = wire::Decode<PeriodicBlock>(bytes);
+    if (!periodic.ok()) return wire::Decode<LabelledBlock>(bytes);
+    return LabelledBlock{*std::move(periodic)};
+  }
   std::vector<int64_t> periods(bare->records.size(), 1);
-  return PeriodicBlock{*std::move(bare), std::move(periods)};
+  return LabelledBlock{{*std::move(bare), std::move(periods)}};
 }
 
 BareLine Unstamp(std::string line, const std::string& stamp) {
@@ -45,8 +55,10 @@ BareLine Unstamp(std::string line, const std::string& stamp) {
 
 }  // namespace
 
-std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos window_length) {
+std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos window_length,
+                        bool labels_once) {
   BareBlock block;
+  delivery::LongLabels long_labels;
   std::vector<int64_t> periods;
   Window window = 0;
   store::Revision revision = 0;
@@ -60,8 +72,13 @@ std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos w
     for (const std::string& line : record->repeats.lines)
       bare.lines.push_back(Unstamp(line, store::WindowMembers(earlier++, window_length)));
     const std::string stamp = store::WindowMembers(window, window_length);
-    for (const std::string& line : record->lines) bare.lines.push_back(Unstamp(line, stamp));
+    for (const std::string& line : record->lines)
+      bare.lines.push_back(
+          Unstamp(labels_once ? line : record->long_labels.RestoreIn(line), stamp));
+    if (labels_once) long_labels.Add(record->long_labels);
   }
+  if (!long_labels.empty())
+    return wire::Encode(LabelledBlock{{std::move(block), std::move(periods)}, long_labels});
   if (std::ranges::count(periods, 1) == std::ssize(periods)) return wire::Encode(block);
   return wire::Encode(PeriodicBlock{std::move(block), std::move(periods)});
 }
@@ -70,9 +87,9 @@ absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes
                                                           const std::string& query,
                                                           Nanos window_length, Window first,
                                                           Window end) {
-  absl::StatusOr<PeriodicBlock> parsed = ParseBlock(bytes);
+  absl::StatusOr<LabelledBlock> parsed = ParseBlock(bytes);
   if (!parsed.ok() || window_length <= 0) return DamagedBlock();
-  auto& [block, periods] = *parsed;
+  auto& [block, periods] = parsed->periodic;
   if (block.revision_steps.size() != block.records.size() ||
       periods.size() != block.records.size()) {
     return DamagedBlock();
@@ -96,12 +113,14 @@ absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes
         .revision = static_cast<store::Revision>(revision),
         .window = static_cast<Window>(window),
         .query = query,
-        .repeats = {static_cast<int64_t>(bare.repeats), window_length, {}, periods[i]}};
+        .repeats = {static_cast<int64_t>(bare.repeats), window_length, {}, periods[i]},
+        .long_labels = parsed->long_labels};
     Window own = bundled ? record.FirstWindow() : record.window;
     std::string stamp = store::WindowMembers(own, window_length);
     for (BareLine& line : bare.lines) {
       if (line.stamp_at > line.text.size()) return DamagedBlock();
       if (line.stamp_at > 0) line.text.insert(line.stamp_at, stamp);
+      if (line.text.starts_with(R"({"event":)")) record.long_labels.ShortenIn(line.text);
       (own < record.window ? record.repeats.lines : record.lines).push_back(std::move(line.text));
       if (own < record.window) stamp = store::WindowMembers(++own, window_length);
     }

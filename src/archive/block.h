@@ -7,8 +7,10 @@
 
 namespace needlepoint::archive {
 
-// The records ascend. The bytes are laid out to compress well.
-std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos window_length);
+// The records ascend. The bytes are laid out to compress well. Earlier releases cannot read a block
+// that has long labels only once.
+std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos window_length,
+                        bool labels_once);
 
 // Those that are stored under the windows in [first, end). kDataLoss if the bytes are no block.
 absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes,

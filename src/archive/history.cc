@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/time_format.h"
+#include "base/wire.h"
 #include "delivery/alerts.h"
 #include "store/keys.h"
 
@@ -16,6 +17,8 @@ using delivery::Batch;
 
 // A page ends with the batch that takes it past this.
 constexpr size_t kHistoryPageBytes = 1 << 20;
+// Or else, if events have long labels, in the midst of a window.
+constexpr size_t kMostEventPageBytes = 16 << 20;
 constexpr int kBatchesPerPage = 16;
 // A page begins with few, as they may be large.
 constexpr size_t kResultsInFirstRead = 4;
@@ -94,7 +97,8 @@ void ReadStoredResults(store::Store& store, const std::string& query, Window fir
 
 // As far as both reach. An event that both have comes once.
 Batch MergeEvents(const Batch& first, const Batch& second) {
-  Batch merged{first.records, std::min(first.end, second.end)};
+  Batch merged{first.records, std::min(first.end, second.end), first.damaged};
+  std::ranges::copy(second.damaged, std::back_inserter(merged.damaged));
   std::set<std::string_view> had;
   for (const delivery::SharedRecord& record : first.records)
     had.insert(record->lines.begin(), record->lines.end());
@@ -108,6 +112,19 @@ Batch MergeEvents(const Batch& first, const Batch& second) {
     return std::tie(record->window, record->query);
   });
   return merged;
+}
+
+// How many of the batch's events go up to the one of that window and hash. 0 if it has none such.
+size_t EventsHad(const Batch& batch, Window window, uint64_t hash) {
+  size_t count = 0;
+  for (const delivery::SharedRecord& record : batch.records) {
+    if (hash == 0 || record->window > window) break;
+    for (const std::string& line : record->lines) {
+      ++count;
+      if (HashBytes(line) == hash) return count;
+    }
+  }
+  return 0;
 }
 
 // The first of the cluster's windows whose packets the result counts.
@@ -253,20 +270,32 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
     // The windows have left the store or expired meanwhile.
     if (absl::IsOutOfRange(batch.status())) return Start();
     if (!batch.ok()) return done_(batch.status());
+    for (const store::RepeatedWindows& one : batch->damaged)
+      page_.lost += Windows(Span(one.first, one.last + 1)) & Span(at_.first, LegLast() + 1);
+    size_t had = EventsHad(*batch, at_.stored, std::exchange(at_.after_event, 0));
     for (const delivery::SharedRecord& record : batch->records) {
-      if (OfEvents()) {
-        for (const std::string& line : record->lines) {
-          // A restored store repeats an undone `end` with its next result, which may be later.
-          const Window own = delivery::WindowOfEnd(line).value_or(record->window);
-          if (own == record->window || !contains(archive_.Undone(), own)) Add(line);
-        }
-      } else if (!AddResult(*record)) {
-        return Continue();
-      }
+      if (!(OfEvents() ? AddEvents(*record, had) : AddResult(*record))) return Continue();
     }
     at_.stored = batch->end;
     EndLeg();
     Continue();
+  }
+
+  // Passes over the first `had`, and counts that down. False if the page is full.
+  bool AddEvents(const delivery::Record& record, size_t& had) {
+    const size_t passed = std::min(had, record.lines.size());
+    had -= passed;
+    for (const std::string& line : std::span(record.lines).subspan(passed)) {
+      // A restored store repeats an undone `end` with its next result, which may be later.
+      const Window own = delivery::WindowOfEnd(line).value_or(record.window);
+      if (own != record.window && contains(archive_.Undone(), own)) continue;
+      Add(record.long_labels.RestoreIn(line));
+      if (record.long_labels.empty() || bytes_ < kMostEventPageBytes) continue;
+      at_.stored = record.window;
+      at_.after_event = HashBytes(line);
+      return false;
+    }
+    return true;
   }
 
   // False if the page is full in the midst of a repeated result.
@@ -303,12 +332,16 @@ class PageReader : public std::enable_shared_from_this<PageReader> {
 
 }  // namespace
 
-std::string HistoryCursor::ToString() const { return fmt::format("{}-{}-{}", first, stored, last); }
+std::string HistoryCursor::ToString() const {
+  return fmt::format("{}-{}-{}", first, stored, last) +
+         (after_event == 0 ? "" : fmt::format("-{}", after_event));
+}
 
 absl::StatusOr<HistoryCursor> HistoryCursor::Parse(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, '-');
   HistoryCursor at;
-  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &at.first) ||
+  const bool is_in_window = parts.size() == 4 && absl::SimpleAtoi(parts[3], &at.after_event);
+  if ((parts.size() != 3 && !is_in_window) || !absl::SimpleAtoi(parts[0], &at.first) ||
       !absl::SimpleAtoi(parts[1], &at.stored) || !absl::SimpleAtoi(parts[2], &at.last)) {
     return BadInput("`after` must be the `next` of an earlier page");
   }

@@ -15,11 +15,13 @@ struct HistoryCursor {
   // No wanted record is stored under an earlier window. A repeated result is under its last.
   Window stored = 0;
   Window last = 0;
+  // Unless it is 0, the hash of the last event that was had of the window `stored`.
+  uint64_t after_event = 0;
 };
 
 struct HistoryPage {
   std::vector<std::string> lines;   // By window, and then by query.
-  Windows lost;                     // Wanted windows that no planner has.
+  Windows lost;                     // Wanted windows that no planner has whole.
   std::optional<Window> kept_from;  // Set if earlier windows were wanted.
   std::optional<HistoryCursor> next;
 };

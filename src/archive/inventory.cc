@@ -14,6 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Lineage, id, epoch, start, earli
 namespace {
 
 constexpr const char* kLineageKey = "archive/lineage";
+constexpr const char* kWholeLineageKey = "archive/whole-lineage";
 constexpr const char* kKeepKey = "archive/keep";
 constexpr const char* kHeldPrefix = "archive/held/";
 
@@ -26,6 +27,7 @@ enum Place : uint8_t {
   kLineage,
   kHeld,
   kKeep,
+  kWholeLineage,
   kRepeats,
   kDiscarded
 };
@@ -61,14 +63,13 @@ std::vector<std::pair<Window, Window>> ToPairs(const Windows& windows) {
 
 std::string HeldKey(size_t planner) { return kHeldPrefix + std::to_string(planner); }
 
-// The first window of a discard that came after the stored lineage, or kNever.
-Window NewlyDiscarded(const store::TxnResult& read) {
+// The first window of a discard that came after that revision, or kNever.
+Window NewlyDiscarded(const store::TxnResult& read, store::Revision after) {
   Window first = kNever;
   if (read.entries.size() <= kDiscarded) return first;
   for (const store::Entry& entry : read.entries[kDiscarded]) {
     const std::optional<store::ResultId> id = delivery::kDiscards.Parse(entry.key);
-    if (id && entry.modified > read.entries[kLineage][0].modified)
-      first = std::min(first, id->window);
+    if (id && entry.modified > after) first = std::min(first, id->window);
   }
   return first;
 }
@@ -83,15 +84,11 @@ Ending EndingAt(Window floor, Window discarded_from, const store::TxnResult& rea
   return ending;
 }
 
-absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor,
-                                      Window backup_end) {
-  const std::string epoch = read.entries[kEpoch].empty() ? "" : read.entries[kEpoch][0].value;
-  if (read.entries[kLineage].empty()) return Lineage{.epoch = epoch, .start = floor};
-  NP_ASSIGN_OR_RETURN(Lineage lineage,
-                      store::ParseRecord<Lineage>(read.entries[kLineage][0].value));
-  if (lineage.epoch == epoch) return lineage;
+// What follows that lineage in a new epoch, but for its id and that epoch.
+Lineage NextLineage(Lineage lineage, store::Revision written, const store::TxnResult& read,
+                    Window floor, Window backup_end) {
   lineage.earlier[std::exchange(lineage.id, 0)] = {.discarded_from = kNever};
-  const Window discarded = NewlyDiscarded(read);
+  const Window discarded = NewlyDiscarded(read, written);
   for (auto& [id, ending] : lineage.earlier) {
     ending.discarded_from = std::min(ending.discarded_from, discarded);
     if (ending.window >= floor) ending = EndingAt(floor, ending.discarded_from, read);
@@ -103,8 +100,43 @@ absl::StatusOr<Lineage> DecodeLineage(const store::TxnResult& read, Window floor
   lineage.SetUndone(discarded == kNever ? lineage.Undone() + Span(floor, kNever)
                                         : lineage.Undone() - Span(discarded, kNever));
   lineage.start = std::min(lineage.start, floor);
-  lineage.epoch = epoch;
   return lineage;
+}
+
+// Puts back what a planner of level 1 has left out since the copy was written. True if that planner
+// began an epoch.
+bool MendLineage(const store::TxnResult& read, Window backup_end, Lineage& lineage) {
+  const std::vector<store::Entry>& copy = read.entries[kWholeLineage];
+  if (copy.empty() || copy[0].modified >= read.entries[kLineage][0].modified) return false;
+  Lineage whole = store::ParseRecord<Lineage>(copy[0].value).value_or(Lineage{});
+  const bool began_epoch = lineage.earlier.contains(whole.id);
+  if (began_epoch) {
+    const Window floor = lineage.EndingOf(whole.id).window;
+    whole = NextLineage(std::move(whole), copy[0].modified, read, floor, backup_end);
+  } else if (whole.id != lineage.id) {
+    return false;
+  }
+  for (auto& [id, ending] : lineage.earlier)
+    ending.discarded_from = whole.EndingOf(id).discarded_from;
+  lineage.undone = std::move(whole.undone);
+  lineage.undone_archived = std::move(whole.undone_archived);
+  lineage.backed_up = std::move(whole.backed_up);
+  return began_epoch;
+}
+
+absl::Status DecodeLineage(const store::TxnResult& read, Window backup_end, Inventory& inventory) {
+  const std::string epoch = read.entries[kEpoch].empty() ? "" : read.entries[kEpoch][0].value;
+  Lineage& lineage = inventory.lineage;
+  lineage.start = inventory.floor;
+  for (const store::Entry& stored : read.entries[kLineage]) {
+    NP_ASSIGN_OR_RETURN(lineage, store::ParseRecord<Lineage>(stored.value));
+    inventory.lineage_is_new = MendLineage(read, backup_end, lineage);
+    if (lineage.epoch != epoch)
+      lineage = NextLineage(std::move(lineage), stored.modified, read, inventory.floor, backup_end);
+  }
+  lineage.epoch = epoch;
+  inventory.lineage_is_new |= lineage.id == 0;
+  return absl::OkStatus();
 }
 
 // A damaged record claims nothing, and its planner writes it again.
@@ -173,7 +205,7 @@ store::Txn Inventory::Reads(bool for_client, bool with_repeats) {
   store::Txn txn{.then = {store::kFloor.Read(), delivery::kResultLog.settled.Read(),
                           delivery::kEventLog.settled.Read(), store::Get({store::kEpochKey}),
                           store::Get({kLineageKey}), store::Get(store::PrefixRange(kHeldPrefix)),
-                          store::Get({kKeepKey})},
+                          store::Get({kKeepKey}), store::Get({kWholeLineageKey})},
                  .for_client = for_client};
   if (with_repeats) {
     txn.then.push_back(store::Get(store::kRepeats.From(0)));
@@ -190,7 +222,7 @@ absl::StatusOr<Inventory> Inventory::Decode(const store::TxnResult& read, size_t
                       .closed = std::min(delivery::DecodeSettled(read.entries[kResultsSettled]),
                                          delivery::DecodeSettled(read.entries[kEventsSettled]))};
   NP_ASSIGN_OR_RETURN(inventory.floor, store::WindowMark::Decode(read.entries[kFloor]));
-  NP_ASSIGN_OR_RETURN(inventory.lineage, DecodeLineage(read, inventory.floor, backup_end));
+  NP_RETURN_IF_ERROR(DecodeLineage(read, backup_end, inventory));
   for (const store::Entry& epoch : read.entries[kEpoch]) inventory.epoch_revision = epoch.modified;
   Lineage& lineage = inventory.lineage;
   for (size_t planner = 0; planner < planners; ++planner)
@@ -245,6 +277,7 @@ store::Txn Inventory::PutLineage(Lineage next) const {
   return {.conditions = {store::UnchangedSince({kLineageKey}, revision),
                          store::UnchangedSince({store::kEpochKey}, revision)},
           .then = {store::Put(kLineageKey, store::FormatRecord(next)),
+                   store::Put(kWholeLineageKey, store::FormatRecord(next)),
                    store::Put(kKeepKey,
                               store::FormatRecord(KeepRecord{
                                   next.keep, next.start, next.spared_from, next.spared_until}))}};

@@ -1,6 +1,7 @@
 // What the store says about the planners' archives.
 //
 //   archive/lineage          which segments belong to this store, and where history starts
+//   archive/whole-lineage    a copy, as level 1 rewrites the first without the later fields
 //   archive/keep             what a lower `keep` spares, apart from what level 1 rewrites
 //   archive/held/<planner>   the windows that are on that planner's disk, and its `[history] keep`
 //
@@ -63,7 +64,7 @@ struct Lineage {
 };
 
 struct Inventory {
-  // See store::Txn. Only a lineage that has no id yet needs the store's repeats and discards.
+  // See store::Txn. Only a lineage that is new needs the store's repeats and discards.
   static store::Txn Reads(bool for_client, bool with_repeats);
   // `zones` are by planner, or empty. A restored backup had results up to `backup_end`.
   static absl::StatusOr<Inventory> Decode(const store::TxnResult& read, size_t planners,
@@ -96,6 +97,7 @@ struct Inventory {
   Window floor = 0;
   Window closed = 0;  // Earlier windows have all their results and events.
   Lineage lineage;
+  bool lineage_is_new = false;       // It has no id yet, or a planner of level 1 gave it one.
   std::vector<Windows> held;         // By planner.
   std::vector<Nanos> keeps;          // Likewise.
   std::vector<Windows> held_undone;  // Likewise.

@@ -15,7 +15,8 @@ absl::StatusOr<std::vector<std::string>> ResultsForKey(std::vector<std::string> 
                                                        const std::string& key,
                                                        bool fits_another = false);
 
-// The events may be of many queries, so one with other key columns is only left out.
+// The events may be of many queries, so one with other key columns is only left out. A group's
+// event is kept if the group may hold the key, whichever other events come with it.
 std::vector<std::string> EventsForKey(std::vector<std::string> events, const std::string& key);
 
 }  // namespace needlepoint::archive

@@ -7,14 +7,15 @@ namespace {
 
 std::string NewAlertsFile() { return std::string(kLedgerFile) + "-new"; }
 
-void AddStarted(const std::string& start, delivery::OpenAlerts& copy) {
+void AddStarted(const std::string& start, const delivery::LongLabels& long_labels,
+                delivery::OpenAlerts& copy) {
   delivery::Json event = delivery::Json::parse(start, nullptr, /*allow_exceptions=*/false);
   if (!event.is_object()) return;
   const Window window = event.value("window", Window{0});
   event["event"] = "end";  // An `end` with the same members would describe the alert.
   event["last_window"] = window;
   delivery::QueryAlerts begun;
-  delivery::ReopenAlert(event.dump(), kNever, begun);
+  delivery::ReopenAlert(event.dump(), kNever, begun, long_labels);
   for (auto& [key, alert] : begun.by_key) {
     alert.announced = window;
     delivery::QueryAlerts& alerts = copy[event.value("query", "")];
@@ -26,16 +27,16 @@ void AddStarted(const std::string& start, delivery::OpenAlerts& copy) {
 
 }  // namespace
 
-std::vector<std::string> NewAlerts::Load(Disk& disk, delivery::OpenAlerts& copy) {
-  using Lines = std::vector<std::string>;
-  Lines starts =
-      wire::Decode<Lines>(disk.Read(NewAlertsFile(), 0, UINT64_MAX).value_or("")).value_or(Lines());
-  for (const std::string& start : starts) AddStarted(start, copy);
+NewAlerts::Starts NewAlerts::Load(Disk& disk, delivery::OpenAlerts& copy) {
+  Starts starts = wire::Decode<Starts>(disk.Read(NewAlertsFile(), 0, UINT64_MAX).value_or(""))
+                      .value_or(Starts());
+  for (const std::string& start : starts.lines) AddStarted(start, starts.long_labels, copy);
   return starts;
 }
 
-void NewAlerts::Begin(const std::vector<std::string>& loaded) {
-  for (const std::string& start : loaded)
+void NewAlerts::Begin(const Starts& loaded) {
+  long_labels_.Add(loaded.long_labels);
+  for (const std::string& start : loaded.lines)
     starts_.try_emplace(std::string(delivery::AlertIdIn(start)), 0, start);
   writing_ = false;
   Write();
@@ -43,6 +44,8 @@ void NewAlerts::Begin(const std::vector<std::string>& loaded) {
 
 void NewAlerts::Note(const delivery::Record& events) {
   if (!disk_) return;
+  if (starts_.empty()) long_labels_ = {};
+  long_labels_.Add(events.long_labels);
   for (const std::string& event : events.lines) {
     const std::string id(delivery::AlertIdIn(event));
     if (event.starts_with(R"({"event":"start")")) {
@@ -68,7 +71,8 @@ void NewAlerts::Write() {
   lines.reserve(starts_.size());
   for (const auto& [id, start] : starts_) lines.push_back(start.second);
   context_.ComputeApart(kWritingLane,
-                        std::bind_front(&Disk::Write, disk_, NewAlertsFile(), wire::Encode(lines)),
+                        std::bind_front(&Disk::Write, disk_, NewAlertsFile(),
+                                        wire::Encode(Starts{std::move(lines), long_labels_})),
                         [this](const absl::Status& /*written*/) {
                           writing_ = false;
                           Write();

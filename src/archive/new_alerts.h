@@ -10,13 +10,18 @@ namespace needlepoint::archive {
 
 class NewAlerts {
  public:
+  struct Starts {
+    std::vector<std::string> lines;
+    delivery::LongLabels long_labels;
+  };
+
   NewAlerts(const control::Context& context, std::shared_ptr<Disk> disk)
       : context_(context), disk_(std::move(disk)) {}
 
   // Blocks. Gives the events on that disk, and adds their alerts to the copy.
-  static std::vector<std::string> Load(Disk& disk, delivery::OpenAlerts& copy);
+  static Starts Load(Disk& disk, delivery::OpenAlerts& copy);
 
-  void Begin(const std::vector<std::string>& loaded);  // Nothing is written before this.
+  void Begin(const Starts& loaded);  // Nothing is written before this.
   void Note(const delivery::Record& events);
   void ForgetThrough(store::Revision copied);
 
@@ -26,6 +31,7 @@ class NewAlerts {
   const control::Context& context_;
   const std::shared_ptr<Disk> disk_;
   std::map<std::string, std::pair<store::Revision, std::string>> starts_;  // By id.
+  delivery::LongLabels long_labels_;
   bool changed_ = false;
   bool writing_ = true;
 };

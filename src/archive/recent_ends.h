@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "delivery/long_labels.h"
 #include "store/result_log.h"
 
 namespace needlepoint::archive {
@@ -24,7 +25,11 @@ class RecentEnds {
                                                  const std::set<std::string>& ids);
 
   void AddEarlier(const std::vector<Batch>& batches);
-  void Note(Window window, const std::vector<std::string>& events);
+  // The ends from `unarchived` on get far more room, as the archive is about to take them.
+  void Note(Window window, const std::vector<std::string>& events,
+            const delivery::LongLabels& long_labels = {}, Window unarchived = kNever);
+  // Whether those of the windows in [first, end) are so many that the archive should take them now.
+  bool AreManyIn(Window first, Window end) const;
   std::vector<Batch> Batches() const { return {batches_.begin(), batches_.end()}; }
 
  private:

@@ -21,7 +21,7 @@ bool KeepsFirstEndFor(Window windows) {
   return RecentEnds::Find(ends.Batches(), {"0"}).contains("0");
 }
 
-TEST(RecentEnds, KnownBugAnEndOutlastsAnyNumberOfLaterOnes) {
+TEST(RecentEnds, KnownBugWithNoArchiveAnEndOutlastsAnyNumberOfLaterOnes) {
   ASSERT_TRUE(KeepsFirstEndFor(30));
   KNOWN_BUG(EXPECT_TRUE(KeepsFirstEndFor(50)));
 }

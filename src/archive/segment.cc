@@ -66,22 +66,45 @@ absl::StatusOr<Index> ReadIndex(const ReadAt& read, uint64_t& offset) {
   return index;
 }
 
-void AddBlocks(bool events, std::span<const SharedRecord> records, Index& index, std::string& out) {
+void AddBlock(bool events, std::string_view name, const std::string& block, Index& index,
+              std::string& out) {
+  std::string packed(ZSTD_compressBound(block.size()), '\0');
+  const size_t size =
+      ZSTD_compress(packed.data(), packed.size(), block.data(), block.size(), kCompressionLevel);
+  NP_CHECK(!ZSTD_isError(size));
+  packed.resize(size);
+  index.blocks.push_back({events, std::string(name), size, block.size(), HashBytes(packed)});
+  out += packed;
+}
+
+void AddBlocks(bool events, std::span<const SharedRecord> records, const SegmentExtras& extras,
+               Index& index, std::string& out) {
   std::map<std::string_view, std::vector<SharedRecord>> by_query;
   for (const SharedRecord& record : records) by_query[record->query].push_back(record);
   for (const auto& [query, own] : by_query) {
     for (auto first = own.begin(), end = first; first != own.end(); first = end) {
-      for (size_t bytes = 0; end != own.end() && bytes < kBlockBytes;) bytes += (*end++)->Bytes();
-      const std::string block = EncodeBlock({first, end}, index.window_length);
-      std::string packed(ZSTD_compressBound(block.size()), '\0');
-      const size_t size = ZSTD_compress(packed.data(), packed.size(), block.data(), block.size(),
-                                        kCompressionLevel);
-      NP_CHECK(!ZSTD_isError(size));
-      packed.resize(size);
-      index.blocks.push_back({events, std::string(query), size, block.size(), HashBytes(packed)});
-      out += packed;
+      for (size_t bytes = 0; end != own.end() && bytes < kBlockBytes; ++end) {
+        bytes += (*end)->Bytes();
+        if (!extras.labels_once) bytes += (*end)->lines.size() * (*end)->long_labels.Bytes();
+      }
+      AddBlock(events, query, EncodeBlock({first, end}, index.window_length, extras.labels_once),
+               index, out);
     }
   }
+  for (const auto& one : events ? extras.damaged_events : extras.damaged_results) {
+    AddBlock(events, fmt::format("{}/{}/{}", one.first, one.last, one.query),
+             EncodeBlock({}, index.window_length, /*labels_once=*/false), index, out);
+  }
+}
+
+std::optional<store::RepeatedWindows> DamagedRecordOf(const BlockEntry& entry) {
+  if (entry.query.find('/') == std::string::npos) return std::nullopt;
+  const std::vector<std::string> parts = absl::StrSplit(entry.query, absl::MaxSplits('/', 2));
+  store::RepeatedWindows one{parts.back()};
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &one.first) ||
+      !absl::SimpleAtoi(parts[1], &one.last))
+    return std::nullopt;
+  return one;
 }
 
 void CutAfter(Window last, delivery::Record& result) {
@@ -107,11 +130,18 @@ absl::StatusOr<delivery::Batch> ReadRecords(const ReadAt& read, const SegmentId&
   NP_ASSIGN_OR_RETURN(const Index index, ReadIndex(read, next));
   if (index.id != id) return absl::DataLossError("it is under another segment's name");
   std::map<Window, std::vector<SharedRecord>> by_window;
+  std::vector<store::RepeatedWindows> damaged;
   size_t bytes = 0;
   for (const BlockEntry& entry : index.blocks) {
     const uint64_t offset = std::exchange(next, next + entry.bytes);
-    if (!wanted.queries.empty() && !wanted.queries.contains(entry.query)) continue;
     if (entry.events != wanted.log.HoldsEvents()) continue;
+    const std::optional<store::RepeatedWindows> lost = DamagedRecordOf(entry);
+    if (!wanted.queries.empty() && !wanted.queries.contains(lost ? lost->query : entry.query))
+      continue;
+    if (lost) {
+      if (lost->last >= wanted.first) damaged.push_back(*lost);
+      continue;
+    }
     NP_ASSIGN_OR_RETURN(const std::string packed,
                         ReadChecked(read, offset, entry.bytes, entry.hash));
     NP_ASSIGN_OR_RETURN(const std::string block, ApplyPatch("", packed, entry.inflated_bytes));
@@ -132,7 +162,8 @@ absl::StatusOr<delivery::Batch> ReadRecords(const ReadAt& read, const SegmentId&
       for (const SharedRecord& record : dropped.mapped()) bytes -= record->Bytes();
     }
   }
-  delivery::Batch batch{.end = end};
+  std::erase_if(damaged, [end](const auto& one) { return one.first >= end; });
+  delivery::Batch batch{.end = end, .damaged = std::move(damaged)};
   for (auto& [window, records] : by_window) {
     std::ranges::move(records, std::back_inserter(batch.records));
   }
@@ -158,7 +189,8 @@ std::optional<SegmentId> SegmentId::Parse(const std::string& file_name) {
 }
 
 Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_length,
-                    std::span<const SharedRecord> results, std::span<const SharedRecord> events) {
+                    std::span<const SharedRecord> results, std::span<const SharedRecord> events,
+                    const SegmentExtras& extras) {
   Index index{{.first = first, .end = end, .reach = first, .lineage = lineage}, window_length};
   std::set<Window> counted;
   for (const SharedRecord& result : results) {
@@ -166,10 +198,12 @@ Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_len
     const bool missed = result->committed / window_length - result->window > kMostCountedDelay;
     if (result->window < end && !missed) counted.insert(result->window);
   }
+  for (const auto& one : extras.damaged_results)
+    index.id.reach = std::min(index.id.reach, one.first);
   index.id.counted = std::ssize(counted);
   std::string blocks;
-  AddBlocks(/*events=*/false, results, index, blocks);
-  AddBlocks(/*events=*/true, events, index, blocks);
+  AddBlocks(/*events=*/false, results, extras, index, blocks);
+  AddBlocks(/*events=*/true, events, extras, index, blocks);
   const std::string listed = wire::Encode(index);
   Preface preface{kMagic};
   preface.index_bytes = listed.size();

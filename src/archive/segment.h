@@ -4,6 +4,9 @@
 //   "npseg01\n", the size of the index, its checksum    8 bytes each
 //   the index                                           the segment's id, and a list of its blocks
 //   the blocks                                          each with records of one query, compressed
+//
+// A record that was damaged in the store has an empty block, which earlier releases can pass over.
+// It is listed as <first window>/<last window>/<query>.
 #pragma once
 
 #include <optional>
@@ -44,10 +47,17 @@ struct Ending {
   Window discarded_from = 0;  // Up to here, its later windows were only undone by a restore.
 };
 
+struct SegmentExtras {
+  std::vector<store::RepeatedWindows> damaged_results;
+  std::vector<store::RepeatedWindows> damaged_events;
+  bool labels_once = false;  // See EncodeBlock.
+};
+
 // The records are those that have a window in [first, end), each query's in order.
 Segment MakeSegment(Window first, Window end, uint64_t lineage, Nanos window_length,
                     std::span<const delivery::SharedRecord> results,
-                    std::span<const delivery::SharedRecord> events);
+                    std::span<const delivery::SharedRecord> events,
+                    const SegmentExtras& extras = {});
 
 // kDataLoss unless the bytes are a whole segment.
 absl::StatusOr<Segment> CheckSegment(std::string bytes);

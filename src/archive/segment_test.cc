@@ -138,6 +138,76 @@ TEST(KeyFilterTest, AnAlertThatTheKeyMayShareIsKept) {
   EXPECT_THAT(EventsForKey({shared}, "10.1.2.3,53"), ElementsAre(shared));
 }
 
+TEST(KeyFilterTest, AResultWithOnlyATextInPlaceOfTheKeysColumnStaysWhole) {
+  const auto line = [](const std::string& rows) {
+    return R"({"status":"exact","keys":["customer"],"rows":[)" + rows + R"(],"affected":[]})";
+  };
+  const std::string acme = R"({"customer":"acme","n":9})";
+  for (const char* key : {"192.0.2.1", "192.0.2.0/24", "ip.dst=192.0.2.1", "site=ams"}) {
+    EXPECT_THAT(ResultsForKey({line(acme)}, key, /*fits_another=*/true).value(),
+                ElementsAre(line(acme)))
+        << key;
+    EXPECT_FALSE(ResultsForKey({line(acme)}, key).ok()) << key;
+  }
+  for (const char* key : {"beta", "customer=192.0.2.1", "customer=site=ams"})
+    EXPECT_THAT(ResultsForKey({line(acme)}, key).value(), ElementsAre(line(""))) << key;
+
+  const std::string odd = R"({"customer":"192.0.2.1","n":9})";
+  const std::string both = line(acme + ',' + odd);
+  EXPECT_THAT(ResultsForKey({both}, "192.0.2.1").value(), ElementsAre(line(odd)));
+  EXPECT_THAT(ResultsForKey({both}, "192.0.2.2").value(), ElementsAre(line("")));
+}
+
+// The start and the end of an alert whose only row is acme's 192.0.2.1, port 80.
+std::vector<std::string> EventsOfGroup(const std::string& key, const std::string& source = "") {
+  const std::string head = fmt::format(
+      R"({{"id":"1","query":"q","version":1,"key":{},"values":{{"n":9,"rows_in_group":1}})", key);
+  return {head + R"(,"largest":[{)" + source +
+              R"("ip.dst":"192.0.2.1","tcp.dstport":80,"customer":"acme","n":9}]})",
+          head + R"(,"reason":"cleared"})"};
+}
+
+// Also if a page ends between them.
+void ExpectFound(const std::vector<std::string>& events, const std::vector<std::string>& keys) {
+  for (const std::string& key : keys) {
+    EXPECT_EQ(EventsForKey(events, key), events) << key;
+    for (const std::string& event : events)
+      EXPECT_THAT(EventsForKey({event}, key), ElementsAre(event)) << key;
+  }
+}
+
+TEST(KeyFilterTest, AGroupsAlertIsFoundByRowsThatItHadBetweenItsEvents) {
+  for (const char* group : {R"({"customer":"acme"})", "{}", R"({"ip.dst":"192.0.2.0/24"})"}) {
+    ExpectFound(EventsOfGroup(group), {"192.0.2.1", "192.0.2.1,80", "ip.dst=192.0.2.1", "acme",
+                                       "80", "192.0.2.2", "192.0.2.2,53,acme"});
+  }
+}
+
+TEST(KeyFilterTest, AGroupsAlertIsFoundByAnotherColumnOfItsType) {
+  for (const char* group : {R"({"ip.src":"203.0.113.9"})", R"({"ip.dst":"192.0.2.1"})"}) {
+    ExpectFound(EventsOfGroup(group, R"("ip.src":"203.0.113.9",)"),
+                {"203.0.113.9", "192.0.2.1", "203.0.113.9,192.0.2.1"});
+  }
+}
+
+TEST(KeyFilterTest, AGroupThatCannotHoldTheKeyIsLeftOut) {
+  const std::vector<std::string> of_net = EventsOfGroup(R"({"ip.dst":"192.0.2.0/24"})");
+  for (const char* key : {"10.0.0.1", "10.0.0.1,53", "ip.dst=10.0.0.1", "ip.src=192.0.2.1"})
+    EXPECT_THAT(EventsForKey(of_net, key), ElementsAre()) << key;
+  for (const char* key : {"beta", "192.0.2.1,80,beta"})
+    EXPECT_THAT(EventsForKey(EventsOfGroup(R"({"customer":"acme"})"), key), ElementsAre()) << key;
+  EXPECT_THAT(EventsForKey({of_net[1]}, "ip.dst=10.0.0.1"), ElementsAre());
+  std::string other_end = of_net[1];
+  other_end.replace(other_end.find('1'), 1, "2");
+  EXPECT_THAT(EventsForKey({other_end, of_net[0]}, "10.0.0.1"), ElementsAre());
+}
+
+TEST(KeyFilterTest, AnAlertThatCannotSeeTheKeyIsKept) {
+  const std::string event = R"({"key":null,"values":{},"unseen":[{"ip.dst":"10.1.0.0/16"}]})";
+  EXPECT_THAT(EventsForKey({event}, "10.1.2.3"), ElementsAre(event));
+  EXPECT_THAT(EventsForKey({event}, "10.2.2.3"), ElementsAre());
+}
+
 TEST(SegmentAgeTest, WindowsThatGotTheirResultsLongAfterwardsDoNotCount) {
   std::vector<delivery::SharedRecord> results;
   for (Window window = 0; window < 110; ++window) {

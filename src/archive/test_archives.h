@@ -124,6 +124,7 @@ class ArchivesTest : public planner::PlannersTest {
     const store::Revision end = database_.revision();
     const Subscription::Options options{.position = watcher.position,
                                         .from = 0,
+                                        .from_oldest = from_oldest_,
                                         .older = &Node(planner).archive(),
                                         .on_gap = on_gap_};
     NP_ASSIGN_OR_RETURN(const auto reader, Await<std::shared_ptr<Subscription>>([&](auto done) {
@@ -171,6 +172,7 @@ class ArchivesTest : public planner::PlannersTest {
   Dice dice_{1};
   bool lossy_ = false;
   std::function<void(const absl::Status&)> on_gap_;  // For Watch.
+  bool from_oldest_ = false;                         // Likewise.
   int64_t most_rows_ = 3;
   bool attacked_ = false;
   std::map<std::string, std::string> labels_;

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <span>
+
 namespace needlepoint::bounds {
 
 void AddKeepStep(uint32_t kept, const std::vector<query::Column>& columns, int64_t number,
@@ -21,6 +24,25 @@ void AddKeepStep(uint32_t kept, const std::vector<query::Column>& columns, int64
 
 uint32_t AnswerStepOf(const std::vector<query::Step>& steps) {
   return std::ranges::find(steps, query::StepKind::kKeep, &query::Step::kind) - steps.begin() - 1;
+}
+
+bool NeedsWholePast(const std::vector<query::Step>& steps) {
+  using query::StepKind;
+  const auto is_max = [](const query::Aggregate& one) { return one.fold == query::Fold::kMax; };
+  std::vector<bool> by_window;  // By step: it has rows of `earlier`, still one for each window.
+  for (const query::Step& step : std::span(steps).first(AnswerStepOf(steps) + 1)) {
+    const auto reads = [&](size_t i) {
+      return i < step.inputs.size() && by_window[step.inputs[i]];
+    };
+    const bool merges = (step.kind == StepKind::kReduce || step.kind == StepKind::kDistinct) &&
+                        std::ranges::all_of(step.aggregates, is_max);
+    const bool passes = step.kind == StepKind::kFilter || step.kind == StepKind::kMap ||
+                        step.kind == StepKind::kLookup;
+    if ((reads(0) && !merges && !passes) || (reads(1) && step.kind != StepKind::kAntiJoin))
+      return true;
+    by_window.push_back(step.kind == StepKind::kEarlier || (reads(0) && passes));
+  }
+  return by_window.back();
 }
 
 Relation Keep(const query::Step& step, Relation answer, const Relation& kept) {

@@ -16,6 +16,11 @@ void AddKeepStep(uint32_t kept, const std::vector<query::Column>& columns, int64
 // The step that gives the query's answer.
 uint32_t AnswerStepOf(const std::vector<query::Step>& steps);
 
+// Whether the answer depends on each window that `earlier` reads, as a sum of them does. It does
+// not if it takes only their keys and largest values, for which any one window of steady traffic
+// serves.
+bool NeedsWholePast(const std::vector<query::Step>& steps);
+
 // Its key is that of `answer`, and holds only among those rows.
 Relation Keep(const query::Step& step, Relation answer, const Relation& kept);
 

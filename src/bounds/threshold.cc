@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 #include "bounds/keep.h"
 #include "bounds/looked_up_keys.h"
@@ -260,6 +261,29 @@ bool HasThreshold(const SplitQuery& query, const program::Program& program) {
 bool RowsNeedPackets(const SplitQuery& query, const program::Program& program) {
   const SmallCounts small(query, program, /*only_present=*/true);
   return small.KeepsRows() || small.Answer().rows.empty();
+}
+
+bool LowerPastCanMakeRows(const SplitQuery& query, const program::Program& program) {
+  const uint32_t answer = AnswerStepOf(query.steps);
+  std::vector<Growth> any;  // By step, for further packets in any window.
+  for (const query::Step& step : std::span(query.steps).first(answer + 1)) {
+    any.push_back(step.kind == StepKind::kLeaf
+                      ? GrowthOfLeaf(step, query.leaves[step.limit], program)
+                      : GrowthOfStep(step, any));
+  }
+  std::map<int64_t, Growth> kept;  // By list.
+  for (const query::Step& keep : std::span(query.steps).subspan(answer + 1))
+    kept[keep.limit] = any[keep.inputs[1]];
+  std::vector<Growth> past;
+  for (const query::Step& step : std::span(query.steps).first(answer + 1)) {
+    if (step.kind == StepKind::kLeaf) {
+      past.push_back(query.leaves[step.limit].lag > 0 ? any[past.size()] : NoGrowth(step));
+    } else {
+      past.push_back(step.kind == StepKind::kEarlier ? kept.at(step.limit)
+                                                     : GrowthOfStep(step, past));
+    }
+  }
+  return !past.back().keeps_rows;
 }
 
 std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program::Program& program,

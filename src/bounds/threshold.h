@@ -21,4 +21,7 @@ std::vector<query::Row> RowsWithThreshold(const SplitQuery& query, const program
 // row away, or each row has passed a threshold on them.
 bool RowsNeedPackets(const SplitQuery& query, const program::Program& program);
 
+// Whether a row can come from a lack of packets in the windows that `previous` or `earlier` reads.
+bool LowerPastCanMakeRows(const SplitQuery& query, const program::Program& program);
+
 }  // namespace needlepoint::bounds

@@ -19,5 +19,20 @@ TEST(ExpressionTest, EveryFormCompilesUnderTheNewName) {
   }
 }
 
+TEST(ExpressionTest, AWholeQueryRaisesNoAlertsUnlessItSaysSo) {
+  for (const auto& [expression, alerts] : std::map<std::string, std::string>{
+           {"query q = syn_flood();", "off"},
+           {"query q [] = syn_flood();", "off"},
+           {"query q every 30s { packets | reduce alerts = count() }", "off"},
+           {R"(query q every 30s [customer = "acme"] = syn_flood();)", "off"},
+           {R"(query q [customer = "alerts"] { packets | reduce alerts = count() })", "off"},
+           {R"(query q [customer = "acme", alerts = "on"] = syn_flood();)", "on"}}) {
+    const auto queries = query::Compile({{"-e", WrapExpression("fresh", expression)}});
+    ASSERT_TRUE(queries.ok()) << queries.status();
+    auto labels = queries->at(0).labels;
+    EXPECT_EQ(labels["alerts"], alerts) << expression;
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::cli

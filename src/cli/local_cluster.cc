@@ -17,7 +17,6 @@
 namespace needlepoint::cli {
 namespace {
 
-constexpr double kMaxSpeed = 1e6;
 constexpr int kMaxRestarts = 3;  // Of each node.
 
 absl::StatusOr<std::unique_ptr<store::StoreServer>> ServeStoreIfInMemory(
@@ -91,8 +90,9 @@ absl::Status ClaimFolder(const deploy::StateFolder& folder) {
 }
 
 absl::StatusOr<deploy::ClusterFile> PrepareCluster(const ClusterOptions& options, bool standing) {
-  if (!(options.speed >= 0 && options.speed <= kMaxSpeed) || (standing && options.speed == 0)) {
-    return BadInput("--speed must be above 0 and at most {}", kMaxSpeed);
+  if (!(options.speed >= 0 && options.speed <= deploy::kMaxSpeed) ||
+      (standing && options.speed == 0)) {
+    return BadInput("--speed must be above 0 and at most {}", deploy::kMaxSpeed);
   }
   for (const std::string& path : {options.inputs.queries, options.inputs.scenario}) {
     if (std::error_code absent; !std::filesystem::is_other(path, absent)) continue;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 #include <variant>
 
 #include "base/suggest.h"
@@ -280,9 +279,7 @@ std::string FormatConfig(const Config& config) {
     table("core_ports").insert(name, ToToml(ports));
   }
   if (!config.captures.empty()) table("captures") = FormatCaptureTables(config.captures);
-  std::ostringstream text;
-  text << toml::toml_formatter(root, toml::format_flags::allow_unicode_strings) << '\n';
-  return text.str();
+  return FormatTable(root);
 }
 
 absl::StatusOr<Strategy> ParseStrategy(std::string_view name) {

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cfenv>
+
+#include "base/known_bug.h"
 #include "base/wire.h"
 
 namespace needlepoint {
@@ -56,6 +59,17 @@ TEST(Config, ReadsBackWhatItWrites) {
   }
 }
 
+TEST(Config, ReadsBackNamesThatNeedQuotes) {
+  for (const std::string name : {"o'hare", "a\t", "a\nb", "'", "a.b", "a \"b\"", "zürich", ""}) {
+    Config config;
+    config.sites[name] = {"x"};
+    config.core_ports[name] = {1};
+    config.captures[name].mtu = 9'000;
+    const absl::StatusOr<Config> read = ParseConfig(FormatConfig(config), "a.toml");
+    EXPECT_TRUE(read.ok() && wire::Encode(*read) == wire::Encode(config)) << name;
+  }
+}
+
 TEST(Config, ReadsFilesAsWindowsSavesThem) {
   EXPECT_EQ(Parsed("\xef\xbb\xbf[stream]\r\n\tnodes\t= 7").stream_nodes, 7);
 }
@@ -92,6 +106,22 @@ TEST(Config, RefusesValuesOfTheWrongKindOrSize) {
   EXPECT_THAT(Error("sites = {a = [\"x\"], b = [\"x\"]}"), HasSubstr("listed twice"));
   EXPECT_THAT(Error("window = "), HasSubstr("a.toml:1:"));
   EXPECT_THAT(Error(std::string(kMaxConfigBytes + 1, ' ')), HasSubstr("at most"));
+}
+
+// The processor notes a cast that is out of range, which GCC's sanitizers do not.
+TEST(Config, RefusesAHugeFloatWithoutCastingIt) {
+  std::feclearexcept(FE_INVALID);
+  EXPECT_THAT(Error("stream.nodes = 6.55e+65"), HasSubstr("a whole number from 1 to 1024"));
+  EXPECT_THAT(Error("captures.mtu = -1e19"), HasSubstr("a whole number from 68"));
+  EXPECT_FALSE(std::fetestexcept(FE_INVALID));
+  EXPECT_EQ(Parsed("stream.budget = 3e6").budget, 3'000'000);
+}
+
+// See journal/bugs/deeply-dotted-key.md.
+TEST(Config, RefusesAKeyOfVeryManyPartsForItsDepth) {
+  std::string key = "a";
+  for (int part = 0; part < 300; ++part) key += ".a";
+  KNOWN_BUG(EXPECT_THAT(Error(key + " = 1"), HasSubstr("depth")));
 }
 
 TEST(Config, ReadsTheSettingsOfCaptures) {

@@ -1,9 +1,47 @@
 #include "config/toml_values.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <sstream>
+
 #include "base/suggest.h"
 #include "packet/packet.h"
 
 namespace needlepoint {
+namespace {
+
+std::string TextOfNode(const toml::node& node) {
+  std::ostringstream text;
+  text << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
+  return text.str();
+}
+
+std::string TextOfKey(const std::string& key) {
+  const auto is_bare = [](char c) { return absl::ascii_isalnum(c) || c == '_' || c == '-'; };
+  return !key.empty() && std::ranges::all_of(key, is_bare) ? key : TextOfNode(toml::value(key));
+}
+
+// `path` is empty for the root.
+std::string TextOfTable(const toml::table& table, const std::string& path) {
+  std::string values;
+  std::string tables;
+  for (const auto& [key, node] : table) {
+    const std::string name = TextOfKey(std::string(key.str()));
+    if (node.is_table()) {
+      tables +=
+          TextOfTable(*node.as_table(), path.empty() ? name : fmt::format("{}.{}", path, name));
+    } else {
+      values += fmt::format("{} = {}\n", name, TextOfNode(node));
+    }
+  }
+  const bool needs_header = !path.empty() && (!values.empty() || tables.empty());
+  return (needs_header ? fmt::format("\n[{}]\n", path) : "") + values + tables;
+}
+
+}  // namespace
+
+std::string FormatTable(const toml::table& root) { return TextOfTable(root, ""); }
 
 absl::Status ErrorAt(const toml::source_region& where, std::string_view problem) {
   return BadInput("{}:{}:{}: {}", where.path ? *where.path : "", where.begin.line,

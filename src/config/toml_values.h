@@ -1,6 +1,7 @@
 // Reading TOML values, with errors that name their place in the file.
 #pragma once
 
+#include <cmath>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,7 +29,11 @@ struct Ranged {
 
 template <typename T>
 absl::Status ReadValue(const toml::node& node, std::string_view key, const Ranged<T>& number) {
-  const std::optional<T> value = node.is_number() ? node.value<T>() : std::nullopt;
+  // toml++ casts a float to an integer before it looks at its size, which is undefined if it is
+  // huge.
+  const bool is_castable =
+      node.is_number() && std::abs(node.value_exact<double>().value_or(0)) < 0x1p63;
+  const std::optional<T> value = is_castable ? node.value<T>() : std::nullopt;
   if (!value || !(*value >= number.low && *value <= number.high)) {
     return ErrorAt(node.source(),
                    fmt::format("`{}` must be a {}number from {} to {}", key,
@@ -60,6 +65,9 @@ toml::array ToToml(const std::vector<T>& list) {
   array.insert(array.end(), list.begin(), list.end());
   return array;
 }
+
+// As a file. Unlike toml++ 3.3, it quotes a key that has a `'`, a tab or a line break.
+std::string FormatTable(const toml::table& root);
 
 absl::Status ReadValue(const toml::node& node, std::string_view key, bool* flag);
 absl::Status ReadValue(const toml::node& node, std::string_view key, std::string* text);

@@ -2,6 +2,7 @@
 
 #include "base/dice.h"
 #include "base/file.h"
+#include "base/known_bug.h"
 #include "control/token_book.h"
 #include "planner/test_planners.h"
 
@@ -107,13 +108,49 @@ TEST_F(ChangeLogTest, ARevokedTokenReturnsWithARestoreOnlyIfNoListOfThemIsLeft) 
   std::filesystem::create_symlink(file, file);  // Not even root can read that.
   const TokenBook book(Node(1).context(), file);
   time_.RunFor(kLength);
-  EXPECT_TRUE(without_list.Find("revoked").ok());
+  EXPECT_TRUE(without_list.Find("good").ok());
+  KNOWN_BUG(EXPECT_FALSE(without_list.Find("revoked").ok()));
   EXPECT_TRUE(absl::IsUnavailable(book.Find("revoked").status()));
   std::filesystem::remove(file);
   ASSERT_TRUE(ReplaceFile(file, "revoked").ok());
   time_.RunFor(kLength);
   EXPECT_TRUE(book.Find("good").ok());
   EXPECT_FALSE(book.Find("revoked").ok() || without_list.Find("revoked").ok());
+}
+
+TEST_F(ChangeLogTest, ATokenIsNotConfirmedByACopyThatDiffersFromTheStore) {
+  Start();
+  TokenBook book(Node(0).context());
+  TokenBook behind(Node(1).context());
+  const Caller caller{"noc", "secret"};
+  const auto confirm = [&] {
+    absl::Status status = absl::UnknownError("no answer");
+    behind.Confirm(caller, [&](const absl::Status& answer) { status = answer; });
+    time_.RunFor(kBeat);
+    return status;
+  };
+  ASSERT_TRUE(Await<Token>([&](auto done) { book.Add(caller, {}, done); }).ok());
+  EXPECT_TRUE(confirm().ok());
+  EXPECT_TRUE(confirm().ok());
+  const store::KeyRange key = ReadTokenOf(caller).range;
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(key.first, "damaged")}}).ok());
+  ASSERT_TRUE(behind.Find("secret").ok());
+  EXPECT_TRUE(absl::IsUnauthenticated(confirm()));
+}
+
+TEST_F(ChangeLogTest, AllTokensNetsTogetherAreBounded) {
+  Start();
+  TokenBook book(Node(1).context());
+  const auto add = [&](const std::string& name, size_t nets) {
+    const Caller caller{.name = name, .sha256 = std::to_string(++seeds_), .nets = {nets, "::"}};
+    return Await<Token>([&](auto done) { book.Add(caller, {}, done); }).status();
+  };
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(add(std::to_string(i), kMaxNetsOfAllTokens / 10).ok());
+  EXPECT_THAT(add("more", 1).ToString(), testing::HasSubstr("nets"));
+  EXPECT_TRUE(add("without", 0).ok());
+  ASSERT_TRUE(Await<Token>([&](auto done) { book.Revoke("0", {}, done); }).ok());
+  EXPECT_TRUE(add("0", 1).ok());
+  EXPECT_TRUE(add("more", 1).ok());
 }
 
 TEST_F(ChangeLogTest, NoChangeCommitsAfterItsTokenIsRevoked) {

@@ -1,3 +1,4 @@
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::control {
@@ -60,6 +61,12 @@ TEST_F(ConflictTest, ARefusedOverwriteCostsTheOthersOfItsBatchNothing) {
   EXPECT_EQ(made,
             (decltype(made){{"first", true}, {"before", true}, {"q", false}, {"after", true}}));
   EXPECT_EQ(Version(), 2);
+}
+
+TEST_F(ConflictTest, KnownBugAStaleCopyUnderASharedTokenOverwritesNoEdit) {
+  ASSERT_EQ(ConflictOf({.changes = {Edit(2)}, .by = {"noc"}}), "");
+  ASSERT_TRUE(Submit({.changes = {Edit(1)}, .by = {"noc"}}).ok());
+  KNOWN_BUG(EXPECT_EQ(Version(), 2));
 }
 
 // The second request is the same bytes as an undo by the author of the first.

@@ -195,6 +195,10 @@ class Editor {
       Append(change, selves.empty() ? last : selves.back());
       all.back().terms = terms;
     }
+    Member& admitted = returns ? all[*same] : all.back();
+    if (!change.vacated && members_.level >= plan::kRequestedTermLevel &&
+        admitted.terms.back().first == from_)
+      admitted.requested_from = from_;
     return Decide(change.id, Kind::kAdmitted);
   }
 

@@ -66,6 +66,19 @@ class MembershipTest : public planner::PlannersTest {
 
 protocol::Enroll ReturnAfterRestore() { return {.id = "lon-1", .address = "h:2", .returns = true}; }
 
+TEST_F(MembershipTest, APlanSaysWhichTermsWereRequestedOnceAllNodesCanReadThat) {
+  Apply({Role::kSwitch, "lon-1", "h:1"});
+  EXPECT_EQ(Members().switches.at(2).requested_from, std::nullopt);
+  ASSERT_TRUE(Submit({.level = plan::kRequestedTermLevel}).ok());
+  Enroll(ReturnAfterRestore());
+  EXPECT_EQ(Members().switches.at(3).requested_from, std::nullopt);
+  Apply({Role::kSwitch, "lon-1", "h:3"});
+  EXPECT_EQ(Members().switches.at(4).requested_from, Members().switches[4].terms.at(0).first);
+  Remove(Role::kSwitch, "lon-1");
+  Apply({Role::kSwitch, "lon-1", "h:3"});
+  EXPECT_EQ(Members().switches[4].requested_from, Members().switches[4].terms.at(1).first);
+}
+
 TEST_F(MembershipTest, OnlyARequestMovesANameEvenFromAVacantAddress) {
   Apply({Role::kSwitch, "lon-1", "h:1"});
   Enroll({Role::kSwitch, "lon-1", "h:2"});

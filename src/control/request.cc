@@ -21,9 +21,15 @@ struct Receipt {
   uint64_t timing = 0;  // Earlier releases stored none.
   std::string conflict;
   std::vector<Overwritten> overwritten;
+  uint64_t asker = 0;  // Earlier releases stored none.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Receipt, request, from, verdicts, timing, conflict,
-                                                overwritten)
+                                                overwritten, asker)
+
+// Without the secret, so that a retry outlasts its renewal.
+uint64_t AskerOf(const Request& request) {
+  return wire::Fingerprint(request.by.name, request.by.label, request.by.label_value);
+}
 
 uint64_t TimingOf(const Request& request) {
   uint64_t hash = wire::Fingerprint(request.window.value_or(kNever));
@@ -60,6 +66,7 @@ absl::Status CheckCallersLimit(const Request& request) {
     return absl::PermissionDeniedError(fmt::format(
         "this token can only {} the queries with its label", by.writes ? "change" : "read"));
   }
+  const TokenNets nets(by);
   for (const allocate::Change& change : request.changes) {
     if (!change.query) continue;
     if (!by.Sees(change.query->labels)) {
@@ -67,7 +74,7 @@ absl::Status CheckCallersLimit(const Request& request) {
           fmt::format(R"(with this token, {} needs the label [{} = "{}"])", change.name, by.label,
                       by.label_value));
     }
-    NP_RETURN_IF_ERROR(CheckNetsOf(by, *change.query));
+    NP_RETURN_IF_ERROR(nets.Check(*change.query));
   }
   return absl::OkStatus();
 }
@@ -118,11 +125,13 @@ store::KeyRange ReceiptKey(const Request& request) { return {kReceiptPrefix + re
 
 std::string FormatReceipt(const Request& request, const Answer& answer) {
   return PackRecord(Receipt{Fingerprint(request), answer.from, answer.verdicts, TimingOf(request),
-                            answer.conflict, answer.overwritten});
+                            answer.conflict, answer.overwritten, AskerOf(request)});
 }
 
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt) {
   NP_ASSIGN_OR_RETURN(Receipt parsed, UnpackRecord<Receipt>(receipt));
+  if (parsed.asker != 0 && parsed.asker != AskerOf(request))
+    return BadInput("request id '{}' was already used by another token", request.id);
   if (parsed.request != Fingerprint(request) ||
       (parsed.timing != 0 && parsed.timing != TimingOf(request))) {
     return BadInput("request id '{}' was already used for another change", request.id);

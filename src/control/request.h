@@ -104,7 +104,7 @@ store::KeyRange CutoffsFrom(store::Revision arrived);
 store::KeyRange ReceiptKey(const Request& request);
 std::string FormatReceipt(const Request& request, const Answer& answer);
 
-// Fails if the receipt is for another request with the same id.
+// Fails if the receipt is for another request with the same id, or for another token's.
 absl::StatusOr<Answer> ParseReceipt(const Request& request, std::string_view receipt);
 
 }  // namespace needlepoint::control

@@ -422,6 +422,11 @@ Revision Rebase(allocate::Planner& planner, const Snapshot& base, Allocation lay
       return {};
     }
   }
+  for (AllocatedQuery& query : plan.queries) {
+    const auto running = wanted.find({query.name, query.version, query.text});
+    if (running != wanted.end() && query.split.period.IsLong())
+      allocate::FollowTables(*running->second, from, query);
+  }
   store::Catalog catalog = NextCatalog(plan, base, {});
   return {std::move(plan), std::move(catalog)};
 }

@@ -1,5 +1,7 @@
+#include "base/wire.h"
 #include "control/last_versions.h"
 #include "planner/test_planners.h"
+#include "program/periods.h"
 
 namespace needlepoint::control {
 namespace {
@@ -96,6 +98,35 @@ TEST_F(RevisionTest, ALayoutThatARelabelOvertookLeavesTheQueryItsRoom) {
   EXPECT_EQ(query.taps.at(0).need.cells, 777);
 }
 
+TEST_F(RevisionTest, AnOvertakenLayoutKeepsTheTablesThatALongPreviousReads) {
+  Start();
+  const auto planner = TestPlanner(cluster_);
+  const allocate::Change change = TestChange(
+      "query q every 12s { let x = packets | reduce n = count() by ip.dst; previous(x) }");
+  allocate::Allocation layout = planner->Start({*change.query}, kFirst, 1).plan;
+  layout.members.level = 2;
+  allocate::Allocation latest = layout;
+  latest.queries.at(0).outgrown = true;
+  latest.queries[0].taps.at(0).need.cells = 50'000;
+  const Window renewal = latest.queries[0].split.period.LastOf(kFirst + 8) + 1;
+  latest = planner->Admit(latest, {}, renewal).plan;
+  const allocate::AllocatedQuery& renewed = latest.queries.at(0);
+  ASSERT_NE(wire::Encode(renewed.long_tables), wire::Encode(layout.queries[0].long_tables));
+
+  const Snapshot base{.plan = std::make_shared<const allocate::Allocation>(latest)};
+  const auto former = [&](const allocate::Allocation& older, Window from) {
+    return wire::Encode(
+        Rebase(*planner, base, older, from).plan.value().queries.at(0).former_tables);
+  };
+  const decltype(renewed.former_tables) expected =
+      std::vector<plan::FormerTables>{{renewal + 3, program::Together(renewed.long_tables)}};
+  EXPECT_TRUE(former(layout, renewal + 4) == wire::Encode(expected));
+  EXPECT_TRUE(former(layout, renewal) == wire::Encode(renewed.former_tables));
+  layout = latest;
+  layout.queries[0].former_tables.reset();
+  EXPECT_TRUE(former(layout, renewal + 1) == wire::Encode(renewed.former_tables));
+}
+
 TEST_F(RevisionTest, PruningTakesThePlaceOfALaterRemoval) {
   Start();
   Change(OnPort("old", 1));
@@ -122,6 +153,20 @@ TEST_F(RevisionTest, AnIdCannotBeUsedAgainForOtherWindows) {
   EXPECT_TRUE(Submit(first).ok());
   EXPECT_FALSE(Submit({.id = "one", .changes = {OnPort("q", 1)}}).ok());
   EXPECT_FALSE(Submit({.id = "one", .changes = {OnPort("q", 1, 5)}, .window = kFirst + 50}).ok());
+}
+
+TEST_F(RevisionTest, AnIdDoesNotGiveOneTokenTheAnswerOfAnother) {
+  Start();
+  Request request{.id = "one", .changes = {{.name = "q"}}, .by = {.name = "alice"}};
+  ASSERT_TRUE(Submit({.id = "add", .changes = {OnPort("q", 1)}}).ok());
+  ASSERT_EQ(Submit(request).value().verdicts.at(0).kind, Kind::kRemoved);
+  ASSERT_TRUE(Submit({.id = "again", .changes = {OnPort("q", 1)}}).ok());
+  EXPECT_EQ(Submit(request).value().verdicts.at(0).kind, Kind::kRemoved);
+  for (const Caller& other :
+       {Caller{.name = "bob"}, Caller{.name = "alice", .label = "customer", .label_value = "b"}}) {
+    request.by = other;
+    EXPECT_THAT(Submit(request).status().ToString(), testing::HasSubstr("another token"));
+  }
 }
 
 TEST_F(RevisionTest, AScheduledPruningWithNoRoomToWaitChangesNothing) {

@@ -33,6 +33,10 @@ std::optional<Token> TokenIn(std::span<const store::Entry> found) {
   return token.ok() ? std::optional(*std::move(token)) : std::nullopt;
 }
 
+bool Admits(const Token& token, const Caller& caller) {
+  return token.revoked.empty() && token.caller.sha256 == caller.sha256;
+}
+
 bool IsTokenName(const std::string& name) {
   return !name.empty() && name.size() <= kMaxTokenNameBytes && absl::ascii_isalnum(name[0]) &&
          std::ranges::all_of(name, [](char c) {
@@ -55,8 +59,8 @@ store::Operation ReadTokenOf(const Caller& caller) {
 
 absl::Status CheckNotRevoked(const Caller& caller, const std::vector<store::Entry>& found) {
   const std::optional<Token> token = TokenIn(found);
-  const bool admits = token && token->revoked.empty() && token->caller.sha256 == caller.sha256;
-  return admits || caller.sha256.empty() ? absl::OkStatus() : InvalidToken();
+  return (token && Admits(*token, caller)) || caller.sha256.empty() ? absl::OkStatus()
+                                                                    : InvalidToken();
 }
 
 store::KeyRange AllTokens() { return store::PrefixRange(kTokenPrefix); }
@@ -206,12 +210,21 @@ void TokenBook::Follow(store::Revision after) {
   });
 }
 
+// A token with many nets is large, so it is read only if it differs from the copy.
 void TokenBook::Confirm(const Caller& caller, std::function<void(absl::Status)> done) {
-  context_.store.Run(
-      {.then = {ReadTokenOf(caller)}, .for_client = true},
-      [caller, done = std::move(done)](const absl::StatusOr<store::TxnResult>& read) {
-        done(read.ok() ? CheckNotRevoked(caller, read->entries[0]) : read.status());
-      });
+  const store::Operation token = ReadTokenOf(caller);
+  store::Txn txn{.then = {token}, .for_client = true};
+  const auto known = by_name_.find(caller.name);
+  const bool is_copied = known != by_name_.end() && Admits(known->second.second, caller);
+  if (is_copied) {
+    txn.conditions = {{.range = token.range, .revision = known->second.first}};
+    txn.otherwise = std::exchange(txn.then, {store::GetKeys(token.range)});
+  }
+  context_.store.Run(std::move(txn), [caller, is_copied, done = std::move(done)](
+                                         const absl::StatusOr<store::TxnResult>& read) {
+    if (!read.ok() || (is_copied && read->succeeded)) return done(read.status());
+    done(CheckNotRevoked(caller, read->entries[0]));
+  });
 }
 
 void TokenBook::List(Callback<std::vector<Token>> done) {
@@ -243,6 +256,13 @@ void TokenBook::Add(Caller caller, const Caller& by, Callback<Token> done) {
       return BadInput("that secret has been used");
     if (!old && by_name_.size() >= kMaxTokens) {
       return BadInput("there are {} tokens already; reuse a revoked one's name", kMaxTokens);
+    }
+    size_t nets = caller.nets.size();
+    for (const auto& [name, known] : by_name_)
+      nets += name == caller.name ? 0 : known.second.caller.nets.size();
+    if (!caller.nets.empty() && nets > kMaxNetsOfAllTokens) {
+      return BadInput("all tokens together have at most {} nets; reuse a revoked one's name",
+                      kMaxNetsOfAllTokens);
     }
     return Token{caller, LoggedTime(context_.environment.Now())};
   };

@@ -14,6 +14,7 @@
 namespace needlepoint::control {
 
 inline constexpr size_t kMaxTokens = 10'000;
+inline constexpr size_t kMaxNetsOfAllTokens = 1'000'000;  // All tokens are read at once.
 inline constexpr size_t kMaxTokenNameBytes = 64;
 
 struct Token {

@@ -3,18 +3,23 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <span>
 
-#include "packet/prefix.h"
+#include "packet/merged_prefixes.h"
 #include "program/packet_sample.h"
 
 namespace needlepoint::control {
 namespace {
 
+constexpr size_t kMaxNetsInError = 10;
+
+// The nets are merged, so only the last that is not after a prefix can hold it.
 bool IsWithinNets(const std::vector<Value>& values, const std::vector<Prefix>& nets) {
   return std::ranges::all_of(values, [&](const Value& value) {
     const auto* prefix = std::get_if<Prefix>(&value);
-    return prefix != nullptr &&
-           std::ranges::any_of(nets, [&](const Prefix& net) { return net.Contains(*prefix); });
+    if (prefix == nullptr) return false;
+    const auto after = std::ranges::upper_bound(nets, *prefix);
+    return after != nets.begin() && std::prev(after)->Contains(*prefix);
   });
 }
 
@@ -56,22 +61,30 @@ bool ReadsOnlyNets(const query::Query& query, const std::vector<Prefix>& nets) {
 
 }  // namespace
 
-absl::Status CheckNetsOf(const Caller& by, const query::Query& query) {
-  if (!by.IsLimited() || std::ranges::count(by.nets, kAllNets) > 0) return absl::OkStatus();
-  if (by.nets.empty()) {
+TokenNets::TokenNets(const Caller& by)
+    : has_all_(!by.IsLimited() || std::ranges::count(by.nets, kAllNets) > 0) {
+  std::vector<Prefix> nets;
+  for (const std::string& net : by.nets) {
+    if (const auto prefix = ParsePrefix(net)) nets.push_back(*prefix);
+  }
+  merged_ = Merged(std::move(nets));
+}
+
+absl::Status TokenNets::Check(const query::Query& query) const {
+  if (has_all_) return absl::OkStatus();
+  if (merged_.empty()) {
     return absl::PermissionDeniedError(
         "this token may ask about no traffic; make a new one with `token add --net`");
   }
   if (query.labels.contains(program::kInspectionLabel))
     return absl::PermissionDeniedError("to inspect, a token with a label needs `--net all`");
-  std::vector<Prefix> nets;
-  for (const std::string& net : by.nets) {
-    if (const auto prefix = ParsePrefix(net)) nets.push_back(*prefix);
-  }
-  if (ReadsOnlyNets(query, nets)) return absl::OkStatus();
-  return absl::PermissionDeniedError(
-      fmt::format("with this token, {} must first filter its packets to addresses within {}",
-                  query.name, absl::StrJoin(by.nets, ", ")));
+  if (ReadsOnlyNets(query, merged_)) return absl::OkStatus();
+  const std::span shown(merged_.data(), std::min(merged_.size(), kMaxNetsInError));
+  const auto format = [](std::string* out, const Prefix& net) { *out += FormatPrefix(net); };
+  const size_t others = merged_.size() - shown.size();
+  return absl::PermissionDeniedError(fmt::format(
+      "with this token, {} must first filter its packets to addresses within {}{}", query.name,
+      absl::StrJoin(shown, ", ", format), others > 0 ? fmt::format(" and {} more", others) : ""));
 }
 
 }  // namespace needlepoint::control

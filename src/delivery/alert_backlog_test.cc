@@ -1,4 +1,5 @@
 #include "base/dice.h"
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::delivery {
@@ -74,6 +75,19 @@ TEST_F(AlertBacklogTest, LargeResultsDelayOnlyTheirOwnQuerysAlerts) {
   EXPECT_LE(Settled(), kFirst + 5);
   time_.RunFor(120 * kLength);
   EXPECT_EQ(StoryOf("large"), whole);
+}
+
+// The feed unpacks results in their order, before the alerter can put any aside.
+TEST_F(AlertBacklogTest, KnownBugUnpackingALargeResultDelaysNoOtherQuerysAlerts) {
+  SetJudgingTime(10 * kLength);
+  query::Result large = ResultOf("large", next_, true, true);
+  large.rows.resize(90'000, large.rows[0]);
+  control::PutResults(database_, {large});
+  control::PutResults(database_, {ResultOf("small", next_, true, false)}, next_ + 1);
+  time_.RunFor(kLength);
+  KNOWN_BUG(EXPECT_EQ(StoryOf("small"), Lines{"start 5"}));
+  time_.RunFor(30 * kLength);
+  EXPECT_EQ(StoryOf("small"), Lines{"start 5"});
 }
 
 TEST_F(AlertBacklogTest, EachEventComesOnceThroughRestartsBundlesAndGaps) {

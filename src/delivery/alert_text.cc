@@ -1,5 +1,7 @@
 // An alert as its events describe it, and back.
+
 #include <charconv>
+#include <cmath>
 
 #include "base/time_format.h"
 #include "base/wire.h"
@@ -63,9 +65,12 @@ std::string_view AlertIdIn(std::string_view event) {
   return event.substr(0, event.find('"'));
 }
 
-void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
+void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
+                 const LongLabels& long_labels) {
   const Json end = Json::parse(event, nullptr, false);
   if (!end.is_object() || end.value("event", "") != "end") return;
+  const std::string reason = end.value("reason", "");
+  const bool has_later_version = !alerts.by_key.empty() && end.value("version", 0) < alerts.version;
   const Alert alert{.since = end.value("since_window", kNever),
                     .started = true,
                     .values = end.value("values", Json::object()).dump(),
@@ -74,13 +79,16 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts) {
                     .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
                                .peak = end.value("peak", Json()).dump()},
                     .began = ParseInstant(end.value("since", "")).value_or(kNever),
+                    .of_earlier_version = has_later_version || reason == "query_changed",
+                    .behind_drain = reason == "switch_drained",
                     .id = end.value("id", "")};
   if (alert.since >= before) return;
-  const std::string labels = end.value("labels", Json::object()).dump();
+  const std::string labels = long_labels.Restore(end.value("labels", Json::object()).dump());
   const std::string key = end.value("key", Json()).dump();
-  const auto owe_end = [&] { alerts.owed_ends.try_emplace(key, alert, end.value("reason", "")); };
+  const auto owe_end = [&] { alerts.owed_ends.try_emplace(key, alert, reason); };
   if (alerts.by_key.empty()) {
     alerts.version = end.value("version", 0);
+    alerts.own_window = std::llround(end.value("seconds", 0.0) * kSecond);
     alerts.labels = labels;
   } else if (labels != alerts.labels) {
     alerts.owed_labels = labels;

@@ -55,13 +55,14 @@ void SkipDeleted(Position& at, Window floor) {
   if (at.done < at.through && at.window < floor) at.MoveTo(floor);
 }
 
-// The first result of a version whose first, longer window is open in that one.
-std::optional<Window> FirstResultAfter(const store::Catalog& catalog, const std::string& name,
-                                       Window window) {
+// The result of a version's longer window that is still open after that one.
+std::optional<Window> LongResultAfter(const store::Catalog& catalog, const std::string& name,
+                                      Window window) {
   for (const store::Catalog::Query& query : catalog.queries) {
-    if (query.name == name && query.period.LastOf(window) == query.first_window &&
-        window < query.first_window)
-      return query.first_window;
+    const Window last = query.period.LastOf(window);
+    if (query.name == name && window < last && query.first_window <= last &&
+        last <= query.last_window)
+      return last;
   }
   return std::nullopt;
 }
@@ -288,7 +289,7 @@ Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, Q
   if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
     effect.relabels = !effect.next.by_key.empty() && effect.next.labels != result->Labels().dump();
     effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
-                                  effect.next, circumstances);
+                                  effect.next, circumstances, &effect.long_labels);
   } else {
     effect.damaged = true;
   }
@@ -334,7 +335,8 @@ bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
     results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
                                                 " is no result, and was skipped"));
   }
-  if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events)))
+  if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events),
+           effect.long_labels))
     return false;
   batch.relabels |= effect.relabels;
   if (open_.contains(record.query))
@@ -344,7 +346,7 @@ bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
 
 // False if the batch has no room; then nothing has changed.
 bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-                  std::vector<std::string> events) {
+                  std::vector<std::string> events, const LongLabels& long_labels) {
   if (events.empty() && next == AlertsOf(query)) return true;
   if (batch.writes.size() + 2 > 2 * kMaxBatchQueries) return false;
   std::vector<store::Operation> writes = {
@@ -352,8 +354,8 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
                           : store::Put(kStatePrefix + query, control::PackRecord(next))};
   if (!events.empty()) {
     const uint32_t level = latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
-    writes.push_back(
-        store::Put(kEventLog.keys.Key(window, query), EncodeEvents(std::move(events), level)));
+    writes.push_back(store::Put(kEventLog.keys.Key(window, query),
+                                EncodeEvents(std::move(events), level, long_labels)));
   }
   const auto replaced = batch.writes.find(kStatePrefix + query);
   size_t bytes = batch.bytes - (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
@@ -469,7 +471,7 @@ void Alerter::End(const std::vector<std::string>& queries) {
     const Window window = awaited_.at(query);
     const control::SharedSnapshot& latest = latest_.Cached();
     if (const auto first =
-            latest ? FirstResultAfter(latest->catalog, query, window) : std::nullopt) {
+            latest ? LongResultAfter(latest->catalog, query, window) : std::nullopt) {
       awaited_.at(query) = *first;
       continue;
     }
@@ -480,9 +482,10 @@ void Alerter::End(const std::vector<std::string>& queries) {
     }
     const bool failed = latest && latest->catalog.failed.contains(query);
     QueryAlerts next = open_.at(query);
+    LongLabels long_labels;
     auto events = EndAlerts(context_.cluster.config, query, window,
-                            failed ? "query_failed" : "query_removed", next);
-    if (!Add(batch, query, window, std::move(next), std::move(events))) break;
+                            failed ? "query_failed" : "query_removed", next, &long_labels);
+    if (!Add(batch, query, window, std::move(next), std::move(events), long_labels)) break;
   }
   batch.writes.empty() ? Pump() : Commit(std::move(batch));
 }

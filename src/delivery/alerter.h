@@ -53,6 +53,7 @@ class Alerter {
   struct Effect {
     QueryAlerts next;
     std::vector<std::string> events;
+    LongLabels long_labels;
     bool damaged = false;
     bool relabels = false;
   };
@@ -73,7 +74,7 @@ class Alerter {
   Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-           std::vector<std::string> events);
+           std::vector<std::string> events, const LongLabels& long_labels);
   Period PeriodOf(const std::string& query) const;  // As its open alerts have it.
   Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;

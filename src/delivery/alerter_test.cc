@@ -21,7 +21,8 @@ class AlerterTest : public planner::PlannersTest {
     std::vector<Json> events;
     for (const store::Entry& entry : Stored(kEventLog.keys.From(0))) {
       const Record record = kEventLog.Decode(entry).value();
-      for (const std::string& line : record.lines) events.push_back(Json::parse(line));
+      for (const std::string& line : record.lines)
+        events.push_back(Json::parse(record.long_labels.RestoreIn(line)));
     }
     return events;
   }

@@ -83,8 +83,13 @@ struct Load {
 // One query's step over one window.
 class Step {
  public:
-  Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts)
-      : config_(config), query_(query), window_(window), alerts_(alerts) {
+  Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts,
+       LongLabels* long_labels)
+      : config_(config),
+        query_(query),
+        window_(window),
+        alerts_(alerts),
+        long_labels_(long_labels) {
     for (auto& [key, alert] : alerts_.by_key) {
       if (alert.course.window > 0 || alert.began != kNever) continue;
       // 0.6.0 stored no course.
@@ -113,6 +118,9 @@ class Step {
     const CoveredKeys covered(result);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
+    // A run that has found nothing may not have read the past either.
+    if (result.exact() || !result.DrainedEarlier().empty())
+      FollowNames(result.DrainedEarlier(), window_, alerts_.drained_earlier_since);
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
     const bool keys_take_turns = NamesOnlySome(result);
@@ -124,10 +132,11 @@ class Step {
     DropIf([&](const std::string& key, Alert& alert) {
       if (present.contains(key) || !alert.end.empty()) return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
-      if (alert.suspected) return LoseSuspect(key, alert, keys_take_turns);
+      if (alert.suspected) return LoseSuspect(result, key, alert, keys_take_turns);
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
-      if (!lingering.contains(key)) return Doubt(key, alert, lacks_only_switches);
+      const bool lost_link = result.LinkFailedIn(alert.since + 1, window_);
+      if (!lingering.contains(key)) return Doubt(key, alert, lacks_only_switches && !lost_link);
       alert.unseen_since = alert.quiet_since = kNever;
       return false;
     });
@@ -136,7 +145,10 @@ class Step {
       bytes_ += key.size() + alert.values.size() + alert.suspect_values.size();
       course_bytes_ += alert.course.Bytes();
     }
-    for (const auto& [key, sighting] : present) See(key, sighting, !InDoubt(result, covered, key));
+    for (auto& [key, sighting] : present) {
+      sighting.suspected |= AwaitsWholePast(result, key);
+      See(key, sighting, !InDoubt(result, covered, key));
+    }
     // Any alert that is open now may rest on what these counted, however old their drain is.
     for (const std::string& name : result.PartlyDrained())
       alerts_.drained_since[name] = window_ + 1;
@@ -193,6 +205,13 @@ class Step {
       if (over && alert.started) Emit("end", key, alert, "regrouped");
       return over;
     });
+  }
+
+  // A switch's return looks like a jump, so such a row does not make an alert certain.
+  bool AwaitsWholePast(const ResultView& result, const std::string& key) const {
+    if (!config_.suspected_alerts || !result.MayComeFromUndrain(key)) return false;
+    const auto open = alerts_.by_key.find(key);
+    return open == alerts_.by_key.end() || open->second.suspected;
   }
 
   // Even a suspect that could raise no alert keeps one open.
@@ -425,12 +444,15 @@ class Step {
 
   // For a suspected alert whose key is in doubt, which keeps it up only if it may have gone with a
   // switch, or is waiting for its next turn to be named. True if it is over.
-  bool LoseSuspect(const std::string& key, Alert& alert, bool keys_take_turns) {
+  bool LoseSuspect(const ResultView& result, const std::string& key, Alert& alert,
+                   bool keys_take_turns) {
     const Window unseen = std::min(alert.unseen_since, window_);
     const bool awaits_turn =
         keys_take_turns && key != kOverflowKey && Span(unseen) <= kLongestTurn * Span(window_);
-    if (!alert.started || !(awaits_turn || alerts_.outages.BeganIn(unseen, unseen + hold_ - 1)))
-      return Miss(key, alert);
+    const Window held = unseen + hold_ - 1;
+    const bool went_with_switch =
+        alerts_.outages.BeganIn(unseen, held) || result.LinkFailedIn(unseen, held);
+    if (!alert.started || !(awaits_turn || went_with_switch)) return Miss(key, alert);
     alert.unseen_since = unseen;
     alert.absent_since = kNever;
     return false;
@@ -442,8 +464,9 @@ class Step {
     alert.quiet_since = std::min(alert.quiet_since, window_);
     if (!alert.started) return true;
     alert.absent_since = std::min(alert.absent_since, window_);
-    alert.behind_drain |= std::ranges::any_of(
-        alerts_.drained_since, [&](const auto& drain) { return drain.second > alert.since; });
+    const auto is_new = [&](const auto& drain) { return drain.second > alert.since; };
+    alert.behind_drain |= std::ranges::any_of(alerts_.drained_since, is_new) ||
+                          std::ranges::any_of(alerts_.drained_earlier_since, is_new);
     if (Span(alert.absent_since) < config_.alert_end_hold) return false;
     Emit("end", key, alert, ReasonForAbsence(alert));
     return true;
@@ -465,9 +488,12 @@ class Step {
             std::string_view reason = {}, std::string_view members = {}) {
     alert.announced = window_;
     if (type == "end") alert.TakeLastValues();
+    std::string labels = long_labels_ ? long_labels_->Shorten(alerts_.labels) : alerts_.labels;
+    alerts_.labels.swap(labels);
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_,
                     FormatInstant(Start()), DescribeAlert(config_, query_, alerts_, key, alert)));
+    alerts_.labels.swap(labels);
     event += members;
     event += reason.empty() ? LargestOf(key) + '}' : fmt::format(R"(,"reason":"{}"}})", reason);
   }
@@ -478,6 +504,7 @@ class Step {
   // The end hold, in windows.
   const Window hold_ = std::max<Nanos>(config_.alert_end_hold - 1, 0) / config_.window_length + 1;
   QueryAlerts& alerts_;
+  LongLabels* const long_labels_;
   const Groups* groups_ = nullptr;  // While they are taken.
   size_t bytes_ = 0;                // Of its keys and values.
   size_t course_bytes_ = 0;
@@ -504,8 +531,9 @@ bool LineRaisesAlerts(std::string_view line) {
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
-                                       const Circumstances& circumstances) {
-  Step step(config, query, window, alerts);
+                                       const Circumstances& circumstances,
+                                       LongLabels* long_labels) {
+  Step step(config, query, window, alerts, long_labels);
   // Those ends have the labels that the alerts had, and so reach the same readers.
   if (const std::string_view reason = ReasonToEndAll(alerts, result, circumstances);
       !reason.empty())
@@ -532,8 +560,9 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
 }
 
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
-                                   std::string_view reason, QueryAlerts& alerts) {
-  Step step(config, query, window, alerts);
+                                   std::string_view reason, QueryAlerts& alerts,
+                                   LongLabels* long_labels) {
+  Step step(config, query, window, alerts, long_labels);
   step.EndAll(reason);
   alerts = {};
   return std::move(step.events);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "delivery/long_labels.h"
 #include "delivery/outages.h"
 #include "delivery/shared_keys.h"
 
@@ -77,6 +78,7 @@ struct QueryAlerts {
   Window period_since = 0;  // The results from this one on have had `own_window`.
   std::string owed_labels;  // Of the owed ends, if they may differ.
   std::map<std::string, Window> drained_since;  // By switch, those that the latest result left out.
+  std::map<std::string, Window> drained_earlier_since;  // Likewise, from its past.
   bool operator==(const QueryAlerts&) const = default;
 };
 
@@ -89,7 +91,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started
                                                 has_new_labels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since, owed_labels,
-                                                drained_since)
+                                                drained_since, drained_earlier_since)
 
 // What a result does not say, though its events depend on it.
 struct Circumstances {
@@ -104,19 +106,23 @@ struct Circumstances {
 bool RaisesAlerts(const ResultView& result);
 bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the result.
 
-// Takes the query's next result, and returns the events that it causes, as JSON lines.
+// Takes the query's next result, and returns the events that it causes, as JSON lines. Their long
+// labels go to `long_labels`, if that is given.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
-                                       const Circumstances& circumstances = {});
+                                       const Circumstances& circumstances = {},
+                                       LongLabels* long_labels = nullptr);
 
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
-                                   std::string_view reason, QueryAlerts& alerts);
+                                   std::string_view reason, QueryAlerts& alerts,
+                                   LongLabels* long_labels = nullptr);
 
 // If the event ends an alert that began before that window, opens it again. It is then announced
 // with its next sighting. If its key has another by now, or its query has other labels, it ends
 // again with the next result.
-void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts);
+void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
+                 const LongLabels& long_labels = {});
 
 // Without parsing the event. The first gives nothing for another kind.
 std::optional<Window> WindowOfEnd(std::string_view event);

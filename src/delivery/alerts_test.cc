@@ -66,7 +66,8 @@ class AlertRulesTest : public testing::Test {
   // suspected at twice the value (2). Switch a, b or c is missing, and the others lack the key; in
   // capitals they have it. Switch a Loses packets, and the key is there (L) or not (l). With N
   // and n, it knows their Number.
-  std::vector<std::string> Play(std::string_view script) {
+  std::vector<std::string> Play(std::string_view script, Window link_fails = kNever,
+                                Window link_returns = kNever) {
     std::vector<std::string> story;
     for (Window window = 0; window < std::ssize(script); ++window) {
       query::Result result = control::TestResult("q", window);
@@ -81,6 +82,7 @@ class AlertRulesTest : public testing::Test {
         if (name == 'n') result.affected[0].bounds["n"] = {0, 5'000};
         if (name == script[window]) result.suspects = result.rows = {};
         if (name >= 'l') result.partial = {"a"};
+        if (link_fails <= window && window < link_returns) result.link_down_since["a"] = link_fails;
       }
       alerts_ = nlohmann::json(alerts_);
       for (const std::string& line : AdvanceAlerts(config_, "q", window, View(result), alerts_)) {
@@ -317,10 +319,10 @@ TEST_F(AlertRulesTest, ALinkThatFailsAtASwitchThatWasDroppingPacketsEndsNoAlert)
   EXPECT_THAT(Play("NLllll"), ElementsAre("start 0"));
 }
 
-// The results are the same as if the attack had stopped, so a fix must add to them.
-TEST_F(AlertRulesTest, KnownBugASecondLinkThatFailsAtASwitchEndsNoAlert) {
-  const std::vector<std::string> story = Play("LLlll");
-  KNOWN_BUG(EXPECT_THAT(story, ElementsAre("start 0")));
+TEST_F(AlertRulesTest, ASecondLinkThatFailsAtASwitchEndsNoAlert) {
+  EXPECT_THAT(Play("LLlll", 0), ElementsAre("start 0", "end 3"));
+  EXPECT_THAT(Play("LLlllll", 2, 5), ElementsAre("start 0", "end 6"));
+  EXPECT_THAT(Play("LLlll", 2), ElementsAre("start 0"));
 }
 
 TEST_F(AlertRulesTest, APastInDoubtEndsNoAlert) {
@@ -415,6 +417,31 @@ TEST_F(AlertRulesTest, AKeyThatWentWithARemovedSwitchIsNotCleared) {
                               {.last_removal = removal}),
                 ElementsAre(testing::HasSubstr(reason)));
   }
+}
+
+TEST_F(AlertRulesTest, AnAlertThatIsOpenedAgainIsNotClearedIfItWasNotBefore) {
+  config_.alert_end_hold = 0;
+  for (const char* reason : {"query_changed", "switch_drained", "cleared"}) {
+    ASSERT_THAT(Play("PP"), ElementsAre("start 0"));
+    query::Result result = control::TestResult("q", 2);
+    result.version += reason == std::string("query_changed") ? 1 : 0;
+    const Circumstances removal{.last_removal = reason == std::string("switch_drained") ? 2 : 0};
+    const auto ends = AdvanceAlerts(config_, "q", 2, View(result), alerts_, removal);
+    ASSERT_THAT(ends, ElementsAre(testing::HasSubstr(reason)));
+    ReopenAlert(ends[0], 2, alerts_);
+    EXPECT_EQ(Take(result), (Counts{{reason, 1}}));
+  }
+}
+
+TEST_F(AlertRulesTest, AnAlertThatIsOpenedAgainBesideOnesOfALaterVersionIsNotCleared) {
+  ASSERT_THAT(Play("PP"), ElementsAre("start 0"));
+  const auto ends = EndAlerts(config_, "q", 2, "query_failed", alerts_);
+  config_.alert_end_hold = 0;
+  query::Result result = control::TestResult("q", 3, {{"192.0.2.8", 1}});
+  ++result.version;
+  Take(result);
+  ReopenAlert(ends.at(0), 2, alerts_);
+  EXPECT_EQ(Take(result), (Counts{{"query_changed", 1}}));
 }
 
 TEST_F(AlertRulesTest, AnAlertWithNoStoredCourseLastsUntilItsKeyWent) {
@@ -728,7 +755,7 @@ TEST_F(AlertRulesTest, OneLengthIsRefusedForARenamedColumnOfBothVersions) {
 }
 
 // The last release stored labels that are over today's limit.
-TEST_F(AlertRulesTest, KnownBugEventsHoldAStoredQuerysLongLabelsOnce) {
+TEST_F(AlertRulesTest, EventsHoldAStoredQuerysLongLabelsOnce) {
   query::Result result = control::TestResult("q", 0);
   result.rows = Hosts(1, 100);
   for (int i = 0; i < 16; ++i) result.labels[fmt::format("l{}", i)] = std::string(1'024, 'x');
@@ -738,7 +765,29 @@ TEST_F(AlertRulesTest, KnownBugEventsHoldAStoredQuerysLongLabelsOnce) {
       kEventLog.Decode({.key = kEventLog.keys.Key(0, "q"), .value = EncodeEvents(events)});
   ASSERT_EQ(record.status(), absl::OkStatus());
   ASSERT_EQ(record->LineCount(), 100);
-  KNOWN_BUG(EXPECT_LT(record->Bytes(), 200'000));
+  EXPECT_LT(record->Bytes(), 200'000);
+  EXPECT_EQ(record->long_labels.RestoreIn(record->lines[99]), events[99]);
+}
+
+TEST_F(AlertRulesTest, LongLabelsAreStoredAsBeforeWhenTheyAreShortened) {
+  query::Result result = control::TestResult("q", 0);
+  result.rows = Hosts(1, 3);
+  result.labels = {{"customer", "a"}, {"note", std::string(3'000, 'x')}};
+  AdvanceAlerts(config_, "q", 0, View(result), alerts_);
+  result.labels = {{"customer", "b"}};
+  ++result.version;
+  QueryAlerts same = alerts_;
+  LongLabels long_labels;
+  const auto whole = AdvanceAlerts(config_, "q", 1, View(result), alerts_);
+  const auto shortened = AdvanceAlerts(config_, "q", 1, View(result), same, {}, &long_labels);
+  ASSERT_EQ(shortened.size(), 6);
+  EXPECT_LT(shortened[0].size(), 1'000);
+  for (const uint32_t level : {1, 2}) {
+    const std::string stored = EncodeEvents(whole, level);
+    EXPECT_EQ(EncodeEvents(shortened, level, long_labels), stored);
+    EXPECT_EQ(kEventLog.Decode({.key = kEventLog.keys.Key(1, "q"), .value = stored})->lines,
+              shortened);
+  }
 }
 
 }  // namespace

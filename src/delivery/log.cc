@@ -62,9 +62,11 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   NP_ASSIGN_OR_RETURN(Record record, DecodeKey(entry));
   if (HoldsEvents()) {
     NP_ASSIGN_OR_RETURN(EventLines lines, control::UnpackRecord<EventLines>(entry.value));
-    ReplaceLabels(lines.events, kNoLabels, lines.labels);
+    ReplaceLabels(lines.events, kNoLabels, record.long_labels.Shorten(lines.labels));
     for (size_t i = 0; i < lines.label_sets.size(); ++i)
-      ReplaceLabels(lines.events, std::to_string(i), lines.label_sets[i]);
+      ReplaceLabels(lines.events, std::to_string(i),
+                    record.long_labels.Shorten(lines.label_sets[i]));
+    for (std::string& event : lines.events) record.long_labels.ShortenIn(event);
     record.lines = std::move(lines.events);
   } else {
     NP_ASSIGN_OR_RETURN(store::StoredResult result, store::DecodeResult(entry));
@@ -75,22 +77,26 @@ absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
   return record;
 }
 
-std::string EncodeEvents(std::vector<std::string> lines, uint32_t level) {
+std::string EncodeEvents(std::vector<std::string> lines, uint32_t level,
+                         const LongLabels& long_labels) {
   std::vector<std::string> sets = LabelSetsOf(lines);
   EventLines record{std::move(lines)};
   if (sets.size() == 1) {
-    record.labels = std::move(sets[0]);
-    ReplaceLabels(record.events, record.labels, kNoLabels);
+    record.labels = long_labels.Restore(sets[0]);
+    ReplaceLabels(record.events, sets[0], kNoLabels);
   } else if (level >= kLevelOfLabelSets) {
-    for (size_t i = 0; i < sets.size(); ++i)
+    for (size_t i = 0; i < sets.size(); ++i) {
       ReplaceLabels(record.events, sets[i], std::to_string(i));
-    record.label_sets = std::move(sets);
+      record.label_sets.push_back(long_labels.Restore(sets[i]));
+    }
+  } else {
+    for (std::string& event : record.events) event = long_labels.RestoreIn(std::move(event));
   }
   return control::PackRecord(record);
 }
 
 size_t Record::Bytes() const {
-  size_t bytes = sizeof(Record) + query.size();
+  size_t bytes = sizeof(Record) + query.size() + long_labels.Bytes();
   for (const std::string& line : lines) bytes += sizeof(std::string) + line.size();
   for (const std::string& line : repeats.lines) bytes += sizeof(std::string) + line.size();
   return bytes;

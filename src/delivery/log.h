@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "delivery/long_labels.h"
 #include "store/result_log.h"
 
 namespace needlepoint::delivery {
@@ -29,6 +30,7 @@ struct Record {
   std::vector<std::string> lines;  // JSON.
   size_t stored_bytes = 0;
   store::Repeats repeats;  // For a result.
+  LongLabels long_labels;  // For events, whose lines lack them.
 };
 
 using SharedRecord = std::shared_ptr<const Record>;
@@ -36,7 +38,8 @@ using SharedRecord = std::shared_ptr<const Record>;
 // All the wanted records of some windows, in the order of their keys.
 struct Batch {
   std::vector<SharedRecord> records;
-  Window end = 0;  // After the last of those windows.
+  Window end = 0;                               // After the last of those windows.
+  std::vector<store::RepeatedWindows> damaged;  // The records that were left out as unreadable.
 };
 
 struct Log {
@@ -53,7 +56,8 @@ inline constexpr Log kResultLog{store::kResults, store::kSettled};
 inline constexpr Log kEventLog{{"events/"}, {"alerts/settled"}};
 
 // One or more events, in a form that nodes of that protocol level can read.
-std::string EncodeEvents(std::vector<std::string> lines, uint32_t level = 1);
+std::string EncodeEvents(std::vector<std::string> lines, uint32_t level = 1,
+                         const LongLabels& long_labels = {});
 
 // 0 if the mark is damaged: that claims nothing, so it is always safe.
 Window DecodeSettled(const std::vector<store::Entry>& found);

@@ -34,6 +34,15 @@ std::string ProgressOf(Position position) {
   return position.ToString();
 }
 
+// Readers in the middle of different passes have no order, so it is between two passes.
+Position BeforeBoth(const Position& a, const Position& b) {
+  const store::Revision done = std::min(a.done, b.done);
+  return {.low = std::min(a.Oldest(), b.Oldest()),
+          .done = done,
+          .through = done,
+          .from = std::min(a.from, b.from)};
+}
+
 bool IsNoEnd(const RefusedEvent& refused) {
   const auto event = nlohmann::json::parse(refused.line, nullptr, /*allow_exceptions=*/false);
   return !event.contains("event") || event["event"] != "end";
@@ -116,7 +125,8 @@ void OutputCursor::Load(const std::string& failing,
   context_.store.Run(
       {.then = {store::Get({key_}), store::Get({kProblemPrefix + to_.Id()}),
                 store::Get(OutputCursors()), store::Get(store::PrefixRange(kProblemPrefix)),
-                store::Get(AllOutputNotes()), store::Get(store::PrefixRange(kNotedAtPrefix))}},
+                store::Get(AllOutputNotes()), store::Get(store::PrefixRange(kNotedAtPrefix)),
+                store::kFloor.Read()}},
       [this, failing, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return done(read.status());
         const std::vector<store::Entry>& found = read->entries[0];
@@ -125,6 +135,7 @@ void OutputCursor::Load(const std::string& failing,
         position_ = to_.PositionIn(found);
         notes_ = position_ ? ReadNotes(to_.Id(), *read) : OutputNotes{};
         taken_over_.clear();
+        changed_ = position_.has_value();  // A write shows that a replaced URL is back.
         if (!position_) TakeOver(failing, *read);
         done(position_);
       });
@@ -160,29 +171,62 @@ OutputNotes OutputCursor::ReadNotes(const std::string& id, const store::TxnResul
   return notes;
 }
 
-// Nothing says which new URL replaces which old one, so each takes what waited for any of them.
+// Counts this one, those of its kind that have yet to start, and those that went on from these.
+size_t OutputCursor::CountSuccessors(const std::vector<std::string>& ids,
+                                     const store::TxnResult& read) const {
+  const auto names_one = [&](const std::string& replaced) {
+    return std::ranges::count(ids, replaced.substr(0, replaced.find('@'))) > 0;
+  };
+  return 1 + std::ranges::count_if(
+                 DestinationsOf(context_.cluster.config), [&](const Destination& other) {
+                   const std::string id = other.Id();
+                   return id != to_.Id() && id.size() == to_.Id().size() &&
+                          (!PositionOf(id, read.entries[2]) ||
+                           std::ranges::any_of(NotesOf(id, read.entries[4]).replaced, names_one));
+                 });
+}
+
+// Nothing says which new URL replaces which old one, so each takes what waited for any of them,
+// even for one that was only slow. If it may replace none, it also takes all that the store holds.
+// They keep their positions and notes, as a URL may be put back.
 void OutputCursor::TakeOver(std::string_view failing, const store::TxnResult& read) {
-  std::vector<std::string> ids = Predecessors(failing, read);
   const auto is_rival = [&](const Destination& other) {
     return other.Id() != to_.Id() && !other.PositionIn(read.entries[2]);
   };
-  if (ids.size() == 1 && std::ranges::none_of(DestinationsOf(context_.cluster.config), is_rival))
-    taken_over_ = ids.front();
-  if (ids.empty()) ids = Predecessors(kIsFailing, read);
+  if (const std::vector<std::string> at_host = Predecessors(failing, read);
+      at_host.size() == 1 &&
+      std::ranges::none_of(DestinationsOf(context_.cluster.config), is_rival))
+    taken_over_ = at_host.front();
+  const std::vector<std::string> ids = Predecessors(kIsFailing, read);
+  if (ids.empty()) return;
   for (const std::string& id : ids) notes_.replaced.merge(NotesOf(id, read.entries[4]).replaced);
-  for (const std::string& id : ids) {
-    if (!notes_.replaced.insert(id).second) continue;  // Another of them went on from it.
-    OutputNotes theirs = ReadNotes(id, read);
-    if (!position_) {
-      position_ = PositionOf(id, read.entries[2]);
-      notes_.memory = std::move(theirs.memory);
-    }
-    for (RefusedEvent& event : theirs.refused) {
+  std::vector<std::string> taken;  // Of the failing ones.
+  for (const std::string& id : Predecessors("", read)) {
+    const Position theirs = PositionOf(id, read.entries[2]).value_or(Position{});
+    const auto stored = std::ranges::find(read.entries[2], kCursorPrefix + id, &store::Entry::key);
+    if (!notes_.replaced.insert(fmt::format("{}@{}", id, stored->modified)).second)
+      continue;  // Another of them went on from there.
+    if (std::ranges::count(ids, id) > 0) taken.push_back(id);
+    OutputNotes noted = ReadNotes(id, read);
+    if (!position_) notes_.memory = std::move(noted.memory);
+    position_ = position_ ? BeforeBoth(*position_, theirs) : theirs;
+    for (RefusedEvent& event : noted.refused) {
       std::erase_if(notes_.refused, [&](const auto& one) { return one.line == event.line; });
       notes_.refused.push_back(std::move(event));
     }
-    notes_changed_ = true;
   }
+  if (!position_) return;
+  if (const absl::StatusOr<Window> floor = store::WindowMark::Decode(read.entries[6]);
+      floor.ok() && CountSuccessors(taken, read) > taken.size())
+    position_ = BeforeBoth(*position_, {.low = *floor, .from = *floor});
+  // Refused events go first, so those that the log will bring must wait for their turn in it.
+  std::erase_if(notes_.refused, [at = *position_](const RefusedEvent& one) {
+    return one.revision > at.through && one.window >= at.low;
+  });
+  std::ranges::stable_sort(notes_.refused, {}, [](const RefusedEvent& one) {
+    return std::pair(one.revision, one.window);
+  });
+  notes_changed_ = true;
 }
 
 void OutputCursor::Advance(Position position, size_t events) {
@@ -218,9 +262,8 @@ void OutputCursor::WriteNext() {
     txn.then.push_back(store::Put(kNotesPrefix + to_.Id(), control::PackRecord(notes_)));
   if (!notes_.refused.empty())
     txn.then.push_back(store::Put(kNotedAtPrefix + to_.Id(), ProgressOf(*position_)));
-  for (const char* prefix : {kProblemPrefix, kNotesPrefix, kNotedAtPrefix}) {
-    if (!taken_over_.empty()) txn.then.push_back(store::Delete({prefix + taken_over_}));
-  }
+  if (changed_ && !taken_over_.empty())
+    txn.then.push_back(store::Delete({kProblemPrefix + std::exchange(taken_over_, "")}));
   writing_ = true;
   changed_ = notes_changed_ = false;
   Write(txn, unsaved_);

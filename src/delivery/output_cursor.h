@@ -46,7 +46,7 @@ void ForgetRemovedOutputs(const control::Context& context);
 struct OutputNotes {
   std::vector<RefusedEvent> refused;  // Of those before its position.
   std::string memory;                 // The sink's own.
-  std::set<std::string> replaced;     // The ids of the outputs that it went on from.
+  std::set<std::string> replaced;     // The outputs that it went on from, as id@revision.
   bool operator==(const OutputNotes&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputNotes, refused, memory, replaced)
@@ -59,8 +59,8 @@ class OutputCursor {
   OutputCursor(const control::Context& context, Destination to, std::function<void()> on_change);
 
   // Forgets what is not saved, and gives the stored position, if there is one. Or else it takes
-  // over from an output that is no longer configured, and whose problem has `failing` in it.
-  // Without one, it takes any of its kind that was failing. Of several, it takes all that waited.
+  // all that waited for the outputs of its kind that are no longer configured, if any was failing.
+  // If just one of their problems has `failing` in it, that output gets no later successor.
   void Load(const std::string& failing, control::Callback<std::optional<Position>> done);
 
   // Only that, for a planner that does not lead.
@@ -93,6 +93,7 @@ class OutputCursor {
   void TakeOver(std::string_view failing, const store::TxnResult& read);
   std::vector<std::string> Predecessors(std::string_view failing,
                                         const store::TxnResult& read) const;
+  size_t CountSuccessors(const std::vector<std::string>& ids, const store::TxnResult& read) const;
 
   const control::Context& context_;
   const Destination to_;

@@ -69,7 +69,8 @@ size_t RefusedEvents::NoteTaken(const std::string& line) {
   return given_up;
 }
 
-size_t RefusedEvents::NoteRefused(const std::string& line, Nanos now) {
+size_t RefusedEvents::NoteRefused(const std::string& line, Nanos now, int64_t revision,
+                                  Window window) {
   if (!again_.empty()) {
     ++refusals_in_turn_;
     again_.pop_front();
@@ -81,7 +82,7 @@ size_t RefusedEvents::NoteRefused(const std::string& line, Nanos now) {
   tried_.clear();
   size_t given_up = 0;
   for (; !HasRoomFor(line); ++given_up) kept_.erase(kept_.begin());
-  kept_.push_back({line, now, ++streak_});
+  kept_.push_back({line, now, ++streak_, revision, window});
   return given_up;
 }
 

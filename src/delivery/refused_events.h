@@ -20,11 +20,13 @@ inline constexpr Nanos kRefusedEventLife = kSecond * 7 * 86'400;
 
 struct RefusedEvent {
   std::string line;
-  Nanos since = 0;    // On the wall clock.
-  size_t streak = 0;  // How many were refused in a row, up to this one.
+  Nanos since = 0;       // On the wall clock.
+  size_t streak = 0;     // How many were refused in a row, up to this one.
+  int64_t revision = 0;  // With the window, its place in the log.
+  Window window = 0;
   bool operator==(const RefusedEvent&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RefusedEvent, line, since, streak)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RefusedEvent, line, since, streak, revision, window)
 
 class RefusedEvents {
  public:
@@ -45,7 +47,7 @@ class RefusedEvents {
 
   // What became of an event, kept or fresh. The first two return how many were given up.
   size_t NoteTaken(const std::string& line);
-  size_t NoteRefused(const std::string& line, Nanos now);
+  size_t NoteRefused(const std::string& line, Nanos now, int64_t revision = 0, Window window = 0);
   void NoteFailure();
 
  private:

@@ -171,7 +171,8 @@ ResultView::ResultView(Json json)
     : json_(std::move(json)),
       drained_(NamesIn(json_, "drained")),
       partly_drained_(NamesIn(json_, "partly_drained")),
-      cut_short_(NamesIn(json_, "cut_short")) {
+      cut_short_(NamesIn(json_, "cut_short")),
+      back_from_drain_(NamesIn(json_, "back_from_drain")) {
   if (Suspects().empty() || !Suspects().front().contains(kSwitchColumn)) return;
   const std::set<std::string> missing = MissingSwitches();
   for (const Json& row : Suspects()) {
@@ -180,6 +181,24 @@ ResultView::ResultView(Json json)
     if (!values.empty() && std::ranges::all_of(values, [](const Json& n) { return n == 0; }))
       silent_suspects_.push_back(row);
   }
+}
+
+bool ResultView::LinkFailedIn(Window first, Window last) const {
+  const auto links = json_.find("link_down_since");
+  return links != json_.end() && std::any_of(links->begin(), links->end(), [&](const Json& since) {
+           return since.is_number_integer() && first <= since.get<Window>() &&
+                  since.get<Window>() <= last;
+         });
+}
+
+std::set<std::string> ResultView::DrainedEarlier() const {
+  return NamesIn(json_, "drained_earlier");
+}
+
+bool ResultView::MayComeFromUndrain(const std::string& key) const {
+  if (back_from_drain_.empty()) return false;
+  const Json columns = Json::parse(key, nullptr, false);
+  return !columns.contains(kSwitchColumn) || IsAtOneOf(back_from_drain_, columns);
 }
 
 bool ResultView::IsOfDrainedSwitch(const Json& row) const {

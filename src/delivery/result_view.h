@@ -44,6 +44,11 @@ class ResultView {
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
   const std::set<std::string>& PartlyDrained() const { return partly_drained_; }
+  // Whether a link that is still down failed in one of these windows.
+  bool LinkFailedIn(Window first, Window last) const;
+  std::set<std::string> DrainedEarlier() const;
+  // Such a key may be a row only because a switch counts now, and did not in the query's past.
+  bool MayComeFromUndrain(const std::string& key) const;
   // Such a row comes only from the lack of that switch's packets.
   bool IsOfDrainedSwitch(const Json& row) const;
   // Such a row may come from the lack of that switch's packets in a part of a long window.
@@ -86,6 +91,7 @@ class ResultView {
   std::set<std::string> drained_;
   std::set<std::string> partly_drained_;
   std::set<std::string> cut_short_;
+  std::set<std::string> back_from_drain_;
   Json silent_suspects_ = Json::array();
   std::vector<query::Column> columns_;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "control/test_support.h"
 #include "delivery/alerts.h"
 
@@ -60,6 +61,12 @@ TEST_F(SharedKeysTest, TheFiringAlertSaysWhereTheyAre) {
   EXPECT_THAT(
       DescribeAlert(config_, "q", alerts_, "null", alerts_.by_key.at("null")),
       testing::HasSubstr(R"("shared_by":[{"ip.dst":"0.0.3.0/24"},{"ip.dst":"0.0.4.0/24"}])"));
+}
+
+TEST_F(SharedKeysTest, KnownBugEachVictimHasItsOwnAlert) {
+  Attack(1'200);
+  ASSERT_EQ(Known("certain"), 1'200);
+  KNOWN_BUG(EXPECT_EQ(alerts_.by_key.size(), 1'200));
 }
 
 }  // namespace

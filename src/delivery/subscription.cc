@@ -44,6 +44,14 @@ SharedRecord EarlierResult(const Record& record, int64_t index) {
              {record.repeats.MoveLine(record.lines[0], record.window, window)}});
 }
 
+SharedRecord WholeEvent(const Record& record, size_t index) {
+  return std::make_shared<const Record>(
+      Record{.revision = record.revision,
+             .window = record.window,
+             .query = record.query,
+             .lines = {record.long_labels.RestoreIn(record.lines[index])}});
+}
+
 absl::StatusOr<Position> FirstPositionOf(const Subscription::Options& options,
                                          const store::TxnResult& read,
                                          const absl::StatusOr<Window>& oldest) {
@@ -74,8 +82,11 @@ void FillBatch(const std::shared_ptr<Subscription>& reader, const std::shared_pt
       if (bytes_left <= 0) batch->end = delivery.record->window + 1;
     }
     const Position& at = reader->position();
-    if (at.done == at.through || at.window >= batch->end) return done(std::move(*batch));
-    FillBatch(reader, batch, bytes_left, done);
+    if (at.done < at.through && at.window < batch->end)
+      return FillBatch(reader, batch, bytes_left, done);
+    batch->damaged = reader->TakeSkipped();
+    std::erase_if(batch->damaged, [&](const auto& one) { return one.last >= batch->end; });
+    done(std::move(*batch));
   });
 }
 
@@ -228,10 +239,26 @@ void Subscription::ScanOlder(const control::Callback<Page>& done) {
   older_->Read({feed_.log_, queries_, at_.window}, deliver);
 }
 
-Subscription::Page Subscription::TakeOlder() {
+absl::StatusOr<Subscription::Page> Subscription::TakeOlder() {
+  for (const store::RepeatedWindows& one : batch_->damaged) {
+    if (std::tie(one.last, one.query) < std::tie(at_.window, at_.query)) continue;
+    absl::Status gap = absl::OutOfRangeError(
+        one.first == one.last
+            ? fmt::format("window {} of {} was damaged in the store", one.last, one.query)
+            : fmt::format("windows {} to {} of {} were damaged in the store", one.first, one.last,
+                          one.query));
+    if (skips_damaged_ || from_oldest_) {
+      feed_.NoteUnreadable(gap);
+    } else if (one.last == at_.window) {
+      return gap;
+    } else {
+      batch_->end = std::min(batch_->end, one.last);
+    }
+  }
   Page page;
   size_t bytes = 0;
   for (const SharedRecord& record : batch_->records) {
+    if (record->window >= batch_->end) break;
     const bool owed = InPass(*record) && at_.LinesHad(*record) < record->LineCount();
     if (owed && !Deliver(record, page, bytes)) return page;
   }
@@ -280,6 +307,9 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     absl::StatusOr<Record> whole = ready ? std::move(ready.mapped()) : feed_.log_.Decode(entry);
     if (skips_damaged_ && absl::IsDataLoss(whole.status())) {
       feed_.NoteUnreadable(absl::DataLossError(entry.key + " is damaged, and was skipped"));
+      if (expand_ == Expand::kNone)
+        skipped_.push_back({record.query, record.window, record.window});
+      last_scanned_ = entry.key;
       at_.MoveTo(record.window, record.query);
       continue;
     }
@@ -327,6 +357,13 @@ bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes
     page.push_back({earlier, 0, at_});
     bytes += earlier->Bytes();
     if (bytes >= kPageBytes) return false;
+  }
+  while (!record->long_labels.empty() && expand_ != Expand::kNone &&
+         at_.lines < record->LineCount()) {
+    if (bytes >= kPageBytes) return false;
+    const SharedRecord event = WholeEvent(*record, at_.lines++);
+    page.push_back({event, 0, at_});
+    bytes += event->Bytes();
   }
   if (at_.lines < record->LineCount()) bytes += record->Bytes();
   while (at_.lines < record->LineCount()) {

@@ -41,6 +41,7 @@ class OlderRecords {
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
   // Which results that share a key come one by one. The others come once, for their last window.
+  // Only with kNone do events lack their long labels.
   enum class Expand : uint8_t { kAll, kBundles, kNone };
 
   struct Options {
@@ -73,6 +74,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   // Whether it is ahead of a feed that has yet to fetch what it missed while the store was away.
   bool WaitsForCatchUp() const;
 
+  // With Expand::kNone, the records in the store that it has skipped as damaged.
+  std::vector<store::RepeatedWindows> TakeSkipped() { return std::exchange(skipped_, {}); }
+
   // Past the last page.
   const Position& position() const { return at_; }
 
@@ -83,6 +87,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
         expand_(options.expand),
         older_(options.older),
         skips_damaged_(options.skips_damaged),
+        from_oldest_(options.from_oldest),
         on_gap_(options.on_gap) {}
 
  private:
@@ -93,7 +98,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   void DecodeAndTake(const store::TxnResult& read, Window end, const control::Callback<Page>& done);
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
   void ScanOlder(const control::Callback<Page>& done);
-  Page TakeOlder();
+  absl::StatusOr<Page> TakeOlder();
   bool InPass(const Record& record) const {
     return at_.done < record.revision && record.revision <= at_.through;
   }
@@ -112,7 +117,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   const Expand expand_;
   OlderRecords* const older_;
   const bool skips_damaged_;
+  const bool from_oldest_;  // Such a reader wants what is kept, which a damaged record is not.
   const std::function<void(const absl::Status&)> on_gap_;
+  std::vector<store::RepeatedWindows> skipped_;
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
   Window span_ = 1;             // Windows that the next page of a scan covers.

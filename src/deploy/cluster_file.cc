@@ -33,6 +33,9 @@ struct Duration {
 struct Instant {
   std::optional<Nanos>& value;
 };
+struct Speed {
+  double& value;
+};
 struct Flag {  // Written only if it is set.
   bool& value;
 };
@@ -101,7 +104,7 @@ void Fields(auto& field, NodeLists& nodes) {
 }
 void Fields(auto& field, ClusterFile& cluster) {
   field("id", cluster.id);
-  field("speed", cluster.speed);
+  field("speed", Speed{cluster.speed});
   field("start", Instant{cluster.start});
   field("credentials", Path{cluster.credentials});
   field("election_timeout", Duration{cluster.election_timeout});
@@ -120,7 +123,7 @@ struct Writer {
   static std::string ToToml(const std::string& text) { return text; }
   static int64_t ToToml(std::integral auto number) { return static_cast<int64_t>(number); }
   static bool ToToml(bool flag) { return flag; }
-  static double ToToml(double number) { return number; }
+  static double ToToml(Speed& speed) { return speed.value; }
   static std::string ToToml(net::Address& address) { return address.ToString(); }
   static std::string ToToml(Duration& duration) { return FormatDuration(duration.value); }
   template <typename T>
@@ -178,16 +181,15 @@ class Reader {
   }
   template <std::integral T>
   void Read(const toml::node& node, T& number) {
-    number = static_cast<T>(node.value_or(int64_t{0}));
+    number = static_cast<T>(node.value_exact<int64_t>().value_or(0));
     Expect(node.is_integer(), node, "expected a whole number");
   }
   void Read(const toml::node& node, bool& flag) {
     flag = node.value_or(false);
     Expect(node.is_boolean(), node, "expected true or false");
   }
-  void Read(const toml::node& node, double& number) {
-    number = node.value_or(0.0);
-    Expect(node.is_number() && number >= 0, node, "expected a number that is not negative");
+  void Read(const toml::node& node, Speed& speed) {
+    status_.Update(ReadValue(node, "speed", Ranged<double>{&speed.value, 0, kMaxSpeed}));
   }
   void Read(const toml::node& node, net::Address& address) {
     const auto parsed = net::Address::Parse(node.value_or(""));

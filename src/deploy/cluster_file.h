@@ -20,6 +20,8 @@ namespace needlepoint::deploy {
 // Its name inside a local cluster's --dir.
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
+inline constexpr double kMaxSpeed = 1e6;
+
 struct SwitchEntry {
   std::string name;
   net::Address address;

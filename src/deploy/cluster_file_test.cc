@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include <cfenv>
+
 #include "deploy/layout.h"
 #include "node/start_record.h"
 
@@ -150,6 +152,21 @@ TEST_F(ClusterFileTest, SaysWhatIsWrong) {
   EXPECT_THAT(ErrorOf("b:7004", "b"), HasSubstr("'b' is not an address"));
   EXPECT_THAT(ErrorOf("capture = ", "# "), HasSubstr("needs one source"));
   EXPECT_THAT(ErrorOf("last = 9\n", "last = 4\n"), HasSubstr("timeline"));
+}
+
+// The processor notes a cast that is out of range, which GCC's sanitizers do not.
+TEST_F(ClusterFileTest, RefusesAHugeFloatWithoutCastingIt) {
+  std::feclearexcept(FE_INVALID);
+  EXPECT_THAT(ErrorOf("threads = 4", "threads = 6.55e+65"), HasSubstr("expected a whole number"));
+  EXPECT_FALSE(std::fetestexcept(FE_INVALID));
+}
+
+TEST_F(ClusterFileTest, RefusesASpeedAtWhichTimesWouldOverflow) {
+  for (const std::string speed : {"1e65", "inf", "nan", "-1", "9223372036854775807"}) {
+    EXPECT_THAT(ErrorOf("speed = 1.0", "speed = " + speed), HasSubstr("from 0 to 1000000"))
+        << speed;
+  }
+  EXPECT_EQ(ReadEdited("speed = 1.0", "speed = 4").value().speed, 4);
 }
 
 TEST_F(ClusterFileTest, ALiveClusterStartsOnTheWallClockAtABoundary) {

@@ -1,7 +1,9 @@
 #include "deploy/state_folder.h"
 
 #include <absl/strings/str_split.h>
+#include <poll.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -75,6 +77,21 @@ std::map<pid_t, Holder> LockHolders(const StateFolder& folder, const std::string
   }
   return holders;
 }
+
+// A process loses its locks before its ports and interfaces, which take a while if it has packet
+// rings. Only its end shows that all are free. Before Linux 5.3, it seems to have ended at once.
+class EndWatch {
+ public:
+  explicit EndWatch(pid_t pid) : process_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {}
+
+  bool HasEnded() const {
+    pollfd end = {.fd = process_.number(), .events = POLLIN};
+    return end.fd < 0 || poll(&end, 1, 0) > 0;
+  }
+
+ private:
+  Descriptor process_;
+};
 
 absl::Status CheckOwner(const fs::path& folder, const fs::path& entry) {
   struct stat found = {};
@@ -183,15 +200,18 @@ absl::Status StateFolder::Claim() const {
 absl::StatusOr<size_t> StateFolder::StopAll() const {
   NP_RETURN_IF_ERROR(CheckIsNoDeployment());
   const std::string id = ReadClusterFile(path / kClusterFileName).value_or(ClusterFile{}).id;
-  std::set<pid_t> killed;
+  std::map<pid_t, EndWatch> killed;
   for (const Nanos began = net::SteadyNow();; std::this_thread::sleep_for(kStopPoll)) {
     std::optional<pid_t> left;
     for (const auto& [pid, holder] : LockHolders(*this, id)) {
       if (holder != Holder::kOther) left = pid;
-      if (holder != Holder::kLocal || !killed.insert(pid).second) continue;
+      if (holder != Holder::kLocal || !killed.try_emplace(pid, pid).second) continue;
       if (kill(pid, SIGKILL) != 0 && errno != ESRCH) {
         return SystemError(fmt::format("cannot stop process {}", pid));
       }
+    }
+    for (const auto& [pid, watch] : killed) {
+      if (!watch.HasEnded()) left = pid;
     }
     if (!left) return killed.size();
     if (net::SteadyNow() - began > kStopTimeout) {

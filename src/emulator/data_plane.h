@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/period.h"
 #include "config/config.h"
 #include "emulator/preview.h"
 #include "packet/packet.h"
@@ -30,6 +31,7 @@ struct LongSnapshot {
   Window first = 0;         // Of the period's windows in which the switch was a member.
   Window counted_from = 0;  // The first window that had the table. It may be an earlier period's.
   Window kept_for = 0;      // The last window whose result reads it.
+  Period period;
 };
 
 // A sealed window: its registers and its spills. Not thread-safe.

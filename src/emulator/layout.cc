@@ -17,6 +17,12 @@ constexpr uint32_t kIncumbentVotes = 4;
 
 uint32_t TopBits(int bits) { return bits <= 0 ? 0 : ~0U << (32 - std::min(bits, 32)); }
 
+// A switch gets a new id when it moves. Its keys and elements must still equal its former self's.
+uint32_t FirstIdOf(const Topology& topology, uint32_t id) {
+  return std::ranges::find(topology.switches, topology.switches[id].name, &Topology::Switch::name) -
+         topology.switches.begin();
+}
+
 void AddSources(const program::Operand& operand, const Origin& origin,
                 std::vector<WordSource>& sources) {
   const FieldInfo& info = Info(operand.field);
@@ -124,7 +130,7 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
                              const Topology& topology, uint32_t switch_index,
                              const SwitchLimits& limits)
     : program(std::move(checked)),
-      origin{switch_index, topology.switches[switch_index].site,
+      origin{FirstIdOf(topology, switch_index), topology.switches[switch_index].site,
              topology.switches[switch_index].core_ports},
       classifier(*program, origin),
       host_rows_read_time(program::HostRowsReadTime(*program, limits)) {

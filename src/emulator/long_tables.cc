@@ -247,11 +247,12 @@ std::unique_ptr<Snapshot> LongTables::Seal(std::unique_ptr<Snapshot> others) {
     std::unique_ptr<Snapshot> counts = table->plane->Seal();
     if (table->absences != 0)
       counts = std::make_unique<SnapshotWithAbsences>(std::move(counts), table->absences);
-    LongSnapshot& sealed = ended.emplace_back(LongSnapshot{
-        .snapshot = std::move(counts),
-        .first = std::min(table->first, window_),
-        .counted_from = table->counted_from,
-        .kept_for = window_ + table->program->tables[0].periods_kept * period.windows});
+    LongSnapshot& sealed = ended.emplace_back(
+        LongSnapshot{.snapshot = std::move(counts),
+                     .first = std::min(table->first, window_),
+                     .counted_from = table->counted_from,
+                     .kept_for = window_ + table->program->tables[0].periods_kept * period.windows,
+                     .period = period});
     for (const program::View& view : table->program->views)
       sealed.views.push_back(view.id ^ table->absences);
   }

@@ -137,6 +137,7 @@ class Assembly {
     outcome.result.window = setup_.window;
     NameDrained(outcome.result);
     NameCutShort(outcome.result);
+    NameDrainedEarlier(outcome.result);
     return outcome;
   }
 
@@ -174,6 +175,25 @@ class Assembly {
       if (CountingIds(name) == 1) names.insert(name);
     }
     result.cut_short.assign(names.begin(), names.end());
+  }
+
+  void NameDrainedEarlier(query::Result& result) const {
+    std::set<uint32_t> ids;
+    if (const auto& earlier = setup_.earlier)
+      ids = bounds::NeedsWholePast(query_.steps) ? earlier->drained : earlier->always_drained;
+    for (const bounds::Leaf& leaf : query_.leaves) {
+      const std::vector<uint32_t>& drained = setup_.layouts[leaf.lag].drained;
+      if (leaf.lag > 0) ids.insert(drained.begin(), drained.end());
+    }
+    std::set<std::string> names;
+    for (const uint32_t s : ids) {
+      if (s < setup_.topology->switches.size()) names.insert(setup_.topology->switches[s].name);
+    }
+    result.drained_earlier.assign(names.begin(), names.end());
+    std::erase_if(names, [this](const std::string& name) { return CountingIds(name) == 0; });
+    const auto& program = setup_.layouts[0].program;
+    if (!names.empty() && program && bounds::LowerPastCanMakeRows(query_, *program))
+      result.back_from_drain.assign(names.begin(), names.end());
   }
 
   // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.
@@ -271,6 +291,8 @@ class Assembly {
         result.missing_earlier.push_back(name);
       } else if (ReportedSome(s)) {
         result.partial.push_back(name);
+        if (setup_.link_down_since.contains(s))
+          result.link_down_since[name] = setup_.link_down_since.at(s);
       }
     }
     for (query::Affected& entry : result.affected) entry.switches = names;

@@ -80,13 +80,14 @@ bool KeptRows::Fits(const std::vector<std::vector<bounds::Row>>& lists) const {
   });
 }
 
-void KeptRows::Add(Window window, const KeptWindow* kept) {
+void KeptRows::Add(Window window, const KeptWindow* kept, std::vector<uint32_t> drained) {
   Forget(window);
   Held& held = windows_[window] = {.reason = kLostPast};
   if (kept == nullptr) return;
   const auto& reported = kept->reported.empty() ? kept->rows : kept->reported;
   if (!Fits(kept->rows) || !Fits(reported)) return;
   held = {.rows = Share(kept->rows), .missing = kept->missing, .reason = kept->reason};
+  held.drained = std::move(drained);
   bool in_doubt = !held.missing.empty() ||
                   !std::ranges::all_of(kept->rows | std::views::join, &bounds::Row::IsExact);
   for (size_t i = 0; i < steps_.size(); ++i) {
@@ -184,11 +185,27 @@ bounds::Relation KeptRows::Gather(const query::Step& step, Window result, bool k
   return all;
 }
 
+void KeptRows::NoteDrains(const query::Step& step, Window result, Earlier& earlier) const {
+  int64_t windows = 0;
+  absl::flat_hash_map<uint32_t, int64_t> drained;  // By switch, in how many of them.
+  for (const Window window : WindowsOf(step, result)) {
+    const auto held = windows_.find(window);
+    if (held == windows_.end() || held->second.rows.empty()) continue;
+    ++windows;
+    for (const uint32_t s : held->second.drained) ++drained[s];
+  }
+  for (const auto& [s, count] : drained) {
+    earlier.drained.insert(s);
+    if (count == windows) earlier.always_drained.insert(s);
+  }
+}
+
 Earlier KeptRows::Recall(Window result) const {
   Earlier earlier;
   bool in_doubt = false;
   for (const query::Step& step : steps_) {
     earlier.rows.push_back(Gather(step, result, false));
+    NoteDrains(step, result, earlier);
     for (const Window window : WindowsOf(step, result)) {
       const auto held = windows_.find(window);
       if (held == windows_.end()) {

@@ -38,6 +38,8 @@ struct Earlier {
   // values at their lower bounds.
   std::vector<bounds::Relation> known;
   std::optional<query::Reason> reason;
+  std::set<uint32_t> drained;         // Switches, in any of the windows.
+  std::set<uint32_t> always_drained;  // In all those that one of the steps reads.
 };
 
 // How many of the cluster's windows later the query last reads a window's rows.
@@ -56,7 +58,7 @@ class KeptRows {
   KeptRows(const KeptRows&) = delete;
 
   // Without `kept`, or if that is not of this query's shape, the window may have had any rows.
-  void Add(Window window, const KeptWindow* kept);
+  void Add(Window window, const KeptWindow* kept, std::vector<uint32_t> drained = {});
 
   // Those that a result reads, and that have not been added.
   std::set<Window> Lacking(Window result) const;
@@ -85,6 +87,7 @@ class KeptRows {
     std::vector<uint32_t> missing;
     Lists known;  // Empty if nothing is in doubt, or if nothing is known.
     std::optional<query::Reason> reason;
+    std::vector<uint32_t> drained;
   };
 
   bool Fits(const std::vector<std::vector<bounds::Row>>& lists) const;
@@ -94,6 +97,7 @@ class KeptRows {
   void Release(const Held& held);
   std::vector<Window> WindowsOf(const query::Step& step, Window result) const;
   bounds::Relation Gather(const query::Step& step, Window result, bool known) const;
+  void NoteDrains(const query::Step& step, Window result, Earlier& earlier) const;
 
   std::vector<query::Step> steps_;      // Those of kEarlier, by number.
   std::vector<bounds::Totals> totals_;  // Of each of those.

@@ -97,7 +97,9 @@ std::vector<program::Section> AnswerLocally(const SnapshotAt& snapshot_at, uint3
                                             std::span<const program::Ask> asks) {
   std::vector<program::Section> sections;
   for (uint32_t i = 0; i < asks.size(); ++i) {
-    auto section = snapshot_at(switch_index, asks[i].window)->Answer(asks[i]);
+    emulator::Snapshot* snapshot = snapshot_at(switch_index, asks[i].window);
+    if (snapshot == nullptr) continue;
+    auto section = snapshot->Answer(asks[i]);
     if (!section) continue;
     section->ask = i;
     sections.push_back(*std::move(section));

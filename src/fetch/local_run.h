@@ -11,7 +11,7 @@ namespace needlepoint::fetch {
 // Null for a switch that does not answer.
 using SnapshotAt = std::function<emulator::Snapshot*(uint32_t switch_index, Window window)>;
 
-// The switch must hold every ask's window.
+// An ask gets no section if the switch lacks its window.
 std::vector<program::Section> AnswerLocally(const SnapshotAt& snapshot_at, uint32_t switch_index,
                                             std::span<const program::Ask> asks);
 

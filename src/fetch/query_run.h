@@ -26,6 +26,7 @@ struct Layout {
   // program::MarkOfAbsence.
   std::map<uint32_t, uint64_t> absences;
   bool unknown = false;  // It has no program, as a replay skipped it, but it may have had packets.
+  std::vector<uint32_t> drained;  // The switches that were, in any part of it.
 
   bool MayHaveThreshold() const;  // For some keys at least: see bounds/threshold.h.
 };
@@ -51,7 +52,8 @@ struct RunSetup {
   program::Slices slices = program::kAllSlices;  // Fewer make the run a part: see parts.h.
   int64_t last_place = 0;  // Of a part: a guess at the rank of the last row of a `top`.
   bool scattered = false;  // Of a band: its prefixes may be too many to name.
-  std::shared_ptr<const Earlier> earlier;  // Without it, `earlier` may give any rows.
+  std::shared_ptr<const Earlier> earlier;      // Without it, `earlier` may give any rows.
+  std::map<uint32_t, Window> link_down_since;  // By switch. Only Assemble reads it.
 
   // The query's window that lies so many of its own back, and the reverse.
   Window WindowAt(int lag) const { return window - lag * layouts[0].query->period.windows; }

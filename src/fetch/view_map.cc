@@ -3,24 +3,10 @@
 #include <algorithm>
 #include <bit>
 
+#include "packet/merged_prefixes.h"
+
 namespace needlepoint::fetch {
 namespace {
-
-// The same addresses in as few prefixes as possible.
-std::vector<Prefix> Merged(std::vector<Prefix> prefixes) {
-  std::ranges::sort(prefixes);
-  std::vector<Prefix> merged;
-  for (Prefix prefix : prefixes) {
-    if (!merged.empty() && merged.back().Contains(prefix)) continue;
-    while (!merged.empty() && prefix.length > 0 &&
-           merged.back() == prefix.Truncated(prefix.length - 1).Half(false)) {
-      prefix = prefix.Truncated(prefix.length - 1);
-      merged.pop_back();
-    }
-    merged.push_back(prefix);
-  }
-  return merged;
-}
 
 // Prefixes that hold all of these, which are sorted: at most `most`, and one more for IPv6.
 std::vector<Prefix> Coarsened(const std::vector<Prefix>& prefixes, size_t most) {

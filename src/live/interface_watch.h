@@ -26,6 +26,10 @@ class InterfaceWatch {
   // capture must be opened anew.
   absl::StatusOr<bool> IsWhole(Nanos now);
 
+  std::vector<std::string> DownLinks() const {
+    return losses_ ? losses_->DownLinks() : std::vector{interface_.name};
+  }
+
  private:
   absl::Status CheckIsApart() const;
   absl::StatusOr<std::vector<std::string>> Look();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace needlepoint {
@@ -14,7 +15,39 @@ std::string Problem(const std::string& what, const absl::Status& status) {
 
 std::string Unknown(const std::string& what) { return what + " are unknown; set `lower_links`"; }
 
+bool LiesOnEveryLink(const LinkState& link, const LowerLinks& lower_links) {
+  return link.feed == Feed::kTunnel && link.parent == 0 && !lower_links;
+}
+
 }  // namespace
+
+absl::StatusOr<Way> FindWay(const LinkTable& table, const LinkState& interface,
+                            const LowerLinks& lower_links) {
+  Way way{.links = {interface}};
+  const auto add = [&](const absl::StatusOr<LinkState>& link, const std::string& what) {
+    if (!link.ok()) {
+      way.doubts.push_back(Problem(what, link.status()));
+    } else if (std::ranges::count(way.links, link->index, &LinkState::index) == 0) {
+      way.links.push_back(*link);
+    }
+  };
+  if (lower_links) {
+    for (const std::string& name : *lower_links) add(table.Named(name), "lower link " + name);
+  }
+  for (size_t asked = 0; asked < way.links.size();) {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `way` grows meanwhile.
+    const LinkState link = way.links[asked++];
+    if (LiesOnEveryLink(link, lower_links)) {
+      NP_ASSIGN_OR_RETURN(way.links, table.All());
+      break;
+    }
+    if (link.parent != 0) add(table.At(link.parent), "the link below " + link.name);
+    if (!link.may_have_ports) continue;
+    NP_ASSIGN_OR_RETURN(const std::vector<LinkState> ports, table.PortsOf(link.index));
+    for (const LinkState& port : ports) add(port, port.name);
+  }
+  return way;
+}
 
 absl::StatusOr<LinkLosses> LinkLosses::Open(const LinkState& interface, LowerLinks lower_links) {
   NP_ASSIGN_OR_RETURN(ProtocolClaims claims, ProtocolClaims::Open());
@@ -25,7 +58,9 @@ absl::StatusOr<LinkLosses> LinkLosses::Open(const LinkState& interface, LowerLin
 }
 
 absl::StatusOr<std::vector<std::string>> LinkLosses::Look(const LinkState& interface) {
-  NP_ASSIGN_OR_RETURN(std::vector<LinkState> way, FindWay(interface));
+  NP_ASSIGN_OR_RETURN(Way found, FindWay(table_, interface, lower_links_));
+  std::ranges::move(found.doubts, std::back_inserter(doubts_));
+  std::vector<LinkState>& way = found.links;
   lately_below_.clear();
   for (LinkState& link : way) {
     lately_below_.insert(link.index);
@@ -38,40 +73,11 @@ absl::StatusOr<std::vector<std::string>> LinkLosses::Look(const LinkState& inter
   for (const LinkState& link : way) {
     if (link.feed == Feed::kUnknown && !lower_links_) {
       doubts_.push_back(Unknown("the links below " + link.name));
-    } else if (LiesOnEveryLink(link) && !doubts_.empty()) {
+    } else if (LiesOnEveryLink(link, lower_links_) && !doubts_.empty()) {
       doubts_.push_back(link.name + " may get frames by any link; set its `dev`, or `lower_links`");
     }
   }
   return std::exchange(doubts_, {});
-}
-
-bool LinkLosses::LiesOnEveryLink(const LinkState& link) const {
-  return link.feed == Feed::kTunnel && link.parent == 0 && !lower_links_;
-}
-
-// The interface, and all that it gets its frames from, at any depth.
-absl::StatusOr<std::vector<LinkState>> LinkLosses::FindWay(const LinkState& interface) {
-  std::vector<LinkState> way = {interface};
-  const auto add = [&](const absl::StatusOr<LinkState>& link, const std::string& what) {
-    if (!link.ok()) {
-      doubts_.push_back(Problem(what, link.status()));
-    } else if (std::ranges::count(way, link->index, &LinkState::index) == 0) {
-      way.push_back(*link);
-    }
-  };
-  if (lower_links_) {
-    for (const std::string& name : *lower_links_) add(table_.Named(name), "lower link " + name);
-  }
-  for (size_t asked = 0; asked < way.size();) {
-    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `way` grows meanwhile.
-    const LinkState link = way[asked++];
-    if (LiesOnEveryLink(link)) return table_.All();
-    if (link.parent != 0) add(table_.At(link.parent), "the link below " + link.name);
-    if (!link.may_have_ports) continue;
-    NP_ASSIGN_OR_RETURN(const std::vector<LinkState> ports, table_.PortsOf(link.index));
-    for (const LinkState& port : ports) add(port, port.name);
-  }
-  return way;
 }
 
 // With an XDP program or receive offload, one end of a pair has a short queue. What overflows that
@@ -106,6 +112,14 @@ void LinkLosses::CheckNews() {
       doubts_.push_back(link.name + " is new below it");
     }
   }
+}
+
+std::vector<std::string> LinkLosses::DownLinks() const {
+  std::vector<std::string> names;
+  for (const auto& [index, link] : links_) {
+    if (!link.state.has_carrier) names.push_back(link.state.name);
+  }
+  return names;
 }
 
 absl::Status LinkLosses::CheckLinks(const std::vector<LinkState>& way) {
@@ -160,7 +174,7 @@ std::set<int> LinkLosses::SourcesOf(const LinkState& upper,
     for (const LinkState& link : way) {
       const bool is_declared = lower_links_ && std::ranges::count(*lower_links_, link.name) > 0;
       const bool is_below = link.index == above.parent || link.master == above.index ||
-                            (is_tunnel && (is_declared || LiesOnEveryLink(upper)));
+                            (is_tunnel && (is_declared || LiesOnEveryLink(upper, lower_links_)));
       if (!is_below || !seen.insert(link.index).second) continue;
       if (!upper.JoinsPorts() && (is_tunnel ? link.feed == Feed::kLinks : link.JoinsPorts())) {
         passed.push_back(&link);

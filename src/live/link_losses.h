@@ -14,6 +14,16 @@
 
 namespace needlepoint {
 
+// An interface, and all that it gets its frames from, at any depth.
+struct Way {
+  std::vector<LinkState> links;
+  std::vector<std::string> doubts;  // One for each link that could not be found.
+};
+
+// It opens no packet socket. Each of those takes the kernel tens of milliseconds to close.
+absl::StatusOr<Way> FindWay(const LinkTable& table, const LinkState& interface,
+                            const LowerLinks& lower_links);
+
 // The rule: an interface has had all its frames if every link on their way is known, has stayed
 // up, has no XDP program, has counted no loss, and has got what came for it on the links below. No
 // loss is explained away.
@@ -24,6 +34,8 @@ class LinkLosses {
   // Each reason why frames may have been lost since the last look, as a sentence for the log.
   // `interface` is its state now.
   absl::StatusOr<std::vector<std::string>> Look(const LinkState& interface);
+
+  std::vector<std::string> DownLinks() const;  // On the way, at the last look.
 
   // That program is the capture's own, and drops nothing unseen.
   void TrustXdpProgram(uint32_t id) { own_xdp_program_ = id; }
@@ -40,8 +52,6 @@ class LinkLosses {
   LinkLosses(LowerLinks lower_links, ProtocolClaims claims, LinkNews news)
       : lower_links_(std::move(lower_links)), claims_(std::move(claims)), news_(std::move(news)) {}
 
-  bool LiesOnEveryLink(const LinkState& link) const;
-  absl::StatusOr<std::vector<LinkState>> FindWay(const LinkState& interface);
   void AddLossesAtOtherEnd(LinkState& link);
   void CheckXdpProgram(const LinkState& link);
   void CheckNews();

@@ -142,6 +142,7 @@ TEST_P(LinkLossesOfAStack, LosesPacketsWhileALinkIsDown) {
       RunIp("link set " + end + " down");
       EXPECT_TRUE(LosesPackets(source));
       EXPECT_TRUE(LosesPackets(source));
+      EXPECT_EQ(std::ranges::count(source.DownLinks(), "near"), 1);
       RunIp("link set " + end + " up");
     }
   });

@@ -127,6 +127,14 @@ absl::Status LiveLane::EndSlice() {
   return absl::OkStatus();
 }
 
+std::vector<std::string> LiveLane::DownLinks() const {
+  std::vector<std::string> names;
+  for (const InterfaceWatch& watch : watches_) {
+    for (std::string& name : watch.DownLinks()) names.push_back(std::move(name));
+  }
+  return names;
+}
+
 void LiveLane::LogDrops() {
   if (read_until_ < log_drops_at_) return;
   for (Input& input : inputs_) {

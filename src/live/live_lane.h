@@ -37,6 +37,7 @@ class LiveLane : public PacketSource {
   absl::Status Read(Nanos until, PacketBatch& batch) override;
   void SampleInto(TransitSample* sample) override { sample_ = sample; }
   uint64_t Lost() override { return lost_; }
+  std::vector<std::string> DownLinks() const override;
   uint64_t Dropped() const override { return dropped_; }
   uint64_t CarriedOver() const override { return carried_over_; }
   // To wake for each block costs up to as much as the counting, so it is done only to avoid drops.

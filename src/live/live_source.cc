@@ -86,8 +86,9 @@ bool GetsFramesOf(const LiveInterface& upper, const LiveInterface& lower) {
   const absl::StatusOr<LinkState> above = table.Named(upper.name);
   const absl::StatusOr<LinkState> below = table.Named(lower.name);
   if (!above.ok() || !below.ok()) return false;
-  const auto way = LinkLosses::Open(*above, upper.lower_links.value_or(LowerLinks::value_type()));
-  return above->index == below->index || (way.ok() && way->HasBeenBelow(below->index));
+  const auto way = FindWay(table, *above, upper.lower_links.value_or(LowerLinks::value_type()));
+  return above->index == below->index ||
+         (way.ok() && std::ranges::count(way->links, below->index, &LinkState::index) > 0);
 }
 
 }  // namespace

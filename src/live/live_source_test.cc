@@ -1,6 +1,11 @@
 #include "live/live_source.h"
 
+#include <linux/capability.h>
 #include <netinet/udp.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
 
 #include "live/test_links.h"
 
@@ -94,6 +99,22 @@ TEST(LiveSource, ReadsNoFrameByTwoInterfaces) {
     RunIp("link set near master upper");
     EXPECT_THAT(OpenInterfaces({{"upper"}, {"near"}}).status().ToString(),
                 testing::HasSubstr("twice"));
+  });
+}
+
+// A switch asks this about each neighbour between the first plan and its first window, and packet
+// sockets are too slow to close for that.
+TEST(LiveSource, TellsFramesInCommonWithoutAPacketSocket) {
+  WithAPair([] {
+    RunIp("link add upper up type bridge");
+    RunIp("link set near master upper");
+    __user_cap_header_struct this_thread = {_LINUX_CAPABILITY_VERSION_3, 0};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none = {};
+    ASSERT_EQ(syscall(SYS_capset, &this_thread, none.data()), 0);
+    ASSERT_FALSE(ShareStamps().ok());
+    EXPECT_TRUE(HaveFramesInCommon({"upper"}, {"near"}));
+    EXPECT_TRUE(HaveFramesInCommon({"near"}, {"upper"}));
+    EXPECT_FALSE(HaveFramesInCommon({"upper"}, {"far"}));
   });
 }
 

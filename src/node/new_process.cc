@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "live/live_source.h"
 
 namespace needlepoint::node {
 namespace {
 
 constexpr Nanos kLeastRestartPatience = 60 * kSecond;
+constexpr uint32_t kFirstIdLevel = 2;
 constexpr Window kWindowsToRestart = 8;
 constexpr int kPeriodsToRestart = 2;  // More, of the longest that a table has.
 // The switch reads no packet while it waits for an answer.
@@ -38,6 +41,15 @@ class HeldByOldProcess final : public emulator::Snapshot {
 };
 
 }  // namespace
+
+absl::Status CheckKeysStay(const plan::Members& members, uint32_t seat) {
+  const auto& switches = members.topology.switches;
+  const auto first = std::ranges::find(switches, switches[seat].name, &Topology::Switch::name);
+  if (members.level >= kFirstIdLevel || first == switches.begin() + seat) return absl::OkStatus();
+  return BadInput(
+      "it has had another address or site, so its upgrade needs a plain restart: stop its process, "
+      "and start the new release");
+}
 
 NewProcess::NewProcess(Relaunch& relaunch) : relaunch_(relaunch) {
   if (std::optional<Relaunch::Sockets> sockets = relaunch.TakeSockets()) {

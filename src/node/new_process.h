@@ -8,6 +8,10 @@
 
 namespace needlepoint::node {
 
+// Whether the new process is sure to write the same value for `switch` into its keys as the old
+// one, whose windows `previous` still reads. Earlier releases wrote a moved switch's last id.
+absl::Status CheckKeysStay(const plan::Members& members, uint32_t seat);
+
 class NewProcess {
  public:
   explicit NewProcess(Relaunch& relaunch);

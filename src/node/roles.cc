@@ -176,6 +176,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans, memory));
   NP_RETURN_IF_ERROR(
       CheckKeepsOwnPackets(self->cluster(), entry, plans.At(kNever)->members, known));
+  if (follows) NP_RETURN_IF_ERROR(CheckKeysStay(plans.At(kNever)->members, seat.id));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
   if (!entry.HasSource()) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "node/new_process.h"
+
 namespace needlepoint::node {
 namespace {
 
@@ -13,6 +15,15 @@ TEST(Seat, ASwitchThatIsToChangeItsSiteKeepsItsIdUntilThen) {
   EXPECT_EQ(SeatIn(members, 0, 90), 0);
   members.switches[1].address = "other:1";
   EXPECT_EQ(SeatIn(members, 1, 89), 1);
+}
+
+TEST(Seat, OnlyAMovedSwitchInAnUpgradeNeedsAPlainRestart) {
+  plan::Members members{.topology = {.switches = {{"s", 0}, {"t", 0}, {"s", 0}}}, .level = 1};
+  EXPECT_TRUE(CheckKeysStay(members, 0).ok());
+  EXPECT_TRUE(CheckKeysStay(members, 1).ok());
+  EXPECT_FALSE(CheckKeysStay(members, 2).ok());
+  members.level = 2;
+  EXPECT_TRUE(CheckKeysStay(members, 2).ok());
 }
 
 TEST(Seat, OnlyAStoreFromBeforeASwitchsReturnKnowsNothingOfIt) {

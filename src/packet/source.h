@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -39,6 +40,9 @@ class PacketSource {
 
   // Rises whenever an unknown number of packets may have gone, as when a link was down.
   virtual uint64_t Lost() { return 0; }
+
+  // The names of the links that bring its packets and are down, as of the last Read that gave none.
+  virtual std::vector<std::string> DownLinks() const { return {}; }
 
   // The packets that have gone and were counted, as of the last Read that gave none.
   virtual uint64_t Dropped() const { return 0; }

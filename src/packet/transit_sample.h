@@ -1,4 +1,4 @@
-// A few of a live switch's packets in one window, by which to tell whether they have passed another
+// A few of a live switch's packets in a window, by which to tell whether they have passed another
 // switch too. A secret hash chooses them, so all switches choose alike, and no sender can.
 #pragma once
 
@@ -26,20 +26,23 @@ struct PacketMark {
 class TransitSample {
  public:
   static constexpr size_t kMostPackets = 128;
+  static constexpr size_t kMostMarks = 2 * kMostPackets;
 
   TransitSample(uint64_t seed, std::vector<uint32_t> core_ports)
       : seed_(seed), core_ports_(std::move(core_ports)) {}
 
   void Add(Nanos time, const Frame& frame);
-  void Add(const TransitSample& other);  // All that are added have one seed.
+  // That of another lane with the same seed, or of another window.
+  void Add(const TransitSample& other);
 
-  // Packed. A packet that came again is left out, as its sender may repeat it at any switch.
+  // Packed. A packet that came twice has two marks, and one that came more often has none.
   std::vector<uint64_t> Marks() const;
 
  private:
   struct Seen {
     PacketMark mark;
-    bool recurs = false;
+    uint16_t last_millisecond = 0;
+    int64_t times = 1;
   };
 
   void Add(uint64_t hash, const Seen& seen);

@@ -21,6 +21,8 @@ struct Member {
   // that.
   bool site_by_request = false;
   std::string zone;  // A stream node's, as its own cluster file gives it. It may have none.
+  // For a switch: where the last term begins that a request gave it, as opposed to its own asking.
+  std::optional<Window> requested_from;
 
   bool Serves(Window window) const { return ServesIn(window, window); }
   bool ServesIn(Window first, Window last) const;  // In any of them.
@@ -40,6 +42,8 @@ struct Drain {
 };
 
 inline constexpr uint32_t kShareLevel = 2;
+inline constexpr uint32_t kRequestedTermLevel =
+    2;  // Earlier releases cannot read `requested_from`.
 
 // A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
 // means the same in every plan. A plan also knows who served in the windows before it.

@@ -30,12 +30,19 @@ struct Leader {
   bounds::Threshold threshold;
 };
 
+// Kept columns that were text up to that window, and now hold numbers from a `left lookup`.
+struct FormerText {
+  Window last = 0;
+  std::vector<std::string> columns;
+};
+
 // The version that began to keep a query's rows for `earlier`, and its first window.
 struct Past {
   int64_t version = 1;
   Window first_window = 0;
   // Those of its lists, one list after another, if this version has them in another order.
   std::vector<std::string> columns;
+  std::optional<FormerText> former_text;
 };
 
 // The long tables that a query had up to that window, for as long as `previous` reads them.

@@ -14,7 +14,8 @@ absl::Status ReopenArchivedAlerts(const Dated::Run& run, const archive::Segment&
   for (const delivery::SharedRecord& record : events.records) {
     const auto reopens = [&](delivery::QueryAlerts& alerts) {
       const delivery::QueryAlerts before = alerts;
-      for (const std::string& event : record->lines) delivery::ReopenAlert(event, present, alerts);
+      for (const std::string& event : record->lines)
+        delivery::ReopenAlert(event, present, alerts, record->long_labels);
       return alerts != before;
     };
     delivery::QueryAlerts alerts;

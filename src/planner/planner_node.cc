@@ -25,8 +25,10 @@ PlannerNode::PlannerNode(runtime::Cluster cluster, uint32_t index,
       seats_(context_, disk, archive_),
       ledger_(context_, std::move(disk), archive_, events_),
       archiver_(context_, archive_,
-                {results_, events_, janitor_.scales(), max_retained_bytes,
-                 [this] { return clock_.Sure(); }}) {}
+                {results_, events_, janitor_.scales(), ledger_.ends(), max_retained_bytes,
+                 [this] { return clock_.Sure(); },
+                 [this] { return latest_.Cached() ? latest_.Cached()->plan->members.level : 1; }}) {
+}
 
 void PlannerNode::Start() {
   results_.Observe(

@@ -128,7 +128,8 @@ absl::Status RewindEvents(const Dated& dated, Window present, Operations& writes
       NP_ASSIGN_OR_RETURN(alerts, control::UnpackRecord<delivery::QueryAlerts>(state->value));
     }
     const delivery::QueryAlerts before = alerts;
-    for (const std::string& event : record.lines) delivery::ReopenAlert(event, present, alerts);
+    for (const std::string& event : record.lines)
+      delivery::ReopenAlert(event, present, alerts, record.long_labels);
     if (alerts != before) {
       writes.push_back(store::Put(key, control::PackRecord(alerts)));
       break;
@@ -159,10 +160,11 @@ absl::Status RewindReaders(const Dated& dated, Window present, Window owed, Oper
 }
 
 // A past begins no later than the versions that share it.
-void RewindPast(const std::vector<allocate::AllocatedQuery>& rewound,
+void RewindPast(Window present, const std::vector<allocate::AllocatedQuery>& rewound,
                 allocate::AllocatedQuery& query) {
   if (!query.past) return;
   plan::Past& past = *query.past;
+  if (past.former_text) past.former_text->last = std::min(past.former_text->last, present);
   for (const allocate::AllocatedQuery& other : rewound) {
     if (other.name == query.name &&
         (other.past ? other.past->version : other.version) == past.version)
@@ -201,7 +203,7 @@ allocate::Allocation RewindPlan(allocate::Allocation plan, Window present) {
   }
   for (allocate::AllocatedQuery& query : plan.queries) {
     query.revised_for = std::min(query.revised_for, present);
-    RewindPast(plan.queries, query);
+    RewindPast(present, plan.queries, query);
     RewindFormerTables(present, query);
   }
   return plan;

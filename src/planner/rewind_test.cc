@@ -286,6 +286,41 @@ TEST_F(PastAlertTest, EndsAgainIfItsEndWasDiscarded) { ExpectItsEndAfterTheRepai
 
 TEST_F(PastAlertTest, EndsAgainThoughItsKeyHasALaterAlert) { ExpectItsEndAfterTheRepair(true); }
 
+TEST_F(RewindTest, ALongQuerysAlertIsOpenAgainIfItsEndWasDiscarded) {
+  constexpr Period kLong{4};
+  const auto put = [this](query::Result result) {
+    result.version = 1;
+    result.length = 4 * kLength;
+    PutResults(database_, {result}, result.window + 1);
+  };
+  Start();
+  Change(control::TestChange("query q every 12s { packets | reduce n = count() by ip.dst }"));
+  Add("short");
+  const Window first = control::FindQuery(*Latest()->plan, "q")->first_window;
+  time_.RunUntil((first + 8) * kLength);
+  Window window = kLong.LastOf(first);
+  put(Attacked("q", window));
+  time_.RunFor(kLength);
+  BootAll(kLeap);
+  const Window ahead = kLong.LastOf(Now() + kLeap - 20);
+  for (Window next = window + 4; next < ahead; next += 4) put(Attacked("q", next));
+  for (Window next = ahead; next < ahead + 16; next += 4) put(TestResult("q", next));
+  time_.RunFor(kLength);
+  ASSERT_THAT(Events(), testing::Contains(testing::HasSubstr("cleared")));
+
+  time_.RunUntil((kLong.LastOf(Now()) + 2) * kLength);  // Inside a long window.
+  const Window present = Now();
+  RewindTo(present);
+  time_.RunFor(12 * kLength);
+  for (window = present; window < Now(); ++window) {
+    PutResults(database_, {TestResult("short", window)}, window);
+    if (window == kLong.LastOf(window)) put(Attacked("q", window));
+  }
+  time_.RunFor(kLength);
+  EXPECT_THAT(Events(), testing::Each(testing::Not(testing::HasSubstr("\"end\","))));
+  EXPECT_THAT(Open(), testing::ElementsAre("q"));
+}
+
 TEST_F(RewindTest, StatusAsksAgainIfTheRepairEndedOnceItHadSetTheTime) {
   Start();
   BootAll(kLeap);

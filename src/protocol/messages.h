@@ -41,6 +41,21 @@ struct Turn {
   bool may_cut = false;
 };
 
+// The cluster's windows that make one of a query's.
+struct WindowSpan {
+  bool IsLong() const { return first < last; }
+
+  Window first = 0;
+  Window last = 0;
+  auto operator<=>(const WindowSpan&) const = default;
+};
+
+// Of a live switch's packets in all of a long window: see packet/transit_sample.h.
+struct LongSample {
+  WindowSpan span;
+  std::vector<uint64_t> marks;
+};
+
 // Stream node to switch. It is answered at most once. One that comes before `window` is sealed
 // waits for that, until it expires.
 struct Pull {
@@ -57,6 +72,7 @@ struct Pull {
   std::optional<bool> has_sample;  // Set if the sender has the switch's of `window`.
   // The last window in which the switch was found to count another's packets. It passes that on.
   std::optional<Window> recounted;
+  std::optional<std::vector<WindowSpan>> has_long_samples;  // Of those that the asks may read.
 };
 
 // One tuple, besides its sections.
@@ -81,7 +97,10 @@ struct Report {
   bool lacks_keys = false;  // Of the node's KeyBook.
   // Of a live switch's packets in `window`: see packet/transit_sample.h. From level 2 on.
   std::optional<std::vector<uint64_t>> sample;
-  std::optional<Window> recounted;  // The latest that a pull has named.
+  std::optional<Window> recounted;                      // The latest that a pull has named.
+  std::optional<std::vector<LongSample>> long_samples;  // For the long tables that it asked about.
+  // Of the last to fail, of its links that are down now. From level 2 on.
+  std::optional<Window> link_down_since;
 };
 
 // Stream node to switch, after a window's runs or an audit.

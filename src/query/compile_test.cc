@@ -49,6 +49,15 @@ TEST(Compile, AStoredQueryKeepsTheTemplateThatItWasAddedWith) {
   }
 }
 
+TEST(Compile, TheTextOfACallOfAStockTemplateIsItsOwnText) {
+  for (const std::string stock : {"slow_connections", "suddenly_popular", "syn_flood"}) {
+    const Query first = CompileOne("query q = " + stock + "(10.0.0.0/8);");
+    const Query again = CompileOne(first.text);
+    EXPECT_EQ(again.text, first.text);
+    EXPECT_EQ(wire::Encode(again.steps), wire::Encode(first.steps));
+  }
+}
+
 TEST(Compile, LimitsWhatLabelsAddToEveryEvent) {
   const auto labelled = [](std::string_view letter, size_t labels) {
     return SourceFile{"a.npq", fmt::format("const v = \"{}\"; query q [{} a = v] {{ packets }}",

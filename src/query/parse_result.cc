@@ -12,6 +12,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Columns = std::vector<Column>;
 
+constexpr double kMaxWindowSeconds = 86'400;
+
 // The readers below report a wrong shape as the JSON library does, by an exception, which
 // ParseResult turns into a status.
 void Require(bool holds, std::string_view problem) {
@@ -118,8 +120,9 @@ Result ReadResult(const Json& json, const Columns& columns) {
   Require(absl::ParseTime(absl::RFC3339_full, json.at("start").get<std::string>(), &start, nullptr),
           "`start` is not a time");
   result.start = absl::ToUnixNanos(start);
-  result.length =
-      absl::ToInt64Milliseconds(absl::Seconds(json.value("seconds", 0.0))) * kMillisecond;
+  const double seconds = json.value("seconds", 0.0);
+  Require(seconds >= 0 && seconds <= kMaxWindowSeconds, "`seconds` is not the length of a window");
+  result.length = absl::ToInt64Milliseconds(absl::Seconds(seconds)) * kMillisecond;
   if (json.contains("labels")) {
     for (const auto& [name, text] : ReadObject(json["labels"])) result.labels[name] = TextOf(text);
   }

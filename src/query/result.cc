@@ -127,10 +127,14 @@ std::string FormatResult(const Result& result) {
   if (result.suspects_complete) json["suspects_complete"] = true;
   if (result.suspects_cut_short) json["suspects_cut_short"] = true;
   if (!result.partial.empty()) json["partial"] = NamesJson(result.partial);
+  for (const auto& [name, since] : result.link_down_since)
+    json["link_down_since"][EscapeText(name)] = since;
   if (!result.missing_earlier.empty()) json["missing_earlier"] = NamesJson(result.missing_earlier);
   if (!result.drained.empty()) json["drained"] = NamesJson(result.drained);
   if (!result.partly_drained.empty()) json["partly_drained"] = NamesJson(result.partly_drained);
   if (!result.cut_short.empty()) json["cut_short"] = NamesJson(result.cut_short);
+  if (!result.drained_earlier.empty()) json["drained_earlier"] = NamesJson(result.drained_earlier);
+  if (!result.back_from_drain.empty()) json["back_from_drain"] = NamesJson(result.back_from_drain);
   return json.dump();
 }
 

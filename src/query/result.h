@@ -65,6 +65,9 @@ struct Result {
   std::vector<std::string> cut_short;
   bool suspects_cut_short =
       false;  // The switches that reported leave a doubt that no pin will end.
+  std::vector<std::string> drained_earlier;  // In the windows that `previous` or `earlier` reads.
+  std::vector<std::string> back_from_drain;  // Those of them whose return may be why it has rows.
+  std::map<std::string, Window> link_down_since;  // By partial switch: its latest link to fail.
 };
 
 std::string_view ReasonName(Reason reason);

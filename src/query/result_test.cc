@@ -71,6 +71,7 @@ TEST(Result, RefusesDoctoredLines) {
                                                        {"[0,null]", "[0]"},
                                                        {"{\"syns", "{\"other"},
                                                        {"T10", " at 10"},
+                                                       {"{", "{\"seconds\":1e65,"},
                                                        {"]}", "]"}};
   for (const auto& [from, to] : edits) {
     const std::string line = boost::replace_first_copy(FormatResult(result), from, to);

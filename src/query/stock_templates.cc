@@ -52,8 +52,9 @@ void AddStockTemplates(bool for_stored_text, Definitions& definitions) {
 std::string StoredDefinition(const syntax::Template& pattern) {
   const auto stock = StockTemplates().find(pattern.name.Text());
   std::string text(pattern.whole.Text());
-  if (stock == StockTemplates().end() || &stock->second != &pattern) return text;
-  return FormerTemplate(pattern.name.Text()) == nullptr ? "" : kStockMark + text;
+  if (stock == StockTemplates().end() || stock->second.whole.Text() != text) return text;
+  if (FormerTemplate(pattern.name.Text()) != nullptr) return kStockMark + text;
+  return &stock->second == &pattern ? "" : text;
 }
 
 std::string TextAsSent(std::string text) {

@@ -80,6 +80,32 @@ TEST_F(LongMembersTest, ASwitchThatMovesCountsOnce) {
   EXPECT_EQ(plan::LastRemoval(Planner().latest().Cached()->plan->members, kFirstWindow + 9), 0);
 }
 
+// A table that is also read without `switch` keeps it in its keys, and a moved switch has two ids.
+TEST_F(LongMembersTest, ASwitchThatMovesIsOneKeyAndOneElement) {
+  workload_.cluster.topology.switches[3].name = "s0";  // As its plan tells the new host.
+  const std::string here =
+      "let here = packets | reduce n = count() by switch, ip.dst;"
+      "let all = packets | reduce total = count() by ip.dst;";
+  Start("query q every 30s {" + here + "here | join all on ip.dst | filter n > 8 }" +
+        "query entries every 30s { packets | distinct ip.dst, switch"
+        " | reduce n = count() by ip.dst }"
+        "query jump {" +
+        here +
+        "let was = previous(here) | map switch, ip.dst, before = n;"
+        "here | filter n > 0 | left join was on switch, ip.dst | join all on ip.dst"
+        " | filter n > before }");
+  RunInto(4);
+  Add("s0");
+  RunInto(11);
+  for (const char* name : {"q", "entries"}) EXPECT_EQ(Results(name)[9]["status"], "exact");
+  EXPECT_EQ(Results()[9]["rows"].size(), 3) << Results()[9];
+  EXPECT_EQ(Count("entries", 9), 3);
+  for (Window w = 1; w <= 9; ++w) {
+    EXPECT_EQ(Results("jump")[w]["status"], "exact") << w;
+    EXPECT_EQ(Results("jump")[w]["rows"], json::array()) << w;
+  }
+}
+
 TEST_F(LongMembersTest, KnownBugASwitchThatWasCutOffWhileDrainedKeepsItsOtherWindows) {
   Start(kCounts);
   RunInto(2);

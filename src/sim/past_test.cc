@@ -447,7 +447,7 @@ TEST_F(PastTest, ARemovalThatIsCalledOffAtALongWindowsStartEndsNoAlert) {
   EXPECT_EQ(events.count("end"), 0);
 }
 
-TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsClearsNoAlert) {
+TEST_F(PastTest, ADrainThatOnlyPreviousReadsClearsNoAlert) {
   Send(1, 0, 30);
   workload_.level = 2;
   Start(
@@ -460,10 +460,12 @@ TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsClearsNoAlert) {
   RunInto(26);
   const std::multiset<std::string> reasons = EventsIn(*world_, "reason");
   ASSERT_EQ(EventsIn(*world_).count("end"), 1);
-  KNOWN_BUG(EXPECT_EQ(reasons.count("cleared"), 0));
+  EXPECT_EQ(reasons.count("cleared"), 0);
+  EXPECT_EQ(reasons.count("switch_drained"), 1);
+  EXPECT_FALSE(Results().at(23).contains("back_from_drain"));
 }
 
-TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsStartsNoAlert) {
+TEST_F(PastTest, ADrainThatOnlyPreviousReadsStartsNoCertainAlert) {
   Send(1, 0, 30);
   workload_.level = 2;
   Start(
@@ -474,10 +476,66 @@ TEST_F(PastTest, KnownBugADrainThatOnlyPreviousReadsStartsNoAlert) {
   RunInto(14);
   Submit({.undrain = {"s0"}});
   RunInto(26);
-  KNOWN_BUG(EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0));
+  EXPECT_EQ(EventsIn(*world_, "certainty"), std::multiset<std::string>{"suspected"});
 }
 
-TEST_F(PastTest, KnownBugUnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
+TEST_F(PastTest, AJumpAtAnotherSwitchIsCertainAsADrainEnds) {
+  Send(1, 0, 12);
+  Send(2, 7, 7, 5);
+  workload_.level = 2;
+  Start(
+      "query q { let x = packets | reduce n = count() by switch;"
+      " let p = previous(x) | map switch, old = n; x | left join p on switch | filter n > old + 3 "
+      "}");
+  Submit({.drain = {"s0"}});
+  Submit({.undrain = {"s0"}, .window = kFirstWindow + 7});
+  RunInto(8);
+  ASSERT_EQ(Results().at(7).at("rows").size(), 3);
+  EXPECT_EQ(Results().at(7).at("back_from_drain"), json::array({"s0"}));
+  EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 2);
+  EXPECT_EQ(EventsIn(*world_, "certainty").count("suspected"), 1);
+}
+
+TEST_F(PastTest, EarlierKnowsItsDrainsAfterAFailover) {
+  Send(1, 0, 30);
+  workload_.level = 2;
+  const auto query = [](const char* name, const char* rest) {
+    return fmt::format(
+        "query {} {{ let x = packets | reduce n = count() by ip.dst | filter n > 2;"
+        " let past = earlier(x, 15s, 6s); {} }}",
+        name, rest);
+  };
+  Start(query("fresh", "x | anti join past on ip.dst") +
+        query("sum",
+              "let u = past | reduce all = sum(n) by ip.dst;"
+              " x | left join u on ip.dst | filter n > all") +
+        query("again", "past | reduce most = max(n) by ip.dst"));
+  Submit({.drain = {"s0"}, .window = kFirstWindow + 8});
+  RunInto(9);
+  Submit({.undrain = {"s0"}, .window = kFirstWindow + 16});
+  RunInto(13);
+  for (const uint32_t node : {0, 1}) {
+    world_->Kill({Role::kStream, node});
+    world_->Boot({Role::kStream, node});
+  }
+  RunInto(26);
+  const auto windows_with = [&](const char* name, const char* field) {
+    std::vector<Window> windows;
+    for (const auto& [window, result] : Results(name)) {
+      if (window >= 15 && result.contains(field)) windows.push_back(window);
+    }
+    return windows;
+  };
+  EXPECT_EQ(windows_with("fresh", "back_from_drain"), (std::vector<Window>{16, 17}));
+  EXPECT_EQ(windows_with("sum", "back_from_drain"), (std::vector<Window>{16, 17, 18, 19, 20}));
+  EXPECT_EQ(windows_with("again", "drained_earlier"), (std::vector<Window>{15, 16, 17}));
+  EXPECT_TRUE(windows_with("again", "back_from_drain").empty());
+  EXPECT_EQ(Results("fresh").at(16).at("rows").size(), 1);
+  EXPECT_EQ(EventsIn(*world_, "reason").count("switch_drained"), 1);
+  EXPECT_EQ(EventsIn(*world_, "reason").count("no_longer_suspected"), 2);
+}
+
+TEST_F(PastTest, UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
   const auto version = [](const std::string& name) {
     return query::CompileWithTable(
         "let x = packets | left lookup t on ip.dst | reduce n = count() by customer | filter n > 1;"
@@ -485,13 +543,17 @@ TEST_F(PastTest, KnownBugUnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
         "prefix,customer\n10.0.0.0/8," + name + "\n");
   };
   Send(1, 0, 12);
+  Send(0x0a000001, 9, 9);
   workload_.level = 2;
   Start({version("0420")});
   RunInto(5);
   Submit({.changes = {{"q", version("420")}}});
+  RunInto(8);
+  ASSERT_EQ(Results()[7]["version"], 2);
+  EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0);
   RunInto(12);
-  ASSERT_EQ(Results()[10]["version"], 2);
-  KNOWN_BUG(EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0));
+  EXPECT_EQ(Results()[9]["status"], "exact");
+  EXPECT_EQ(Results()[9]["rows"], json::array({{{"customer", 420}, {"n", 3}}}));
 }
 
 TEST_F(PastTest, ATopHasNoMoreSuspectsThanRowsAfterARestart) {

@@ -6,7 +6,6 @@
 #include <array>
 #include <set>
 
-#include "base/known_bug.h"
 #include "base/parallel.h"
 
 namespace needlepoint::sim {
@@ -136,9 +135,8 @@ TEST_F(Simulation, ALightResultIsPromptWhenANodePausesAtTheClose) {
   for (const Violation& violation : Simulate(9'781).violations) ADD_FAILURE() << violation.what;
 }
 
-TEST_F(Simulation, KnownBugANodeThatRestartsBehindASlowLinkKeepsToItsShare) {
-  const std::vector<Violation> violations = Simulate(9'464).violations;
-  KNOWN_BUG(EXPECT_TRUE(violations.empty()));
+TEST_F(Simulation, ANodeThatRestartsBehindASlowLinkKeepsToItsShare) {
+  for (const Violation& violation : Simulate(9'464).violations) ADD_FAILURE() << violation.what;
 }
 
 TEST_F(Simulation, ANodeThatMissedAPlanReleasesNoWindowThatPreviousReads) {

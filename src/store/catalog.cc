@@ -1,5 +1,6 @@
 #include "store/catalog.h"
 
+#include "base/json_floats.h"
 #include "store/record.h"
 
 namespace needlepoint {
@@ -19,6 +20,7 @@ void to_json(nlohmann::json& json, const Member& member) {
           {"terms", member.terms},
           {"site_by_request", member.site_by_request}};
   if (!member.zone.empty()) json["zone"] = member.zone;
+  if (member.requested_from) json["requested_from"] = *member.requested_from;
 }
 
 // Earlier releases did not say where a site came from, but the first plan's are the file's.
@@ -27,6 +29,7 @@ void from_json(const nlohmann::json& json, Member& member) {
   json.at("terms").get_to(member.terms);
   member.site_by_request = json.value("site_by_request", !member.Serves(0));
   member.zone = json.value("zone", "");
+  if (json.contains("requested_from")) member.requested_from = json["requested_from"].get<Window>();
 }
 
 void to_json(nlohmann::json& json, const Members& members) {
@@ -82,6 +85,7 @@ void to_json(nlohmann::json& json, const Catalog& catalog) {
 }
 
 void from_json(const nlohmann::json& json, Catalog& catalog) {
+  if (HoldsFloat(json)) throw std::domain_error("the catalog holds a float");
   json.at("queries").get_to(catalog.queries);
   json.at("last_versions").get_to(catalog.last_versions);
   if (json.contains("scheduled_drains")) json.at("scheduled_drains").get_to(catalog.drains);

@@ -261,5 +261,13 @@ TEST(CatalogTest, RefusesANewerFormatAndDamage) {
   EXPECT_TRUE(absl::IsDataLoss(ParseCatalog(R"({"format":1,"queries":)").status()));
 }
 
+TEST(CatalogTest, AFloatIsDamage) {
+  for (const char* text :
+       {R"({"format":1e65,"queries":[],"drained":[],"last_versions":{}})",
+        R"({"format":1,"queries":[],"drained":[],"last_versions":{"q":1e65}})"}) {
+    EXPECT_TRUE(absl::IsDataLoss(ParseCatalog(text).status())) << text;
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::store

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 
@@ -30,6 +31,7 @@ template <typename T>
 absl::StatusOr<T> ParseRecord(std::string_view text) {
   try {
     const nlohmann::json json = nlohmann::json::parse(text);
+    if (json.at("format").is_number_float()) throw std::domain_error("its format is a float");
     if (const int format = json.at("format"); format > kFormatVersion) {
       return absl::FailedPreconditionError(
           fmt::format("the store holds data of format {}, but this release reads up to format {}: "
@@ -38,6 +40,8 @@ absl::StatusOr<T> ParseRecord(std::string_view text) {
     }
     return json.get<T>();
   } catch (const nlohmann::json::exception& error) {
+    return absl::DataLossError(fmt::format("damaged record in the store: {}", error.what()));
+  } catch (const std::domain_error& error) {
     return absl::DataLossError(fmt::format("damaged record in the store: {}", error.what()));
   }
 }

@@ -23,7 +23,6 @@ constexpr char kExperienceFormatVersion = 3;
 constexpr int64_t kRepeatsPerRead = 2'000;
 constexpr size_t kLeastBundledResults = 3;  // A bundle takes two keys.
 constexpr size_t kMaxBundleBytes = 64'000;  // Unpacked.
-constexpr size_t kCompressFromBytes = 400;
 constexpr size_t kWindowDigits = 20;
 
 constexpr const char* kCursorPrefix = "cursors/";
@@ -229,8 +228,7 @@ StoredResult StoredResult::At(Window repeated) const {
   return {query, repeated, committed, revision, repeats.MoveLine(line, window, repeated)};
 }
 
-absl::StatusOr<PackedLine> PackLine(std::string line) {
-  if (line.size() < kCompressFromBytes) return PackedLine{.bytes = std::move(line)};
+absl::StatusOr<PackedLine> PackLine(std::string_view line) {
   if (line.size() <= kMaxResultLineBytes) {
     PackedLine packed{line.size(), Compress(line)};
     if (packed.bytes.size() <= kMaxResultBytes) return packed;

@@ -60,12 +60,13 @@ struct StoredResult {
 
 // A JSON line as it is stored.
 struct PackedLine {
-  uint64_t inflated_bytes = 0;  // 0 if it is not compressed.
+  uint64_t inflated_bytes = 0;  // 0 if it is not compressed, as by earlier releases.
   std::string bytes;
 };
 
+// Even a short line is compressed, for the checksum: etcd has none on its values.
 // kResourceExhausted past either limit above.
-absl::StatusOr<PackedLine> PackLine(std::string line);
+absl::StatusOr<PackedLine> PackLine(std::string_view line);
 
 // How a query's result went, for whichever node makes the next. It affects only scheduling.
 struct Experience {

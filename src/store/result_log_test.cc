@@ -91,6 +91,19 @@ TEST_F(ResultLog, LargeLinesAreCompressedAndHugeOnesRefused) {
   EXPECT_TRUE(absl::IsResourceExhausted(PackLine(noise).status()));
 }
 
+TEST_F(ResultLog, NoFlippedBitChangesASmallResultUnnoticed) {
+  const std::string line = R"({"status":"exact","rows":[{"n":36}]})";
+  ASSERT_TRUE(Commit(Read(), "q", 1, line));
+  const Entry stored = database_.Apply({.then = {{.range = kResults.From(0)}}})->entries[0].at(0);
+  for (size_t bit = 0; bit < 8 * stored.value.size(); ++bit) {
+    Entry damaged = stored;
+    damaged.value[bit / 8] = static_cast<char>(damaged.value[bit / 8] ^ (1 << bit % 8));
+    if (const auto read = DecodeResult(damaged); read.ok()) {
+      EXPECT_EQ(read->line, line) << bit;
+    }
+  }
+}
+
 TEST_F(ResultLog, ConsecutiveResultsShareAKeyAndKeepTheirOwnLines) {
   std::map<Window, std::string> lines;
   for (const Window window : {1, 2, 3, 4, 6, 7, 8, 9, 10, 11}) {
@@ -123,7 +136,11 @@ TEST_F(ResultLog, ACursorKeepsTheLastResultsExperience) {
 }
 
 TEST_F(ResultLog, FormatVersionOneIsStable) {
-  ASSERT_TRUE(Commit(Read(), "q", 599715200));
+  const PackedLine plain{.bytes = "{}"};
+  Txn txn;
+  AddCommit(txn, Read(), "q", {{{599715200, &plain}}}, 300);
+  ASSERT_TRUE(database_.Apply(txn)->succeeded);
+  EXPECT_EQ(Lookup("q", 599715200).value().line, "{}");
   EXPECT_EQ(StoredHex("results/00000000000599715200/q"), "01ac0200027b7d");
   EXPECT_EQ(StoredHex("cursors/q"), "0180dbfb9d0280dbfb9d02");
   DeleteBefore(7);

@@ -40,22 +40,24 @@ VacatedSeats::VacatedSeats(Store& store, runtime::Environment& environment,
 
 void VacatedSeats::Note(const plan::Members& latest) {
   std::map<std::string, std::string> addresses;  // The last that each name was given.
-  std::set<VacatedSeat>& planned = planned_.emplace();
+  auto& planned = planned_.emplace();
   for (uint32_t id = 0; id < latest.switches.size(); ++id) {
     const plan::Member& member = latest.switches[id];
     const std::string& name = latest.topology.switches[id].name;
     for (const plan::Member::Term& term : member.terms) {
-      planned.insert({id, name, member.address, term.first, term.last});
+      planned[{name, term.first}] = {{id, name, member.address, term.first, term.last},
+                                     member.requested_from == term.first};
       addresses[name] = member.address;
     }
   }
   const std::set<VacatedSeat> before = own_;
   // A switch that has moved back has its packets at the old address again.
   std::erase_if(own_, [&](const VacatedSeat& seat) {
-    return addresses[seat.name] == seat.address && PlannedEnd(seat).value_or(kNever) <= seat.last;
+    const std::optional<VacatedSeat> term = AsPlanned(seat);
+    return addresses[seat.name] == seat.address && term && term->last <= seat.last;
   });
-  for (const VacatedSeat& seat : planned) {
-    if (seat.address != addresses.at(seat.name)) own_.insert(seat);
+  for (const auto& [key, term] : planned) {
+    if (term.seat.address != addresses.at(term.seat.name)) own_.insert(term.seat);
   }
   if (own_ != before) Save();
   FindRefilled();
@@ -76,21 +78,23 @@ std::set<uint32_t> VacatedSeats::StillRefilled() const {
   return ids;
 }
 
-std::optional<Window> VacatedSeats::PlannedEnd(VacatedSeat seat) const {
-  if (!planned_) return kNever;
+std::optional<VacatedSeat> VacatedSeats::AsPlanned(VacatedSeat seat) const {
   seat.last = kNever;
-  const auto after = planned_->upper_bound(seat);
-  if (after == planned_->begin()) return std::nullopt;
-  seat.last = std::prev(after)->last;
-  return seat == *std::prev(after) ? std::optional(seat.last) : std::nullopt;
+  if (!planned_) return seat;
+  const auto next = planned_->lower_bound({seat.name, seat.first});
+  if (next == planned_->end()) return std::nullopt;
+  const auto& [term, requested] = next->second;
+  if (requested && term.first != seat.first) return std::nullopt;
+  return term.name == seat.name && term.address == seat.address ? std::optional(term)
+                                                                : std::nullopt;
 }
 
 void VacatedSeats::FindRefilled() {
   refilled_.clear();
   for (const auto* seats : {&own_, &stored_}) {
     for (const VacatedSeat& seat : *seats) {
-      if (const auto end = PlannedEnd(seat); end && *end > seat.last)
-        refilled_.try_emplace(seat.id, Refill{seat.last, *end});
+      if (const auto term = AsPlanned(seat); term && term->last > seat.last)
+        refilled_.try_emplace(term->id, Refill{seat.last, term->last});
     }
   }
 }
@@ -99,7 +103,7 @@ void VacatedSeats::FindRefilled() {
 void VacatedSeats::Share() {
   if (!planned_ || !has_read_store_) return;
   for (const VacatedSeat& seat : own_) {
-    if (PlannedEnd(seat) <= seat.last || stored_.contains(seat)) continue;
+    if (AsPlanned(seat).value_or(seat).last <= seat.last || stored_.contains(seat)) continue;
     const std::string key = fmt::format("{}{:016x}", kVacatedPrefix, wire::Fingerprint(seat));
     store_.Run({{NoKeyIn({key})}, {Put(key, FormatRecord(seat))}}, [](const auto& /*result*/) {});
   }

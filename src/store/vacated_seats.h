@@ -45,8 +45,14 @@ class VacatedSeats {
     Window left_after = 0;
     Window until = 0;
   };
+  struct PlannedTerm {
+    VacatedSeat seat;
+    bool requested = false;
+  };
 
-  std::optional<Window> PlannedEnd(VacatedSeat seat) const;  // None if the plan lacks that term.
+  // That term in the latest plan. If a restore has undone it, the switch's next takes its place,
+  // if the process at that address may have got it by itself.
+  std::optional<VacatedSeat> AsPlanned(VacatedSeat seat) const;
   void Read();
   void Follow(Revision after);
   void Take(const std::vector<Entry>& entries);
@@ -59,7 +65,8 @@ class VacatedSeats {
   const std::filesystem::path file_;
   std::set<VacatedSeat> own_;
   std::set<VacatedSeat> stored_;
-  std::optional<std::set<VacatedSeat>> planned_;  // Every term in the latest plan.
+  // Every term in the latest plan, by its switch's name and its first window.
+  std::optional<std::map<std::pair<std::string, Window>, PlannedTerm>> planned_;
   std::map<uint32_t, Refill> refilled_;
   bool has_read_store_ = false;
 };

@@ -54,6 +54,36 @@ TEST_F(VacatedSeatsTest, TheWindowsUntilTheMoveIsMadeAgainStayUncounted) {
     EXPECT_TRUE(Ignores(restored_, "x", {backup_, {{"old:1", {{0, 199}}}, {address, {{200}}}}}));
 }
 
+TEST_F(VacatedSeatsTest, AnOldHostThatJoinsAnewIsNotCounted) {
+  Ignores(live_, "x", {{}, moved_});
+  const Seats joined = {{"old:1", {{120}}}};
+  EXPECT_TRUE(Ignores(restored_, "x", {{}, joined}));
+  EXPECT_TRUE(Ignores(restored_, "new", {joined}));
+}
+
+TEST_F(VacatedSeatsTest, ASwitchThatJoinsAnewAtItsNewHostCanMoveBack) {
+  Ignores(live_, "x", {{}, moved_});
+  EXPECT_FALSE(Ignores(restored_, "x", {{}, {{"new:1", {{120}}}}}));
+  EXPECT_FALSE(Ignores(restored_, "x", {{{"old:1", {{130}}}, {"new:1", {{120, 129}}}}}));
+}
+
+TEST_F(VacatedSeatsTest, AMoveToAFormerSpareIsCountedOnlyIfItWasRequested) {
+  Ignores(live_, "x",
+          {moved_, {{"old:1", {{0, 99}}}, {"new:1", {{100, 119}}}, {"old:1", {{120}}}}});
+  EXPECT_FALSE(Ignores(restored_, "x", {backup_}));
+  Seats again = {{"new:1", {{140}}}, {"old:1", {{0, 139}}}};
+  EXPECT_TRUE(Ignores(restored_, "x", {again}));
+  again[0].requested_from = 140;
+  EXPECT_FALSE(Ignores(restored_, "x", {again}));
+}
+
+TEST_F(VacatedSeatsTest, ARequestFromBeforeTheBackupVouchesForNothing) {
+  Seats backup = backup_;
+  backup[0].requested_from = 0;
+  Ignores(live_, "x", {backup, moved_});
+  EXPECT_TRUE(Ignores(restored_, "x", {backup}));
+}
+
 TEST_F(VacatedSeatsTest, ASwitchThatHadMovedBackIsCounted) {
   Ignores(live_, "x",
           {moved_, {{"old:1", {{0, 99}}}, {"new:1", {{100, 119}}}, {"old:1", {{120}}}}});

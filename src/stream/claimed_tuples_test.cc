@@ -17,6 +17,20 @@ TEST_F(ClaimedTuplesTest, ASwitchCannotSpendMoreOfTheBudgetThanItWasGranted) {
   ExpectExact("a", 4, kWindow);
 }
 
+TEST_F(ClaimedTuplesTest, AnAnswerToTheProcessBeforeARestartCountsInFull) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("a", 0, 600)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 2) - kSecond);
+  Boot(0);
+  time_.RunFor(kSecond);
+  protocol::Report late{.id = 1, .sections = {{}}};
+  late.sections[0].mirrored.count = 600;
+  Post({protocol::Role::kSwitch, 1}, 0, late, 1 + late.sections[0].Tuples());
+  time_.RunUntil(Close(kFirst + 4));
+  EXPECT_LE(PeakIntake(0), cluster_.config.budget);
+}
+
 TEST_F(ClaimedTuplesTest, ANodeHasThePlansShareWhateverItsOwnFileSays) {
   cluster_.config.budget = 100;
   Publish(kFirst, {Query("a", 0, 500)});

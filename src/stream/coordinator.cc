@@ -500,6 +500,7 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (LookLowerForTop()) return context_.wake();
   finishing_ = true;
   Remember();
+  setup_.link_down_since = tools_.puller.LinksDownSince(pending_.window);
   auto all = std::make_shared<std::vector<fetch::Findings>>();
   size_t cells = 0;
   for (Part& part : parts_) {

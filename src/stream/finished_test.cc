@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/compress.h"
 #include "base/hash.h"
 
 namespace needlepoint::stream {
@@ -26,7 +27,7 @@ TEST(MergeResults, AThrottledRunsSmallRowsDoNotPushOutTheFallbacksVictim) {
   const Finished merged =
       MergeResults(Degraded({{1, 4}, {2, 31}, {3, 5}}, query::Reason::kThrottled),
                    Degraded({{2, 30}, {9, 8'988}}, query::Reason::kCoarse));
-  EXPECT_THAT(merged.line.bytes,
+  EXPECT_THAT(Decompress(merged.line.bytes, merged.line.inflated_bytes).value(),
               testing::HasSubstr(R"("rows":[{"port":1,"n":4},{"port":2,"n":31},{"port":3,"n":5},)"
                                  R"({"port":9,"n":8988}])"));
 }
@@ -35,7 +36,7 @@ TEST(MergeResults, TheSuspectsOfEitherRunAreKept) {
   const Finished merged = MergeResults(Degraded({}, query::Reason::kSwitchMissing, {{1, 400}}),
                                        Degraded({}, query::Reason::kSwitchMissing));
   EXPECT_THAT(
-      merged.line.bytes,
+      Decompress(merged.line.bytes, merged.line.inflated_bytes).value(),
       testing::HasSubstr(R"("suspects":[{"port":1,"n":400}],"suspects_over_threshold":true)"));
 }
 

@@ -11,6 +11,8 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr char kKeptFormatVersion = 3;
+// From plan::kHeardDrainLevel on, for a window with drains.
+constexpr char kDrainedKeptFormatVersion = 4;
 constexpr size_t kWindowsPerRead = 16;
 // Reading goes before the node's other work with this part of its share, and otherwise leaves as
 // much free.
@@ -24,20 +26,40 @@ struct KeptRecord {
   fetch::KeptWindow kept;
 };
 
-std::string EncodeKept(const KeptRecord& record) {
-  const std::string bytes = wire::Encode(record);
-  return kKeptFormatVersion + wire::Encode(store::PackedLine{bytes.size(), Compress(bytes)});
+using KeptWithDrains = std::pair<KeptRecord, std::vector<uint32_t>>;
+
+std::string EncodeKept(const KeptRecord& record, const std::vector<uint32_t>& drained) {
+  const std::string bytes = wire::Encode(record) + (drained.empty() ? "" : wire::Encode(drained));
+  return (drained.empty() ? kKeptFormatVersion : kDrainedKeptFormatVersion) +
+         wire::Encode(store::PackedLine{bytes.size(), Compress(bytes)});
 }
 
-absl::StatusOr<KeptRecord> DecodeKept(const std::vector<store::Entry>& found) {
-  if (found.empty() || !found[0].value.starts_with(kKeptFormatVersion))
+absl::StatusOr<KeptWithDrains> DecodeKept(const std::vector<store::Entry>& found) {
+  const std::string_view value = found.empty() ? std::string_view() : found[0].value;
+  const bool has_drains = value.starts_with(kDrainedKeptFormatVersion);
+  if (!has_drains && !value.starts_with(kKeptFormatVersion))
     return absl::NotFoundError("no rows were kept");
-  NP_ASSIGN_OR_RETURN(const auto packed,
-                      wire::Decode<store::PackedLine>(std::string_view(found[0].value).substr(1)));
+  NP_ASSIGN_OR_RETURN(const auto packed, wire::Decode<store::PackedLine>(value.substr(1)));
   NP_ASSIGN_OR_RETURN(
       const std::string bytes,
       Decompress(packed.bytes, std::min(packed.inflated_bytes, store::kMaxResultLineBytes)));
-  return wire::Decode<KeptRecord>(bytes);
+  if (has_drains) return wire::Decode<KeptWithDrains>(bytes);
+  NP_ASSIGN_OR_RETURN(KeptRecord record, wire::Decode<KeptRecord>(bytes));
+  return KeptWithDrains(std::move(record), std::vector<uint32_t>());
+}
+
+// Each switch has the first id of its name, as it may move while it is drained.
+std::vector<uint32_t> DrainsToKeep(const Pending& pending) {
+  const plan::Members& members = pending.plan->members;
+  if (members.level < plan::kHeardDrainLevel) return {};
+  const auto& switches = members.topology.switches;
+  std::set<uint32_t> ids;
+  for (const uint32_t id : plan::DrainedIn(pending.plan->drains, members, pending.window,
+                                           pending.query->split.period.windows)) {
+    const auto same = [&](const auto& other) { return other.name == switches[id].name; };
+    ids.insert(std::ranges::find_if(switches, same) - switches.begin());
+  }
+  return {ids.begin(), ids.end()};
 }
 
 // Versions that share a past count as one here.
@@ -50,10 +72,33 @@ fetch::KeptOrder KeptOrderOf(const plan::PlannedQuery& query) {
   return {query.split, query.past.value_or(plan::Past{}).columns};
 }
 
+// The windows in which a column was text may have had any rows that would now have 0 in it.
+void AllowForUnmatchedRows(const Pending& pending, fetch::Earlier& earlier) {
+  const plan::PlannedQuery& query = *pending.query;
+  if (!query.past || !query.past->former_text) return;
+  const plan::FormerText& former = *query.past->former_text;
+  const auto back = [&](int64_t own) { return pending.window - own * query.split.period.windows; };
+  for (const query::Step& step : query.split.steps) {
+    if (step.kind != query::StepKind::kEarlier || back(step.reach.furthest) > former.last ||
+        back(step.reach.nearest) < query.past->first_window)
+      continue;
+    for (size_t i = 0; i < step.columns.size(); ++i) {
+      if (step.columns[i].type != Type::kNumber ||
+          std::ranges::count(former.columns, step.columns[i].name) == 0)
+        continue;
+      if (earlier.known.empty()) earlier.known = earlier.rows;
+      earlier.rows[step.limit].rows.emplace_back(bounds::AnyRow(step.columns)).cells[i] =
+          bounds::Bound::Of(int64_t{0});
+      earlier.reason = earlier.reason.value_or(fetch::kLostPast);
+    }
+  }
+}
+
 }  // namespace
 
-void Keeper::Version::Add(Window window, const fetch::KeptWindow* kept) {
-  rows.Add(window, kept);
+void Keeper::Version::Add(Window window, const fetch::KeptWindow* kept,
+                          std::vector<uint32_t> drained) {
+  rows.Add(window, kept, std::move(drained));
   unread.erase(window);
   for (auto& [own, result] : results) result.lacking.erase(window);
 }
@@ -93,8 +138,9 @@ std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
     version.FindLacking(result);
   }
   if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until)) {
-    result.earlier = std::make_shared<fetch::Earlier>(
-        KeptOrderOf(*pending.query).Own(version.rows.Recall(pending.window)));
+    fetch::Earlier earlier = KeptOrderOf(*pending.query).Own(version.rows.Recall(pending.window));
+    AllowForUnmatchedRows(pending, earlier);
+    result.earlier = std::make_shared<fetch::Earlier>(std::move(earlier));
   }
   return result.earlier;
 }
@@ -105,20 +151,21 @@ void Keeper::Keep(Finished& finished) {
                     KeptOrderOf(*pending.query).Stored(std::exchange(finished.kept, {}))};
   if (record.kept.rows.empty() || finished.repeats.count > 0 || !results_.Stands(pending)) return;
   Version& version = VersionOf(pending);
+  const std::vector<uint32_t> drained = DrainsToKeep(pending);
   std::string value;
   for (size_t most = version.most_rows; most > 0; most /= 2) {
     record.kept.Abridge(most);
-    value = EncodeKept(record);
+    value = EncodeKept(record, drained);
     if (value.size() <= kMaxKeptBytes) break;
   }
-  version.Add(pending.window, &record.kept);
+  version.Add(pending.window, &record.kept, drained);
   version.unproven[pending.window] = pending.guard;
   // Only a successor reads the stored rows, so this node goes on with all of its own.
   const size_t allowance =
       KeptAllowance(*pending.plan, *pending.query, context_.cluster.store_quota_bytes);
   for (size_t most = record.kept.Tuples() / 2; most > 0 && value.size() > allowance; most /= 2) {
     record.kept.Abridge(most);
-    value = EncodeKept(record);
+    value = EncodeKept(record, drained);
   }
   if (value.size() > allowance) return;
   finished.puts = {store::Put(
@@ -193,22 +240,24 @@ int64_t Keeper::Allowance(const Version& version) {
 
 void Keeper::TakeIn(int64_t number, Version& version) {
   for (; !version.fetched.empty(); version.fetched.pop_front()) {
-    auto& [window, stored, kept, unpaid] = version.fetched.front();
+    auto& [window, stored, kept, unpaid, drained] = version.fetched.front();
     const int64_t allowance = Allowance(version);
     if (allowance == 0) return;
     size_t bytes = 0;
     if (!unpaid) {
-      absl::StatusOr<KeptRecord> record = DecodeKept(stored);
-      unpaid = record.ok() ? record->kept.Tuples() : 0;
-      bytes = record.ok() ? stored[0].value.size() : 0;
-      if (record.ok() && record->version == number && record->window == window)
-        kept = std::move(record->kept);
+      absl::StatusOr<KeptWithDrains> read = DecodeKept(stored);
+      unpaid = read.ok() ? read->first.kept.Tuples() : 0;
+      bytes = read.ok() ? stored[0].value.size() : 0;
+      if (read.ok() && read->first.version == number && read->first.window == window) {
+        kept = std::move(read->first.kept);
+        drained = std::move(read->second);
+      }
     }
     const int64_t paid = std::min(*unpaid, allowance);
     context_.budget.Receive(paid, bytes);
     taken_in_.Add(paid, context_.clock.Steady() + context_.budget.span());
     if (*unpaid -= paid; *unpaid > 0) return;
-    version.Add(window, kept ? &*kept : nullptr);
+    version.Add(window, kept ? &*kept : nullptr, std::move(drained));
   }
 }
 

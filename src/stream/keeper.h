@@ -41,10 +41,11 @@ class Keeper {
     std::vector<store::Entry> stored;
     std::optional<fetch::KeptWindow> kept;
     std::optional<int64_t> unpaid;  // Tuples, once it is unpacked.
+    std::vector<uint32_t> drained;
   };
   struct Version {
     Version(const plan::PlannedQuery& query, const Context& context);
-    void Add(Window window, const fetch::KeptWindow* kept);
+    void Add(Window window, const fetch::KeptWindow* kept, std::vector<uint32_t> drained);
     void FindLacking(Result& result);
 
     fetch::KeptRows rows;

@@ -237,6 +237,11 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
     if (!request->first_sent) request->first_sent = request->last_sent;
   }
   pull.packed_asks = context_.keys->Pack(draft.switch_index, new_asks);
+  std::vector<Recounts::Span> sampled = recounts_.LongSamplesOf(draft.switch_index);
+  std::erase_if(sampled, [&](Recounts::Span span) {
+    return std::ranges::count(new_asks, span.last, &program::Ask::window) == 0;
+  });
+  if (!sampled.empty()) pull.has_long_samples = std::move(sampled);
   if (begins_sweep) {
     sent.sweep = sweep_;
     ++sweep_pulls_;
@@ -288,7 +293,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.expires = sent.clock + context_.timing.pull_life + sent.grace;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
-  if (recounts_.HasSample(sent.window, sent.switch_index)) pull.has_sample = true;
+  if (recounts_.HasSample({sent.window, sent.window}, sent.switch_index)) pull.has_sample = true;
   pull.recounted = link.recounted = recounts_.Untold(sent.switch_index);
   context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
@@ -310,6 +315,15 @@ std::set<uint32_t> Puller::FindRecounts(Window since) {
       Probe(index);
   }
   return found;
+}
+
+std::map<uint32_t, Window> Puller::LinksDownSince(Window window) const {
+  std::map<uint32_t, Window> all;
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const std::optional<Window>& since = links_[index].down_since;
+    if (since && *since <= window) all[index] = *since;
+  }
+  return all;
 }
 
 bool Puller::HasHeardAll() const {
@@ -371,13 +385,24 @@ void Puller::NoteHeardByPeer(uint32_t switch_index) {
   heard = {heard ? heard->first : awake, awake};
 }
 
+// What a report that answers no pull of this process may have been granted by the one before it.
+// Those grants came to a share at most.
+int64_t Puller::EarlierCredit(int64_t tuples) {
+  const Timing& timing = context_.timing;
+  if (context_.clock.Awake() > timing.grant_life + timing.slow_link_grace) return 1;
+  const int64_t credit =
+      std::max<int64_t>(std::min(tuples, context_.budget.limit() - earlier_credit_used_), 1);
+  earlier_credit_used_ += credit;
+  return credit;
+}
+
 void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t bytes) {
   int64_t tuples = 1;
   for (const program::Section& section : report.sections) tuples += section.Tuples();
   const auto found = sent_.find(report.id);
   const bool was_asked = found != sent_.end() && found->second.switch_index == switch_index;
   // What a faulty switch claims beyond its credit must not cost the others theirs.
-  context_.budget.Receive(tuples, bytes, was_asked ? found->second.granted : 1);
+  context_.budget.Receive(tuples, bytes, was_asked ? found->second.granted : EarlierCredit(tuples));
   if (report.lacks_keys) context_.keys->Forget(switch_index);
   if (!was_asked) {
     if (report.id >= first_id_ && report.id < forgotten_before_)
@@ -399,13 +424,20 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   const Nanos lag = context_.clock.Awake() - sent.answerable - context_.timing.round_trip;
   NoteQueue(switch_index, lag);
   if (report.only_clock) return;
-  if (report.sample) recounts_.AddSample(sent.window, switch_index, *std::move(report.sample));
+  if (report.sample)
+    recounts_.AddSample({sent.window, sent.window}, switch_index, *std::move(report.sample));
+  if (report.long_samples) {
+    for (auto& [span, marks] : *report.long_samples) {
+      if (span.last <= sent.window) recounts_.AddSample(span, switch_index, std::move(marks));
+    }
+  }
   recounts_.Hear(switch_index, report.recounted, WindowOf(sent.clock, context_.timing.window));
   // A switch that answers only probes that name no window is still of no use.
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();
   link.doubted = false;
   link.holds_from = report.holds_from;
+  link.down_since = report.link_down_since;
   const auto is_of_a_later_window = [](const auto& weak) {
     const auto request = weak.lock();
     return !request || request->window > 0;

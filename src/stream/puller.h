@@ -77,6 +77,9 @@ class Puller {
     return switch_index < links_.size() && window < links_[switch_index].holds_from;
   }
 
+  // By switch, as each last reported it, unless that is later than this window.
+  std::map<uint32_t, Window> LinksDownSince(Window window) const;
+
   // Whether it reaches most switches, and every one that a peer is known to reach.
   bool ReachesSwitches() const { return ReachesMostSwitches() && !peers_reach_more_; }
 
@@ -109,6 +112,7 @@ class Puller {
     Nanos queue = 0;        // The most of `lag` that two answers running have shown.
     Nanos rests_until = 0;  // In awake time.
     Window holds_from = protocol::Report{}.holds_from;
+    std::optional<Window> down_since;
     // The first and last times, in awake time, that a peer has heard it while it was overdue here.
     std::optional<std::pair<Nanos, Nanos>> heard_by_peers;
   };
@@ -136,6 +140,7 @@ class Puller {
   void NoteLoss(Link& link, SwitchRequest& request);
   void NoteLag(Link& link, Nanos lag) const;
   void NoteQueue(uint32_t switch_index, Nanos lag);
+  int64_t EarlierCredit(int64_t tuples);
   void FindUsualLag();
   Nanos ExpectedLag(const Link& link) const;
   Nanos ProbeGap(const Link& link) const;
@@ -171,6 +176,7 @@ class Puller {
   uint64_t next_id_ = first_id_;
   Credits credits_;
   int64_t slow_credit_ = 0;
+  int64_t earlier_credit_used_ = 0;
   // New requests wait until the last ones' pulls are answered, or their answers have stopped
   // coming. They then go together, in a sweep, and share their reports.
   uint64_t sweep_ = 0;

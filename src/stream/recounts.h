@@ -10,15 +10,21 @@
 
 #include "base/time.h"
 #include "packet/packet.h"
+#include "protocol/messages.h"
 
 namespace needlepoint::stream {
 
 class Recounts {
  public:
+  using Span = protocol::WindowSpan;
+
   explicit Recounts(Nanos window_length) : window_length_(window_length) {}
 
-  bool HasSample(Window window, uint32_t switch_index) const;
-  void AddSample(Window window, uint32_t switch_index, std::vector<uint64_t> marks);
+  bool HasSample(Span span, uint32_t switch_index) const;
+  std::vector<Span> LongSamplesOf(uint32_t switch_index) const;
+  // What a long window's samples show is put down to its first window. Shorter results have samples
+  // of their own, and so need not suffer for what was over before them.
+  void AddSample(Span span, uint32_t switch_index, std::vector<uint64_t> marks);
 
   // A node sees only the windows that it pulls, so each switch keeps the last finding against it.
   std::optional<Window> Untold(uint32_t switch_index) const;
@@ -26,7 +32,7 @@ class Recounts {
 
   // The switches that have done it in that window or since, as far as the samples so far show.
   std::set<uint32_t> Since(Window window);
-  // The same, for a person.
+  // For a person: those that samples have shown which end in that window or since.
   std::vector<std::string> Problems(Window window, const Topology& topology);
 
  private:
@@ -39,12 +45,13 @@ class Recounts {
     Window last = 0;
     uint32_t entry = UINT32_MAX;  // A switch at which some of the packets entered, if known.
     bool told = false;
+    Window sampled_through = 0;  // The end of the latest sample here that has shown it.
   };
 
-  void Judge(Window window, Samples& samples);
+  void Judge(Span windows, Samples& samples);
 
   const Nanos window_length_;
-  std::map<Window, Samples> samples_;
+  std::map<Span, Samples> samples_;
   uint64_t added_ = 0;
   std::map<uint32_t, Finding> found_;  // By switch.
 };

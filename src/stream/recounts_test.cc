@@ -43,10 +43,25 @@ class RecountsTest : public testing::Test {
   std::set<uint32_t> Close() {
     ++window_;
     for (uint32_t s = 0; s < samples_.size(); ++s) {
-      recounts_.AddSample(window_, s, samples_[s].Marks());
+      recounts_.AddSample({window_, window_}, s, samples_[s].Marks());
       samples_[s] = {Mix(window_), {kCorePort}};
     }
     return recounts_.Since(window_);
+  }
+
+  // No node pulls its parts, which `pass` fills. Returns what its result is told.
+  std::set<uint32_t> CloseLong(int parts, const std::function<void(int part)>& pass) {
+    const Window first = window_ + 1;
+    std::vector<TransitSample> sums(samples_.size(), {0, {}});
+    for (int part = 0; part < parts; ++part) {
+      pass(part);
+      ++window_;
+      for (uint32_t s = 0; s < samples_.size(); ++s)
+        sums[s].Add(std::exchange(samples_[s], {Mix(window_), {kCorePort}}));
+    }
+    for (uint32_t s = 0; s < sums.size(); ++s)
+      recounts_.AddSample({first, window_}, s, sums[s].Marks());
+    return recounts_.Since(first);
   }
 
   std::vector<TransitSample> samples_{3, {1, {kCorePort}}};
@@ -82,6 +97,14 @@ TEST_F(RecountsTest, NorIsAShortPulseOfOne) {
   }
 }
 
+TEST_F(RecountsTest, NorIsASmallPulse) {
+  for (uint64_t window = 0; window < 500; ++window) {
+    for (uint64_t i = 0; i < 3'000; ++i)
+      Pass(i % 3, Mix(window, i) % 65'536, static_cast<Nanos>(i) * 66'000);
+    EXPECT_THAT(Close(), testing::IsEmpty());
+  }
+}
+
 TEST_F(RecountsTest, AFindingReachesOtherNodesThroughItsSwitch) {
   PassTraffic(1);
   Close();
@@ -102,10 +125,72 @@ TEST_F(RecountsTest, AFewForgedTwinsAmongOtherTrafficAreNoTransit) {
   }
 }
 
-TEST_F(RecountsTest, KnownBugTransitThroughAQueueIsFound) {
+TEST_F(RecountsTest, TransitThroughAQueueIsFound) {
   for (uint32_t i = 2; i < 1'000; ++i) {
     Pass(2, i, i * kMillisecond);
     Pass(0, i, (i + i % 100) * kMillisecond, 63);
+  }
+  EXPECT_THAT(Close(), testing::ElementsAre(0));
+}
+
+TEST_F(RecountsTest, SoIsABurstThatAQueueSpreadsAmongOtherTraffic) {
+  for (uint32_t i = 2; i < 10'000; ++i) {
+    for (const uint32_t s : {0, 2}) Pass(s, s << 16 | i, kLength / 10'000 * i);
+    if (i % 4 != 0) continue;
+    Pass(2, 5 << 16 | i, kSecond);
+    Pass(0, 5 << 16 | i, kSecond + static_cast<Nanos>(Mix(i) % 300) * kMillisecond, 63);
+  }
+  EXPECT_THAT(Close(), testing::ElementsAre(0));
+}
+
+TEST_F(RecountsTest, PacketsThatRecurMuchLaterHideNoQueuedTransit) {
+  for (uint32_t i = 2; i < 1'000; ++i) {
+    Pass(2, i, i * kMillisecond);
+    Pass(0, i, (i + i % 100) * kMillisecond, 63);
+    for (const Nanos start : {Nanos{0}, kSecond}) Pass(2, 1 << 16 | i, start + i * kMillisecond);
+  }
+  EXPECT_THAT(Close(), testing::ElementsAre(0));
+}
+
+TEST_F(RecountsTest, TransitEarlyInALongWindowMarksItButNoLaterShortOne) {
+  const auto pass = [&](int part) { PassTraffic(1, part == 1 ? 0 : kCorePort); };
+  EXPECT_THAT(CloseLong(8, pass), testing::ElementsAre(0));
+  EXPECT_THAT(recounts_.Since(window_), testing::IsEmpty());
+  EXPECT_THAT(recounts_.Problems(window_, {.switches = {{"a"}, {"b"}, {"c"}}}),
+              testing::ElementsAre(testing::StartsWith("Switch a counts packets that switch c")));
+  EXPECT_THAT(CloseLong(8, [&](int) { PassTraffic(1, kCorePort); }), testing::IsEmpty());
+}
+
+TEST_F(RecountsTest, APulseInEachPartOfALongWindowIsNoTransit) {
+  const auto pass = [&](int part) {
+    for (uint64_t i = 0; i < 3'000; ++i) {
+      Pass(i % 3, Mix(window_, i) % 65'536, part * kLength + static_cast<Nanos>(i) * 66'000);
+    }
+  };
+  for (int i = 0; i < 500; ++i) EXPECT_THAT(CloseLong(3, pass), testing::IsEmpty());
+}
+
+TEST_F(RecountsTest, ShortWindowsDoNotDisplaceALongOneWhoseSamplesStillCome) {
+  recounts_.AddSample({0, 3}, 1, {1});
+  for (int i = 0; i < 100; ++i) Close();
+  EXPECT_THAT(recounts_.LongSamplesOf(1), testing::ElementsAre(Recounts::Span{0, 3}));
+  EXPECT_THAT(recounts_.LongSamplesOf(0), testing::IsEmpty());
+  EXPECT_FALSE(recounts_.HasSample({1, 1}, 1));
+}
+
+TEST_F(RecountsTest, KnownBugASmallBurstThroughAQueueIsFound) {
+  for (uint32_t i = 2; i < 14; ++i) {
+    Pass(2, i, kSecond);
+    Pass(0, i, kSecond + 20 * kMillisecond * i, 63);
+  }
+  KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
+}
+
+TEST_F(RecountsTest, KnownBugTransitThroughAQueueIsFoundBesideEqualPackets) {
+  for (uint32_t i = 2; i < 1'000; ++i) {
+    Pass(2, i, i * kMillisecond);
+    Pass(0, i, (i + i % 100) * kMillisecond, 63);
+    Pass(2, 1 << 16 | i / 2, i * kMillisecond);
   }
   KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
 }

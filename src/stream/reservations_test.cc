@@ -1,4 +1,5 @@
 // A result that takes no more than its reservation is never throttled.
+#include "base/known_bug.h"
 #include "plan/intake.h"
 #include "stream/test_rig.h"
 
@@ -75,6 +76,28 @@ TEST_P(WhenAZoneIsLost, ItsResultsGoBeforeTheFloodsOfOtherNodes) {
 INSTANTIATE_TEST_SUITE_P(Moments, WhenAZoneIsLost,
                          testing::Combine(testing::Values(-1'500, -300, 0, 200, 500, 900, 1'300),
                                           testing::Values(400, 900, 1'280, 1'800)));
+
+// The reservations fit in what the two other nodes can take in.
+TEST_F(ReservedResults, KnownBugALightOneIsExactWhenAFullClusterLosesAZone) {
+  cluster_.config.budget = 6'000;
+  std::vector queries = {Taking(700, 816, "bystander")};
+  for (uint32_t i = 0; i < 9; ++i) {
+    queries.push_back(Taking(256, 300, fmt::format("hit_{}", i), i % 3));
+    queries.back().split.leaves[0].tap = kDivisible;
+  }
+  for (uint32_t i = 0; i < 12; ++i)
+    queries.push_back(Taking(256, 300, fmt::format("calm_{}", i), i % 3));
+  ASSERT_LT(816 + 21 * 300, plan::SureIntake(2 * 6'000, 2'000, 4));
+  Publish(kFirst, queries);
+  for (size_t i = 1; i <= 9; ++i) queries[i].split.leaves[0].view = i <= 3 ? 6'400 : 192;
+  Publish(kFirst + 2, queries);
+  Launch(3, 4);
+  time_.RunUntil(Close(kFirst + 5) + 900 * kMillisecond);
+  ASSERT_TRUE(std::ranges::all_of(Results("bystander"), &Delivery::exact));
+  hosts_[0].process.reset();
+  const int64_t degraded = Degraded("bystander", 10);
+  KNOWN_BUG(EXPECT_EQ(degraded, 0));
+}
 
 // The switches, and each result's tuples at one.
 class AtManySwitches : public ReservedResults,

@@ -54,6 +54,8 @@ fetch::Layout LayoutIn(Window window, const Timeline& timeline,
   layout.unknown = !layout.program && !timeline.IsEmpty(first, window);
   const plan::Members& members = pending.plan->members;
   const bool heard = members.level >= plan::kHeardDrainLevel;
+  layout.drained = plan::DrainedIn(plan->drains, members, window,
+                                   heard ? pending.query->split.period.windows : 1);
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     std::optional<plan::Member> in_service;
     if (heard && !plan->drains.empty()) in_service = plan::InService(plan->drains, members, id);
@@ -99,10 +101,7 @@ std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollo
       coarser->leaves[i].threshold = pending.query->fallback->at(i);
     setup.layouts[0].query = std::move(coarser);
   }
-  const int64_t windows =
-      members.level >= plan::kHeardDrainLevel ? pending.query->split.period.windows : 1;
-  for (const uint32_t index :
-       plan::DrainedIn(pending.plan->drains, members, pending.window, windows)) {
+  for (const uint32_t index : setup.layouts[0].drained) {
     setup.drained.resize(members.switches.size());
     setup.drained[index] = true;
   }

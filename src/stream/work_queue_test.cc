@@ -3,6 +3,7 @@
 
 #include <latch>
 
+#include "base/known_bug.h"
 #include "runtime/event_loop.h"
 #include "stream/test_rig.h"
 
@@ -206,6 +207,30 @@ TEST_F(WorkQueueTest, AResultThatAPauseHasMadeLateIsStillExact) {
   time_.After(4 * kWindow, [this] { hosts_[0].process->environment->Resume(); });
   Run({700 * kMillisecond});
   ExpectExact(queries_[0].name, kWindows, 5 * kWindow);
+}
+
+class CatchingUp : public WorkQueueTest {
+ protected:
+  // Of the window that closes 6 s after a pause of 30 s. Until the pause, the node keeps up.
+  Nanos DelayAfterAPause(Nanos step_time) {
+    const std::string name = Add(10, 2'000).name;
+    time_.After(3 * kWindow - kSecond / 2, [this] { hosts_[0].process->environment->Pause(); });
+    time_.After(13 * kWindow, [this] { hosts_[0].process->environment->Resume(); });
+    Run({step_time});
+    const std::vector<Delivery> results = Results(name);
+    EXPECT_TRUE(results.at(1).exact);
+    EXPECT_LT(results.at(1).delay, kWindow);
+    return results.at(14).delay;
+  }
+};
+
+TEST_F(CatchingUp, ANodeWithCpuToSpareIsSoonOnTime) {
+  EXPECT_LE(DelayAfterAPause(kMillisecond), 2 * kWindow);
+}
+
+TEST_F(CatchingUp, KnownBugSoIsOneWithLittle) {
+  const Nanos delay = DelayAfterAPause(60 * kMillisecond);
+  KNOWN_BUG(EXPECT_LE(delay, 2 * kWindow));
 }
 
 TEST(WorkQueue, OrdinaryStepsDoNotWaitForCostlyOnes) {

@@ -22,7 +22,7 @@ constexpr Nanos kClockTrust = 30 * kSecond;
 
 void Archive::Add(Window window, Sealed sealed, Nanos swapped, Nanos read_time) {
   for (const emulator::LongSnapshot& table : sealed.snapshot->LongSnapshots())
-    AddLong(window, table);
+    AddLong(window, table, sealed.long_samples);
   const int64_t bytes = sealed.snapshot->Bytes();
   NP_CHECK(snapshots_.try_emplace(window, Held{std::move(sealed), bytes}).second);
   bytes_ += bytes;
@@ -195,12 +195,30 @@ std::optional<program::Section> Archive::SectionFor(const program::Ask& ask) {
   return snapshot->Answer(ask);
 }
 
-emulator::Snapshot* Archive::SnapshotFor(const program::Ask& ask) const {
+const Archive::HeldLong* Archive::LongTableFor(const program::Ask& ask) const {
   for (auto [held, end] = long_.equal_range(ask.window); held != end; ++held) {
-    if (held->second.table.Has(ask.view)) return held->second.table.snapshot.get();
+    if (held->second.table.Has(ask.view)) return &held->second;
   }
+  return nullptr;
+}
+
+emulator::Snapshot* Archive::SnapshotFor(const program::Ask& ask) const {
+  if (const HeldLong* held = LongTableFor(ask)) return held->table.snapshot.get();
   const auto held = snapshots_.find(ask.window);
   return held == snapshots_.end() ? nullptr : held->second.sealed.snapshot.get();
+}
+
+void Archive::AttachLongSamples(const protocol::Pull& pull, protocol::Report& report) const {
+  auto known = pull.has_long_samples.value_or(std::vector<protocol::WindowSpan>());
+  for (const program::Ask& ask : pull.asks) {
+    const HeldLong* held = LongTableFor(ask);
+    if (held == nullptr || held->sample.marks.empty() ||
+        std::ranges::count(known, held->sample.span) > 0)
+      continue;
+    known.push_back(held->sample.span);
+    if (!report.long_samples) report.long_samples.emplace();
+    report.long_samples->push_back(held->sample);
+  }
 }
 
 void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
@@ -209,6 +227,7 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   recounted_ = std::max(recounted_, pull.recounted);
   if (recounted_ > expected_) recounted_.reset();  // The time has gone back.
   report.recounted = recounted_;
+  report.link_down_since = link_down_since_;
   report.holds_from = snapshots_.empty() ? expected_ : snapshots_.begin()->first;
   if (const auto held = snapshots_.find(pull.window); held != snapshots_.end()) {
     report.plan_from = held->second.sealed.plan_from;
@@ -218,6 +237,7 @@ void Archive::Reply(protocol::NodeId to, protocol::Pull& pull) {
   } else {
     report.counting_since = environment_.Now();
   }
+  AttachLongSamples(pull, report);
   queue_.Serve(pull, environment_.Steady(), std::bind_front(&Archive::SectionFor, this), report);
   report.lacks_keys = keys_.contains(to) && KeysOf(to).TakeLack();
   report.clock = environment_.Now();
@@ -249,8 +269,13 @@ void Archive::ReplaceBefore(Window window, Holdings holdings) {
   keys_ = std::move(holdings.keys);
 }
 
-void Archive::AddLong(Window window, const emulator::LongSnapshot& table) {
-  bytes_ += long_.emplace(window, HeldLong{table, table.snapshot->Bytes()})->second.bytes;
+void Archive::AddLong(Window window, const emulator::LongSnapshot& table,
+                      const std::vector<protocol::LongSample>& samples) {
+  HeldLong& held = long_.emplace(window, HeldLong{table, table.snapshot->Bytes()})->second;
+  bytes_ += held.bytes;
+  for (const protocol::LongSample& sample : samples) {
+    if (sample.span.first == table.period.FirstOf(window)) held.sample = sample;
+  }
 }
 
 void Archive::EraseLong(Window needed_from, Window dropped_from) {

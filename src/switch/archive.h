@@ -30,7 +30,8 @@ class Archive {
     std::unique_ptr<emulator::Snapshot> snapshot;
     Window plan_from = 0;
     Nanos counting_since = 0;
-    std::vector<uint64_t> sample;  // See protocol::Report.
+    std::vector<uint64_t> sample;  // See protocol::Report, for the next too.
+    std::vector<protocol::LongSample> long_samples;
   };
   struct Holdings {
     std::map<Window, Sealed> windows;
@@ -49,6 +50,8 @@ class Archive {
   void SetPreview(Window window, std::unique_ptr<emulator::Preview> preview) {
     preview_ = {window, std::move(preview)};
   }
+
+  void SetLinkDownSince(std::optional<Window> window) { link_down_since_ = window; }
 
   // No window before this one will be added. Pulls for later ones wait.
   void ExpectFrom(Window window);
@@ -79,6 +82,7 @@ class Archive {
   struct HeldLong {
     emulator::LongSnapshot table;
     int64_t bytes = 0;
+    protocol::LongSample sample;
   };
   struct Waiting {
     protocol::NodeId from;
@@ -89,9 +93,12 @@ class Archive {
   using Snapshots = std::map<Window, Held>;
 
   void FreeMemory();
-  void AddLong(Window window, const emulator::LongSnapshot& table);
+  void AddLong(Window window, const emulator::LongSnapshot& table,
+               const std::vector<protocol::LongSample>& samples = {});
   void EraseLong(Window needed_from, Window dropped_from);
+  const HeldLong* LongTableFor(const program::Ask& ask) const;
   emulator::Snapshot* SnapshotFor(const program::Ask& ask) const;
+  void AttachLongSamples(const protocol::Pull& pull, protocol::Report& report) const;
   bool IsReady(Window window) const;
   bool IsRepeat(protocol::NodeId from, const protocol::Pull& pull);
   void AnswerUntimely(protocol::NodeId to, protocol::Pull pull);
@@ -118,7 +125,8 @@ class Archive {
   Window expected_ = std::numeric_limits<Window>::min();
   Window last_read_ = std::numeric_limits<Window>::min();
   std::optional<Window> recounted_;
-  std::map<uint64_t, Waiting> waiting_;  // In the order of their arrival.
+  std::optional<Window> link_down_since_;  // See protocol::Report.
+  std::map<uint64_t, Waiting> waiting_;    // In the order of their arrival.
   uint64_t arrivals_ = 0;
   std::deque<Waiting> ready_;              // A call of AnswerNext is due while there are any.
   std::set<protocol::NodeId> told_clock_;  // Just now.

@@ -5,7 +5,6 @@
 
 #include "base/process.h"
 #include "packet/lane_sharer.h"
-#include "packet/transit_sample.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -54,10 +53,12 @@ struct Pump::Shared {
     const uint64_t lost_before = std::exchange(lost, 0);
     const uint64_t dropped_before = std::exchange(dropped, 0);
     uint64_t carried_over = 0;
+    std::vector<std::string> down_links;
     for (const auto& lane : lanes) {
       carried_over += lane->CarriedOver();
       lost += lane->Lost();
       dropped += lane->Dropped();
+      for (std::string& name : lane->DownLinks()) down_links.push_back(std::move(name));
     }
     return {
         .status = status,
@@ -65,7 +66,8 @@ struct Pump::Shared {
         .dropped = dropped - dropped_before,
         .carried_over = carried_over,
         .can_wait = std::ranges::all_of(lanes, &PacketSource::CanWait),
-        .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets)};
+        .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets),
+        .down_links = std::move(down_links)};
   }
 
   std::unique_ptr<emulator::Snapshot> Seal() {
@@ -124,10 +126,10 @@ int64_t Pump::packets() const { return shared_->packets; }
 
 std::vector<program::Focus> Pump::Wanted() const { return shared_->plane->Wanted(); }
 
-std::vector<uint64_t> Pump::SampledPackets() const {
+TransitSample Pump::SampledPackets() const {
   TransitSample all(0, {});
   for (const TransitSample& sample : shared_->samples) all.Add(sample);
-  return all.Marks();
+  return all;
 }
 
 void Pump::Offload(std::function<void()> work, std::function<void()> done) {

@@ -8,6 +8,7 @@
 
 #include "emulator/data_plane.h"
 #include "packet/source.h"
+#include "packet/transit_sample.h"
 #include "runtime/environment.h"
 
 namespace needlepoint::switches {
@@ -35,6 +36,7 @@ class Pump {
     uint64_t carried_over = 0;    // Into the open window so far: see PacketSource.
     bool can_wait = false;        // All the lanes can.
     bool awaits_packets = false;  // The next slice may be run before its time.
+    std::vector<std::string> down_links;
   };
 
   // Without a `plane`, it makes an emulator.
@@ -45,8 +47,8 @@ class Pump {
   bool CanReopen() const;
   bool HasSeveralLanes() const;
   int64_t packets() const;
-  std::vector<program::Focus> Wanted() const;    // Only while none of its work runs.
-  std::vector<uint64_t> SampledPackets() const;  // Of the last window, between slices.
+  std::vector<program::Focus> Wanted() const;  // Only while none of its work runs.
+  TransitSample SampledPackets() const;        // Of the last window, between slices.
 
   // Makes the change for the next window, and then opens that if there is an `opening`. `done` is
   // told why, if the program was refused; the last one then stays. Without an `opening`, it may

@@ -30,6 +30,7 @@ constexpr Window kWindowsAheadToRewind = 1;
 constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 constexpr uint32_t kTransitSampleLevel = 2;
+constexpr uint32_t kDownLinkLevel = 2;
 
 bool CountsRepeats(const Config& config) {
   const auto common = config.captures.find(kEveryCapture);
@@ -123,6 +124,19 @@ void SwitchNode::NoteDrops(uint64_t packets) {
   dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(oldest));
 }
 
+void SwitchNode::NoteDownLinks(const std::vector<std::string>& names) {
+  std::erase_if(down_since_,
+                [&](const auto& link) { return std::ranges::count(names, link.first) == 0; });
+  std::optional<Window> latest;
+  for (const std::string& name : names) {
+    Window& since = down_since_.try_emplace(name, window_).first->second;
+    since = std::min(since, window_);  // The time may have been set back.
+    latest = std::max(latest.value_or(since), since);
+  }
+  const bool may_tell = offered_ && offered_->members.level >= kDownLinkLevel;
+  archive_.SetLinkDownSince(may_tell ? latest : std::nullopt);
+}
+
 uint64_t SwitchNode::MostDropped(Window first) const {
   uint64_t most = 0;
   for (const auto& [last_window, packets] : dropped_through_)
@@ -139,6 +153,22 @@ void SwitchNode::MarkLongTables(const emulator::Snapshot& sealed, bool whole) co
     if (const uint64_t dropped = MostDropped(first)) snapshot.MarkDropped(dropped);
     if (first <= spoiled_through_) snapshot.DropLargestTable();  // It has only one.
   }
+}
+
+std::vector<protocol::LongSample> SwitchNode::AddToLongSamples(const TransitSample& sample) {
+  std::erase_if(long_samples_, [this](const auto& open) {
+    return window_ < open.first.first || window_ > open.first.last;
+  });
+  std::vector<protocol::LongSample> ended;
+  for (const Window windows : running_.periods) {
+    const Period period{windows};
+    if (!period.IsLong()) continue;
+    const protocol::WindowSpan span{period.FirstOf(window_), period.LastOf(window_)};
+    TransitSample& so_far = long_samples_.try_emplace(span, TransitSample(0, {})).first->second;
+    so_far.Add(sample);
+    if (span.last == window_) ended.push_back({span, so_far.Marks()});
+  }
+  return ended;
 }
 
 void SwitchNode::Step() { cluster_.unpaced ? StepUnderConductor() : StepOnClock(); }
@@ -316,6 +346,7 @@ void SwitchNode::Run(Nanos until) {
   pump_.Run(until, shed_until_, [this, until, before = packets()](const Pump::Slice& slice) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     NoteDrops(slice.dropped);
+    if (slice.status.ok()) NoteDownLinks(slice.down_links);
     // What was lost may be of any time up to now.
     if (slice.lost_packets || !slice.status.ok()) {
       MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
@@ -377,9 +408,12 @@ void SwitchNode::Seal(Window next) {
                     packets() - open_->packets_before, whole ? "" : " (partial)",
                     (now - StartOf(window_ + 1)) / kMillisecond);
     }
+    const TransitSample sample = pump_.SampledPackets();
+    std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
     if (window_ > spoiled_through_) {
       archive_.Add(window_,
-                   {std::move(sealed), running_.plan_from, counting_since_, pump_.SampledPackets()},
+                   {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
+                    std::move(long_samples)},
                    swapped, cluster_.unpaced ? 0 : running_.read_time);
     }
     const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;

@@ -110,8 +110,11 @@ class SwitchNode : public runtime::Node {
   void MoveTo(Window window);
   void MarkGap(Window through);
   void NoteDrops(uint64_t packets);
+  void NoteDownLinks(const std::vector<std::string>& names);
   uint64_t MostDropped(Window first) const;  // From that window up to the open one.
   void MarkLongTables(const emulator::Snapshot& sealed, bool whole) const;
+  // Returns the samples of the long windows that end with the open one.
+  std::vector<protocol::LongSample> AddToLongSamples(const TransitSample& sample);
   std::vector<program::Focus> TakeFocus(Window window);
   std::optional<Offer> DescribeOpenWindow() const;
   // The first window that tables count in their open period, or the open window if they have none.
@@ -137,6 +140,8 @@ class SwitchNode : public runtime::Node {
   Window gap_through_ = kBeforeAll;             // Windows up to this one lack packets.
   Window spoiled_through_ = kBeforeAll;         // And up to this one they may hold others' packets.
   std::map<Window, uint64_t> dropped_through_;  // Packets, by the last window that they may be of.
+  std::map<std::string, Window> down_since_;    // By link.
+  std::map<protocol::WindowSpan, TransitSample> long_samples_;  // Of the open long windows.
   std::optional<ClockWatch> clock_watch_;
   Nanos counting_since_ = 0;
   Nanos clock_ = 0;  // As last seen.

@@ -1,5 +1,6 @@
 #include "switch/switch_node.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "base/known_bug.h"
@@ -31,7 +32,8 @@ struct Faults {
   absl::Status error;
   bool can_wait = false;
   int reads = 0;
-  bool samples = false;
+  TransitSample* sample = nullptr;
+  std::vector<std::string> down_links;
 };
 
 class FaultySource : public PacketSource {
@@ -46,8 +48,9 @@ class FaultySource : public PacketSource {
       faults_.dropped += batch.size;
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
-  void SampleInto(TransitSample* sample) override { faults_.samples = sample != nullptr; }
+  void SampleInto(TransitSample* sample) override { faults_.sample = sample; }
   uint64_t Lost() override { return faults_.lost; }
+  std::vector<std::string> DownLinks() const override { return faults_.down_links; }
   uint64_t Dropped() const override { return faults_.dropped; }
   uint64_t CarriedOver() const override { return faults_.carried_over; }
   bool CanWait() const override { return faults_.can_wait; }
@@ -171,6 +174,26 @@ class SwitchNodeTest : public testing::Test {
   SwitchNode* answering_ = nullptr;  // In its place.
 };
 
+TEST_F(SwitchNodeTest, ReportsItsLatestLinkToFailFromLevel2On) {
+  const auto reported = [this](Window window, std::vector<std::string> down) {
+    faults_.down_links = std::move(down);
+    RunTo(static_cast<double>(window) + 1.5);
+    Read(window);
+    return std::get<protocol::Report>(sent_.at(0)).link_down_since;
+  };
+  members_.level = 1;
+  Publish(0);
+  members_.level = 2;
+  Publish(3);
+  Start();
+  RunTo(1.5);
+  EXPECT_EQ(reported(1, {"a"}), std::nullopt);
+  EXPECT_EQ(reported(3, {"a"}), kFirst + 1);
+  EXPECT_EQ(reported(5, {"a", "b"}), kFirst + 4);
+  EXPECT_EQ(reported(6, {"a"}), kFirst + 1);
+  EXPECT_EQ(reported(7, {}), std::nullopt);
+}
+
 // View 0 counts for four windows at a time, and is kept for another four.
 class LongTableSwitchTest : public SwitchNodeTest {
  protected:
@@ -233,6 +256,37 @@ TEST_F(LongTableSwitchTest, OutlivesItsWindowsSnapshotForPrevious) {
   EXPECT_EQ(Read(3, 1).state, State::kUnknown);
   Tell(protocol::Committed{.oldest_needed = kFirst + 8});
   EXPECT_EQ(Counted(3) + Counted(7), "U0C4");
+}
+
+TEST_F(LongTableSwitchTest, ComesWithASampleOfAllItsWindowsUnlessTheNodeHasThat) {
+  members_.level = 2;
+  PublishLong(0);
+  Start();
+  const std::string frame = absl::HexStringToBytes(
+      "020000000001020000000002080045000018123400004011"
+      "0000c0000201c0000202aaaabbbb");
+  for (const double at : {0.5, 2.5, 4.5}) {
+    RunTo(at);
+    faults_.sample->Add(time_.Now(), {.bytes = frame, .wire_length = 60});
+  }
+  RunTo(8.01);
+  Tell(protocol::Committed{.oldest_needed = kFirst + 7});
+  const auto sizes = [&](uint64_t view, std::vector<protocol::WindowSpan> known) {
+    const program::Ask now{.view = view, .window = kFirst + 7};
+    const program::Ask previous{.view = view, .window = kFirst + 3};
+    protocol::Pull pull{++pulls_, now.window, time_.Now(), kNever, {now, previous, now}, {{3, 9}}};
+    pull.has_long_samples = std::move(known);
+    Tell(pull);
+    time_.RunFor(0);
+    std::string text;
+    const auto& samples = std::get<protocol::Report>(sent_.back()).long_samples;
+    for (const auto& [span, marks] : samples.value_or(std::vector<protocol::LongSample>()))
+      text += fmt::format("{}-{}:{} ", span.first - kFirst, span.last - kFirst, marks.size());
+    return text;
+  };
+  EXPECT_EQ(sizes(0, {}), "4-7:1 0-3:2 ");
+  EXPECT_EQ(sizes(0, {{kFirst + 4, kFirst + 7}}), "0-3:2 ");
+  EXPECT_EQ(sizes(1, {}), "");
 }
 
 class RunningSwitchTest : public SwitchNodeTest {
@@ -341,9 +395,9 @@ TEST_F(SwitchNodeTest, ASwitchThatIsOutOfServiceTakesNoSample) {
   Publish(0);
   Start();
   RunTo(0.5);
-  EXPECT_TRUE(faults_.samples);
+  EXPECT_NE(faults_.sample, nullptr);
   RunTo(1.5);
-  EXPECT_FALSE(faults_.samples);
+  EXPECT_EQ(faults_.sample, nullptr);
 }
 
 TEST_F(RunningSwitchTest, KeepsCountingWhileTheStoreIsAway) {

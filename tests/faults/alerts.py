@@ -24,6 +24,12 @@ class _Rows:
         self._affected = result["affected"]
         self.by_key = self._by_key(result["rows"])
         self.keys = self.by_key.keys()
+        back = result.get("back_from_drain")
+        self.after_drain = {
+            key: row
+            for key, row in self.by_key.items()
+            if back and dict(key).get("switch", back[0]) in back
+        }
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
         self.cut_short = result.get("suspects_cut_short", False)
@@ -39,6 +45,7 @@ class _Rows:
         silent = missing - set(result.get("partial", []))
         self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
         self._silent, self._partial = silent, missing - silent
+        self.link_failures = result.get("link_down_since", {}).values()
         self.knows_gaps = bool(missing or self.keys or not self._affected)
         suspects = self.suspects if result.get("suspects_over_threshold") else {}
         self.suspected = {
@@ -79,7 +86,7 @@ class _Rows:
 
     def rows_for(self, event):
         """By key: the rows that can cause an event of this certainty."""
-        return self.suspected if _is_suspected(event) else self.by_key
+        return self.suspected | self.after_drain if _is_suspected(event) else self.by_key
 
     @functools.cached_property
     def _cover(self):
@@ -158,6 +165,8 @@ def find_faults(events, results):
             if count > 1:
                 yield f"one {kind} in {window} comes {count} times"
         for event in by_window[window]:
+            if _trusts_undrain(event, firing, rows):
+                yield f"{event['key']} becomes certain in {window}, though its past lacks a switch"
             names_more = shared.take(event)
             if why := _advance(firing, told, event, rows, names_more) or _lacks_cause(event, rows):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
@@ -174,7 +183,7 @@ def find_faults(events, results):
                 yield f"keys stay unseen in {window}, and no alert says so"
         if alerting and "rows_without_alert" not in firing.get(None, {}).get("values", {}):
             certain = {key for key, event in firing.items() if not _is_suspected(event)}
-            for key in rows[window].keys - certain:
+            for key in rows[window].keys - certain - (rows[window].after_drain.keys() & firing):
                 yield f"{dict(key)} is in the rows of {window}, and has no alert that is certain"
             for key in rows[window].suspected.keys() - firing.keys():
                 yield f"{dict(key)} is suspected in {window}, and has no alert"
@@ -183,6 +192,12 @@ def find_faults(events, results):
                 continue
             if kind := _overdue(event, told[key], window, rows):
                 yield f"{dict(key)} lacks its {kind} in {window}"
+
+
+def _trusts_undrain(event, firing, rows):
+    key, window = _key_of(event), event["window"]
+    becomes_certain = not _is_suspected(event) and (key not in firing or _is_suspected(firing[key]))
+    return becomes_certain and window in rows and key in rows[window].after_drain
 
 
 def _overdue(latest, told, window, rows):
@@ -196,7 +211,8 @@ def _overdue(latest, told, window, rows):
     row = rows[window].by_key.get(key, rows[window].suspected.get(key))
     if row is None or told["window"] == window:
         return None
-    if key in rows[window].keys and _is_suspected(told):
+    stays_suspected = key in rows[window].after_drain and _is_suspected(latest)
+    if key in rows[window].keys and _is_suspected(told) and not stays_suspected:
         return "update"
     if told["window"] in rows and rows[told["window"]].labels != rows[window].labels:
         return "update"
@@ -231,7 +247,15 @@ def _has_left(event, window, rows):
     if seen is None:
         return False
     since = [w for w in range(seen + 1, window + 1) if w in rows]
-    unknown = max((w for w in since if not rows[w].reporters_lack(key)), default=seen)
+    doubted = (w for w in since if rows[w].may_hold(dict(key)))
+    lost_link = {
+        w for w in doubted if max(rows[w].link_failures, default=0) > event["since_window"]
+    }
+    if window in lost_link:
+        return False
+    unknown = max(
+        (w for w in since if w in lost_link or not rows[w].reporters_lack(key)), default=seen
+    )
     held = min(w for w in since if w > unknown) + END_HOLD_WINDOWS - 1
     if window < held:
         return False
@@ -266,6 +290,7 @@ def _keeps_alive(event, window, rows):
         seen == window
         or (rows[window].names_only_some and window - seen <= LONGEST_TURN_WINDOWS)
         or bool(_began_in(seen, seen + END_HOLD_WINDOWS, window, rows))
+        or any(seen < first <= seen + END_HOLD_WINDOWS for first in rows[window].link_failures)
     )
 
 

@@ -168,4 +168,8 @@ class Nemesis:
 
     @staticmethod
     def _copy(source, target):
-        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+        def copy_file(*paths):
+            subprocess.run(["cp", "-a", "--sparse=always", *paths], check=True)
+
+        drafts = shutil.ignore_patterns("*.part")  # A running guard may rename one at any time.
+        shutil.copytree(source, target, ignore=drafts, copy_function=copy_file)

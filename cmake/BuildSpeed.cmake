@@ -19,6 +19,8 @@ find_program(LLD ld.lld)
 if(LLD)
   add_link_options(-fuse-ld=lld)
 endif()
+# Line tables are most of a program's size, and a build links some forty programs.
+add_link_options(LINKER:--compress-debug-sections=zlib)
 
 # Splits the sources of a target into batches of even size. A source with options of its own is
 # compiled alone, and so is one that Highway includes once for each instruction set.

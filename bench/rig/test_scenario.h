@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/must.h"
+#include "base/source_path.h"
 #include "rig/experiment.h"
 
 namespace needlepoint::rig {
@@ -35,7 +36,7 @@ class TestScenario {
   // `more` is lines with dotted keys.
   void Write(std::string_view more) const {
     std::ofstream(experiment.inputs.scenario)
-        << "base = '" NEEDLEPOINT_SOURCE_DIR "/scenarios/small-storm.toml'\n"
+        << "base = '" << SourcePath("scenarios/small-storm.toml") << "'\n"
         << "network.switches = 4\nnetwork.sites = 2\nnetwork.packets_per_second = 20_000\n"
         << "network.rare_packets_per_second = 20\nnetwork.destinations = 20_000\n"
         << "network.sources = 20_000\nqueries.count = 16\nqueries.network_wide = 16\n"

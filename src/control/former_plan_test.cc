@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/source_path.h"
 #include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
@@ -26,7 +27,7 @@ using RecordedPlan = testing::TestWithParam<std::string>;
 // Fails once a type inside what a release stored has changed. It then needs a copy of the old one.
 TEST_P(RecordedPlan, IsReadFromWhatThatReleaseStored) {
   const nlohmann::json recording = nlohmann::json::parse(
-      std::ifstream(NEEDLEPOINT_SOURCE_DIR "/src/sim/testdata/store-" + GetParam() + ".json"));
+      std::ifstream(SourcePath("src/sim/testdata/store-" + GetParam() + ".json")));
   store::MemoryDatabase database;
   for (const nlohmann::json& entry : recording["entries"]) {
     ASSERT_TRUE(

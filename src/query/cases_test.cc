@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/source_path.h"
 #include "base/time_format.h"
 #include "query/compile.h"
 #include "query/format.h"
@@ -42,7 +43,7 @@ std::string Outcome(const std::string& source) {
 class Cases : public testing::TestWithParam<const char*> {};
 
 TEST_P(Cases, GiveTheRecordedOutput) {
-  const std::string path = fmt::format(NEEDLEPOINT_SOURCE_DIR "/src/query/testdata/{}", GetParam());
+  const std::string path = SourcePath(fmt::format("src/query/testdata/{}", GetParam()));
   const std::string recorded = ReadFile(path, kMaxSourceBytes).value();
   const std::vector<std::string> cases = absl::StrSplit(recorded, "=== ", absl::SkipEmpty());
   ASSERT_FALSE(cases.empty());

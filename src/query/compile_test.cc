@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/source_path.h"
 #include "base/wire.h"
 #include "query/limits.h"
 #include "query/test_queries.h"
@@ -71,8 +72,7 @@ TEST(Compile, LimitsWhatLabelsAddToEveryEvent) {
 
 TEST(Compile, AcceptsTheManualsExamples) {
   const std::vector<std::string> parts = absl::StrSplit(
-      ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/reference/language.md", kMaxSourceBytes).value(),
-      "```");
+      ReadFile(SourcePath("docs/reference/language.md"), kMaxSourceBytes).value(), "```");
   ASSERT_GT(parts.size(), 1);
   for (size_t i = 1; i < parts.size(); i += 2) {
     if (parts[i].starts_with("text")) continue;

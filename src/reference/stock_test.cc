@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "base/source_path.h"
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
@@ -79,8 +80,7 @@ TEST_P(StockTest, AnInstantCrowdIsNamedOnceWhereverInAWindowItBegins) {
 }
 
 TEST_P(StockTest, TheManualsBaselineFindsAFloodOnAQuietHost) {
-  const std::string manual =
-      Must(ReadFile(NEEDLEPOINT_SOURCE_DIR "/docs/reference/language.md", 1 << 20));
+  const std::string manual = Must(ReadFile(SourcePath("docs/reference/language.md"), 1 << 20));
   const size_t begin = manual.find("query over_the_usual");
   std::string text = manual.substr(begin, manual.find("```", begin) - begin);
   text.replace(text.find("50 kpps"), 7, "10");

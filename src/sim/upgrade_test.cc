@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/source_path.h"
 #include "node/fixed_settings.h"
 #include "packet/make_packet.h"
 #include "query/compile.h"
@@ -82,8 +83,8 @@ class Upgrade : public testing::TestWithParam<std::string> {
         .verdicts.at(0);
   }
 
-  const json recording_ = json::parse(
-      std::ifstream(NEEDLEPOINT_SOURCE_DIR "/src/sim/testdata/store-" + GetParam() + ".json"));
+  const json recording_ =
+      json::parse(std::ifstream(SourcePath("src/sim/testdata/store-" + GetParam() + ".json")));
   const Window first_ = recording_["first_window"];
   Workload workload_;
   std::optional<World> world_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "base/source_path.h"
 #include "capture/captures.h"
 #include "packet/cut_fields.h"
 #include "packet/test_files.h"
@@ -73,8 +74,7 @@ void ReadUntil(PacketSource& lane, Nanos until, std::vector<Seen>& packets) {
 
 TEST(Scenario, ShippedFilesLoad) {
   int files = 0;
-  for (const auto& file :
-       std::filesystem::directory_iterator(NEEDLEPOINT_SOURCE_DIR "/scenarios")) {
+  for (const auto& file : std::filesystem::directory_iterator(SourcePath("scenarios"))) {
     if (file.path().extension() != ".toml") continue;
     const auto scenario = Scenario::Load(file);
     ASSERT_TRUE(scenario.ok()) << scenario.status();

@@ -6,13 +6,14 @@
 #include <string>
 
 #include "base/must.h"
+#include "base/source_path.h"
 #include "packet/timeline.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint::traffic {
 
 inline std::string ShippedPath(std::string_view name) {
-  return fmt::format("{}/scenarios/{}.toml", NEEDLEPOINT_SOURCE_DIR, name);
+  return SourcePath(fmt::format("scenarios/{}.toml", name));
 }
 
 // A `base` may name a shipped scenario.

@@ -116,7 +116,9 @@ class Runner {
   void StartRoles(protocol::NodeId id, runtime::Environment& host, Cluster::Process& process) {
     sim::Roles& roles = process.roles;
     if (id.role == Role::kSwitch) {
-      return roles.StartSwitch(nodes_, id.index, host, {}, nullptr, fleet_.PlaneFor(id.index));
+      const auto delay = inputs_.scenario->DelaysOf(nodes_.topology.switches[id.index].name);
+      return roles.StartSwitch(nodes_, id.index, host, {}, nullptr,
+                               fleet_.PlaneFor(id.index, delay), delay);
     }
     if (id.role == Role::kStream) return roles.StartStream(nodes_, id.index, host, *process.store);
     // An unpaced planner plans only when a conductor tells it to, and does all else as usual.

@@ -67,6 +67,15 @@ TEST(Experiment, PlaysTheScenariosOutages) {
   EXPECT_EQ(lacking[first + 4], 0);
 }
 
+TEST(Experiment, WaitsForTheScenariosSlowSwitches) {
+  TestScenario scenario;
+  scenario.Write("slow_switches = {share = 0.01, delay_seconds = 1.2}\n");
+  const Outcome slow = scenario.Run();
+  EXPECT_GT(slow.stats["delivery_seconds_worst"], 1.2);
+  EXPECT_EQ(slow.stats["late"], 0);
+  EXPECT_THAT(slow.results, Not(HasSubstr("switch_missing")));
+}
+
 TEST(Experiment, OtherChangesOrSettingsArePlannedAnew) {
   TestScenario scenario;
   scenario.Run();

@@ -46,10 +46,11 @@ double Drift::Percent() const {
 
 class Fleet::Plane final : public emulator::DataPlane {
  public:
-  Plane(Fleet& fleet, uint32_t index)
+  Plane(Fleet& fleet, uint32_t index, traffic::DelayByWindow delay)
       : fleet_(fleet),
         traffic_(fleet.network_.traffic),
         index_(index),
+        delay_(std::move(delay)),
         long_({fleet.network_.limits, traffic_.window_length, traffic_.topology, index}) {}
 
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
@@ -70,7 +71,8 @@ class Fleet::Plane final : public emulator::DataPlane {
     Prepare();
     window_ = window;
     long_.Begin(window);
-    fleet_.NoteBegin(window, {std::exchange(items_, 0), index_, std::exchange(changes_, {})});
+    Offer offer{std::exchange(items_, 0), index_, std::exchange(changes_, {})};
+    if (!delay_ || delay_(window) == 0) fleet_.NoteBegin(window, std::move(offer));
   }
 
   void Process(const PacketBatch& /*batch*/, int /*worker*/) override { NP_CHECK(false); }
@@ -98,6 +100,7 @@ class Fleet::Plane final : public emulator::DataPlane {
   Fleet& fleet_;
   const Traffic& traffic_;
   const uint32_t index_;
+  const traffic::DelayByWindow delay_;
   emulator::LongTables long_;
   Window window_ = 0;
   Change next_;
@@ -111,8 +114,8 @@ Fleet::Fleet(const Network& network, const Cache& cache, double most_drift_perce
       most_drift_percent_(most_drift_percent),
       leader_(network.MakePlane(0)) {}
 
-std::unique_ptr<emulator::DataPlane> Fleet::PlaneFor(uint32_t index) {
-  return std::make_unique<Plane>(*this, index);
+std::unique_ptr<emulator::DataPlane> Fleet::PlaneFor(uint32_t index, traffic::DelayByWindow delay) {
+  return std::make_unique<Plane>(*this, index, std::move(delay));
 }
 
 void Fleet::NoteBegin(Window window, Offer offer) {

@@ -32,8 +32,10 @@ class Fleet {
   Fleet(const Network& network, const Cache& cache, double most_drift_percent);
 
   // For a real switch, in place of its emulator. It must be given no packets, and may be used on
-  // any thread. The fleet outlives it.
-  std::unique_ptr<emulator::DataPlane> PlaneFor(uint32_t index);
+  // any thread. The fleet outlives it. While the switch is slow, the others never get its focus, as
+  // it begins late enough to have more.
+  std::unique_ptr<emulator::DataPlane> PlaneFor(uint32_t index,
+                                                traffic::DelayByWindow delay = nullptr);
 
   // Call it for each window, after the switches have begun that and before they look at it. All get
   // the program and the focus of the one that was sent most focus.

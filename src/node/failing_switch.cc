@@ -113,6 +113,7 @@ void FailingSwitch::BeginLife(Window first) {
   life_->node = std::make_unique<switches::SwitchNode>(cluster_, index_, *life_, plans_,
                                                        Must(open()), workers_, open);
   life_->node->StayDownUntil(first);
+  life_->node->SlowDown(scenario_.DelaysOf(name_));
   life_->node->Start();
 }
 

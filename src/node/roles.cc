@@ -46,13 +46,6 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
   return deploy::LoadScenario(inputs);
 }
 
-// Null unless the inputs are a scenario with outages.
-absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadOutages(
-    const deploy::InputOptions& inputs, const Timeline& timeline) {
-  NP_ASSIGN_OR_RETURN(auto scenario, LoadPlacedScenario(inputs, timeline));
-  return scenario && scenario->HasOutages() ? scenario : nullptr;
-}
-
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
@@ -126,10 +119,15 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
   self->ConnectToAll(Role::kStream);  // A surge or a takeover leaves no time for a handshake.
   if (cluster.unpaced) {
     stream::ReplayHost host(cluster, index, self->loop(), self->store());
-    NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, cluster.timeline));
-    if (outages) {
+    NP_ASSIGN_OR_RETURN(const auto scenario,
+                        LoadPlacedScenario(self->cluster().inputs, cluster.timeline));
+    if (scenario) {
+      for (uint32_t at = 0; at < cluster.topology.switches.size(); ++at)
+        host.SlowDown(at, scenario->DelaysOf(cluster.topology.switches[at].name));
+    }
+    if (scenario && scenario->HasOutages()) {
       host.SetUnreachable([&](uint32_t at, Nanos from, Nanos to) {
-        return IsUnreachable(*outages, cluster.topology.switches.at(at).name, from, to);
+        return IsUnreachable(*scenario, cluster.topology.switches.at(at).name, from, to);
       });
     }
     return Serve(*self, host);
@@ -179,12 +177,14 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (follows) NP_RETURN_IF_ERROR(CheckKeysStay(plans.At(kNever)->members, seat.id));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
+  switches::DelayByWindow delay;
   if (!entry.HasSource()) {
-    NP_ASSIGN_OR_RETURN(const auto outages, LoadOutages(self->cluster().inputs, timeline));
-    if (outages) {
+    NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(self->cluster().inputs, timeline));
+    if (scenario) delay = scenario->DelaysOf(entry.name);
+    if (scenario && scenario->HasOutages()) {
       if (plane) return BadInput("a scenario's outages need switches that count their own packets");
       if (follows) return BadInput("its scenario has outages");
-      FailingSwitch node(cluster, seat.id, self->loop(), plans, *outages,
+      FailingSwitch node(cluster, seat.id, self->loop(), plans, *scenario,
                          static_cast<int>(threads));
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
     }
@@ -196,6 +196,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   };
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), reopen, std::move(plane));
+  node.SlowDown(std::move(delay));
   if (!entry.interfaces.empty()) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {

@@ -51,12 +51,14 @@ std::vector<store::Txn> WritesOfFirst(const allocate::Allocation& plan) {
 
 void Roles::StartSwitch(const runtime::Cluster& cluster, uint32_t index,
                         runtime::Environment& environment, Lanes lanes, switches::OpenLanes reopen,
-                        std::unique_ptr<emulator::DataPlane> plane) {
+                        std::unique_ptr<emulator::DataPlane> plane, switches::DelayByWindow delay) {
   plans = std::make_unique<switches::PlanSubscriber>(environment, cluster.config, index);
   plans->Start();
-  node =
+  auto role =
       std::make_unique<switches::SwitchNode>(cluster, index, environment, *plans, std::move(lanes),
                                              1, std::move(reopen), std::move(plane));
+  role->SlowDown(std::move(delay));
+  node = std::move(role);
   node->Start();
 }
 

@@ -22,7 +22,8 @@ struct Roles {
   // See SwitchNode.
   void StartSwitch(const runtime::Cluster& cluster, uint32_t index,
                    runtime::Environment& environment, Lanes lanes, switches::OpenLanes reopen,
-                   std::unique_ptr<emulator::DataPlane> plane = nullptr);
+                   std::unique_ptr<emulator::DataPlane> plane = nullptr,
+                   switches::DelayByWindow delay = nullptr);
   void StartStream(const runtime::Cluster& cluster, uint32_t index,
                    runtime::Environment& environment, store::Store& store);
   void StartPlanner(const runtime::Cluster& cluster, uint32_t index,

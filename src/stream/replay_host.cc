@@ -88,15 +88,22 @@ void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
   if (auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
     stepped_.mail.push_back({to.index, std::move(*peer)});
   } else if (auto* pull = std::get_if<protocol::Pull>(&message)) {
-    const Nanos answered = std::max(Now() + timing_.one_way, timing_.Close(pull->window));
+    const Nanos delay = DelayOf(to.index, pull->window);
+    const Nanos answered = std::max(Now() + timing_.one_way, timing_.Close(pull->window) + delay);
+    const bool lapses = delay > 0 && answered > pull->expires;
     // A switch begins a window, and so may go down, `one_way` early: see ReplayClock.
     if (unreachable_(to.index, Now() + timing_.one_way, answered + 2 * timing_.one_way)) return;
     const SharedEvent arrival = Schedule(answered + timing_.one_way - Now(), "a switch");
-    Launch({to, std::move(*pull), answered, arrival});
+    Launch({to, std::move(*pull), answered, arrival, lapses});
   } else if (const Nanos arrives = Now() + timing_.one_way;
              to.role != protocol::Role::kSwitch || !unreachable_(to.index, arrives, arrives)) {
     real_.Send(to, std::move(message));
   }
+}
+
+Nanos ReplayHost::DelayOf(uint32_t switch_index, Window window) const {
+  const auto delay = delays_.find(switch_index);
+  return delay == delays_.end() ? 0 : delay->second(window);
 }
 
 void ReplayHost::Launch(Flight flight) {
@@ -127,6 +134,7 @@ void ReplayHost::ProbeLateSwitches() {
 
 void ReplayHost::Land(protocol::NodeId from, protocol::Report report, size_t bytes) {
   if (auto landed = flights_.extract(report.id)) {
+    if (landed.mapped().lapses) return Allow(landed.mapped().arrival, [] {});
     report.id = landed.mapped().id;
     report.clock = landed.mapped().answered;
     return Allow(landed.mapped().arrival,

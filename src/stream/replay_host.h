@@ -24,6 +24,10 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   // Messages to and from such a switch are lost. A switch cannot see to that itself, as it does not
   // know the virtual time.
   void SetUnreachable(Unreachable unreachable) { unreachable_ = std::move(unreachable); }
+  // The switch then answers for each window only so long after its close. Null is no delay.
+  void SlowDown(uint32_t switch_index, std::function<Nanos(Window)> delay) {
+    if (delay) delays_[switch_index] = std::move(delay);
+  }
 
   void Start() override;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
@@ -39,7 +43,8 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
     protocol::Pull pull;  // Kept, as the real network may lose it.
     Nanos answered = 0;   // In virtual time.
     SharedEvent arrival;
-    Nanos sent = 0;  // In real time.
+    bool lapses = false;  // Before a slow switch seals its window.
+    Nanos sent = 0;       // In real time.
     int losses = 0;
     uint64_t id = pull.id;  // The node's. Each try has its own, as a switch answers an id once.
   };
@@ -61,6 +66,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   void Allow(const SharedEvent& event, std::function<void()> run);
   void Transact(store::Txn txn, bool repeated, const SharedEvent& event,
                 std::function<void(absl::StatusOr<store::TxnResult>)> done);
+  Nanos DelayOf(uint32_t switch_index, Window window) const;
   void Launch(Flight flight);
   void Land(protocol::NodeId from, protocol::Report report, size_t bytes);
   void ProbeLateSwitches();
@@ -72,8 +78,9 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   runtime::Environment& real_;
   store::Store& store_;
   Unreachable unreachable_ = [](uint32_t, Nanos, Nanos) { return false; };
-  Nanos elapsed_ = 0;  // Timers go by this.
-  Nanos skipped_;      // What the clock is ahead of that.
+  std::map<uint32_t, std::function<Nanos(Window)>> delays_;  // By switch.
+  Nanos elapsed_ = 0;                                        // Timers go by this.
+  Nanos skipped_;                                            // What the clock is ahead of that.
   std::multimap<Nanos, SharedEvent> events_;
   std::map<uint64_t, Flight> flights_;                     // By the pull's id.
   std::map<uint32_t, std::pair<uint64_t, Nanos>> probes_;  // By switch: the id, and when it left.

@@ -14,6 +14,8 @@
 namespace needlepoint::switches {
 
 using OpenLanes = std::function<absl::StatusOr<Lanes>()>;
+// How long after each window's close a slow switch seals it.
+using DelayByWindow = std::function<Nanos(Window)>;
 
 // One step at a time: call the next only after the last one's `done`.
 class Pump {

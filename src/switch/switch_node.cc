@@ -201,53 +201,63 @@ bool SwitchNode::ShouldRewind(Nanos now) const {
          due > archive_.last_read();
 }
 
+void SwitchNode::Rewind(Nanos now) {
+  spdlog::warn("going back to window {}, as the clock was ahead", WindowAt(now));
+  archive_.DropFrom(WindowAt(now));
+  gap_through_ = WindowAt(now);
+  spoiled_through_ = std::min(spoiled_through_, gap_through_);
+  dropped_through_.clear();
+  moved_after_ = kNever;
+  must_reopen_ = true;
+  skip_to_ = now;
+  MoveTo(WindowAt(now));
+}
+
+void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
+  if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
+  const Nanos length = cluster_.config.window_length;
+  const Nanos next_packet = open_->read_until;
+  const Nanos end = StartOf(window_ + 1);
+  const Nanos prepare_at = end - std::clamp(2 * preparing_took_, length / kPreparingFraction,
+                                            2 * length / kPreparingFraction);
+  if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
+    Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
+  }
+  const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
+  const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
+  const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
+  const Nanos due = std::min(next_packet + stride, stop);
+  if (now < due && now >= next_packet && awaits_packets_) return Run(due);
+  if (now < due) return StepAfter(std::min(due - now, stride));
+  Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
+}
+
 void SwitchNode::StepOnClock() {
-  const Nanos now = environment_.Now();
   const Nanos length = cluster_.config.window_length;
   const Nanos slice = std::clamp(length / kSlicesPerWindow, kShortestSlice, kLongestSlice);
-  NoteClock(now);
-  if (ShouldRewind(now)) {
+  NoteClock(environment_.Now());
+  if (ShouldRewind(clock_)) {
     if (open_) return Seal(window_ + 1);
-    spdlog::warn("going back to window {}, as the clock was ahead", WindowAt(now));
-    archive_.DropFrom(WindowAt(now));
-    gap_through_ = WindowAt(now);
-    spoiled_through_ = std::min(spoiled_through_, gap_through_);
-    dropped_through_.clear();
-    moved_after_ = kNever;
-    must_reopen_ = true;
-    skip_to_ = now;
-    MoveTo(WindowAt(now));
+    Rewind(clock_);
   }
   if (window_ == kNever) return StepAfter(length);
 
+  const Nanos now = clock_ - DelayOf(window_);
   const Nanos next_packet = open_ ? open_->read_until : std::max(skip_to_, StartOf(window_));
+  // A switch that has just stopped being slow has that delay to make up.
+  const Nanos behind = clock_ - std::max(DelayOf(window_), DelayOf(window_ - 1)) - next_packet;
   // Frames that are dropped and counted leave upper bounds, which a skip does not.
-  if (now - next_packet > length) shed_until_ = now;
-  if (now - next_packet > (clock_watch_ ? kWindowsBehindToSkipLive : 1) * length) {
-    spdlog::warn("{} ms behind the clock in window {}: skipping ahead",
-                 (now - next_packet) / kMillisecond, window_);
+  if (behind > length) shed_until_ = now;
+  if (behind > (clock_watch_ ? kWindowsBehindToSkipLive : 1) * length) {
+    spdlog::warn("{} ms behind the clock in window {}: skipping ahead", behind / kMillisecond,
+                 window_);
     MarkGap(WindowAt(now));
     skip_to_ = now;
     if (open_) return Seal(WindowAt(now));
     MoveTo(WindowAt(now));
     return Step();
   }
-  if (open_) {
-    if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
-    const Nanos end = StartOf(window_ + 1);
-    const Nanos prepare_at = end - std::clamp(2 * preparing_took_, length / kPreparingFraction,
-                                              2 * length / kPreparingFraction);
-    if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
-      Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
-    }
-    const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
-    const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
-    const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
-    const Nanos due = std::min(next_packet + stride, stop);
-    if (now < due && now >= next_packet && awaits_packets_) return Run(due);
-    if (now < due) return StepAfter(std::min(due - now, stride));
-    return Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
-  }
+  if (open_) return StepInWindow(now, slice);
   if (now < next_packet) return AwaitWindow(now, slice);
   if (preparing_) {
     idle_ = true;
@@ -269,7 +279,8 @@ void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
     NoteClock(environment_.Now());
     NoteDrops(discarded.dropped);
     if (discarded.lost_packets && WindowAt(clock_) >= window_) MarkGap(WindowAt(clock_));
-    StepAfter(std::clamp<Nanos>(std::max(skip_to_, StartOf(window_)) - clock_, 0, slice));
+    const Nanos begins = std::max(skip_to_, StartOf(window_)) + DelayOf(window_);
+    StepAfter(std::clamp<Nanos>(begins - clock_, 0, slice));
   });
 }
 
@@ -375,7 +386,9 @@ Nanos SwitchNode::PreviewTime() const {
 void SwitchNode::Peek() {
   open_->previewed = true;
   pump_.Peek([this](std::unique_ptr<emulator::Preview> preview) {
-    archive_.SetPreview(window_, std::move(preview));
+    // With no clock, stream nodes could read what a slow switch would have only after the close.
+    if (!cluster_.unpaced || PreviewTime() + DelayOf(window_) < StartOf(window_ + 1))
+      archive_.SetPreview(window_, std::move(preview));
     Step();
   });
 }

@@ -48,6 +48,10 @@ class SwitchNode : public runtime::Node {
   // It counts nothing before that window, as if it had started only then. Call it before Start.
   void StayDownUntil(Window first) { down_until_ = first; }
 
+  // On a clock, it then does all of each window's work so much later, and loses no packet by that.
+  // It answers as promptly as ever. Null is no delay. Call it before Start.
+  void SlowDown(DelayByWindow delay) { delay_ = std::move(delay); }
+
   void Start() override;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
@@ -93,6 +97,8 @@ class SwitchNode : public runtime::Node {
   // Each of these ends by calling Step, at once or later.
   void Step();
   void StepOnClock();
+  void Rewind(Nanos now);
+  void StepInWindow(Nanos now, Nanos slice);
   void AwaitWindow(Nanos now, Nanos slice);
   void StepUnderConductor();
   void StepAfter(Nanos delay);
@@ -121,6 +127,7 @@ class SwitchNode : public runtime::Node {
   Window FirstCounted(Period period) const;
 
   Nanos StartOf(Window window) const { return window * cluster_.config.window_length; }
+  Nanos DelayOf(Window window) const { return delay_ ? delay_(window) : 0; }
   Nanos PreviewTime() const;
   Window WindowAt(Nanos time) const;
 
@@ -133,6 +140,7 @@ class SwitchNode : public runtime::Node {
 
   Window window_ = kNever;  // The open one, or the next to open.
   Window down_until_ = kBeforeAll;
+  DelayByWindow delay_;
   std::optional<OpenWindow> open_;
   Nanos skip_to_ = std::numeric_limits<Nanos>::min();  // Packets before it are not to be read.
   Nanos shed_until_ = 0;

@@ -113,6 +113,7 @@ class SwitchNodeTest : public testing::Test {
     plans_.Start();
     node_.emplace(cluster_, 0, environment_, plans_, *open(), 1, open);
     if (live_) node_->WatchClock([this] { return time_.Now(); });
+    node_->SlowDown(delay_);
     node_->Start();
   }
 
@@ -166,6 +167,7 @@ class SwitchNodeTest : public testing::Test {
   std::optional<store::PlanHead> head_;
   uint64_t pulls_ = 0;
   bool live_ = false;
+  DelayByWindow delay_;
   plan::Members members_ = plan::FirstMembers({.switches = {{"s", 0}}, .sites = {"s"}}, 0);
   Faults faults_;
   Traffic traffic_;
@@ -601,6 +603,22 @@ TEST_F(RunningSwitchTest, CatchesUpAfterAShortPause) {
   environment_.Resume();
   RunTo(2.1);
   EXPECT_EQ(States(0, 1), "CC");
+}
+
+TEST_F(SwitchNodeTest, ASlowSwitchSealsLateAndLosesNothing) {
+  delay_ = [](Window window) { return window == kFirst + 1 || window == kFirst + 2 ? kLength : 0; };
+  faults_.can_wait = true;
+  Publish(0);
+  Start();
+  for (const auto& [window, sealed] : {std::pair{0, 1}, {1, 3}, {2, 4}, {4, 5}}) {
+    sent_.clear();
+    Pull(window, 3 * kLength);
+    RunTo(sealed - 0.001);
+    EXPECT_THAT(sent_, testing::IsEmpty()) << window;
+    RunTo(sealed + 0.001);
+    EXPECT_EQ(sent_.size(), 1) << window;
+  }
+  EXPECT_EQ(States(0, 4), "CCCCC");
 }
 
 TEST_F(RunningSwitchTest, KeepsNothingOfAWindowThatWasMiscounted) {

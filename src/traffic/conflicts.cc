@@ -92,20 +92,34 @@ std::string InSurge(const Settings& settings) {
   return "";
 }
 
-std::string InOutages(const Settings& settings) {
-  if (2 * settings.SwitchesDown() > settings.network.switches) {
-    return "[outages] may take at most half of the switches: lower `share`";
+std::string InRotation(const Settings& settings, const RotationSettings& rotation,
+                       const std::string& table) {
+  const int64_t switches = settings.SwitchesIn(rotation);
+  if (2 * switches > settings.network.switches) {
+    return table + " may take at most half of the switches: lower `share`";
   }
-  if (settings.SwitchesDown() > 0 && settings.outages.seconds < settings.WindowSeconds()) {
-    return "[outages] must last a window or more: raise `seconds`";
+  if (switches > 0 && rotation.seconds < settings.WindowSeconds()) {
+    return table + " must last a window or more: raise `seconds`";
   }
   return "";
+}
+
+std::string InOutages(const Settings& settings) {
+  return InRotation(settings, settings.outages, "[outages]");
+}
+
+std::string InSlowSwitches(const Settings& settings) {
+  if (settings.SwitchesIn(settings.slow) > 0 &&
+      settings.slow_delay_seconds > settings.WindowSeconds()) {
+    return "[slow_switches] may be at most a window late: lower `delay_seconds`";
+  }
+  return InRotation(settings, settings.slow, "[slow_switches]");
 }
 
 }  // namespace
 
 std::string FindConflict(const Settings& settings) {
-  for (const auto find : {InNetwork, InAttacks, InSurge, InOutages}) {
+  for (const auto find : {InNetwork, InAttacks, InSurge, InOutages, InSlowSwitches}) {
     if (std::string conflict = find(settings); !conflict.empty()) return conflict;
   }
   return "";

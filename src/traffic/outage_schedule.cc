@@ -32,12 +32,26 @@ void OutageSchedule::AddListed(const ListedOutage& listed, Random& random) {
                          name, listed.of_site ? "site" : "switch", drawn));
 }
 
-// The first window after a drawn outage. With n switches down, outage k + n begins there. So they
-// change one at a time, evenly spaced.
-Window OutageSchedule::EndOf(int64_t number) const {
+// With n switches at a time, turn k + n begins where turn k ends. So they change one at a time,
+// evenly spaced.
+std::vector<OutageSchedule::Turn> OutageSchedule::TurnsIn(const RotationSettings& rotation,
+                                                          Window window) const {
   const Settings& settings = network_.settings;
-  const double gap = settings.outages.seconds / settings.WindowSeconds() / settings.SwitchesDown();
-  return settings.first_window + std::max<int64_t>(0, std::llround((number + 0.5) * gap));
+  const int64_t at_once = settings.SwitchesIn(rotation);
+  const Window first = settings.first_window + rotation.start_window;
+  if (at_once == 0 || window < first) return {};
+  const double gap = rotation.seconds / settings.WindowSeconds() / at_once;
+  const auto end_of = [&](int64_t number) {
+    return first + std::max<int64_t>(0, std::llround((number + 0.5) * gap));
+  };
+  // A turn lasts a window or more.
+  const auto numbers = std::views::iota(int64_t{0}, (window - first + 2) * at_once);
+  const int64_t oldest = *std::ranges::partition_point(
+      numbers, [&](int64_t number) { return end_of(number) <= window; });
+  std::vector<Turn> turns;
+  for (int64_t number = oldest; number < oldest + at_once; ++number)
+    turns.push_back({number % order_.size(), {end_of(number - at_once), end_of(number) - 1}});
+  return turns;
 }
 
 std::vector<Outage> OutageSchedule::In(Window window) const {
@@ -45,18 +59,15 @@ std::vector<Outage> OutageSchedule::In(Window window) const {
   std::ranges::copy_if(listed_, std::back_inserter(outages), [&](const Outage& outage) {
     return outage.windows.first <= window && window <= outage.windows.last;
   });
-  const int64_t down = network_.settings.SwitchesDown();
-  if (down == 0) return outages;
-  // An outage lasts a window or more.
-  const auto numbers =
-      std::views::iota(int64_t{0}, (window - network_.settings.first_window + 2) * down);
-  const int64_t oldest = *std::ranges::partition_point(
-      numbers, [&](int64_t number) { return EndOf(number) <= window; });
-  for (int64_t number = oldest; number < oldest + down; ++number) {
-    outages.push_back({network_.topology.switches[order_[number % order_.size()]].name,
-                       {EndOf(number - down), EndOf(number) - 1}});
-  }
+  for (const auto& [place, windows] : TurnsIn(network_.settings.outages, window))
+    outages.push_back({network_.topology.switches[order_[place]].name, windows});
   return outages;
+}
+
+bool OutageSchedule::IsSlow(uint32_t switch_index, Window window) const {
+  return std::ranges::any_of(TurnsIn(network_.settings.slow, window), [&](const Turn& turn) {
+    return order_[order_.size() - 1 - turn.place] == switch_index;
+  });
 }
 
 }  // namespace needlepoint::traffic

@@ -1,4 +1,4 @@
-// When switches are down or cut off.
+// When switches are down, cut off or slow.
 #pragma once
 
 #include <vector>
@@ -17,13 +17,20 @@ class OutageSchedule {
 
   // Windows are numbered as in results.
   std::vector<Outage> In(Window window) const;
+  bool IsSlow(uint32_t switch_index, Window window) const;
 
  private:
+  struct Turn {
+    size_t place = 0;  // In the order.
+    Timeline::Stretch windows;
+  };
+
   void AddListed(const ListedOutage& listed, Random& random);
-  Window EndOf(int64_t number) const;
+  std::vector<Turn> TurnsIn(const RotationSettings& rotation, Window window) const;
 
   const Network& network_;
-  std::vector<uint32_t> order_;  // In which the drawn outages take the switches.
+  // The drawn outages take the switches from its front, and slowness takes them from its back.
+  std::vector<uint32_t> order_;
   std::vector<Outage> listed_;
   absl::Status names_;
 };

@@ -54,5 +54,31 @@ TEST(OutageSchedule, MovesWithTheScenarioAndHasNoEnd) {
   }
 }
 
+TEST(OutageSchedule, HasSlowSwitchesBesideThoseThatAreDown) {
+  const auto scenario = Must(Scenario::Load(ShippedPath("tier1-2000"), {.windows = 40}));
+  const Traffic traffic = scenario->traffic();
+  const Window first = FirstWindow(traffic);
+  std::set<std::string> ever_slow;
+  std::set<std::string> ever_down;
+  for (Window window = first; window < first + 40; ++window) {
+    int slow = 0;
+    for (const Topology::Switch& at : traffic.topology.switches) {
+      const Nanos delay = scenario->DelaysOf(at.name)(window);
+      if (delay == 0) continue;
+      EXPECT_EQ(delay, 2 * kSecond);
+      ever_slow.insert(at.name);
+      ++slow;
+    }
+    EXPECT_EQ(slow, 10);
+    const std::vector<Outage> outages = scenario->OutagesIn(window);
+    EXPECT_EQ(outages.size(), window < first + 10 ? 0 : 10);
+    for (const Outage& outage : outages) ever_down.insert(outage.switch_name);
+  }
+  EXPECT_EQ(ever_slow.size(), 30);
+  EXPECT_EQ(ever_down.size(), 10);
+  for (const std::string& name : ever_down) EXPECT_FALSE(ever_slow.contains(name));
+  EXPECT_FALSE(Must(Scenario::Load(ShippedPath("small-storm")))->DelaysOf("switch-01"));
+}
+
 }  // namespace
 }  // namespace needlepoint::traffic

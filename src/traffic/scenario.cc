@@ -80,12 +80,23 @@ class GeneratedScenario final : public Scenario {
   }
 
   bool HasOutages() const override {
-    return settings().SwitchesDown() > 0 || !settings().listed_outages.empty();
+    return settings().SwitchesIn(settings().outages) > 0 || !settings().listed_outages.empty();
   }
 
   std::vector<Outage> OutagesIn(Window window) const override {
     if (!Holds(window)) return {};
     return world_->outages.In(window);
+  }
+
+  DelayByWindow DelaysOf(const std::string& switch_name) const override {
+    const auto& switches = world_->network.topology.switches;
+    const auto named = std::ranges::find(switches, switch_name, &Topology::Switch::name);
+    if (named == switches.end() || settings().SwitchesIn(settings().slow) == 0) return nullptr;
+    const Nanos delay = std::llround(settings().slow_delay_seconds * kSecond);
+    return [world = world_, index = named - switches.begin(), delay,
+            last = Windows().last](Window window) {
+      return window <= last && world->outages.IsSlow(index, window) ? delay : 0;
+    };
   }
 
   absl::Status CheckOutages() const { return world_->outages.CheckNames(); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,6 +27,9 @@ struct Outage {
   Timeline::Stretch windows;
   bool keeps_counting = false;  // It is only cut off. Otherwise it is down, and loses all it held.
 };
+
+// How long after each window's close a switch seals it.
+using DelayByWindow = std::function<Nanos(Window)>;
 
 struct ScenarioOptions {
   std::optional<uint64_t> seed;        // Replaces the file's.
@@ -74,6 +78,9 @@ class Scenario {
   virtual bool HasOutages() const = 0;
   // Those that hold the window. One switch may have several.
   virtual std::vector<Outage> OutagesIn(Window window) const = 0;
+
+  // Null if the scenario has no slow switches, or none of that name. It keeps the scenario alive.
+  virtual DelayByWindow DelaysOf(const std::string& switch_name) const = 0;
 };
 
 }  // namespace needlepoint::traffic

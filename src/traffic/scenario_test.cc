@@ -239,6 +239,7 @@ TEST(Scenario, RefusesBadSettings) {
       {"training_windows = 0\nsurge.training_share = 0.1", "needs `training_windows`"},
       {"network.switches = 1\noutages.share = 0.1", "at most half of the switches"},
       {"outages = {share = 0.1, seconds = 1}", "a window or more"},
+      {"slow_switches = {share = 0.1, delay_seconds = 3.5}", "at most a window late"},
       {"[[outage]]\nof = 'rack'", "`of` must be"},
       {"[[outage]]\nof = 'site'\nname = 'switch-1'", "`switch-1`, which is no site"},
       {"first_window = 9_000_000_000", "the first window must be"},

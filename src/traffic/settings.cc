@@ -135,7 +135,13 @@ std::vector<std::pair<std::string, Entries>> Tables(Settings& settings, std::str
         {"training_share", Real{&s.training_share, 0, 1}}}},
       {"outages",
        {{"share", Real{&settings.outages.share, 0, 0.5}},
-        {"seconds", Real{&settings.outages.seconds, 0.01, kMaxSeconds}}}},
+        {"seconds", Real{&settings.outages.seconds, 0.01, kMaxSeconds}},
+        {"start_window", Whole{&settings.outages.start_window, 0, kMaxWindows}}}},
+      {"slow_switches",
+       {{"share", Real{&settings.slow.share, 0, 0.5}},
+        {"seconds", Real{&settings.slow.seconds, 0.01, kMaxSeconds}},
+        {"start_window", Whole{&settings.slow.start_window, 0, kMaxWindows}},
+        {"delay_seconds", Real{&settings.slow_delay_seconds, 0.001, kMaxSeconds}}}},
   };
 }
 
@@ -296,9 +302,9 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
 
 }  // namespace
 
-int64_t Settings::SwitchesDown() const {
+int64_t Settings::SwitchesIn(const RotationSettings& rotation) const {
   constexpr double kRoundingError = 1e-9;
-  return static_cast<int64_t>(std::ceil(outages.share * network.switches - kRoundingError));
+  return static_cast<int64_t>(std::ceil(rotation.share * network.switches - kRoundingError));
 }
 
 double Settings::LongestAttackSeconds() const {

@@ -80,9 +80,11 @@ struct SurgeSettings {
   double training_share = 0;  // Of its packets and nets, for one in the last training window.
 };
 
-struct OutageSettings {
+// Switches that are down, or slow, and that change one at a time.
+struct RotationSettings {
   double share = 0;  // Of the switches, rounded up.
   double seconds = 60;
+  int64_t start_window = 0;
 };
 
 // The destinations that a query watches.
@@ -131,7 +133,9 @@ struct Settings {
   QuerySettings queries;
   AttackSettings attacks;
   SurgeSettings surge;
-  OutageSettings outages;
+  RotationSettings outages;
+  RotationSettings slow;
+  double slow_delay_seconds = 2;
   std::vector<ListedQuery> listed_queries;
   std::vector<ListedAttack> listed_attacks;
   std::vector<ListedLimit> listed_limits;
@@ -139,8 +143,8 @@ struct Settings {
 
   double WindowSeconds() const { return static_cast<double>(config.window_length) / kSecond; }
   double PacketsPerWindow() const { return network.packets_per_second * WindowSeconds(); }
-  int64_t SwitchesDown() const;         // At any time, by `outages`.
-  double LongestAttackSeconds() const;  // Of the drawn ones.
+  int64_t SwitchesIn(const RotationSettings& rotation) const;  // At any time.
+  double LongestAttackSeconds() const;                         // Of the drawn ones.
 };
 
 // `path` names the text in errors, and a `base` file is looked for beside it.

@@ -164,6 +164,32 @@ class HistoryTest(ClusterTestCase):
         self.assertNotEqual(replaced.returncode, 0)
         self.assertIn("of another store", replaced.stderr)
 
+    def test_a_large_disk_with_3_gb_free_keeps_history_up_to_a_tenth_of_that(self):
+        image, disk = self.folder / "image", self.folder / "disk"
+        disk.mkdir()
+        script = """truncate -s 100G "$0" && mkfs.ext4 -q -T largefile4 -O ^has_journal "$0" &&
+                    mount -o loop,noinit_itable "$0" "$1" """
+        made = subprocess.run(["sh", "-c", script, image, disk], capture_output=True, check=False)
+        if made.returncode != 0:
+            self.skipTest("this user cannot mount a disk image")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk], check=True)
+
+        def fill(path, size):  # It writes nothing, so the image stays small.
+            subprocess.run(["fallocate", "--length", str(size), path], check=True)
+
+        fill(disk / "filler", shutil.disk_usage(disk).free - 3 * 10**9)
+        self.dir = disk / "cluster"
+        self.addCleanup(needlepoint, "down", "--dir", self.dir)
+        self.start()
+        self.record_an_attack()
+        self.assert_whole()
+        self.succeed("status")
+
+        fill(self.dir / "history-0" / "large.segment", 400 * 10**6)
+        problems = eventually(lambda: self.status()["problems"])
+        self.assertRegex(" ".join(problems), "Planner 0 cannot archive.* is full")
+        self.assertNotRegex(" ".join(problems), "Planner [12]")
+
     def test_a_full_disk_is_an_alarm_and_stops_nothing(self):
         disk = self.dir / "history-0"
         disk.mkdir(parents=True)

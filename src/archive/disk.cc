@@ -24,8 +24,8 @@ bool IsOfArchive(const fs::path& file) {
 
 class FolderDisk : public Disk {
  public:
-  FolderDisk(fs::path folder, uint64_t reserve_bytes)
-      : folder_(std::move(folder)), reserve_bytes_(reserve_bytes) {}
+  FolderDisk(fs::path folder, uint64_t store_quota)
+      : folder_(std::move(folder)), store_quota_(store_quota) {}
 
   absl::StatusOr<Sizes> List() override {
     Sizes sizes;
@@ -67,13 +67,7 @@ class FolderDisk : public Disk {
     std::error_code error;
     if (fs::create_directories(folder_, error))
       fs::permissions(folder_, fs::perms::owner_all, error);
-    const fs::space_info space = fs::space(folder_, error);
-    const uint64_t reserve = BytesToLeaveFree(space.capacity, reserve_bytes_);
-    if (!error && space.available < reserve + bytes.size()) {
-      return absl::UnavailableError(
-          fmt::format("the disk of {} is full, but for up to {} MB that are left to the store",
-                      folder_.string(), reserve / 1'000'000));
-    }
+    NP_RETURN_IF_ERROR(CheckRoomFor(bytes.size()));
     return ReplaceFile(folder_ / name, bytes, Readers::kOwner);
   }
 
@@ -88,19 +82,38 @@ class FolderDisk : public Disk {
   }
 
  private:
+  absl::Status CheckRoomFor(uint64_t bytes) {
+    std::error_code error;  // The write shows it.
+    const fs::space_info space = fs::space(folder_, error);
+    const auto reserve = [&](uint64_t archive_bytes) {
+      return BytesToLeaveFree(space.capacity, store_quota_, archive_bytes);
+    };
+    // Only a disk that is short needs the files listed.
+    if (error || space.available >= reserve(space.capacity) + bytes) return absl::OkStatus();
+    NP_ASSIGN_OR_RETURN(const Sizes sizes, List());
+    uint64_t held = bytes;
+    for (const auto& [name, size] : sizes) held += size;
+    if (space.available >= reserve(held) + bytes) return absl::OkStatus();
+    return absl::UnavailableError(
+        fmt::format("the disk of {} is full, but for up to {} MB that are left to the store",
+                    folder_.string(), reserve(held) / 1'000'000));
+  }
+
   const fs::path folder_;
-  const uint64_t reserve_bytes_;
+  const uint64_t store_quota_;
 };
 
 }  // namespace
 
-uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota) {
+uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota, uint64_t archive_bytes) {
   constexpr uint64_t kRoomToStart = 384 << 20;  // Twice what an etcd member's guard waits for.
-  return std::min(std::max(store_quota, kRoomToStart), capacity / 10);
+  constexpr uint64_t kFreePerArchivedByte = 9;
+  const uint64_t for_store = std::min(store_quota, kFreePerArchivedByte * archive_bytes);
+  return std::min(std::max(for_store, kRoomToStart), capacity / 10);
 }
 
-std::shared_ptr<Disk> OpenFolder(fs::path folder, uint64_t reserve_bytes) {
-  return std::make_shared<FolderDisk>(std::move(folder), reserve_bytes);
+std::shared_ptr<Disk> OpenFolder(fs::path folder, uint64_t store_quota) {
+  return std::make_shared<FolderDisk>(std::move(folder), store_quota);
 }
 
 void ClearFolder(const fs::path& folder) {

@@ -33,11 +33,12 @@ class Disk {
   virtual void SetAside(const std::string& name) = 0;
 };
 
-// What an archive leaves of its disk for a store with that quota, which may share it.
-uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota);
+// What an archive of that size leaves of its disk for a store with that quota, which may share it.
+// Where the quota is not free anyway, a small archive may still have a tenth of the room.
+uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota, uint64_t archive_bytes);
 
 // The folder is made when it is first written. A write fails rather than leave less free than that.
-std::shared_ptr<Disk> OpenFolder(std::filesystem::path folder, uint64_t reserve_bytes);
+std::shared_ptr<Disk> OpenFolder(std::filesystem::path folder, uint64_t store_quota);
 
 // Deletes the files that such a disk has made, and the folder if it holds no others.
 void ClearFolder(const std::filesystem::path& folder);

@@ -100,9 +100,15 @@ TEST(ArchiveDisk, ListsNoSegmentThatItMayNotRead) {
 
 TEST(ArchiveDisk, LeavesTheStoreItsQuotaAndRoomToStart) {
   constexpr uint64_t kGiB = 1 << 30;
-  EXPECT_EQ(BytesToLeaveFree(1'000 * kGiB, 8 * kGiB), 8 * kGiB);
-  EXPECT_EQ(BytesToLeaveFree(20 * kGiB, 8 * kGiB), 2 * kGiB);
-  EXPECT_GT(BytesToLeaveFree(20 * kGiB, 64 << 20), 192 << 20);
+  EXPECT_EQ(BytesToLeaveFree(1'000 * kGiB, 8 * kGiB, kGiB), 8 * kGiB);
+  EXPECT_EQ(BytesToLeaveFree(20 * kGiB, 8 * kGiB, kGiB), 2 * kGiB);
+  EXPECT_GT(BytesToLeaveFree(20 * kGiB, 64 << 20, kGiB), 192 << 20);
+}
+
+TEST(ArchiveDisk, ASmallArchiveLeavesNineTenthsOfTheRoomAndRoomToStart) {
+  constexpr uint64_t kGiB = 1 << 30;
+  EXPECT_EQ(BytesToLeaveFree(1'000 * kGiB, 8 * kGiB, 300 << 20), uint64_t{2'700} << 20);
+  EXPECT_GT(BytesToLeaveFree(1'000 * kGiB, 8 * kGiB, 0), 192 << 20);
 }
 
 }  // namespace

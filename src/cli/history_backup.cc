@@ -159,7 +159,7 @@ absl::Status PrepareBackup(const deploy::ClusterFile& cluster,
 
 absl::Status RestoreHistory(const std::filesystem::path& backup,
                             const std::filesystem::path& folder) {
-  const std::shared_ptr<archive::Disk> disk = archive::OpenFolder(folder, /*reserve_bytes=*/0);
+  const std::shared_ptr<archive::Disk> disk = archive::OpenFolder(folder, /*store_quota=*/0);
   absl::Status restored =
       etcd::ReadAttachments(backup, [&](std::string_view bytes) -> absl::Status {
         NP_ASSIGN_OR_RETURN(const archive::Segment segment,

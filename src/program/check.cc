@@ -3,6 +3,7 @@
 #include <bit>
 #include <map>
 
+#include "program/direct_routes.h"
 #include "program/match.h"
 #include "program/resources.h"
 #include "program/zoom_rows.h"
@@ -108,7 +109,8 @@ int64_t SnapshotBytes(const Table& table, const std::vector<Array>& arrays) {
 ProgramUsage UsageOf(const Program& program, const ProgramNeeds& needs,
                      const SwitchLimits& limits) {
   ProgramUsage usage{needs.field_stages};
-  for (const StageUsage& fields : needs.field_stages) usage.fixed_entries += fields.ternary_entries;
+  for (const StageUsage& fields : needs.field_stages)
+    usage.fixed_entries += fields.ternary_entries + fields.exact_entries;
   for (const auto& [seat, unit] : UnitsOf(program, needs))
     usage.AddUnit(seat.first, unit.cell_bits * unit.cells);
   for (const Table& table : program.tables)
@@ -208,6 +210,7 @@ ProgramUsage UsageOf(const Program& program, const SwitchLimits& limits) {
 
 absl::Status Check(const Program& program, const SwitchLimits& limits, Nanos window_length) {
   NP_RETURN_IF_ERROR(CheckForm(program));
+  NP_RETURN_IF_ERROR(CheckRouteActions(program));
   const ProgramNeeds needs = NeedsOf(program, limits);
   NP_RETURN_IF_ERROR(CheckSeats(program, needs, limits));
   NP_RETURN_IF_ERROR(CheckZoomRows(program, limits));

@@ -128,7 +128,8 @@ absl::Status CheckSlots(const Table& table) {
 
 absl::Status CheckRoutes(const Table& table) {
   if (!table.route_field) {
-    if (table.routes.empty() && table.regions.size() == 1) return absl::OkStatus();
+    if (table.routes.empty() && table.regions.size() == 1 && !table.direct_routes)
+      return absl::OkStatus();
     return BadInput("routes or several regions need a route field");
   }
   NP_RETURN_IF_ERROR(CheckReadable(*table.route_field));

@@ -202,8 +202,11 @@ absl::Status CheckEachAlone(const ProgramNeeds& needs, const std::vector<Item>& 
                             const SwitchLimits& limits) {
   if (std::ssize(needs.field_stages) > limits.stages) {
     return OverLimit(
-        "the routes and tests overflow ternary_entries_per_stage ({}) in all {} stages",
-        limits.ternary_entries_per_stage, limits.stages);
+        "the routes and tests overflow {} in all {} stages",
+        needs.field_stages.back().ternary_entries > 0
+            ? fmt::format("ternary_entries_per_stage ({})", limits.ternary_entries_per_stage)
+            : fmt::format("exact_entries_per_stage ({})", limits.exact_entries_per_stage),
+        limits.stages);
   }
   for (const Item& item : items) {
     const TableNeeds& table = needs.tables[item.table];

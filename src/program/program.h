@@ -175,6 +175,10 @@ struct Table {
       0;  // Of a long table: its snapshot is held so much longer, for `previous`.
 
   std::vector<Seat> seats;  // One for each array, then one for each lookup; see limits.h.
+
+  // Set only if so, and from protocol level 3: its routes are in the one lookup that all such
+  // tables have for their address, whose entries name its regions. See direct_routes.h.
+  std::optional<bool> direct_routes;
 };
 
 // The part of a table that one query reads.

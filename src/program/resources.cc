@@ -10,6 +10,7 @@
 #include <set>
 #include <span>
 
+#include "program/direct_routes.h"
 #include "program/key.h"
 #include "program/match.h"
 #include "program/zoom_rows.h"
@@ -205,8 +206,9 @@ bool NeedsLookup(const Test& test) { return Info(test.field).width > 1 && !Tests
 
 bool HasMeter(const Table& table) { return MostSpills(table) + table.switch_pool_draw > 0; }
 
-bool NeedsRouting(const Table& table) {
-  return std::ranges::any_of(table.routes, [](const Route& r) { return r.prefix.length > 0; });
+bool RoutesByClass(const Table& table) {
+  return !HasDirectRoutes(table) &&
+         std::ranges::any_of(table.routes, [](const Route& r) { return r.prefix.length > 0; });
 }
 
 std::map<Field, FieldLookup> CollectFieldLookups(const Program& program) {
@@ -221,7 +223,7 @@ std::map<Field, FieldLookup> CollectFieldLookups(const Program& program) {
         field.tests.insert(std::move(test));
       }
     }
-    if (!NeedsRouting(table)) continue;
+    if (!RoutesByClass(table)) continue;
     FieldLookup& field = fields[*table.route_field];
     field.routed = true;
     for (const Route& route : table.routes) field.prefixes.insert(route.prefix);
@@ -229,22 +231,40 @@ std::map<Field, FieldLookup> CollectFieldLookups(const Program& program) {
   return fields;
 }
 
-// A lookup with more entries than a stage holds goes on in the next.
-void SeatFieldLookup(FieldLookup& field, const SwitchLimits& limits,
-                     std::vector<StageUsage>& stages) {
-  int64_t left = field.Entries();
-  for (int64_t at = 0; left > 0; ++at) {
+// Seats a lookup from the stage `first` on. One with more entries than a stage holds goes on in the
+// next. Returns the stage after its last, or 0 if it has no entries.
+int64_t SeatEntries(Lookup left, int64_t first, const SwitchLimits& limits,
+                    std::vector<StageUsage>& stages) {
+  int64_t done_at = 0;
+  for (int64_t at = first; left.ternary_entries + left.exact_entries > 0; ++at) {
     if (at == std::ssize(stages)) stages.emplace_back();
     StageUsage& stage = stages[at];
-    const int64_t room = stage.tables < limits.tables_per_stage
-                             ? limits.ternary_entries_per_stage - stage.ternary_entries
-                             : 0;
-    const int64_t taken = at >= limits.stages ? left : std::min(left, room);
-    if (taken <= 0) continue;
-    Add({.ternary_entries = taken}, stage);
-    left -= taken;
-    field.done_at = at + 1;
+    Lookup taken = left;
+    if (at < limits.stages) {
+      if (stage.tables >= limits.tables_per_stage) continue;
+      taken = {
+          std::min(left.ternary_entries, limits.ternary_entries_per_stage - stage.ternary_entries),
+          std::min(left.exact_entries, limits.exact_entries_per_stage - stage.exact_entries)};
+    }
+    if (taken.ternary_entries + taken.exact_entries <= 0) continue;
+    Add(taken, stage);
+    left.ternary_entries -= taken.ternary_entries;
+    left.exact_entries -= taken.exact_entries;
+    done_at = at + 1;
   }
+  return done_at;
+}
+
+// Returns, by address, the stage after its last. No lookup comes before one that can disable it.
+std::map<Word, int64_t> SeatDirectRoutes(const Program& program, const SwitchLimits& limits,
+                                         std::vector<StageUsage>& stages) {
+  std::map<Word, int64_t> done_at;
+  for (const auto& [address, lookups] : DirectRouteLookups(program, limits)) {
+    int64_t& done = done_at[address];
+    for (const Lookup& lookup : lookups)
+      done = SeatEntries(lookup, std::max<int64_t>(done - 1, 0), limits, stages);
+  }
+  return done_at;
 }
 
 // The classes that lie under a table's routes each need an entry, unless its default covers them.
@@ -415,12 +435,14 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
   for (const bool routed : {true, false}) {  // More tables wait for a route than for a test.
     for (auto& [name, field] : fields) {
       if (field.routed != routed) continue;
-      SeatFieldLookup(field, limits, needs.field_stages);
+      field.done_at =
+          SeatEntries({.ternary_entries = field.Entries()}, 0, limits, needs.field_stages);
       needs.test_and_class_bits += std::ssize(field.tests) + (routed ? kClassBits : 0);
       classes[name].assign(field.prefixes.begin(), field.prefixes.end());
       std::ranges::sort(classes[name]);
     }
   }
+  std::map<Word, int64_t> routed_at = SeatDirectRoutes(program, limits, needs.field_stages);
   std::vector<int64_t> zooms(program.tables.size());
   for (const View& view : program.views) zooms[view.table] += view.pin_quota;
 
@@ -436,7 +458,9 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
         if (NeedsLookup(test)) reads(test.field);
       }
     }
-    if (NeedsRouting(table)) {
+    if (HasDirectRoutes(table)) {
+      own.first_stage = std::max(own.first_stage, routed_at[AddressOfRoutes(table)]);
+    } else if (RoutesByClass(table)) {
       reads(*table.route_field);
       select.exact_entries += ClassEntries(table, classes[*table.route_field]);
     }

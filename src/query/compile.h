@@ -31,6 +31,9 @@ SourceFile WithTable(SourceFile file, const std::string& written, std::string te
 // Reads the tables that the files declare.
 absl::Status ReadTables(std::vector<SourceFile>& files);
 
+// The paths by which the file names its tables' files, as they are written.
+std::vector<std::string> TablePathsIn(const SourceFile& file);
+
 // Whether they have a query, and a table that only a cluster can find by its hash.
 bool NeedStoredTables(const std::vector<SourceFile>& files);
 

@@ -96,6 +96,16 @@ absl::Status ReadTables(std::vector<SourceFile>& files) {
   return absl::OkStatus();
 }
 
+std::vector<std::string> TablePathsIn(const SourceFile& file) {
+  std::vector<std::string> paths;
+  const SourceFile clean = Cleaned(file);
+  for (const syntax::Constant& table : TablesDeclaredIn(clean)) {
+    const auto& written = std::get<std::string>(table.term.value);
+    if (!written.starts_with(kTableIdPrefix)) paths.push_back(written);
+  }
+  return paths;
+}
+
 bool NeedStoredTables(const std::vector<SourceFile>& files) {
   bool has_query = false;
   bool has_hash = false;

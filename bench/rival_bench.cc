@@ -8,7 +8,7 @@
 
 #include "allocate/planner.h"
 #include "base/hash.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "packet/timeline.h"
 #include "rival_input.h"
 #include "traffic/scenario.h"

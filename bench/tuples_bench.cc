@@ -12,8 +12,9 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/wire.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "packet/timeline.h"
+#include "program/preview_lead.h"
 #include "spill_report.h"
 #include "traffic/scenario.h"
 
@@ -175,7 +176,7 @@ class Bench {
     NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic_.open(s));
     for (const auto& lane : lanes) lane->SkipTo(window * config_.window_length);
     const Nanos close = (window + 1) * config_.window_length;
-    const Nanos peek = close - emulator::PreviewLead(config_.window_length);
+    const Nanos peek = close - program::PreviewLead(config_.window_length);
     NP_RETURN_IF_ERROR(Process(lanes, close - config_.window_length, peek, plane));
     previews_[s] = plane.Peek();
     NP_RETURN_IF_ERROR(Process(lanes, peek, close, plane));

@@ -5,6 +5,7 @@
 
 #include "base/wire.h"
 #include "packet/timeline.h"
+#include "program/preview_lead.h"
 
 namespace needlepoint::rig {
 namespace {
@@ -67,7 +68,7 @@ std::vector<uint32_t> Network::BusiestFirst(Window window) const {
 absl::StatusOr<std::string> Count(const Network& network, const Tables& tables, uint32_t index) {
   const Nanos length = network.traffic.window_length;
   const Nanos start = tables.window * length;
-  const Nanos peek = start + length - emulator::PreviewLead(length);
+  const Nanos peek = start + length - program::PreviewLead(length);
   const auto plane = network.MakePlane(index);
   NP_RETURN_IF_ERROR(plane->Install({std::shared_ptr<void>(), &tables.program}));
   plane->BeginWith(tables.window, tables.entries);

@@ -2,6 +2,7 @@
 
 #include "base/wire.h"
 #include "packet/timeline.h"
+#include "program/preview_lead.h"
 #include "rig/fleet.h"
 #include "rig/test_scenario.h"
 
@@ -35,7 +36,7 @@ Counted CountDirectly(emulator::DataPlane& plane, const Lanes& lanes, Window win
                     plane.Process(batch);
                   }).ok());
     }
-    if (read == length - emulator::PreviewLead(length)) counted.preview = plane.Peek();
+    if (read == length - program::PreviewLead(length)) counted.preview = plane.Peek();
   }
   counted.snapshot = plane.Seal();
   return counted;

@@ -11,6 +11,8 @@
 namespace needlepoint::allocate {
 namespace {
 
+constexpr uint32_t kFormerTextLevel = 3;
+
 // One cell can turn a table's column of numbers into text, or back.
 void ForgetWhetherText(Type& type) {
   if (type == Type::kText) type = Type::kNumber;
@@ -159,7 +161,7 @@ std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQue
     return plan::Past{old->version + 1, past.first_window};
   if (past.columns.empty()) past.columns = fetch::KeptColumns(old->split);
   if (past.columns == fetch::KeptColumns(next.split)) past.columns.clear();
-  NoteFormerText(*old, next, before, past);
+  if (plan.members.level >= kFormerTextLevel) NoteFormerText(*old, next, before, past);
   return past;
 }
 

@@ -9,7 +9,7 @@
 #include "allocate/planner.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "packet/timeline.h"
 
 namespace needlepoint::allocate {

@@ -13,7 +13,7 @@ constexpr size_t kSegmentRecordBytes = 64 << 20;  // In memory, for each log.
 // A segment is made early if the windows that wait take this part of what the store may keep.
 constexpr size_t kSegmentsPerStore = 16;
 constexpr size_t kSpanningPerRead = 32;
-constexpr uint32_t kLabelsOnceLevel = 2;
+constexpr uint32_t kLabelsOnceLevel = 3;
 constexpr Nanos kListingPeriod = 30 * kSecond;
 constexpr Nanos kGraceOfLowerKeep = kSecond * 3'600 * 24 * 7;
 constexpr uint64_t kSparedBytesPerFailure = 64 << 20;  // They make room on a disk that is full.

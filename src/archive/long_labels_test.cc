@@ -50,7 +50,7 @@ TEST_P(LongLabelsTest, EventsComeWholeFromTheStoreAndTheArchive) {
   ExpectWholeEvents(events);
 }
 
-INSTANTIATE_TEST_SUITE_P(Levels, LongLabelsTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Levels, LongLabelsTest, testing::Values(1, 2, 3));
 
 }  // namespace
 }  // namespace needlepoint::archive

@@ -11,9 +11,6 @@
 
 namespace needlepoint::emulator {
 
-// So long before a window's close.
-constexpr Nanos PreviewLead(Nanos window_length) { return window_length / 10 * 3; }
-
 // An entry with fewer packets tells too little about the rest of the window.
 inline constexpr uint64_t kFewestPreviewedPackets = 8;
 // A flood drains a table's meters at once, so the latest spills are those that show it.

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "emulator/test_programs.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "packet/make_packet.h"
 #include "program/limits.h"
 #include "query/test_queries.h"

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "emulator/test_programs.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 
 namespace needlepoint::fetch {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "bounds/test_queries.h"
 #include "fetch/assemble.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "packet/make_packet.h"
 #include "program/limits.h"
 

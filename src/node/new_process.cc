@@ -10,7 +10,7 @@ namespace needlepoint::node {
 namespace {
 
 constexpr Nanos kLeastRestartPatience = 60 * kSecond;
-constexpr uint32_t kFirstIdLevel = 2;
+constexpr uint32_t kFirstIdLevel = 3;
 constexpr Window kWindowsToRestart = 8;
 constexpr int kPeriodsToRestart = 2;  // More, of the longest that a table has.
 // The switch reads no packet while it waits for an answer.

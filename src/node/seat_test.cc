@@ -18,11 +18,11 @@ TEST(Seat, ASwitchThatIsToChangeItsSiteKeepsItsIdUntilThen) {
 }
 
 TEST(Seat, OnlyAMovedSwitchInAnUpgradeNeedsAPlainRestart) {
-  plan::Members members{.topology = {.switches = {{"s", 0}, {"t", 0}, {"s", 0}}}, .level = 1};
+  plan::Members members{.topology = {.switches = {{"s", 0}, {"t", 0}, {"s", 0}}}, .level = 2};
   EXPECT_TRUE(CheckKeysStay(members, 0).ok());
   EXPECT_TRUE(CheckKeysStay(members, 1).ok());
   EXPECT_FALSE(CheckKeysStay(members, 2).ok());
-  members.level = 2;
+  members.level = 3;
   EXPECT_TRUE(CheckKeysStay(members, 2).ok());
 }
 
@@ -65,7 +65,7 @@ TEST(Seat, ASwitchWithANewNameAndAddressRefusesItsOldNamesSettings) {
   members.topology.switches.push_back({"s", 0});
   members.switches.push_back({"h:1", {{10}}});
   EXPECT_TRUE(accepts(false)) << "in an upgrade";
-  members.level = 2;
+  members.level = 3;
   EXPECT_FALSE(accepts(false)) << "added before it started";
   EXPECT_TRUE(accepts(true)) << "the other's entry was deleted later";
   members.switches[1].terms = members.switches[0].terms;

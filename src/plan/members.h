@@ -43,7 +43,7 @@ struct Drain {
 
 inline constexpr uint32_t kShareLevel = 2;
 inline constexpr uint32_t kRequestedTermLevel =
-    2;  // Earlier releases cannot read `requested_from`.
+    3;  // Earlier releases cannot read `requested_from`.
 
 // A member's id is its index. The lists only grow, and a removed member keeps its place, so an id
 // means the same in every plan. A plan also knows who served in the windows before it.

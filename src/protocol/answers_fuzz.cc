@@ -5,7 +5,7 @@
 #include "allocate/planner.h"
 #include "base/wire.h"
 #include "emulator/test_programs.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "query/test_queries.h"
 
 namespace needlepoint::protocol {

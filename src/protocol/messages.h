@@ -97,9 +97,10 @@ struct Report {
   bool lacks_keys = false;  // Of the node's KeyBook.
   // Of a live switch's packets in `window`: see packet/transit_sample.h. From level 2 on.
   std::optional<std::vector<uint64_t>> sample;
-  std::optional<Window> recounted;                      // The latest that a pull has named.
-  std::optional<std::vector<LongSample>> long_samples;  // For the long tables that it asked about.
-  // Of the last to fail, of its links that are down now. From level 2 on.
+  std::optional<Window> recounted;  // The latest that a pull has named.
+  // For the long tables that it asked about. From level 3 on.
+  std::optional<std::vector<LongSample>> long_samples;
+  // Of the last to fail, of its links that are down now. From level 3 on.
   std::optional<Window> link_down_since;
 };
 

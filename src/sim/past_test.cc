@@ -449,7 +449,7 @@ TEST_F(PastTest, ARemovalThatIsCalledOffAtALongWindowsStartEndsNoAlert) {
 
 TEST_F(PastTest, ADrainThatOnlyPreviousReadsClearsNoAlert) {
   Send(1, 0, 30);
-  workload_.level = 2;
+  workload_.level = 3;
   Start(
       "query q every 18s { let x = packets | reduce n = count() by ip.dst | filter n > 17;"
       " previous(x) }");
@@ -467,7 +467,7 @@ TEST_F(PastTest, ADrainThatOnlyPreviousReadsClearsNoAlert) {
 
 TEST_F(PastTest, ADrainThatOnlyPreviousReadsStartsNoCertainAlert) {
   Send(1, 0, 30);
-  workload_.level = 2;
+  workload_.level = 3;
   Start(
       "query q every 18s { let x = packets | reduce n = count() by switch;"
       " let p = previous(x) | map switch, old = n; x | join p on switch | filter n > old }");
@@ -482,7 +482,7 @@ TEST_F(PastTest, ADrainThatOnlyPreviousReadsStartsNoCertainAlert) {
 TEST_F(PastTest, AJumpAtAnotherSwitchIsCertainAsADrainEnds) {
   Send(1, 0, 12);
   Send(2, 7, 7, 5);
-  workload_.level = 2;
+  workload_.level = 3;
   Start(
       "query q { let x = packets | reduce n = count() by switch;"
       " let p = previous(x) | map switch, old = n; x | left join p on switch | filter n > old + 3 "
@@ -498,7 +498,7 @@ TEST_F(PastTest, AJumpAtAnotherSwitchIsCertainAsADrainEnds) {
 
 TEST_F(PastTest, EarlierKnowsItsDrainsAfterAFailover) {
   Send(1, 0, 30);
-  workload_.level = 2;
+  workload_.level = 3;
   const auto query = [](const char* name, const char* rest) {
     return fmt::format(
         "query {} {{ let x = packets | reduce n = count() by ip.dst | filter n > 2;"
@@ -544,7 +544,7 @@ TEST_F(PastTest, UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
   };
   Send(1, 0, 12);
   Send(0x0a000001, 9, 9);
-  workload_.level = 2;
+  workload_.level = 3;
   Start({version("0420")});
   RunInto(5);
   Submit({.changes = {{"q", version("420")}}});

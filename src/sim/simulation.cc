@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "base/wire.h"
 #include "control/request.h"
+#include "protocol/level.h"
 #include "sim/clients.h"
 #include "sim/peak.h"
 #include "sim/staff.h"
@@ -20,7 +21,7 @@ constexpr int64_t kBitsForEveryLongQuery = 2'000'000;  // They share no tables.
 void Mix(Workload& workload) {
   Config& config = workload.cluster.config;
   workload.archives = true;
-  workload.level = plan::kHeardDrainLevel;
+  workload.level = protocol::BuildLevel();
   config.retention = kMixedRetention * kWindowLength;
   if (!workload.tight) config.limits.register_bits_per_stage = kBitsForEveryLongQuery;
 }

@@ -11,7 +11,8 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr char kKeptFormatVersion = 3;
-// From plan::kHeardDrainLevel on, for a window with drains.
+constexpr uint32_t kKeptDrainsLevel = 3;
+// From that level on, for a window with drains.
 constexpr char kDrainedKeptFormatVersion = 4;
 constexpr size_t kWindowsPerRead = 16;
 // Reading goes before the node's other work with this part of its share, and otherwise leaves as
@@ -51,7 +52,7 @@ absl::StatusOr<KeptWithDrains> DecodeKept(const std::vector<store::Entry>& found
 // Each switch has the first id of its name, as it may move while it is drained.
 std::vector<uint32_t> DrainsToKeep(const Pending& pending) {
   const plan::Members& members = pending.plan->members;
-  if (members.level < plan::kHeardDrainLevel) return {};
+  if (members.level < kKeptDrainsLevel) return {};
   const auto& switches = members.topology.switches;
   std::set<uint32_t> ids;
   for (const uint32_t id : plan::DrainedIn(pending.plan->drains, members, pending.window,

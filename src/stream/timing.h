@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/time.h"
-#include "emulator/preview.h"
+#include "program/preview_lead.h"
 
 namespace needlepoint::stream {
 
@@ -61,7 +61,7 @@ struct Timing {
   Nanos longest_pull_lead = Short(270);
   Nanos place_lead = Short(400);  // Parts are placed so long before it.
   // The open window is looked at between these times before its close.
-  Nanos look_lead = emulator::PreviewLead(window) - one_way;
+  Nanos look_lead = program::PreviewLead(window) - one_way;
   Nanos last_look_lead = OfWindow(300) + 3 * one_way;
   Nanos answer_gap = Short(60);  // Once a round's answers pause so long, others need not wait.
   Nanos probe_interval = Short(300);

@@ -7,6 +7,7 @@
 #include "packet/timeline.h"
 #include "program/key.h"
 #include "program/limits.h"
+#include "program/preview_lead.h"
 
 namespace needlepoint::switches {
 namespace {
@@ -30,7 +31,8 @@ constexpr Window kWindowsAheadToRewind = 1;
 constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 constexpr uint32_t kTransitSampleLevel = 2;
-constexpr uint32_t kDownLinkLevel = 2;
+constexpr uint32_t kDownLinkLevel = 3;
+constexpr uint32_t kLongSampleLevel = 3;
 
 bool CountsRepeats(const Config& config) {
   const auto common = config.captures.find(kEveryCapture);
@@ -166,7 +168,8 @@ std::vector<protocol::LongSample> SwitchNode::AddToLongSamples(const TransitSamp
     const protocol::WindowSpan span{period.FirstOf(window_), period.LastOf(window_)};
     TransitSample& so_far = long_samples_.try_emplace(span, TransitSample(0, {})).first->second;
     so_far.Add(sample);
-    if (span.last == window_) ended.push_back({span, so_far.Marks()});
+    if (span.last == window_ && offered_ && offered_->members.level >= kLongSampleLevel)
+      ended.push_back({span, so_far.Marks()});
   }
   return ended;
 }
@@ -380,7 +383,7 @@ void SwitchNode::Run(Nanos until) {
 }
 
 Nanos SwitchNode::PreviewTime() const {
-  return StartOf(window_ + 1) - emulator::PreviewLead(cluster_.config.window_length);
+  return StartOf(window_ + 1) - program::PreviewLead(cluster_.config.window_length);
 }
 
 void SwitchNode::Peek() {

@@ -183,9 +183,9 @@ TEST_F(SwitchNodeTest, ReportsItsLatestLinkToFailFromLevel2On) {
     Read(window);
     return std::get<protocol::Report>(sent_.at(0)).link_down_since;
   };
-  members_.level = 1;
-  Publish(0);
   members_.level = 2;
+  Publish(0);
+  members_.level = 3;
   Publish(3);
   Start();
   RunTo(1.5);
@@ -261,7 +261,7 @@ TEST_F(LongTableSwitchTest, OutlivesItsWindowsSnapshotForPrevious) {
 }
 
 TEST_F(LongTableSwitchTest, ComesWithASampleOfAllItsWindowsUnlessTheNodeHasThat) {
-  members_.level = 2;
+  members_.level = 3;
   PublishLong(0);
   Start();
   const std::string frame = absl::HexStringToBytes(

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "allocate/planner.h"
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "program/key.h"
 #include "program/limits.h"
 #include "program/match.h"

@@ -1,7 +1,7 @@
 // Runs that share their reads, as the parts of several queries on one stream node do.
 #pragma once
 
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 #include "property/random_traffic.h"
 
 namespace needlepoint::property {

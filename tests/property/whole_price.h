@@ -1,7 +1,7 @@
 // What the naive plan would take: every record of a query's tables, read once.
 #pragma once
 
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 
 namespace needlepoint::property {
 

@@ -1,4 +1,4 @@
-#include "fetch/local_run.h"
+#include "fetch/testing/local_run.h"
 
 #include <algorithm>
 #include <numeric>

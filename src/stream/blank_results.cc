@@ -20,16 +20,16 @@ bool BlankResults::IsDropped(const plan::Plan& plan, Window window) const {
   int64_t dropped = 0;
   int64_t silent = 0;
   for (uint32_t index = 0; index < plan.members.switches.size(); ++index) {
-    if (puller_.HasDropped(index, window)) {
+    if (links_.HasDropped(index, window)) {
       ++dropped;
     } else if (plan.members.switches[index].Serves(window) &&
                std::ranges::count(drained, index) == 0) {
-      if (!puller_.Silent(index)) return false;
+      if (links_.StateOf(index) != Links::State::kSilent) return false;
       ++silent;
     }
   }
   // If all are silent, they may have left since, or this node may be cut off.
-  return dropped > 0 || (silent > 0 && puller_.ReachesSwitches());
+  return dropped > 0 || (silent > 0 && links_.ReachesSwitches());
 }
 
 std::optional<Finished> BlankResults::Make(const Pending& pending, Window last) {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "stream/finished.h"
-#include "stream/puller.h"
+#include "stream/links.h"
 #include "stream/run_setup.h"
 
 namespace needlepoint::stream {
@@ -12,8 +12,8 @@ namespace needlepoint::stream {
 class BlankResults {
  public:
   BlankResults(const Context& context, const RunFactory& make_run, store::PlanFollower& plans,
-               const Puller& puller)
-      : context_(context), make_run_(make_run), plans_(plans), puller_(puller) {}
+               const Links& links)
+      : context_(context), make_run_(make_run), plans_(plans), links_(links) {}
 
   // Whether no switch that answers this node could say anything about the window.
   bool IsDropped(const plan::Plan& plan, Window window) const;
@@ -28,7 +28,7 @@ class BlankResults {
   const Context& context_;
   const RunFactory& make_run_;
   store::PlanFollower& plans_;
-  const Puller& puller_;
+  const Links& links_;
 };
 
 }  // namespace needlepoint::stream

@@ -192,7 +192,7 @@ void Coordinator::CheckUnheard(Part& part) {
   bool known = true;
   bool peers_fault = false;
   for (const uint32_t switch_index : part.unheard) {
-    const std::optional<bool> answers = tools_.puller.Answers(switch_index);
+    const std::optional<bool> answers = tools_.links.Answers(switch_index);
     known &= answers.has_value();
     peers_fault |= answers.value_or(false);
   }
@@ -482,7 +482,7 @@ void Coordinator::Remember() {
 void Coordinator::BlameLaggards(fetch::Findings& findings) const {
   if (findings.stopped != query::Reason::kDeadline) return;
   const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
-  for (const uint32_t index : tools_.puller.Laggards()) {
+  for (const uint32_t index : tools_.links.Laggards()) {
     if (index >= outsiders.size() || outsiders[index]) continue;
     if (!findings.HasBounded()) findings.bounded = findings.seen;
     const auto place = std::ranges::lower_bound(findings.missing, index);
@@ -500,7 +500,7 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (LookLowerForTop()) return context_.wake();
   finishing_ = true;
   Remember();
-  setup_.link_down_since = tools_.puller.LinksDownSince(pending_.window);
+  setup_.link_down_since = tools_.links.PortsDownSince(pending_.window);
   auto all = std::make_shared<std::vector<fetch::Findings>>();
   size_t cells = 0;
   for (Part& part : parts_) {

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "stream/finished.h"
+#include "stream/links.h"
 #include "stream/part_runner.h"
 #include "stream/placer.h"
-#include "stream/puller.h"
 #include "stream/scheduler.h"
 
 namespace needlepoint::stream {
@@ -29,7 +29,7 @@ class Coordinator {
     const RunFactory& make_run;
     Partitions& partitions;
     Placer& placer;
-    Puller& puller;
+    Links& links;
     WorkQueue& queue;
     Directory& directory;
   };

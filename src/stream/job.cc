@@ -34,8 +34,7 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
       rows_(terms.rows),
       has_one_slice_(worker.run->SliceCount() == 1),
       worker_(context, pending_, std::move(worker)),
-      questions_(pending_.plan->members.switches.size()),
-      heard_(questions_.size()),
+      questions_(context, puller.links(), pending_.plan->members.switches.size()),
       began_(SinceClose()) {}
 
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
@@ -89,10 +88,10 @@ bool Job::IsHeavy() const {
 void Job::Advance() {
   if (shared_) Overhear();
   spent_ += account_->spent - std::exchange(accounted_, account_->spent);
-  in_flight_ = static_cast<int64_t>(Survey().queued);
+  in_flight_ = static_cast<int64_t>(questions_.Survey().queued);
   if (worker_.busy()) return;
-  if (awaited_ > 0) DropStragglers();
-  if (awaited_ > 0 || priced_ || AwaitsTurn()) return;
+  if (questions_.awaited() > 0) DropStragglers();
+  if (questions_.awaited() > 0 || priced_ || AwaitsTurn()) return;
   NoteRecounts();
   worker_.Compute(
       IsHeavy(), [](fetch::QueryRun& run) { return run.Outlook(); },
@@ -115,54 +114,11 @@ void Job::NoteRecounts() {
 }
 
 void Job::DropStragglers() {
-  const Nanos awake = context_.clock.Awake();
-  std::vector<uint32_t> stragglers;
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (!question.Open() || question.given_up) continue;
-    if (puller_.Silent(index)) {
-      GiveUp(index);
-    } else if (IsStraggler(question, awake) ||
-               (question.request->Waits() && puller_.IsStuck(index))) {
-      stragglers.push_back(index);
-    } else {
-      return;
-    }
-  }
-  // Going on without most switches would waste tuples, so that waits until time is short.
   const bool time_is_short = PlannedEnd() - SinceClose() < context_.timing.least_run;
-  const auto straggles = [&](uint32_t index) {
-    return std::ranges::binary_search(stragglers, index);
-  };
-  if (!time_is_short && context_.roster.HoldsForMost(straggles)) return;
-  for (const uint32_t index : stragglers) GiveUp(index);
-}
-
-void Job::GiveUp(uint32_t switch_index) {
-  questions_[switch_index].given_up = true;
-  account_->changed = true;
-  --awaited_;
-  worker_.Apply([switch_index](fetch::QueryRun& run) { run.GiveUp(switch_index); });
-  priced_ = false;
-}
-
-// The node asks for these several times in each step, and most steps change no request.
-const Job::Outstanding& Job::Survey() const {
-  if (!std::exchange(account_->changed, false)) return outstanding_;
-  outstanding_ = {};
-  for (size_t index = 0; index < questions_.size(); ++index) {
-    const auto& [request, given_up] = questions_[index];
-    if (!request) continue;
-    outstanding_.first_answers |= !heard_[index] && (request->first_sent || given_up);
-    outstanding_.sent += request->first_sent ? 1 : 0;
-    outstanding_.given_up |= given_up;
-    if (given_up) continue;
-    outstanding_.since = std::min(outstanding_.since, request->first_sent.value_or(kNever));
-    outstanding_.tuples += request->expected;
-    if (request->ticket != 0) outstanding_.queued += request->expected;
-    if (request->Waits()) outstanding_.unsent += request->expected;
+  for (const uint32_t index : questions_.DropStragglers(time_is_short)) {
+    worker_.Apply([index](fetch::QueryRun& run) { run.GiveUp(index); });
+    priced_ = false;
   }
-  return outstanding_;
 }
 
 // A round's limits may exceed its grant, but not for what the switches are known to hold. That
@@ -177,7 +133,7 @@ int64_t Job::LimitFor(int64_t grant) const {
 bool Job::IsReady() const {
   // Only their first answers show that a surge has hit the other queries.
   const Nanos start = pending_.query->late ? 2 * context_.timing.round_trip : -context_.PullLead();
-  return awaited_ == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
+  return questions_.awaited() == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
          puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
 }
 
@@ -220,8 +176,8 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
                     being_built_ = 0;
                     const bool built = round.has_value();
                     if (built) Ask(*std::move(round), expected);
-                    least_useful_ = awaited_ > 0 ? 0 : 2 * limit;
-                    if (awaited_ > 0 || (built && limit < demand_.round)) return;
+                    least_useful_ = questions_.awaited() > 0 ? 0 : 2 * limit;
+                    if (questions_.awaited() > 0 || (built && limit < demand_.round)) return;
                     // Asking has bought nothing, so this is as far as the run gets with its
                     // allowance.
                     finishes_ ? void(demand_.round = 0) : void(parked_at_ = ration.allowance);
@@ -238,7 +194,7 @@ void Job::AskFollowers(int64_t budget, int64_t limit, int64_t expected) {
   worker_.Compute(IsHeavy(), build, [=, this](fetch::Round round) {
     being_built_ = 0;
     Ask(std::move(round), expected);
-    demand_.follows = awaited_ > 0;
+    demand_.follows = questions_.awaited() > 0;
   });
 }
 
@@ -248,7 +204,6 @@ void Job::Ask(fetch::Round round, int64_t expected) {
       static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
   for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
     if (round.asks[index].empty()) continue;
-    ++awaited_;
     auto request = std::make_shared<SwitchRequest>(
         SwitchRequest{.asks = std::move(round.asks[index]),
                       .window = pending_.window,
@@ -264,112 +219,41 @@ void Job::Ask(fetch::Round round, int64_t expected) {
     if (!request->may_cut) request->spare = PartSize(context_) / context_.switches();
     puller_.Add(index, request);
     if (shared_) shared_->NoteRequest(request);
-    questions_[index] = {std::move(request)};
+    questions_.Open(index, std::move(request));
   }
-  account_->changed = true;
-  if (awaited_ > 0) ++rounds_;
+  if (questions_.awaited() > 0) ++rounds_;
 }
 
 void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) {
-  heard_[switch_index] = true;
+  std::shared_ptr<SwitchRequest> request = questions_.Close(switch_index);
   if (shared_) {
     // Its own answer may rest on those before it.
     Overhear();
-    shared_->Record(member_, switch_index, questions_[switch_index].request->asks, sections);
+    shared_->Record(member_, switch_index, request->asks, sections);
   }
-  if (!questions_[switch_index].given_up) --awaited_;
-  account_->changed = true;
-  worker_.Apply([this, switch_index, request = std::move(questions_[switch_index].request),
+  worker_.Apply([this, switch_index, request = std::move(request),
                  sections = std::move(sections)](fetch::QueryRun& run) {
     run.Absorb(switch_index, request->asks, sections);
     priced_ = false;
   });
-  if (awaited_ == 0) context_.wake();
-}
-
-bool Job::Expects(uint32_t switch_index) const {
-  return questions_[switch_index].Open() && !puller_.Silent(switch_index);
-}
-
-bool Job::ExpectsAnswers() const {
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (Expects(index)) return true;
-  }
-  return false;
-}
-
-// However late the run asked or ends, a switch is to blame only if it has stopped answering.
-bool Job::IsExcused(uint32_t switch_index) const {
-  return questions_[switch_index].Open() && (excused_ || !puller_.Overdue(switch_index));
-}
-
-bool Job::ExpectsFirstAnswers() const {
-  if (!Survey().first_answers) return false;
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (!heard_[index] && Expects(index) && (question.request->first_sent || question.given_up))
-      return true;
-  }
-  return false;
-}
-
-// `previous` and old windows also ask switches that are now removed or drained, and may be off.
-bool Job::HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const {
-  return context_.roster.HoldsForMost(
-      [&](uint32_t index) { return index < questions_.size() && test(questions_[index]); });
-}
-
-bool Job::AwaitsMostSwitches() const {
-  if (2 * Survey().sent <= context_.roster.witnesses.size()) return false;
-  return HoldsForMost(
-      [](const Question& question) { return question.Open() && question.request->first_sent; });
+  if (questions_.awaited() == 0) context_.wake();
 }
 
 bool Job::CheckCutOff() {
-  const bool was_cut_off = std::exchange(cut_off_, LacksMostSwitches());
+  const bool was_cut_off = std::exchange(cut_off_, questions_.LacksMostSwitches());
   if (was_cut_off && !cut_off_) began_ = SinceClose();
   return cut_off_;
 }
 
-bool Job::IsStraggler(const Question& question, Nanos awake) const {
-  const std::optional<Nanos>& sent = question.request->first_sent;
-  return sent && awake - *sent >= puller_.Patience();
-}
-
-bool Job::LacksMostSwitches() const {
-  const Nanos awake = context_.clock.Awake();
-  const auto lacks = [&](const Question& question) {
-    return question.Open() && (question.given_up || IsStraggler(question, awake));
-  };
-  if (puller_.ReachesSwitches()) {
-    return (Survey().given_up || Survey().since <= awake - context_.timing.straggler_wait) &&
-           HoldsForMost(lacks);
-  }
-  // However lately this run has asked, it would blame a switch that owes another run an answer.
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (lacks(question) || (question.Open() && puller_.Overdue(index))) return true;
-  }
-  return false;
-}
-
-bool Job::LacksOnlyTime() const { return WantsNothing() ? ExpectsAnswers() : !throttled(); }
-
-std::vector<uint32_t> Job::Unheard() const {
-  std::vector<uint32_t> unheard;
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (question.Open() && !IsExcused(index) && (!heard_[index] || question.given_up))
-      unheard.push_back(index);
-  }
-  return unheard;
+bool Job::LacksOnlyTime() const {
+  return WantsNothing() ? questions_.ExpectsAnswers() : !throttled();
 }
 
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
   // Between rounds it may also be stopped, or kept waiting, for another part that lacks tuples.
   const bool out_of_time =
-      awaited_ > 0 || (!shared_ && (SinceClose() >= Deadline() || TooSlowToGoOn()));
+      questions_.awaited() > 0 || (!shared_ && (SinceClose() >= Deadline() || TooSlowToGoOn()));
   return out_of_time && !throttled() ? query::Reason::kDeadline : query::Reason::kThrottled;
 }
 
@@ -377,32 +261,27 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   std::optional<query::Reason> stopped = WhyStopped();
   const bool waited = throttled();
   // For the questions that are not sent yet, which then wait for a slow link or for the next step.
-  const bool has_room =
-      Survey().unsent < static_cast<double>(context_.budget.Available() - account_->leave_free);
+  const bool has_room = questions_.Survey().unsent <
+                        static_cast<double>(context_.budget.Available() - account_->leave_free);
   for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (!IsExcused(index)) continue;
+    if (!questions_.IsExcused(index)) continue;
     worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });
-    const bool out_of_time = !waited && (questions_[index].request->first_sent || has_room);
+    const bool out_of_time = !waited && (questions_.RequestOf(index)->first_sent || has_room);
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
     }
   }
   // Questions wait here for a slow link, as they do for the budget.
-  if (stopped && !waited && !puller_.Laggards().empty()) stopped = query::Reason::kDeadline;
+  if (stopped && !waited && !puller_.links().Laggards().empty()) stopped = query::Reason::kDeadline;
   // A run that is finished takes no more answers.
-  DropRequests();
+  questions_.DropAll();
   NoteRecounts();
   worker_.Compute(
       IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); }, std::move(done));
 }
 
-void Job::DropRequests() {
-  for (Question& question : questions_) question.request.reset();
-  account_->changed = true;
-}
-
 void Job::Abandon() {
-  DropRequests();
+  questions_.DropAll();
   worker_.Abandon();
 }
 

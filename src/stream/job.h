@@ -1,14 +1,12 @@
-// Drives one run, of a whole query or of a part: its rounds, stragglers and deadline.
+// Drives one run, of a whole query or of a part: its rounds and its deadline.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <algorithm>
 #include <memory>
 #include <vector>
 
 #include "stream/pending_results.h"
 #include "stream/puller.h"
+#include "stream/questions.h"
 #include "stream/scheduler.h"
 #include "stream/shared_reads.h"
 #include "stream/worker.h"
@@ -28,6 +26,8 @@ class Job {
   // Among so many runs, what it spends and needs is divided.
   int64_t Sharers() const { return shared_ ? shared_->members() : 1; }
   Account& account() { return *account_; }
+  Questions& questions() { return questions_; }
+  const Questions& questions() const { return questions_; }
   const SharedReads* shared() const { return shared_.get(); }
   int64_t being_built() const { return being_built_; }
 
@@ -68,27 +68,15 @@ class Job {
   // It has computed, or waited to, for so long that it must be abandoned.
   bool Overdue() const { return worker_.Overdue(); }
   bool proved_costly() const { return worker_.proved_costly(); }
-  bool WantsNothing() const { return awaited_ == 0 && priced_ && demand_.round == 0; }
+  bool WantsNothing() const { return questions_.awaited() == 0 && priced_ && demand_.round == 0; }
   // Its allowance buys nothing, though a larger one would.
-  bool Parked() const { return awaited_ == 0 && parked_at_; }
+  bool Parked() const { return questions_.awaited() == 0 && parked_at_; }
   // Its cells are full of small keys, which no budget would clear.
   bool Futile() const { return demand_.futile; }
-  // A switch has yet to answer that is not known to be silent.
-  bool ExpectsAnswers() const;
-  // One of those has been asked, and has told this run nothing yet, so the result would name it.
-  bool ExpectsFirstAnswers() const;
   // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
-  bool AwaitsMostSwitches() const;
-  bool HasHeardAny() const { return std::ranges::find(heard_, true) != heard_.end(); }
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
-
-  // Switches that it asked in vain.
-  std::vector<uint32_t> Unheard() const;
-
-  // This node has lost the switches, so their silence says nothing about them.
-  void ExcuseSwitches() { excused_ = true; }
 
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(fetch::Conclusion)> done);
@@ -98,32 +86,10 @@ class Job {
  private:
   static constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
 
-  struct Question {
-    std::shared_ptr<SwitchRequest> request;  // The latest, until it is answered.
-    bool given_up = false;
-    bool Open() const { return request != nullptr; }
-  };
-  // Of the open questions.
-  struct Outstanding {
-    size_t sent = 0;
-    bool first_answers = false;  // A switch that was asked has told the run nothing yet.
-    bool given_up = false;       // Some are, and the rest leaves those out.
-    Nanos since = kNever;        // When the first was sent.
-    double tuples = 0;           // That are expected.
-    double queued = 0;           // Of those, like the next.
-    double unsent = 0;
-  };
-
   Nanos NamingEnd() const;
   bool BeganLate() const { return context_.timing.IsLate(began_); }
   bool TakesWholeAnswers() const;
   bool IsHeavy() const;
-  bool Expects(uint32_t switch_index) const;
-  bool IsExcused(uint32_t switch_index) const;
-  bool IsStraggler(const Question& question, Nanos awake) const;
-  bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
-  bool LacksMostSwitches() const;
-  const Outstanding& Survey() const;
   bool OnlySettlesDoubts() const;
   int64_t Estimate(const fetch::Demand& demand) const;
   int64_t Expected() const;
@@ -142,11 +108,9 @@ class Job {
   void Overhear();
   void DropStragglers();
   void NoteRecounts();
-  void DropRequests();
   void AskFollowers(int64_t budget, int64_t limit, int64_t expected);
   void Ask(fetch::Round round, int64_t expected);
   void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
-  void GiveUp(uint32_t switch_index);
   std::optional<query::Reason> WhyStopped() const;
 
   const Context& context_;
@@ -163,20 +127,16 @@ class Job {
   uint32_t member_ = 0;
   size_t overheard_ = 0;  // Of its answers.
 
-  std::vector<Question> questions_;  // By switch, like the next.
-  std::vector<bool> heard_;
-  size_t awaited_ = 0;               // Open questions that are not given up.
-  mutable Outstanding outstanding_;  // Out of date if the account has changed.
-  Nanos began_;                      // After the close.
+  Questions questions_;
+  Nanos began_;  // After the close.
   bool made_up_ = false;
   bool cut_off_ = false;
-  bool excused_ = false;
 
   fetch::Demand demand_;
   int64_t shown_ = 0;
   bool priced_ = false;  // No answer has come since `demand_` was found.
   bool finishes_ = true;
-  const std::shared_ptr<Account> account_ = std::make_shared<Account>();
+  const std::shared_ptr<Account> account_ = questions_.account();
   bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
   int rounds_ = 0;
   int64_t spent_ = 0;

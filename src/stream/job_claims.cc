@@ -170,8 +170,8 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
                lot % kWindowsBetweenLooks == 0,
       .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),
       .queues = TakesWholeAnswers() && Sharers() == 1,
-      .in_flight = static_cast<int64_t>(Survey().tuples - Survey().unsent),
-      .waiting = being_built_ + static_cast<int64_t>(Survey().unsent)};
+      .in_flight = static_cast<int64_t>(questions_.Survey().tuples - questions_.Survey().unsent),
+      .waiting = being_built_ + static_cast<int64_t>(questions_.Survey().unsent)};
   SetCapacities(claim, next_load);
   if (!claim.is_extra) SetStanding(claim);
   SetEnding(claim, crowded);

@@ -78,7 +78,8 @@ void LookAhead::Begin(Window window) {
                           : &tops.emplace_back(AsWatched(query)));
   }
   std::vector<uint32_t> switches = context_.roster.switches;
-  std::erase_if(switches, [&](uint32_t s) { return puller_.Silent(s); });
+  std::erase_if(switches,
+                [&](uint32_t s) { return puller_.links().StateOf(s) == Links::State::kSilent; });
   lookout_.emplace(plan_->program, queries, window, std::move(switches),
                    fetch::Post{static_cast<uint32_t>(post), static_cast<uint32_t>(posts)});
 }

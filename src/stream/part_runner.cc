@@ -165,7 +165,8 @@ void PartRunner::EndIfOver(Part& part) {
   const Job& job = *part.job;
   if (job.Computing()) return;
   if (ShouldReturn(part)) return Return(part, true);
-  if (part.abridge || (part.stop && !job.ExpectsFirstAnswers()) || IsOver(job)) End(part);
+  if (part.abridge || (part.stop && !job.questions().ExpectsFirstAnswers()) || IsOver(job))
+    End(part);
 }
 
 bool PartRunner::ShouldReturn(const Part& part) const {
@@ -199,21 +200,22 @@ bool PartRunner::NoSuccessorHelps(Job& job) {
   const bool due = since_close >= job.PlannedEnd();
   const Standby::Help help = standby_.HelpFor(job.pending());
   // Waiting for a peer that does not answer would hold up every window of a backlog.
-  const bool waits_in_vain =
-      help == Standby::Help::kUnlikely && timing.IsLate(since_close) && job.HasHeardAny();
+  const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
+                             job.questions().HasHeardAny();
   if (help == Standby::Help::kNone || waits_in_vain) {
-    return due || (job.WantsNothing() && !job.ExpectsAnswers() && since_close >= timing.PinsDue());
+    return due || (job.WantsNothing() && !job.questions().ExpectsAnswers() &&
+                   since_close >= timing.PinsDue());
   }
   if (!due || since_close < timing.last_resort) return false;
   // They answer a peer, or the run asked them too late for want of budget.
-  if (help == Standby::Help::kAtHand || job.throttled()) job.ExcuseSwitches();
+  if (help == Standby::Help::kAtHand || job.throttled()) job.questions().Excuse();
   return true;
 }
 
 bool PartRunner::IsOver(const Job& job) const {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
-  if (job.WantsNothing() && !job.ExpectsAnswers()) {
+  if (job.WantsNothing() && !job.questions().ExpectsAnswers()) {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
            since_close >= timing.straggler_wait;
   }
@@ -221,11 +223,12 @@ bool PartRunner::IsOver(const Job& job) const {
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
   if (since_close < job.Deadline() &&
-      (job.AwaitsMostSwitches() || job.ExpectsFirstAnswers() || job.LacksOnlyTime())) {
+      (job.questions().AwaitsMostSwitches() || job.questions().ExpectsFirstAnswers() ||
+       job.LacksOnlyTime())) {
     return false;
   }
   if (since_close >= job.PlannedEnd()) return true;
-  if (job.Futile() && !job.finishes() && !job.ExpectsAnswers()) return true;
+  if (job.Futile() && !job.finishes() && !job.questions().ExpectsAnswers()) return true;
   // Only the runs that can finish may yet leave it more.
   return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
 }
@@ -233,7 +236,7 @@ bool PartRunner::IsOver(const Job& job) const {
 void PartRunner::End(Part& part) {
   part.ending = true;
   protocol::PartReport report = Describe(part, State::kDone);
-  report.unheard = part.job->Unheard();
+  report.unheard = part.job->questions().Unheard();
   part.job->Finish([this, &part, report](fetch::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
     Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];

@@ -56,7 +56,7 @@ Peers::Health Peers::Check(uint32_t node) {
   if ((!peer.pinged || awake - *peer.pinged >= interval) && MakeRoomForPong()) {
     if (!peer.unanswered_since) peer.unanswered_since = awake;
     peer.pinged = awake;
-    context_.tell(node, protocol::Ping{context_.environment.Now(), puller_.Unheard()});
+    context_.tell(node, protocol::Ping{context_.environment.Now(), links_.Unheard()});
   }
   if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
     return Health::kSilent;
@@ -108,8 +108,8 @@ std::vector<uint32_t> Peers::FailedPredecessors(bool able) {
 
 void Peers::AskAround() {
   const Nanos awake = context_.clock.Awake();
-  const bool has_question = !puller_.Unheard().empty();
-  if (!has_question || puller_.PeersHearMore()) asked_since_ = awake;
+  const bool has_question = !links_.Unheard().empty();
+  if (!has_question || links_.PeersHearMore()) asked_since_ = awake;
   if (!has_question) return;
   // A peer has to probe the switch, and says what it found in its next pong.
   if (awake - asked_since_ >= context_.timing.ping_interval + context_.timing.pong_wait) {
@@ -134,7 +134,7 @@ void Peers::Receive(uint32_t node, const protocol::Pong& pong) {
     peer.disagreed = context_.clock.Awake();
     return;
   }
-  for (const uint32_t index : pong.heard) puller_.NoteHeardByPeer(index);
+  for (const uint32_t index : pong.heard) links_.NoteHeardByPeer(index);
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
   const Health health = pong.able               ? Health::kAble

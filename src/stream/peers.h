@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "stream/context.h"
-#include "stream/puller.h"
+#include "stream/links.h"
 
 namespace needlepoint::stream {
 
@@ -15,7 +15,7 @@ class Peers {
  public:
   enum class Health : uint8_t { kUnknown, kAble, kLacksStore, kCutOff, kSilent };
 
-  Peers(const Context& context, Puller& puller) : context_(context), puller_(puller) {}
+  Peers(const Context& context, Links& links) : context_(context), links_(links) {}
 
   void SetOwnedQueries(int64_t count) { owned_queries_ = count; }
   // The most pings, and pongs that it has not granted, that this node gets in a second.
@@ -25,7 +25,7 @@ class Peers {
   Health Check(uint32_t node);
 
   // For how long this node's slow links would explain that another hears nothing.
-  Nanos QueueAllowance() const { return 2 * puller_.UsualLeeway(); }
+  Nanos QueueAllowance() const { return 2 * links_.UsualLeeway(); }
   // After Check. It says that it is cut off, but for no longer than that.
   bool MayOnlyQueue(uint32_t node) const;
 
@@ -61,7 +61,7 @@ class Peers {
   bool MakeRoomForPong();
 
   const Context& context_;
-  Puller& puller_;
+  Links& links_;
   int64_t owned_queries_ = 0;
   SlidingSum ungranted_pongs_;
   std::map<uint32_t, Peer> peers_;

@@ -12,15 +12,12 @@ namespace {
 
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
-constexpr int kSlowLagFraction = 3;  // Of a pull's life.
-constexpr int kLagWindows = 4;       // For so long after a slow answer, others are expected.
 // A report must fit in one message. The first does with ordinary packets, the second with any.
 constexpr int64_t kMaxPullTuples = 30'000;
 constexpr int64_t kSafePullTuples = 512;
 // In a probe interval. When all switches are slow, probing them all would only slow them more.
 constexpr int64_t kMostVainProbes = 32;
 constexpr int64_t kMostVainProbesIfMostOwe = 4;
-constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
 
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
@@ -28,9 +25,6 @@ constexpr uint64_t kPullsPerSizeSample = 17;
 // A part of an answer is worth a report from so many tuples, or this fraction of a small share.
 constexpr int64_t kLeastPiece = 32;
 constexpr int64_t kLeastPieceFraction = 32;
-
-// A node that is cut off after it still shows that in time for a successor.
-Nanos MostLagOfOneAnswer(const Timing& timing) { return timing.silent_after * 3 / 8; }
 
 // A report gives the size of its queued answers together, so it is divided as was expected.
 void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
@@ -55,94 +49,33 @@ Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
       first_to_probe_(Mix(context.index) >> 40) {}
 
 void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
-  if (switch_index >= links_.size()) links_.resize(switch_index + 1);
+  MakeRoomFor(switch_index);
   request->CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
   request->switch_index = switch_index;
   request->sweep = sweep_ + 1;
-  links_[switch_index].requests.push_back(request);
+  outboxes_[switch_index].requests.push_back(request);
   credits_.LineUp(request);
   has_new_ = true;
 }
 
-bool Puller::IsSlow(const Link& link) const {
-  return link.lag > context_.timing.pull_life / kSlowLagFraction;
+void Puller::MakeRoomFor(uint32_t switch_index) {
+  if (switch_index < outboxes_.size()) return;
+  outboxes_.resize(switch_index + 1);
+  links_.Resize(outboxes_.size());
 }
 
-int64_t Puller::MostTuples(const Link& link) const {
-  // What waits for a slow link here goes in one pull, and does not lengthen the link's queue.
-  const bool is_busy =
-      IsSlow(link) && link.unanswered_since.value_or(kNever) <= context_.clock.Awake();
-  if (link.silent || is_busy || context_.clock.Awake() < link.rests_until) return 0;
-  const bool recent = context_.clock.Awake() - link.limited < context_.timing.window;
-  return link.most_tuples > 0 && recent ? link.most_tuples : kMaxPullTuples;
+int64_t Puller::MostTuples(uint32_t switch_index) const {
+  if (!links_.TakesPulls(switch_index)) return 0;
+  const Outbox& outbox = outboxes_[switch_index];
+  const bool recent = context_.clock.Awake() - outbox.limited < context_.timing.window;
+  return outbox.most_tuples > 0 && recent ? outbox.most_tuples : kMaxPullTuples;
 }
 
 // After a second loss, the answer may have been too large to send.
-void Puller::NoteLoss(Link& link, SwitchRequest& request) {
+void Puller::NoteLoss(Outbox& outbox, SwitchRequest& request) {
   if (++request.losses < 2 || request.last_credit <= kSafePullTuples) return;
-  link.most_tuples = std::max(request.last_credit / 4, kSafePullTuples);
-  link.limited = context_.clock.Awake();
-}
-
-void Puller::NoteLag(Link& link, Nanos lag) const {
-  if (lag < link.lag / 2) return;
-  link.lag = std::max(link.lag, lag);
-  link.lagged = context_.clock.Awake();
-}
-
-void Puller::NoteQueue(uint32_t switch_index, Nanos lag) {
-  if (switch_index >= links_.size()) return;
-  Link& link = links_[switch_index];
-  link.last_lags = {link.last_lags[1], lag};
-  const Nanos queue = std::ranges::min(link.last_lags);
-  link.queue = std::max(link.queue, queue);
-  NoteLag(link, queue);
-  // Pulls would expire in such a queue, and so only keep it from draining.
-  const bool clogged = queue > context_.timing.pull_life + context_.timing.slow_link_grace;
-  link.rests_until = clogged ? context_.clock.Awake() + queue : 0;
-}
-
-void Puller::FindUsualLag() {
-  const Nanos since = context_.clock.Awake() - kLagWindows * context_.timing.window;
-  std::vector<Nanos> lags;
-  for (Link& link : links_) {
-    // A queue that has grown shorter may still be long.
-    if (link.lag > 0 && link.lagged < since) {
-      link.lagged = link.heard.value_or(0);
-      link.lag = link.queue =
-          link.lagged < since ? 0 : std::max<Nanos>(std::ranges::min(link.last_lags), 0);
-    }
-    if (link.lag > 0) lags.push_back(ExpectedLag(link));
-  }
-  const int64_t half = context_.switches() / 2;
-  if (std::ssize(lags) > half) std::ranges::nth_element(lags, lags.begin() + half, std::greater());
-  usual_lag_ = std::ssize(lags) > half ? lags[half] : 0;
-}
-
-// A lasting queue counts in full, as probes and takeovers would keep it long.
-Nanos Puller::ExpectedLag(const Link& link) const {
-  return std::min(link.lag, std::max(link.queue, MostLagOfOneAnswer(context_.timing)));
-}
-
-// What every wait for the switch is prolonged by.
-Nanos Puller::Leeway(const Link& link) const { return 2 * std::max(ExpectedLag(link), usual_lag_); }
-
-// It goes by the queue of now, so that a link that is fast again soon makes up for lost pulls.
-Nanos Puller::ProbeGap(const Link& link) const {
-  const Nanos usual = std::min(Leeway(link), 2 * MostLagOfOneAnswer(context_.timing));
-  return context_.timing.probe_interval +
-         std::max(usual, 2 * std::min(link.queue, std::ranges::min(link.last_lags)));
-}
-
-Nanos Puller::Patience() const { return context_.timing.straggler_wait + UsualLeeway(); }
-
-std::vector<uint32_t> Puller::Laggards() const {
-  const Nanos most_lag = Patience() - context_.timing.round_trip;
-  std::vector<uint32_t> laggards;
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    if (links_[index].lag > most_lag) laggards.push_back(index);
-  }
-  return laggards;
+  outbox.most_tuples = std::max(request.last_credit / 4, kSafePullTuples);
+  outbox.limited = context_.clock.Awake();
 }
 
 // A pull that leaves before the close waits at the switch.
@@ -153,7 +86,7 @@ Nanos Puller::AnswerableAt(Window window) const {
 
 void Puller::Flush() {
   const std::vector<uint32_t>& serving = context_.roster.switches;
-  if (!serving.empty() && serving.back() >= links_.size()) links_.resize(serving.back() + 1);
+  if (!serving.empty()) MakeRoomFor(serving.back());
   SendRequests();
   // The node looks for work far more often than a walk over a thousand switches finds any.
   if (std::exchange(ticked_, false)) SendProbes();
@@ -163,26 +96,24 @@ void Puller::SendProbes() {
   const Nanos awake = context_.clock.Awake();
   const Nanos interval = context_.timing.probe_interval;
   const uint32_t first = first_to_probe_;
-  const bool most_owe =
-      none_owes_before_ <= awake - interval && context_.roster.HoldsForMost([&](uint32_t index) {
-        return index < links_.size() &&
-               links_[index].unanswered_since.value_or(kNever) <= awake - interval;
-      });
+  const bool most_owe = links_.MostOweSince(awake - interval);
+  const std::optional<Nanos> lapse = links_.lapse();
   const int64_t most_vain = awake < probes_help_until_ ? kNever
                             : most_owe                 ? kMostVainProbesIfMostOwe
                                                        : kMostVainProbes;
-  for (uint32_t turn = 0; turn < links_.size(); ++turn) {
-    const uint32_t index = (first + turn) % links_.size();
-    Link& link = links_[index];
-    std::erase_if(link.requests, [](const auto& weak) { return weak.expired(); });
-    if (link.last_sent && awake - *link.last_sent < ProbeGap(link)) continue;
+  for (uint32_t turn = 0; turn < outboxes_.size(); ++turn) {
+    const uint32_t index = (first + turn) % outboxes_.size();
+    const Links::Link& link = links_[index];
+    Outbox& outbox = outboxes_[index];
+    std::erase_if(outbox.requests, [](const auto& weak) { return weak.expired(); });
+    if (link.last_sent && awake - *link.last_sent < links_.ProbeGap(index)) continue;
     // Whether one switch is down or this node is cut off shows only by asking the others.
-    const bool untried = lapse_ ? link.last_sent <= lapse_ && !link.unanswered_since
-                                : !link.last_sent && !time_.Agreed();
+    const bool untried = lapse ? link.last_sent <= lapse && !link.unanswered_since
+                               : !link.last_sent && !time_.Agreed();
     if (!untried &&
-        !((NeedsProbe(link) || recounts_.Untold(index)) && vain_probes_.At(awake) < most_vain))
+        !((NeedsProbe(index) || recounts_.Untold(index)) && vain_probes_.At(awake) < most_vain))
       continue;
-    if (link.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
+    if (outbox.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
     }
     if (context_.budget.Available() <= 0) continue;
@@ -200,8 +131,10 @@ void Puller::SendRequests() {
     sweep_pulls_ = 0;
     has_new_ = false;
   }
-  const auto most = [this](uint32_t index) { return MostTuples(links_[index]); };
-  const auto requests_of = [this](uint32_t index) -> const auto& { return links_[index].requests; };
+  const auto most = [this](uint32_t index) { return MostTuples(index); };
+  const auto requests_of = [this](uint32_t index) -> const auto& {
+    return outboxes_[index].requests;
+  };
   const Credits::Terms terms{
       context_.budget.Available(),
       std::clamp<int64_t>(context_.budget.share() / kLeastPieceFraction, 1, kLeastPiece),
@@ -250,9 +183,11 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
   Send(std::move(sent), std::move(pull));
 }
 
-bool Puller::NeedsProbe(const Link& link) const {
+bool Puller::NeedsProbe(uint32_t switch_index) const {
+  const Links::Link& link = links_[switch_index];
+  const Outbox& outbox = outboxes_[switch_index];
   return link.unanswered_since || link.doubted || time_.NeedsAnswers() ||
-         std::ranges::any_of(link.requests, [](const auto& e) { return e.lock()->pull != 0; });
+         std::ranges::any_of(outbox.requests, [](const auto& e) { return e.lock()->pull != 0; });
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
@@ -260,7 +195,7 @@ bool Puller::NeedsProbe(const Link& link) const {
 // other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
-  for (const auto& weak : links_[switch_index].requests) {
+  for (const auto& weak : outboxes_[switch_index].requests) {
     const Window window = weak.lock()->window;
     if (probe.window == 0 || context_.SinceClose(window) >= 0)
       probe.window = std::max(probe.window, window);
@@ -275,15 +210,12 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.clock = time_.Now();
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
-  Link& link = links_[sent.switch_index];
-  const Nanos answerable = sent.answerable = AnswerableAt(sent.window);
-  // Further pulls do not put off the probe for one that is not answered.
-  if (!link.unanswered_since || sent.parts.empty()) link.last_sent = answerable;
-  if (!link.unanswered_since) link.unanswered_since = answerable;
+  sent.answerable = AnswerableAt(sent.window);
+  links_.NoteSent(sent.switch_index, sent.answerable, sent.parts.empty());
   context_.budget.Grant(sent.credit);
   // A pull that outlives its credit in a queue has to be followed by another, through the same
   // queue.
-  if (IsSlow(link) && slow_credit_ + sent.credit <= MostSlowCredit()) {
+  if (links_.IsSlow(sent.switch_index) && slow_credit_ + sent.credit <= MostSlowCredit()) {
     sent.grace = context_.timing.slow_link_grace;
     slow_credit_ += sent.credit;
   }
@@ -294,7 +226,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
   if (recounts_.HasSample({sent.window, sent.window}, sent.switch_index)) pull.has_sample = true;
-  pull.recounted = link.recounted = recounts_.Untold(sent.switch_index);
+  pull.recounted = outboxes_[sent.switch_index].recounted = recounts_.Untold(sent.switch_index);
   context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
                                      : 0);
@@ -311,25 +243,10 @@ void Puller::Release(Sent& sent) {
 std::set<uint32_t> Puller::FindRecounts(Window since) {
   std::set<uint32_t> found = recounts_.Since(since);
   for (const uint32_t index : found) {
-    if (recounts_.Untold(index) > links_[index].recounted && context_.budget.Available() > 0)
+    if (recounts_.Untold(index) > outboxes_[index].recounted && context_.budget.Available() > 0)
       Probe(index);
   }
   return found;
-}
-
-std::map<uint32_t, Window> Puller::LinksDownSince(Window window) const {
-  std::map<uint32_t, Window> all;
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    const std::optional<Window>& since = links_[index].down_since;
-    if (since && *since <= window) all[index] = *since;
-  }
-  return all;
-}
-
-bool Puller::HasHeardAll() const {
-  return std::ranges::all_of(context_.roster.switches, [&](uint32_t index) {
-    return index < links_.size() && links_[index].heard;
-  });
 }
 
 void Puller::Tick() {
@@ -345,44 +262,7 @@ void Puller::Tick() {
   }
   while (!sent_.empty() && awake - sent_.begin()->second.awake > kRememberedLives * life)
     forgotten_before_ = sent_.extract(sent_.begin()).key() + 1;
-  FindUsualLag();
-  none_owes_before_ = awake;
-  for (Link& link : links_) {
-    none_owes_before_ = std::min(none_owes_before_, link.unanswered_since.value_or(kNever));
-    if (Overdue(link, awake)) lapse_ = std::max(lapse_, link.unanswered_since);
-    link.silent = link.unanswered_since &&
-                  awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
-  }
-  CompareWithPeers();
-}
-
-// A switch that has just come back answers one node a little sooner than another.
-void Puller::CompareWithPeers() {
-  const Timing& timing = context_.timing;
-  const Nanos awake = context_.clock.Awake();
-  unheard_.clear();
-  peers_reach_more_ = false;
-  for (const uint32_t index : context_.roster.witnesses) {
-    if (index >= links_.size()) break;
-    auto& heard = links_[index].heard_by_peers;
-    if (!Overdue(index) || (heard && awake - heard->second > timing.silent_after)) heard.reset();
-    peers_reach_more_ |= heard && heard->second - heard->first >= timing.straggler_wait;
-    if (Overdue(index)) unheard_.push_back(index);
-  }
-  if (!ReachesMostSwitches()) unheard_.clear();
-  unheard_.resize(std::min(unheard_.size(), kMostUnheard));
-}
-
-bool Puller::PeersHearMore() const {
-  return std::ranges::any_of(
-      unheard_, [&](uint32_t index) { return links_[index].heard_by_peers.has_value(); });
-}
-
-void Puller::NoteHeardByPeer(uint32_t switch_index) {
-  if (!Overdue(switch_index)) return;
-  auto& heard = links_[switch_index].heard_by_peers;
-  const Nanos awake = context_.clock.Awake();
-  heard = {heard ? heard->first : awake, awake};
+  links_.Tick();
 }
 
 // What a report that answers no pull of this process may have been granted by the one before it.
@@ -406,7 +286,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   if (report.lacks_keys) context_.keys->Forget(switch_index);
   if (!was_asked) {
     if (report.id >= first_id_ && report.id < forgotten_before_)
-      NoteQueue(switch_index, kRememberedLives * context_.timing.grant_life);
+      links_.NoteLag(switch_index, kRememberedLives * context_.timing.grant_life);
     return;
   }
   Sent sent = std::move(sent_.extract(found).mapped());
@@ -418,11 +298,11 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   time_.Hear(switch_index, sent.steady, report);
   if (!context_.clock.Compare(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
-    if (!time_.NotAhead()) ForgiveSilence();
+    if (!time_.NotAhead()) links_.ForgiveSilence();
     return;
   }
   const Nanos lag = context_.clock.Awake() - sent.answerable - context_.timing.round_trip;
-  NoteQueue(switch_index, lag);
+  links_.NoteLag(switch_index, lag);
   if (report.only_clock) return;
   if (report.sample)
     recounts_.AddSample({sent.window, sent.window}, switch_index, *std::move(report.sample));
@@ -433,42 +313,34 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   }
   recounts_.Hear(switch_index, report.recounted, WindowOf(sent.clock, context_.timing.window));
   // A switch that answers only probes that name no window is still of no use.
-  Link& link = links_[switch_index];
-  link.heard = context_.clock.Awake();
-  link.doubted = false;
-  link.holds_from = report.holds_from;
-  link.down_since = report.link_down_since;
+  Outbox& outbox = outboxes_[switch_index];
   const auto is_of_a_later_window = [](const auto& weak) {
     const auto request = weak.lock();
     return !request || request->window > 0;
   };
   const bool names_window = sent.window > 0 || !sent.parts.empty();
-  if (names_window || std::ranges::none_of(link.requests, is_of_a_later_window)) {
-    if (Overdue(link, context_.clock.Awake()) && !ReachesMostSwitches()) ForgiveSilence();
-    // The probe has ended a silence, and others may too.
-    const bool prompt = context_.clock.Awake() - sent.answerable <= context_.timing.round_trip;
-    if (prompt && sent.parts.empty() && link.unanswered_since.value_or(kNever) < sent.awake) {
-      vain_probes_ = {};
-      probes_help_until_ = context_.clock.Awake() + context_.timing.answer_gap;
-    }
-    link.unanswered_since.reset();
-    link.silent = false;
+  const bool settles = names_window || std::ranges::none_of(outbox.requests, is_of_a_later_window);
+  // The probe has ended a silence, and others may too.
+  if (settles && lag <= 0 && sent.parts.empty() &&
+      links_[switch_index].unanswered_since.value_or(kNever) < sent.awake) {
+    vain_probes_ = {};
+    probes_help_until_ = context_.clock.Awake() + context_.timing.answer_gap;
   }
-  NoteLag(link, lag);
+  links_.NoteAnswer(switch_index, report, lag, settles);
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
-  std::erase_if(link.requests, [](const auto& weak) {
+  std::erase_if(outbox.requests, [](const auto& weak) {
     const auto request = weak.lock();
     return !request || request->answered;
   });
-  for (const auto& weak : link.requests) {
+  for (const auto& weak : outbox.requests) {
     const auto request = weak.lock();
     if (request->Waits()) {
       credits_.LineUp(request);
     } else if (request->pull < id && request->window <= sent.window &&
                (sent.parts.empty() ||
                 sent.awake - request->last_sent > context_.timing.probe_interval)) {
-      NoteLoss(link, *request);
+      NoteLoss(outbox, *request);
       context_.keys->Forget(switch_index);
       SendAgain(request);
       context_.wake();
@@ -528,40 +400,6 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
   }
   ShareOut(report.queued_tuples, queued);
   if (!queued.empty() && sent_.empty()) context_.wake();
-}
-
-bool Puller::Overdue(const Link& link, Nanos awake) const {
-  return link.unanswered_since &&
-         awake - *link.unanswered_since > context_.timing.straggler_wait + Leeway(link);
-}
-
-// When most switches were silent and one comes back, the fault was probably this node's.
-void Puller::ForgiveSilence() {
-  for (uint32_t index = 0; index < links_.size(); ++index) ForgiveSilence(index);
-}
-
-void Puller::ForgiveSilence(uint32_t switch_index) {
-  if (switch_index >= links_.size()) return;
-  Link& link = links_[switch_index];
-  if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
-  link.silent = false;
-}
-
-std::optional<bool> Puller::Answers(uint32_t switch_index) {
-  if (switch_index >= links_.size()) return false;
-  Link& link = links_[switch_index];
-  const Nanos awake = context_.clock.Awake();
-  if (Overdue(link, awake)) return false;
-  if (link.heard && awake - *link.heard < context_.timing.probe_interval) return true;
-  link.doubted = true;
-  return std::nullopt;
-}
-
-bool Puller::ReachesMostSwitches() const {
-  const Nanos awake = context_.clock.Awake();
-  if (awake - none_owes_before_ <= context_.timing.straggler_wait) return true;
-  return !context_.roster.HoldsForMost(
-      [&](uint32_t index) { return index < links_.size() && Overdue(links_[index], awake); });
 }
 
 }  // namespace needlepoint::stream

@@ -37,7 +37,7 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
       puller_(puller),
       committer_(committer),
       standby_(context, results, peers),
-      blank_results_(context, make_run_, results.plans(), puller),
+      blank_results_(context, make_run_, results.plans(), puller.links()),
       partitions_(context, false),
       fallback_partitions_(context, true),
       placer_(context),
@@ -48,7 +48,7 @@ Runner::Runner(const Context& context, RunFactory make_run, PendingResults& resu
 void Runner::Begin(Window closed, bool able) {
   // A node that is cut off from everything can only make results that name every switch. If it came
   // back in time, they could beat its successors' results. So it makes none that is still on time.
-  const bool isolated = !puller_.ReachesSwitches() && !results_.StoreWorks();
+  const bool isolated = !puller_.links().ReachesSwitches() && !results_.StoreWorks();
   const Timing& timing = context_.timing;
   const Window last_late = WindowOf(context_.clock.Trace() - timing.promised, timing.window) - 1;
   last_to_run_ = isolated ? last_late : closed;
@@ -69,7 +69,8 @@ void Runner::Begin(Window closed, bool able) {
 bool Runner::IsDropped(const Pending& pending) {
   return context_.timing.IsLate(context_.SinceClose(pending.window)) &&
          blank_results_.IsDropped(*pending.plan, pending.window) &&
-         (puller_.ReachesSwitches() || standby_.HelpFor(pending) <= Standby::Help::kUnlikely);
+         (puller_.links().ReachesSwitches() ||
+          standby_.HelpFor(pending) <= Standby::Help::kUnlikely);
 }
 
 void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
@@ -175,7 +176,7 @@ void Runner::Open(const Pending& pending) {
     if (!setup) return;
     if (recalls) setup->earlier = keeper_.Recall(pending);
     const Coordinator::Tools tools{make_run_, fallback ? fallback_partitions_ : partitions_,
-                                   placer_,   puller_,
+                                   placer_,   puller_.links(),
                                    queue_,    directory_};
     slots_[{pending.window, query.name, fallback}] = {
         std::make_unique<Coordinator>(context_, tools, pending, *std::move(setup),

@@ -36,7 +36,7 @@ StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Enviro
                std::bind_front(&StreamNode::Tell, this)},
       results_(context_, store),
       puller_(context_, time_),
-      peers_(context_, puller_),
+      peers_(context_, puller_.links()),
       committer_(context_, results_),
       look_ahead_(context_, results_, puller_, committer_),
       runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
@@ -71,7 +71,8 @@ void StreamNode::Tick() {
     budget_.Release(std::exchange(held_for_earlier_process_, 0));
   }
   if (held_for_slow_links_ > 0 && held_for_earlier_process_ == 0 &&
-      (clock_.Awake() > timing_.grant_life + timing_.slow_link_grace || puller_.HasHeardAll())) {
+      (clock_.Awake() > timing_.grant_life + timing_.slow_link_grace ||
+       puller_.links().HasHeardAll())) {
     budget_.Release(std::exchange(held_for_slow_links_, 0));
   }
   puller_.Tick();
@@ -132,15 +133,18 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message) {
 
 void StreamNode::AnswerPings() {
   if (pings_.empty() || !time_.NotAhead()) return;
-  const bool reaches = puller_.ReachesSwitches();
+  const bool reaches = puller_.links().ReachesSwitches();
   for (auto& [peer, ping] : std::exchange(pings_, {})) {
-    std::erase_if(ping.unheard, [this](uint32_t index) { return puller_.Answers(index) != true; });
+    std::erase_if(ping.unheard,
+                  [this](uint32_t index) { return puller_.links().Answers(index) != true; });
     Tell(peer, protocol::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
                               std::move(ping.unheard)});
   }
 }
 
-bool StreamNode::IsAble() const { return puller_.ReachesSwitches() && results_.StoreWorks(); }
+bool StreamNode::IsAble() const {
+  return puller_.links().ReachesSwitches() && results_.StoreWorks();
+}
 
 // The latest window that has closed, or is about to.
 Window StreamNode::Closing() const {
@@ -171,7 +175,7 @@ void StreamNode::FollowMembers(Window closing) {
         std::ranges::count(plan->queries, context_.index, &plan::PlannedQuery::owner));
     // While a switch was out it may have been off, and no peer was asked whether it hears it.
     for (const uint32_t index : roster_.witnesses) {
-      if (!before.IsWitness(index)) puller_.ForgiveSilence(index);
+      if (!before.IsWitness(index)) puller_.links().ForgiveSilence(index);
     }
   }
   const int64_t nodes = context_.nodes();
@@ -191,7 +195,7 @@ void StreamNode::Step() {
   FollowMembers(closing);
   if (time_.NotAhead()) {
     look_ahead_.Advance();
-    const bool reaches = puller_.ReachesSwitches();
+    const bool reaches = puller_.links().ReachesSwitches();
     runner_.Begin(closing, IsAble());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {

@@ -3,6 +3,8 @@
 
 #include <unistd.h>
 
+#include <ctime>
+
 #include "base/process.h"
 #include "net/credentials.h"
 #include "net/local_peer.h"
@@ -343,6 +345,7 @@ runtime::Cluster Participant::TakeStart(StartRecord start) {
       cluster_.speed == 0, cluster_.MakeMembers(),  cluster_.speed};
   cluster.planner_zones = deploy::ArchivePlaces(cluster_);
   cluster.store_quota_bytes = cluster_.store_quota_bytes;
+  cluster.process_cpu = [] { return Nanos{std::clock()} * (kSecond / CLOCKS_PER_SEC); };
   return cluster;
 }
 

@@ -13,6 +13,7 @@
 #include "base/proto_bulk.h"
 #include "fetch/query_run.h"
 #include "program/readout.h"
+#include "protocol/timeline_report.h"
 
 namespace needlepoint::protocol {
 
@@ -213,6 +214,7 @@ struct UsageReport {
   int64_t peak_tuples_per_second = 0;          // Over any one-second span.
   int64_t request_items = 0;                   // In its messages to switches.
   int64_t request_bytes = 0;
+  std::optional<TimelineReport> timeline;  // From level 3 on.
 };
 
 // An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
@@ -233,9 +235,12 @@ struct Done {
 // Switch to a planner or a stream node, once in this period. It is answered at once, and again
 // when the plans change.
 inline constexpr Nanos kWatchPeriod = kSecond;
+inline constexpr int64_t kPlannersHeard = 3;  // By each switch.
 struct WatchPlans {
   int64_t revision = 0;  // Of the list that the switch has.
   uint64_t dropped = 0;  // The frames that it had no room for since it started, for a metric.
+  // To a planner, from level 3 on: those that it has not told that planner yet.
+  std::optional<std::vector<SealTimes>> seals;
 };
 struct Origin {
   Window first_window = 0;
@@ -365,7 +370,7 @@ struct Vitals {
 using Message =
     std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
                  Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
-                 Sighting, SetTime, FetchSegment, SegmentPart, Restart>;
+                 Sighting, SetTime, FetchSegment, SegmentPart, Restart, TimelineReport>;
 
 }  // namespace needlepoint::protocol
 

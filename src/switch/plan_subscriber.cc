@@ -12,10 +12,10 @@
 namespace needlepoint::switches {
 namespace {
 
+using protocol::kPlannersHeard;
 using protocol::kWatchPeriod;
 using protocol::Role;
 
-constexpr int64_t kPlannersHeard = 3;
 constexpr Nanos kFirstRetry = 20 * kMillisecond;  // Nodes that start together find each other soon.
 constexpr Nanos kLongestSilence = 2 * kWatchPeriod;
 // Over a round trip to a far relay, and well under the lead that planners give a plan.

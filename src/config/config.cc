@@ -62,6 +62,7 @@ std::vector<Setting> Settings(Config& c) {
       {"stream", "nodes", Count{&c.stream_nodes, 1, 1'024}},
       {"stream", "budget", Count{&c.budget, 1, 1'000 * kBillion}},
       {"stream", "spare_zone", &c.spare_zone},
+      {"stream", "switch_wait", Duration{{&c.switch_wait, 0, 24 * kHour}}},
       {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
       {"store", "nodes", Count{&c.store_nodes, 0, 7}},
       {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
@@ -274,6 +275,8 @@ std::string FormatConfig(const Config& config) {
         [&](const auto& target) { table(setting.table).insert(setting.key, ToToml(target)); },
         setting.target);
   }
+  // Nodes of an earlier release refuse a file with a key that they do not know.
+  if (config.switch_wait == 0) table("stream").erase("switch_wait");
   for (const auto& [site, switches] : config.sites) table("sites").insert(site, ToToml(switches));
   for (const auto& [name, ports] : config.core_ports) {
     table("core_ports").insert(name, ToToml(ports));

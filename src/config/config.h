@@ -86,6 +86,11 @@ struct Config {
   // switch carries no traffic. See journal/drain-policy.md.
   Nanos drain_after = 0;
   int64_t drain_most_percent = 10;
+  // How long results wait for a switch that answers nothing, before they name it as missing. At 0,
+  // they wait for any that is up to a window late. A short wait, such as 0.4 s, delivers results
+  // sooner while a switch is slow, but none of them is exact, so it is off. Set it where a prompt
+  // result matters more than an exact one. See journal/slow-switches.md.
+  Nanos switch_wait = 0;
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

@@ -160,7 +160,7 @@ void Alertmanager::DescribeMore(size_t most) {
       continue;
     }
     const auto next = alerts.by_key.extract(alerts.by_key.begin());
-    if (!next.mapped().started) continue;
+    if (!next.mapped().IsFiring()) continue;
     next.mapped().TakeLastValues();
     described_.push_back(
         '{' + DescribeAlert(context_.cluster.config, query, alerts, next.key(), next.mapped()) +

@@ -54,7 +54,7 @@ Reply FiringReply(const Config& config, const delivery::OpenAlerts& open,
   for (const auto& [query, alerts] : open) {
     const auto answers = latest.contains(query) ? AnswersOf(latest.at(query)) : nullptr;
     for (const auto& [key, alert] : alerts.by_key) {
-      if (!alert.started) continue;
+      if (!alert.IsFiring()) continue;
       const bool is_known = answers && key != "null" && answers->window() >= alert.announced;
       if (text.size() > kMostBytesInOneText) packed->Add(std::exchange(text, {}));
       text += std::exchange(comma, ",");

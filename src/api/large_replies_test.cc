@@ -33,7 +33,8 @@ TEST_F(LargeRepliesTest, ALongListOfAlertsComesWholeAndTakesLittleMemory) {
   for (int i = 0; i < 5'000; ++i) {
     delivery::QueryAlerts& alerts = open[fmt::format("q{}", i % 5)];
     alerts.labels = fmt::format(R"({{"note":"{:x<2000}"}})", "");
-    alerts.by_key[fmt::format(R"({{"n":{}}})", i)] = {.started = true, .values = "{}"};
+    alerts.by_key[fmt::format(R"({{"n":{}}})", i)] = {.phase = delivery::Phase::kCertain,
+                                                      .values = "{}"};
   }
   const Reply reply = FiringReply(Config(), open, {});
   ASSERT_EQ(reply.body.size(), 0);

@@ -221,8 +221,8 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
     int64_t suspected = 0;
     for (const auto& [name, query] : *alerts) {
       for (const auto& [key, alert] : query.by_key) {
-        firing += alert.started ? 1 : 0;
-        suspected += alert.started && alert.suspected ? 1 : 0;
+        firing += alert.IsFiring() ? 1 : 0;
+        suspected += alert.phase == delivery::Phase::kSuspected ? 1 : 0;
       }
     }
     out.Add("alerts_firing", "Alerts that have started and not ended.", firing);

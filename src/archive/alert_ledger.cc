@@ -88,9 +88,8 @@ Owing OweEnds(const QueryAlerts& lost, Window present, QueryAlerts& alerts) {
   Owing owing;
   for (const auto& [key, alert] : lost.by_key) {
     const auto open = alerts.by_key.find(key);
-    const bool is_open =
-        open != alerts.by_key.end() && (open->second.started || !open->second.end.empty());
-    if (!alert.started || (is_open && open->second.since == alert.since)) continue;
+    const bool is_open = open != alerts.by_key.end() && !open->second.IsHolding();
+    if (!alert.IsFiring() || (is_open && open->second.since == alert.since)) continue;
     // Receivers have seen the backup's alert end, so it must not be the one that goes on.
     if (is_open && open->second.since < alert.since) {
       if (!owing.Add(key, open->second, alerts.labels, alerts)) continue;
@@ -130,7 +129,7 @@ bool HasLaterAlert(const OpenAlerts& copy, const std::string& query, const std::
                    const delivery::Alert& alert) {
   if (!copy.contains(query) || !copy.at(query).by_key.contains(key)) return false;
   const delivery::Alert& other = copy.at(query).by_key.at(key);
-  return other.started && other.since > alert.since;
+  return other.IsFiring() && other.since > alert.since;
 }
 
 struct Marking {
@@ -144,16 +143,16 @@ Marking MarkingOf(const std::map<std::string, std::string>& ends, const OpenAler
   for (auto& [query, alerts] : UnpackStates(read.entries[kOpenStates])) {
     bool marks = false;
     for (auto& [key, alert] : alerts.by_key) {
-      if (!alert.started) continue;
+      if (!alert.IsFiring()) continue;
       const std::string id = IdOf(query, key, alert);
       const std::string end = ends.contains(id) ? ends.at(id) : "";
       if (const Window window = delivery::WindowOfEnd(end).value_or(kNever); window <= present) {
-        alert = {.since = alert.since,
+        const bool hands_over = HasLaterAlert(copy, query, key, alert);
+        alert = {.phase = delivery::Phase::kEnded,
+                 .since = alert.since,
                  .announced = alert.announced,
                  .values = "{}",
-                 .end = end,
-                 .end_window = HasLaterAlert(copy, query, key, alert) ? present + kWindowsToHandOver
-                                                                      : window};
+                 .of_phase = {end, hands_over ? present + kWindowsToHandOver : window}};
         marks = true;
       } else {
         marking.open.insert(id);
@@ -352,7 +351,7 @@ void AlertLedger::EndOrphans(const store::TxnResult& read) {
   Window latest = 0;
   for (const auto& [query, lost] : orphans_) {
     for (const auto& [key, alert] : lost.by_key) {
-      if (alert.started) earliest = std::min(earliest, alert.ValuesWindow());
+      if (alert.IsFiring()) earliest = std::min(earliest, alert.ValuesWindow());
       latest = std::max(latest, alert.announced);
     }
   }

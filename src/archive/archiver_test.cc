@@ -803,9 +803,11 @@ TEST_F(RestoredTest, ADrainThatBeganSinceTheBackupGetsAnEnd) {
   Play(5);
   const Backup backup = TakeBackup();
   Play(15);
-  const delivery::QueryAlerts drained{
-      .by_key = {{R"({"switch":"edge"})",
-                  {.since = next_, .announced = next_, .started = true, .values = "{}"}}}};
+  const delivery::QueryAlerts drained{.by_key = {{R"({"switch":"edge"})",
+                                                  {.phase = delivery::Phase::kCertain,
+                                                   .since = next_,
+                                                   .announced = next_,
+                                                   .values = "{}"}}}};
   ASSERT_TRUE(
       database_
           .Apply({.then = {store::Put(delivery::kDrainAlertsKey, control::PackRecord(drained))}})

@@ -21,7 +21,7 @@ void AddStarted(const std::string& start, const delivery::LongLabels& long_label
     delivery::QueryAlerts& alerts = copy[event.value("query", "")];
     if (alerts.by_key.empty() || alerts.labels != begun.labels) alerts = begun;
     delivery::Alert& known = alerts.by_key.try_emplace(key, alert).first->second;
-    if (!known.started || known.since < alert.since) known = alert;
+    if (!known.IsFiring() || known.since < alert.since) known = alert;
   }
 }
 

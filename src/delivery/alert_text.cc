@@ -41,11 +41,12 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
       R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
       R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{}{})",
       IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels, key, alert.values,
-      alert.exact, alert.suspected ? "suspected" : "certain", alert.since, FormatInstant(began),
+      alert.exact, alert.IsSuspected() ? "suspected" : "certain", alert.since, FormatInstant(began),
       last, static_cast<double>(duration) / kSecond,
       alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact,
-      ScopeMembers(alerts), alert.unseen.empty() ? "" : R"(,"unseen":)" + alert.unseen,
-      alert.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.shared_by);
+      ScopeMembers(alerts),
+      alert.listed.unseen.empty() ? "" : R"(,"unseen":)" + alert.listed.unseen,
+      alert.listed.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.listed.shared_by);
 }
 
 std::optional<Window> WindowOfEnd(std::string_view event) {
@@ -71,16 +72,17 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
   if (!end.is_object() || end.value("event", "") != "end") return;
   const std::string reason = end.value("reason", "");
   const bool has_later_version = !alerts.by_key.empty() && end.value("version", 0) < alerts.version;
-  const Alert alert{.since = end.value("since_window", kNever),
-                    .started = true,
+  Absence absence = reason == "switch_drained" ? Absence::kSwitchDrained : Absence::kCleared;
+  if (has_later_version || reason == "query_changed") absence = Absence::kQueryChanged;
+  const bool suspected = end.value("certainty", "") == "suspected";
+  const Alert alert{.phase = suspected ? Phase::kSuspected : Phase::kCertain,
+                    .since = end.value("since_window", kNever),
                     .values = end.value("values", Json::object()).dump(),
                     .exact = end.value("exact", false),
-                    .suspected = end.value("certainty", "") == "suspected",
                     .course = {.window = std::min(end.value("last_window", Window{0}), before - 1),
                                .peak = end.value("peak", Json()).dump()},
                     .began = ParseInstant(end.value("since", "")).value_or(kNever),
-                    .of_earlier_version = has_later_version || reason == "query_changed",
-                    .behind_drain = reason == "switch_drained",
+                    .absence = absence,
                     .id = end.value("id", "")};
   if (alert.since >= before) return;
   const std::string labels = long_labels.Restore(end.value("labels", Json::object()).dump());
@@ -95,7 +97,7 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
     return owe_end();
   }
   const Alert& open = alerts.by_key.emplace(key, alert).first->second;
-  if (!open.started || open.since != alert.since) owe_end();
+  if (!open.IsFiring() || open.since != alert.since) owe_end();
 }
 
 }  // namespace needlepoint::delivery

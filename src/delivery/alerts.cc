@@ -47,18 +47,15 @@ bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::st
   return covered.Contains(Json::parse(key));
 }
 
-// Only a query that could have had the key clears it.
-std::string_view ReasonForAbsence(const Alert& alert) {
-  if (alert.suspected) return "no_longer_suspected";
-  if (alert.of_earlier_version) return "query_changed";
-  return alert.behind_drain ? "switch_drained" : "cleared";
-}
-
 // What one result says of a key that is in its rows, or suspected.
 struct Sighting {
   void ListKeysIn(Alert& alert) const {
-    alert.unseen = unseen.empty() ? "" : unseen.dump();
-    alert.shared_by = shared.Cover();
+    alert.listed.unseen = unseen.empty() ? "" : unseen.dump();
+    alert.listed.shared_by = shared.Cover();
+  }
+  bool HasMoreUnseen(const Alert& alert) const {
+    const std::string& listed = alert.listed.unseen;
+    return !unseen.empty() && (listed.empty() || !CoversAll(Json::parse(listed), unseen));
   }
 
   Json values;
@@ -101,8 +98,7 @@ class Step {
     std::string labels = alerts_.labels;
     if (!alerts_.owed_labels.empty()) alerts_.labels = std::exchange(alerts_.owed_labels, {});
     for (auto& [key, owed] : std::exchange(alerts_.owed_ends, {}))
-      owed.first.end.empty() ? Emit("end", key, owed.first, owed.second)
-                             : events.push_back(owed.first.end);
+      End(key, owed.first, owed.second);
     alerts_.labels = std::move(labels);
   }
 
@@ -130,9 +126,9 @@ class Step {
                                      !result.json().contains("missing_earlier");
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key) || !alert.end.empty()) return false;
+      if (present.contains(key) || alert.phase == Phase::kEnded) return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
-      if (alert.suspected) return LoseSuspect(result, key, alert, keys_take_turns);
+      if (alert.IsSuspected()) return LoseSuspect(result, key, alert, keys_take_turns);
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
       const bool lost_link = result.LinkFailedIn(alert.since + 1, window_);
@@ -142,7 +138,8 @@ class Step {
     });
     if (MakeRoomFor(present)) present = Present(result, covered);
     for (const auto& [key, alert] : alerts_.by_key) {
-      bytes_ += key.size() + alert.values.size() + alert.suspect_values.size();
+      bytes_ += key.size() + alert.values.size();
+      if (alert.phase == Phase::kSuspectedAgain) bytes_ += alert.of_phase.text.size();
       course_bytes_ += alert.course.Bytes();
     }
     for (auto& [key, sighting] : present) {
@@ -164,9 +161,7 @@ class Step {
 
   void EndAll(std::string_view reason) {
     RepeatEnds(kNever);
-    for (auto& [key, alert] : alerts_.by_key) {
-      if (alert.started) Emit("end", key, alert, reason);
-    }
+    for (auto& [key, alert] : alerts_.by_key) End(key, alert, reason);
     alerts_.by_key.clear();
   }
 
@@ -182,8 +177,8 @@ class Step {
   void RepeatEnds(Window until) {
     std::multimap<Window, std::string> ends;
     DropIf([&](const std::string& /*key*/, Alert& alert) {
-      if (alert.end.empty() || alert.end_window > until) return false;
-      ends.emplace(alert.end_window, std::move(alert.end));
+      if (alert.phase != Phase::kEnded || alert.of_phase.window > until) return false;
+      ends.emplace(alert.of_phase.window, std::move(alert.of_phase.text));
       return true;
     });
     for (auto& [window, end] : ends) events.push_back(std::move(end));
@@ -197,13 +192,12 @@ class Step {
       if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
     }
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key) || !alert.end.empty()) return false;
+      if (present.contains(key) || alert.phase == Phase::kEnded) return false;
       const Json columns = Json::parse(key, nullptr, false);
       const bool over = regrouping.HasOtherColumns(columns) ||
-                        (alert.of_earlier_version && regrouping.HasSuccessor(columns) &&
-                         !InDoubt(result, covered, key));
-      if (over && alert.started) Emit("end", key, alert, "regrouped");
-      return over;
+                        (alert.absence == Absence::kQueryChanged &&
+                         regrouping.HasSuccessor(columns) && !InDoubt(result, covered, key));
+      return over && End(key, alert, "regrouped");
     });
   }
 
@@ -211,7 +205,7 @@ class Step {
   bool AwaitsWholePast(const ResultView& result, const std::string& key) const {
     if (!config_.suspected_alerts || !result.MayComeFromUndrain(key)) return false;
     const auto open = alerts_.by_key.find(key);
-    return open == alerts_.by_key.end() || open->second.suspected;
+    return open == alerts_.by_key.end() || open->second.IsSuspected();
   }
 
   // Even a suspect that could raise no alert keeps one open.
@@ -277,7 +271,7 @@ class Step {
   void AddUnseen(const ResultView& result, std::map<std::string, Sighting>& present) const {
     Unseen unseen = FindUnseen(result, [&](const std::string& key) {
       const auto open = alerts_.by_key.find(key);
-      return present.contains(key) || (open != alerts_.by_key.end() && open->second.started);
+      return present.contains(key) || (open != alerts_.by_key.end() && open->second.IsFiring());
     });
     if (unseen.entries == 0) return;
     const Sighting alone{.suspected = true, .only_unseen = true};
@@ -313,8 +307,7 @@ class Step {
       load.Add(key, alert.values);
       if (load.Fits()) continue;
       took_suspects |= present.contains(key);
-      if (alert.started) Emit("end", key, alert, "displaced");
-      if (!alert.end.empty()) events.push_back(alert.end);
+      End(key, alert, "displaced");
       alerts_.by_key.erase(key);
     }
     return took_suspects;
@@ -324,40 +317,31 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
-    if (!alert.end.empty()) return;
-    // After `set-time --discard`, it may have begun under a later date.
-    if (alert.since > window_) alert.began = std::min(alert.began, Start());
-    alert.course.window = window_;
-    alert.course.peak_exact &= exact;
-    const bool is_back = alert.unseen_since <= window_ - hold_;
-    alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
-    alert.of_earlier_version = alert.behind_drain = false;
+    if (alert.phase == Phase::kEnded) return;
+    const auto [next, announcement] = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
+    const bool is_back = NoteSeen(alert, exact);
     const bool has_new_labels = std::exchange(alert.has_new_labels, false);
-    const bool may_start = Span(alert.since) >= StartHold(sighting);
-    const std::string new_keys =
-        alert.started || may_start ? sighting.shared.NameNew(window_, alert.named) : "";
-    const bool has_more_keys =
-        !new_keys.empty() ||
-        (!sighting.unseen.empty() &&
-         (alert.unseen.empty() || !CoversAll(Json::parse(alert.unseen), sighting.unseen)));
-    // An alert that has been announced as certain stays so, and takes its values only from rows.
-    if (alert.started && !alert.suspected && sighting.suspected) {
-      const bool again = !alert.suspect_values.empty();
-      if (is_back || has_more_keys || has_new_labels ||
-          IsStale(again ? alert.suspect_values : alert.values,
-                  again ? alert.suspect_window : alert.announced, sighting))
-        SuspectAgain(key, alert, sighting, new_keys);
-      return;
+    const std::string new_keys = announcement == Announcement::kNothing
+                                     ? ""
+                                     : sighting.shared.NameNew(window_, alert.listed.named);
+    const bool is_news = announcement == Announcement::kUpdate || is_back || has_new_labels ||
+                         !new_keys.empty() || sighting.HasMoreUnseen(alert);
+    // An alert that has been announced as certain takes its values only from rows.
+    if (announcement == Announcement::kSuspicionIfNews) {
+      const PhaseText told =
+          alert.of_phase.text.empty() ? PhaseText{alert.values, alert.announced} : alert.of_phase;
+      if (!is_news && !IsStale(told.text, told.window, sighting)) return;
+      alert.phase = next;
+      return SuspectAgain(key, alert, sighting, new_keys);
     }
-    const bool confirmed =
-        std::exchange(alert.suspected, sighting.suspected) && !sighting.suspected;
-    if (confirmed) course_bytes_ -= std::exchange(alert.course.peak, {}).size();
+    if (alert.IsSuspected() && !sighting.suspected)
+      course_bytes_ -= std::exchange(alert.course.peak, {}).size();
+    alert.phase = next;
     Follow(alert.course, sighting.values, exact);
-    const bool is_news = std::exchange(alert.awaits_row, false) || confirmed || is_back ||
-                         has_more_keys || has_new_labels;
-    bytes_ -= std::exchange(alert.suspect_values, {}).size();
-    const bool due =
-        alert.started ? is_news || IsStale(alert.values, alert.announced, sighting) : may_start;
+    bytes_ -= std::exchange(alert.of_phase, {}).text.size();
+    const bool starts = announcement == Announcement::kStart;
+    const bool due = announcement != Announcement::kNothing &&
+                     (starts || is_news || IsStale(alert.values, alert.announced, sighting));
     if (!due && !added) return;
     std::string text = sighting.values.dump();
     const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
@@ -365,12 +349,38 @@ class Step {
       bytes_ = bytes;
       alert.values = std::move(text);
       alert.exact = exact;
-    } else if (alert.started && !is_news) {
+    } else if (!starts && !is_news) {
       return;
     }
     if (!due) return;
     sighting.ListKeysIn(alert);
-    Emit(std::exchange(alert.started, true) ? "update" : "start", key, alert, {}, new_keys);
+    Emit(starts ? "start" : "update", key, alert, {}, new_keys);
+  }
+
+  Evidence EvidenceOf(const Sighting& sighting, const Alert& alert) const {
+    if (alert.IsHolding() && Span(alert.since) < StartHold(sighting))
+      return sighting.suspected ? Evidence::kSuspectInHold : Evidence::kRowInHold;
+    return sighting.suspected ? Evidence::kSuspect : Evidence::kRow;
+  }
+
+  // True if the key is back after an end hold in which no result had it.
+  bool NoteSeen(Alert& alert, bool exact) const {
+    // After `set-time --discard`, it may have begun under a later date.
+    if (alert.since > window_) alert.began = std::min(alert.began, Start());
+    alert.course.window = window_;
+    alert.course.peak_exact &= exact;
+    const bool is_back = alert.unseen_since <= window_ - hold_;
+    alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
+    alert.absence = Absence::kCleared;
+    return is_back;
+  }
+
+  // Always true. The caller drops the alert.
+  bool End(const std::string& key, Alert& alert, std::string_view reason) {
+    const Announcement announcement = TransitionOf(alert.phase, Evidence::kOver).announcement;
+    if (announcement == Announcement::kEnd) Emit("end", key, alert, reason);
+    if (announcement == Announcement::kEarlierEnd) events.push_back(alert.of_phase.text);
+    return true;
   }
 
   // Any takeover can leave one window in doubt.
@@ -407,21 +417,18 @@ class Step {
   // Only this event is suspected, so a receiver that drops those still gets the alert's `end`.
   void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting,
                     const std::string& new_keys) {
-    alert.awaits_row = true;
     sighting.ListKeysIn(alert);
-    Alert suspect{.since = alert.since,
+    Alert suspect{.phase = Phase::kSuspected,
+                  .since = alert.since,
                   .values = sighting.values.dump(),
-                  .suspected = true,
                   .course = alert.course,
                   .began = alert.began,
                   .id = alert.id,
-                  .unseen = alert.unseen,
-                  .shared_by = alert.shared_by};
-    bytes_ -= alert.suspect_values.size();
+                  .listed = {alert.listed.unseen, alert.listed.shared_by}};
+    bytes_ -= alert.of_phase.text.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();
-    alert.suspect_values = suspect.values;
-    alert.suspect_window = window_;
+    alert.of_phase = {suspect.values, window_};
     Emit("update", key, suspect, {}, new_keys);
   }
 
@@ -438,8 +445,7 @@ class Step {
     if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held) ||
         alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1))
       return false;
-    if (alert.started) Emit("end", key, alert, "no_longer_seen");
-    return true;
+    return End(key, alert, "no_longer_seen");
   }
 
   // For a suspected alert whose key is in doubt, which keeps it up only if it may have gone with a
@@ -452,7 +458,7 @@ class Step {
     const Window held = unseen + hold_ - 1;
     const bool went_with_switch =
         alerts_.outages.BeganIn(unseen, held) || result.LinkFailedIn(unseen, held);
-    if (!alert.started || !(awaits_turn || went_with_switch)) return Miss(key, alert);
+    if (!alert.IsFiring() || !(awaits_turn || went_with_switch)) return Miss(key, alert);
     alert.unseen_since = unseen;
     alert.absent_since = kNever;
     return false;
@@ -462,14 +468,14 @@ class Step {
   bool Miss(const std::string& key, Alert& alert) {
     alert.unseen_since = std::min(alert.unseen_since, window_);
     alert.quiet_since = std::min(alert.quiet_since, window_);
-    if (!alert.started) return true;
+    if (!alert.IsFiring()) return true;
     alert.absent_since = std::min(alert.absent_since, window_);
     const auto is_new = [&](const auto& drain) { return drain.second > alert.since; };
-    alert.behind_drain |= std::ranges::any_of(alerts_.drained_since, is_new) ||
-                          std::ranges::any_of(alerts_.drained_earlier_since, is_new);
-    if (Span(alert.absent_since) < config_.alert_end_hold) return false;
-    Emit("end", key, alert, ReasonForAbsence(alert));
-    return true;
+    if (std::ranges::any_of(alerts_.drained_since, is_new) ||
+        std::ranges::any_of(alerts_.drained_earlier_since, is_new))
+      alert.absence = std::max(alert.absence, Absence::kSwitchDrained);
+    return Span(alert.absent_since) >= config_.alert_end_hold &&
+           End(key, alert, alert.ReasonForAbsence());
   }
 
   // Of the query's own window.
@@ -513,12 +519,6 @@ class Step {
 
 }  // namespace
 
-void Alert::TakeLastValues() {
-  if (course.values.empty()) return;
-  values = course.values;
-  exact = course.exact;
-}
-
 bool RaisesAlerts(const ResultView& result) {
   return result.Labels().value(kSwitchLabel, "") != "off";
 }
@@ -539,11 +539,13 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
       !reason.empty())
     step.EndAll(reason);
   if (std::exchange(alerts.version, result.Version()) != result.Version()) {
-    for (auto& [key, alert] : alerts.by_key) alert.of_earlier_version = true;
+    for (auto& [key, alert] : alerts.by_key) alert.absence = Absence::kQueryChanged;
   }
   const Period period = Period::Of(alerts.own_window, config.window_length);
-  for (auto& [key, alert] : alerts.by_key)
-    alert.behind_drain |= period.FirstOf(alert.course.window) < circumstances.last_removal;
+  for (auto& [key, alert] : alerts.by_key) {
+    if (period.FirstOf(alert.course.window) < circumstances.last_removal)
+      alert.absence = std::max(alert.absence, Absence::kSwitchDrained);
+  }
   if (const std::string labels = result.Labels().dump();
       std::exchange(alerts.labels, labels) != labels) {
     for (auto& [key, alert] : alerts.by_key) alert.has_new_labels = true;

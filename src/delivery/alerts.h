@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "config/config.h"
+#include "delivery/alert.h"
 #include "delivery/long_labels.h"
 #include "delivery/outages.h"
-#include "delivery/shared_keys.h"
 
 namespace needlepoint::delivery {
 
@@ -20,52 +20,6 @@ inline constexpr size_t kMaxAlertsPerQuery = 1'000;
 inline constexpr size_t kMaxAlertBytesPerQuery = 200'000;  // Of keys and values, as JSON.
 inline constexpr size_t kMaxDrainedInEvent = 10;
 inline constexpr Nanos kAlertReminderInterval = 300 * kSecond;
-
-// What an alert's `end` reports. It follows every window, and not only those with an event.
-struct Course {
-  size_t Bytes() const { return values.size() + peak.size(); }
-
-  Window window = 0;        // The last in which the key was a row or suspected.
-  std::string values;       // Its last. Like the peak, empty if they are not known.
-  bool exact = false;       // Or else those are lower bounds.
-  std::string peak;         // Each column's largest value.
-  bool peak_exact = false;  // The key has never been in doubt.
-  bool operator==(const Course&) const = default;
-};
-
-struct Alert {
-  // Of its latest event, if it has one. After `set-time --discard`, that may be before `since`.
-  Window ValuesWindow() const { return announced > 0 ? announced : since; }
-  void TakeLastValues();  // From its course, if they are known.
-
-  Window since = 0;              // The first window that had the key.
-  Window announced = 0;          // Of its latest event.
-  bool started = false;          // Or else it is waiting out the start hold.
-  Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
-  Window unseen_since = kNever;  // The same for those in which it is neither a row nor suspected.
-  Window quiet_since = kNever;   // The same for those in which the switches that reported lack it.
-  std::string values;            // As of its latest event.
-  bool exact = false;            // Or else those are lower bounds.
-  bool suspected = false;        // Its key has not yet been in the rows.
-  bool awaits_row = false;       // Its key was announced as suspected again.
-  Course course;
-  Nanos began = kNever;        // The start of the query's own window that ends with `since`.
-  std::string suspect_values;  // While it awaits a row, those of its latest suspected event.
-  Window suspect_window = 0;
-  bool of_earlier_version = false;  // The query's present version has not had its key.
-  bool behind_drain =
-      false;       // Since it was last seen, a result has left out a switch that counted for it.
-  std::string id;  // Only if it does not follow from its present key.
-  std::string unseen;     // Of the alert with no key: any Unseen::patterns of its latest event.
-  std::string shared_by;  // Likewise, SharedKeys::Cover.
-  NamedBuckets named;
-  // After a restore: the event with which it had ended, and the window in which to repeat that.
-  // Until then it counts as not started, and has no other event.
-  std::string end;
-  Window end_window = 0;
-  bool has_new_labels = false;  // Since its latest event.
-  bool operator==(const Alert&) const = default;
-};
 
 struct QueryAlerts {
   int64_t version = 0;
@@ -82,13 +36,6 @@ struct QueryAlerts {
   bool operator==(const QueryAlerts&) const = default;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Course, window, values, exact, peak, peak_exact)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Alert, since, announced, started, absent_since,
-                                                unseen_since, quiet_since, values, exact, suspected,
-                                                awaits_row, course, began, suspect_values,
-                                                suspect_window, of_earlier_version, behind_drain,
-                                                unseen, id, shared_by, named, end, end_window,
-                                                has_new_labels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(QueryAlerts, version, labels, own_window, by_key,
                                                 outages, owed_ends, period_since, owed_labels,
                                                 drained_since, drained_earlier_since)

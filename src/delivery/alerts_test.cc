@@ -193,8 +193,8 @@ TEST_F(AlertRulesTest, RowsGetTheirPlacesBeforeSuspects) {
     result.suspects->push_back({Prefix::V4(i), 1});
   result.rows = {result.suspects->back()};
   AdvanceAlerts(config_, "q", 0, View(result), alerts_);
-  EXPECT_FALSE(alerts_.by_key.at(R"({"ip.dst":"0.0.3.238"})").suspected);
-  EXPECT_TRUE(alerts_.by_key.at("null").suspected);
+  EXPECT_FALSE(alerts_.by_key.at(R"({"ip.dst":"0.0.3.238"})").IsSuspected());
+  EXPECT_TRUE(alerts_.by_key.at("null").IsSuspected());
   EXPECT_EQ(alerts_.by_key.at("null").values, R"({"rows_without_alert":7})");
 }
 

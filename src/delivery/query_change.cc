@@ -49,7 +49,7 @@ void ReorderKeys(const std::string& query, const ResultView& result, QueryAlerts
   for (auto next = alerts.by_key.begin(); next != alerts.by_key.end();) {
     const auto entry = next++;
     const auto& [key, alert] = *entry;
-    if (!alert.of_earlier_version) continue;
+    if (alert.absence != Absence::kQueryChanged) continue;
     const Json columns = Json::parse(key, nullptr, false);
     if (!columns.is_object()) continue;
     const Json reordered = result.KeyOf(columns);

@@ -104,7 +104,7 @@ absl::Status RewindAlerts(const Dated& dated, Window present, Operations& writes
     delivery::QueryAlerts alerts = old;
     alerts.period_since = std::min(alerts.period_since, present - 1);
     for (auto& [key, alert] : alerts.by_key) {
-      if (!alert.started) alert.since = std::min(alert.since, present - 1);
+      if (!alert.IsFiring()) alert.since = std::min(alert.since, present - 1);
       alert.announced = std::min(alert.announced, present);
       alert.course.window = std::min(alert.course.window, present - 1);
       if (alert.absent_since >= present) alert.absent_since = kNever;

@@ -17,7 +17,7 @@ struct GenOptions {
 };
 
 // Only traces/ marks a folder as earlier output, and its captures are checked when they are
-// replaced. Any other queries.npq, customers.csv or config.toml may be the user's own work.
+// replaced. Any other queries.npq, table or config.toml may be the user's own work.
 absl::Status CheckNothingIsLost(const GenOptions& options, const traffic::Scenario& scenario) {
   const std::filesystem::path folder = options.out;
   if (!options.queries_only && is_directory(folder / "traces")) return absl::OkStatus();
@@ -26,10 +26,8 @@ absl::Status CheckNothingIsLost(const GenOptions& options, const traffic::Scenar
     return BadInput("{} is not this scenario's; move it, or pick another folder", path.string());
   };
   NP_RETURN_IF_ERROR(check(folder / "queries.npq", scenario.Queries().text));
-  if (const auto path = folder / "customers.csv"; exists(path)) {
-    const std::string table = scenario.CustomersTable();
-    if (!table.empty()) NP_RETURN_IF_ERROR(check(path, table));
-  }
+  for (const auto& [written, table] : traffic::TableFilesOf(scenario))
+    NP_RETURN_IF_ERROR(check(folder / written, *table));
   if (options.queries_only) return absl::OkStatus();
   return check(folder / "config.toml", FormatConfig(scenario.config()));
 }

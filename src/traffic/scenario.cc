@@ -51,9 +51,14 @@ class GeneratedScenario final : public Scenario {
     const std::string text = set.Source(set.Initial()) + set.LookupQueries() + more.text +
                              (more.file_text.empty() ? "" : "\n") + more.file_text;
     query::SourceFile file{path_ + " (queries)", text};
-    return settings().listed_limits.empty()
-               ? file
-               : query::WithTable(file, "customers.csv", CustomersTable());
+    query::TableTexts tables;
+    for (const auto& [written, csv] : more.tables) tables[query::PathOfTable(file, written)] = csv;
+    if (!settings().listed_limits.empty()) {
+      tables[query::PathOfTable(file, "customers.csv")] =
+          std::make_shared<const std::string>(CustomersTable());
+    }
+    file.tables = std::make_shared<const query::TableTexts>(std::move(tables));
+    return file;
   }
 
   std::string CustomersTable() const override {

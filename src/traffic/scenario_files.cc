@@ -63,12 +63,31 @@ absl::Status WriteCaptures(const Traffic& traffic, const fs::path& folder) {
 
 }  // namespace
 
+query::TableTexts TableFilesOf(const Scenario& scenario) {
+  const query::SourceFile queries = scenario.Queries();
+  query::TableTexts files;
+  for (const std::string& written : query::TablePathsIn(queries)) {
+    const auto table = queries.tables->find(query::PathOfTable(queries, written));
+    if (table != queries.tables->end() && fs::path(written).is_relative())
+      files[written] = table->second;
+  }
+  return files;
+}
+
 absl::Status WriteScenarioQueries(const Scenario& scenario, const fs::path& folder) {
   const query::SourceFile queries = scenario.Queries();
   NP_RETURN_IF_ERROR(query::Compile({queries}).status());
+  const query::TableTexts tables = TableFilesOf(scenario);
+  for (const auto& [written, text] : tables) {
+    if (*fs::path(written).lexically_normal().begin() == "..") {
+      return BadInput("the table {} would lie outside {}; put it beside the queries that name it",
+                      written, folder.string());
+    }
+  }
   NP_RETURN_IF_ERROR(MakeFolder(folder));
-  if (const std::string table = scenario.CustomersTable(); !table.empty()) {
-    NP_RETURN_IF_ERROR(ReplaceFile(folder / "customers.csv", table));
+  for (const auto& [written, text] : tables) {
+    NP_RETURN_IF_ERROR(MakeFolder((folder / written).parent_path()));
+    NP_RETURN_IF_ERROR(ReplaceFile(folder / written, *text));
   }
   return ReplaceFile(folder / "queries.npq", queries.text);
 }

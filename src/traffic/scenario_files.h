@@ -12,7 +12,10 @@ namespace needlepoint::traffic {
 // hold anything else, since a replay would take it for one more switch.
 absl::Status WriteScenarioFiles(const Scenario& scenario, const std::filesystem::path& folder);
 
-// Only queries.npq, and customers.csv if the scenario has that table.
+// The tables that its queries name by relative paths, by those paths.
+query::TableTexts TableFilesOf(const Scenario& scenario);
+
+// Only queries.npq and those tables.
 absl::Status WriteScenarioQueries(const Scenario& scenario, const std::filesystem::path& folder);
 
 }  // namespace needlepoint::traffic

@@ -266,6 +266,28 @@ TEST_F(ScenarioFiles, BaseIsOverriddenKeyByKey) {
               HasSubstr("nest more than"));
 }
 
+TEST_F(ScenarioFiles, TablesLieBesideTheQueriesThatNameThem) {
+  const std::string csv = "prefix,asn\n0.0.0.0/1,64500\n";
+  std::filesystem::create_directories(folder_ / "base/lists");
+  Save("base/lists/routes.csv", csv);
+  Save("base/as.npq", R"(table routes from "lists/routes.csv" by prefix;
+       query by_as { packets | lookup routes on net.src | reduce n = count() by asn })");
+  Save("base/base.toml", "windows = 1\nqueries.file = 'as.npq'");
+  const auto scenario = Must(Scenario::Load(Save("a.toml", "base = 'base/base.toml'")));
+  EXPECT_EQ(Must(query::Compile({scenario->Queries()})).back().tables.size(), 1);
+  ASSERT_EQ(WriteScenarioQueries(*scenario, folder_ / "out"), absl::OkStatus());
+  EXPECT_EQ(Must(ReadFile(folder_ / "out/lists/routes.csv", 100)), csv);
+
+  const auto with_table = [&](const std::string& path) {
+    return Scenario::Load(
+        Save("base/lists/b.toml",
+             fmt::format(R"(queries.text = 'table t from "{}" by prefix;')", path)));
+  };
+  EXPECT_THAT(with_table("none.csv").status().ToString(), HasSubstr("none.csv"));
+  EXPECT_THAT(WriteScenarioQueries(*Must(with_table("../lists/routes.csv")), folder_).ToString(),
+              HasSubstr("would lie outside"));
+}
+
 TEST_F(ScenarioFiles, HoldExactlyWhatTheFeedGives) {
   const auto scenario = ParseScenario(BusyScenario());
   ASSERT_TRUE(WriteScenarioFiles(*scenario, folder_).ok());

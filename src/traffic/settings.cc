@@ -261,6 +261,15 @@ absl::StatusOr<std::string> ReadBeside(const std::string& path, const std::strin
   return text;
 }
 
+// Reads the tables that the queries name by their paths from the file's folder.
+absl::Status ReadTablesOf(query::SourceFile file, QuerySettings& queries) {
+  std::vector<query::SourceFile> files = {std::move(file)};
+  NP_RETURN_IF_ERROR(query::ReadTables(files));
+  for (const std::string& written : query::TablePathsIn(files[0]))
+    queries.tables[written] = files[0].tables->at(query::PathOfTable(files[0], written));
+  return absl::OkStatus();
+}
+
 absl::Status Apply(std::string_view text, const std::string& path, int depth, Settings& settings) {
   const Entries top = {{"seed", Whole{&settings.seed, 0, kMaxInteger}},
                        {"windows", Whole{&settings.windows, 1, 1'000'000'000}},
@@ -293,7 +302,12 @@ absl::Status Apply(std::string_view text, const std::string& path, int depth, Se
   if (!query_file.empty()) {
     NP_ASSIGN_OR_RETURN(settings.queries.file_text,
                         ReadBeside(path, query_file, *root.at_path("queries.file").node()));
+    NP_RETURN_IF_ERROR(
+        ReadTablesOf({Beside(path, query_file), settings.queries.file_text}, settings.queries));
   }
+  if (root.at_path("queries.text"))
+    NP_RETURN_IF_ERROR(
+        ReadTablesOf({path + " (queries)", settings.queries.text}, settings.queries));
   NP_RETURN_IF_ERROR(ReadList(root, "query", ReadQuery, settings));
   NP_RETURN_IF_ERROR(ReadList(root, "limit", ReadLimit, settings));
   NP_RETURN_IF_ERROR(ReadList(root, "outage", ReadOutage, settings));

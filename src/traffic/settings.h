@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "query/compile.h"
 #include "traffic/kinds.h"
 
 namespace needlepoint::traffic {
@@ -45,7 +46,8 @@ struct QuerySettings {
   double threshold_scale = 1;
   double changes_per_minute = 0;
   std::string text;
-  std::string file_text;  // What the key `file` names.
+  std::string file_text;     // What the key `file` names.
+  query::TableTexts tables;  // Those that the two declare, by their paths as written.
 };
 
 struct AttackSettings {

@@ -1,4 +1,5 @@
 #include "rig/experiment.h"
+#include "protocol/level.h"
 
 #include <spdlog/spdlog.h>
 
@@ -61,8 +62,9 @@ class Runner {
   // Of all that decides the plans, but for the planner's code and what the stream nodes report.
   uint64_t HashPlanInputs() const {
     const query::SourceFile file = inputs_.scenario->Queries();
-    return wire::Fingerprint(FormatConfig(inputs_.config), file.path,
-                             file.text + inputs_.scenario->CustomersTable(),
+    std::string texts = file.text;
+    for (const auto& [path, table] : *file.tables) texts += *table;
+    return wire::Fingerprint(FormatConfig(inputs_.config), file.path, texts,
                              inputs_.scenario->PacketsPerWindow());
   }
 
@@ -100,8 +102,10 @@ class Runner {
     planner_ = allocate::Planner::Create(inputs_.config, topology, std::move(sample));
     // The secret follows the scenario's seed, and stays when only settings change.
     const query::SourceFile file = scenario->Queries();
-    const allocate::Decision decision = planner_->StartWith(
-        sim::MembersOf(nodes_), queries, first_, wire::Fingerprint(file.path, file.text));
+    plan::Members members = sim::MembersOf(nodes_);
+    members.level = protocol::BuildLevel();
+    const allocate::Decision decision =
+        planner_->StartWith(members, queries, first_, wire::Fingerprint(file.path, file.text));
     for (const allocate::Verdict& verdict : decision.verdicts) {
       if (verdict.kind != allocate::Verdict::Kind::kRefused) continue;
       statistics_.NoteRefusals({verdict.name + ": " + verdict.why});

@@ -27,6 +27,16 @@ TEST(Experiment, ARecordingGivesTheSameResultsWithoutPacketsOrPlanning) {
   EXPECT_EQ(second.stats["tuples_by_kind"], first.stats["tuples_by_kind"]);
 }
 
+TEST(Experiment, ARecordingHoldsTheQueriesTables) {
+  TestScenario scenario;
+  scenario.Write("limit = [{name = 'syn', kind = 'new_tcp_connections'}]\n");
+  const Outcome first = scenario.Run();
+  EXPECT_THAT(first.results, HasSubstr(R"("query":"syn")"));
+  const Outcome second = scenario.Run();
+  EXPECT_EQ(second.stats["rig"]["plans"], "recorded");
+  EXPECT_EQ(second.results, first.results);
+}
+
 TEST(Experiment, OtherPinsAreReportedOrFedBack) {
   TestScenario scenario;
   scenario.Run();

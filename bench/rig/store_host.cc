@@ -23,7 +23,8 @@ size_t BytesOf(const std::vector<store::Entry>& entries) {
 bool PutsPlan(const store::Operation& operation) {
   const std::string& key = operation.range.first;
   return operation.kind == store::Operation::Kind::kPut &&
-         (key.starts_with(store::PlanHeads().first) || key.starts_with(store::PlanBodies().first));
+         (key.starts_with(store::PlanHeads().first) || key.starts_with(store::PlanBodies().first) ||
+          key.starts_with("tables/"));
 }
 
 }  // namespace

@@ -41,13 +41,23 @@ constexpr int64_t kThresholdPerCommonElement = 3;
 // A leader that spills costs more than one that does not, so it must be this much more selective.
 constexpr double kDistinctHandicap = 2;
 
-// Each route takes an entry in every network-wide table. So bands get the next number of them only
-// while the query would take this share of the cluster, and only if they save a good part of that.
-// With the last, a default switch can still write three such queries' entries in a window.
-constexpr std::array<size_t, 3> kRoutesForBands = {256, 4'096, 35'000};
-constexpr size_t kMostRoutesToCountBy = 65'536;
-constexpr double kCostWorthRoutes = 1.0 / 4;
+// Routes take entries in the switches. So bands get the next number of them only while the query
+// would take a share of the cluster, and only if they save a good part of that.
+struct RouteRule {
+  std::array<size_t, 3> for_bands;
+  double cost_worth_more = 0;
+  size_t to_count_cheaply_by = 0;  // For a query that would cost less than that without.
+};
+constexpr size_t kMostRoutes = 65'536;  // A default switch looks these up in one stage.
+constexpr RouteRule kDirectRoutes = {{256, 4'096, kMostRoutes}, 1.0 / 256, kMostRoutes};
+// Each of these takes an entry in every network-wide table. With the last number, a default switch
+// can still write three queries' entries in a window.
+constexpr RouteRule kRoutesByClass = {{256, 4'096, 35'000}, 1.0 / 4, 4'096};
 constexpr double kSavingWorthRoutes = 1.0 / 3;
+
+const RouteRule& RouteRuleOf(const Network& network) {
+  return network.HasDirectRoutes() ? kDirectRoutes : kRoutesByClass;
+}
 
 struct Method {
   split::Depth depth = split::Depth::kAggregates;
@@ -317,9 +327,10 @@ AllocatedQuery ProposeBands(AllocatedQuery planned, split::Split split, const Tr
 
 AllocatedQuery OrByRoute(AllocatedQuery plain, const split::Split& split, const Training& training,
                          const Network& network) {
-  const bool dear = CostOf(plain, network) * WorthOf(plain) >= kCostWorthRoutes;
+  const RouteRule& rule = RouteRuleOf(network);
+  const bool dear = CostOf(plain, network) * WorthOf(plain) >= rule.cost_worth_more;
   std::optional<split::Split> routed =
-      split::CountedByRoute(split, dear ? kMostRoutesToCountBy : kRoutesForBands[1]);
+      split::CountedByRoute(split, dear ? kMostRoutes : rule.to_count_cheaply_by);
   if (!routed) return plain;
   AllocatedQuery form = ProposeSplit(std::move(plain), *std::move(routed), {}, training, network);
   KeepApart(form);
@@ -340,10 +351,11 @@ AllocatedQuery Propose(const AllocatedQuery& planned, const query::Query& query,
   const program::Table& shape = split.sources[0].shape;
   const SampleIndex::Selection sample = training.index().Select(shape, shape.keys[rows->key].field);
   const auto sampled_in = [&](const Prefix& prefix) { return sample.CountAllIn(prefix); };
-  for (const size_t routes : kRoutesForBands) {
-    const bool few = routes == kRoutesForBands[0];
+  const RouteRule& rule = RouteRuleOf(network);
+  for (const size_t routes : rule.for_bands) {
+    const bool few = routes == rule.for_bands[0];
     const double cost = CostOf(best, network);
-    if (!few && cost < kCostWorthRoutes) break;
+    if (!few && cost < rule.cost_worth_more) break;
     std::optional<split::Split> banded = split::InBands(split, *rows, routes, sampled_in);
     if (!banded) continue;
     AllocatedQuery form = ProposeBands(planned, *std::move(banded), training, network);

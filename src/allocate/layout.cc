@@ -15,6 +15,7 @@
 #include "allocate/surge_room.h"
 #include "allocate/zoom_room.h"
 #include "base/proto.h"
+#include "program/direct_routes.h"
 #include "program/limits.h"
 #include "program/zoom_rows.h"
 
@@ -301,6 +302,17 @@ void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
   }
 }
 
+// Those with most routes save most. A long table that is running stays as it is.
+void GiveDirectRoutes(const std::vector<SharedTable>& shared, Program& program) {
+  std::vector<size_t> order;
+  for (size_t t = 0; t < shared.size(); ++t) {
+    if (shared[t].fixed == nullptr) order.push_back(t);
+  }
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](size_t t) { return program.tables[t].routes.size(); });
+  for (const size_t t : order) program::OfferDirectRoutes(t, program);
+}
+
 }  // namespace
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {
@@ -343,6 +355,7 @@ Program BuildTables(const std::vector<SharedTable>& shared, const Network& netwo
     }
     if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, network);
   }
+  if (network.HasDirectRoutes()) GiveDirectRoutes(shared, program);
   return program;
 }
 

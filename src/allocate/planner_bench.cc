@@ -6,13 +6,13 @@
 #include "base/compress.h"
 #include "base/wire.h"
 #include "program/limits.h"
+#include "protocol/level.h"
 #include "traffic/scenario.h"
 
 namespace needlepoint::allocate {
 namespace {
 
 constexpr Window kChangedWindows = 100;
-constexpr size_t kRequests = 50;
 
 template <typename Work>
 auto Timed(std::string_view what, Work work) {
@@ -103,13 +103,6 @@ Requests ScenarioChanges(const traffic::Scenario& scenario) {
   return requests;
 }
 
-Requests InRequests(const std::vector<query::Query>& queries) {
-  Requests requests(kRequests);
-  for (size_t i = 0; i < queries.size(); ++i)
-    requests[i * kRequests / queries.size()].push_back({queries[i].name, queries[i]});
-  return requests;
-}
-
 // Makes one request a window, and prints the verdicts.
 Allocation Play(Planner& planner, Allocation plan, const Requests& requests) {
   std::map<Verdict::Kind, int> verdicts;
@@ -138,7 +131,10 @@ absl::Status Run(const std::vector<std::string>& args) {
   const auto planner = Timed("create", [&] {
     return Planner::Create(config, scenario->traffic().topology, std::move(sample));
   });
-  const Decision decision = Timed("start", [&] { return planner->Start(queries, 0, 1); });
+  plan::Members members = plan::FirstMembers(scenario->traffic().topology, config.stream_nodes);
+  members.level = protocol::BuildLevel();
+  const Decision decision =
+      Timed("start", [&] { return planner->StartWith(members, queries, 0, 1); });
   query::Query another = queries.back();
   another.name += "_again";
   Timed("admit", [&] { return planner->Admit(decision.plan, {{another.name, another}}, 2); });
@@ -146,9 +142,6 @@ absl::Status Run(const std::vector<std::string>& args) {
   PrintTotals(decision, config.limits);
   const Requests changes = ScenarioChanges(*scenario);
   Timed("the scenario's changes", [&] { return Play(*planner, decision.plan, changes); });
-
-  Timed("its queries, added in many requests",
-        [&] { return Play(*planner, planner->Start({}, 0, 1).plan, InRequests(queries)); });
   for (const AllocatedQuery& query : decision.plan.queries) {
     if (args.size() > 2 && query.name.starts_with(args[2])) {
       fmt::print("{}", planner->Explain(decision.plan, query));

@@ -6,6 +6,7 @@
 #include "allocate/budget.h"
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
+#include "allocate/test_cluster.h"
 #include "base/known_bug.h"
 #include "base/wire.h"
 #include "program/limits.h"
@@ -40,7 +41,8 @@ class PlannerTest : public testing::Test {
     const auto scenario = split::SmallScenario(10'000, 1);
     planner_ =
         Planner::Create(config_, scenario->traffic().topology, scenario->SampleTraining(100'000));
-    return Take(planner_->Start(queries, 10, 1));
+    return Take(planner_->StartWith(MembersAt(level_, scenario->traffic().topology, config_),
+                                    queries, 10, 1));
   }
   Verdict Add(const query::Query& query, Window from, int64_t windows = 0) {
     return Take(planner_->Admit(plan_, {{query.name, query, windows}}, from)).at(0);
@@ -91,6 +93,7 @@ class PlannerTest : public testing::Test {
   int64_t Served() const { return ServedTuples(config_, std::ssize(plan_.members.switches)); }
 
   Config config_;
+  uint32_t level_ = protocol::BuildLevel();
   std::unique_ptr<Planner> planner_;
   Allocation plan_;
 

@@ -146,7 +146,7 @@ class ResizablePlanner : public Planner {
 
   Network NetworkOf(const plan::Members& members) const {
     return {plan::ConfigFor(config_, members), members.topology,
-            members.switches.size() - members.SwitchesIn(kNever).size()};
+            members.switches.size() - members.SwitchesIn(kNever).size(), members.level};
   }
 
   // Reservations count only on the nodes that serve both when the plan begins and for good.

@@ -9,6 +9,7 @@
 #include "allocate/coarse_forms.h"
 #include "allocate/inspection.h"
 #include "allocate/tuple_prices.h"
+#include "program/direct_routes.h"
 #include "program/limits.h"
 
 namespace needlepoint::allocate {
@@ -354,6 +355,8 @@ void SizeRooms(AllocatedQuery& query, const Network& network) {
 }
 
 }  // namespace
+
+bool Network::HasDirectRoutes() const { return level >= program::kDirectRoutesLevel; }
 
 double Network::SpillsPerWindow() const {
   return static_cast<double>(program::SpillsPerWindow(config.limits, config.window_length));

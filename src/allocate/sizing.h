@@ -17,11 +17,14 @@ struct Network {
   Config config;
   Topology topology;
   size_t removed_switches = 0;  // They keep their places in the topology.
+  uint32_t level = 1;           // Of the protocol that its members speak.
 
   double Switches() const {
     return std::max(1.0, static_cast<double>(topology.switches.size() - removed_switches));
   }
   bool IsBaseline() const { return config.strategy != Strategy::kNeedlepoint; }
+
+  bool HasDirectRoutes() const;  // See program/direct_routes.h.
 
   double SpillsPerWindow() const;  // At each switch.
 

@@ -11,8 +11,15 @@
 #include "base/parallel.h"
 #include "fetch/testing/local_run.h"
 #include "packet/timeline.h"
+#include "protocol/level.h"
 
 namespace needlepoint::allocate {
+
+inline plan::Members MembersAt(uint32_t level, const Topology& topology, const Config& config) {
+  plan::Members members = plan::FirstMembers(topology, config.stream_nodes);
+  members.level = level;
+  return members;
+}
 
 class TestCluster {
  public:
@@ -28,7 +35,9 @@ class TestCluster {
         threads_(threads),
         planner_(Planner::Create(config_, traffic_.topology, std::move(training))),
         window_(traffic_.timeline.stretches[0].first) {
-    Decision decision = planner_->Start(queries, window_, Mix(1, queries.size()));
+    Decision decision =
+        planner_->StartWith(MembersAt(protocol::BuildLevel(), traffic_.topology, config_), queries,
+                            window_, Mix(1, queries.size()));
     verdicts_ = std::move(decision.verdicts);
     plans_[window_] = std::make_shared<const Allocation>(std::move(decision.plan));
     for (uint32_t s = 0; s < traffic_.topology.switches.size(); ++s) {

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/saturating.h"
 #include "fetch/keyed_reader.h"
 #include "fetch/sampling.h"
 
@@ -112,7 +113,7 @@ void KeyedReader::Glance(KeyRecord& key, RoundBuilder& round) {
 int64_t KeyedReader::ShownIn(const CellRecord& cell) const {
   int64_t shown = 0;
   for (const auto& [s, at] : cell.at) {
-    if (!at.rest.empty()) shown += Size(at.unexplained);
+    if (!at.rest.empty()) AddSaturating(shown, Size(at.unexplained));
   }
   return shown;
 }
@@ -155,7 +156,7 @@ int64_t KeyedReader::SpillsWorthFetching(const CellRecord& cell) const {
     const int64_t held = IsAskable(s) ? at.spills.Left() : 0;
     left += held;
     fetched += at.spills.fetched;
-    if (!at.spills.whole) lost += std::max<int64_t>(1, Size(at.unexplained) - held);
+    if (!at.spills.whole) AddSaturating(lost, std::max<int64_t>(1, Size(at.unexplained) - held));
   }
   if (lost <= std::max<int64_t>(QuietIn(cell), 0)) return left;
   // Only its spills can name the key that fills an anonymous cell.

@@ -5,6 +5,8 @@
 
 #include "fetch/keyed_reader.h"
 
+#include "base/saturating.h"
+
 namespace needlepoint::fetch {
 namespace {
 
@@ -86,13 +88,13 @@ bool KeyedReader::HasOnlySmallKeys() const {
   for (const KeyRecord& key : ledger_.keys()) {
     for (const auto& [s, at] : key.at) {
       if (at.counted.empty()) continue;
-      named += at.counted[style_.measure];
-      packets += at.counted[0];
+      AddSaturating(named, at.counted[style_.measure]);
+      AddSaturating(packets, at.counted[0]);
       ++readings;
     }
   }
   for (const CellRecord& cell : ledger_.cells()) {
-    for (const auto& [s, at] : cell.at) listed += at.largest;
+    for (const auto& [s, at] : cell.at) AddSaturating(listed, at.largest);
   }
   return named < listed / kFloodDivisor && packets <= kSmallKeyPackets * readings;
 }

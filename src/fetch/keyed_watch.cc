@@ -4,6 +4,8 @@
 
 #include "fetch/keyed_reader.h"
 
+#include "base/saturating.h"
+
 namespace needlepoint::fetch {
 namespace {
 
@@ -56,8 +58,8 @@ KeyedReader::Showing KeyedReader::ShowingOf(const KeyRecord& key) const {
     const uint64_t count = at.counted[style_.measure];
     const uint64_t cutoff = cutoffs_[s] >> key.shift;
     if (count > cutoff) {
-      showing.listed += static_cast<int64_t>(count);
-      showing.excess += static_cast<int64_t>(count - cutoff);
+      AddSaturating(showing.listed, static_cast<int64_t>(count));
+      AddSaturating(showing.excess, static_cast<int64_t>(count - cutoff));
     } else {
       ++showing.quiet_switches;
     }

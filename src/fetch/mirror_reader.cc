@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
 #include "program/packet_sample.h"
 
 namespace needlepoint::fetch {
@@ -71,20 +72,20 @@ bounds::Relation MirrorReader::Extrapolate() const {
 
 bounds::Relation MirrorReader::Rows(const bounds::Leaf& /*leaf*/, Assume assume) {
   bounds::Relation relation = Fetched(1);
-  uint64_t unseen = std::min<uint64_t>(MostMissed(assume), bounds::kMaxPacketsPerWindow);
+  uint64_t unseen = MostMissed(assume);
   for (uint32_t s = 0; s < switches(); ++s) {
     if (absent_[s]) continue;
     const std::optional<Summary>& summary = summaries_[s];
-    const uint64_t all = std::min<uint64_t>(summary ? summary->packets : program::kUnbounded,
-                                            bounds::kMaxPacketsPerWindow);
-    unseen += all - std::min<uint64_t>(all, fetched_[s]);
+    const uint64_t all = summary ? summary->packets : program::kUnbounded;
+    AddSaturating(unseen, all - std::min<uint64_t>(all, fetched_[s]));
   }
   if (unseen == 0) return relation;
 
   const program::Table& table = map_.table();
-  bounds::Row any{.fewest = 0,
-                  .most = std::min(static_cast<int64_t>(unseen), bounds::kMaxPacketsPerWindow),
-                  .doubts = {About(Doubt::About::kRemainder).Pack()}};
+  bounds::Row any{
+      .fewest = 0,
+      .most = static_cast<int64_t>(std::min<uint64_t>(unseen, bounds::kMaxPacketsPerWindow)),
+      .doubts = {About(Doubt::About::kRemainder).Pack()}};
   for (const Field field : table.carried) any.cells.push_back(AnyValueOf({field}).OrAbsent());
   const auto routed = std::ranges::find(table.carried, table.route_field);
   if (routed == table.carried.end()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/saturating.h"
 #include "fetch/keyed_reader.h"
 
 namespace needlepoint::fetch {
@@ -81,8 +82,8 @@ void ReportAll(std::span<Reader* const> readers, LeafUsage& usage) {
     reader->Report(own);
     usage.AddDoubts(own);
     usage.measured |= own.measured;
-    usage.packets += own.packets;
-    usage.cell_volume += own.cell_volume;
+    AddSaturating(usage.packets, own.packets);
+    AddSaturating(usage.cell_volume, own.cell_volume);
     usage.busiest_packets = std::max(usage.busiest_packets, own.busiest_packets);
     usage.busiest_spills_wanted = std::max(usage.busiest_spills_wanted, own.busiest_spills_wanted);
     usage.busiest_entries_used = std::max(usage.busiest_entries_used, own.busiest_entries_used);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
 #include "program/match.h"
 
 namespace needlepoint::fetch {
@@ -91,7 +92,7 @@ uint64_t PacketCounts::Most(const program::Key& key, const std::vector<bool>& ab
   uint64_t most = 0;
   for (size_t s = 0; s < absent.size(); ++s) {
     const uint64_t more = absent[s] ? 0 : found->second.most[s].value_or(program::kUnbounded);
-    most += std::min(more, program::kUnbounded - most);
+    AddSaturating(most, more);
   }
   return most;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
+
 namespace needlepoint::fetch {
 
 using State = program::Section::State;
@@ -134,8 +136,8 @@ void Reader::Report(LeafUsage& usage) {
   });
   for (const std::optional<Summary>& summary : summaries_) {
     if (!summary) continue;
-    usage.packets += summary->packets;
-    usage.cell_volume += summary->cell_volume;
+    AddSaturating(usage.packets, summary->packets);
+    AddSaturating(usage.cell_volume, summary->cell_volume);
     usage.busiest_packets = std::max(usage.busiest_packets, summary->packets);
     usage.busiest_spills_wanted = std::max(usage.busiest_spills_wanted, summary->spills_wanted);
     usage.busiest_entries_used = std::max(usage.busiest_entries_used, summary->entries_used);

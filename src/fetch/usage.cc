@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
+
 namespace needlepoint::fetch {
 namespace {
 
@@ -22,11 +24,11 @@ void LeafUsage::AddDoubts(const LeafUsage& other) {
 // Parts may have different busiest switches, so those sums can be too high.
 void LeafUsage::AddLoad(const LeafUsage& other) {
   measured &= other.measured;
-  packets += other.packets;
-  cell_volume += other.cell_volume;
-  busiest_packets += other.busiest_packets;
-  busiest_spills_wanted += other.busiest_spills_wanted;
-  busiest_entries_used += other.busiest_entries_used;
+  AddSaturating(packets, other.packets);
+  AddSaturating(cell_volume, other.cell_volume);
+  AddSaturating(busiest_packets, other.busiest_packets);
+  AddSaturating(busiest_spills_wanted, other.busiest_spills_wanted);
+  AddSaturating(busiest_entries_used, other.busiest_entries_used);
   threshold = std::max(threshold, other.threshold);
 }
 

@@ -21,7 +21,8 @@ using allocate::AllocatedQuery;
 using allocate::Allocation;
 
 constexpr Window kFocusDelay = 2;
-constexpr int64_t kMaxReads = 100'000;     // Of snapshots, by one run.
+constexpr int64_t kMaxReads = 100'000;        // Of snapshots, by one run.
+constexpr int64_t kMaxReadsOfIdleCopy = 100;  // More, for each of them.
 constexpr int64_t kAmpleTuples = 100'000;  // With fewer, lists come in pages, each with a header.
 constexpr size_t kMaxShownBytes = 1'500;
 
@@ -88,7 +89,7 @@ class Runner {
             MemorySample(trial.topology, trial.config.window_length, trial.training))),
         drained_(trial.topology.switches.size()) {
     drained_.back() = trial.last_drained;
-    for (uint32_t i = 0; i < trial.topology.switches.size(); ++i) {
+    for (uint32_t i = 0; i < trial.topology.switches.size() - trial.idle_copies; ++i) {
       planes_.push_back(emulator::DataPlane::Create(trial.config.limits, trial.config.window_length,
                                                     trial.topology, i, trial.workers));
     }
@@ -304,7 +305,8 @@ class Runner {
     int64_t reads = 0;
     WatchedSnapshot watched(planned.split, window, tally_);
     const auto snapshot_at = [&](uint32_t index, Window w) {
-      return ++reads > kMaxReads ? nullptr : watched.Before(snapshots_[{index, w}].get());
+      index = std::min<uint32_t>(index, planes_.size() - 1);
+      return ++reads > max_reads_ ? nullptr : watched.Before(snapshots_[{index, w}].get());
     };
     const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
     fetch::LocalOutcome local;
@@ -319,7 +321,7 @@ class Runner {
     }
     fetch::Outcome& outcome = local.outcome;
     tally_["parts"] += static_cast<int64_t>(local.parts);
-    if (reads > kMaxReads) return Broken("{} never ends in window {}", planned.name, window);
+    if (reads > max_reads_) return Broken("{} never ends in window {}", planned.name, window);
     NoteShapes(planned);
     if (std::min(budget, trial_.grant) >= kAmpleTuples && trial_.outages.empty()) {
       const int64_t fair = FairPrice(SetUp(planned, window), snapshot_at);
@@ -409,6 +411,7 @@ class Runner {
   std::vector<bool> drained_;
   Allocation current_;  // As the planner made it.
   std::map<Window, std::shared_ptr<const Allocation>> plans_;
+  const int64_t max_reads_ = kMaxReads + kMaxReadsOfIdleCopy * trial_.idle_copies;
   std::vector<std::unique_ptr<emulator::DataPlane>> planes_;
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
   std::map<std::pair<uint32_t, Window>, uint64_t> dropped_;

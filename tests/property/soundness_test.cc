@@ -111,6 +111,16 @@ TEST(Results, HoldTheTruthWhenSwitchesCountTheirDrops) {
   RunSeeds(DroppingTrial, 180, {"exact, with rows", "switch_missing", "parts", "overheard"});
 }
 
+TEST(Results, HoldTheTruthOn1100Switches) {
+  RunSeeds([](uint64_t seed) { return WideTrial(seed, 1'100); }, 16,
+           {"exact, with rows", "switch_missing"});
+}
+
+TEST(Results, HoldTheTruthOn5000Switches) {
+  RunSeeds([](uint64_t seed) { return WideTrial(seed, 5'000); }, 8,
+           {"exact, with rows", "switch_missing"});
+}
+
 TEST(Results, ACellWithManyPinnedKeysIsReadInFewRounds) {
   Tally tally;
   EXPECT_EQ(RunTrial(CrowdedTrial(32'380), tally), absl::OkStatus());

@@ -390,6 +390,36 @@ Trial EarlierTrial(uint64_t seed) {
   return trial;
 }
 
+Trial WideTrial(uint64_t seed, uint32_t switches) {
+  constexpr std::array kKinds = {AmpleTrial,  CrowdedTrial,  DividedTrial,    OutageTrial,
+                                 BandedTrial, DroppingTrial, LongWindowTrial, OddZoomingTrial};
+  constexpr uint32_t kBusySwitches = 40;
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 14));
+  std::vector<std::string> names;
+  names.reserve(switches);
+  while (names.size() < switches) names.push_back(fmt::format("s{}", names.size()));
+  trial.topology = MakeTopology(trial.config, names);
+  trial.windows.last = std::min(trial.windows.last, trial.windows.first + 1);
+  for (MemoryPacket& packet : trial.packets) {
+    if (dice.Percent(50)) packet.switch_index = dice.Below(kBusySwitches);
+  }
+  trial.idle_copies = switches - kBusySwitches - 1;
+  trial.last_drained = false;
+  if (dice.Percent(30)) {
+    const Outage outage = dice.Pick({Outage::kDropped, Outage::kRestarted, Outage::kSilent});
+    for (uint32_t s = kBusySwitches; s < switches; ++s)
+      trial.outages[{s, trial.windows.last}] = outage;
+    trial.must_be_exact = trial.must_suspect = false;
+  }
+  trial.queries.push_back(fmt::format(
+      "query q{} {{ packets | distinct net.dst, payload | reduce n = count() by net.dst }}",
+      trial.queries.size()));
+  trial.config.budget *= switches;
+  trial.budget = int64_t{1'000} * switches;
+  return trial;
+}
+
 Trial RoutedTrial(uint64_t seed) {
   Trial trial = seed % 2 == 0 ? AmpleTrial(seed) : HarshTrial(seed);
   Dice dice(Mix(seed, 13));

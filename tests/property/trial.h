@@ -49,6 +49,9 @@ struct Trial {
   int workers = 1;            // Of each switch. Several take turns, and are previewed in between.
   bool saturating = false;    // Counts by address get narrow counters.
   bool last_drained = false;  // The last switch is no member.
+  // The last so many switches answer from the data plane of the one before them, to save memory.
+  // Like it they have no packets, and they share its outages.
+  uint32_t idle_copies = 0;
   bool must_be_exact = false;
 
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
@@ -111,6 +114,9 @@ Trial EarlierTrial(uint64_t seed);
 
 // One of the other kinds, whose queries group by what they look up for an address.
 Trial RoutedTrial(uint64_t seed);
+
+// One of the other kinds, on so many switches. A few dozen have packets.
+Trial WideTrial(uint64_t seed, uint32_t switches);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);

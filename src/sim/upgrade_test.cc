@@ -159,8 +159,8 @@ TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
-                         testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0", "0.6.0",
-                                         "1f5320cc", "0.7.0"));
+                         testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0", "0.6.0", "1f5320cc",
+                                         "0.7.0"));
 
 }  // namespace
 }  // namespace needlepoint::sim

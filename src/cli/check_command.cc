@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "cli/terminal.h"
 #include "cli/truth.h"
+#include "reference/complete.h"
 #include "scoring/alert_score.h"
 
 namespace needlepoint::cli {
@@ -198,6 +199,7 @@ absl::Status Check(const CheckOptions& options) {
           owed_results.AddTruth(std::move(truth));
           return absl::OkStatus();
         }));
+    NP_RETURN_IF_ERROR(reference::CheckCompleteResults(workload.traffic, evaluation, owed_results));
   }
 
   reference::Report report = reference::Score(owed_results, workload.attacks, workload.outages);

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "query/windows.h"
+#include "reference/complete.h"
+#include "reference/customers.h"
 #include "reference/judge.h"
 
 namespace needlepoint::reference {
@@ -20,15 +22,6 @@ constexpr int kNarrowIpv6Bits = 48;
 
 bool HasSwitchMissing(const Result& result) {
   return std::ranges::count(result.affected, query::Reason::kSwitchMissing, &Affected::reason) > 0;
-}
-
-std::set<std::string> MissingSwitches(const Entry& entry) {
-  std::set<std::string> names;
-  if (!entry.result) return names;
-  for (const Affected& affected : entry.result->affected) {
-    names.insert(affected.switches.begin(), affected.switches.end());
-  }
-  return names;
 }
 
 const Prefix* PrefixOf(const std::variant<Value, query::Range>& key) {
@@ -117,6 +110,7 @@ class Scorer {
     std::map<std::string, bool> checked;
     for (const auto& [name, account] : owed_results_.accounts()) {
       report_.refused += account.assignment.refused ? 1 : 0;
+      ScoreCustomers(account);
       for (const auto& [window, entry] : account.entries) {
         checked[name] |= entry.truth.has_value();
         ScoreEntry(account, window, entry, exact_by_query[name]);
@@ -161,8 +155,9 @@ class Scorer {
     for (const auto& [name, account] : owed_results_.accounts()) {
       const query::Query& query = account.assignment.query;
       for (const auto& [window, entry] : account.entries) {
+        if (!entry.result) continue;
         bool names_healthy = false;
-        for (const std::string& missing : MissingSwitches(entry)) {
+        for (const std::string& missing : MissingSwitches(*entry.result)) {
           if (outages_.Explain(missing, window, query::WindowsReached(query, length_))) {
             apart_.insert(window);
           } else {
@@ -172,14 +167,40 @@ class Scorer {
         }
         if (!names_healthy) continue;
         ++report_.results_naming_healthy_switch;
+        naming_healthy_.insert(&entry);
         NoteMiss("names a healthy switch", query, window);
       }
     }
     report_.windows_with_switch_missing = std::ssize(apart_);
   }
 
-  void ScoreApart(const Account& account, const Entry& entry) {
+  void ScoreComplete(const Account& account, Window window, const Entry& entry) {
+    const bool on_others = entry.result && !entry.wrong && !naming_healthy_.contains(&entry) &&
+                           ClaimsToBeComplete(*entry.result);
+    if (on_others) report_.complete_compared.Add(entry.compared_on_others);
+    const bool complete = on_others || entry.Exact();
+    Count(report_.complete.all, complete, "not complete", account.assignment.query, window);
+    const bool empty = entry.truth ? entry.truth->rows.empty()
+                                   : complete && entry.result->rows.empty() &&
+                                         (!on_others || entry.result->suspects->empty());
+    if (!empty) report_.complete.not_empty.Add(complete);
+  }
+
+  void ScoreCustomers(const Account& account) {
+    const std::optional<Customers> customers = Customers::Of(account.assignment.query);
+    if (!customers) return;
+    Share& share = report_.by_customer[account.assignment.query.name];
+    for (const auto& [window, entry] : account.entries) {
+      if (apart_.contains(window)) continue;
+      share.of += customers->size();
+      if (entry.result && !entry.wrong)
+        share.count += customers->size() - customers->CountAffected(*entry.result);
+    }
+  }
+
+  void ScoreApart(const Account& account, Window window, const Entry& entry) {
     AddTo(report_.exact_with_switch_missing, entry);
+    ScoreComplete(account, window, entry);
     if (!entry.truth) return;
     const std::set<Row> named = NamedKeys(entry);
     for (const AttackRows::Caused& caused : attack_rows_.In(account, *entry.truth)) {
@@ -193,7 +214,7 @@ class Scorer {
       ++report_.results;
       report_.results_checked.Add(entry.truth.has_value());
     }
-    if (apart_.contains(window)) return ScoreApart(account, entry);
+    if (apart_.contains(window)) return ScoreApart(account, window, entry);
     AddTo(report_.exact, entry);
     AddTo(of_query, entry);
     const query::Query& query = account.assignment.query;
@@ -319,6 +340,7 @@ class Scorer {
   const AttackRows attack_rows_;
   const Outages outages_;
   std::set<Window> apart_;  // Those with a switch out.
+  std::set<const Entry*> naming_healthy_;
   std::map<const Injection*, Sighting> sightings_;
   Report report_;
 };

@@ -8,6 +8,7 @@
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
+#include "reference/complete.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -49,6 +50,7 @@ class CheckTest : public testing::Test {
       EXPECT_TRUE(owed_results.AddTruthLine(FormatResult(truth)).ok());
     for (const Result& result : results_) owed_results.AddResultLine(FormatResult(result));
     for (const std::string& line : more_lines) owed_results.AddResultLine(line);
+    EXPECT_EQ(CheckCompleteResults(traffic_, {}, owed_results), absl::OkStatus());
     return Score(owed_results, attacks_, outages_);
   }
 
@@ -301,6 +303,39 @@ TEST_F(CheckTest, TellsWhichQueriesASurgeMisses) {
   EXPECT_EQ(ShowShare(report.attack_rows_named), "3/3");
   EXPECT_EQ(ShowShare(report.attack_rows_exact), "0/1");
   EXPECT_EQ(ShowShare(report.attack_rows_exact_outside_surge), "0/0");
+}
+
+TEST_F(CheckTest, AResultIsCompleteIfItsOnlyDoubtIsASwitchThatIsDown) {
+  outages_ = {{"a", {3, 4}}};
+  const auto lack = [](Result& result, const char* name) {
+    result.rows.clear();
+    result.affected = {{.reason = query::Reason::kSwitchMissing, .switches = {name}}};
+    result.suspects.emplace();
+    result.suspects_complete = true;
+  };
+  for (const Window window : {3, 4}) {
+    lack(Flood(window), "a");
+    lack(Udp(window), "a");
+  }
+  Report report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(ShowShare(report.complete.all), "4/4");
+  EXPECT_EQ(ShowShare(report.complete_compared), "4/4");
+
+  Flood(3).suspects_complete = false;
+  lack(Udp(3), "healthy");
+  report = Check();
+  EXPECT_EQ(report.faults.Total(), 0);
+  EXPECT_EQ(ShowShare(report.complete.all), "2/4");
+  EXPECT_EQ(ShowShare(report.complete.not_empty), "1/2");
+
+  Flood(4).suspects = truth_[8].rows;  // Only the switch that is down saw them.
+  report = Check();
+  EXPECT_EQ(report.faults.wrong, 1);
+  EXPECT_EQ(ShowShare(report.complete.all), "1/4");
+
+  lack(Flood(4), "healthy");  // The one that did report has a row.
+  EXPECT_EQ(Check().faults.wrong, 1);
 }
 
 }  // namespace

@@ -79,6 +79,20 @@ void OwedResults::AddTruth(query::Result truth) {
   }
 }
 
+void OwedResults::AddTruthOnOthers(const query::Result& truth) {
+  const ResultId id = {truth.query, truth.version, truth.window};
+  Entry& entry = Find(id)->entries.at(id.window);
+  entry.compared_on_others = true;
+  const std::set<query::Row> keys = KeysOf(truth.rows, truth);
+  std::set<query::Row> named = KeysOf(entry.result->suspects.value(), truth);
+  const bool suspects_hold = std::ranges::includes(keys, named);
+  named.merge(KeysOf(entry.result->rows, truth));
+  if ((suspects_hold && std::ranges::includes(named, keys)) || std::exchange(entry.wrong, true))
+    return;
+  faults_.Add(&Faults::wrong,
+              Describe(id) + ": its suspects are not the answer on the switches that reported");
+}
+
 absl::Status OwedResults::AddTruthLine(std::string_view line,
                                        const std::function<Window(Window)>& move) {
   std::optional<ResultId> id = IdentifyResult(line);

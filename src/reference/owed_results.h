@@ -38,6 +38,7 @@ class OwedResults {
     std::optional<query::Result> result;
     std::optional<query::Result> truth;  // Without it, the result is taken at its word.
     bool wrong = false;
+    bool compared_on_others = false;  // See complete.h.
 
     bool Exact() const { return result && !wrong && result->affected.empty(); }
     // Only the truth could tell whether its answer is empty.
@@ -57,6 +58,9 @@ class OwedResults {
   // `move` gives the run's window for the line's, if the truth was made for another start.
   absl::Status AddTruthLine(std::string_view line,
                             const std::function<Window(Window)>& move = std::identity());
+
+  // For a result that claims to be complete: the truth without the switches that it names.
+  void AddTruthOnOthers(const query::Result& truth);
 
   // In the order in which they were delivered.
   void AddResultLine(std::string_view line);

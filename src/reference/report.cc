@@ -206,7 +206,11 @@ std::string FormatReport(const Report& report) {
            OfKind(report, report.worst_kind_in_surge, &KindScore::exact_in_surge).Lower());
   out.Line("  queries that the surge misses", report.exact_missed_by_surge.Lower());
   out.Line("Exact in windows with a switch missing", report.exact_with_switch_missing.Lower());
+  out.Line("Complete in those windows", report.complete.Lower());
+  out.Line("  compared with the truth on the others", report.complete_compared);
   out.Line("Attack rows named in those windows", report.attack_rows_named_with_switch_missing);
+  for (const auto& [query, share] : report.by_customer)
+    out.Line("Customers with no affected key, " + query, share);
   out.Line("Affected entries no wider than a /24 or /48", report.narrow_entries);
   out.Line("Affected entries that cover all keys", report.entries_covering_all);
   out.Line("Attack rows named", report.attack_rows_named);
@@ -261,6 +265,9 @@ std::string FormatReportAsJson(const Report& report) {
       {"exact_in_surge", ToJson(report.exact_in_surge)},
       {"exact_missed_by_surge", ToJson(report.exact_missed_by_surge)},
       {"exact_with_switch_missing", ToJson(report.exact_with_switch_missing)},
+      {"complete", ToJson(report.complete)},
+      {"complete_compared", ToJson(report.complete_compared)},
+      {"by_customer", ToJson(report.by_customer)},
       {"attack_rows_named_with_switch_missing",
        ToJson(report.attack_rows_named_with_switch_missing)},
       {"narrow_entries", ToJson(report.narrow_entries)},

@@ -83,6 +83,8 @@ struct Report {
 
   // In the windows with a switch really out, which count in nothing after these.
   ExactShare exact_with_switch_missing;
+  ExactShare complete;
+  Share complete_compared;  // Of the complete ones that are not exact.
   Share attack_rows_named_with_switch_missing;
 
   ExactShare exact;
@@ -114,6 +116,7 @@ struct Report {
   int64_t false_alarms = 0;
   std::map<std::string, int64_t> false_alarms_by_kind;  // By the query's label `kind`, or its name.
 
+  std::map<std::string, Share> by_customer;  // By query: customers with no affected key.
   std::map<std::string, KindScore> by_kind;
   std::map<int64_t, WindowScore> by_window;  // Counted from the run's first.
   std::map<std::string, Misses> misses;      // By what was missed.

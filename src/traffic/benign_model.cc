@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "traffic/applications.h"
+#include "traffic/flow_maker.h"
+#include "traffic/packet_writer.h"
 
 namespace needlepoint::traffic {
 namespace {
@@ -15,19 +16,27 @@ constexpr int64_t kMaxModelledWindows = 8;
 constexpr size_t kListedKeys = 256;
 constexpr double kLargestFlows = 64;
 constexpr int64_t kMaxSummedFlows = 128;  // A longer sum is drawn at once, as a log-normal.
+constexpr int kWeighedAtOnce = 32;
 constexpr uint32_t kSampledPackets = 19;  // Of a flow: its first two, its last, 16 between.
 
-double WeighFlow(const KindInfo& kind, const FlowState& flow, uint32_t packets,
-                 PacketBatch& batch) {
+// What each of the first `count` flows adds to the kind's measure.
+std::vector<double> WeighFlows(const KindInfo& kind, const Flows& flows, uint32_t count,
+                               uint32_t packets, PacketBatch& batch) {
   const uint32_t sampled = std::min(packets, kSampledPackets);
-  double total = 0;
-  batch.Clear();
+  std::vector<double> totals(count);
   for (uint32_t k = 0; k < sampled; ++k) {
-    FlowWriter::Get().Write(flow, k, sampled, 0, batch);
+    batch.Clear();
+    batch.size = count;
+    Placer placer(batch, 0);
+    WritePackets(flows, 0, count, std::vector(count + kMostLanes, k).data(), sampled, placer);
     const bool middle = k >= 2 && k + 1 < sampled;
-    total += kind.weigh(batch.packets[0]) * (middle ? (packets - 3.0) / (sampled - 3) : 1);
+    for (uint32_t i = 0; i < count; ++i)
+      totals[i] += kind.weigh(batch.packets[i]) * (middle ? (packets - 3.0) / (sampled - 3) : 1);
   }
-  return kind.IsTotal() ? total : total > 0;
+  if (!kind.IsTotal())
+    std::ranges::replace_if(
+        totals, [](double total) { return total > 0; }, 1);
+  return totals;
 }
 
 double DistinctPorts(double connections) {
@@ -70,18 +79,19 @@ void BenignModel::FlowValues::DrawLargest(double flows, Random& random,
 
 BenignModel::FlowValues BenignModel::MeasureFlows(Kind kind, bool v6) {
   const auto batch = std::make_unique<PacketBatch>();
-  const Prefix any = Prefix::All(v6);
+  Flows flows(kWeighedAtOnce);
   Random random(Key(0, Topic::kThreshold));
   std::map<double, double, std::greater<>> shares;  // By value.
   for (const Application& application : Applications()) {
     for (const FlowSize& size : FlowSizes()) {
       const double share = size.share * FlowShare(application, size.packets);
-      const int samples = share == 0 ? 0 : size.packets == 1 ? 2'048 : 32;
-      for (int i = 0; i < samples; ++i) {
-        const FlowState flow =
-            FlowWriter::Get().Start(application, any, any, size.packets, random.Bits());
-        const double value = WeighFlow(Describe(kind), flow, size.packets, *batch);
-        if (value > 0) shares[value] += share / samples;
+      const int samples = share == 0 ? 0 : size.packets == 1 ? 2'048 : kWeighedAtOnce;
+      for (int i = 0; i < samples; i += kWeighedAtOnce) {
+        MakeSampleFlows(application, v6, size.packets, kWeighedAtOnce, random, flows);
+        for (const double value :
+             WeighFlows(Describe(kind), flows, kWeighedAtOnce, size.packets, *batch)) {
+          if (value > 0) shares[value] += share / samples;
+        }
       }
     }
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "traffic/cascade.h"
+#include "traffic/hosts_inl.h"
 
 namespace needlepoint::traffic {
 namespace {
@@ -15,8 +16,8 @@ constexpr double kNetSizeRatio = 0.907;
 
 Destinations::Destinations(uint64_t seed, const NetworkSettings& settings)
     : groups_((settings.destinations + kRows - 1) / kRows),
-      law_(groups_ * kRows, settings.rank_offset) {
-  const uint32_t nets = groups_ * kNetsPerGroup;
+      law_(groups() * kRows, settings.rank_offset) {
+  const uint32_t nets = groups() * kNetsPerGroup;
   const auto ipv6_nets = static_cast<uint32_t>(std::lround(nets * kIpv6Share));
   customers_ = DrawCustomers(seed, settings, nets - ipv6_nets);
   Random random(Key(seed, Topic::kDestinations));
@@ -75,8 +76,17 @@ std::vector<Prefix> Destinations::Prefixes(const Scope& scope) const {
   return scope.v6 ? std::vector{customer.ipv6} : customer.ipv4;
 }
 
+Destinations::Host Destinations::HostOf(uint32_t rank) const {
+  return {0, static_cast<uint32_t>(HWY_NAMESPACE::HostOf(*this, rank).First())};
+}
+
+Prefix Destinations::Address(Host host) const {
+  const auto address = HWY_NAMESPACE::AddressOf(*this, std::bit_cast<uint32_t>(host));
+  return WholeDestination(address).First(address.First() % 2 == 1);
+}
+
 Destinations::Host Destinations::Newcomer(uint32_t rank, Random& random) const {
-  const uint32_t net = rank % groups_ * kNetsPerGroup + random.Below(kNetsPerGroup);
+  const uint32_t net = rank % groups() * kNetsPerGroup + random.Below(kNetsPerGroup);
   return {net, KeysIn(net) + random.Below(kUnusedHost - KeysIn(net))};
 }
 
@@ -102,12 +112,13 @@ Destinations::Census Destinations::TakeCensus(const Scope& scope, size_t at_leas
   for (; row < kRows && census.ranks.size() < at_least; ++row) {
     for (const uint32_t net : census.nets) {
       const uint32_t group = net / kNetsPerGroup;
-      if (seats_[(row + Shift(group)) % kRows].net() != net % kNetsPerGroup) continue;
-      census.ranks.push_back(row * groups_ + group);
+      if (seats_[(row + (group * kGoldenRatio >> kTurnShift)) % kRows].net() != net % kNetsPerGroup)
+        continue;
+      census.ranks.push_back(row * groups() + group);
       census.share += law_.Share(census.ranks.back());
     }
   }
-  if (const uint32_t listed = row * groups_; listed < law_.count()) {
+  if (const uint32_t listed = row * groups(); listed < law_.count()) {
     census.unlisted_key_share = law_.Share(listed, law_.count()) / (law_.count() - listed);
     census.share += census.unlisted_key_share * (keys - census.ranks.size());
   }

@@ -23,7 +23,12 @@ inline constexpr uint16_t kHttpPort = 80;
 inline constexpr uint16_t kNtpPort = 123;
 inline constexpr uint16_t kHttpsPort = 443;
 
-constexpr uint16_t EphemeralPort(uint32_t hash) { return 32'768 + hash % 28'232; }
+inline constexpr uint32_t kFirstEphemeralPort = 32'768;
+inline constexpr uint32_t kEphemeralPorts = 28'232;
+
+constexpr uint16_t EphemeralPort(uint32_t hash) {
+  return kFirstEphemeralPort + hash % kEphemeralPorts;
+}
 
 // Its payload is left out of the capture, unless one is attached.
 Packet MakeDatagram(const Flow& flow, uint32_t payload_bytes);

@@ -4,6 +4,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "traffic/hosts_inl.h"
+
 namespace needlepoint::traffic {
 namespace {
 
@@ -27,6 +29,10 @@ Popularity::Popularity(const Settings& settings, const Destinations& destination
       max_drift_(static_cast<float>(std::exp(settings.network.drift * kMaxZ))) {
   DrawDrift(settings, window);
   ReplaceHosts(settings, window);
+}
+
+Destinations::Host Popularity::HostOf(uint32_t rank) const {
+  return {0, static_cast<uint32_t>(HWY_NAMESPACE::HostOf(*this, rank).First())};
 }
 
 void Popularity::DrawDrift(const Settings& settings, int64_t window) {

@@ -1,6 +1,7 @@
 #include "traffic/scenario.h"
 
 #include <gmock/gmock.h>
+#include <hwy/targets.h>
 
 #include <set>
 
@@ -92,14 +93,18 @@ TEST(Scenario, OpsIsTheStormWithTheOperatorsQueries) {
 }
 
 // Stored reference answers hold only while a scenario and a seed give the same packets.
-TEST(Scenario, GivesThePacketsThatItAlwaysHas) {
+TEST(Scenario, GivesThePacketsThatItAlwaysHasOnEveryCpu) {
   const Traffic traffic = ParseScenario(BusyScenario())->traffic();
-  uint64_t digest = 0;
-  ForEachPacket(traffic, FirstWindow(traffic) + 1, [&](const PacketBatch& batch, uint32_t i) {
-    digest =
-        HashBytes(batch.Payload(i), HashWords(batch.packets[i].words, digest + batch.times[i]));
-  });
-  EXPECT_EQ(digest, 0x4d83d449c1621096);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    uint64_t digest = 0;
+    ForEachPacket(traffic, FirstWindow(traffic) + 1, [&](const PacketBatch& batch, uint32_t i) {
+      digest =
+          HashBytes(batch.Payload(i), HashWords(batch.packets[i].words, digest + batch.times[i]));
+    });
+    EXPECT_EQ(digest, 0x4d83d449c1621096) << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(Scenario, PacketsDoNotDependOnHowReadsAreCut) {

@@ -4,6 +4,7 @@
 
 #include "traffic/cascade.h"
 #include "traffic/customers.h"
+#include "traffic/hosts_inl.h"
 
 namespace needlepoint::traffic {
 namespace {
@@ -27,6 +28,11 @@ Sources::Sources(uint64_t seed, const NetworkSettings& settings, bool v6)
                 law_.count() / kSourcesPerBlock + 1, random, blocks_);
   random.Shuffle(blocks_);
   host_order_ = ClusteredOrder(kHostBits, random);
+  block_count_ = Divisor(blocks_.size());
+}
+
+Prefix Sources::Address(uint32_t rank) const {
+  return WholeSource(HWY_NAMESPACE::AddressOf(*this, rank)).First(v6_);
 }
 
 }  // namespace needlepoint::traffic

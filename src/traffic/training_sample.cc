@@ -23,7 +23,7 @@ class Sampler {
     const AttackSchedule::Attacks attacks = attacks_.In(window);
     for (uint32_t i = 0; i < network_.topology.switches.size(); ++i) {
       const HomeDestinations homes(network_.ingress, network_.destinations, i);
-      const FlowMaker maker(network_, popularity, homes, i);
+      const FlowMaker maker{network_, popularity, homes, i};
       StartBatch(i);
       for (uint32_t lane = 0; lane < network_.Lanes(); ++lane) {
         for (const auto& stream : BenignStreams(network_, maker, {i, lane, window})) {
@@ -70,7 +70,7 @@ class Sampler {
         const double time = start + (end - start) * (static_cast<double>(i) / packets);
         batch.Add(window * length + static_cast<Nanos>(time * length), {}, {});
       }
-      Placer placer(batch, first, 1);
+      Placer placer(batch, first);
       stream.WriteScattered(taken, placer);
     }
   }

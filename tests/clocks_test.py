@@ -2,8 +2,10 @@
 
 import json
 import os
+import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -133,6 +135,16 @@ class ClocksTest(ClocksTestCase):
         self.put_clocks_right("ahead of the cluster's time")
         self.assert_repairs()
         self.assertEqual(self.status_of(earlier), "exact")
+
+    def test_nodes_that_are_slow_to_answer_are_waited_for(self):
+        self.boot(0)
+        self.await_exact()
+        self.cluster.signal(self.nodes, signal.SIGSTOP)
+        resume = threading.Timer(4, self.cluster.signal, (self.nodes, signal.SIGCONT))
+        resume.start()
+        self.addCleanup(resume.join)
+        done = self.command("set-time")
+        self.assertEqual(done.returncode, 0, done.stderr)
 
     def test_a_few_slow_clocks_discard_nothing(self):
         self.boot(0)

@@ -14,7 +14,9 @@
 namespace needlepoint::cli {
 namespace {
 
-constexpr Nanos kNodePatience = 2 * kSecond;
+// Nodes whose clocks have just been set are busy, and one that is taken for silent loses its say.
+constexpr Nanos kNodePatience = 10 * kSecond;
+constexpr Nanos kStorePatience = 15 * kSecond;
 constexpr int kMostRewindFailures = 10;
 // The order is repeated for as long as nodes take to start again and ask the switches.
 constexpr int kOrderRepeats = 40;
@@ -51,7 +53,8 @@ class TimeSetter {
     self_.TakeStart(start_);
     NP_RETURN_IF_ERROR(self_.AwaitStage(Stage::kLoading, kNodePatience).status());
     if (self_.answers().empty()) {
-      return absl::UnavailableError("no node answers: start the cluster first");
+      return absl::UnavailableError(fmt::format(
+          "no node has answered in {} s: see `needlepoint status`", kNodePatience / kSecond));
     }
     NP_ASSIGN_OR_RETURN(const planner::Dated dated, ReadDated(Present()));
     NP_ASSIGN_OR_RETURN(const Window ahead, CountWindowsAhead(dated));
@@ -219,7 +222,7 @@ absl::Status SetTime(const SetTimeOptions& options) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   if (cluster.speed == 0) return BadInput("an unpaced replay has no clock to set");
   NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
-  if (!self->FollowPlans(2 * kNodePatience, deploy::ClusterFile::Moves::kPast).ok()) {
+  if (!self->FollowPlans(kStorePatience, deploy::ClusterFile::Moves::kPast).ok()) {
     return absl::UnavailableError("the store does not answer: see `needlepoint status`");
   }
   NP_ASSIGN_OR_RETURN(const auto start, node::ReadStart(self->loop(), self->store()));

@@ -5,16 +5,19 @@ BUILD ?= build
 JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/MemTotal/ { fit = int($$2 / 2000000); print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo)
 SANITIZERS ?= address,undefined
-FUZZ_SECONDS ?= 30
+export FUZZ_SECONDS ?= 30
 
 comma := ,
 SANITIZED := $(BUILD)-$(subst $(comma),-,$(SANITIZERS))
 # Work without deadlines shares this lock. Whatever runs on the wall clock holds it alone.
 LOCK := $(BUILD)/machine.lock
+SHARED_LOCKS := -DNEEDLEPOINT_LOCKS=$(abspath $(BUILD))/locks
+TEST := .ci/test $(LOCK) $(JOBS)
+compile = flock --shared --close $(LOCK) .ci/phase "$(1): compile" cmake --build $(1) --target $(2)
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export PATH := $(PATH):$(abspath $(BUILD))
 
-.PHONY: all configure demo test sanitize fuzz lint format package bench clean jobs
+.PHONY: all configure demo test test-all sanitized sanitize-untimed sanitize fuzzers fuzz lint format package bench clean jobs
 
 all: configure
 	cmake --build $(BUILD)
@@ -27,21 +30,35 @@ configure:
 demo: all
 	$(BUILD)/needlepoint demo
 
+# It needs no root, and no package but those of the build.
 test: configure
-	@packaging/install-packages test
-	.ci/test $(LOCK) $(BUILD) $(JOBS) all tests
+	$(call compile,$(BUILD),all tests)
+	$(TEST) "untimed tutorials" $(BUILD)
 
-# The unit tests under sanitizers. ThreadSanitizer needs a fixed address space, hence setarch.
-sanitize: configure
+# .ci/run names its other builds in ALSO, so that all tests on the wall clock share one phase.
+test-all: test
 	@packaging/install-packages test
-	cmake -B $(SANITIZED) -G Ninja -DNEEDLEPOINT_SANITIZE=$(SANITIZERS)
-	setarch -R .ci/test $(LOCK) $(SANITIZED) $(JOBS) tests
+	$(TEST) timed $(BUILD) $(ALSO)
 
-fuzz: configure
-	@packaging/install-packages fuzz
-	CXX=clang++-22 cmake -B $(BUILD)-fuzz -G Ninja -DNEEDLEPOINT_SANITIZE=fuzzer-no-link,address,undefined
-	flock --shared --close $(LOCK) .ci/phase "$(BUILD)-fuzz: compile" cmake --build $(BUILD)-fuzz --target fuzzers
-	flock --exclusive --close $(LOCK) .ci/phase "$(BUILD)-fuzz: fuzz" .ci/fuzz $(BUILD)-fuzz $(FUZZ_SECONDS) $(JOBS)
+sanitized: configure
+	@packaging/install-packages sanitize
+	cmake -B $(SANITIZED) -G Ninja $(SHARED_LOCKS) -DNEEDLEPOINT_SANITIZE=$(SANITIZERS)
+	$(call compile,$(SANITIZED),tests)
+
+sanitize-untimed: sanitized
+	$(TEST) untimed $(SANITIZED)
+
+sanitize: sanitize-untimed
+	@packaging/install-packages test
+	$(TEST) timed $(SANITIZED)
+
+fuzzers: configure
+	@packaging/install-packages sanitize
+	CXX=clang++-22 cmake -B $(BUILD)-fuzz -G Ninja $(SHARED_LOCKS) -DNEEDLEPOINT_SANITIZE=fuzzer-no-link,address,undefined
+	$(call compile,$(BUILD)-fuzz,fuzzers)
+
+fuzz: fuzzers
+	$(TEST) timed $(BUILD)-fuzz
 
 # clang-tidy reads each source alone, so it also finds the includes that a batch would hide.
 lint: configure

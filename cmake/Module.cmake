@@ -1,7 +1,26 @@
 include(GoogleTest)
 
-# For tests/pinned and tests/alone.
-set(NEEDLEPOINT_LOCKS ${CMAKE_BINARY_DIR}/locks)
+# For tests/pinned and tests/alone. Builds whose tests run together must have the same.
+set(NEEDLEPOINT_LOCKS ${CMAKE_BINARY_DIR}/locks CACHE PATH "The folder of the tests' locks")
+
+# needlepoint_discover(NAME WALL_CLOCK): tells CTest of each test in NAME_test.
+function(needlepoint_discover name wall_clock)
+  set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+  set(properties LABELS unit)
+  if(wall_clock)
+    # The cost is that of schedule.py for so many cores.
+    set(properties LABELS timed_unit PROCESSORS 2 COST 10000)
+    set(launcher ${CMAKE_SOURCE_DIR}/tests/pinned ${NEEDLEPOINT_LOCKS} 2
+                 ${CMAKE_SOURCE_DIR}/tests/alone ${NEEDLEPOINT_LOCKS}/ports disk)
+  endif()
+  if(NEEDLEPOINT_SANITIZE)
+    list(APPEND discovery TEST_SUFFIX @${NEEDLEPOINT_SANITIZE})  # One run can have several builds.
+    list(APPEND launcher setarch -R)  # The sanitizers need a fixed address space.
+  endif()
+  # Despite its name, this is the one way to put a command before each discovered test.
+  set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${launcher})
+  gtest_discover_tests(${name}_test ${discovery} PROPERTIES ${properties} TIMEOUT 1800)
+endfunction()
 
 # needlepoint_module(NAME [WALL_CLOCK] [USES folder...] [LIBRARIES target...] [EXCLUDE file...])
 #
@@ -42,16 +61,7 @@ function(needlepoint_module name)
     needlepoint_batch(${name}_test)
     target_link_libraries(${name}_test np_${name} np_source_path GTest::gmock GTest::gtest_main)
     add_dependencies(tests ${name}_test)
-    set(discovery TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
-    set(properties LABELS unit TIMEOUT 1800)
-    if(arg_WALL_CLOCK)
-      set(properties LABELS timed_unit TIMEOUT 1800 PROCESSORS 4)
-      # Despite its name, this is the one way to put a command before each discovered test.
-      set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR
-                   ${CMAKE_SOURCE_DIR}/tests/pinned ${NEEDLEPOINT_LOCKS} 4
-                   ${CMAKE_SOURCE_DIR}/tests/alone ${NEEDLEPOINT_LOCKS}/ports)
-    endif()
-    gtest_discover_tests(${name}_test ${discovery} PROPERTIES ${properties})
+    needlepoint_discover(${name} ${arg_WALL_CLOCK})
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS *_bench.cc)
@@ -68,6 +78,12 @@ function(needlepoint_module name)
     add_executable(${fuzzer} EXCLUDE_FROM_ALL ${source})
     target_link_libraries(${fuzzer} np_${name} -fsanitize=fuzzer)
     add_dependencies(fuzzers ${fuzzer})
+    if(NEEDLEPOINT_SANITIZE MATCHES fuzzer)
+      add_test(NAME ${name}.${fuzzer} WORKING_DIRECTORY ${CMAKE_BINARY_DIR}
+               COMMAND ${CMAKE_SOURCE_DIR}/tests/pinned ${NEEDLEPOINT_LOCKS} 1
+                       ${CMAKE_SOURCE_DIR}/.ci/fuzz ${fuzzer})
+      set_tests_properties(${name}.${fuzzer} PROPERTIES LABELS fuzz COST 30)
+    endif()
   endforeach()
 endfunction()
 

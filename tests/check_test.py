@@ -7,6 +7,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from schedule import without_deadlines
+
 SCENARIO = Path(__file__).parent.parent / "scenarios" / "demo.toml"
 INPUTS = ["--scenario", SCENARIO, "--windows", "6"]
 
@@ -16,6 +18,7 @@ def needlepoint(*arguments):
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
+@without_deadlines
 class CheckTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):

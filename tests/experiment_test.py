@@ -7,6 +7,8 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from schedule import needs
+
 DRIVER = Path(__file__).parent.parent / "bench" / "experiment.py"
 TINY = ["small-storm", "--windows", "4", "--packets-per-second", "20000", "--seed", "1"]
 FAULTS = "wrong, missing, doubled, out-of-order or late results"
@@ -61,6 +63,7 @@ class RigTest(unittest.TestCase):
         self.assertTrue(all(parts) and parts[0].keys().isdisjoint(parts[1]))
         self.assertTrue(parts[0] | parts[1] == windows(recording))
 
+    @needs(cores=4)
     def test_a_recording_serves_real_processes(self):
         figures = self.figures("--wall-clock", "--lead", "6")
         self.assertEqual(figures[""][1], "wall clock, recorded plans, cached windows")

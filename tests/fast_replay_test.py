@@ -34,7 +34,7 @@ budget = 4_000
 """
 
 
-@needs(seconds=60)
+@needs(cores=4, seconds=60)
 class FastReplayTest(unittest.TestCase):
     def test_every_query_is_committed_without_a_gap(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))

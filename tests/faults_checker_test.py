@@ -5,6 +5,7 @@ import json
 import unittest
 
 from faults import alerts, checker, queries, rules, steadiness, truth
+from schedule import without_deadlines
 
 WINDOW_SECONDS = 3
 FIRST, LAST = 100, 139
@@ -41,6 +42,7 @@ def missing(switch):
     return entry({}, "switch_missing") | {"switches": [switch]}
 
 
+@without_deadlines
 class RulesTest(unittest.TestCase):
     def fault_of(self, rows, *affected, true=TRUE, **fields):
         status = "degraded" if affected else "exact"
@@ -91,6 +93,7 @@ class RulesTest(unittest.TestCase):
             self.assertIn("left out", self.fault_of([], entry(beside), true=true))
 
 
+@without_deadlines
 class AlertsTest(unittest.TestCase):
     """A key is in the rows of window 1, and absent from 2 and 3."""
 
@@ -269,6 +272,7 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("displaces a row", faults)
 
 
+@without_deadlines
 class CheckerTest(unittest.TestCase):
     """Each test doctors a run in which one query is replaced, by a request sent twice."""
 

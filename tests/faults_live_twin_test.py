@@ -4,11 +4,13 @@ import json
 import unittest
 
 from faults import checker, live, twin
+from schedule import without_deadlines
 
 WINDOWS = range(20)
 NAMES = [f"q{index}" for index in range(50)]
 
 
+@without_deadlines
 class TwinTest(unittest.TestCase):
     def setUp(self):
         self.alone, self.crowded = (
@@ -40,6 +42,7 @@ class TwinTest(unittest.TestCase):
         self.assertIn("q0 names 0 of 40", self.failures())
 
 
+@without_deadlines
 class LiveTest(unittest.TestCase):
     def failures(self, *counts, status="exact"):
         """100 packets were made in window 0. `counts` are one switch's, from that window on."""

@@ -5,6 +5,7 @@ import unittest
 from faults import alerts, truthfulness
 from faults.history import History
 from faults.probes import UDP, Counts, Probe
+from schedule import without_deadlines
 
 NET, STRICTER_NET, UNLISTED_NET = "16.0.0.0/12", "64.0.0.0/12", "192.0.0.0/12"
 KEY = {"net": NET}
@@ -25,6 +26,7 @@ def nobody(_):
     return set()
 
 
+@without_deadlines
 class ProbesTest(unittest.TestCase):
     def test_a_long_window_adds_up_and_the_longest_prefix_counts(self):
         window = [("a", net, 6, 6) for net in (NET, STRICTER_NET, UNLISTED_NET)]
@@ -40,6 +42,7 @@ class ProbesTest(unittest.TestCase):
         self.assertEqual(rows, [{"net": NET, "pkts": 20, "most": 0}])
 
 
+@without_deadlines
 class TruthfulnessTest(unittest.TestCase):
     def test_suspects(self):
         counts = counts_of([("a", NET, 6, 11), ("b", NET, UDP, 9), ("b", UNLISTED_NET, 6, 11)])
@@ -96,6 +99,7 @@ class TruthfulnessTest(unittest.TestCase):
             self.assertIn("not the next", fault_of(given))
 
 
+@without_deadlines
 class GapsTest(unittest.TestCase):
     def test_a_switch_that_only_the_past_lacks_can_go_missing_again(self):
         blind = {"version": 1, "labels": {}, "keys": ["net"], "rows": [], "suspects_complete": True}
@@ -123,6 +127,7 @@ class GapsTest(unittest.TestCase):
         self.assertIn("past lacks a switch", faults_of(start | {"certainty": "certain"}))
 
 
+@without_deadlines
 class ChangesTest(unittest.TestCase):
     """One query is added, from window 6 on."""
 

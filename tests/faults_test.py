@@ -17,7 +17,7 @@ def has_network_namespaces():
     return subprocess.run(["unshare", "--net", "true"], check=False).returncode == 0
 
 
-@needs(cores=8, seconds=120)
+@needs(cores=8, seconds=120, disk=True)
 class FaultsTest(unittest.TestCase):
     def assert_promises_hold(self, *arguments):
         """Returns the nodes' logs."""

@@ -3,8 +3,10 @@
 import unittest
 
 from faults.witness import Silences
+from schedule import without_deadlines
 
 
+@without_deadlines
 class SilencesTest(unittest.TestCase):
     def setUp(self):
         self.silences = Silences()

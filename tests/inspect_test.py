@@ -5,6 +5,7 @@ import json
 import os
 import re
 import runpy
+import shutil
 import signal
 import subprocess
 import time
@@ -40,6 +41,7 @@ def alert(victim, event="start", certainty="certain", block="TCP SYN", query="sy
     return json.dumps({"event": event, "query": query, **fields}) + "\n"
 
 
+@unittest.skipUnless(shutil.which("gobgpd") and shutil.which("tshark"), "needs gobgpd and tshark")
 class AttackTutorialTest(TutorialTestCase):
     def stop_what_the_page_started(self):
         for file in self.folder.glob("*.pid"):

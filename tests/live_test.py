@@ -13,6 +13,7 @@ import unittest
 from pathlib import Path
 
 from local_cluster import ClusterTestCase, eventually, fetch, needlepoint
+from schedule import needs
 
 CLONE_NEWNET = 0x40000000
 WINDOW_SECONDS = 3
@@ -45,6 +46,7 @@ def sleep_into_next_window():
     return window
 
 
+@needs(cores=4)
 class LiveTest(ClusterTestCase):
     def setUp(self):
         if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:

@@ -1,5 +1,7 @@
 """Helpers for tests that drive `needlepoint` and a standing local cluster from outside."""
 
+import contextlib
+import inspect
 import json
 import os
 import signal
@@ -8,6 +10,7 @@ import tempfile
 import time
 import unittest
 import urllib.request
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -15,15 +18,21 @@ from typing import Any
 DEMO = Path(__file__).parent.parent / "scenarios" / "demo.toml"
 PATIENCE_SECONDS = 90
 
+# The latest commands and requests with their answers, which a wait that fails shows.
+recent: deque[tuple[float, str, str]] = deque(maxlen=20)
+
 
 def command(*arguments: object) -> list[str]:
     return [os.environ["NEEDLEPOINT"], *map(str, arguments)]
 
 
 def needlepoint(*arguments: object) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(
+    done = subprocess.run(
         command(*arguments), capture_output=True, text=True, check=False, timeout=600
     )
+    answer = f"exit status {done.returncode}\n{done.stderr[-1_000:]}{done.stdout[-1_000:]}"
+    recent.append((time.monotonic(), " ".join(["needlepoint", *map(str, arguments)]), answer))
+    return done
 
 
 def fetch(address: str, path: str, post: object = None) -> str:
@@ -32,16 +41,31 @@ def fetch(address: str, path: str, post: object = None) -> str:
     request = urllib.request.Request(f"http://{address}{path}", body, headers)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(request, timeout=PATIENCE_SECONDS) as response:
-        return str(response.read().decode())
+        answer = str(response.read().decode())
+    recent.append((time.monotonic(), request.full_url, answer[-1_000:]))
+    return answer
+
+
+def describe_wait(condition: Callable[[], object], value: object, asked: float) -> str:
+    """Says what a condition saw when it was last tried, from the time `asked` on."""
+    lines = [f"the condition never held, and last gave {value!r}"]
+    if inspect.isfunction(condition):
+        with contextlib.suppress(ValueError):  # A variable that has no value yet.
+            used = inspect.getclosurevars(condition).nonlocals
+            lines += [f"{name} = {seen!r:.500}" for name, seen in used.items() if name != "self"]
+    lines += [f"{what}: {answer}" for when, what, answer in list(recent) if when >= asked]
+    return "\n".join(lines)
 
 
 def eventually(condition: Callable[[], object], seconds: float = PATIENCE_SECONDS) -> object:
     """Gives the condition's first true value."""
-    deadline = time.monotonic() + seconds
+    asked = time.monotonic()
+    deadline = asked + seconds
     while not (value := condition()):
         if time.monotonic() > deadline:
-            raise AssertionError("the condition never held")
+            raise AssertionError(describe_wait(condition, value, asked))
         time.sleep(0.05)
+        asked = time.monotonic()
     return value
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
 from local_cluster import needlepoint
-from schedule import needs
+from schedule import without_deadlines
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -71,7 +71,7 @@ def unknown_words(arguments):
     return [word for word in words if word.startswith("--") and word.split("=")[0] not in known]
 
 
-@needs(cores=1)
+@without_deadlines
 class ManualTest(unittest.TestCase):
     maxDiff = None
 
@@ -100,7 +100,7 @@ class ManualTest(unittest.TestCase):
             self.assertEqual(set(index.parent.glob(pattern)) - listed, set(), f"not in {index}")
 
 
-@needs(cores=1)
+@without_deadlines
 @unittest.skipUnless("NEEDLEPOINT" in os.environ, "needs the program")
 class CommandsTest(unittest.TestCase):
     def test_unknown_commands_and_options_are_found(self):

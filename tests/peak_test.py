@@ -47,7 +47,7 @@ def status_of(planner):
     return json.loads(fetch(planner["api"], "/v1/status"))
 
 
-@needs(cores=8)
+@needs(cores=8, disk=True)
 class PeakTest(ClusterTestCase):
     def strike_at_the_peak(self, blow):
         self.succeed("up", "--scenario", self.write("surge.toml", SCENARIO))

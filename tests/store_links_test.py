@@ -24,7 +24,7 @@ REMOVAL_SECONDS = 240 * ELECTION_SECONDS  # At the latest.
 KEY = base64.b64encode(b"precious").decode()
 
 
-@needs(cores=2, seconds=60)
+@needs(seconds=60, disk=True)
 class ThreeMembersTest(ClusterTestCase):
     def setUp(self):
         super().setUp()

@@ -15,6 +15,7 @@ import unittest.mock
 from pathlib import Path
 
 from local_cluster import DEMO, PATIENCE_SECONDS, ClusterTestCase, eventually, needlepoint
+from schedule import needs
 
 
 def ask_etcd(folder, path, **fields):
@@ -29,6 +30,7 @@ def ask_etcd(folder, path, **fields):
     return link.getresponse()
 
 
+@needs(disk=True)
 class BadDiskTest(ClusterTestCase):
     def setUp(self):
         super().setUp()
@@ -322,6 +324,7 @@ class BadDiskTest(ClusterTestCase):
         self.assert_runs("precious")
 
 
+@needs(disk=True)
 class LoneMemberTest(ClusterTestCase):
     def test_a_copy_that_stalls_is_cut_off_before_the_quota_is_full(self):
         self.succeed("up", "--scenario", DEMO, "--config", self.write("c.toml", "store.nodes = 1"))

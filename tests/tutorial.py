@@ -12,6 +12,7 @@ import subprocess
 from pathlib import Path
 
 from local_cluster import PATIENCE_SECONDS, ClusterTestCase, needlepoint
+from schedule import needs
 
 ROOT = Path(__file__).resolve().parent.parent
 TERMINAL_CODE = re.compile(r"\x1b\[[0-9;]*[A-Za-z]")
@@ -27,6 +28,7 @@ def shows(shown: str, output: str) -> bool:
     return any(re.fullmatch(pattern, plain(line)) for line in output.splitlines())
 
 
+@needs(label="tutorial")
 class TutorialTestCase(ClusterTestCase):
     """Has a folder with the checkout's queries and scenarios, and stops the cluster in it."""
 

@@ -160,8 +160,9 @@ class TokensTest(ClusterTestCase):
         shown = set()
         for route in (route for route, methods in routes.items() if "get" in methods):
             for name in "acme_all", "zeta_all", "zeta_al":
+                parts = {"name": name, "file": "", "window": "latest"}
                 for query in asked.get(route, [""]):
-                    path = f"{route}?{query}".rstrip("?").format(name=name, file="")
+                    path = f"{route}?{query}".rstrip("?").format(**parts)
                     status, body = self.get(path)
                     self.assertNotRegex(body.replace(f"`{name}`", "", 1), r"zeta|240\.9\.8", path)
                     if status == 200 and "acme_all" in body:

@@ -8,6 +8,7 @@
 #include "api/views.h"
 #include "base/time_format.h"
 #include "program/limits.h"
+#include "timeline/json.h"
 
 namespace needlepoint::api {
 namespace {
@@ -109,6 +110,41 @@ void AddDrops(Families& out, const planner::PlannerNode& node, const Topology& t
   }
 }
 
+void AddTimelines(Families& out, const planner::Timelines& timelines) {
+  const timeline::Analysis& latest = timelines.last_final();
+  const planner::Timelines::Totals& totals = timelines.totals();
+  out.Add("timed_results_total", "Results whose waits are counted.", totals.results);
+  for (size_t i = 0; i < timeline::kWaitKinds.size(); ++i) {
+    out.Add("result_wait_seconds_total",
+            "The time from close to commit, by what results waited for.", totals.wait_seconds[i],
+            {{"wait", std::string(timeline::kWaitKinds[i].name)}});
+  }
+  for (const auto& [name, phase] : timeline::PhasesOf(latest)) {
+    if (phase->count == 0) continue;
+    for (const auto& [share, time] :
+         {std::pair("half", phase->half), {"ninety", phase->ninety}, {"last", phase->last}}) {
+      out.Add("phase_seconds", "When a phase of the latest timed window ended, after its close.",
+              ToSeconds(time), {{"phase", std::string(name)}, {"of", share}});
+    }
+  }
+  std::set<std::string> names;  // A series may come only once.
+  for (const timeline::SwitchTimes& one : latest.switches) {
+    if (!names.insert(one.name).second) continue;
+    const Labels labels = {{"switch", one.name}};
+    out.Add("switch_held_seconds_total", "Each window's longest wait of a result for the switch.",
+            ToSeconds(totals.held.at(one.id)), labels);
+    if (!one.seal) continue;
+    out.Add("switch_seal_seconds",
+            "When the switch sealed the latest timed window, after its close.",
+            ToSeconds(one.seal->sealed), labels);
+  }
+  for (const timeline::NodeTimes& node : latest.nodes) {
+    if (node.results + node.taken_over == 0) continue;
+    out.Add("stream_commit_seconds", "When a node's last result of that window was committed.",
+            ToSeconds(node.committed), {{"node", std::to_string(node.id)}});
+  }
+}
+
 void AddBudget(Families& out, const Config& config) {
   out.Add("budget_tuples_per_second", "The stream budget of the whole cluster.", config.budget);
   out.Add("stream_nodes", "Stream nodes in the cluster.", config.stream_nodes);
@@ -206,6 +242,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   AddHealth(out, health);
   if (!caller.IsLimited()) {
     AddPlanner(out, node, results);
+    AddTimelines(out, node.timelines());
     AddHistory(out, node.archiver().standing());
   }
   if (snapshot != nullptr) AddQueries(out, node, results, *snapshot->plan, caller);

@@ -14,6 +14,7 @@
 #include "api/token_routes.h"
 #include "api/views.h"
 #include "api/web_files.h"
+#include "api/window_routes.h"
 #include "base/suggest.h"
 #include "delivery/typed_key.h"
 #include "store/keys.h"
@@ -82,6 +83,8 @@ const std::vector<Routes::Route>& Routes::All() {
       {"GET", "/v1/status", kRead, {}, &Routes::Status, kHeedsLabel},
       {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
       {"GET", "/v1/timeline", kRead, {}, &Routes::Timeline, kHeedsLabel},
+      {"GET", "/v1/windows", kRead, {"limit"}, &Routes::WindowList},
+      {"GET", "/v1/windows/{window}", kRead, {"limit"}, &Routes::WindowTimes},
       {"GET", "/v1/queries", kRead, {}, &Routes::Queries, kHeedsLabel},
       {"GET", "/v1/queries/{name}", kRead, {}, &Routes::Query, kHeedsLabel},
       {"GET", "/v1/queries/{name}/result", kRead, {"window"}, &Routes::Result, kHeedsLabel},
@@ -184,17 +187,19 @@ void Routes::Answer(Call call, const Respond& send) {
   const auto handler = FindRoute(call.path)->handler;
   const auto held = std::make_shared<const Call>(std::move(call));
   const auto work = [this, handler, held](const Respond& done) {
+    constexpr std::array kOfHealth = {&Routes::Status, &Routes::Metrics, &Routes::WindowList,
+                                      &Routes::WindowTimes};
     if (held->caller.sha256.empty() ||
-        (!node_.leadership().StoreReachable() &&
-         (handler == &Routes::Status || handler == &Routes::Metrics))) {
+        (!node_.leadership().StoreReachable() && std::ranges::count(kOfHealth, handler) > 0)) {
       return (this->*handler)(*held, done);
     }
     tokens_.Confirm(held->caller, [=, this](const absl::Status& admitted) {
       admitted.ok() ? (this->*handler)(*held, done) : done(Reply::Error(admitted));
     });
   };
-  constexpr std::array kCostly = {&Routes::Query, &Routes::Result, &Routes::Why,
-                                  &Routes::PastResults, &Routes::PastEvents};
+  constexpr std::array kCostly = {&Routes::Query,       &Routes::Result,     &Routes::Why,
+                                  &Routes::PastResults, &Routes::PastEvents, &Routes::WindowList,
+                                  &Routes::WindowTimes};
   std::ranges::count(kCostly, handler) > 0 ? reads_.Run(*held, work, respond) : work(respond);
 }
 
@@ -318,6 +323,14 @@ void Routes::Timeline(const Call& call, const Respond& respond) {
   WithHistory([this, respond, caller = call.caller] {
     respond(Reply::Of(TimelineJson(ResultsFor(caller))));
   });
+}
+
+void Routes::WindowList(const Call& call, const Respond& respond) {
+  AnswerWindows(node_, call, respond);
+}
+
+void Routes::WindowTimes(const Call& call, const Respond& respond) {
+  AnswerWindow(node_, call, respond);
 }
 
 void Routes::Queries(const Call& call, const Respond& respond) {

@@ -40,6 +40,8 @@ class Routes {
   void Status(const Call& call, const Respond& respond);
   void Switches(const Call& call, const Respond& respond);
   void Timeline(const Call& call, const Respond& respond);
+  void WindowList(const Call& call, const Respond& respond);
+  void WindowTimes(const Call& call, const Respond& respond);
   void Queries(const Call& call, const Respond& respond);
   void Query(const Call& call, const Respond& respond);
   void Result(const Call& call, const Respond& respond);

@@ -16,6 +16,7 @@ absl::Status Collect(const CollectOptions& options) {
   NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, options.cluster.Read());
   NP_RETURN_IF_ERROR(CheckApart(options.recording.out, options.cluster.Path()));
   NP_RETURN_IF_ERROR(CheckApart(options.recording.stats, options.cluster.Path()));
+  NP_RETURN_IF_ERROR(CheckApart(options.recording.timeline, options.cluster.Path()));
   NP_ASSIGN_OR_RETURN(const auto self,
                       node::Participant::Join(cluster, {protocol::Role::kConductor, 0}));
   self->loop().StopOnSignals();

@@ -29,6 +29,7 @@ void AddRunCommand(CLI::App& program);
 void AddUpCommand(CLI::App& program);
 void AddDownCommand(CLI::App& program);
 void AddStatusCommand(CLI::App& program);
+void AddTimelineCommand(CLI::App& program);
 void AddSetTimeCommand(CLI::App& program);
 void AddSchemaCommand(CLI::App& program);
 void AddInitCommand(CLI::App& program);

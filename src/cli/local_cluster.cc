@@ -148,6 +148,7 @@ absl::Status RunToEnd(const ClusterOptions& options, const RecordingOptions& rec
   }
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.out, options.inputs));
   NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.stats, options.inputs));
+  NP_RETURN_IF_ERROR(CheckNotAnInput(recording_options.timeline, options.inputs));
   cluster.scratch = true;
   if (!delivery::DestinationsOf(cluster.config).empty()) {
     spdlog::warn("this replay goes to the config's webhooks and other outputs");

@@ -15,11 +15,11 @@ enum ExitStatus { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3 };
 
 // In the order of --help.
 constexpr std::array kCommands = {
-    AddDemoCommand,      AddRunCommand,     AddUpCommand,     AddDownCommand,    AddStatusCommand,
-    AddReferenceCommand, AddCheckCommand,   AddGenCommand,    AddQueryCommand,   AddWatchCommand,
-    AddInspectCommand,   AddHistoryCommand, AddDrainCommands, AddNodeCommand,    AddTokenCommand,
-    AddChangesCommand,   AddInitCommand,    AddHostCommand,   AddCollectCommand, AddCertsCommand,
-    AddBackupCommands,   AddSetTimeCommand, AddRoleCommands,  AddSchemaCommand,
+    AddDemoCommand,     AddRunCommand,       AddUpCommand,      AddDownCommand,   AddStatusCommand,
+    AddTimelineCommand, AddReferenceCommand, AddCheckCommand,   AddGenCommand,    AddQueryCommand,
+    AddWatchCommand,    AddInspectCommand,   AddHistoryCommand, AddDrainCommands, AddNodeCommand,
+    AddTokenCommand,    AddChangesCommand,   AddInitCommand,    AddHostCommand,   AddCollectCommand,
+    AddCertsCommand,    AddBackupCommands,   AddSetTimeCommand, AddRoleCommands,  AddSchemaCommand,
 };
 
 // CLI11 would read 010 as eight.

@@ -1,4 +1,4 @@
-// The files that --out and --stats name.
+// The files that --out, --stats and --timeline name.
 #pragma once
 
 #include <fstream>

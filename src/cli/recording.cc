@@ -40,6 +40,10 @@ void AddRecordingOptions(CLI::App& command, RecordingOptions& options) {
       ->type_name("FILE");
   command.add_option("--stats", options.stats, "Write the run's statistics there, as JSON")
       ->type_name("FILE");
+  command
+      .add_option("--timeline", options.timeline,
+                  "Write where each window's time went there, as JSON Lines")
+      ->type_name("FILE");
   command.add_flag("--json", options.json, "Print results as JSON Lines on a terminal too");
 }
 
@@ -54,6 +58,9 @@ absl::Status ReportAdmission(const std::vector<std::string>& refusals,
 
 absl::Status Recording::OpenFiles() {
   NP_RETURN_IF_ERROR(CheckApart(options_.out, options_.stats));
+  NP_RETURN_IF_ERROR(CheckApart(options_.timeline, options_.out));
+  NP_RETURN_IF_ERROR(CheckApart(options_.timeline, options_.stats));
+  NP_RETURN_IF_ERROR(OpenOutput(options_.timeline, timeline_));
   NP_RETURN_IF_ERROR(OpenOutput(options_.stats, stats_));
   return OpenOutput(options_.out, out_);
 }
@@ -72,9 +79,9 @@ absl::Status Recording::Follow(node::Participant& self, int64_t windows) {
                                total == kNever ? "" : " of " + GroupDigits(total),
                                GroupDigits(statistics_.results())));
   };
-  conductor_.emplace(
-      self, std::move(cluster), statistics_,
-      replay::Conductor::Hooks{std::bind_front(&Recording::Deliver, this), progress});
+  conductor_.emplace(self, std::move(cluster), statistics_,
+                     replay::Conductor::Hooks{std::bind_front(&Recording::Deliver, this), progress,
+                                              timeline_.is_open() ? &timeline_ : nullptr});
   return conductor_->Run();
 }
 

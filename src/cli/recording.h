@@ -13,12 +13,13 @@ namespace needlepoint::cli {
 struct RecordingOptions {
   std::string out;
   std::string stats;
+  std::string timeline;
   bool json = false;
   // If set, it is told of each window as it begins, and results are shown as text.
   std::function<void(Window)> narrate;
 };
 
-// --out, --stats and --json.
+// --out, --stats, --timeline and --json.
 void AddRecordingOptions(CLI::App& command, RecordingOptions& options);
 
 // Prints the queries that were refused or made coarser. kResourceExhausted if any was refused.
@@ -47,6 +48,7 @@ class Recording {
   std::vector<std::string> coarse_;
   std::ofstream out_;
   std::ofstream stats_;
+  std::ofstream timeline_;
   ProgressLine progress_;
   std::optional<replay::Conductor> conductor_;  // Its timers stay in the loop after it has run.
 };

@@ -90,11 +90,13 @@ void PlannerNode::Beat() {
     if (++beats_ % (delivery::kSweepInterval / control::kBeat) == 0 && leadership_.Leading())
       janitor_.Sweep(archiver_.Unarchived());
     usage_.Trim(reported_);
+    timelines_.Beat();
     context_.environment.After(control::kBeat, [this] { Beat(); });
   });
 }
 
 void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size_t /*bytes*/) {
+  timelines_.Hear(from, message);
   if (const auto* report = std::get_if<protocol::UsageReport>(&message)) {
     OnUsage(from.index, *report);
   } else if (const auto* watch = std::get_if<protocol::WatchPlans>(&message)) {

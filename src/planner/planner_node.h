@@ -15,6 +15,7 @@
 #include "planner/drain_policy.h"
 #include "planner/leadership.h"
 #include "planner/time_keeper.h"
+#include "planner/timelines.h"
 #include "planner/usage_board.h"
 
 namespace needlepoint::planner {
@@ -44,6 +45,7 @@ class PlannerNode : public runtime::Node {
   const Leadership& leadership() const { return leadership_; }
   control::Enrollment& enrollment() { return enrollment_; }
   const UsageBoard& usage() const { return usage_; }
+  const Timelines& timelines() const { return timelines_; }
   std::string TimeProblem();
 
   // Whether it may judge results and run the outputs.
@@ -88,6 +90,7 @@ class PlannerNode : public runtime::Node {
   archive::AlertLedger ledger_;
   archive::Archiver archiver_;
   UsageBoard usage_;
+  Timelines timelines_{context_, calendar_, latest_};
 
   int64_t beats_ = 0;
   Nanos led_for_ = 0;     // Since it took the lead, or last forgot removed outputs.

@@ -50,6 +50,9 @@ Conductor::Conductor(node::Participant& self, runtime::Cluster cluster, Statisti
       last_plans_(self.store(), loop_, store::PlanParts::kWhole, [] {}) {}
 
 absl::Status Conductor::Run() {
+  if (hooks_.timeline != nullptr)
+    timeline_.emplace(*hooks_.timeline, self_.store(), loop_, cluster_.config.window_length, last_);
+  AdvanceTimeline();
   self_.OnMessage([this](NodeId from, protocol::Message message, size_t) {
     Receive(from, std::move(message));
   });
@@ -62,12 +65,19 @@ absl::Status Conductor::Run() {
   feed_.Start();
   Subscribe();
   absl::Status status = cluster_.unpaced ? Replay() : FollowClock();
+  if (timeline_ && status.ok() && !cluster_.unpaced)
+    status = loop_.Sleep(loop_.clock().WallDuration(timeline::kReportingTime));
   self_.AwaitStage(node::Participant::Stage::kLoading, kLastProbeTimeout).IgnoreError();
   statistics_.NoteProcesses(self_.answers());
   for (const auto& guard : self_.store_admin().AskGuards()) {
     if (guard) statistics_.NoteOther(deploy::kEtcdRole, guard->use);
   }
+  if (timeline_) status.Update(timeline_->Finish());
   return status;
+}
+
+void Conductor::AdvanceTimeline() {
+  if (timeline_) timeline_->Advance(cluster_.unpaced ? streams_.now() : loop_.Now());
 }
 
 void Conductor::Progress(Window window, int64_t finished) {
@@ -185,6 +195,8 @@ std::string Conductor::DescribeWaits() const {
 }
 
 void Conductor::Receive(NodeId from, protocol::Message message) {
+  AdvanceTimeline();
+  if (timeline_) timeline_->Hear(from, message);
   if (const auto* usage = std::get_if<protocol::UsageReport>(&message)) {
     if (usage->window <= last_) statistics_.NoteUsage(from.index, *usage);
   } else if (auto* stepped = std::get_if<protocol::Stepped>(&message)) {

@@ -6,6 +6,7 @@
 
 #include "delivery/subscription.h"
 #include "replay/statistics.h"
+#include "replay/timeline_file.h"
 #include "store/plan_follower.h"
 #include "stream/replay_clock.h"
 
@@ -18,6 +19,7 @@ class Conductor {
     std::function<absl::Status(const std::vector<store::StoredResult>&)> deliver;
     // Before each window, and once after the last. `total` is kNever if there is no end.
     std::function<void(Window window, int64_t finished, int64_t total)> progress;
+    std::ostream* timeline = nullptr;  // See TimelineFile.
   };
 
   // `self` has joined as conductor 0, and its clock is set. `cluster.timeline` may be cut short.
@@ -56,6 +58,7 @@ class Conductor {
   absl::Status AwaitWhileReading(const std::function<bool()>& done, Nanos timeout);
   absl::Status AwaitCommittedResults();
   absl::Status AwaitLastResults();
+  void AdvanceTimeline();
 
   node::Participant& self_;
   runtime::EventLoop& loop_;
@@ -77,6 +80,7 @@ class Conductor {
   std::shared_ptr<delivery::Subscription> results_;
   store::PlanFollower last_plans_;  // Started at the end, to learn which results are still owed.
   std::map<std::string, Window> delivered_;
+  std::optional<TimelineFile> timeline_;
 };
 
 }  // namespace needlepoint::replay

@@ -19,6 +19,7 @@ struct Conditions {
 
   std::multiset<NodeId> cut_from_store;
   int store_down = 0;
+  Nanos store_delay = 0;  // Each way.
   int store_erratic = 0;  // Some transactions fail, whether or not they take effect.
 };
 

@@ -35,7 +35,9 @@ class RemoteStore : public store::Store {
  private:
   bool Reachable() const;
   void NoteCursorsRead(const store::TxnResult& result);
-  Nanos Latency() { return dice_.Between(kMillisecond, site_.conditions.one_way); }
+  Nanos Latency() {
+    return dice_.Between(kMillisecond, site_.conditions.one_way) + site_.conditions.store_delay;
+  }
   template <typename Done>
   void Fail(Done done);
 

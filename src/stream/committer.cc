@@ -33,6 +33,7 @@ std::vector<std::string> NamesOf(const std::map<std::string, store::Cursor>& mov
 }  // namespace
 
 void Committer::Add(Finished finished) {
+  timeline_.NoteComputed(finished.pending);
   held_bytes_ += finished.Bytes();
   Queue& queue = held_[finished.pending.query->name];
   const Window window = finished.pending.window;
@@ -230,6 +231,7 @@ void Committer::AddFocus(Window window, std::vector<program::Focus> focus) {
 
 void Committer::NoteNews(Finished& finished) {
   const Pending& pending = finished.pending;
+  timeline_.NoteCommitted(pending, finished.usage.exact);
   News& news = NewsOf(pending.window);
   news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),
                           context_.clock.Trace() - context_.timing.Close(pending.window)});
@@ -277,6 +279,7 @@ void Committer::ReportUsage(Window window, std::vector<protocol::UsageReport::En
   protocol::UsageReport report = context_.budget.TakeUsage();
   report.window = window;
   report.entries = std::move(entries);
+  report.timeline = timeline_.Take();
   for (uint32_t index = 0; index < context_.cluster.config.planner_nodes; ++index) {
     context_.environment.Send({protocol::Role::kPlanner, index}, report);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "stream/finished.h"
+#include "stream/timeline_recorder.h"
 
 namespace needlepoint::stream {
 
@@ -39,6 +40,7 @@ class Committer {
   Nanos last_report() const { return last_report_; }  // In awake time.
 
   bool Idle() const { return held_.empty() && news_.empty(); }
+  TimelineRecorder& timeline() { return timeline_; }
 
  private:
   struct Held {
@@ -79,6 +81,7 @@ class Committer {
 
   const Context& context_;
   PendingResults& results_;
+  TimelineRecorder timeline_{context_};
   Queues held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;

@@ -199,6 +199,7 @@ void Job::AskFollowers(int64_t budget, int64_t limit, int64_t expected) {
 }
 
 void Job::Ask(fetch::Round round, int64_t expected) {
+  timer_.BeginRound(SinceClose());
   const bool is_short = expected < Booking();
   const double fill =
       static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
@@ -220,12 +221,14 @@ void Job::Ask(fetch::Round round, int64_t expected) {
     puller_.Add(index, request);
     if (shared_) shared_->NoteRequest(request);
     questions_.Open(index, std::move(request));
+    timer_.Asked(index);
   }
   if (questions_.awaited() > 0) ++rounds_;
 }
 
 void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) {
   std::shared_ptr<SwitchRequest> request = questions_.Close(switch_index);
+  timer_.Heard(SinceClose(), switch_index);
   if (shared_) {
     // Its own answer may rest on those before it.
     Overhear();
@@ -258,6 +261,7 @@ std::optional<query::Reason> Job::WhyStopped() const {
 }
 
 void Job::Finish(std::function<void(fetch::Conclusion)> done) {
+  NoteEnding();
   std::optional<query::Reason> stopped = WhyStopped();
   const bool waited = throttled();
   // For the questions that are not sent yet, which then wait for a slow link or for the next step.

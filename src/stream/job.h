@@ -10,6 +10,7 @@
 #include "stream/scheduler.h"
 #include "stream/shared_reads.h"
 #include "stream/worker.h"
+#include "timeline/run_timer.h"
 
 namespace needlepoint::stream {
 
@@ -83,6 +84,10 @@ class Job {
   // Ends it at once, with nothing to show. A Finish that is under way never ends.
   void Abandon();
 
+  // For the window's timeline. Call the first after each step of the node, and the second last.
+  void NoteWait();
+  protocol::RunTimes EndTimes() { return timer_.End(SinceClose()); }
+
  private:
   static constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
 
@@ -112,6 +117,8 @@ class Job {
   void Ask(fetch::Round round, int64_t expected);
   void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
   std::optional<query::Reason> WhyStopped() const;
+  bool BlameStraggler();  // False if there is none.
+  void NoteEnding();
 
   const Context& context_;
   Puller& puller_;
@@ -146,6 +153,7 @@ class Job {
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;
+  timeline::RunTimer timer_{SinceClose()};
 };
 
 }  // namespace needlepoint::stream

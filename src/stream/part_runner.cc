@@ -262,6 +262,7 @@ void PartRunner::EndWithNothing(Part& part) {
 }
 
 void PartRunner::KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings) {
+  committer_.timeline().NoteRun(part.job->pending(), part.owner, part.job->EndTimes());
   if (findings.usage.exact) report.unmet = 0;
   findings.usage.tuples = report.spent;
   report.size = findings.Tuples();

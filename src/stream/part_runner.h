@@ -84,7 +84,7 @@ class PartRunner {
   bool IsOver(const Job& job) const;
   void End(Part& part);
   void EndWithNothing(Part& part);
-  static void KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings);
+  void KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings);
   void Answer(Part& part);
   protocol::PartReport Describe(const Part& part, protocol::PartReport::State state) const;
   void Return(Part& part, bool able);

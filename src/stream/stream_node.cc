@@ -202,6 +202,7 @@ void StreamNode::Step() {
     runner_.AbandonAll();
   }
   puller_.Flush();
+  std::ranges::for_each(runner_.parts().Jobs(), &Job::NoteWait);
   committer_.Flush();
   committer_.Announce(runner_.Windows());
   if (time_.NotAhead()) ReportUsageIfDue(closing);

@@ -74,7 +74,8 @@ void PlanSubscriber::Watch(Source& source) {
     source.turn += is_planner ? sources_.size() - 1 : 1;
     source.silence = kWatchPeriod / 2;
   }
-  environment_.Send(source.id(), protocol::WatchPlans{revision_, dropped_});
+  const auto seals = is_planner ? seals_.TakeNews(source.seals_told) : std::nullopt;
+  environment_.Send(source.id(), protocol::WatchPlans{revision_, dropped_, seals});
   const Nanos gap = is_planner && listed_.empty() && !source.in_touch
                         ? std::clamp(source.silence, kFirstRetry, kWatchPeriod)
                         : kWatchPeriod;

@@ -7,6 +7,7 @@
 
 #include "runtime/environment.h"
 #include "store/plan_log.h"
+#include "timeline/seal_log.h"
 
 namespace needlepoint::switches {
 
@@ -49,6 +50,7 @@ class PlanSubscriber {
 
   // Planners hear the total whenever they are asked for plans.
   void AddDropped(uint64_t frames) { dropped_ += frames; }
+  timeline::SealLog& seals() { return seals_; }  // And what is new in this.
 
  private:
   struct Source {
@@ -58,6 +60,7 @@ class PlanSubscriber {
     bool in_touch = false;  // It has said that it reaches the store, since it was last asked.
     Nanos silence = 0;
     store::Revision revision = 0;  // That it listed last.
+    int64_t seals_told = 0;
 
     protocol::NodeId id() const { return {role, choices[turn % choices.size()]}; }
   };
@@ -92,6 +95,7 @@ class PlanSubscriber {
   uint64_t fetches_ = 0;
   bool unpacking_ = false;
   uint64_t dropped_ = 0;
+  timeline::SealLog seals_;
 };
 
 }  // namespace needlepoint::switches

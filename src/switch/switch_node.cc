@@ -408,6 +408,21 @@ bool SwitchNode::HasMovedAway(const plan::Members& members) {
   return window_ > moved_after_;
 }
 
+void SwitchNode::NoteSeal(Nanos swapped, bool whole) {
+  const Nanos close = StartOf(window_ + 1);
+  const protocol::SealTimes seal{.window = window_,
+                                 .counted = swapped - close,
+                                 .sealed = environment_.Now() - close,
+                                 .packets = packets() - open_->packets_before,
+                                 .skipped = !whole,
+                                 .preparing = preparing_took_,
+                                 .reading = running_.read_time};
+  spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_, seal.packets,
+                whole ? "" : " (partial)", seal.sealed / kMillisecond);
+  if (offered_ && offered_->members.level >= protocol::kTimelineLevel)
+    plans_.seals().Add(seal, cluster_.process_cpu());
+}
+
 void SwitchNode::Seal(Window next) {
   const bool moved_away = offered_ && HasMovedAway(offered_->members);
   // Long tables lack nothing of a window that they have left out.
@@ -418,12 +433,7 @@ void SwitchNode::Seal(Window next) {
     if (!whole || moved_away) sealed->MarkPartial();
     if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
     MarkLongTables(*sealed, whole);
-    const Nanos now = environment_.Now();
-    if (!cluster_.unpaced) {
-      spdlog::debug("window {}: {} packets{}, sealed {} ms after its end", window_,
-                    packets() - open_->packets_before, whole ? "" : " (partial)",
-                    (now - StartOf(window_ + 1)) / kMillisecond);
-    }
+    if (!cluster_.unpaced) NoteSeal(swapped, whole);
     const TransitSample sample = pump_.SampledPackets();
     std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
     if (window_ > spoiled_through_) {

@@ -111,6 +111,7 @@ class SwitchNode : public runtime::Node {
   bool HasMovedAway(const plan::Members& members);
   void Seal(Window next);
 
+  void NoteSeal(Nanos swapped, bool whole);
   void NoteClock(Nanos now);
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);

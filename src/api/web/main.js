@@ -10,13 +10,15 @@ import { HistoryView } from "./history.js";
 import { LiveView } from "./live.js";
 import { currentPlace } from "./place.js";
 import { SwitchesView } from "./switches.js";
+import { TimelineView } from "./window_times.js";
 
 const POLL_MS = 1_000;
 const STATUS_TIMEOUT_MS = 3_000;
 const NO_TOKEN = 401;
 
 const views = {
-  live: new LiveView(), history: new HistoryView(), switches: new SwitchesView(), editor: new EditorView(),
+  live: new LiveView(), history: new HistoryView(), timeline: new TimelineView(),
+  switches: new SwitchesView(), editor: new EditorView(),
 };
 let turn = 0; // A refresh that a later one has overtaken shows nothing.
 let nextPoll = null;
@@ -44,6 +46,7 @@ function showStatus(status) {
     `planner ${id}${leading ? ", leading" : ""}`);
   const { writes = true, limited = false } = status.token ?? {};
   document.body.classList.toggle("reads-only", !writes);
+  document.querySelector("nav [data-view=timeline]").hidden = limited;
   document.querySelector("nav [data-view=switches]").hidden = limited;
   document.querySelector("nav [data-view=editor]").hidden = limited && !writes;
   const trouble = troubleOf(status);

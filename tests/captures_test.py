@@ -102,6 +102,25 @@ class CapturesTest(ClusterTestCase):
         self.assertEqual(self.outcomes(done, "syns"), [("degraded", 0)])
         self.assertEqual(self.outcomes(done, "all"), [("exact", 2)])
 
+    def test_a_mirror_in_a_tunnel_is_degraded_until_the_tunnel_is_named(self):
+        def erspan(number):
+            gre = struct.pack(">HHIHHI", 0x1000, 0x88BE, number, 0x1000, 1, 0)
+            data = gre + ethernet(segment(number))
+            outer = IPV4[:2] + struct.pack(">H", 20 + len(data)) + IPV4[4:9] + b"\x2f" + IPV4[10:]
+            return ethernet(outer + data)
+
+        files = {"edge.pcap": frames_by_window([map(erspan, n) for n in ([1, 2, 3], [4, 6])])}
+        done = self.replay(files)
+        self.assertIn("--tunnel erspan", done.stderr)
+        self.assertEqual(self.outcomes(done, "syns"), [("degraded", 0), ("degraded", 0)])
+        for done in (
+            self.replay(files, "--tunnel", "erspan"),
+            self.replay(files, config='[captures.edge]\ntunnel = "gre"'),
+        ):
+            self.assertEqual(self.outcomes(done, "syns"), [("exact", 3), ("degraded", 2)])
+        self.assertEqual(self.outcomes(self.replay(files, "--tunnel=none"), "all")[1], ("exact", 2))
+        self.assertIn('"erspan", "gre"', self.replay(files, config="captures.tunnel = true").stderr)
+
     def test_a_cut_payload_degrades_only_the_queries_that_read_it(self):
         frame = SYN[:17] + b"\x2c" + SYN[18:] + b"GET "
         files = {"edge.pcap": pcap([10], frame), "edge.pcap1": pcap([11], frame, len(SYN) + 2)}

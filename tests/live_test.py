@@ -92,6 +92,30 @@ class LiveTest(ClusterTestCase):
         log = (self.dir / "logs" / "switch-0.log").read_text()
         self.assertIn(f"near0: {dropped} frames were dropped", log)
 
+    def test_a_cut_mirror_in_a_tunnel_has_its_true_bytes_and_its_losses_bounded(self):
+        def mirror(numbers):
+            inner = bytes.fromhex(HEADERS.format(1400)).ljust(128, b"\0")
+            outer = bytearray.fromhex(HEADERS.format(36 + len(inner)))
+            outer[23] = socket.IPPROTO_GRE
+            with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+                sender.bind(("far0", 0))
+                for number in numbers:
+                    erspan = bytes.fromhex(f"1000 88be {number:08x} 1000 0401 00000000")
+                    sender.send(outer + erspan + inner)
+
+        self.succeed("up", "--interface", "near0", "--tunnel", "erspan", "--threads", 2)
+        self.succeed("watch", "--count", 1)
+        first = sleep_into_next_window()
+        mirror(range(200))
+        second = sleep_into_next_window()
+        mirror(number for number in range(200, 400) if number % 10 != 5)
+        results = self.results_since(first)
+        whole, lossy = results[0], results[second - first]
+        self.assertEqual(whole["status"], "exact")
+        self.assertEqual(whole["rows"], [{"in_port": 0, "frames": 200, "bytes": 200 * 1414}])
+        bounds = [a["bounds"]["frames"] for a in lossy["affected"] if a["keys"] == {"in_port": 0}]
+        self.assertEqual(bounds, [[180, 200]])
+
     def test_a_restore_gives_each_interface_back_to_its_switch(self):
         file = self.dir / "cluster.toml"
 

@@ -7,6 +7,7 @@
 #include "capture/possible_copies.h"
 #include "capture/repeat_check.h"
 #include "capture/segment_sizes.h"
+#include "capture/tunnel_check.h"
 #include "packet/frame_parser.h"
 #include "packet/frame_survey.h"
 #include "packet/protocols.h"
@@ -252,12 +253,17 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   });
   FrameChecks checks(rules);
   TransitCheck transit(rules);
-  const auto visit = [&](const CaptureReader::Record& record, Window window) {
+  TunnelCheck tunnels(rules.tunnel);
+  const auto visit = [&](CaptureReader::Record& record, Window window) {
     ports.Add(reader.section(), record);
     losses.Add(record, window);
     overlaps.Add(reader.record(), record);
+    const bool counts = assumed.Counts(record);
+    if (!(counts ? tunnels.Take(record.frame, window) : TakeMirrored(rules.tunnel, record.frame)))
+      return;
+    if (Unwraps(rules.tunnel)) record.device = Device::kOther;  // It was mirrored elsewhere.
     transit.Add(record, window);
-    checks.Add(reader.record(), record, window, assumed.Counts(record));
+    checks.Add(reader.record(), record, window, counts);
   };
   NP_RETURN_IF_ERROR(ReadSpans(reader, starts_piece, index, visit));
 
@@ -271,6 +277,7 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   if (index.filter == assumed) index.countable.Update(overlaps.Finish(index));
   index.warnings = ports.Warnings();
   if (ports.IsInDoubt() || ports.MayListWrongPort()) MarkAllLacking(index);
+  tunnels.Finish(index);
   checks.Finish(index);
   transit.Finish(index);
   std::ranges::copy(losses.causes(), std::back_inserter(index.warnings));
@@ -289,7 +296,9 @@ std::set<Window> CaptureIndex::WindowsWithPackets() const {
 
 CaptureIndex BeginIndex(const std::vector<CapturePiece>& pieces, Nanos window_length,
                         const CaptureRules& rules) {
-  CaptureIndex index = {.sizes = SizesOfPieces(pieces[0].path), .window_length = window_length};
+  CaptureIndex index = {.sizes = SizesOfPieces(pieces[0].path),
+                        .window_length = window_length,
+                        .tunnel = rules.tunnel};
   std::map<std::string, uint64_t> files;
   for (const auto& [path, size] : index.sizes) files[path.filename()] = 0;
   for (const CapturePiece& piece : pieces) files[piece.path.filename()] = StampOfFile(piece.path);

@@ -12,6 +12,7 @@
 #include "capture/ports.h"
 #include "capture/record_set.h"
 #include "capture/unpacked_copies.h"
+#include "packet/tunnel_tally.h"
 
 namespace needlepoint {
 
@@ -26,6 +27,10 @@ struct CaptureIndex {
   using Run = std::map<Window, Span>;
 
   std::set<Window> WindowsWithPackets() const;
+  // Whether the record counts. If so, its frame becomes the one that queries see.
+  bool Take(CaptureReader::Record& record) const {
+    return filter.Counts(record) && (!tunnel || TakeMirrored(tunnel, record.frame));
+  }
   // The index must outlive it.
   absl::StatusOr<CaptureReader> OpenReader() const {
     return CaptureReader::Open(pieces, std::bind_front(&UnpackedCopies::Open, &copies));
@@ -47,11 +52,12 @@ struct CaptureIndex {
   bool counts_nothing = false;  // Any frame may be one that another switch has counted.
   PacketSample sample;          // To compare it with other captures. It is not saved.
   PortFilter filter;
+  std::optional<MirrorTunnel> tunnel;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.
   std::vector<std::string> warnings;
 };
 
-// What is known before any file is read: the basis, the sizes and the window's length.
+// What is known before any file is read: the basis, the sizes, the window's length and the tunnel.
 CaptureIndex BeginIndex(const std::vector<CapturePiece>& pieces, Nanos window_length,
                         const CaptureRules& rules);
 

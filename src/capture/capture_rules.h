@@ -17,7 +17,8 @@ struct CaptureRules {
             .ports = settings.ports,
             .core_ports = MakeTopology(config, {switch_name}).switches[0].core_ports,
             .mtu = static_cast<uint32_t>(settings.mtu.value_or(kUsualMtu)),
-            .counts_repeats = settings.counts_repeats.value_or(false)};
+            .counts_repeats = settings.counts_repeats.value_or(false),
+            .tunnel = settings.tunnel};
   }
 
   std::string switch_name;
@@ -25,6 +26,7 @@ struct CaptureRules {
   std::vector<uint32_t> core_ports;
   uint32_t mtu = kUsualMtu;
   bool counts_repeats = false;
+  std::optional<MirrorTunnel> tunnel;
 };
 
 }  // namespace needlepoint

@@ -59,7 +59,7 @@ class RunReader {
         if (record.time != known->second) return reader_.Changed();
         ++known;
       }
-      if (record.time < from_ || !index_.filter.Counts(record)) continue;
+      if (record.time < from_ || !index_.Take(record)) continue;
       if (index_.doubtful.Has(reader_.record())) continue;
       if (record.time >= end) {
         Hold(record);

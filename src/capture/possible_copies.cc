@@ -48,7 +48,7 @@ absl::Status MarkPossibleCopies(CaptureIndex& index) {
     const uint64_t number = reader.record();
     while (!seen.empty() && last_uses.at(seen.begin()->first) < number) seen.erase(seen.begin());
     const Window window = WindowOf(record.time, index.window_length);
-    if (!last_uses.contains(window) || !index.filter.Counts(record)) continue;
+    if (!last_uses.contains(window) || !index.Take(record)) continue;
     // A router may have cut a fragment from a packet that the capture has too.
     const std::optional<IpView> ip = IpView::Of(record.frame);
     const bool is_first = ip && !ip->IsFragment() &&

@@ -168,18 +168,22 @@ absl::Status CheckFolder(const BackupOptions& options, const etcd::BackupHeader&
 // Whether one entry of a switch has a part of another switch's, which its `other_entry` has not.
 bool TookFromAny(const deploy::SwitchEntry& entry, const deploy::SwitchEntry& other_entry,
                  const std::vector<deploy::SwitchEntry>& switches) {
-  std::vector<LiveInterface> gained = entry.interfaces;
+  std::vector<LiveInterface> gained = entry.Interfaces();
   std::erase_if(gained, [&](const LiveInterface& one) {
-    return std::ranges::count(other_entry.interfaces, one.name, &LiveInterface::name) > 0;
+    return std::ranges::count(other_entry.Interfaces(), one.name, &LiveInterface::name) > 0;
   });
+  const auto capture_of = [](const deploy::SwitchEntry& one) {
+    return one.Capture() ? one.Capture()->path : "";
+  };
   return std::ranges::any_of(switches, [&](const deploy::SwitchEntry& from) {
-    const auto took = [&](auto field) {
-      return entry.*field == from.*field && entry.*field != other_entry.*field;
+    const auto took = [&](auto part) {
+      return std::invoke(part, entry) == std::invoke(part, from) &&
+             std::invoke(part, entry) != std::invoke(part, other_entry);
     };
     return from.name != entry.name &&
            (took(&deploy::SwitchEntry::address) ||
-            (!entry.capture.empty() && took(&deploy::SwitchEntry::capture)) ||
-            std::ranges::find_first_of(gained, from.interfaces, HaveFramesInCommon) !=
+            (entry.Reads<deploy::FromCapture>() && took(capture_of)) ||
+            std::ranges::find_first_of(gained, from.Interfaces(), HaveFramesInCommon) !=
                 gained.end());
   });
 }

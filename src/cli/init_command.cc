@@ -41,7 +41,8 @@ absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(InitOptions& options) {
     const size_t slash = text.find('/', equals);
     if (slash == std::string::npos) return BadInput("'{}' is not NAME=HOST/INTERFACE", text);
     NP_ASSIGN_OR_RETURN(auto interfaces, ParseInterfaces(text.substr(slash + 1)));
-    switches.push_back({.name = text.substr(0, equals), .interfaces = std::move(interfaces)});
+    switches.push_back(
+        {.name = text.substr(0, equals), .source = deploy::FromInterfaces{std::move(interfaces)}});
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
   }
   return PrepareLiveCluster(options.cluster, std::move(switches));
@@ -104,7 +105,9 @@ void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   shorten(cluster.inputs.queries);
   shorten(cluster.inputs.train);
   shorten(cluster.inputs.scenario);
-  for (deploy::SwitchEntry& node : cluster.switches) shorten(node.capture);
+  for (deploy::SwitchEntry& node : cluster.switches) {
+    if (auto* capture = std::get_if<deploy::FromCapture>(&node.source)) shorten(capture->path);
+  }
 }
 
 // An output's URL often holds its password, and only planners need it.

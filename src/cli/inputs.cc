@@ -62,6 +62,7 @@ void AddInputOptions(CLI::App& command, deploy::InputOptions& options) {
   path("--config", options.config, "FILE", "Settings, in TOML");
   path("--strategy", options.strategy, "NAME", "A baseline planner, such as sonata");
   AddCaptureOptions(command, options.captures, traces);
+  AddTunnelOption(command, options.captures.tunnel)->group("Inputs")->excludes(scenario);
 }
 
 absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& list) {
@@ -96,6 +97,18 @@ CLI::Option* AddInterfaceOption(CLI::App& command, std::vector<LiveInterface>& i
       .add_option_function<std::string>("--interface", parse,
                                         "Live interfaces for a switch to read")
       ->type_name("NAME[:IN_PORT],...");
+}
+
+CLI::Option* AddTunnelOption(CLI::App& command, std::optional<MirrorTunnel>& tunnel) {
+  const auto parse = [&tunnel](const std::string& name) {
+    tunnel = FindMirrorTunnel(name);
+    if (!tunnel)
+      throw CLI::ValidationError("--tunnel", fmt::format("give {}", kMirrorTunnelChoices));
+  };
+  return command
+      .add_option_function<std::string>(
+          "--tunnel", parse, "The tunnel that brings the mirror: erspan, gre, vxlan or none")
+      ->type_name("KIND");
 }
 
 std::filesystem::path ClusterChoice::Path() const {

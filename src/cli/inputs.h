@@ -12,12 +12,13 @@
 namespace needlepoint::cli {
 
 // --queries, --traces, --train, --scenario, --windows, --seed, --first-window, --config,
-// --strategy, --ports, --mtu and --repeats. `options` must outlive the parsing.
+// --strategy, --ports, --mtu, --repeats and --tunnel. `options` must outlive the parsing.
 void AddInputOptions(CLI::App& command, deploy::InputOptions& options);
 
 // From a list such as "eth0,eth1:7". Without a number, an interface's in_port is its place, from 0.
 absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& list);
 CLI::Option* AddInterfaceOption(CLI::App& command, std::vector<LiveInterface>& interfaces);
+CLI::Option* AddTunnelOption(CLI::App& command, std::optional<MirrorTunnel>& tunnel);
 
 inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";
 inline constexpr char kClusterVariable[] = "NEEDLEPOINT_CLUSTER";

@@ -129,9 +129,12 @@ absl::StatusOr<deploy::ClusterFile> PrepareLiveCluster(const ClusterOptions& opt
                       deploy::DescribeCluster(options.inputs, inputs, /*standing=*/true));
   std::vector<std::string> names;
   for (deploy::SwitchEntry& node : switches) {
-    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, node.name, node.interfaces));
+    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, node.name, node.Interfaces()));
     node.threads = options.threads != 0 ? options.threads : 1;
-    for (LiveInterface& interface : node.interfaces) interface.xdp = options.xdp;
+    for (LiveInterface& interface : std::get<deploy::FromInterfaces>(node.source).interfaces) {
+      interface.xdp = options.xdp;
+      interface.tunnel = options.inputs.captures.tunnel;
+    }
     names.push_back(node.name);
   }
   NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));

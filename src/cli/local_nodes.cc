@@ -24,6 +24,19 @@ absl::StatusOr<net::Address> FreeAddress(const ClusterFile& cluster, net::PortRe
   return address;
 }
 
+// An interface that a switch had before keeps the settings that the command does not give.
+std::vector<LiveInterface> WithSettingsOf(const std::vector<LiveInterface>& before,
+                                          std::vector<LiveInterface> interfaces) {
+  for (LiveInterface& interface : interfaces) {
+    const auto same = std::ranges::find(before, interface.name, &LiveInterface::name);
+    if (same == before.end()) continue;
+    interface.lower_links = same->lower_links;
+    interface.xdp = same->xdp;
+    if (!interface.tunnel) interface.tunnel = same->tunnel;
+  }
+  return interfaces;
+}
+
 // Puts the switch into the file, and gives its entry there.
 absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
                                  const net::Address& address) {
@@ -32,21 +45,15 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
     listed = file.switches.insert(listed, {.name = entry.name, .address = address});
   }
   if (!entry.site.empty()) listed->site = entry.site;
-  if (entry.HasSource()) {
-    std::optional<CaptureExtent> captured;
-    if (!entry.capture.empty()) {
-      NP_ASSIGN_OR_RETURN(
-          captured, SurveyAddedCapture(entry.capture, file.config, entry.name, file.timeline));
-    }
-    if (listed->capture != entry.capture) listed->captured = captured;
-    listed->capture = entry.capture;
-    const auto before = std::exchange(listed->interfaces, entry.interfaces);
-    for (LiveInterface& interface : listed->interfaces) {
-      const auto same = std::ranges::find(before, interface.name, &LiveInterface::name);
-      if (same == before.end()) continue;
-      interface.lower_links = same->lower_links;
-      interface.xdp = same->xdp;
-    }
+  if (const deploy::FromCapture* capture = entry.Capture()) {
+    const std::string path = std::filesystem::absolute(capture->path);
+    NP_ASSIGN_OR_RETURN(const CaptureExtent extent,
+                        SurveyAddedCapture(path, file.config, entry.name, file.timeline));
+    if (listed->Capture() == nullptr || listed->Capture()->path != path)
+      listed->source = deploy::FromCapture{path, extent};
+  } else if (entry.Reads<deploy::FromInterfaces>()) {
+    listed->source =
+        deploy::FromInterfaces{WithSettingsOf(listed->Interfaces(), entry.Interfaces())};
   }
   NP_RETURN_IF_ERROR(file.Validate());
   return *listed;
@@ -92,7 +99,6 @@ absl::StatusOr<control::Answer> AddLocalSwitch(const std::string& dir, SwitchEnt
   NP_RETURN_IF_ERROR(standing->FollowPlans());
   const ClusterChoice choice{dir};
   NP_ASSIGN_OR_RETURN(const ClusterFile before, choice.Read());
-  if (!entry.capture.empty()) entry.capture = std::filesystem::absolute(entry.capture);
   net::PortReservations ports;
   NP_ASSIGN_OR_RETURN(const net::Address address, FreeAddress(standing->cluster(), ports));
   ClusterFile file = before;

@@ -13,13 +13,24 @@ struct NodeOptions {
   Remote remote;
   std::string role;
   std::vector<std::string> words;
-  deploy::SwitchEntry entry;
+  std::string site;
+  std::string capture;
+  std::vector<LiveInterface> interfaces;
+  std::optional<MirrorTunnel> tunnel;
   std::string replaces;
   int64_t count = 1;
 };
 
 Role RoleOf(const NodeOptions& options) {
   return options.role == RoleName(Role::kSwitch) ? Role::kSwitch : Role::kStream;
+}
+
+deploy::SwitchSource SourceOf(const NodeOptions& options) {
+  if (!options.capture.empty()) return deploy::FromCapture{options.capture};
+  if (options.interfaces.empty()) return deploy::FromScenario{};
+  deploy::FromInterfaces live{options.interfaces};
+  for (LiveInterface& interface : live.interfaces) interface.tunnel = options.tunnel;
+  return live;
 }
 
 std::string DescribeVerdict(const std::string& role, const Verdict& verdict) {
@@ -52,9 +63,8 @@ absl::StatusOr<control::Answer> AddHere(const NodeOptions& options, const Submit
   const std::optional<std::string> dir = options.remote.LocalDir();
   if (!dir) return BadInput("give the new node's address, as HOST:PORT");
   if (RoleOf(options) == Role::kStream) return AddLocalStreams(*dir, options.count, submit);
-  deploy::SwitchEntry entry = options.entry;
-  entry.name = options.words[0];
-  return AddLocalSwitch(*dir, entry, submit);
+  return AddLocalSwitch(
+      *dir, {.name = options.words[0], .source = SourceOf(options), .site = options.site}, submit);
 }
 
 absl::Status Add(const NodeOptions& options) {
@@ -64,10 +74,10 @@ absl::Status Add(const NodeOptions& options) {
   if (is_switch && (words.empty() || words.size() > 2)) {
     return BadInput("give the switch's name, then its address unless it is to start here");
   }
-  if (!(is_switch && here) && options.entry.HasSource()) {
+  if (!(is_switch && here) && (!options.capture.empty() || !options.interfaces.empty())) {
     return BadInput("--capture and --interface are for a switch that starts here, with no address");
   }
-  if (!is_switch && !options.entry.site.empty()) return BadInput("--site is for a switch");
+  if (!is_switch && !options.site.empty()) return BadInput("--site is for a switch");
   if ((!is_switch || here) && !options.replaces.empty()) {
     return BadInput("--replaces is for a switch, and needs its new name and its address");
   }
@@ -80,7 +90,7 @@ absl::Status Add(const NodeOptions& options) {
   };
   std::vector<control::NodeChange> nodes;
   for (size_t i = is_switch ? 1 : 0; i < words.size(); ++i) {
-    nodes.push_back({RoleOf(options), is_switch ? words[0] : "", words[i], options.entry.site});
+    nodes.push_back({RoleOf(options), is_switch ? words[0] : "", words[i], options.site});
     nodes.back().replaces = options.replaces;
   }
   NP_ASSIGN_OR_RETURN(const auto answer, here ? AddHere(options, submit) : submit(nodes));
@@ -123,13 +133,14 @@ void AddNodeCommand(CLI::App& program) {
   AddRoleWord(add, *options);
   add.add_option("words", options->words, "A switch's name and address, or stream nodes' addresses")
       ->type_name("[NAME] HOST:PORT");
-  add.add_option("--site", options->entry.site, "The switch's site; by default it is its own")
+  add.add_option("--site", options->site, "The switch's site; by default it is its own")
       ->type_name("SITE");
   add.add_option("--replaces", options->replaces, "To rename a switch, its former name")
       ->type_name("NAME");
-  auto* capture = add.add_option("--capture", options->entry.capture, "The switch's packets")
-                      ->type_name("FILE");
-  AddInterfaceOption(add, options->entry.interfaces)->excludes(capture);
+  auto* capture =
+      add.add_option("--capture", options->capture, "The switch's packets")->type_name("FILE");
+  auto* live = AddInterfaceOption(add, options->interfaces)->excludes(capture);
+  AddTunnelOption(add, options->tunnel)->needs(live);
   add.add_option("--count", options->count, "How many stream nodes to start")
       ->type_name("N")
       ->check(CLI::Range(int64_t{1}, kMaxCount).description(""));

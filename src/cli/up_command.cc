@@ -23,8 +23,9 @@ struct UpOptions {
 
 absl::StatusOr<deploy::ClusterFile> DescribeWanted(const UpOptions& options) {
   if (options.interfaces.empty()) return PrepareCluster(options.wanted, /*standing=*/true);
-  return PrepareLiveCluster(options.wanted,
-                            {{.name = kLiveSwitchName, .interfaces = options.interfaces}});
+  return PrepareLiveCluster(
+      options.wanted,
+      {{.name = kLiveSwitchName, .source = deploy::FromInterfaces{options.interfaces}}});
 }
 
 // What cannot change during a cluster's life.
@@ -32,9 +33,10 @@ std::vector<std::string> FixedInputs(const deploy::ClusterFile& cluster) {
   std::vector<std::string> inputs = {FormatConfig(cluster.config), cluster.inputs.scenario,
                                      std::to_string(cluster.inputs.seed.value_or(0))};
   for (const deploy::SwitchEntry& node : cluster.switches) {
-    std::string& source = inputs.emplace_back(node.capture);
-    for (const LiveInterface& interface : node.interfaces) {
-      source += fmt::format("{}:{}:{},", interface.name, interface.in_port, interface.xdp);
+    std::string& source = inputs.emplace_back(node.Capture() ? node.Capture()->path : "");
+    for (const LiveInterface& interface : node.Interfaces()) {
+      source += fmt::format("{}:{}:{}:{},", interface.name, interface.in_port, interface.xdp,
+                            interface.tunnel ? NameOf(*interface.tunnel) : "");
     }
   }
   return inputs;

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "packet/mirror_tunnel.h"
+
 namespace needlepoint {
 
 inline constexpr int64_t kLeastMtu = 68;  // IPv4's.
@@ -19,6 +21,7 @@ struct CaptureSettings {
     if (other.ports) ports = other.ports;
     if (other.mtu) mtu = other.mtu;
     if (other.counts_repeats) counts_repeats = other.counts_repeats;
+    if (other.tunnel) tunnel = other.tunnel;
   }
 
   bool operator==(const CaptureSettings&) const = default;
@@ -26,6 +29,7 @@ struct CaptureSettings {
   std::optional<std::vector<uint32_t>> ports;  // An empty list is "all".
   std::optional<int64_t> mtu;
   std::optional<bool> counts_repeats;
+  std::optional<MirrorTunnel> tunnel;
 };
 
 // By switch. Those of kEveryCapture hold where a switch's own say nothing.

@@ -14,7 +14,13 @@ absl::Status ReadCaptureSetting(const toml::key& key, const toml::node& node,
     if (word == "count" || word == "check") return absl::OkStatus();
     return ErrorAt(node.source(), R"(`repeats` must be "check" or "count")");
   }
-  if (key != "ports") return UnknownNameAt(key.source(), "key", key, {"ports", "mtu", "repeats"});
+  if (key == "tunnel") {
+    settings.tunnel = FindMirrorTunnel(word);
+    if (settings.tunnel) return absl::OkStatus();
+    return ErrorAt(node.source(), fmt::format("`tunnel` must be {}", kMirrorTunnelChoices));
+  }
+  if (key != "ports")
+    return UnknownNameAt(key.source(), "key", key, {"ports", "mtu", "repeats", "tunnel"});
   settings.ports.emplace();
   if (word == "all") return absl::OkStatus();
   if (!node.is_array() || node.as_array()->empty()) {
@@ -32,6 +38,7 @@ toml::table FormatCaptureSettings(const CaptureSettings& settings) {
   if (settings.counts_repeats) {
     table.insert("repeats", *settings.counts_repeats ? "count" : "check");
   }
+  if (settings.tunnel) table.insert("tunnel", NameOf(*settings.tunnel));
   return table;
 }
 

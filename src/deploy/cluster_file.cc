@@ -46,6 +46,13 @@ struct NodeLists {
   ClusterFile& cluster;
 };
 
+// A SwitchEntry as the file has it, where the keys that are present choose the source.
+struct SwitchTable {
+  SwitchEntry entry;
+  FromCapture capture;
+  std::vector<LiveInterface> interfaces;
+};
+
 // Each table's keys, for both reading and writing.
 void Fields(auto& field, CaptureExtent& extent) {
   field("first", extent.first);
@@ -58,19 +65,21 @@ void Fields(auto& field, LiveInterface& interface) {
   field("in_port", interface.in_port);
   field("lower_links", interface.lower_links);
   field("xdp", interface.xdp);
+  field("tunnel", interface.tunnel);
 }
-void Fields(auto& field, SwitchEntry& node) {
-  field("name", node.name);
-  field("address", node.address);
-  field("threads", node.threads);
-  field("capture", Path{node.capture});
+void Fields(auto& field, SwitchTable& node) {
+  field("name", node.entry.name);
+  field("address", node.entry.address);
+  field("threads", node.entry.threads);
+  field("capture", Path{node.capture.path});
   field("interfaces", node.interfaces);
   LiveInterface only;  // A short form, which is never written.
   field("interface", only.name);
   field("lower_links", only.lower_links);
+  field("tunnel", only.tunnel);
   if (only != LiveInterface{}) node.interfaces.push_back(only);
-  field("site", node.site);
-  field("captured", node.captured);
+  field("site", node.entry.site);
+  field("captured", node.capture.extent);
 }
 void Fields(auto& field, PlannerEntry& node) {
   field("address", node.address);
@@ -126,6 +135,11 @@ struct Writer {
   static double ToToml(Speed& speed) { return speed.value; }
   static std::string ToToml(net::Address& address) { return address.ToString(); }
   static std::string ToToml(Duration& duration) { return FormatDuration(duration.value); }
+  static std::string ToToml(MirrorTunnel tunnel) { return std::string(NameOf(tunnel)); }
+  static toml::table ToToml(SwitchEntry& node) {
+    SwitchTable table{node, node.Capture() ? *node.Capture() : FromCapture{}, node.Interfaces()};
+    return ToToml(table);
+  }
   template <typename T>
   static toml::array ToToml(std::vector<T>& list) {
     toml::array array;
@@ -167,6 +181,11 @@ struct Writer {
 
   toml::table table;
 };
+
+std::string NeedsOneSource(const SwitchEntry& node) {
+  return fmt::format("switch {} needs one source: a capture, an interface or the scenario",
+                     node.name);
+}
 
 // Keeps the first error.
 class Reader {
@@ -211,6 +230,22 @@ class Reader {
     instant.value = ParseInstant(node.value_or(""));
     Expect(instant.value.has_value(), node, R"(expected a time such as "2030-01-31T12:00:00Z")");
   }
+  void Read(const toml::node& node, MirrorTunnel& tunnel) {
+    const std::optional<MirrorTunnel> named = FindMirrorTunnel(node.value_or(""));
+    tunnel = named.value_or(MirrorTunnel::kNone);
+    Expect(named.has_value(), node, fmt::format("expected {}", kMirrorTunnelChoices));
+  }
+  void Read(const toml::node& node, SwitchEntry& entry) {
+    SwitchTable table;
+    Read(node, table);
+    entry = std::move(table.entry);
+    if (!table.capture.path.empty()) entry.source = std::move(table.capture);
+    if (table.interfaces.empty()) return;
+    // Validate has a better message for settings without a name.
+    Expect(entry.Reads<FromScenario>() || table.interfaces[0].name.empty(), node,
+           NeedsOneSource(entry));
+    entry.source = FromInterfaces{std::move(table.interfaces)};
+  }
   template <typename T>
   void Read(const toml::node& node, std::optional<T>& value) {
     Read(node, value.emplace());
@@ -248,7 +283,7 @@ class Reader {
 
 absl::Status ValidateInterfaces(const SwitchEntry& node) {
   std::set<std::string> names;
-  for (const LiveInterface& interface : node.interfaces) {
+  for (const LiveInterface& interface : node.Interfaces()) {
     if (interface.name.empty())
       return BadInput("switch {} has settings for an interface, but no interface is named",
                       node.name);
@@ -273,12 +308,11 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
       return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
     }
     NP_RETURN_IF_ERROR(ValidateInterfaces(node));
-    const int sources = !node.capture.empty() + !node.interfaces.empty();
-    if (sources > 1 || (sources == 0 && cluster.inputs.scenario.empty())) {
-      return BadInput("switch {} needs one source: a capture, an interface or the scenario",
-                      node.name);
+    if (node.Reads<FromScenario>() && cluster.inputs.scenario.empty()) {
+      return BadInput("{}", NeedsOneSource(node));
     }
-    if (!node.interfaces.empty() && (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
+    if (node.Reads<FromInterfaces>() &&
+        (cluster.speed != 1 || !cluster.timeline.stretches.empty())) {
       return BadInput("switch {} reads an interface, so it needs speed 1 and no timeline",
                       node.name);
     }
@@ -311,6 +345,11 @@ absl::Status ValidateZones(const ClusterFile& cluster) {
 }
 
 }  // namespace
+
+std::vector<LiveInterface> SwitchEntry::Interfaces() const {
+  const auto* live = std::get_if<FromInterfaces>(&source);
+  return live != nullptr ? live->interfaces : std::vector<LiveInterface>();
+}
 
 absl::Status ClusterFile::Validate() const {
   if (id.empty()) return BadInput("the cluster needs an id");

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "config/config.h"
@@ -22,18 +23,39 @@ inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
 inline constexpr double kMaxSpeed = 1e6;
 
+// Where a switch's packets come from.
+struct FromScenario {
+  bool operator==(const FromScenario&) const = default;
+};
+struct FromCapture {
+  std::string path;
+  // What it held when the cluster was made. A switch that restarts sees what has gone.
+  std::optional<CaptureExtent> extent;
+
+  bool operator==(const FromCapture&) const = default;
+};
+struct FromInterfaces {
+  std::vector<LiveInterface> interfaces;
+
+  bool operator==(const FromInterfaces&) const = default;
+};
+using SwitchSource = std::variant<FromScenario, FromCapture, FromInterfaces>;
+
 struct SwitchEntry {
   std::string name;
   net::Address address;
   int64_t threads = 1;
-  // Where its packets come from. With neither, the scenario makes them.
-  std::string capture;
-  std::vector<LiveInterface> interfaces;
+  SwitchSource source;
   std::string site;  // In place of the config's [sites].
-  // What its capture held when the cluster was made. A switch that restarts sees what has gone.
-  std::optional<CaptureExtent> captured;
 
-  bool HasSource() const { return !capture.empty() || !interfaces.empty(); }
+  template <typename Source>
+  bool Reads() const {
+    return std::holds_alternative<Source>(source);
+  }
+  // Null, or none, if it has another kind of source.
+  const FromCapture* Capture() const { return std::get_if<FromCapture>(&source); }
+  std::vector<LiveInterface> Interfaces() const;
+
   bool operator==(const SwitchEntry&) const = default;
 };
 

@@ -33,12 +33,13 @@ class ClusterFileTest : public testing::Test {
 
   TemporaryFolder folder_;
   const std::filesystem::path path_ = folder_.path() / "cluster.toml";
-  ClusterFile cluster_{.id = "id",
-                       .inputs = {.seed = UINT64_MAX},
-                       .timeline = {{{5, 9}, {2'000, kNever}}},
-                       .start = 1'900'000'000 * kSecond,
-                       .credentials = "credentials",
-                       .switches = {{.name = "ams \"1\"", .threads = 4, .capture = "/a.pcap"}}};
+  ClusterFile cluster_{
+      .id = "id",
+      .inputs = {.seed = UINT64_MAX},
+      .timeline = {{{5, 9}, {2'000, kNever}}},
+      .start = 1'900'000'000 * kSecond,
+      .credentials = "credentials",
+      .switches = {{.name = "ams \"1\"", .threads = 4, .source = FromCapture{"/a.pcap"}}}};
 };
 
 TEST_F(ClusterFileTest, FollowsThePlansIdsAfterAStreamNodesEntryIsDeleted) {
@@ -111,7 +112,7 @@ TEST_F(ClusterFileTest, ReadsBackWithWindowsLineEnds) {
   ASSERT_TRUE(read.ok()) << read.status();
   EXPECT_EQ(read->AllAddresses(), cluster_.AllAddresses());
   EXPECT_EQ(read->switches[0].name, cluster_.switches[0].name);
-  EXPECT_EQ(read->switches[0].capture, "/a.pcap");
+  EXPECT_EQ(read->switches[0].Capture()->path, "/a.pcap");
   EXPECT_EQ(read->credentials, folder_.path() / "credentials");
   EXPECT_EQ(read->inputs.seed, UINT64_MAX);
   EXPECT_EQ(read->start, cluster_.start);
@@ -123,11 +124,12 @@ TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
   EXPECT_THAT(ErrorOf("capture = ", "lower_links = []\ncapture = "), HasSubstr("no interface"));
   cluster_.timeline = {};
   SwitchEntry& node = cluster_.switches[0];
-  node.capture.clear();
-  node.interfaces = {{.name = "mirror0"}, {.name = "mirror1", .in_port = 5, .xdp = true}};
+  std::vector<LiveInterface>& interfaces = node.source.emplace<FromInterfaces>().interfaces;
+  interfaces = {{.name = "mirror0"},
+                {.name = "mirror1", .in_port = 5, .xdp = true, .tunnel = MirrorTunnel::kErspan}};
   for (const auto& links : std::vector<std::optional<Names>>{{}, Names(), Names{"eth1", "eth2"}}) {
-    node.interfaces[0].lower_links = links;
-    EXPECT_EQ(ReadEdited("", "").value().switches[0].interfaces, node.interfaces);
+    interfaces[0].lower_links = links;
+    EXPECT_EQ(ReadEdited("", "").value().switches[0].Interfaces(), interfaces);
   }
   EXPECT_THAT(ErrorOf("mirror1", "mirror0"), HasSubstr("would read mirror0 twice"));
   EXPECT_THAT(ErrorOf("in_port = 5", "in_port = -5"), HasSubstr("in_port of mirror1"));
@@ -136,7 +138,7 @@ TEST_F(ClusterFileTest, TellsAnEmptyListOfLowerLinksFromNone) {
 TEST_F(ClusterFileTest, ReadsTheShortFormOfOneInterface) {
   cluster_.timeline = {};
   const auto read = ReadEdited("capture = ", "interface = 'eth1'\nlower_links = ['eth2']\n#");
-  EXPECT_EQ(read.value().switches[0].interfaces,
+  EXPECT_EQ(read.value().switches[0].Interfaces(),
             (std::vector<LiveInterface>{{"eth1", std::vector<std::string>{"eth2"}}}));
 }
 

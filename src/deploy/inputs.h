@@ -25,7 +25,7 @@ struct InputOptions {
   std::optional<int64_t> windows;  // kNever runs a scenario without end.
   std::optional<uint64_t> seed;
   std::optional<Window> first_window;
-  CaptureSettings captures;  // --ports, --mtu and --repeats, which hold for every capture.
+  CaptureSettings captures;  // Such as --ports, which hold for every capture.
 };
 
 struct Inputs {

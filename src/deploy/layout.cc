@@ -25,7 +25,9 @@ std::string Absolute(const std::string& path) {
 absl::Status CheckPathsAreUtf8(const ClusterFile& cluster) {
   std::vector<std::string> paths = {cluster.inputs.queries, cluster.inputs.train,
                                     cluster.inputs.scenario};
-  for (const SwitchEntry& node : cluster.switches) paths.push_back(node.capture);
+  for (const SwitchEntry& node : cluster.switches) {
+    if (const FromCapture* capture = node.Capture()) paths.push_back(capture->path);
+  }
   for (const std::string& path : paths) {
     if (boost::locale::conv::utf_to_utf<char>(path) != path) {
       return BadInput("the name {} is not UTF-8; rename it", path);
@@ -89,8 +91,8 @@ absl::StatusOr<ClusterFile> DescribeCluster(const InputOptions& options, const I
       return BadInput("{} changed while it was being read", options.traces);
     }
     for (size_t i = 0; i < captures.size(); ++i) {
-      cluster.switches[i].capture = Absolute(captures[i].path);
-      cluster.switches[i].captured = inputs.captures.at(i).extent;
+      cluster.switches[i].source =
+          FromCapture{Absolute(captures[i].path), inputs.captures.at(i).extent};
     }
   }
   NP_RETURN_IF_ERROR(CheckPathsAreUtf8(cluster));

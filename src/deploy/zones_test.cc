@@ -39,7 +39,7 @@ class ZonesTest : public testing::Test {
   ClusterFile cluster_{.id = "x",
                        .config = {.stream_nodes = 7, .budget = 7'003, .store_nodes = 3},
                        .credentials = "credentials",
-                       .switches = {{.name = "s", .capture = "s.pcap"}},
+                       .switches = {{.name = "s", .source = FromCapture{"s.pcap"}}},
                        .zones = {{"a", {"a1", "a2", "a3"}}, {"b", {"b1"}}, {"c", {"c1"}}}};
   plan::Members members_;
 };

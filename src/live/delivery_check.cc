@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "live/packet_socket.h"
+#include "packet/bytes.h"
 
 namespace needlepoint {
 
@@ -17,6 +18,24 @@ absl::StatusOr<FrameCounter> FrameCounter::Open(const FramePattern& pattern,
       !SetOption(socket, PACKET_IGNORE_OUTGOING, 1) ||
       !SetFilter(socket, CompileFilter(pattern, links)) ||
       !Bind(socket, ETH_P_ALL, links.size() == 1 ? *links.begin() : 0)) {
+    return SystemError("counting a link's frames");
+  }
+  return FrameCounter(std::move(socket));
+}
+
+absl::StatusOr<FrameCounter> FrameCounter::OpenForForwarded(const LinkState& link) {
+  const std::string own = link.address + std::string(ETH_ALEN, 0);
+  NP_ASSIGN_OR_RETURN(Descriptor socket, OpenPacketSocket());
+  if (!SetOption(socket, SO_RCVBUF, 0, SOL_SOCKET) ||
+      !SetFilter(socket, {kLoadPacketType,
+                          {BPF_JMP | BPF_JEQ | BPF_K, 0, 4, PACKET_OUTGOING},
+                          {BPF_LD | BPF_W | BPF_ABS, 0, 0, ETH_ALEN},
+                          {BPF_JMP | BPF_JEQ | BPF_K, 0, 3, Load32(own, 0)},
+                          {BPF_LD | BPF_H | BPF_ABS, 0, 0, ETH_ALEN + 4},
+                          {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, Load16(own, 4)},
+                          kTakeNothing,
+                          {BPF_RET | BPF_K, 0, 0, 1}}) ||
+      !Bind(socket, ETH_P_ALL, link.index)) {
     return SystemError("counting a link's frames");
   }
   return FrameCounter(std::move(socket));

@@ -6,10 +6,13 @@
 
 namespace needlepoint {
 
-// Counts the incoming frames that match on some links, where a capture would see them.
+// Counts frames where a capture would see them.
 class FrameCounter {
  public:
+  // The incoming frames that match, on some links.
   static absl::StatusOr<FrameCounter> Open(const FramePattern& pattern, const std::set<int>& links);
+  // The outgoing frames of an Ethernet link whose source address is not its own.
+  static absl::StatusOr<FrameCounter> OpenForForwarded(const LinkState& link);
 
   // Since it was opened.
   absl::StatusOr<int64_t> Read();

@@ -1,6 +1,6 @@
 #include "live/interface_watch.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include "live/readable_link.h"
 #include "packet/source.h"
@@ -46,17 +46,9 @@ absl::StatusOr<std::vector<std::string>> InterfaceWatch::Look() {
 }
 
 absl::StatusOr<bool> InterfaceWatch::IsWhole(Nanos now) {
-  constexpr Nanos kRepeatDoubtsAfter = 600 * kSecond;
   const absl::StatusOr<std::vector<std::string>> doubts = Look();
   if (!doubts.ok()) return CannotCapture(interface_.name, doubts.status());
-  if (now >= forget_doubts_at_) {
-    logged_doubts_.clear();
-    forget_doubts_at_ = now + kRepeatDoubtsAfter;
-  }
-  for (const std::string& doubt : *doubts) {
-    if (!logged_doubts_.insert(doubt).second) continue;
-    spdlog::warn("{}: results are degraded: {}", interface_.name, doubt);
-  }
+  doubts_.Log(interface_.name, *doubts, now);
   return doubts->empty();
 }
 

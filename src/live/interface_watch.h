@@ -1,10 +1,10 @@
 // Watches one interface that is being captured, for signs that the capture has missed frames.
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "base/time.h"
+#include "live/doubt_log.h"
 #include "live/link_losses.h"
 
 namespace needlepoint {
@@ -39,8 +39,7 @@ class InterfaceWatch {
   LinkTable table_;
   std::optional<LinkLosses> losses_;
   std::map<int, std::string> captured_;
-  std::set<std::string> logged_doubts_;
-  Nanos forget_doubts_at_ = 0;
+  DoubtLog doubts_;
 };
 
 }  // namespace needlepoint

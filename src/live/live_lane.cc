@@ -25,9 +25,10 @@ constexpr Nanos kLongestHoldBack = kSecond;
 }  // namespace
 
 LiveLane::LiveLane(std::vector<Input> inputs, std::vector<InterfaceWatch> watches,
-                   std::function<Nanos()> clock)
+                   Nanos window_length, std::function<Nanos()> clock)
     : inputs_(std::move(inputs)),
       watches_(std::move(watches)),
+      window_length_(window_length),
       clock_(std::move(clock)),
       opened_(clock_()) {}
 
@@ -35,7 +36,7 @@ void LiveLane::SkipTo(Nanos time) {
   if (time < opened_) ++lost_;
   boundary_ = time;
   carried_over_ = 0;
-  if (time > read_until_) skip_until_ = read_until_ = time;
+  if (time > read_until_) skip_until_ = read_until_ = reported_until_ = time;
 }
 
 absl::Status LiveLane::Read(Nanos until, PacketBatch& batch) {
@@ -81,6 +82,8 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
     } else if (received->time >= std::max(skip_until_, shed_until_)) {
       Frame frame = received->frame;
       frame.in_port = input.in_port;
+      ++input.unreported.frames;
+      if (!input.unreported.tally.Take(input.tunnel, frame)) continue;
       input.survey.Add(frame);
       if (sample_ != nullptr) sample_->Add(received->time, frame);
       if (received->time < boundary_) [[unlikely]]
@@ -115,6 +118,7 @@ absl::Status LiveLane::EndSlice() {
     dropped_ += drops.value_or(0);
     input.dropped += drops.value_or(0);
   }
+  NP_RETURN_IF_ERROR(ReportWindow());
   LogDrops();
   LogWarnings();
   for (InterfaceWatch& watch : watches_) {
@@ -123,6 +127,21 @@ absl::Status LiveLane::EndSlice() {
   }
   for (const Input& input : inputs_) {
     if (!input.queue->IsBound()) return CannotCapture(input.interface, "it was replaced");
+  }
+  return absl::OkStatus();
+}
+
+// Only whole windows are judged, as the lanes' frames may overtake each other at any slice's end.
+absl::Status LiveLane::ReportWindow() {
+  const Nanos before = std::exchange(reported_until_, read_until_);
+  if (window_length_ != kNever && before / window_length_ == read_until_ / window_length_) {
+    return absl::OkStatus();
+  }
+  for (Input& input : inputs_) {
+    const auto verdict = input.watch->Report(read_until_, std::exchange(input.unreported, {}));
+    if (!verdict.ok()) return CannotCapture(input.interface, verdict.status());
+    dropped_ += verdict->dropped;
+    if (verdict->is_in_doubt) ++lost_;
   }
   return absl::OkStatus();
 }

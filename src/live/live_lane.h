@@ -9,6 +9,7 @@
 
 #include "live/frame_queue.h"
 #include "live/interface_watch.h"
+#include "live/mirror_watch.h"
 #include "packet/frame_survey.h"
 #include "packet/source.h"
 
@@ -21,6 +22,9 @@ class LiveLane : public PacketSource {
     uint32_t in_port = 0;
     bool is_loopback = false;  // It never splits its frames, so each is one packet.
     std::unique_ptr<FrameQueue> queue;
+    std::optional<MirrorTunnel> tunnel;
+    std::shared_ptr<MirrorWatch> watch;  // Shared by the interface's queues.
+    MirrorWatch::Part unreported;
 
     // Since they were last logged.
     FrameSurvey survey;
@@ -29,7 +33,7 @@ class LiveLane : public PacketSource {
   };
 
   // The queues must be taking frames already. One lane of a switch gets all the watches.
-  LiveLane(std::vector<Input> inputs, std::vector<InterfaceWatch> watches,
+  LiveLane(std::vector<Input> inputs, std::vector<InterfaceWatch> watches, Nanos window_length,
            std::function<Nanos()> clock);
 
   void SkipTo(Nanos time) override;
@@ -47,11 +51,13 @@ class LiveLane : public PacketSource {
   bool Take(Input& input, Nanos until, PacketBatch& batch);
   void Await(Nanos longest);
   absl::Status EndSlice();
+  absl::Status ReportWindow();
   void LogDrops();
   void LogWarnings();
 
   std::vector<Input> inputs_;
   std::vector<InterfaceWatch> watches_;
+  const Nanos window_length_;  // With kNever, each slice is judged as a window.
   const std::function<Nanos()> clock_;
   const Nanos opened_;
   std::vector<pollfd> awaited_;
@@ -60,6 +66,7 @@ class LiveLane : public PacketSource {
   Nanos skip_until_ = 0;
   Nanos shed_until_ = 0;
   Nanos read_until_ = 0;
+  Nanos reported_until_ = 0;
   Nanos busy_until_ = 0;
   uint64_t lost_ = 0;
   uint64_t dropped_ = 0;

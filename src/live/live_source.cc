@@ -41,10 +41,12 @@ absl::StatusOr<LinkLosses> OpenInterface(const LiveInterface& interface, const L
                       interface.xdp
                           ? OpenXdpAndARing(state, table, window_length, losses)
                           : OpenRings(state.index, LinkOfHardware(state.hardware_type), rings));
+  NP_ASSIGN_OR_RETURN(const auto watch, MirrorWatch::Open(interface, state, queues.size()));
   for (auto& queue : queues) {
     std::ranges::min_element(by_lane, {}, std::ranges::size)
         ->push_back({interface.name, static_cast<uint32_t>(interface.in_port),
-                     state.hardware_type == ARPHRD_LOOPBACK, std::move(queue)});
+                     state.hardware_type == ARPHRD_LOOPBACK, std::move(queue), interface.tunnel,
+                     watch});
   }
   return losses;
 }
@@ -74,8 +76,8 @@ absl::StatusOr<Lanes> OpenLanes(const std::vector<LiveInterface>& interfaces, si
   for (InterfaceWatch& watch : watches) NP_RETURN_IF_ERROR(watch.KeepApartFrom(captured));
   Lanes lanes;
   for (auto& inputs : by_lane) {
-    lanes.push_back(
-        std::make_unique<LiveLane>(std::move(inputs), std::exchange(watches, {}), clock));
+    lanes.push_back(std::make_unique<LiveLane>(std::move(inputs), std::exchange(watches, {}),
+                                               window_length, clock));
   }
   return lanes;
 }

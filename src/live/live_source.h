@@ -16,9 +16,9 @@ Nanos SystemNow();
 // CAP_NET_RAW. Packets carry the kernel's stamp, which `clock` must agree with. One that reaches
 // the capture after its window was read is given the next window's start as its time.
 //
-// Dropped() counts the frames that found a queue full. Lost() rises whenever LinkLosses has a
-// doubt, on frames that offload has merged or that are dated in the future, and on a skip to a time
-// before the lanes were opened.
+// Dropped() counts the frames that found a queue full, or that their tunnel lost. Lost() rises
+// whenever LinkLosses or MirrorWatch has a doubt, on frames that offload has merged or that are
+// dated in the future, and on a skip to a time before the lanes were opened.
 absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces,
                                      size_t threads = 1, Nanos window_length = kNever,
                                      const std::function<Nanos()>& clock = SystemNow);

@@ -14,6 +14,8 @@
 namespace needlepoint {
 
 inline constexpr sock_filter kTakeNothing = {BPF_RET | BPF_K, 0, 0, 0};
+inline constexpr sock_filter kLoadPacketType = {BPF_LD | BPF_B | BPF_ABS, 0, 0,
+                                                static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)};
 
 // It gets no frame until it is bound.
 inline absl::StatusOr<Descriptor> OpenPacketSocket(int type = SOCK_RAW) {

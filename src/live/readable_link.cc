@@ -8,6 +8,8 @@
 namespace needlepoint {
 namespace {
 
+constexpr uint16_t kArphrdIp6Gre = 823;  // glibc has no name for it.
+
 // Fails with the command that turns them off.
 absl::Status CheckAreOff(const std::vector<std::string>& features, const std::string& interface,
                          const LinkTable& table, std::string_view harm) {
@@ -29,7 +31,10 @@ Link LinkOfHardware(uint16_t hardware_type) {
     case ARPHRD_NONE:
     case ARPHRD_RAWIP:
     case ARPHRD_TUNNEL:
+    case ARPHRD_TUNNEL6:
     case ARPHRD_SIT:
+    case ARPHRD_IPGRE:
+    case kArphrdIp6Gre:
     case ARPHRD_PPP:
       return Link::kRawIp;
     case ARPHRD_CISCO:

@@ -108,6 +108,12 @@ class ReceiveRing final : public FrameQueue {
     if ((header.tp_status & TP_STATUS_VLAN_VALID) != 0 && link_ == Link::kEthernet) {
       RestoreVlanTag(header, bytes, shown_.frame);
     }
+    // A GRE link with no fixed other end shows the outer IP and GRE headers as its link header.
+    if (link_ == Link::kRawIp && header.tp_net > header.tp_mac) [[unlikely]] {
+      const uint32_t outer_bytes = header.tp_net - header.tp_mac;
+      shown_.frame.bytes = After(shown_.frame.bytes, outer_bytes);
+      shown_.frame.wire_length -= std::min(header.tp_len, outer_bytes);
+    }
   }
 
   const Descriptor socket_;
@@ -152,11 +158,10 @@ bool ShareFrames(const std::vector<std::unique_ptr<ReceiveRing>>& rings) {
 
 // Sockets that share frames pay no heed to PACKET_IGNORE_OUTGOING.
 bool TakeIncomingFrames(const Descriptor& socket) {
-  return SetFilter(
-      socket, {{BPF_LD | BPF_B | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)},
-               {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, PACKET_OUTGOING},
-               kTakeNothing,
-               {BPF_RET | BPF_K, 0, 0, kRingBlockBytes / 2}});
+  return SetFilter(socket, {kLoadPacketType,
+                            {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, PACKET_OUTGOING},
+                            kTakeNothing,
+                            {BPF_RET | BPF_K, 0, 0, kRingBlockBytes / 2}});
 }
 
 }  // namespace

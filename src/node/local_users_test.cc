@@ -52,8 +52,9 @@ TEST(LocalUsersTest, APeerThatCannotBeToldIsAnotherUsers) {
 TEST(LocalUsersTest, ANewClusterGetsCredentialsAndOneWithoutThemDoesNotStart) {
   WithoutSocketDiagnostics([] {
     const TemporaryFolder folder;
-    deploy::ClusterFile cluster{
-        .id = "id", .config = {.store_nodes = 1}, .switches = {{.name = "a", .capture = "/a"}}};
+    deploy::ClusterFile cluster{.id = "id",
+                                .config = {.store_nodes = 1},
+                                .switches = {{.name = "a", .source = deploy::FromCapture{"/a"}}}};
     net::PortReservations ports;
     ASSERT_EQ(deploy::CreateLocalCluster(cluster, folder.path(), ports), absl::OkStatus());
     EXPECT_EQ(Participant::Observe(cluster).status(), absl::OkStatus());

@@ -66,7 +66,7 @@ absl::Status NewProcess::CheckPlace(const deploy::ClusterFile& file, uint32_t in
   NP_ASSIGN_OR_RETURN(const std::string place, restart::DescribePlace(file, index));
   if (place != opening->place)
     return BadInput("it runs with {}, but its cluster file now has {}", opening->place, place);
-  if (!file.switches[index].interfaces.empty()) {
+  if (file.switches[index].Reads<deploy::FromInterfaces>()) {
     NP_ASSIGN_OR_RETURN(shared_stamps_, ShareStamps());
   }
   return absl::OkStatus();

@@ -20,7 +20,7 @@ std::vector<deploy::SwitchEntry> Neighbours(const deploy::ClusterFile& file,
 }
 
 std::vector<LiveInterface> EdgeInterfaces(const Config& config, const deploy::SwitchEntry& entry) {
-  std::vector<LiveInterface> interfaces = entry.interfaces;
+  std::vector<LiveInterface> interfaces = entry.Interfaces();
   const auto core = config.core_ports.find(entry.name);
   if (core == config.core_ports.end()) return interfaces;
   std::erase_if(interfaces, [&](const LiveInterface& interface) {
@@ -51,12 +51,13 @@ absl::Status CheckInterfacesDiffer(const deploy::ClusterFile& file,
 absl::Status CheckAddsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                                  const plan::Members& members) {
   const auto others = Neighbours(file, entry, members, kNever);
-  if (entry.capture.empty()) return CheckInterfacesDiffer(file, entry, others);
+  const deploy::FromCapture* own = entry.Capture();
+  if (own == nullptr) return CheckInterfacesDiffer(file, entry, others);
   std::vector<Capture> captures;
   for (const deploy::SwitchEntry& other : others) {
-    if (!other.capture.empty()) captures.push_back({other.name, other.capture});
+    if (const auto* theirs = other.Capture()) captures.push_back({other.name, theirs->path});
   }
-  return CheckAddsOtherPackets({entry.name, entry.capture}, std::move(captures), file.config);
+  return CheckAddsOtherPackets({entry.name, own->path}, std::move(captures), file.config);
 }
 
 absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
@@ -64,17 +65,19 @@ absl::Status CheckStartsWithOwnPackets(const deploy::ClusterFile& file,
   const std::optional<uint32_t> id = plan::FindSwitch(plan.members.topology, entry.name);
   if (id && !plan.members.switches[*id].ServesFrom(plan.from)) return absl::OkStatus();
   // `node add` has compared a capture whose extent the file gives.
-  if (!id && !entry.captured) return CheckAddsOwnPackets(file, entry, plan.members);
+  const bool is_compared = entry.Capture() != nullptr && entry.Capture()->extent;
+  if (!id && !is_compared) return CheckAddsOwnPackets(file, entry, plan.members);
   return CheckInterfacesDiffer(file, entry, Neighbours(file, entry, plan.members, plan.from));
 }
 
 absl::Status CheckKeepsOwnPackets(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                                   const plan::Members& members, const CaptureExtent& found) {
-  if (entry.capture.empty() || members.SwitchesNamed(entry.name, kNever).empty())
+  const deploy::FromCapture* capture = entry.Capture();
+  if (capture == nullptr || members.SwitchesNamed(entry.name, kNever).empty())
     return absl::OkStatus();
   const bool is_same =
-      entry.captured == found &&
-      !IsIndexOutdated(entry.capture, file.config, entry.name, file.IndexFileOf(entry));
+      capture->extent == found &&
+      !IsIndexOutdated(capture->path, file.config, entry.name, file.IndexFileOf(entry));
   return is_same ? absl::OkStatus() : CheckAddsOwnPackets(file, entry, members);
 }
 

@@ -14,8 +14,12 @@ TEST_F(OwnPacketsTest, KnownBugACopyOfAnotherHostsCaptureIsRefused) {
     blocks += Record(1, kMacs + "0800" + Ipv4("06", kTcp, fmt::format("{:016x}", i)));
   const auto accepts = [&](const std::string& host) {
     const deploy::ClusterFile file{
-        .switches = {{.name = "a", .address = {"h", 1}, .capture = Save("a.pcapng", blocks)},
-                     {.name = "b", .address = {host, 2}, .capture = Save("b.pcapng", blocks)}}};
+        .switches = {{.name = "a",
+                      .address = {"h", 1},
+                      .source = deploy::FromCapture{Save("a.pcapng", blocks)}},
+                     {.name = "b",
+                      .address = {host, 2},
+                      .source = deploy::FromCapture{Save("b.pcapng", blocks)}}}};
     const plan::Members members{.topology = {.switches = {{"a", 0}}}, .switches = {{"h:1"}}};
     return CheckAddsOwnPackets(file, file.switches[1], members).ok();
   };

@@ -14,7 +14,7 @@ namespace needlepoint::node {
 absl::StatusOr<std::string> restart::DescribePlace(const deploy::ClusterFile& file,
                                                    uint32_t index) {
   const deploy::SwitchEntry& entry = file.switches[index];
-  if (std::ranges::any_of(entry.interfaces, &LiveInterface::xdp)) {
+  if (std::ranges::any_of(entry.Interfaces(), &LiveInterface::xdp)) {
     return BadInput("two processes cannot read an interface that has `xdp`");
   }
   return fmt::format("address {}, site '{}' and cluster {}", entry.address.ToString(),

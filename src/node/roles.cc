@@ -49,12 +49,12 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 // The batches' switch and site do not matter: the data plane knows its own.
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
-  if (!node.capture.empty()) {
-    return OpenCapture(node.capture, file.config, node.name, known, file.IndexFileOf(node));
+  if (const deploy::FromCapture* capture = node.Capture()) {
+    return OpenCapture(capture->path, file.config, node.name, known, file.IndexFileOf(node));
   }
-  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.interfaces));
-  if (!node.interfaces.empty()) {
-    return OpenInterfaces(node.interfaces, node.threads, file.config.window_length);
+  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.Interfaces()));
+  if (node.Reads<deploy::FromInterfaces>()) {
+    return OpenInterfaces(node.Interfaces(), node.threads, file.config.window_length);
   }
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));
   const Traffic traffic = scenario->traffic();
@@ -153,14 +153,15 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   const deploy::SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;
-  CaptureExtent known = entry.captured.value_or(CaptureExtent{});
+  CaptureExtent known;
   const auto open = [&, reads = plane == nullptr] {
     return reads ? OpenSource(self->cluster(), entry, timeline, known) : Lanes();
   };
   // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
   // timeline, and is read before the switch is ready, so that the clock does not start without it.
   Lanes lanes;
-  if (!entry.capture.empty()) {
+  if (const deploy::FromCapture* capture = entry.Capture()) {
+    known = capture->extent.value_or(CaptureExtent{});
     NP_ASSIGN_OR_RETURN(lanes, open());
   }
   if (follows) restarts->as_new.LimitWait(*self);
@@ -178,7 +179,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
   switches::DelayByWindow delay;
-  if (!entry.HasSource()) {
+  if (entry.Reads<deploy::FromScenario>()) {
     NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(self->cluster().inputs, timeline));
     if (scenario) delay = scenario->DelaysOf(entry.name);
     if (scenario && scenario->HasOutages()) {
@@ -189,15 +190,16 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
     }
   }
+  const bool is_live = entry.Reads<deploy::FromInterfaces>();
   const auto reopen = [&] {
-    return entry.interfaces.empty()
-               ? open()
-               : ReopenInterfaces(entry.interfaces, entry.threads, cluster.config.window_length);
+    return is_live
+               ? ReopenInterfaces(entry.Interfaces(), entry.threads, cluster.config.window_length)
+               : open();
   };
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), reopen, std::move(plane));
   node.SlowDown(std::move(delay));
-  if (!entry.interfaces.empty()) node.WatchClock(switches::RawNow);
+  if (is_live) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {
     self->loop().Every(kHealthPeriod, [&] {

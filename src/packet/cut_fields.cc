@@ -3,8 +3,10 @@
 namespace needlepoint {
 
 uint32_t CutBitsOf(Field field) {
-  const uint32_t headers = Info(field).present << kCutShift;
+  const uint32_t headers = Info(field).present << kCutShift & ~kCutFrameLength;
   switch (field) {
+    case Field::kFrameLen:
+      return kCutFrameLength;
     case Field::kIpDst:
     case Field::kNetDst:
       return headers | kCutIpv4Options;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packet/bytes.h"
+#include "packet/cut_fields.h"
 #include "packet/dns.h"
 #include "packet/link_layer.h"
 
@@ -36,12 +37,14 @@ size_t DestinationOffset(std::string_view header) {
 // Walks down one frame's headers. Each step leaves `rest_` at the next header.
 class Parser {
  public:
-  Parser(const Frame& frame, Packet& packet) : rest_(frame), packet_(packet) {}
+  Parser(const Frame& frame, Packet& packet)
+      : rest_(frame), start_(frame.bytes.data()), packet_(packet) {}
 
   std::string_view Parse(const Frame& frame) {
     if (const uint32_t type = LinkLayer(frame); !Network(type)) {
       // A frame that cannot be read may hold any packet.
-      if ((packet_.words[kPresentWord] & (uint32_t{kHasIp} | kCutAnything)) == 0 &&
+      if ((packet_.words[kPresentWord] & (uint32_t{kHasIp} | (kCutAnything & ~kCutFrameLength))) ==
+              0 &&
           !IsLinkControl(type)) {
         Add((kHasIp | kAnyTransport) << kCutShift);
       }
@@ -89,6 +92,24 @@ class Parser {
     packet_.SetBits(Field::kVlanId, tag);
   }
 
+  // A mirror that cuts frames sends them on as short ones, and only their IP header tells how long
+  // they were. A length that no link could carry is just false.
+  void SetIpLength(uint32_t length) {
+    if (length > rest_.length && length <= kLongestJumboBytes) [[unlikely]] {
+      const auto whole = static_cast<uint32_t>(rest_.bytes.data() - start_) + length;
+      packet_.SetBits(Field::kFrameLen, std::max(packet_.Bits(Field::kFrameLen), whole));
+    }
+    rest_.SetLength(length);
+  }
+
+  // The same for a frame that ends before its IP header does: it may have had any length.
+  bool NeedIpHeader(size_t count, uint32_t headers) {
+    if (Need(count, headers | kAnyTransport)) [[likely]]
+      return true;
+    if (!rest_.CutBefore(count)) Add(kCutFrameLength);
+    return false;
+  }
+
   // Gives the EtherType of what follows. IP on Ethernet, with one tag at most, is found in line.
   uint32_t LinkLayer(const Frame& frame) {
     if (frame.link == Link::kEthernet && rest_.Captured(kEthernetHeaderBytes + kVlanTagBytes)) {
@@ -106,6 +127,7 @@ class Parser {
     const Unwrapped found = Unwrap(frame);
     if (found.vlan_tag) SetVlan(*found.vlan_tag);
     if (found.cut) Add(((found.vlan_tag ? 0U : kHasVlan) | kHasIp | kAnyTransport) << kCutShift);
+    if (found.ends_early) Add(kCutFrameLength);
     rest_ = found.rest;
     return found.type;
   }
@@ -113,13 +135,13 @@ class Parser {
   // These four return whether a transport header follows. Like Wireshark, this one takes IPv6 also
   // under IPv4's EtherType.
   bool Network(uint32_t type) {
-    if (!IsIp(type) || !Need(1, kHasIp | kAnyTransport)) return false;
+    if (!IsIp(type) || !NeedIpHeader(1, kHasIp)) return false;
     const uint32_t version = Load8(rest_.bytes, 0) >> 4;
     return version == 4 ? type == kEtherIpv4 && Ipv4() : version == 6 && Ipv6();
   }
 
   bool Ipv4() {
-    if (!Need(kIpv4HeaderBytes, kHasIpv4 | kAnyTransport)) return false;
+    if (!NeedIpHeader(kIpv4HeaderBytes, kHasIpv4)) return false;
     const uint32_t header_bytes = (Load8(rest_.bytes, 0) & 0xf) * 4;
     uint32_t length = Load16(rest_.bytes, 2);
     if (length == 0) length = std::min(rest_.length, kMaxIpBytes);  // Left to segmentation offload.
@@ -138,7 +160,7 @@ class Parser {
     packet_.SetBits(Field::kNetLen, length);
     packet_.SetBits(Field::kNetProto, Load8(rest_.bytes, 9));
     packet_.SetBits(Field::kNetFragment, (more | offset) != 0 ? 1 : 0);
-    rest_.SetLength(length);
+    SetIpLength(length);
     if (rest_.CutBefore(header_bytes)) Add(kCutIpv4Options);
     const bool authenticated = Load8(header, 9) == kProtoAuthentication;
     rest_.Skip(header_bytes);
@@ -146,7 +168,7 @@ class Parser {
   }
 
   bool Ipv6() {
-    if (!Need(kIpv6HeaderBytes, kHasIpv6 | kAnyTransport)) return false;
+    if (!NeedIpHeader(kIpv6HeaderBytes, kHasIpv6)) return false;
     Add(kHasIpv6);
 #pragma GCC unroll 8
     for (size_t i = 0; i < 8; ++i) packet_.words[kSrcWord + i] = Load32(rest_.bytes, 8 + 4 * i);
@@ -160,7 +182,7 @@ class Parser {
     packet_.SetBits(Field::kIpv6Nxt, next);
     packet_.SetBits(Field::kIpv6Hlim, Load8(rest_.bytes, 7));
     packet_.SetBits(Field::kNetLen, length);
-    rest_.SetLength(length);
+    SetIpLength(length);
     rest_.Skip(kIpv6HeaderBytes);
     return ExtensionHeaders(next);
   }
@@ -232,9 +254,11 @@ class Parser {
     if (Need(kDnsFlagsEnd, kHasDns)) Need(kDnsAnswersEnd, kHasDnsAnswers);
   }
 
+  static constexpr uint32_t kLongestJumboBytes = 10'000;
   static constexpr size_t kMaxIpBytes = (size_t{1} << Info(Field::kNetLen).width) - 1;
 
   FrameRest rest_;
+  const char* const start_;
   Packet& packet_;
 };
 
@@ -248,7 +272,7 @@ class Parser {
   return Parser(frame, packet).Parse(frame);
 }
 
-std::optional<FrameRest> ParseIpHeaders(const Frame& frame, Packet& packet) {
+[[gnu::flatten]] std::optional<FrameRest> ParseIpHeaders(const Frame& frame, Packet& packet) {
   packet = {};
   return Parser(frame, packet).ParseIpHeaders(frame);
 }

@@ -158,7 +158,8 @@ TEST(ParseFrame, AFrameThatCannotBeReadMayHoldAnyPacket) {
        {"1234" + kIpv4Syn, "88e5 2c00 00000001" + kIpv4Syn, std::string("0800 45")}) {
     const Parsed frame(kEthernetAddresses + rest, Link::kEthernet);
     EXPECT_TRUE(IsCut(Field::kTcpDstPort, frame.packet, {})) << rest;
-    EXPECT_FALSE(IsCut(Field::kFrameLen, frame.packet, {})) << rest;
+    // One that ends inside its IP header was longer on the wire.
+    EXPECT_EQ(IsCut(Field::kFrameLen, frame.packet, {}), rest == "0800 45") << rest;
   }
   EXPECT_FALSE(
       IsCut(Field::kIpSrc, Parsed(kEthernetAddresses + "0806 0001", Link::kEthernet).packet, {}));
@@ -226,6 +227,43 @@ TEST(ParseFrame, ACutPacketKeepsItsLengthsAndTheHeadersThatWereCaptured) {
   EXPECT_TRUE(IsAbsent(Parsed(kIpv4Syn, Link::kRawIp, 35)["tcp.flags"]));
   EXPECT_EQ(Parsed(kIpv4Syn, Link::kRawIp, 24)["tcp.dstport"], Value(80));
   EXPECT_TRUE(IsAbsent(Parsed(kIpv4Syn, Link::kRawIp, 19)["ip.dst"]));
+}
+
+// The mirror sends it on as a short frame, so the capture itself has cut nothing.
+Parsed CutByAMirror(const std::string& after_addresses, size_t length) {
+  const std::string whole = Hex(kEthernetAddresses + after_addresses) + std::string(length, 'x');
+  return Parsed(absl::BytesToHexString(whole.substr(0, length)), Link::kEthernet);
+}
+
+TEST(ParseFrame, AFrameThatAMirrorCutHasTheLengthThatItHadOnTheWire) {
+  const std::string ipv4 = "4500 0578 0000 0000 4006 0000" + kV4Addresses + kSynHeader;
+  const std::string ipv6 = "60000000 0550 06 40" + kV6Addresses + kSynHeader;
+  // Its source address looks like the EtherType of a pseudowire's frame.
+  const std::string labelled = "8847 00001140 4500 0578 0000 0000 4006 ca44 81000001 c6336407";
+  const std::vector<std::pair<std::string, int>> frames = {
+      {"0800" + ipv4, 1'414},
+      {"86dd" + ipv6, 1'414},
+      {"8100 0005 0800" + ipv4, 1'418},
+      {"8864 1100 0001 057a 0021" + ipv4, 1'422},
+      {labelled, 1'418},
+      {"0800 4500 ffff 0000 0000 4006 0000", 128}};
+  for (const auto& [frame, length] : frames) {
+    const Parsed parsed = CutByAMirror(frame, 128);
+    EXPECT_EQ(parsed["frame.len"], Value(length)) << frame;
+    EXPECT_FALSE(IsCut(Field::kFrameLen, parsed.packet, parsed.payload)) << frame;
+  }
+}
+
+TEST(ParseFrame, AFrameThatAMirrorCutBeforeItsIpHeadersEndHasNoKnownLength) {
+  for (const std::string& frame :
+       {"0800" + kIpv4Syn, "86dd" + kIpv6Syn,
+        std::string("8847 00001040 00002040 00003040 00004040 00005040")}) {
+    const Parsed parsed = CutByAMirror(frame, 32);
+    EXPECT_TRUE(IsCut(Field::kFrameLen, parsed.packet, "")) << frame;
+    EXPECT_TRUE(IsCut(Field::kNetDst, parsed.packet, "")) << frame;
+    EXPECT_FALSE(IsCut(Field::kInPort, parsed.packet, "")) << frame;
+  }
+  EXPECT_FALSE(IsCut(Field::kFrameLen, Parsed(kIpv4Syn, Link::kRawIp, 9).packet, ""));
 }
 
 Value DnsField(const std::string& hex, std::string_view field) {

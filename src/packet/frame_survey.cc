@@ -6,7 +6,6 @@
 #include "packet/cut_fields.h"
 #include "packet/frame_parser.h"
 #include "packet/link_layer.h"
-#include "packet/tunnel.h"
 
 namespace needlepoint {
 namespace {
@@ -18,7 +17,6 @@ constexpr uint64_t kLongestSampleStep = 1'024;
 
 void FrameSurvey::Sample(const Frame& frame) {
   next_sampled_ += frames_ < kFramesAllSampled ? 1 : 1 + Mix(frames_) % kLongestSampleStep;
-  ++sampled_;
   Packet packet;
   const std::string_view payload = ParseFrame(frame, packet);
   // Many captures keep only headers, so a payload that is cut is no news.
@@ -26,11 +24,6 @@ void FrameSurvey::Sample(const Frame& frame) {
   for (size_t i = 0; i < static_cast<size_t>(Field::kPayload) && may_be_cut && !cut_; ++i) {
     cut_ = IsCut(static_cast<Field>(i), packet, payload);
   }
-  const Tunnel tunnel = FindTunnel(frame);
-  if (tunnel.name.empty()) return;
-  ++tunneled_;
-  tunnel_ = tunnel.name;
-  if (tunnel.only_mirrors) mirror_ = tunnel.name;
 }
 
 void FrameSurvey::CountIfUnreadable(const Frame& frame) {
@@ -52,11 +45,6 @@ std::vector<std::string> FrameSurvey::Warnings() const {
         first_unreadable_type_ == kEtherExperimental
             ? ""
             : fmt::format("; the first has EtherType {:#06x}", first_unreadable_type_)));
-  }
-  if (!mirror_.empty() || 2 * tunneled_ > sampled_) {
-    warnings.push_back(fmt::format(
-        "this looks like a mirror session in a tunnel ({}), and queries see only the outer headers",
-        mirror_.empty() ? tunnel_ : mirror_));
   }
   if (cut_) {
     warnings.emplace_back(

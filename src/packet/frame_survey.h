@@ -40,11 +40,7 @@ class FrameSurvey {
   uint32_t first_unreadable_type_ = 0;
 
   uint64_t next_sampled_ = 1;
-  uint64_t sampled_ = 0;
   bool cut_ = false;
-  uint64_t tunneled_ = 0;
-  std::string_view tunnel_;  // The last one's kind.
-  std::string_view mirror_;  // A kind of tunnel that is only used for mirror sessions.
 };
 
 }  // namespace needlepoint

@@ -32,12 +32,14 @@ class Unwrapper {
       if (*inner == kUnknown && out_.type == kEtherMacsec) break;  // Worth naming.
       out_.type = *inner;
     }
+    out_.ends_early &= out_.type == kUnknown;
     return out_;
   }
 
  private:
   bool Need(size_t count) {
     out_.cut |= rest_.CutBefore(count);
+    out_.ends_early |= rest_.length < count;
     return rest_.Captured(count);
   }
   uint32_t Byte(size_t at) const { return Load8(rest_.bytes, at); }
@@ -262,11 +264,18 @@ class Unwrapper {
     return Short(2) == 0x21 || Short(2) == 0x57 ? Pass(2, kEtherPpp) : kControl;
   }
 
-  bool FillsTheRest(uint32_t ip) const {
+  bool FillsTheRest(uint32_t ip) {
     constexpr size_t kMostTrailerBytes = 32;
     const size_t length = ip == kEtherIpv4 ? Short(2) : kIpv6HeaderBytes + Short(4);
-    return length >= kIpv4HeaderBytes && length <= rest_.length &&
-           rest_.length - length <= kMostTrailerBytes;
+    if (length > rest_.length) return ip == kEtherIpv4 && HasIpv4Checksum();  // A mirror cut it.
+    return length >= kIpv4HeaderBytes && rest_.length - length <= kMostTrailerBytes;
+  }
+
+  bool HasIpv4Checksum() {
+    if (Byte(0) != 0x45 || !Need(kIpv4HeaderBytes)) return false;
+    uint32_t sum = 0;
+    for (size_t at = 0; at < kIpv4HeaderBytes; at += 2) sum += Short(at);
+    return sum % 0xffff == 0;
   }
 
   bool LooksLikeEthernet() const {

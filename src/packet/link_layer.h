@@ -16,6 +16,7 @@ struct Unwrapped {
   uint32_t type = kEtherExperimental;  // The first EtherType that is not a tag or a wrapper.
   std::optional<uint32_t> vlan_tag;    // The outer one.
   bool cut = false;                    // The capture ends before `type` can be told.
+  bool ends_early = false;             // So does the frame itself.
 };
 
 Unwrapped Unwrap(const Frame& frame);

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "packet/mirror_tunnel.h"
+
 namespace needlepoint {
 
 // The names of links that an interface gets its frames from, as the operator gave them. If set,
@@ -19,6 +21,7 @@ struct LiveInterface {
   // AF_XDP in place of packet rings. It spares the kernel some work, but takes the frames from the
   // host. Set it for a mirror port whose rate the rings do not hold. See journal/live-rate.md.
   bool xdp = false;
+  std::optional<MirrorTunnel> tunnel;
 
   bool operator==(const LiveInterface&) const = default;
 };

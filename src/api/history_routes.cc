@@ -96,15 +96,36 @@ struct AskedKey {
   bool follows_a_page = false;
   bool fits_running = false;
   int64_t running_version = 0;
+  absl::Status fit_of_named;
 };
+
+std::vector<query::Column> KeyColumnsOf(const allocate::AllocatedQuery& query) {
+  std::vector<query::Column> columns = query.split.steps.back().columns;
+  std::erase_if(columns, [](const query::Column& column) { return column.is_value; });
+  return columns;
+}
+
+// Fails if the key fits none of the named queries, and they have had no other version.
+absl::Status FitNamedQueries(const control::SharedSnapshot& latest, const Call& call) {
+  const std::string text = call.Parameter("key");
+  absl::Status misfit;
+  for (const std::string& name : call.Parameters("query")) {
+    const auto* running = latest ? control::FindQuery(*latest->plan, name) : nullptr;
+    if (running == nullptr || running->version != 1 || !call.caller.Sees(running->labels))
+      return absl::OkStatus();
+    misfit = delivery::ReadingsOfKey(KeyColumnsOf(*running), text).status();
+    if (misfit.ok()) break;
+  }
+  return misfit;
+}
 
 AskedKey KeyAskedOf(const control::SharedSnapshot& latest, const Call& call) {
   AskedKey key{call.Parameter("key"), call.parameters.contains("after")};
+  key.fit_of_named = FitNamedQueries(latest, call);
   const auto* running =
       latest ? control::FindQuery(*latest->plan, call.Parameter("query")) : nullptr;
   if (running == nullptr) return key;
-  std::vector<query::Column> columns = running->split.steps.back().columns;
-  std::erase_if(columns, [](const query::Column& column) { return column.is_value; });
+  const std::vector<query::Column> columns = KeyColumnsOf(*running);
   key.fits_running = !columns.empty() && delivery::ReadingsOfKey(columns, key.text).ok();
   key.running_version = running->version;
   return key;
@@ -122,6 +143,9 @@ Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
                    : archive::ResultsForKey(*std::move(lines), key->text, key_fits);
   }
   if (!lines.ok()) return Reply::Error(lines.status());
+  // That would read as "no alerts". A restore may have undone a version that the key does fit.
+  if (events && key && !key->fit_of_named.ok() && !key->follows_a_page && lines->empty())
+    return Reply::Error(key->fit_of_named);
   const auto instant = [&](Window window) { return Json(FormatInstant(window * window_length)); };
   Json lost = Json::array();
   for (const archive::Span& span : page.lost) {

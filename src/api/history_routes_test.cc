@@ -102,6 +102,22 @@ TEST_F(PastRoutesTest, APageHoldsFewLargeResults) {
   EXPECT_EQ(Get("history/results", {{"query", "q"}, {"after", first["next"]}})["items"].size(), 2);
 }
 
+TEST_F(PastRoutesTest, AKeyThatCanMatchNoEventIsAnError) {
+  Commit(control::TestResult("q", kFirst + 1, {{"192.0.2.7", 5}}));
+  const auto refuses = [this](const std::string& key, Asked more) {
+    more.insert({{"key", key}, {"from", "1h"}});
+    return !Get("history/events", more).contains("items");
+  };
+  for (const char* key : {"garbage", "nosuch=1", "ip.src=192.0.2.7", "192.0.2.7,5"}) {
+    EXPECT_TRUE(refuses(key, {{"query", "q"}})) << key;
+    EXPECT_FALSE(refuses(key, {{"query", "q"}, {"query", "removed"}})) << key;
+  }
+  for (const char* key : {" ", "=192.0.2.7", R"({"ip.dst": "192.0.2.7"})"})
+    EXPECT_TRUE(refuses(key, {})) << key;
+  for (const char* key : {"192.0.2.7", "ip.dst=192.0.2.8", "192.0.2.0/24"})
+    EXPECT_FALSE(refuses(key, {{"query", "q"}})) << key;
+}
+
 TEST_F(PastRoutesTest, AKeyOutlastsPagesOfOtherColumns) {
   for (Window window = kFirst + 1; window <= kFirst + 6; ++window) {
     query::Result result = control::TestResult("ports", window, {{"192.0.2.7", window}});

@@ -199,7 +199,9 @@ absl::Status CheckSizeOfKey(const std::string& text) {
 
 absl::Status CheckKeyOfAnyQuery(const std::string& text) {
   NP_RETURN_IF_ERROR(CheckSizeOfKey(text));
-  if (text.empty()) return BadInput("the key is empty");
+  if (Trimmed(text).empty()) return BadInput("the key is empty");
+  if (Trimmed(text).starts_with('=') || Trimmed(text).starts_with("{\""))
+    return BadInput("write a key as VALUE or as COLUMN=VALUE; if this is a text, name its column");
   const std::vector<std::string> parts = absl::StrSplit(text, ',');
   for (const std::string& part : parts) {
     if (IsMistypedAddress(part))

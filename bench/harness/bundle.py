@@ -14,6 +14,18 @@ C_LIBRARY = ("libc.so", "libm.so")  # They must be the host's own, as its loader
 TRAINING_PACKETS_PER_SECOND = 1e6
 
 
+def copy_programs(folder: Path, program: Path, beside_it: list[str]) -> None:
+    """Fills bin/ with the program and those others, and lib/ with the libraries that they need."""
+    programs = {"needlepoint": program} | {name: program.with_name(name) for name in beside_it}
+    listed = execute(["ldd", *programs.values()], statuses=(0, 1)).output  # etcd may be static.
+    libraries = re.findall(r"(\S+) => (/\S+)", listed)
+    wanted = {name: path for name, path in libraries if not name.startswith(C_LIBRARY)}
+    for place, files in (("bin", programs), ("lib", wanted)):
+        (folder / place).mkdir(parents=True)
+        for name, path in files.items():
+            shutil.copy(path, folder / place / name)
+
+
 @dataclass(frozen=True)
 class Bundle:
     folder: Path
@@ -30,7 +42,7 @@ class Bundle:
             raise Failure(f"{recording} has {len(tables)} of the {scenario['windows']} windows")
         for file in (recording / "plans", *tables):
             self._copy(file, "recording" / file.relative_to(recording))
-        self._copy_programs()
+        copy_programs(self.folder, self.program, ["rig", "etcd"])
         self._copy(Path(__file__).with_name("play"), Path("play"))
         shutil.copytree(FOLDER, self.folder / "scenarios")
         (self.folder / "scenario.toml").write_text(scenario.text(Path("scenarios")))
@@ -40,17 +52,6 @@ class Bundle:
     def _copy(self, file: Path, to: Path) -> None:
         (self.folder / to).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(file, self.folder / to)
-
-    def _copy_programs(self) -> None:
-        rig = self.program.with_name("rig")
-        self._copy(self.program, Path("bin/needlepoint"))
-        for program in (rig, self.program.with_name("etcd")):
-            self._copy(program, Path("bin", program.name))
-        for name, path in set(
-            re.findall(r"(\S+) => (/\S+)", execute(["ldd", self.program, rig]).output)
-        ):
-            if not name.startswith(C_LIBRARY):
-                self._copy(Path(path), Path("lib", name))
 
     def _write_cluster(
         self, scenario: Scenario, windows: list[int], hosts: dict[str, str], port: int

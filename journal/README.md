@@ -103,6 +103,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Webhooks that keep up](webhook-rate.md)
 - [History on the page](page-history.md)
 - [Named tokens and the log of changes](named-tokens.md)
+- [An alert's phases](alert-phases.md)
 
 ## Captures and live interfaces
 
@@ -114,6 +115,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of replaying a capture](replay-speed.md)
 - [The rate of a live switch](live-rate.md)
 - [When a live switch may say `exact`](vouching-for-a-live-link.md)
+- [Mirrors that come in a tunnel](tunnelled-mirrors.md)
 
 ## Measuring
 

@@ -1,5 +1,7 @@
 #include "query/csv_rows.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -8,6 +10,7 @@
 
 #include "base/byte_order_mark.h"
 #include "query/limits.h"
+#include "query/stray_quotes.h"
 
 namespace needlepoint::query {
 namespace {
@@ -41,20 +44,46 @@ std::string_view TakeLine(std::string_view& text) {
   return line;
 }
 
-// What lies between two ditto marks of a column is read as one cell in quotes.
-bool LiesBetweenDittos(std::span<const std::string> cells, size_t at, char separator) {
-  const std::string& cell = cells[at];
-  return cells.size() > 1 && (at + 1 == cells.size() || cell.starts_with(separator)) &&
-         (at == 0 || cell.ends_with(separator)) &&
-         std::ranges::count(cell, separator) % (std::ssize(cells) - 1) == 0;
+bool BeginsComment(char c) { return c == '#' || c == ';'; }
+
+std::string_view BeforeComment(std::string_view line) {
+  size_t end = 0;
+  while (end < line.size() && line[end] != '#' &&
+         (line[end] != ';' || (end > 0 && !absl::ascii_isblank(line[end - 1])))) {
+    ++end;
+  }
+  return Trimmed(line.substr(0, end));
+}
+
+// A spreadsheet's `#N/A` or `#REF!`, in any language.
+bool IsErrorValue(std::string_view cell) {
+  return cell.size() > 1 && cell[0] == '#' && cell.find(' ') == cell.npos &&
+         (absl::ascii_isupper(cell[1]) || !absl::ascii_isascii(cell[1]));
+}
+
+bool IsComment(std::string_view line, const CsvDialect& dialect) {
+  using Comments = CsvDialect::Comments;
+  if (dialect.comments == Comments::kNone || !BeginsComment(line[0])) return false;
+  if (IsErrorValue(line.substr(0, line.find(dialect.separator)))) return false;
+  return line[0] != dialect.separator &&
+         (dialect.comments != Comments::kUndivided || line.find(dialect.separator) == line.npos);
+}
+
+constexpr absl::string_view kQuotingFault = "needlepoint/quoting";
+
+absl::Status QuotingFault(const std::string& path, uint32_t line, std::string_view problem) {
+  absl::Status fault = BadInput("{}:{}: {}", path, line, problem);
+  fault.SetPayload(kQuotingFault, absl::Cord());
+  return fault;
 }
 
 // Is fed a line at a time, so that it has at most one row to give.
 class CsvParser {
  public:
-  explicit CsvParser(char separator) {
+  explicit CsvParser(const CsvDialect& dialect) {
     NP_CHECK(csv_init(&parser_, kStrict) == 0);
-    csv_set_delim(&parser_, separator);
+    csv_set_delim(&parser_, dialect.separator);
+    if (!dialect.has_quoting) csv_set_quote(&parser_, 0);  // No line has that byte.
     csv_set_blk_size(&parser_, kBlockBytes);
   }
   ~CsvParser() { csv_free(&parser_); }
@@ -119,31 +148,56 @@ absl::StatusOr<std::string> AsUtf8(const std::string& path, std::string_view byt
   }
 }
 
-absl::Status ForEachCsvRow(const std::string& path, std::string_view text, char separator,
-                           uint32_t from_line, const TakeCsvRow& take) {
-  CsvParser parser(separator);
+FirstEntry FindFirstEntry(std::string_view text, uint32_t from_line) {
+  FirstEntry first;
   text = WithoutByteOrderMark(text);
-  for (uint32_t number = 1, first = from_line; !text.empty(); ++number) {
+  for (uint32_t number = 1; !text.empty(); ++number) {
     const std::string_view line = TakeLine(text);
     if (number < from_line) continue;
+    if (const auto entry = BeforeComment(line); !entry.empty())
+      return {number, entry, first.last_comment_line};
+    if (!Trimmed(line).empty()) first.last_comment_line = number;
+  }
+  return first;
+}
+
+bool IsQuotingFault(const absl::Status& status) {
+  return status.GetPayload(kQuotingFault).has_value();
+}
+
+absl::Status ForEachCsvRow(const std::string& path, std::string_view text, CsvDialect dialect,
+                           uint32_t from_line, const TakeCsvRow& take) {
+  CsvParser parser(dialect);
+  text = WithoutByteOrderMark(text);
+  const char* row_start = nullptr;
+  for (uint32_t number = 1, first = from_line; !text.empty(); ++number) {
+    std::string_view line = TakeLine(text);
+    if (number < from_line) continue;
+    if (number == first) row_start = line.data();
+    const bool is_list = dialect.comments == CsvDialect::Comments::kAlsoAfterCells;
+    if (is_list) line = BeforeComment(line);
+    if (number == first && (line.empty() || IsComment(line, dialect))) {
+      ++first;
+      continue;
+    }
     if (!IsUtf8(line)) {
       return BadInput("{}:{}: this is not UTF-8; save the file as \"CSV UTF-8\"", path, number);
     }
-    if (!parser.Feed(line, text.empty())) {
-      return BadInput(
-          "{}:{}: a quote is out of place, or never closed; put the whole cell in quotes, and "
-          "double those inside it",
-          path, first);
+    if (!parser.Feed(line, is_list || text.empty())) {
+      return QuotingFault(
+          path, first,
+          "a quote is out of place, or never closed; put the whole cell in quotes, and "
+          "double those inside it");
     }
     const std::vector<std::string>& cells = parser.cells();
     if (parser.has_row() && cells.size() > kMaxListItems && !cells.back().empty()) {
       return BadInput("{}:{}: a table may have at most {} columns", path, first, kMaxListItems);
     }
-    for (size_t i = 0; parser.has_row() && first < number && i < cells.size(); ++i) {
-      if (!LiesBetweenDittos(cells, i, separator)) continue;
-      return BadInput(
-          "{}:{}: a lone `\"` begins a cell that takes in the next rows; write the value out", path,
-          first);
+    if (parser.has_row() && first < number &&
+        HasSwallowedRows(cells, {row_start, text.data()}, dialect.separator)) {
+      return QuotingFault(
+          path, first,
+          "a lone `\"` begins a cell that takes in the next rows; write the value out");
     }
     if (parser.has_row() && !std::ranges::all_of(cells, &std::string::empty))
       NP_RETURN_IF_ERROR(take(first, cells));

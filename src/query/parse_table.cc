@@ -168,7 +168,7 @@ class ColumnReader {
   std::vector<Value> values_;
 };
 
-// `lines` is by row.
+// `lines` is by row. Of rows that are equal in every column, one is kept.
 absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& lines,
                       uint32_t key_count, std::vector<TableColumn>& columns) {
   const std::vector<uint32_t> keys = SortOrder(columns, key_count);
@@ -182,6 +182,11 @@ absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& line
   std::vector<uint32_t> rows(lines.size());
   std::iota(rows.begin(), rows.end(), 0);
   std::ranges::stable_sort(rows, before);
+  const auto is_repeat = [&](uint32_t a, uint32_t b) {
+    return std::ranges::all_of(columns,
+                               [&](const auto& one) { return one.codes[a] == one.codes[b]; });
+  };
+  rows.erase(std::unique(rows.begin(), rows.end(), is_repeat), rows.end());
   if (const auto same = std::ranges::adjacent_find(rows, std::not_fn(before)); same != rows.end()) {
     std::vector<std::string> key;
     for (const TableColumn& column : std::span(columns).first(key_count)) {
@@ -192,6 +197,7 @@ absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& line
   }
   for (TableColumn& column : columns) {
     const std::vector<uint32_t> codes = column.codes;
+    column.codes.resize(rows.size());
     std::ranges::transform(rows, column.codes.begin(), [&](uint32_t row) { return codes[row]; });
   }
   return absl::OkStatus();
@@ -219,7 +225,7 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
                             bool may_split_numbers) {
   const auto shifted = [&](const std::string& sign) {
     return BadInput("{}:{}: {}; if a cell holds a `{}`, put it in quotes", path, line, sign,
-                    header.separator);
+                    header.dialect.separator);
   };
   if (cells.size() > header.names.size()) {
     return shifted(fmt::format("this row has {} cells, and the header on line {} has {}",
@@ -244,7 +250,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
                                                std::vector<ColumnReader>& readers) {
   std::vector<uint32_t> lines;
   uint32_t first_short = 0;
-  const bool may_split_numbers = header.separator == ',' && text.find(",000") != text.npos;
+  const bool may_split_numbers = header.dialect.separator == ',' && text.find(",000") != text.npos;
   const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
     if (line == header.line) return absl::OkStatus();
     if (lines.size() == kMaxTableRows) {
@@ -263,7 +269,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
     }
     return CheckAlignment(path, line, cells, header, may_split_numbers);
   };
-  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.separator, header.line, add_row));
+  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U), add_row));
   if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {
     return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
                     path, first_short);
@@ -275,11 +281,18 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
 
 absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view text,
                                        const std::vector<std::string>& keys) {
-  NP_ASSIGN_OR_RETURN(const CsvHeader header, FindHeader(path, text, keys));
+  NP_ASSIGN_OR_RETURN(CsvHeader header, FindHeader(path, text, keys));
   std::vector<ColumnReader> readers = ReadersFor(header.names, keys);
-  NP_ASSIGN_OR_RETURN(const auto lines, ReadRows(path, text, header, keys.size(), readers));
+  auto read = ReadRows(path, text, header, keys.size(), readers);
+  // Spreadsheets quote cells between tabs too, but most other programs write them as they are.
+  if (IsQuotingFault(read.status()) && header.dialect.separator == '\t' && !header.has_quotes) {
+    header.dialect.has_quoting = false;
+    readers = ReadersFor(header.names, keys);
+    read = ReadRows(path, text, header, keys.size(), readers);
+  }
+  NP_ASSIGN_OR_RETURN(const auto lines, std::move(read));
 
-  ParsedTable parsed;
+  ParsedTable parsed = {.notes = header.notes};
   std::vector<TableColumn> columns;
   std::vector<size_t> bare;  // Keys of addresses that have no lengths.
   const auto refuse_networks = [&](uint32_t line, const std::string& key) {

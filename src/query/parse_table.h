@@ -12,7 +12,7 @@ namespace needlepoint::query {
 
 struct ParsedTable {
   TableRef table;
-  // By column, for those that hold some numbers and yet are text: the line that makes them so.
+  // By column: why it is text though it holds numbers, or why the table lacks it.
   std::map<std::string, std::string> notes;
 };
 

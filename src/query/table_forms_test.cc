@@ -41,6 +41,55 @@ TEST(TableForms, DittoMarksSwallowNoRow) {
   EXPECT_EQ(FaultOf("net,who,ports\n::/0,a,\"80,443,\"\n"), "");
 }
 
+TEST(TableForms, QuotesBetweenTabsAreTextUnlessTheyQuoteCells) {
+  const TableRef stray =
+      TableByNet("net\tnote\tmost\n::/0\t\"North hall\t1\n::/1\tb\n::/2\t19\"\t3\n");
+  ASSERT_EQ(stray->size(), 3);
+  EXPECT_EQ(stray->At(1, 0), Value("\"North hall"));
+  EXPECT_EQ(TableByNet("net\twho\n::/0\t\"Acme\" Ltd\n")->At(1, 0), Value("\"Acme\" Ltd"));
+  EXPECT_EQ(TableByNet("net\twho\n::/0\t\"a\nb \"\"c\"\"\"\n")->At(1, 0), Value("a\nb \"c\""));
+  EXPECT_THAT(FaultOf("\"net\"\t\"who\"\n::/0\t\"cut of"), HasSubstr("t.csv:2: a quote"));
+}
+
+TEST(TableForms, StrayQuotesSwallowNoRowBetweenOtherSeparators) {
+  for (const char* csv :
+       {"net,note\n::/0,\"North\n::/1,19\"\n", "net;who;note\n::/0;\"a;b\n::/1;c;19\"\n",
+        "net,most,note\nams,1,\"North\nfra,2,19\"\n", "net,note\nams,\"North\nfra,b\nlon,19\"\n"})
+    EXPECT_THAT(FaultOf(csv), HasSubstr("t.csv:2: a lone")) << csv;
+  EXPECT_EQ(FaultOf("net,note\n::/0,\"Replaces:\n::/1\n::/2, ::/3\"\n"), "");
+}
+
+TEST(TableForms, DifferentHeadingsWithOneNameMatterOnlyToAQueryThatUsesIt) {
+  EXPECT_EQ(TableByNet("net,VLAN组,VLAN,NAT (внутр.),NAT (внеш.)\n::/0,east,10,a,b\n"),
+            TableByNet("net,VLAN\n::/0,10\n"));
+  EXPECT_THAT(FaultOf("net前缀,net地址\n::/0,::1\n"), HasSubstr("`net前缀` and `net地址`"));
+  const SourceFile file{"a.npq", R"(table t from "t.csv" by net;
+      query q { packets | lookup t on ip.dst | reduce n = count() by NAT })"};
+  EXPECT_THAT(
+      Compile({WithTable(file, "t.csv", "net,NAT内,NAT外\n10.0.0.0/8,a,b\n")}).status().ToString(),
+      HasSubstr("`NAT内` and `NAT外`"));
+}
+
+TEST(TableForms, BlockListsAreReadWithTheirComments) {
+  std::string banner;
+  for (int i = 0; i < 40; ++i) banner += "# A \"list, by net, of Gr\xf6\xdf\n";
+  const TableRef list = TableByNet("net\n10.0.0.0/8\n192.0.2.7\n");
+  for (const std::string& saved :
+       {std::string("; DROP\r\n10.0.0.0/8 ; SBL1\r\n192.0.2.7 ; SBL2\r\n; EOF"),
+        banner + "\n192.0.2.7\t# seen twice\n10.0.0.0/8\n192.0.2.7",
+        std::string("10.0.0.0/7\nnet\n10.0.0.0/8\n192.0.2.7\n"),
+        banner + "net\n10.0.0.0/8\n#172.16.0.0/12\n192.0.2.7\n"}) {
+    ASSERT_EQ(FaultOf(saved), "");
+    EXPECT_EQ(TableByNet(saved), list) << saved;
+  }
+  const TableRef feed = TableByNet("seen,net\nmay,192.0.2.7\n");
+  EXPECT_EQ(TableByNet(banner + "# seen,net\nmay,192.0.2.7\n# END 1 entries"), feed);
+  EXPECT_THAT(FaultOf("net,who\n::/0,a\n::/1,b\n#REF!,c\n"), HasSubstr("t.csv:4: "));
+  EXPECT_EQ(TableByNet("id,net\n#1,192.0.2.7\n")->At(1, 0), Value("#1"));
+  EXPECT_EQ(TableByNet("net,most\nops,1\n#noc\n")->size(), 2);
+  EXPECT_THAT(FaultOf("192.0.2.7\n192.0.2.8\n192.0.2.9 drop\n"), HasSubstr("t.csv:3: "));
+}
+
 TEST(TableForms, ACellHasALimit) {
   EXPECT_EQ(FaultOf("net,who\n::/0," + std::string(1'024, 'a')), "");
   EXPECT_THAT(FaultOf("net,who\n::/0," + std::string(1'025, 'a')), HasSubstr("at most 1024 bytes"));

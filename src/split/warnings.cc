@@ -13,6 +13,7 @@
 #include "query/rates.h"
 #include "query/table.h"
 #include "split/expressions.h"
+#include "split/missing_values.h"
 #include "split/split.h"
 
 namespace needlepoint::split {
@@ -239,6 +240,12 @@ std::vector<std::string> WarningsFor(const Query& written) {
     if (ComparesNameWithFinalDot(part)) {
       warnings.push_back(fmt::format("`{}` looks for a final dot, which names do not have.", name));
     }
+  }
+  std::set<std::string> seen;
+  for (const Expr& part : parts) {
+    if (!IsCondition(part) || part.op <= Op::kNot || !seen.insert(query::FormatExpr(part)).second)
+      continue;
+    if (auto warning = WarnOfMissingValue(query, part)) warnings.push_back(*std::move(warning));
   }
   const auto alerts = query.labels.find("alerts");
   if (alerts != query.labels.end() && alerts->second != "off" && alerts->second != "on") {

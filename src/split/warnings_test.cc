@@ -30,6 +30,30 @@ TEST(Warnings, PointOutAQueryThatCanNeverGiveARow) {
   }
 }
 
+TEST(Warnings, PointOutATextThatNoRowOfATableHas) {
+  const auto warnings = [](const std::string& steps) {
+    return WarningsFor(query::CompileWithTable(
+        "packets | reduce n = count() by net.dst | lookup t on net.dst | " + steps,
+        "prefix,Status\n10.0.0.0/8,Active\n::/0,Reserved\n"));
+  };
+  for (const char* steps :
+       {R"(filter Status == "active")", R"(filter n > 5 and "active" == Status)",
+        R"(filter Status != "active")", R"(filter Status in {"Reserved", "ACTIVE"})",
+        R"(map s = Status, n | filter s == "active")"}) {
+    EXPECT_THAT(warnings(steps), Contains(HasSubstr(R"(one has "Active")"))) << steps;
+  }
+  for (const char* steps : {R"(filter Status == "Aktiv")", R"(filter Status in {"a", "b"})",
+                            R"(filter Status contains "act")", R"(filter lower(Status) == "on")"}) {
+    EXPECT_THAT(warnings(steps), Contains(HasSubstr("holds for no row"))) << steps;
+  }
+  for (const char* steps :
+       {R"(filter Status == "Active")", R"(filter lower(Status) == "active")",
+        R"(filter Status != "Gone")", R"(filter Status in {"Active", "Gone"})",
+        R"(filter Status contains "serve")", R"(map Status = "x", n | filter Status == "x")"}) {
+    EXPECT_THAT(warnings(steps), IsEmpty()) << steps;
+  }
+}
+
 // Linux's interface numbers do go past 65,535.
 TEST(Warnings, ALargeInterfaceNumberIsNotRuledOut) {
   EXPECT_TRUE(Warnings("filter in_port == 70000").empty());

@@ -213,6 +213,29 @@ class PostgresTest(PostgresTestCase):
             eventually(lambda: "is failing: a write has taken over 5 s" in self.problems())
         eventually(lambda: "PostgreSQL" not in self.problems())
 
+    def test_the_time_limit_holds_for_its_own_writes_and_for_no_other_client_of_a_pool(self):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        home = self.owner["cwd"]
+        (home / "users").write_text('"noc" ""\n')
+        (home / "pool.ini").write_text(
+            f"[databases]\n* = host=127.0.0.1 port={self.port}\n[pgbouncer]\nlisten_port = {port}\n"
+            "listen_addr = 127.0.0.1\nunix_socket_dir =\nauth_type = trust\nauth_file = users\n"
+            "pool_mode = transaction\ndefault_pool_size = 1\n"
+        )
+        pool = subprocess.Popen(["/usr/sbin/pgbouncer", "-q", "pool.ini"], **self.owner)
+        self.addCleanup(pool.wait)
+        self.addCleanup(pool.kill)
+        self.url = self.url.replace(f":{self.port}/", f":{port}/")
+        eventually(lambda: self.select("SELECT 1"))
+        self.up(f'history.postgresql = "{self.url}"\n')
+        eventually(lambda: self.select("SELECT FROM needlepoint_values"))
+        limit = "current_setting('statement_timeout')"
+        self.assertEqual(self.select(f"SELECT {limit}"), [["0"]])
+        self.alter(f"ALTER TABLE needlepoint_results ADD had text DEFAULT {limit}")
+        eventually(lambda: self.select("SELECT FROM needlepoint_results WHERE had = '1min'"))
+        self.assert_has_every_value_once()
+
     def test_older_tables_get_the_columns_that_name_a_drain(self):
         scenario = self.settings + SCENARIO.replace("switches = 1", "switches = 2")
         self.succeed("up", "--scenario", self.write("s.toml", scenario), "--speed", 3)

@@ -60,7 +60,8 @@ http::response<http::string_body> MakeResponse(Reply& reply, unsigned version, b
   }
   response.keep_alive(keep_alive);
   if (reply.stream) {
-    response.chunked(version >= 11);  // Before that, it ends with its connection.
+    response.chunked(version >= 11);          // Before that, it ends with its connection.
+    response.set("X-Accel-Buffering", "no");  // Or nginx would hold it until a buffer is full.
   } else {
     response.body() = std::move(reply.body);
     response.prepare_payload();

@@ -41,21 +41,31 @@ absl::Status PostgresConnection::Open() {
     connection_.reset();
     return failure;
   }
-  // Or else the server would go on with what this side has given up, once for each try.
-  const std::string settings =
-      fmt::format("SET statement_timeout = {}; SET client_min_messages = error",
-                  kStatementPatience / kMillisecond);
-  return Run(settings.c_str());
+  return absl::OkStatus();
+}
+
+bool PostgresConnection::Send(const char* sql, const std::vector<std::string>& parameters) {
+  // Without a limit, the server would go on with what this side has given up, once for each try.
+  // It holds for one transaction, as a pooler may give the connection to another client after that.
+  static const std::string kSettings = fmt::format(
+      "SELECT set_config('statement_timeout', '{}', true), "
+      "set_config('client_min_messages', 'error', true)",
+      kStatementPatience / kMillisecond);
+  PGconn* connection = connection_.get();
+  if (parameters.empty()) return PQsendQuery(connection, (kSettings + "; " + sql).c_str()) == 1;
+  std::vector<const char*> values(parameters.size());
+  std::ranges::transform(parameters, values.begin(), [](auto& text) { return text.c_str(); });
+  const auto send = [&](const char* statement, size_t count) {
+    return PQsendQueryParams(connection, statement, static_cast<int>(count), nullptr, values.data(),
+                             nullptr, nullptr, 0) == 1;
+  };
+  // A pipeline is one transaction, and one round trip, so a planner that stalls holds no lock.
+  return PQenterPipelineMode(connection) == 1 && send(kSettings.c_str(), 0) &&
+         send(sql, values.size()) && PQpipelineSync(connection) == 1;
 }
 
 absl::Status PostgresConnection::Run(const char* sql, const std::vector<std::string>& parameters) {
-  std::vector<const char*> values(parameters.size());
-  std::ranges::transform(parameters, values.begin(), [](auto& text) { return text.c_str(); });
-  const int sent = values.empty()
-                       ? PQsendQuery(connection_.get(), sql)
-                       : PQsendQueryParams(connection_.get(), sql, static_cast<int>(values.size()),
-                                           nullptr, values.data(), nullptr, nullptr, 0);
-  absl::Status status = sent == 1 ? AwaitResults() : Failure();
+  absl::Status status = Send(sql, parameters) ? AwaitResults() : Failure();
   if (!status.ok()) connection_.reset();
   return status;
 }
@@ -68,7 +78,11 @@ absl::Status PostgresConnection::AwaitResults() {
     if (unsent < 0 || PQconsumeInput(connection) == 0) return Failure();
     while (PQisBusy(connection) == 0) {
       const std::unique_ptr<PGresult, void (*)(PGresult*)> result(PQgetResult(connection), PQclear);
-      if (!result) return absl::OkStatus();
+      if (!result && PQpipelineStatus(connection) == PQ_PIPELINE_OFF) return absl::OkStatus();
+      if (!result) continue;  // That was one statement's last.
+      if (PQresultStatus(result.get()) == PGRES_PIPELINE_SYNC) {
+        return PQexitPipelineMode(connection) == 1 ? absl::OkStatus() : Failure();
+      }
       const std::string_view error = PQresultErrorMessage(result.get());
       const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
       if (state != nullptr && state == kInsufficientPrivilege)

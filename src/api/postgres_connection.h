@@ -25,6 +25,7 @@ class PostgresConnection {
   absl::Status Run(const char* sql, const std::vector<std::string>& parameters = {});
 
  private:
+  bool Send(const char* sql, const std::vector<std::string>& parameters);
   absl::Status AwaitResults();
   absl::Status Failure() const;
 

@@ -292,6 +292,14 @@ TEST_F(ServerTest, AStreamHasNoChunksForAClientOfHttp10) {
   EXPECT_THAT(text, AllOf(HasSubstr("\r\n\r\nid: "), Not(HasSubstr("chunked"))));
 }
 
+TEST_F(ServerTest, AStreamAsksNginxNotToBufferIt) {
+  Start();
+  net::asio::ip::tcp::socket socket = Send("GET /v1/events HTTP/1.0\r\nHost: localhost\r\n\r\n");
+  std::string head;
+  net::asio::read_until(socket, net::asio::dynamic_buffer(head), "\r\n\r\n");
+  EXPECT_THAT(head, HasSubstr("\r\nX-Accel-Buffering: no\r\n"));
+}
+
 TEST_F(ServerTest, AWatchGetsResultsWithoutWaitingForItsPlannerToMissTheStore) {
   Start();
   int heartbeats = 0;

@@ -194,6 +194,21 @@ TEST_F(SloppyReceiverTest, ASuccessWhoseBodyIsCutShortIsTaken) {
               ElementsAre("192.0.2.1", "192.0.2.2"));
 }
 
+class UngrammaticalReceiverTest : public SloppyReceiverTest,
+                                  public testing::WithParamInterface<std::string> {};
+
+TEST_P(UngrammaticalReceiverTest, ItsSuccessIsTaken) {
+  EXPECT_THAT(FirstTwoPosts(GetParam(), /*hangs_up=*/!GetParam().ends_with("\n\n")),
+              ElementsAre("192.0.2.1", "192.0.2.2"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, UngrammaticalReceiverTest,
+    testing::Values("HTTP/1.1 200\r\nConnection: close\r\n\r\n", "HTTP/1.1 200 OK\n",
+                    "HTTP/1.1 100 Continue\n\nHTTP/1.1 200 OK\nContent-Length: 0\n\n",
+                    "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nTransfer-Encoding: chunked\r\n\r\n"),
+    [](const auto& each) { return std::to_string(each.index); });
+
 TEST_F(SloppyReceiverTest, AHeaderThatIsCutShortIsNoSuccess) {
   EXPECT_THAT(FirstTwoPosts("HTTP/1.1 200 OK\r\nContent-", /*hangs_up=*/true),
               ElementsAre("192.0.2.1", "192.0.2.1"));

@@ -14,6 +14,7 @@
 #include "net/backoff.h"
 #include "net/http_parser.h"
 #include "net/local_peer.h"
+#include "net/response_head.h"
 #include "net/trace_clock.h"
 
 namespace needlepoint::net {
@@ -101,7 +102,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     http::async_write(*socket_, request_, [self = shared_from_this()](ErrorCode error, size_t) {
       // A server may refuse a request by its header and hang up, so its answer is still read.
       self->write_error_ = error;
-      self->Continue(error == asio::error::timed_out ? error : ErrorCode());
+      if (error != asio::error::timed_out) error = {};
+      self->needs_only_status_ ? self->AwaitHead(error) : self->Continue(error);
     });
   }
 
@@ -178,6 +180,37 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (out_of_patience) Abandon()(late);
   }
 
+  // Once the status is known, Beast's parser only decides whether the connection can be kept.
+  void AwaitHead(ErrorCode error) {
+    using State = ResponseHead::State;
+    if (over_) return;
+    if (error == asio::error::timed_out) pool_->CloseIdle();
+    const bool is_all = error == asio::error::eof || error == asio::ssl::error::stream_truncated;
+    const auto read = [&] {
+      return head_.Read({static_cast<const char*>(buffer_.data().data()), buffer_.size()}, is_all);
+    };
+    State state = read();
+    for (; state == State::kWhole && head_.status() / 100 == 1; state = read()) {
+      buffer_.consume(std::exchange(head_, {}).size());
+    }
+    if (state == State::kWhole && (head_.status() >= 300 || !write_error_)) {
+      answered_ = true;
+      RestartTimer(kPatienceForUnneededBody);
+      return Continue(error);
+    }
+    const size_t room = std::min(kReadBytes, buffer_.max_size() - buffer_.size());
+    if (room == 0) error = http::error::header_limit;
+    if (state == State::kWhole) error = write_error_;
+    if (state == State::kNotHttp) error = http::error::bad_status;
+    if (error) return Fail(Error(absl::StatusCode::kAborted, error.message()));
+    if (!std::exchange(reading_, true)) NoteProgress();
+    socket_->async_read_some(buffer_.prepare(room),
+                             [self = shared_from_this()](ErrorCode failure, size_t bytes) {
+                               self->buffer_.commit(bytes);
+                               self->AwaitHead(failure);
+                             });
+  }
+
   void Continue(ErrorCode error) {
     // Many servers end a body of unstated length by closing, without TLS's goodbye.
     if (error == asio::ssl::error::stream_truncated && parser_->is_header_done()) {
@@ -195,11 +228,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     // A server may send interim responses, such as 100 Continue, without being asked.
     if (parser_->is_done() && parser_->status / 100 == 1) ExpectResponse();
     if (parser_->is_done()) return Finish();
-    if (!std::exchange(reading_, true) || !needs_only_status_) {
-      NoteProgress();
-    } else if (parser_->is_header_done() && !std::exchange(answered_, true)) {
-      RestartTimer(kPatienceForUnneededBody);
-    }
+    reading_ = true;
+    if (!needs_only_status_) NoteProgress();
     http::async_read_some(
         *socket_, buffer_, *parser_,
         [self = shared_from_this()](ErrorCode failure, size_t) { self->Continue(failure); });
@@ -207,8 +237,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Finish() {
     const Done done = End(parser_->is_done() && parser_->keep_alive() && !write_error_);
-    if (done)
-      done(HttpResponse{parser_->status, std::move(parser_->body), std::move(parser_->headers)});
+    if (!done) return;
+    if (needs_only_status_) return done(HttpResponse{head_.status(), "", head_.fields()});
+    done(HttpResponse{parser_->status, std::move(parser_->body), std::move(parser_->headers)});
   }
 
   absl::Status Error(absl::StatusCode code, std::string_view what) const {
@@ -234,6 +265,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   http::request<http::string_body> request_;
   boost::beast::flat_buffer buffer_{kMaxHeaderBytes};
   std::optional<HttpParser</*IsRequest=*/false>> parser_;
+  ResponseHead head_;  // If it needs only the status.
 };
 
 void HttpClient::Pool::Join(const std::shared_ptr<Exchange>& exchange) {

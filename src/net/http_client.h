@@ -17,8 +17,8 @@ struct HttpRequest {
   // How long the server may be silent, if that is more than the patience, while its host has the
   // request and can be reached. Sending it again would only give a slow server more to do.
   Nanos patience_if_slow = 0;
-  // A whole header is then an answer, and nothing less counts as breaking the silence. Its body is
-  // dropped, and gets a second, so that the connection can be kept.
+  // A whole header is then an answer, even a sloppy one, and nothing less counts as breaking the
+  // silence. Its body is dropped, and gets a second, so that the connection can be kept.
   bool needs_only_status = false;
 };
 

@@ -121,6 +121,21 @@ class CapturesTest(ClusterTestCase):
         self.assertEqual(self.outcomes(self.replay(files, "--tunnel=none"), "all")[1], ("exact", 2))
         self.assertIn('"erspan", "gre"', self.replay(files, config="captures.tunnel = true").stderr)
 
+    def test_a_mirror_that_cuts_frames_is_told_from_a_few_broken_packets(self):
+        def total(cut, whole):
+            frames = [ethernet(segment(number, 1400))[:128] for number in range(cut)]
+            frames += [ethernet(segment(100 + number, 486)) for number in range(whole)]
+            (self.folder / "edge.pcap").write_bytes(frames_by_window([frames]))
+            query = self.write("q.npq", "query q { packets | reduce b = sum(frame.len) }")
+            done = needlepoint("run", "--traces", self.folder / "edge.pcap", "--queries", query)
+            result = json.loads(done.stdout)
+            self.assertEqual(result["status"], "exact")
+            return result["rows"][0]["b"]
+
+        self.assertEqual(total(cut=2, whole=0), 2 * 1414)
+        self.assertEqual(total(cut=10, whole=50), 10 * 1414 + 50 * 500)
+        self.assertEqual(total(cut=2, whole=50), 2 * 128 + 50 * 500)
+
     def test_a_cut_payload_degrades_only_the_queries_that_read_it(self):
         frame = SYN[:17] + b"\x2c" + SYN[18:] + b"GET "
         files = {"edge.pcap": pcap([10], frame), "edge.pcap1": pcap([11], frame, len(SYN) + 2)}

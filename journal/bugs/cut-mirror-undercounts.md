@@ -15,4 +15,7 @@ A claim of over 10,000 bytes is taken for a false one, as no link carries it. A 
 
 **Of the same kind:** after MPLS labels, IP was told from a pseudowire by filling the rest of the frame, which a cut packet does not. One from 129.0.0.0/16 was then read as Ethernet with a VLAN tag. A valid IPv4 checksum now decides it.
 
-**Left:** `frame.len` differs from Wireshark's for a forged frame that is shorter than it claims.
+**A wrong guess** was that ordinary captures have no such frames. One of 22 public ones, of a telnet session, has five frames of 66 bytes that claim more, among longer whole ones. Its bytes then differed from Wireshark's and from the last release's.
+So a capture with fewer than ten such frames, and a longer whole one, is taken to be uncut.
+
+**Left:** elsewhere, `frame.len` differs from Wireshark's for a forged frame that is shorter than it claims.

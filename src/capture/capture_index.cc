@@ -2,6 +2,7 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "capture/false_lengths.h"
 #include "capture/file_stamp.h"
 #include "capture/overlap_check.h"
 #include "capture/possible_copies.h"
@@ -80,6 +81,7 @@ class FrameChecks {
   void Add(uint64_t number, const CaptureReader::Record& record, Window window, bool counts) {
     if (counts) survey_.Add(record.frame);
     const std::optional<IpView> ip = IpView::Of(record.frame);
+    if (ip && counts) lengths_.Add(record.frame, *ip);
     if (!ip || IsOnLoopback(record, *ip)) return;
     // A SYN sets a limit even if it does not count itself.
     const Fit fit = rules_.mtu < kLongestIpPacket ? segments_.Add(*ip) : Fit::kFits;
@@ -98,6 +100,7 @@ class FrameChecks {
     std::ranges::copy(survey_.Warnings(), std::back_inserter(index.warnings));
     for (const Window window : with_merged_) index.lacking.add(window);
     index.doubtful = std::move(merged_);
+    index.is_uncut = lengths_.ShowsNoCut();
     if (longest_ > 0) {
       index.warnings.push_back(fmt::format(
           "IP packets of up to {} bytes are over the MTU of {}, so they do not count and their "
@@ -142,6 +145,7 @@ class FrameChecks {
 
   const CaptureRules& rules_;
   FrameSurvey survey_;
+  FalseLengths lengths_;
   RepeatCheck repeats_;
   SegmentSizes segments_;
   RecordSet merged_;

@@ -29,7 +29,9 @@ struct CaptureIndex {
   std::set<Window> WindowsWithPackets() const;
   // Whether the record counts. If so, its frame becomes the one that queries see.
   bool Take(CaptureReader::Record& record) const {
-    return filter.Counts(record) && (!tunnel || TakeMirrored(tunnel, record.frame));
+    if (!filter.Counts(record) || (tunnel && !TakeMirrored(tunnel, record.frame))) return false;
+    record.frame.is_uncut = is_uncut;
+    return true;
   }
   // The index must outlive it.
   absl::StatusOr<CaptureReader> OpenReader() const {
@@ -51,6 +53,7 @@ struct CaptureIndex {
   RecordSet doubtful;           // Frames of lacking windows that may not be one packet each.
   bool counts_nothing = false;  // Any frame may be one that another switch has counted.
   PacketSample sample;          // To compare it with other captures. It is not saved.
+  bool is_uncut = false;        // By a mirror.
   PortFilter filter;
   std::optional<MirrorTunnel> tunnel;
   absl::Status countable;  // Bad input if it cannot be told which of its frames count.

@@ -26,6 +26,7 @@ struct SavedIndex {
   std::vector<Window> doubled;
   RecordSet doubtful;
   bool counts_nothing = false;
+  bool is_uncut = false;
   PortFilter filter;
   std::vector<std::string> warnings;
 };
@@ -44,6 +45,7 @@ std::string EncodeIndex(const CaptureIndex& index) {
                       .doubled = {index.doubled.begin(), index.doubled.end()},
                       .doubtful = index.doubtful,
                       .counts_nothing = index.counts_nothing,
+                      .is_uncut = index.is_uncut,
                       .filter = index.filter,
                       .warnings = index.warnings};
   for (const auto& piece : index.pieces) saved.pieces.push_back(piece.filename());
@@ -82,6 +84,7 @@ std::optional<CaptureIndex> DecodeIndex(std::string_view bytes,
   index.doubled = {saved->doubled.begin(), saved->doubled.end()};
   index.doubtful = std::move(saved->doubtful);
   index.counts_nothing = saved->counts_nothing;
+  index.is_uncut = saved->is_uncut;
   index.filter = std::move(saved->filter);
   index.warnings = std::move(saved->warnings);
   for (const auto& [first, last] : saved->lacking) {

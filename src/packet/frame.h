@@ -40,6 +40,7 @@ struct Frame {
   std::string_view bytes;  // As captured, perhaps cut short.
   uint32_t wire_length = 0;
   uint32_t in_port = 0;
+  bool is_uncut = false;  // No mirror has cut it, so `wire_length` holds whatever its headers say.
 };
 
 // What is left of a frame, from the next header on.

@@ -37,11 +37,10 @@ size_t DestinationOffset(std::string_view header) {
 // Walks down one frame's headers. Each step leaves `rest_` at the next header.
 class Parser {
  public:
-  Parser(const Frame& frame, Packet& packet)
-      : rest_(frame), start_(frame.bytes.data()), packet_(packet) {}
+  Parser(const Frame& frame, Packet& packet) : rest_(frame), frame_(frame), packet_(packet) {}
 
-  std::string_view Parse(const Frame& frame) {
-    if (const uint32_t type = LinkLayer(frame); !Network(type)) {
+  std::string_view Parse() {
+    if (const uint32_t type = LinkLayer(); !Network(type)) {
       // A frame that cannot be read may hold any packet.
       if ((packet_.words[kPresentWord] & (uint32_t{kHasIp} | (kCutAnything & ~kCutFrameLength))) ==
               0 &&
@@ -71,8 +70,8 @@ class Parser {
     }
   }
 
-  std::optional<FrameRest> ParseIpHeaders(const Frame& frame) {
-    return Network(LinkLayer(frame)) ? std::optional(rest_) : std::nullopt;
+  std::optional<FrameRest> ParseIpHeaders() {
+    return Network(LinkLayer()) ? std::optional(rest_) : std::nullopt;
   }
 
  private:
@@ -95,8 +94,8 @@ class Parser {
   // A mirror that cuts frames sends them on as short ones, and only their IP header tells how long
   // they were. A length that no link could carry is just false.
   void SetIpLength(uint32_t length) {
-    if (length > rest_.length && length <= kLongestJumboBytes) [[unlikely]] {
-      const auto whole = static_cast<uint32_t>(rest_.bytes.data() - start_) + length;
+    if (length > rest_.length && length <= kLongestJumboBytes && !frame_.is_uncut) [[unlikely]] {
+      const auto whole = static_cast<uint32_t>(rest_.bytes.data() - frame_.bytes.data()) + length;
       packet_.SetBits(Field::kFrameLen, std::max(packet_.Bits(Field::kFrameLen), whole));
     }
     rest_.SetLength(length);
@@ -111,8 +110,8 @@ class Parser {
   }
 
   // Gives the EtherType of what follows. IP on Ethernet, with one tag at most, is found in line.
-  uint32_t LinkLayer(const Frame& frame) {
-    if (frame.link == Link::kEthernet && rest_.Captured(kEthernetHeaderBytes + kVlanTagBytes)) {
+  uint32_t LinkLayer() {
+    if (frame_.link == Link::kEthernet && rest_.Captured(kEthernetHeaderBytes + kVlanTagBytes)) {
       const uint32_t type = Load16(rest_.bytes, 12);
       if (IsIp(type)) [[likely]] {
         rest_.Skip(kEthernetHeaderBytes);
@@ -124,7 +123,7 @@ class Parser {
         return inner;
       }
     }
-    const Unwrapped found = Unwrap(frame);
+    const Unwrapped found = Unwrap(frame_);
     if (found.vlan_tag) SetVlan(*found.vlan_tag);
     if (found.cut) Add(((found.vlan_tag ? 0U : kHasVlan) | kHasIp | kAnyTransport) << kCutShift);
     if (found.ends_early) Add(kCutFrameLength);
@@ -258,7 +257,7 @@ class Parser {
   static constexpr size_t kMaxIpBytes = (size_t{1} << Info(Field::kNetLen).width) - 1;
 
   FrameRest rest_;
-  const char* const start_;
+  const Frame& frame_;
   Packet& packet_;
 };
 
@@ -269,12 +268,12 @@ class Parser {
   packet.words[kPresentWord] = kHasFrame;
   packet.SetBits(Field::kFrameLen, frame.wire_length);
   packet.words[kPortWord] = frame.in_port;
-  return Parser(frame, packet).Parse(frame);
+  return Parser(frame, packet).Parse();
 }
 
 [[gnu::flatten]] std::optional<FrameRest> ParseIpHeaders(const Frame& frame, Packet& packet) {
   packet = {};
-  return Parser(frame, packet).ParseIpHeaders(frame);
+  return Parser(frame, packet).ParseIpHeaders();
 }
 
 }  // namespace needlepoint

@@ -11,6 +11,7 @@
 #include "allocate/for_each.h"
 #include "allocate/layout.h"
 #include "allocate/search.h"
+#include "base/wire.h"
 #include "program/limits.h"
 
 namespace needlepoint::allocate {
@@ -78,7 +79,7 @@ class Chooser {
     if (tuples.left() >= 0) tuples_ = std::move(tuples);
     if (applicants_.size() == 1) return;
     for (const Candidates& forms : candidates_) coarsest_.push_back(forms.back());
-    if (!vacancy_.room(FormsWith({})).ok()) KeepRoomForLeanest();
+    if (!CheckRoom(FormsWith({})).ok()) KeepRoomForLeanest();
   }
 
   // Another method, such as a mirror, may take fewer registers than the coarsest count does.
@@ -91,8 +92,20 @@ class Chooser {
       if (!CheckTuples(coarsest_[i], tuples).ok()) return coarsest_.clear();
       tuples.Hold(coarsest_[i].name, coarsest_[i].reservation);
     }
-    if (!vacancy_.room(FormsWith({})).ok()) return coarsest_.clear();
+    if (!CheckRoom(FormsWith({})).ok()) return coarsest_.clear();
     tuples_ = std::move(tuples);
+  }
+
+  // If the one applicant's leanest form has no room, those that take more need no try.
+  bool IsAloneAndMisses(const AllocatedQuery& leanest) {
+    return applicants_.size() == 1 && !DraftOf(0).form && !CheckRoom({leanest}).ok();
+  }
+
+  // Each check lays out all the running queries, and the passes come back to the same forms.
+  absl::Status CheckRoom(std::vector<AllocatedQuery> forms) {
+    const auto [check, is_new] = checks_.try_emplace(wire::Fingerprint(forms));
+    if (is_new) check->second = vacancy_.room(std::move(forms));
+    return check->second;
   }
 
   // Where registers are short, the needs are cut evenly. If no cut is enough, as many as fit are
@@ -107,7 +120,8 @@ class Chooser {
     const auto stage = static_cast<double>(network_.config.limits.register_bits_per_stage);
     Wishes uncut;
     size_t served_uncut = 0;
-    for (int64_t divisor = 1; divisor <= kMostNeedDivisor; divisor *= 2) {
+    const bool may_fit = !IsAloneAndMisses(cut_by(kMostNeedDivisor)(0));
+    for (int64_t divisor = 1; may_fit && divisor <= kMostNeedDivisor; divisor *= 2) {
       // One that is too large by itself must not cut the others.
       const auto unless_huge = [&](size_t i) -> std::optional<AllocatedQuery> {
         if (CandidateRegisterBits(cut_by(kMostNeedDivisor)(i), network_.config) > stage) return {};
@@ -148,6 +162,8 @@ class Chooser {
 
   // Tries each query's finest form within a fair share, and then goes halfway to its coarsest.
   void AddCoarse(int64_t to_come) {
+    if (Candidates& forms = candidates_[0]; IsAloneAndMisses(forms.back()))
+      forms.erase(forms.begin(), forms.end() - 1);
     for (int halvings = 0; kCoarsest >> halvings > 0; ++halvings) {
       const int64_t waiting =
           std::ranges::count_if(applicants_, [](const Applicant& one) { return !one.draft->form; });
@@ -300,7 +316,7 @@ class Chooser {
   // Adds all of them, or none.
   absl::Status Add(std::span<const Wish> wishes) {
     if (wishes.empty()) return absl::OkStatus();
-    NP_RETURN_IF_ERROR(vacancy_.room(FormsWith(wishes)));
+    NP_RETURN_IF_ERROR(CheckRoom(FormsWith(wishes)));
     for (const Wish& wish : wishes) {
       DraftOf(wish.applicant).form = wish.form;
       tuples_.Hold(wish.form.name, wish.form.reservation);
@@ -338,6 +354,7 @@ class Chooser {
   std::vector<Candidates> candidates_;  // For each applicant, those that are still to be tried.
   bool short_of_units_ = false;         // Or of something else that no cut saves.
   Candidates coarsest_;  // If all fit like that. Those that still wait then keep that room.
+  absl::flat_hash_map<uint64_t, absl::Status> checks_;  // By the forms' fingerprint.
 };
 
 }  // namespace

@@ -38,5 +38,25 @@ TEST(ChooseForms, RefusesNoneIfAllFitAtTheirCoarsest) {
   for (const Draft& draft : drafts) EXPECT_TRUE(draft.form) << draft.best.name << ": " << draft.why;
 }
 
+// Each check is a layout of all the running queries.
+TEST(ChooseForms, RefusesOneQueryAfterFewChecks) {
+  const auto scenario = split::SmallScenario(10'000, 1);
+  const Network network{.topology = scenario->traffic().topology};
+  const Training training(scenario->SampleTraining(100'000), network.config.window_length);
+  const query::Query query =
+      query::CompileBody("packets | reduce n = count() by ip.dst | filter n > 10");
+  for (const Claim claim : {Claim::kNewcomers, Claim::kLateNewcomers}) {
+    Draft draft{BestCandidate(query, training, network)};
+    int checks = 0;
+    const RoomCheck room = [&](const std::vector<AllocatedQuery>&) {
+      return OverLimit("check {} failed", ++checks);
+    };
+    ChooseForms(std::array{Applicant{&query, &draft}},
+                {claim, Ledger::OfDemands({}, false, network.config), room}, training, network);
+    EXPECT_FALSE(draft.form);
+    EXPECT_LE(checks, 5);
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::allocate

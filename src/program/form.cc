@@ -134,7 +134,7 @@ absl::Status CheckRoutes(const Table& table) {
   }
   NP_RETURN_IF_ERROR(CheckReadable(*table.route_field));
   if (Info(*table.route_field).type != Type::kAddress) return BadInput("it routes on no address");
-  absl::flat_hash_set<Prefix> seen;
+  absl::flat_hash_set<Prefix> seen(table.routes.size());
   for (const Route& route : table.routes) {
     if (!IsCanonical(route.prefix)) return BadInput("a route's prefix is malformed");
     if (!seen.insert(route.prefix).second) {

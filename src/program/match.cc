@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 
 #include "program/key.h"
 
@@ -49,11 +50,11 @@ PathSet PathsOf(const Test& test) {
 
 bool IsTcpFlag(Field field) { return field >= Field::kTcpFlags && field <= Field::kTcpFlagsPush; }
 
-TcpFlagSet TcpFlagsPassing(const Test& test) {
+TcpFlagSet FindTcpFlagsPassing(const Test& test) {
   const FieldInfo& info = Info(test.field);
   const int shift = info.shift - Info(Field::kTcpFlags).shift;
   const uint32_t mask = test.mask & ((1U << info.width) - 1);
-  // The pattern repeats above the mask. The planner asks thousands of times for each layout.
+  // The pattern repeats above the mask.
   const uint32_t period = 1U << std::bit_width(mask << shift);
   TcpFlagSet passing;
   if (mask == passing.size() - 1) {
@@ -68,6 +69,15 @@ TcpFlagSet TcpFlagsPassing(const Test& test) {
   }
   for (size_t filled = period; filled < passing.size(); filled *= 2) passing |= passing << filled;
   return passing;
+}
+
+// The planner asks about the same few tests thousands of times for each layout.
+const TcpFlagSet& TcpFlagsPassing(const Test& test) {
+  constexpr size_t kMostRemembered = 64;
+  thread_local std::map<Test, TcpFlagSet> known;
+  if (const auto found = known.find(test); found != known.end()) return found->second;
+  if (known.size() == kMostRemembered) known.clear();
+  return known[test] = FindTcpFlagsPassing(test);
 }
 
 // No value passes both tests.

@@ -303,14 +303,15 @@ void KeepSpills(const program::View& view, const Table& table, Tap& tap) {
 }
 
 // Those with most routes save most. A long table that is running stays as it is.
-void GiveDirectRoutes(const std::vector<SharedTable>& shared, Program& program) {
+void GiveDirectRoutes(const std::vector<SharedTable>& shared, const SwitchLimits& limits,
+                      Program& program) {
   std::vector<size_t> order;
   for (size_t t = 0; t < shared.size(); ++t) {
     if (shared[t].fixed == nullptr) order.push_back(t);
   }
   std::ranges::stable_sort(order, std::greater(),
                            [&](size_t t) { return program.tables[t].routes.size(); });
-  for (const size_t t : order) program::OfferDirectRoutes(t, program);
+  for (const size_t t : order) program::OfferDirectRoutes(t, limits, program);
 }
 
 }  // namespace
@@ -355,7 +356,7 @@ Program BuildTables(const std::vector<SharedTable>& shared, const Network& netwo
     }
     if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, network);
   }
-  if (network.HasDirectRoutes()) GiveDirectRoutes(shared, program);
+  if (network.HasDirectRoutes()) GiveDirectRoutes(shared, network.config.limits, program);
   return program;
 }
 

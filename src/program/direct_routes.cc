@@ -8,8 +8,8 @@
 namespace needlepoint::program {
 namespace {
 
-// Shorter lists cost few classes, and a lookup of their own would take a stage's tables.
-constexpr size_t kFewestDirectRoutes = 2'048;
+// Up to this part of a stage's ternary entries, a list is not worth the tables of another lookup.
+constexpr int64_t kShortListDivisor = 6;
 // The lookup leaves this part of a stage's tables, and of its ternary entries, to fields' lookups.
 constexpr int64_t kTablesLeftDivisor = 3;
 constexpr int64_t kTernaryLeftDivisor = 2;
@@ -100,9 +100,9 @@ absl::Status CheckRouteActions(const Program& program) {
                    bits, kRouteActionBits);
 }
 
-void OfferDirectRoutes(size_t table, Program& program) {
+void OfferDirectRoutes(size_t table, const SwitchLimits& limits, Program& program) {
   Table& own = program.tables[table];
-  if (own.routes.size() < kFewestDirectRoutes) return;
+  if (std::ssize(own.routes) <= limits.ternary_entries_per_stage / kShortListDivisor) return;
   own.direct_routes = true;
   if (ActionBits(program) > kRouteActionBits) own.direct_routes.reset();
 }

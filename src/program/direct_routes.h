@@ -33,6 +33,6 @@ std::map<Word, std::vector<Lookup>> DirectRouteLookups(const Program& program,
 absl::Status CheckRouteActions(const Program& program);
 
 // Gives the table direct routes if it has many, and if the entries have room for its regions.
-void OfferDirectRoutes(size_t table, Program& program);
+void OfferDirectRoutes(size_t table, const SwitchLimits& limits, Program& program);
 
 }  // namespace needlepoint::program

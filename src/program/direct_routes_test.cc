@@ -25,7 +25,7 @@ Table Routed(uint32_t routes, uint32_t regions, Field field = Field::kIpDst) {
 
 Program WithDirectRoutes(std::vector<Table> tables) {
   Program program{.tables = std::move(tables)};
-  for (size_t t = 0; t < program.tables.size(); ++t) OfferDirectRoutes(t, program);
+  for (size_t t = 0; t < program.tables.size(); ++t) OfferDirectRoutes(t, {}, program);
   return program;
 }
 

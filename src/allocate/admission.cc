@@ -15,6 +15,7 @@
 #include "allocate/past.h"
 #include "allocate/reservations.h"
 #include "allocate/trials.h"
+#include "allocate/yielding.h"
 #include "query/compile.h"
 #include "query/windows.h"
 
@@ -96,7 +97,8 @@ struct Addition {
   std::optional<Draft> draft;  // None if it needs no admission.
   uint32_t owner = kNoOwner;
   std::optional<plan::Past> past;
-  std::optional<int64_t> admission;          // Of the running version, if that is whole.
+  std::optional<int64_t> admission;  // Of the running version, if that is whole.
+  bool yields = false;
   std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
 
   bool Waits() const { return draft && !draft->form; }
@@ -159,12 +161,32 @@ Addition Begin(const Change& change, const AllocatedQuery* latest, bool was_to_e
   AllocatedQuery best = change.draft ? change.draft->best : BestCandidate(query, training, network);
   best.name = change.name;
   if (latest != nullptr) addition.past = InheritedPast(change, best, first_window, plan);
+  addition.yields = was_whole ? latest->yields.has_value() : network.level >= kYieldingLevel;
   if (was_whole) {
     addition.admission = latest->admission;
     Inherit(*latest, network, best);
   }
   addition.draft = Draft{std::move(best)};
   return addition;
+}
+
+absl::flat_hash_set<std::string> TablesOf(const std::vector<AllocatedQuery>& queries,
+                                          const Network& network) {
+  absl::flat_hash_set<std::string> tables;
+  for (const AllocatedQuery& query : queries) {
+    for (const Tap& tap : query.taps) tables.insert(SharingKey(tap, network));
+  }
+  return tables;
+}
+
+// Whether the program still counts for a query that has gone.
+bool HasUnreadViews(const Allocation& plan) {
+  absl::flat_hash_set<uint64_t> taps;
+  for (const AllocatedQuery& query : plan.queries) {
+    for (const Tap& tap : query.taps) taps.insert(tap.id);
+  }
+  return std::ranges::any_of(plan.program.views,
+                             [&](const program::View& view) { return !taps.contains(view.tap); });
 }
 
 // Gives the queries of one request their places in a plan.
@@ -197,6 +219,7 @@ class Admission {
     Relabel();
     Admit(Claim::kInspections, InspectionLedger(plan_.queries, network_),
           [](const Change& change) { return IsInspection(change); });
+    MakeRoom();
     Admit(Claim::kNewcomers, Ledger::OfReservations(plan_.queries, network_), any);
     if (network_.IsBaseline()) return;
     for (const bool expiring : {true, false}) {
@@ -223,6 +246,36 @@ class Admission {
     if (!versions.empty()) plan_.queries = RunningWith(std::move(versions));
   }
 
+  // Running queries yield spare room only to a request that is then whole, with its needs uncut.
+  void MakeRoom() {
+    Ledger tuples = Ledger::OfReservations(plan_.queries, network_);
+    std::vector<AllocatedQuery> forms;
+    for (const Addition& addition : additions_) {
+      if (!addition.Waits()) continue;
+      const AllocatedQuery& form = forms.emplace_back(addition.draft->best);
+      if (!CheckDivisible(form, network_.config).ok() ||
+          !tuples.Check(form.name, form.reservation, form.coarse).ok())
+        return;
+      tuples.Hold(form.name, form.reservation);
+    }
+    const auto yields = [](const AllocatedQuery& query) { return query.yields.has_value(); };
+    if (forms.empty() || network_.IsBaseline() || std::ranges::none_of(plan_.queries, yields))
+      return;
+    forms = Planned(std::move(forms), /*late=*/false);
+    const auto fits = [&] {
+      return Lender(Claim::kNewcomers, plan_, training_, network_)
+          .CheckRoom(RunningWith(forms))
+          .ok();
+    };
+    if (fits() || YieldUntil(fits, kKeptCut, network_, plan_.queries)) return;
+    // Each new table takes units as well, so those would soon have taken all that there is to
+    // yield.
+    const absl::flat_hash_set<std::string> tables = TablesOf(plan_.queries, network_);
+    const auto is_there = [&](const std::string& table) { return tables.contains(table); };
+    if (std::ranges::all_of(TablesOf(forms, network_), is_there))
+      YieldUntil(fits, kFairCut, network_, plan_.queries);
+  }
+
   // Adds those that fit of the additions that still wait and are `included`.
   void Admit(Claim claim, const Ledger& tuples,
              const std::function<bool(const Change&)>& included) {
@@ -240,9 +293,7 @@ class Admission {
     };
     Vacancy vacancy{claim, tuples, room, {}, waiting.front()->change->abandoned};
     chosen = RepeatDrafts(vacancy, waiting);
-    for (const AllocatedQuery& query : plan_.queries) {
-      for (const Tap& tap : query.taps) vacancy.tables.insert(SharingKey(tap, network_));
-    }
+    vacancy.tables = TablesOf(plan_.queries, network_);
     std::vector<Applicant> applicants;
     applicants.reserve(waiting.size());
     for (Addition* one : waiting) applicants.push_back({&*one->change->query, &*one->draft});
@@ -309,6 +360,7 @@ class Admission {
       query.version = addition.verdict.version;
       query.owner = addition.owner;
       query.past = addition.past;
+      if (addition.yields) query.yields = true;
       query.admission = late ? number_ : addition.admission.value_or(number_);
       query.first_window = addition.verdict.first_window;
       query.expires = change.windows > 0;
@@ -428,7 +480,8 @@ void AddQueries(std::span<const Change> changes, const Training& training, const
   }
   Admission admission(additions, decision.plan, training, network);
   admission.Run();
-  if (!admission.laid_out()) LayOutAgain(decision.plan, training, network);
+  if (!admission.laid_out() && HasUnreadViews(decision.plan))
+    LayOutAgain(decision.plan, training, network);
   const Versions planned = LatestVersions(decision.plan.queries);
   for (Addition& addition : additions) {
     const Verdict& verdict = decision.verdicts.emplace_back(VerdictOn(addition, planned));

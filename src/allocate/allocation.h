@@ -55,6 +55,7 @@ struct AllocatedQuery {
   std::optional<plan::Past> past;
   std::optional<std::vector<plan::FormerTables>> former_tables;
   std::optional<int64_t> most_reserved;  // Set once its reservation has shrunk, from level 2.
+  std::optional<bool> yields;            // Set only if so, and from level 3; see yielding.h.
 
   // Whether its results may be coarse.
   bool IsCoarse() const { return coarse || fallback; }

@@ -14,8 +14,6 @@ namespace {
 
 constexpr double kNearlyEmpty = 1.0 / 8;  // Of the registers.
 constexpr uint8_t kKeptCutOfGuesses = 4;  // What a tap wants without measurements is only a guess.
-// Past this, many results are inexact. So a newcomer is then late, unless no query has more.
-constexpr uint8_t kFairCut = 12;
 // A new cut moves a query's views, which costs a window's standing bounds.
 constexpr int kWorthwhileCutSteps = 2;
 // Of each stage's registers.

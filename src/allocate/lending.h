@@ -1,5 +1,5 @@
-// Divides the registers. A query is guaranteed its needs and what it keeps (Tap::kept). All else is
-// lent, and is taken back from late queries first, and then from the youngest.
+// Divides the registers. A query has its needs and what it keeps (Tap::kept; see also yielding.h).
+// All else is lent, and is taken back from late queries first, and then from the youngest.
 #pragma once
 
 #include <array>
@@ -12,6 +12,8 @@ namespace needlepoint::allocate {
 // What a query gets beyond this cut is only lent, or the first few would take all. Only a request
 // that finds the switches nearly empty keeps more.
 inline constexpr uint8_t kKeptCut = 8;
+// Past this, many results are inexact. So a newcomer is then late, unless no query has more.
+inline constexpr uint8_t kFairCut = 12;
 
 // Whom a changed plan needs room for. That decides what is taken back, and what must stay free.
 enum class Claim : uint8_t {

@@ -7,6 +7,7 @@
 #include "allocate/lending.h"
 #include "allocate/reservations.h"
 #include "allocate/test_cluster.h"
+#include "allocate/yielding.h"
 #include "base/known_bug.h"
 #include "base/wire.h"
 #include "program/limits.h"
@@ -428,6 +429,80 @@ TEST_F(PlannerTest, LargerSwitchesRefuseNoMoreQueries) {
     refused.push_back(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind));
   }
   EXPECT_THAT(refused, testing::Each(0));
+}
+
+// The switches hold the queries together, but not once the first have all that they want.
+class ArrivalTest : public PlannerTest {
+ protected:
+  ArrivalTest() {
+    config_.limits.mirrors_per_second = 10'000;
+    config_.limits.register_bits_per_stage = 400'000;
+    for (int i = 0; i < kQueries; ++i) {
+      queries_.push_back(query::CompileBody(
+          fmt::format("packets | filter frame.len > {} | reduce n = count() by ip.src | "
+                      "filter n > 300",
+                      i),
+          fmt::format("q{}", i)));
+    }
+  }
+  int64_t WholeOneByOne() {
+    return std::ranges::count_if(std::span(queries_).subspan(kFirst), [&](const auto& query) {
+      return Add(query, 12).kind == Kind::kAdmitted;
+    });
+  }
+  std::vector<Room> KeptByFirst() const {
+    std::vector<Room> kept;
+    for (int i = 0; i < kFirst; ++i) kept.push_back(Find(queries_[i].name).taps[0].kept);
+    return kept;
+  }
+  int64_t ExpectedTuples() const {
+    int64_t tuples = 0;
+    for (const AllocatedQuery& query : plan_.queries) tuples += query.expected_tuples;
+    return tuples;
+  }
+  void StartWithFirst() { Start({queries_.begin(), queries_.begin() + kFirst}); }
+
+  static constexpr int kQueries = 30;
+  static constexpr int kFirst = 6;
+  std::vector<query::Query> queries_;
+};
+
+TEST_F(ArrivalTest, QueriesThatAreWholeTogetherAreWholeOneByOneAtTheSamePrice) {
+  for (const Verdict& verdict : Start(queries_)) ASSERT_EQ(verdict.why, "");
+  const int64_t together = ExpectedTuples();
+  StartWithFirst();
+  EXPECT_EQ(WholeOneByOne(), kQueries - kFirst);
+  EXPECT_EQ(ExpectedTuples(), together);
+  for (const AllocatedQuery& query : plan_.queries) EXPECT_LE(CutOf(query.name), kFairCut);
+  EXPECT_LE(CutOf("q0"), kKeptCut) << "the newcomers had tables of their own";
+}
+
+TEST_F(ArrivalTest, QueriesThatAnEarlierReleaseAdmittedYieldNothing) {
+  level_ = kYieldingLevel - 1;
+  StartWithFirst();
+  const std::vector<Room> kept = KeptByFirst();
+  plan::Members raised = plan_.members;
+  raised.level = kYieldingLevel;
+  plan_ = Must(planner_->ChangeMembers(plan_, raised, 11));
+  EXPECT_LT(WholeOneByOne(), kQueries - kFirst);
+  EXPECT_EQ(KeptByFirst(), kept);
+}
+
+TEST_F(ArrivalTest, NothingIsYieldedToARequestThatIsNotThenWhole) {
+  StartWithFirst();
+  const std::vector<Room> kept = KeptByFirst();
+  std::vector<Change> changes;
+  for (const query::Query& query : std::span(queries_).subspan(kFirst)) {
+    changes.push_back({query.name, query});
+    const query::Query more = query::CompileBody(
+        fmt::format("packets | filter frame.len > {} | reduce n = count() by ip.src",
+                    changes.size()),
+        fmt::format("more_{}", changes.size()));
+    changes.push_back({more.name, more});
+  }
+  plan_ = planner_->Admit(plan_, changes, 12).plan;
+  EXPECT_GT(plan_.queries.size(), kFirst);
+  EXPECT_EQ(KeptByFirst(), kept);
 }
 
 TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {

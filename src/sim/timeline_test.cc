@@ -1,6 +1,7 @@
 // Whether a planner blames the fault that was injected.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "packet/make_packet.h"
@@ -72,8 +73,10 @@ class WindowTimeline : public testing::Test {
       const auto result = std::ranges::find(analysis.results, commit.result.query,
                                             [](const auto& one) { return one.commit.query; });
       if (result == analysis.results.end()) continue;
-      // The node learns of it from the store's answer.
+      EXPECT_EQ(result->commit.exact,
+                nlohmann::json::parse(commit.result.line)["status"] == "exact");
       EXPECT_EQ(result->commit.node, commit.node);
+      // The node learns of it from the store's answer.
       EXPECT_THAT(result->commit.committed - (commit.time - CloseOf(window)),
                   Within(0, 2 * kOneWay + world_->conditions().store_delay));
       EXPECT_EQ(std::reduce(result->waits.all.begin(), result->waits.all.end()),
@@ -186,6 +189,21 @@ TEST_F(WindowTimeline, ADeadStreamNodeIsNamed) {
   EXPECT_EQ(window.nodes[0].id, owner);
   EXPECT_EQ(window.nodes[0].results, 0);
   EXPECT_THAT(window.verdict, HasSubstr(fmt::format("of stream node {}.", owner)));
+}
+
+TEST_F(WindowTimeline, NoSwitchIsBlamedForANodeThatStandsStill) {
+  Launch();
+  SlowDown(5, 2 * kOneWay);
+  world_->time().RunUntil(CloseOf(kFaulty) + kOneWay * 3 / 2);
+  const uint32_t node = world_->history().commits.back().node;
+  runtime::VirtualEnvironment& environment = *world_->Find({Role::kStream, node})->environment;
+  environment.Pause();
+  world_->time().RunFor(500 * kMillisecond);
+  environment.Resume();
+  const timeline::Analysis window = Final(kFaulty);
+  EXPECT_EQ(window.nodes[0].id, node);
+  EXPECT_EQ(window.slowest.waits.MainCause(), Cause::kComputing);
+  EXPECT_LT(window.switches[0].held, 4 * kOneWay);
 }
 
 TEST_F(WindowTimeline, EachOfManyPlannersHasEverySealThoughOneIsDead) {

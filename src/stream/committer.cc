@@ -231,7 +231,7 @@ void Committer::AddFocus(Window window, std::vector<program::Focus> focus) {
 
 void Committer::NoteNews(Finished& finished) {
   const Pending& pending = finished.pending;
-  timeline_.NoteCommitted(pending, finished.usage.exact);
+  timeline_.NoteCommitted(pending, finished.exact);
   News& news = NewsOf(pending.window);
   news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),
                           context_.clock.Trace() - context_.timing.Close(pending.window)});

@@ -108,6 +108,7 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   };
   store::PackedLine line = CutToFit(make, query::FormatResult);
   const size_t rows = result.rows.size();
+  const bool exact = result.affected.empty();
   const auto lacks_switch = [&](const query::Affected& entry) {
     return entry.switches.size() > result.missing_earlier.size();
   };
@@ -116,8 +117,13 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
     outcome.usage.lacked_switch = true;
   auto kept =
       pending.query->fallback ? std::make_shared<query::Result>(std::move(result)) : nullptr;
-  return {pending, std::move(line),        std::move(outcome.usage), rows, std::move(kept),
-          {},      std::move(outcome.kept)};
+  return {.pending = pending,
+          .line = std::move(line),
+          .usage = std::move(outcome.usage),
+          .rows = rows,
+          .result = std::move(kept),
+          .kept = std::move(outcome.kept),
+          .exact = exact};
 }
 
 Finished MergeResults(Finished whole, Finished fallback) {

@@ -25,6 +25,7 @@ struct Finished {
   fetch::KeptWindow kept;
   std::vector<store::Operation> puts;  // In place of that, once the Keeper has had it.
   std::optional<store::Experience> experience;
+  bool exact = false;  // As the line says. `usage` goes only by the rows.
 };
 
 using FormatFunction = absl::FunctionRef<std::string(const query::Result&)>;

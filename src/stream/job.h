@@ -153,7 +153,7 @@ class Job {
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;
-  timeline::RunTimer timer_{SinceClose()};
+  timeline::RunTimer timer_{SinceClose(), 2 * context_.timing.tick};
 };
 
 }  // namespace needlepoint::stream

@@ -145,6 +145,7 @@ void Runner::CommitBlank(const Pending& pending, Window closed) {
   std::optional<Finished> blank = blank_results_.Make(pending, last);
   if (!blank) return;
   ++blanks_;
+  committer_.timeline().NoteBlank(pending);
   Commit(*std::move(blank));
 }
 

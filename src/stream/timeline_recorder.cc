@@ -1,6 +1,7 @@
 #include "stream/timeline_recorder.h"
 
 #include "timeline/board.h"
+#include "timeline/run_timer.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -24,6 +25,11 @@ void TimelineRecorder::NoteRun(const Pending& pending, uint32_t maker, protocol:
   run.maker = maker;
   run.node = context_.index;
   report_.runs.push_back(std::move(run));
+}
+
+void TimelineRecorder::NoteBlank(const Pending& pending) {
+  const Nanos now = context_.SinceClose(pending.window);
+  NoteRun(pending, context_.index, timeline::RunTimer(now, 0).End(now));
 }
 
 void TimelineRecorder::NoteComputed(const Pending& pending) {

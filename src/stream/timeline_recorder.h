@@ -16,6 +16,8 @@ class TimelineRecorder {
 
   // `maker` is the node that placed the run.
   void NoteRun(const Pending& pending, uint32_t maker, protocol::RunTimes run);
+  // For a window that no switch holds any more, so that nothing is asked.
+  void NoteBlank(const Pending& pending);
   void NoteComputed(const Pending& pending);
   void NoteCommitted(const Pending& pending, bool exact);
 

@@ -39,7 +39,7 @@ Waits WaitsOf(const ResultTimes& result) {
     waits.all[i] = std::clamp<Nanos>(result.run->waits[i], 0, left);
     left -= waits.all[i];
   }
-  // Without a run, a peer has not reported it, or no switch held the window any more.
+  // If there is no run, a peer has yet to report it.
   waits[result.run && result.run->node == commit.node ? Wait::kComputing : Wait::kParts] += left;
   waits[Wait::kEarlierResult] = in_turn - computed;
   waits[Wait::kCommit] = committed - in_turn;

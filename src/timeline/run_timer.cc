@@ -5,10 +5,17 @@
 
 namespace needlepoint::timeline {
 
+RunTimer::RunTimer(Nanos began, Nanos longest_gap)
+    : since_(std::max<Nanos>(began, 0)), longest_gap_(longest_gap) {
+  waits_[Wait::kStart] = since_;
+}
+
 void RunTimer::MoveTo(Nanos now) {
-  const Nanos span = std::max<Nanos>(now - since_, 0);  // The clock can step back.
-  since_ += span;
+  const Nanos gap = std::max<Nanos>(now - since_, 0);  // The clock can step back.
+  const Nanos span = std::min(gap, longest_gap_);
+  since_ += gap;
   waits_[wait_] += span;
+  waits_[Wait::kComputing] += gap - span;
   if (kWaitKinds[static_cast<size_t>(wait_)].cause == Cause::kSwitches) for_switches_ += span;
 }
 

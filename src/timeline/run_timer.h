@@ -13,7 +13,9 @@ namespace needlepoint::timeline {
 // thing at a time, until it names another. No call takes longer with more switches.
 class RunTimer {
  public:
-  explicit RunTimer(Nanos began) { WaitFor(began, Wait::kComputing); }
+  // A node that runs makes a call within each `longest_gap`. Any more time counts as computing, so
+  // that no switch is blamed for a node that is paused, or lacks CPU.
+  RunTimer(Nanos began, Nanos longest_gap);
 
   // A round that asks no switch does not count.
   void BeginRound(Nanos now) { begun_ = now; }
@@ -42,8 +44,9 @@ class RunTimer {
 
   protocol::RunTimes times_;
   Waits waits_;
-  Wait wait_ = Wait::kStart;
-  Nanos since_ = 0;
+  Wait wait_ = Wait::kComputing;
+  Nanos since_;
+  Nanos longest_gap_;
   Nanos for_switches_ = 0;  // So an answer that the budget put off is not the switch's fault.
   std::vector<Round> rounds_;
   std::vector<uint32_t> round_of_;  // By switch, from 1. It is 0 if the switch owes no answer.

@@ -21,7 +21,7 @@ class RunTimerTest : public testing::Test {
     return waits;
   }
 
-  RunTimer timer_{-150};
+  RunTimer timer_{-150, kNever};
   protocol::RunTimes times_;
 };
 
@@ -67,7 +67,7 @@ TEST_F(RunTimerTest, ASwitchIsNotBlamedForTheWaitForItsCredit) {
 }
 
 TEST_F(RunTimerTest, ALateStartCountsAndAClockThatStepsBackDoesNot) {
-  timer_ = RunTimer(1'200);
+  timer_ = RunTimer(1'200, kNever);
   Ask(1'200, {0});
   timer_.Heard(900, 0);
   const Waits waits = End(1'300);

@@ -42,7 +42,7 @@ std::string LastSwitchSentence(const SwitchTimes& last) {
   if (last.seal && last.behind > last.held / 2) {
     why += fmt::format(". It sealed {} after the median switch", InMs(last.behind));
   } else if (last.seal) {
-    why += ". It sealed with the others, so its answers or its link were slow";
+    why += ". It sealed with the others, so the delay was in answering or on the way";
   }
   return fmt::format("Switch {} was last: {} waited up to {} for it{}.", last.name,
                      ResultCount(last.results_held), InMs(last.held), why);

@@ -1,4 +1,4 @@
-# `history --key` misses a group whose largest row has a null (open)
+# `history --key` misses a group whose largest row has a null
 
 **Found by** an independent model tester (tester33), in 2 of 2 runs. Its control passed.
 
@@ -6,4 +6,4 @@
 
 **Cause.** By reading, `MayBeIn` takes the columns' types from the first of the largest rows alone, and that one had a null there.
 
-**Fix.** None was tried, for lack of time, and there is no test.
+**Fix.** A row with a null is no sample of the columns' types, so the group is then left out only if the key names its column. `KeyFilterTest.AGroupsAlertIsFoundByAColumnThatIsNullInItsLargestRow` failed before that.

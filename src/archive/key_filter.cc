@@ -73,7 +73,7 @@ class TypedKey {
 
   // Given the key of any row of the group's query, which shows its columns, or else null.
   bool MayBeIn(const Json& group, const Json& sample) {
-    if (sample.empty()) {
+    if (sample.empty() || std::ranges::any_of(sample, &Json::is_null)) {  // It shows no type.
       const size_t equals = text_.find('=');
       const bool names_its_column = equals != std::string::npos &&
                                     text_.find(',') == std::string::npos &&

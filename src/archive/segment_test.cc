@@ -1,5 +1,6 @@
 #include "archive/segment.h"
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "archive/key_filter.h"
@@ -188,6 +189,16 @@ TEST(KeyFilterTest, AGroupsAlertIsFoundByAnotherColumnOfItsType) {
     ExpectFound(EventsOfGroup(group, R"("ip.src":"203.0.113.9",)"),
                 {"203.0.113.9", "192.0.2.1", "203.0.113.9,192.0.2.1"});
   }
+}
+
+TEST(KeyFilterTest, AGroupsAlertIsFoundByAColumnThatIsNullInItsLargestRow) {
+  const std::string event =
+      R"({"id":"1","key":{"ip.dst":"192.0.2.0/24"},"values":{"n":9,"rows_in_group":2},"largest":[)"
+      R"({"ip.dst":"192.0.2.1","gw":null,"n":5},{"ip.dst":"192.0.2.2","gw":"10.0.0.1","n":4}]})";
+  EXPECT_THAT(EventsForKey({event}, "10.0.0.1"), ElementsAre(event));
+  const std::string all_null = absl::StrReplaceAll(event, {{R"("10.0.0.1")", "null"}});
+  EXPECT_THAT(EventsForKey({all_null}, "10.0.0.1"), ElementsAre(all_null));
+  EXPECT_THAT(EventsForKey({all_null}, "ip.dst=10.0.0.1"), ElementsAre());
 }
 
 TEST(KeyFilterTest, AGroupThatCannotHoldTheKeyIsLeftOut) {

@@ -19,4 +19,5 @@ Those rows were never kept, so nothing can convert them. The plan now records up
 ## A past without that column
 
 An independent model tester (tester32) found, in one run, that nothing is put in doubt if `earlier` does not keep the retyped column. A query that compared the busiest customer with the past's busiest raised a certain alert in the edit's window, for 26,036 against 2,682.
-By reading, `NoteFormerText` looks only at the columns of the `earlier` step. This is open, and has no test.
+`NoteFormerText` looked only at the columns of the `earlier` step. It now looks at every lookup that leads to that step. If a retyped column is not kept under its name, nothing tells which rows are missing, so the whole past is in doubt and a jump is only suspected.
+The same holds until the cluster has protocol level 3, as 0.7.0 cannot read the note in the plan. `PastTest.NorDoTheyMakeAJumpInAPastWithoutThatColumn` failed before this. `ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText` needs that note, and now runs at level 3.

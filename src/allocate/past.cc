@@ -98,7 +98,7 @@ bool KeepsScaledRows(const AllocatedQuery& query) {
 }
 
 bool GivesZeroIfUnmatched(const query::Item& item) {
-  return item.expr.op == query::Op::kLookup && item.expr.literals.back() == Value(int64_t{0});
+  return item.expr.literals.back() == Value(int64_t{0});
 }
 
 std::set<std::string> KeptColumnsOfType(Type type, const AllocatedQuery& query) {
@@ -111,22 +111,42 @@ std::set<std::string> KeptColumnsOfType(Type type, const AllocatedQuery& query) 
   return names;
 }
 
-// An unmatched row had nothing in a column of text, and has 0 in one of numbers.
-void NoteFormerText(const AllocatedQuery& old, const AllocatedQuery& next, Window last,
-                    plan::Past& past) {
+// The looked-up columns that the rows for `earlier` depend on, and that pass the test.
+std::set<std::string> LookupsInPast(const AllocatedQuery& query, auto passes) {
+  std::set<std::string> names;
+  const auto compiled = query::CompileStored({query.name, query.text});
+  if (!compiled.ok()) return names;
+  const std::vector<query::Step>& steps = compiled->at(0).steps;
+  for (uint32_t i = 0; i < steps.size(); ++i) {
+    if (steps[i].kind != query::StepKind::kEarlier) continue;
+    for (const query::Step& step : query::StepsLeadingTo(i, steps)) {
+      for (const query::Item& item : step.items) {
+        if (item.expr.op == query::Op::kLookup && passes(item)) names.insert(item.name);
+      }
+    }
+  }
+  return names;
+}
+
+// An unmatched row had nothing in a column of text, and has 0 in one of numbers. False if the past
+// cannot tell which of its rows that leaves out.
+bool NoteFormerText(const AllocatedQuery& old, const AllocatedQuery& next, uint32_t level,
+                    Window last, plan::Past& past) {
+  const auto is_text = [](const query::Item& item) { return item.expr.type == Type::kText; };
+  std::vector<std::string> retyped;
+  std::ranges::set_intersection(LookupsInPast(old, is_text),
+                                LookupsInPast(next, GivesZeroIfUnmatched),
+                                std::back_inserter(retyped));
+  if (retyped.empty()) return true;
   std::set<std::string> columns;
   std::ranges::set_intersection(KeptColumnsOfType(Type::kText, old),
                                 KeptColumnsOfType(Type::kNumber, next),
                                 std::inserter(columns, columns.end()));
-  if (columns.empty()) return;
-  const auto compiled = query::CompileStored({next.name, next.text});
-  const auto gives_zero = [](const query::Step& step) {
-    return std::ranges::any_of(step.items, GivesZeroIfUnmatched);
-  };
-  if (compiled.ok() && std::ranges::none_of(compiled->at(0).steps, gives_zero)) return;
+  if (level < kFormerTextLevel || !std::ranges::includes(columns, retyped)) return false;
   if (past.former_text)
     columns.insert(past.former_text->columns.begin(), past.former_text->columns.end());
   past.former_text = {last, {columns.begin(), columns.end()}};
+  return true;
 }
 
 bool ChangesHands(const AllocatedQuery& old, const Change& change) {
@@ -157,11 +177,11 @@ std::optional<plan::Past> InheritedPast(const Change& change, const AllocatedQue
   if (!meaning || meaning != MeaningOfPast(*old)) return std::nullopt;
   plan::Past past = old->past.value_or(plan::Past{old->version, old->first_window});
   // No rows are stored under that version, so those windows are in doubt, and not empty.
-  if (RoundsOtherwise(*old, next) && KeepsScaledRows(next))
+  if ((RoundsOtherwise(*old, next) && KeepsScaledRows(next)) ||
+      !NoteFormerText(*old, next, plan.members.level, before, past))
     return plan::Past{old->version + 1, past.first_window};
   if (past.columns.empty()) past.columns = fetch::KeptColumns(old->split);
   if (past.columns == fetch::KeptColumns(next.split)) past.columns.clear();
-  if (plan.members.level >= kFormerTextLevel) NoteFormerText(*old, next, before, past);
   return past;
 }
 

@@ -310,7 +310,7 @@ TEST_F(PastTest, ThePastOutlastsARowThatTurnsAColumnOfNumbersIntoText) {
         "prefix,customer\n0.0.0.0/8,1001\n" + row);
   };
   Send(1, 0, 16);
-  workload_.level = 2;
+  workload_.level = 3;
   Start({version("")});
   Window now = 1;
   for (const char* row : {"10.0.0.0/8,0420\n", ""}) {
@@ -554,6 +554,26 @@ TEST_F(PastTest, UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
   RunInto(12);
   EXPECT_EQ(Results()[9]["status"], "exact");
   EXPECT_EQ(Results()[9]["rows"], json::array({{{"customer", 420}, {"n", 3}}}));
+}
+
+TEST_F(PastTest, NorDoTheyMakeAJumpInAPastWithoutThatColumn) {
+  const auto version = [](const std::string& name) {
+    return query::CompileWithTable(
+        "let x = packets | left lookup t on ip.dst | reduce n = count() by customer"
+        " | filter n > 1 | map all = 1, n;"
+        "let usual = earlier(x, 1h, 3s) | reduce most = max(n) by all;"
+        "x | join usual on all | filter n > 2 * most",
+        "prefix,customer\n10.0.0.0/8," + name + "\n");
+  };
+  Send(1, 0, 12, 20);
+  Send(0x0a000001, 0, 12);
+  workload_.level = 3;
+  Start({version("0420")});
+  RunInto(5);
+  Submit({.changes = {{"q", version("420")}}});
+  RunInto(10);
+  ASSERT_EQ(Results()[7]["version"], 2);
+  EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 0);
 }
 
 TEST_F(PastTest, ATopHasNoMoreSuspectsThanRowsAfterARestart) {

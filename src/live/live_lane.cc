@@ -91,6 +91,7 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
       AddFrame(std::max(received->time, read_until_), frame, batch);
     } else if (received->time + received->time_error >= skip_until_) {
       ++dropped_;
+      shed_ += received->time + received->time_error < shed_until_;
     }
   }
   return false;

@@ -43,6 +43,7 @@ class LiveLane : public PacketSource {
   uint64_t Lost() override { return lost_; }
   std::vector<std::string> DownLinks() const override;
   uint64_t Dropped() const override { return dropped_; }
+  uint64_t Shed() const override { return shed_; }
   uint64_t CarriedOver() const override { return carried_over_; }
   // To wake for each block costs up to as much as the counting, so it is done only to avoid drops.
   bool AwaitsPackets() const override { return read_until_ < busy_until_; }
@@ -70,6 +71,7 @@ class LiveLane : public PacketSource {
   Nanos busy_until_ = 0;
   uint64_t lost_ = 0;
   uint64_t dropped_ = 0;
+  uint64_t shed_ = 0;
   Nanos boundary_ = 0;  // The last that was skipped to.
   uint64_t carried_over_ = 0;
   bool has_seen_merging_ = false;

@@ -45,6 +45,44 @@ TEST(LaneSharer, AWorkerReadsItsOwnLaneAndThenTheOthers) {
   EXPECT_EQ(sharer.status(), BadInput("torn"));
 }
 
+// Its reader stays inside until it is let go, as if it had lost its core.
+class Stall final : public PacketSource {
+ public:
+  void SkipTo(Nanos /*time*/) override {}
+  absl::Status Read(Nanos /*until*/, PacketBatch& batch) override {
+    batch.Clear();
+    entered = true;
+    entered.notify_all();
+    may_go.wait(false);
+    return absl::OkStatus();
+  }
+
+  std::atomic<bool> entered = false;
+  std::atomic<bool> may_go = false;
+};
+
+TEST(LaneSharer, OthersReadOnWhileAWorkerIsStuckInItsLane) {
+  Lanes lanes;
+  lanes.push_back(std::make_unique<Stall>());
+  lanes.push_back(std::make_unique<Counter>(0, 10));
+  auto& stall = static_cast<Stall&>(*lanes[0]);
+  LaneSharer sharer(lanes, 1, 2);
+  const std::jthread stuck([&] { TimesRead(sharer, 0); });
+  stall.entered.wait(false);
+  const auto batch = std::make_unique<PacketBatch>();
+  EXPECT_TRUE(sharer.Read(1, *batch));
+  EXPECT_FALSE(sharer.HasIdled());
+  const std::jthread extends([&] {
+    while (!sharer.HasIdled()) std::this_thread::yield();
+    sharer.Extend(2);
+  });
+  EXPECT_TRUE(sharer.Read(1, *batch));
+  EXPECT_EQ(batch->times[0], 1);
+  EXPECT_FALSE(sharer.HasEnded());
+  stall.may_go = true;
+  stall.may_go.notify_all();
+}
+
 TEST(LaneSharer, MoreWorkersThanLanesGetEachPacketOnce) {
   constexpr int kWorkers = 5;
   Lanes lanes;

@@ -46,6 +46,8 @@ class PacketSource {
 
   // The packets that have gone and were counted, as of the last Read that gave none.
   virtual uint64_t Dropped() const { return 0; }
+  // Those of them that ShedUntil dropped, whose times are therefore known.
+  virtual uint64_t Shed() const { return 0; }
 
   // A digest of the packets from before the last SkipTo that came too late, and were yielded since.
   // Those of several lanes add up.

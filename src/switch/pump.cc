@@ -20,7 +20,7 @@ struct Pump::Shared {
     absl::StatusOr<Lanes> opened = reopen();
     status = opened.status();
     if (opened.ok()) lanes = *std::move(opened);
-    lost = dropped = 0;
+    lost = dropped = shed = 0;
   }
 
   void BeginSamples(std::optional<uint64_t> seed) {
@@ -50,6 +50,7 @@ struct Pump::Shared {
   Slice EndSlice() {
     if (sharer) status = sharer->status();
     sharer.reset();
+    const uint64_t shed_before = std::exchange(shed, 0);
     const uint64_t lost_before = std::exchange(lost, 0);
     const uint64_t dropped_before = std::exchange(dropped, 0);
     uint64_t carried_over = 0;
@@ -57,13 +58,16 @@ struct Pump::Shared {
     for (const auto& lane : lanes) {
       carried_over += lane->CarriedOver();
       lost += lane->Lost();
-      dropped += lane->Dropped();
+      dropped += lane->Dropped() - lane->Shed();
+      shed += lane->Shed();
       for (std::string& name : lane->DownLinks()) down_links.push_back(std::move(name));
     }
     return {
         .status = status,
         .lost_packets = lost != lost_before,
         .dropped = dropped - dropped_before,
+        .shed = shed - shed_before,
+        .until = slice_until,
         .carried_over = carried_over,
         .can_wait = std::ranges::all_of(lanes, &PacketSource::CanWait),
         .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets),
@@ -94,7 +98,8 @@ struct Pump::Shared {
   std::optional<Window> last_lacking;  // The latest that a lane lacked packets of.
   uint64_t lost = 0;
   uint64_t dropped = 0;
-  size_t working = 0;
+  uint64_t shed = 0;
+  Nanos slice_until = 0;
   std::optional<LaneSharer> sharer;  // During a slice, unless the lanes have failed.
   std::atomic<int64_t> packets = 0;
   std::atomic<bool> stopped = false;
@@ -110,6 +115,7 @@ Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment
   shared_->reopen = std::move(reopen);
   shared_->core_ports = cluster.topology.switches[index].core_ports;
   shared_->batches.resize(workers);
+  working_.resize(workers);
   shared_->plane =
       plane ? std::move(plane)
             : emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
@@ -121,6 +127,8 @@ Pump::~Pump() { shared_->stopped = true; }
 bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 
 bool Pump::HasSeveralLanes() const { return shared_->lanes.size() > 1; }
+
+bool Pump::HasSeveralWorkers() const { return working_.size() > 1; }
 
 int64_t Pump::packets() const { return shared_->packets; }
 
@@ -167,12 +175,31 @@ void Pump::Discard(Nanos until, std::function<void(Slice)> done) {
 void Pump::Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done) {
   for (const auto& lane : shared_->lanes) lane->ShedUntil(shed_until);
   if (shared_->status.ok()) shared_->sharer.emplace(shared_->lanes, until, shared_->batches.size());
-  shared_->working = shared_->batches.size();
-  const auto worker_done = [this, done = std::move(done)] {
-    if (--shared_->working == 0) done(shared_->EndSlice());
-  };
-  for (int worker = 0; worker < std::ssize(shared_->batches); ++worker) {
-    Offload([shared = shared_, worker] { shared->Work(worker); }, worker_done);
+  shared_->slice_until = until;
+  slice_done_ = std::move(done);
+  StartIdleWorkers();
+}
+
+void Pump::Extend(Nanos until, Nanos most) {
+  std::optional<LaneSharer>& sharer = shared_->sharer;
+  if (!sharer || !sharer->HasIdled() || until <= sharer->until()) return;
+  shared_->slice_until = std::min(until, shared_->slice_until + most);
+  sharer->Extend(shared_->slice_until);
+  StartIdleWorkers();
+}
+
+void Pump::StartIdleWorkers() {
+  for (int worker = 0; worker < std::ssize(working_); ++worker) {
+    if (working_[worker]) continue;
+    working_[worker] = true;
+    Offload([shared = shared_, worker] { shared->Work(worker); },
+            [this, worker] {
+              working_[worker] = false;
+              if (std::ranges::count(working_, true) > 0) return;
+              // They may all have left just as the slice was extended.
+              if (shared_->sharer && !shared_->sharer->HasEnded()) return StartIdleWorkers();
+              std::exchange(slice_done_, nullptr)(shared_->EndSlice());
+            });
   }
 }
 

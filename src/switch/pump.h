@@ -32,9 +32,11 @@ class Pump {
     std::optional<uint64_t> sample_seed;  // Without one, it takes no TransitSample.
   };
   struct Slice {
-    absl::Status status;        // After an error, each slice has it until the lanes are reopened.
-    bool lost_packets = false;  // An unknown number.
-    uint64_t dropped = 0;
+    absl::Status status;          // After an error, each slice has it until the lanes are reopened.
+    bool lost_packets = false;    // An unknown number.
+    uint64_t dropped = 0;         // Of any time up to now.
+    uint64_t shed = 0;            // Dropped too, but from before `shed_until`.
+    Nanos until = 0;              // That it ran to.
     uint64_t carried_over = 0;    // Into the open window so far: see PacketSource.
     bool can_wait = false;        // All the lanes can.
     bool awaits_packets = false;  // The next slice may be run before its time.
@@ -48,6 +50,7 @@ class Pump {
 
   bool CanReopen() const;
   bool HasSeveralLanes() const;
+  bool HasSeveralWorkers() const;
   int64_t packets() const;
   std::vector<program::Focus> Wanted() const;  // Only while none of its work runs.
   TransitSample SampledPackets() const;        // Of the last window, between slices.
@@ -61,6 +64,9 @@ class Pump {
   void Discard(Nanos until, std::function<void(Slice)> done);
   // Live lanes drop their packets before `shed_until`.
   void Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done);
+  // May be called at any time. If a slice is running and some of its workers have run out of
+  // packets, lets them go on to that later time, or by `most`.
+  void Extend(Nanos until, Nanos most);
   void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
   void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 
@@ -68,7 +74,10 @@ class Pump {
   struct Shared;  // With work in flight, which may outlive the pump.
 
   void Offload(std::function<void()> work, std::function<void()> done);
+  void StartIdleWorkers();
 
+  std::vector<bool> working_;  // By worker.
+  std::function<void(Slice)> slice_done_;
   // The open window is an empty one of a replay. Waking a thread would cost more than its work.
   bool light_ = false;
   runtime::Environment& environment_;

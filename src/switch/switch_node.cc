@@ -12,23 +12,7 @@
 namespace needlepoint::switches {
 namespace {
 
-constexpr int64_t kSlicesPerWindow = 100;
-constexpr Nanos kShortestSlice = 5 * kMillisecond;
-constexpr Nanos kLongestSlice = 30 * kMillisecond;
-constexpr int64_t kMostSlicesAtOnce = 10;
-// A slice starts with waking up and refilling the caches, so traffic that can wait is read less
-// often. The seal waits for the window's last slice, so that is kept smaller.
-constexpr int64_t kPacketsWorthWaking = 200'000;
-constexpr int64_t kPacketsInLastSlices = 20'000;
-constexpr int64_t kSlicesToAwaitPlan = 10;
-// The next window's tables take longer to build than a seal and its answers, so they are built in
-// this last part of a window, or twice that if they were slow, beside its packets. The seal does
-// not wait for them.
-constexpr int64_t kPreparingFraction = 10;
 constexpr int64_t kPausingFraction = 20;
-// Going back reopens the source, which is not worth it to save one window.
-constexpr Window kWindowsAheadToRewind = 1;
-constexpr Window kWindowsBehindToSkipLive = 2;
 constexpr size_t kMaxFocusMessages = 4'096;
 constexpr uint32_t kTransitSampleLevel = 2;
 constexpr uint32_t kDownLinkLevel = 3;
@@ -117,11 +101,12 @@ void SwitchNode::MarkGap(Window through) {
   counting_since_ = cluster_.unpaced ? StartOf(through + 1) : environment_.Now();
 }
 
-// They may be of any window from the one that is being read up to now.
-void SwitchNode::NoteDrops(uint64_t packets) {
-  if (packets == 0) return;
-  plans_.AddDropped(packets);
-  dropped_through_[WindowAt(clock_)] += packets;
+// Unless they were shed, they may be of any window from the one that is being read up to now.
+void SwitchNode::NoteDrops(const Pump::Slice& slice) {
+  if (slice.dropped + slice.shed == 0) return;
+  plans_.AddDropped(slice.dropped + slice.shed);
+  dropped_through_[WindowAt(clock_)] += slice.dropped;
+  dropped_through_[window_] += slice.shed;
   const Window oldest = std::min(window_, WindowAt(clock_)) - WindowAt(kLongestQueryWindow);
   dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(oldest));
 }
@@ -172,137 +157,6 @@ std::vector<protocol::LongSample> SwitchNode::AddToLongSamples(const TransitSamp
       ended.push_back({span, so_far.Marks()});
   }
   return ended;
-}
-
-void SwitchNode::Step() { cluster_.unpaced ? StepUnderConductor() : StepOnClock(); }
-
-void SwitchNode::StepAfter(Nanos delay) {
-  environment_.After(delay, [this] { Step(); });
-}
-
-void SwitchNode::NoteClock(Nanos now) {
-  const Nanos before = std::exchange(clock_, now);
-  // If it is right now, it was wrong before, and each window holds some of another's packets.
-  if (clock_watch_ && clock_watch_->WasSet()) {
-    spdlog::warn("the clock was set, so the windows that were counted so far are dropped");
-    archive_.DropFrom(kBeforeAll);
-    spoiled_through_ = std::max(spoiled_through_, WindowAt(std::max(before, environment_.Now())));
-    MarkGap(spoiled_through_);
-  }
-  // After a step back, packets are stamped with times that were thought to be over.
-  if (now >= before) return;
-  shed_until_ = 0;
-  spdlog::warn("the clock stepped back by {} ms", (before - now) / kMillisecond);
-  archive_.MarkPartialFrom(WindowAt(now));
-  MarkGap(WindowAt(before));
-}
-
-// The clock was ahead and has been put right. Windows that nobody has read may be forgotten.
-bool SwitchNode::ShouldRewind(Nanos now) const {
-  const Window due = cluster_.timeline.AtOrAfter(WindowAt(now));
-  return pump_.CanReopen() && WindowAt(now) + kWindowsAheadToRewind < gap_through_ &&
-         due > archive_.last_read();
-}
-
-void SwitchNode::Rewind(Nanos now) {
-  spdlog::warn("going back to window {}, as the clock was ahead", WindowAt(now));
-  archive_.DropFrom(WindowAt(now));
-  gap_through_ = WindowAt(now);
-  spoiled_through_ = std::min(spoiled_through_, gap_through_);
-  dropped_through_.clear();
-  moved_after_ = kNever;
-  must_reopen_ = true;
-  skip_to_ = now;
-  MoveTo(WindowAt(now));
-}
-
-void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
-  if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
-  const Nanos length = cluster_.config.window_length;
-  const Nanos next_packet = open_->read_until;
-  const Nanos end = StartOf(window_ + 1);
-  const Nanos prepare_at = end - std::clamp(2 * preparing_took_, length / kPreparingFraction,
-                                            2 * length / kPreparingFraction);
-  if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
-    Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
-  }
-  const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
-  const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
-  const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
-  const Nanos due = std::min(next_packet + stride, stop);
-  if (now < due && now >= next_packet && awaits_packets_) return Run(due);
-  if (now < due) return StepAfter(std::min(due - now, stride));
-  Run(std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
-}
-
-void SwitchNode::StepOnClock() {
-  const Nanos length = cluster_.config.window_length;
-  const Nanos slice = std::clamp(length / kSlicesPerWindow, kShortestSlice, kLongestSlice);
-  NoteClock(environment_.Now());
-  if (ShouldRewind(clock_)) {
-    if (open_) return Seal(window_ + 1);
-    Rewind(clock_);
-  }
-  if (window_ == kNever) return StepAfter(length);
-
-  const Nanos now = clock_ - DelayOf(window_);
-  const Nanos next_packet = open_ ? open_->read_until : std::max(skip_to_, StartOf(window_));
-  // A switch that has just stopped being slow has that delay to make up.
-  const Nanos behind = clock_ - std::max(DelayOf(window_), DelayOf(window_ - 1)) - next_packet;
-  // Frames that are dropped and counted leave upper bounds, which a skip does not.
-  if (behind > length) shed_until_ = now;
-  if (behind > (clock_watch_ ? kWindowsBehindToSkipLive : 1) * length) {
-    spdlog::warn("{} ms behind the clock in window {}: skipping ahead", behind / kMillisecond,
-                 window_);
-    MarkGap(WindowAt(now));
-    skip_to_ = now;
-    if (open_) return Seal(WindowAt(now));
-    MoveTo(WindowAt(now));
-    return Step();
-  }
-  if (open_) return StepInWindow(now, slice);
-  if (now < next_packet) return AwaitWindow(now, slice);
-  if (preparing_) {
-    idle_ = true;
-    return;
-  }
-  // Packets wait in their lanes, so a plan that is a little late still gets its whole window.
-  std::shared_ptr<const plan::Plan> plan = plans_.At(window_);
-  if (!plan && now - next_packet >= std::min(kSlicesToAwaitPlan * slice, length / 4)) {
-    plan = plans_.LatestLoaded(window_);
-    if (!plan) plan = offered_;
-  }
-  if (!plan) return StepAfter(slice);
-  Begin(next_packet, plan);
-}
-
-// An interface overflows if it is left unread. What it loses before the window does not count.
-void SwitchNode::AwaitWindow(Nanos now, Nanos slice) {
-  pump_.Discard(now, [this, slice](const Pump::Slice& discarded) {
-    NoteClock(environment_.Now());
-    NoteDrops(discarded.dropped);
-    if (discarded.lost_packets && WindowAt(clock_) >= window_) MarkGap(WindowAt(clock_));
-    const Nanos begins = std::max(skip_to_, StartOf(window_)) + DelayOf(window_);
-    StepAfter(std::clamp<Nanos>(begins - clock_, 0, slice));
-  });
-}
-
-void SwitchNode::StepUnderConductor() {
-  if (open_) {
-    if (open_->read_until >= PreviewTime() && !open_->previewed) return Peek();
-    // Lanes take turns, as what the meters pass depends on the order of the packets.
-    const Nanos slice = cluster_.config.window_length / kSlicesPerWindow;
-    const Nanos stop = open_->previewed ? StartOf(window_ + 1) : PreviewTime();
-    return Run(pump_.HasSeveralLanes() ? std::min(open_->read_until + slice, stop) : stop);
-  }
-  if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever ||
-      !plans_.HasSeen(plans_due_)) {
-    idle_ = true;
-    return;
-  }
-  std::shared_ptr<const plan::Plan> plan = plans_.At(window_);
-  idle_ = !plan && plans_.FirstFrom() <= window_;
-  if (!idle_) Begin(StartOf(window_), plan);
 }
 
 std::vector<program::Focus> SwitchNode::TakeFocus(Window window) {
@@ -357,29 +211,34 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
 }
 
 void SwitchNode::Run(Nanos until) {
-  pump_.Run(until, shed_until_, [this, until, before = packets()](const Pump::Slice& slice) {
-    if (!cluster_.unpaced) NoteClock(environment_.Now());
-    NoteDrops(slice.dropped);
-    if (slice.status.ok()) NoteDownLinks(slice.down_links);
-    // What was lost may be of any time up to now.
-    if (slice.lost_packets || !slice.status.ok()) {
-      MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
-    }
-    if (!slice.status.ok()) {
-      if (status_.ok())
-        spdlog::error("cannot read packets: {}", std::string(slice.status.message()));
-      status_.Update(slice.status);
-      must_reopen_ = pump_.CanReopen();
-      if (IsMiscount(slice.status)) spoiled_through_ = std::max(spoiled_through_, window_);
-    }
-    const Nanos span = until - std::exchange(open_->read_until, until);
-    open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
-    awaits_packets_ = slice.awaits_packets;
-    for (const Window windows : running_.periods) {
-      if (FirstCounted({windows}) == window_) carried_over_[windows] = slice.carried_over;
-    }
-    until == StartOf(window_ + 1) ? Seal(window_ + 1) : Step();
-  });
+  const bool awaits = until > environment_.Now();
+  pump_.Run(
+      until, shed_until_,
+      [this, awaits, began = environment_.Steady(), before = packets()](const Pump::Slice& slice) {
+        ++slices_run_;
+        if (!cluster_.unpaced) NoteClock(environment_.Now());
+        NoteDrops(slice);
+        if (slice.status.ok()) NoteDownLinks(slice.down_links);
+        // What was lost may be of any time up to now.
+        if (slice.lost_packets || !slice.status.ok()) {
+          MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
+        }
+        if (!slice.status.ok()) {
+          if (status_.ok())
+            spdlog::error("cannot read packets: {}", std::string(slice.status.message()));
+          status_.Update(slice.status);
+          must_reopen_ = pump_.CanReopen();
+          if (IsMiscount(slice.status)) spoiled_through_ = std::max(spoiled_through_, window_);
+        }
+        const Nanos span = slice.until - std::exchange(open_->read_until, slice.until);
+        if (!awaits && slice.shed == 0) catch_up_.NoteSlice(span, environment_.Steady() - began);
+        open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
+        awaits_packets_ = slice.awaits_packets;
+        for (const Window windows : running_.periods) {
+          if (FirstCounted({windows}) == window_) carried_over_[windows] = slice.carried_over;
+        }
+        slice.until == StartOf(window_ + 1) ? Seal() : Step();
+      });
 }
 
 Nanos SwitchNode::PreviewTime() const {
@@ -423,36 +282,38 @@ void SwitchNode::NoteSeal(Nanos swapped, bool whole) {
     plans_.seals().Add(seal, cluster_.process_cpu());
 }
 
-void SwitchNode::Seal(Window next) {
+void SwitchNode::Seal() {
   const bool moved_away = offered_ && HasMovedAway(offered_->members);
   // Long tables lack nothing of a window that they have left out.
   if (moved_away && running_.self.Serves(window_)) MarkGap(window_);
-  pump_.Seal([this, next, moved_away,
-              swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
-    const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
-    if (!whole || moved_away) sealed->MarkPartial();
-    if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
-    MarkLongTables(*sealed, whole);
-    if (!cluster_.unpaced) NoteSeal(swapped, whole);
-    const TransitSample sample = pump_.SampledPackets();
-    std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
-    if (window_ > spoiled_through_) {
-      archive_.Add(window_,
-                   {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
-                    std::move(long_samples)},
-                   swapped, cluster_.unpaced ? 0 : running_.read_time);
-    }
-    const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
-    open_.reset();
-    MoveTo(next);
-    if (cluster_.unpaced && window_ > allowed_) {
-      environment_.Send(conductor_, protocol::Done{allowed_, packets()});
-    }
-    // The first answers then have the CPU to themselves.
-    const Nanos pause =
-        std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
-    packets_can_wait ? StepAfter(pause) : Step();
-  });
+  pump_.Seal(
+      [this, moved_away, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
+        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+        if (!whole || moved_away) sealed->MarkPartial();
+        if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
+        MarkLongTables(*sealed, whole);
+        if (!cluster_.unpaced) NoteSeal(swapped, whole);
+        const TransitSample sample = pump_.SampledPackets();
+        std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
+        if (window_ > spoiled_through_) {
+          archive_.Add(window_,
+                       {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
+                        std::move(long_samples)},
+                       swapped, cluster_.unpaced ? 0 : running_.read_time);
+        }
+        const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
+        open_.reset();
+        const Nanos late = environment_.Now() - DelayOf(window_) - StartOf(window_ + 1);
+        MoveTo(window_ + 1);
+        if (cluster_.unpaced && window_ > allowed_) {
+          environment_.Send(conductor_, protocol::Done{allowed_, packets()});
+        }
+        // The first answers then have the CPU to themselves, unless the switch has no time to
+        // spare.
+        const Nanos pause =
+            std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
+        packets_can_wait ? StepAfter(std::clamp<Nanos>(pause - late, 0, pause)) : Step();
+      });
 }
 
 }  // namespace needlepoint::switches

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "switch/archive.h"
+#include "switch/catch_up.h"
 #include "switch/clock_watch.h"
 #include "switch/plan_subscriber.h"
 #include "switch/pump.h"
@@ -98,6 +99,8 @@ class SwitchNode : public runtime::Node {
   void Step();
   void StepOnClock();
   void Rewind(Nanos now);
+  void SkipTo(Window next);
+  void GiveUp();
   void StepInWindow(Nanos now, Nanos slice);
   void AwaitWindow(Nanos now, Nanos slice);
   void StepUnderConductor();
@@ -109,14 +112,15 @@ class SwitchNode : public runtime::Node {
   void Run(Nanos until);
   void Peek();
   bool HasMovedAway(const plan::Members& members);
-  void Seal(Window next);
+  void Seal();
 
   void NoteSeal(Nanos swapped, bool whole);
+  void ExtendSlice(Nanos slice, Nanos delay);
   void NoteClock(Nanos now);
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);
   void MarkGap(Window through);
-  void NoteDrops(uint64_t packets);
+  void NoteDrops(const Pump::Slice& slice);
   void NoteDownLinks(const std::vector<std::string>& names);
   uint64_t MostDropped(Window first) const;  // From that window up to the open one.
   void MarkLongTables(const emulator::Snapshot& sealed, bool whole) const;
@@ -138,6 +142,8 @@ class SwitchNode : public runtime::Node {
   PlanSubscriber& plans_;
   Pump pump_;
   Archive archive_;
+  CatchUp catch_up_{cluster_.config.window_length};
+  uint64_t slices_run_ = 0;
 
   Window window_ = kNever;  // The open one, or the next to open.
   Window down_until_ = kBeforeAll;

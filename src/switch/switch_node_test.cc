@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
 #include "program/periods.h"
@@ -28,6 +27,7 @@ constexpr uint32_t kHost = 7;
 struct Faults {
   uint64_t lost = 0;
   uint64_t dropped = 0;
+  uint64_t shed = 0;
   uint64_t carried_over = 0;
   absl::Status error;
   bool can_wait = false;
@@ -44,14 +44,17 @@ class FaultySource : public PacketSource {
   void ShedUntil(Nanos time) override { shed_until_ = time; }
   absl::Status Read(Nanos until, PacketBatch& batch) override {
     ++faults_.reads;
-    while (source_->Read(std::min(until, shed_until_), batch).ok() && batch.size > 0)
+    while (source_->Read(std::min(until, shed_until_), batch).ok() && batch.size > 0) {
       faults_.dropped += batch.size;
+      faults_.shed += batch.size;
+    }
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
   void SampleInto(TransitSample* sample) override { faults_.sample = sample; }
   uint64_t Lost() override { return faults_.lost; }
   std::vector<std::string> DownLinks() const override { return faults_.down_links; }
   uint64_t Dropped() const override { return faults_.dropped; }
+  uint64_t Shed() const override { return faults_.shed; }
   uint64_t CarriedOver() const override { return faults_.carried_over; }
   bool CanWait() const override { return faults_.can_wait; }
 
@@ -70,6 +73,20 @@ class FlakyStore : public store::MemoryStore {
     });
   }
   bool reachable = true;
+};
+
+// Offloaded work takes as long as `time_spent` rises by it, if that is set.
+class CostlyEnvironment : public runtime::VirtualEnvironment {
+ public:
+  using VirtualEnvironment::VirtualEnvironment;
+  void Offload(std::function<void()> work, std::function<void()> done) override {
+    if (!time_spent) return VirtualEnvironment::Offload(std::move(work), std::move(done));
+    const Nanos before = time_spent();
+    work();
+    After(time_spent() - before, std::move(done));
+  }
+
+  std::function<Nanos()> time_spent;
 };
 
 // Windows and times count from kFirst.
@@ -107,11 +124,11 @@ class SwitchNodeTest : public testing::Test {
     return lanes;
   }
 
-  void Start() {
+  void Start(int workers = 1) {
     const OpenLanes open = [this] { return Open(faults_); };
     relay_.Start();
     plans_.Start();
-    node_.emplace(cluster_, 0, environment_, plans_, *open(), 1, open);
+    node_.emplace(cluster_, 0, environment_, plans_, *open(), workers, open);
     if (live_) node_->WatchClock([this] { return time_.Now(); });
     node_->SlowDown(delay_);
     node_->Start();
@@ -152,10 +169,10 @@ class SwitchNodeTest : public testing::Test {
 
   runtime::VirtualTime time_{kFirst * kLength - kSecond};
   std::vector<protocol::Message> sent_;
-  runtime::VirtualEnvironment environment_{time_, [this](NodeId, protocol::Message message) {
-                                             if (!relay_.Receive({Role::kSwitch, 0}, message))
-                                               sent_.push_back(std::move(message));
-                                           }};
+  CostlyEnvironment environment_{time_, [this](NodeId, protocol::Message message) {
+                                   if (!relay_.Receive({Role::kSwitch, 0}, message))
+                                     sent_.push_back(std::move(message));
+                                 }};
   runtime::VirtualEnvironment relay_environment_{time_, [this](NodeId, protocol::Message message) {
                                                    environment_.After(
                                                        0, [this, message] { Tell(message); });
@@ -630,43 +647,80 @@ TEST_F(RunningSwitchTest, KeepsNothingOfAWindowThatWasMiscounted) {
   EXPECT_EQ(States(0, 3), "CUPC");
 }
 
-TEST_F(RunningSwitchTest, SkipsAheadAfterALongPause) {
+TEST_F(RunningSwitchTest, CatchesUpAfterAPauseOfTwoWindows) {
   RunTo(1.5);
   environment_.Pause();
   RunTo(3.5);
   environment_.Resume();
   RunTo(5.1);
-  EXPECT_EQ(States(0, 4), "CPUPC");
+  EXPECT_EQ(States(0, 4), "CCCCC");
 }
 
-TEST_F(SwitchNodeTest, KnownBugALiveSwitchThatIsTwoWindowsBehindCountsWhatItDrops) {
+TEST_F(RunningSwitchTest, AfterALongPauseCountsFromTheFirstWindowThatCanBeOnTime) {
+  RunTo(1.5);
+  environment_.Pause();
+  RunTo(5.5);
+  environment_.Resume();
+  RunTo(7.1);
+  EXPECT_EQ(States(0, 6), "CPUUCCC");
+}
+
+TEST_F(SwitchNodeTest, ALiveSwitchCountsWhatItDropsAndVouchesForTheNextWindow) {
   live_ = true;
   Publish(0);
   Start();
   RunTo(1.5);
   environment_.Pause();
-  RunTo(3.8);
+  RunTo(4.2);
   environment_.Resume();
   RunTo(5.1);
-  ASSERT_EQ(States(1, 1), "P");
-  KNOWN_BUG(EXPECT_TRUE(Read(1).dropped));
+  EXPECT_EQ(States(0, 4), "CPCCC");
+  const program::Section section = Read(1);
+  ASSERT_TRUE(section.dropped && section.summary);
+  EXPECT_EQ(section.summary->packets + *section.dropped, kPacketsPerWindow);
 }
 
-TEST_F(SwitchNodeTest, ALiveSwitchThatIsAWindowBehindCountsWhatItDrops) {
-  live_ = true;
-  Publish(0);
-  Start();
-  RunTo(1.5);
-  environment_.Pause();
-  RunTo(2.8);
-  environment_.Resume();
-  RunTo(4.1);
-  EXPECT_EQ(States(0, 3), "CPPC");
-  for (const Window window : {1, 2}) {
-    const program::Section section = Read(window);
-    ASSERT_TRUE(section.dropped && section.summary);
-    EXPECT_GE(section.summary->packets + *section.dropped, kPacketsPerWindow);
+class OverloadedSwitchTest : public SwitchNodeTest {
+ protected:
+  // Its packets take `cost` times as long as they took to come. Gives each window's state, and
+  // checks how long after the close it was answered.
+  std::string StatesAtCost(double cost, Nanos most_late) {
+    constexpr Window kRun = 24;
+    Publish(0);
+    Start();
+    environment_.time_spent = [=, this]() -> Nanos {
+      return cost * kLength * node_->packets() / kPacketsPerWindow;
+    };
+    for (Window window = 0; window < kRun; ++window) Pull(window, kHour);
+    RunTo(kRun + 2);
+    EXPECT_EQ(sent_.size(), kRun);
+    for (const protocol::Message& message : sent_) {
+      const auto& report = std::get<protocol::Report>(message);
+      EXPECT_LE(report.clock - (report.window + 1) * kLength, most_late) << report.window;
+    }
+    return States(0, kRun - 1);
   }
+};
+
+TEST_F(OverloadedSwitchTest, LosesOneWindowAtATime) {
+  const std::string states = StatesAtCost(1.17, kLength);
+  EXPECT_THAT(states, testing::MatchesRegex("(C{4,}P)+C*"));
+}
+
+TEST_F(OverloadedSwitchTest, KeepsNobodyWaitingForWindowsThatItCannotFinish) {
+  EXPECT_EQ(StatesAtCost(2.3, kLength / 2), std::string(24, 'P'));
+}
+
+TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOther) {
+  Publish(0);
+  Start(/*workers=*/2);
+  RunTo(0.2);
+  int offloads = 0;
+  environment_.time_spent = [&] { return ++offloads == 2 ? kLength / 2 : 0; };
+  RunTo(0.65);
+  EXPECT_GE(node_->packets(), 0.6 * kPacketsPerWindow);
+  RunTo(2.01);
+  EXPECT_EQ(States(0, 1), "CC");
 }
 
 TEST_F(RunningSwitchTest, AfterAMoveItVouchesForNothingUntilItIsMovedBack) {
@@ -752,7 +806,7 @@ TEST_F(RunningSwitchTest, RecoversFromAClockHoursBehind) {
   RunTo(4.5);
   environment_.SetClockError(0);
   RunTo(6.1);
-  EXPECT_EQ(States(0, 5), "PPUUPC");
+  EXPECT_EQ(States(0, 5), "PPCCCC");
 }
 
 TEST_F(SwitchNodeTest, AfterARestartDoesNotReadEarlierPackets) {
@@ -769,7 +823,7 @@ TEST_F(SwitchNodeTest, KnowsNothingUntilItHasAPlan) {
   RunTo(1.5);
   Publish(0);
   RunTo(3.1);
-  EXPECT_EQ(States(0, 2), "UPC");
+  EXPECT_EQ(States(0, 2), "UCC");
 }
 
 TEST_F(SwitchNodeTest, KeepsTheOldProgramIfTheNewOneBreaksALimit) {

@@ -151,8 +151,7 @@ class Answerer {
                program::ParseCellName(layout_.table, key)->cell}};
     }
     const uint64_t hash = program::HashKey(key, layout_.secret);
-    return {region, refinement.CellOf(region, key, hash),
-            refinement.PinOf(region, Words(key), TagOf(hash))};
+    return {region, refinement.CellOf(region, key, hash), refinement.PinOf(region, key, hash)};
   }
 
   // Where the view counts the key: one place or none, but for a mirror one in each region.

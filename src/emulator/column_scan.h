@@ -25,6 +25,22 @@ struct alignas(64) PacketMask {
     return mask;
   }
 
+  bool Has(uint32_t i) const { return (words[i / 64] >> i % 64 & 1) != 0; }
+  void Flip(uint32_t i, bool flips = true) { words[i / 64] ^= uint64_t{flips} << i % 64; }
+
+  [[gnu::always_inline]] PacketMask operator&(PacketMask other) const {
+    for (uint32_t w = 0; w < kWords; ++w) other.words[w] &= words[w];
+    return other;
+  }
+  [[gnu::always_inline]] PacketMask operator|(PacketMask other) const {
+    for (uint32_t w = 0; w < kWords; ++w) other.words[w] |= words[w];
+    return other;
+  }
+  [[gnu::always_inline]] PacketMask Without(PacketMask other) const {
+    for (uint32_t w = 0; w < kWords; ++w) other.words[w] = words[w] & ~other.words[w];
+    return other;
+  }
+
   bool Any() const {
     uint64_t any = 0;
 #pragma GCC unroll 8

@@ -485,7 +485,6 @@ TEST_F(DataPlaneTest, ZoomsWhileThereAreCellsForIt) {
   EXPECT_EQ(Probe(0x0b010101).zoom_length, 8);
 }
 
-// Vectors may reorder the packets of a cell, so each batch here has one packet for each.
 TEST_F(DataPlaneTest, EveryInstructionSetElectsAndSpillsAlike) {
   const program::Region region = {.cells = PacketBatch::kCapacity, .spill_quota = 3'000};
   program::Table bytes = CountBy({{Field::kIpDst}}, region);
@@ -543,12 +542,13 @@ class WorkersTest : public DataPlaneTest {
   static constexpr uint32_t kBatch = PacketBatch::kCapacity;
 };
 
+// The first key's packets have four votes each, so the second is seated by its packet 2,049.
 TEST_F(WorkersTest, ACellEndsWithOneIncumbentAndEveryPacket) {
-  RunWorkers({.cells = 1}, {{1}, {2, 2}, {2}});
+  RunWorkers({.cells = 1}, {{1}, {2, 2, 2, 2}, {2, 2, 2}});
   EXPECT_THAT(Hosts(Answer({.limit = kAll, .cutoff = 0}).entries), ElementsAre(2));
   EXPECT_THAT(Probe(2).counted, ElementsAre(3 * kBatch));
   EXPECT_THAT(Probe(1).counted, ElementsAre(0));
-  EXPECT_THAT(Probe(1).rest, ElementsAre(kBatch));
+  EXPECT_THAT(Probe(1).rest, ElementsAre(5 * kBatch));
   EXPECT_FALSE(Probe(1).whole);
 }
 

@@ -46,22 +46,22 @@ HWY_INLINE Halves Stir(Halves x) {
   return {product.low, hn::Add(product.high, crossed)};
 }
 
-// HashWords of each update's first words. A round goes through all updates, so that they overlap.
-inline void Hash(const Column* words, size_t word_count, uint32_t count, uint64_t seed,
-                 Column& lows, Column& highs) {
-  const Halves first = {Broadcast(static_cast<uint32_t>(seed)), Broadcast(seed >> 32)};
-  for (size_t w = 0; w == 0 || w < word_count; w += 2) {
-    for (uint32_t i = 0; i < count; i += kLanes) {
-      Halves hash = w == 0 ? first : Halves{Load(&lows[i]), Load(&highs[i])};
-      if (w + 1 < word_count) hash.high = hn::Xor(hash.high, Load(&words[w + 1][i]));
-      if (w < word_count) {
-        hash = Stir(Stir({hn::Xor(hash.low, Load(&words[w][i])), hash.high}));
-        hash.low = hn::Xor(hash.low, hash.high);
-      }
-      Store(hash.low, &lows[i]);
-      Store(hash.high, &highs[i]);
-    }
+HWY_INLINE Halves HalvesOf(uint64_t number) {
+  return {Broadcast(static_cast<uint32_t>(number)), Broadcast(number >> 32)};
+}
+
+HWY_INLINE Halves MixEach(Halves x) {
+  x = Stir(Stir(x));
+  return {hn::Xor(x.low, x.high), x.high};
+}
+
+// HashWords. `word` gives the vector of each of the words.
+HWY_INLINE Halves HashEach(Halves hash, size_t words, auto word) {
+  for (size_t w = 0; w < words; w += 2) {
+    hash = MixEach(
+        {hn::Xor(hash.low, word(w)), w + 1 < words ? hn::Xor(hash.high, word(w + 1)) : hash.high});
   }
+  return hash;
 }
 
 }  // namespace needlepoint::emulator::HWY_NAMESPACE

@@ -7,14 +7,19 @@
 
 #include <vector>
 
-#include "emulator/layout.h"
+#include "emulator/leases.h"
+#include "emulator/slot_rows.h"
 
 namespace needlepoint::emulator {
 
-// A record is a row of words: its region, and then a spill (see SpillWords).
+// In a slot and on its way out, a record is a row of words: its region, and then a spill (see
+// SpillWords).
 inline constexpr size_t kRecordRegion = 0;
 inline constexpr size_t kRecordCell = 1;
 inline constexpr size_t kRecordKey = 2;
+constexpr size_t RecordWords(size_t key_words, size_t measures) {
+  return kRecordKey + key_words + 2 * measures;
+}
 
 // Of counts that take two words each.
 inline uint64_t CountAt(const uint32_t* counts, size_t measure) {
@@ -32,78 +37,107 @@ class KeySlots {
   // Empties them. The seed decides which keys meet.
   void Begin(uint64_t seed);
 
-  static constexpr uint32_t kNone = ~0U;  // The index for a record whose region has no slots.
-  enum class Outcome : uint8_t { kTookEmpty, kAdded, kOusted };
+  // For a kReduce table. Takes the records in order, and writes to `leaving` those that they oust
+  // and those whose region has no slots. Returns the end of these, past which it writes one more.
+  template <typename Widths>
+  uint32_t* Add(Widths shape, const Records& records, uint32_t* leaving);
 
-  // Takes up to a batch of records through the leases, in order, and gives each its slot's index.
-  // In a kDistinct table the key is a pair. The widths are the table's, and are passed so that a
-  // kernel's constants shape the loops.
-  [[gnu::always_inline]] void Choose(const uint32_t* records, uint32_t count, size_t key_words,
-                                     Column& indexes) {
-    std::array<uint64_t, PacketBatch::kCapacity> hashes;
-    Column pending;
-    size_t slotted = 0;
-    for (uint32_t i = 0; i < count; ++i, records += record_words_) {
-      const uint32_t region = records[kRecordRegion];
-      const uint32_t own = first_own_[region + 1] - first_own_[region];
-      indexes[i] = kNone;
-      if (own == 0) continue;
-      hashes[i] = HashWords({records + kRecordKey, key_words}, seed_ + region);
-      indexes[i] = first_own_[region] + Spread(static_cast<uint32_t>(hashes[i]), own);
-      __builtin_prefetch(&leases_[indexes[i]], 1);
-      pending[slotted++] = i;
-    }
-    TryLeases(std::span(pending).first(slotted), hashes, indexes);
-    for (uint32_t i = 0; i < count; ++i) {
-      if (indexes[i] != kNone) __builtin_prefetch(&records_[indexes[i] * record_words_], 1);
-    }
-  }
-
-  // For each of those that got one, in the same order. What it ousts is then in its place.
-  [[gnu::always_inline]] Outcome Add(uint32_t* record, uint32_t index, size_t key_words,
-                                     size_t measures) {
-    const size_t counts = kRecordKey + key_words;
-    const size_t words = counts + 2 * measures;
-    uint32_t* const slot = &records_[index * words];
-    if (CountAt(slot + counts, 0) == 0) {
-      used_.push_back(index);
-      std::copy_n(record, words, slot);
-      return Outcome::kTookEmpty;
-    }
-    uint32_t differs = 0;
-#pragma GCC unroll 4
-    for (size_t w = 0; w < counts; ++w) differs |= slot[w] ^ record[w];
-    if (differs != 0) {
-#pragma GCC unroll 8
-      for (size_t w = 0; w < words; ++w) std::swap(slot[w], record[w]);
-      return Outcome::kOusted;
-    }
-    for (size_t m = 0; m < measures; ++m) {
-      SetCount(slot + counts, m,
-               layout_.Fold(m, CountAt(slot + counts, m), CountAt(record + counts, m)));
-    }
-    return Outcome::kAdded;
-  }
+  // For a kDistinct table, and updates whose regions have slots and no marks. Takes them in order,
+  // and returns those whose pair was in its slot already.
+  template <size_t kPairWords>
+  PacketMask AddPairs(const Updates& updates);
 
   // The records that they hold, by cell. A key can have one in each way, and those come together.
   std::vector<Words> Held() const;
 
  private:
-  struct Lease {
-    uint16_t fingerprint = 0;
-    uint8_t left = 0;  // Records of other keys that it will turn away.
-  };
-
-  void TryLeases(std::span<uint32_t> pending, std::span<uint64_t> hashes, Column& indexes);
+  void Prefetch(const Column& indexes, uint32_t count) const {
+    for (uint32_t i = 0; i < count; ++i) __builtin_prefetch(&held_[indexes[i] * slot_words_], 1);
+  }
 
   const TableLayout& layout_;
-  const size_t record_words_;
-  const uint32_t way_size_;
-  uint64_t seed_ = 0;
-  std::vector<Lease> leases_;
-  std::vector<uint32_t> first_own_;  // By region, and one more.
-  std::vector<uint32_t> records_;    // The shared ways', then the regions' own.
+  const size_t slot_words_;  // A record; or one more than a region's number, and a pair.
+  Leases leases_;
+  std::vector<uint32_t> held_;  // That of Leases::none() stays empty.
   std::vector<uint32_t> used_;
 };
+
+template <typename Widths>
+uint32_t* KeySlots::Add(Widths shape, const Records& records, uint32_t* leaving) {
+  const size_t key_words = shape.key_words();
+  const size_t measures = shape.measures();
+  const size_t counts = kRecordKey + key_words;
+  const size_t words = RecordWords(key_words, measures);
+  const uint32_t count = records.count;
+  std::array<uint64_t, program::kMaxMeasures> ceilings;
+  for (size_t m = 0; m < shape.measures(); ++m) ceilings[m] = layout_.Ceiling(m);
+  Column indexes;
+  leases_.Choose(records, key_words, indexes);
+  Prefetch(indexes, count);
+  uint32_t* const held = held_.data();
+  Cursor record(records, 0);
+  for (uint32_t r = 0; r < count; ++r, ++record) {
+    uint32_t* slot = held + indexes[r] * words;
+    uint32_t differs = slot[kRecordRegion] ^ record[kUpdateRegion];
+#pragma GCC unroll 5
+    for (size_t w = 0; w < key_words; ++w) differs |= slot[kRecordKey + w] ^ record[kUpdateKey + w];
+    if (CountAt(slot + counts, 0) != 0) [[likely]] {
+#pragma GCC unroll 12
+      for (size_t w = 0; w < words; ++w) leaving[w] = slot[w];
+      leaving += words & AllIf(differs != 0);
+    } else if (differs = 1; indexes[r] == leases_.none()) {
+      slot = std::exchange(leaving, leaving + words);
+    } else {
+      used_.push_back(indexes[r]);
+    }
+    slot[kRecordRegion] = record[kUpdateRegion];
+    slot[kRecordCell] = record[kUpdateSlot];
+#pragma GCC unroll 5
+    for (size_t w = 0; w < key_words; ++w) slot[kRecordKey + w] = record[kUpdateKey + w];
+    const uint32_t packets = record[kRecordPackets];
+#pragma GCC unroll 2
+    for (size_t m = 0; m < measures; ++m) {
+      uint64_t value = m == 0 ? packets : record[kUpdateKey + key_words + m - 1];
+      if (packets >= kCarried) [[unlikely]]
+        value = records.large[packets - kCarried][m];
+      const uint64_t before = CountAt(slot + counts, m);
+      if (shape.Adds(m)) {
+        value = std::min(value + (before & AllIf(differs == 0)), ceilings[m]);
+      } else if (differs == 0) {
+        value = layout_.Fold(m, before, value);
+      }
+      SetCount(slot + counts, m, value);
+    }
+  }
+  return leaving;
+}
+
+template <size_t kPairWords>
+PacketMask KeySlots::AddPairs(const Updates& updates) {
+  const size_t pair_words = kPairWords == kAnyWidth ? layout_.sources.size() : kPairWords;
+  const uint32_t count = updates.count;
+  Column indexes;
+  leases_.Choose(updates, pair_words, indexes);
+  Prefetch(indexes, count);
+  uint32_t* const held = held_.data();
+  PacketMask repeats;
+  uint64_t bits = 0;
+  Cursor update(updates, 0);
+  for (uint32_t i = 0; i < count; ++i, ++update) {
+    uint32_t* const slot = held + indexes[i] * (1 + pair_words);
+    if (slot[0] == 0) [[unlikely]]
+      used_.push_back(indexes[i]);
+    const uint32_t mark = update[kUpdateRegion] + 1;
+    uint32_t differs = std::exchange(slot[0], mark) ^ mark;
+#pragma GCC unroll 9
+    for (size_t w = 0; w < pair_words; ++w) {
+      const uint32_t word = update[kUpdateKey + w];
+      differs |= std::exchange(slot[1 + w], word) ^ word;
+    }
+    bits = (i % 64 == 0 ? 0 : bits) | uint64_t{differs == 0} << i % 64;
+    repeats.words[i / 64] = bits;
+  }
+  return repeats;
+}
 
 }  // namespace needlepoint::emulator

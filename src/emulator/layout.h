@@ -25,12 +25,9 @@ struct WordSource {
   uint32_t constant = 0;            // The word is at least this.
 };
 
-inline constexpr uint32_t kMuted = 1U << 31;  // On an update's region: thinned out of the spills.
-
 // A table's registers are slots: each region's cells, then its pins. As regions pool their pins,
 // where they start is settled for each window, by its Refinement.
 struct RegionLayout {
-  // Vectors read the first eight words four at a time, so their order matters.
   uint32_t first_slot = 0;
   uint32_t cells = 0;
   uint32_t first_set = 0;  // The cache has sets of two ways.

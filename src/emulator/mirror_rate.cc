@@ -54,16 +54,15 @@ bool Serve(int64_t room, uint32_t second, const std::deque<TableState>& tables,
 }
 
 template <typename Keep>
-void KeepSpills(Registers& registers, size_t words, Keep keep) {
+void KeepSpills(TableState& table, size_t words, Keep keep) {
   size_t kept = 0;
-  for (size_t i = 0; i < registers.origins.size(); ++i) {
-    if (!keep(registers.origins[i])) continue;
-    std::memmove(&registers.spills[kept * words], &registers.spills[i * words],
-                 words * sizeof(uint32_t));
-    registers.origins[kept++] = registers.origins[i];
+  for (size_t i = 0; i < table.origins.size(); ++i) {
+    if (!keep(table.origins[i])) continue;
+    std::memmove(&table.spills[kept * words], &table.spills[i * words], words * sizeof(uint32_t));
+    table.origins[kept++] = table.origins[i];
   }
-  registers.origins.resize(kept);
-  registers.spills.resize(kept * words);
+  table.origins.resize(kept);
+  table.spills.resize(kept * words);
 }
 
 }  // namespace
@@ -75,35 +74,34 @@ int64_t MirrorRate::RoomIn(uint32_t second) const {
 }
 
 void MirrorRate::DropExcess(std::deque<TableState>& tables) const {
-  // Calls visit(registers, words of a spill, the number of the table's first queue).
-  const auto for_each_holder = [&](auto visit) {
+  // Calls visit(table, words of a spill, the number of the table's first queue).
+  const auto for_each_table = [&](auto visit) {
     size_t first = 0;
     for (TableState& table : tables) {
-      for (Registers* registers : table.AllRegisters())
-        visit(*registers, SpillWords(table.layout), first);
+      visit(table, SpillWords(table.layout), first);
       first += table.layout.regions.size();
     }
     return first;
   };
   int64_t spills = 0;
-  const size_t regions = for_each_holder(
-      [&](const Registers& registers, size_t, size_t) { spills += std::ssize(registers.origins); });
+  const size_t regions = for_each_table(
+      [&](const TableState& table, size_t, size_t) { spills += std::ssize(table.origins); });
   if (spills <= RoomIn((window_length_ - 1) / kSecond)) return;
 
   std::map<uint32_t, std::vector<Queue>> by_second;
   const auto queue_of = [&](SpillOrigin origin, size_t first) -> Queue& {
     return by_second.try_emplace(origin.second, regions).first->second[first + origin.region];
   };
-  for_each_holder([&](const Registers& registers, size_t, size_t first) {
-    for (const SpillOrigin origin : registers.origins) {
+  for_each_table([&](const TableState& table, size_t, size_t first) {
+    for (const SpillOrigin origin : table.origins) {
       if (origin.IsMirrored()) ++queue_of(origin, first).offered;
     }
   });
   bool drops = false;
   for (auto& [second, queues] : by_second) drops |= Serve(RoomIn(second), second, tables, queues);
   if (!drops) return;
-  for_each_holder([&](Registers& registers, size_t words, size_t first) {
-    KeepSpills(registers, words, [&](SpillOrigin origin) {
+  for_each_table([&](TableState& table, size_t words, size_t first) {
+    KeepSpills(table, words, [&](SpillOrigin origin) {
       return !origin.IsMirrored() || queue_of(origin, first).PassesNext();
     });
   });

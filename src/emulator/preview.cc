@@ -91,7 +91,7 @@ class Search {
   std::optional<uint64_t> LastPackets(uint32_t region, Words key) const {
     if (last_pins_ == nullptr) return std::nullopt;
     const uint32_t slot =
-        last_pins_->refinement->PinOf(region, key, TagOf(program::HashKey(key, layout_.secret)));
+        last_pins_->refinement->PinOf(region, key, program::HashKey(key, layout_.secret));
     if (slot == kNoSlot) return std::nullopt;
     const auto found = std::ranges::lower_bound(last_pins_->by_slot, std::pair(slot, uint64_t{0}));
     return found != last_pins_->by_slot.end() && found->first == slot ? found->second : 0;

@@ -1,6 +1,7 @@
 #include "emulator/refinement.h"
 
-#include <bit>
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <numeric>
 
@@ -10,8 +11,14 @@
 namespace needlepoint::emulator {
 namespace {
 
-constexpr size_t kBucketsPerPin = 4;
-constexpr size_t kPinsPerFilterWord = 2;
+struct PinHasher {
+  size_t operator()(const PinIndex::Pin* pin) const { return Mix(pin->hash + pin->region); }
+};
+struct SamePin {
+  bool operator()(const PinIndex::Pin* a, const PinIndex::Pin* b) const {
+    return a->region == b->region && std::ranges::equal(a->key, b->key);
+  }
+};
 
 // Up to 32 bits of an address, from bit `from` to before bit `to`.
 uint32_t BitsBetween(const uint32_t* address, int from, int to) {
@@ -57,38 +64,37 @@ void Refinement::AddPins(std::span<const Pin> own) {
   }
   const size_t most = pins.size() + std::min<size_t>(own.size(), layout_.pins);
   pins.insert(pins.end(), own.begin(), own.end());
-  buckets_ = 1 + kBucketsPerPin * most;
-  filter_.resize(std::bit_ceil(most / kPinsPerFilterWord));
-  entries_.resize((buckets_ + most) * (kEntryHeader + layout_.key_words), kNoSlot);
-  std::vector<uint32_t*> added;
+  std::vector<PinIndex::Pin> added;
+  added.reserve(most);
+  absl::flat_hash_set<const PinIndex::Pin*, PinHasher, SamePin> known(most);
   for (const auto& [region, key] : pins) {
     if (added.size() == most) break;
-    const uint32_t tag = TagOf(program::HashKey(key, layout_.secret));
-    uint32_t* entry = &entries_[Probe(region, key, tag)];
-    if (entry[0] != kNoSlot) continue;
-    entry[0] = regions_[region].pins++;
-    entry[1] = region;
-    std::ranges::copy(key, entry + kEntryHeader);
-    filter_[tag >> kFilterWordShift & (filter_.size() - 1)] |= 1U << tag % 32 | 1U << tag / 32 % 32;
-    added.push_back(entry);
+    added.push_back({region, key, program::HashKey(key, layout_.secret), regions_[region].pins});
+    if (known.insert(&added.back()).second) {
+      ++regions_[region].pins;
+    } else {
+      added.pop_back();
+    }
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();
   std::vector<uint32_t> pins_before(regions_.size());
   std::transform_exclusive_scan(regions_.begin(), regions_.end(), pins_before.begin(), 0U,
                                 std::plus(), std::mem_fn(&RegionLayout::pins));
   pin_slots_.resize(added.size());
-  pin_keys_.resize(added.size());
-  for (uint32_t* entry : added) {
-    const uint32_t place = pins_before[entry[1]] + entry[0];
-    pin_slots_[place] = entry[0] += regions_[entry[1]].FirstPin();
-    pin_keys_[place] = entry + kEntryHeader;
+  pin_keys_.resize(added.size() * layout_.key_words);
+  for (PinIndex::Pin& pin : added) {
+    const size_t place = pins_before[pin.region] + pin.slot;
+    pin_slots_[place] = pin.slot += regions_[pin.region].FirstPin();
+    std::ranges::copy(pin.key, pin_keys_.data() + place * layout_.key_words);
   }
+  pin_index_ = {added, layout_.key_words};
 }
 
 Words Refinement::KeyOfPin(uint32_t slot) const {
   const auto pin = std::ranges::lower_bound(pin_slots_, slot);
   if (pin == pin_slots_.end() || *pin != slot) return {};
-  return {pin_keys_[pin - pin_slots_.begin()], layout_.key_words};
+  return Words(pin_keys_).subspan((pin - pin_slots_.begin()) * layout_.key_words,
+                                  layout_.key_words);
 }
 
 void Refinement::Zoom(const Prefix& prefix) {
@@ -122,9 +128,10 @@ Refinement::Cell Refinement::CellOf(uint32_t region, Words key, uint64_t key_has
 }
 
 int64_t Refinement::Bytes() const {
-  return skips_.Bytes() +
-         static_cast<int64_t>(std::span(entries_).size_bytes() + std::span(filter_).size_bytes() +
-                              std::span(blocks_).size_bytes() + std::span(regions_).size_bytes());
+  return skips_.Bytes() + pin_index_.Bytes() +
+         static_cast<int64_t>(std::span(pin_slots_).size_bytes() +
+                              std::span(pin_keys_).size_bytes() + std::span(blocks_).size_bytes() +
+                              std::span(regions_).size_bytes());
 }
 
 }  // namespace needlepoint::emulator

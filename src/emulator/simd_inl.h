@@ -13,6 +13,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "emulator/column_scan.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace needlepoint::emulator::HWY_NAMESPACE {
 
@@ -35,8 +37,20 @@ HWY_INLINE Vector Numbered(uint32_t first) {
   return hn::Add(Broadcast(first), Load(kSteps.data()));
 }
 
-HWY_INLINE Vector Gather(const uint32_t* table, Vector indexes) {
-  return hn::GatherIndex(Tag(), table, hn::BitCast(hn::RebindToSigned<Tag>(), indexes));
+// The lanes that hold one of `count` items, in the vector that starts with the item `first`.
+HWY_INLINE Mask Before(uint32_t count, uint32_t first) {
+  return hn::Lt(Numbered(first), Broadcast(count));
+}
+
+// Makes the compiler read what it points to, where it would take a vector apart lane by lane.
+HWY_INLINE const uint32_t* InMemory(const uint32_t* words) {
+  asm("" : "+r"(words) : : "memory");
+  return words;
+}
+
+// With no branch, for a choice that no predictor could foresee.
+HWY_INLINE uint32_t Pick(bool condition, uint32_t if_so, uint32_t otherwise) {
+  return otherwise ^ ((otherwise ^ if_so) & -uint32_t{condition});
 }
 
 // Lanes past the end of a list are looked up with the rest, so they must be valid indexes.
@@ -46,8 +60,7 @@ HWY_INLINE void EndIndexes(uint32_t* end) {
 }
 
 // Can work in place. Plain loads, as gathers are microcoded on many CPUs.
-HWY_INLINE void LookUp(const uint32_t* table, const uint32_t* indexes, uint32_t count,
-                       uint32_t* out) {
+HWY_INLINE void LookUp(const auto* table, const uint32_t* indexes, uint32_t count, uint32_t* out) {
   constexpr uint32_t kStep = 8;
   for (size_t first = 0; first < count; first += kStep) {
 #pragma GCC unroll 8
@@ -59,6 +72,24 @@ HWY_INLINE uint64_t BitsOf(Mask mask) {
   uint64_t bits = 0;
   hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits));
   return bits;
+}
+
+// Of the vector that starts at bit `first`.
+HWY_INLINE Mask MaskAt(const PacketMask& mask, uint32_t first) {
+  const uint64_t bits = mask.words[first / 64] >> first % 64;
+  return hn::LoadMaskBits(Tag(), reinterpret_cast<const uint8_t*>(&bits));
+}
+
+// A bit for each of `count` items. `passes` takes the index of a vector's first.
+HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
+  PacketMask mask;
+  for (uint32_t first = 0; first < count; first += 64) {
+    const uint32_t size = std::min(64U, count - first);
+    uint64_t bits = 0;
+    for (uint32_t i = 0; i < size; i += kLanes) bits |= BitsOf(passes(first + i)) << i;
+    mask.words[first / 64] = bits & (~0ULL >> (64 - size));
+  }
+  return mask;
 }
 
 // The lanes that the bits choose, moved to the front.
@@ -99,44 +130,24 @@ HWY_INLINE Square LoadWords(const std::byte* base, const uint32_t* offsets) {
   return {Load(words), Load(words + 1), Load(words + 2), Load(words + 3)};
 }
 #else
-// Takes every fourth offset.
-template <typename Part>
-HWY_INLINE hn::Vec<Part> JoinBlocks(const std::byte* base, const uint32_t* offsets) {
+// Fills a vector with pieces of so many words, skipping as many offsets from each to the next.
+template <typename Part, size_t kWords>
+HWY_INLINE hn::Vec<Part> JoinPieces(const std::byte* base, const uint32_t* offsets) {
   constexpr size_t kPartLanes = hn::MaxLanes(Part());
-  if constexpr (kPartLanes == kBlockWords) {
+  if constexpr (kPartLanes == kWords) {
     return hn::LoadU(Part(), reinterpret_cast<const uint32_t*>(base + offsets[0]));
   } else {
-    return hn::Combine(Part(), JoinBlocks<hn::Half<Part> >(base, offsets + kPartLanes / 2),
-                       JoinBlocks<hn::Half<Part> >(base, offsets));
+    return hn::Combine(Part(), JoinPieces<hn::Half<Part>, kWords>(base, offsets + kPartLanes / 2),
+                       JoinPieces<hn::Half<Part>, kWords>(base, offsets));
   }
 }
 
 // Offsets count bytes.
 HWY_INLINE Square LoadBlocks(const std::byte* base, const uint32_t* offsets) {
-  return {JoinBlocks<Tag>(base, offsets), JoinBlocks<Tag>(base, offsets + 1),
-          JoinBlocks<Tag>(base, offsets + 2), JoinBlocks<Tag>(base, offsets + 3)};
-}
-
-// Goes from the last lane to the first, so that of lanes with one offset the first prevails.
-template <typename Part = Tag>
-HWY_INLINE void StoreBlocks(const std::array<hn::Vec<Part>, kBlockWords>& square, std::byte* base,
-                            const uint32_t* offsets) {
-  constexpr size_t kPartLanes = hn::MaxLanes(Part());
-  const auto [a, b, c, d] = square;
-  if constexpr (kPartLanes == kBlockWords) {
-    const auto at = [&](int lane) { return reinterpret_cast<uint32_t*>(base + offsets[lane]); };
-    hn::StoreU(d, Part(), at(3));
-    hn::StoreU(c, Part(), at(2));
-    hn::StoreU(b, Part(), at(1));
-    hn::StoreU(a, Part(), at(0));
-  } else {
-    using Half = hn::Half<Part>;
-    StoreBlocks<Half>({hn::UpperHalf(Half(), a), hn::UpperHalf(Half(), b), hn::UpperHalf(Half(), c),
-                       hn::UpperHalf(Half(), d)},
-                      base, offsets + kPartLanes / 2);
-    StoreBlocks<Half>({hn::LowerHalf(a), hn::LowerHalf(b), hn::LowerHalf(c), hn::LowerHalf(d)},
-                      base, offsets);
-  }
+  return {JoinPieces<Tag, kBlockWords>(base, offsets),
+          JoinPieces<Tag, kBlockWords>(base, offsets + 1),
+          JoinPieces<Tag, kBlockWords>(base, offsets + 2),
+          JoinPieces<Tag, kBlockWords>(base, offsets + 3)};
 }
 
 HWY_INLINE Square Transpose(const Square& square) {
@@ -153,7 +164,71 @@ HWY_INLINE Square Transpose(const Square& square) {
 HWY_INLINE Square LoadWords(const std::byte* base, const uint32_t* offsets) {
   return Transpose(LoadBlocks(base, offsets));
 }
+
+// A row is two blocks. Where a vector has room for one, it moves in one piece.
+using Rows = std::array<Square, 2>;
+
+#if HWY_MAX_BYTES > 16
+// Turns two vectors of rows into one of their first blocks and one of their second, or back.
+HWY_INLINE void SwapMiddleBlocks(Vector& a, Vector& b) {
+  const Vector firsts = hn::OddEvenBlocks(hn::SwapAdjacentBlocks(b), a);
+  b = hn::OddEvenBlocks(b, hn::SwapAdjacentBlocks(a));
+  a = firsts;
+}
+
+HWY_INLINE Rows LoadRows(const std::byte* base, const uint32_t* offsets) {
+  Rows rows;
+#pragma GCC unroll 4
+  for (uint32_t v = 0; v < kBlockWords; ++v) {
+    rows[0][v] = JoinPieces<Tag, 2 * kBlockWords>(base, offsets + v);
+    rows[1][v] = JoinPieces<Tag, 2 * kBlockWords>(base, offsets + kBlockWords + v);
+    SwapMiddleBlocks(rows[0][v], rows[1][v]);
+  }
+  return {Transpose(rows[0]), Transpose(rows[1])};
+}
+
+// Of lanes with one offset, the first prevails.
+HWY_INLINE void StoreRows(const Rows& words, std::byte* base, const uint32_t* offsets) {
+  Rows rows = {Transpose(words[0]), Transpose(words[1])};
+#pragma GCC unroll 4
+  for (uint32_t v = 0; v < kBlockWords; ++v) SwapMiddleBlocks(rows[0][v], rows[1][v]);
+  const hn::CappedTag<uint32_t, 2 * kBlockWords> row;
+#pragma GCC unroll 16
+  for (int lane = kLanes - 1; lane >= 0; --lane) {
+    const Vector both = rows[lane / kBlockWords % 2][lane % kBlockWords];
+    auto* const to = reinterpret_cast<uint32_t*>(base + offsets[lane]);
+#if HWY_MAX_BYTES > 32
+    hn::StoreU(lane < 8 ? hn::LowerHalf(both) : hn::UpperHalf(row, both), row, to);
+#else
+    hn::StoreU(both, row, to);
 #endif
+  }
+}
+#else
+HWY_INLINE Rows LoadRows(const std::byte* base, const uint32_t* offsets) {
+  return {LoadWords(base, offsets), LoadWords(base + kBlockBytes, offsets)};
+}
+
+HWY_INLINE void StoreRows(const Rows& words, std::byte* base, const uint32_t* offsets) {
+  const Rows rows = {Transpose(words[0]), Transpose(words[1])};
+#pragma GCC unroll 4
+  for (int lane = kLanes - 1; lane >= 0; --lane) {
+    auto* const to = reinterpret_cast<uint32_t*>(base + offsets[lane]);
+    Store(rows[0][lane], to);
+    Store(rows[1][lane], to + kBlockWords);
+  }
+}
+#endif
+#endif
+
+// The words of the blocks that a vector of indexes picks, among those that lie kStepBytes apart.
+template <size_t kStepBytes>
+HWY_INLINE Square LookUpBlocks(const void* blocks, const uint32_t* indexes) {
+  std::array<uint32_t, kLanes> offsets;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = indexes[i] * kStepBytes;
+  return LoadWords(static_cast<const std::byte*>(blocks), offsets.data());
+}
 
 }  // namespace needlepoint::emulator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

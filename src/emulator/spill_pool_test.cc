@@ -46,22 +46,23 @@ program::Program ProgramFor(const std::vector<Claim>& claims, uint32_t pool) {
 }
 
 std::vector<uint32_t> SpillsHeld(const std::vector<Claim>& claims, uint32_t pool = kPool,
-                                 int turns = kTurns) {
-  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1);
+                                 int turns = kTurns, int workers = 1) {
+  const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 1, workers);
   EXPECT_EQ(plane->Install(Placed(ProgramFor(claims, pool))), absl::OkStatus());
   plane->Begin(0);
   uint32_t source = 0;
+  int batches = 0;
   for (int turn = 0; turn < turns; ++turn) {
     const auto batch = std::make_unique<PacketBatch>();
     for (size_t c = 0; c < claims.size(); ++c) {
       for (int i = 0; i < claims[c].PacketsIn(turn); ++i) {
         batch->Add(turn * kTestWindow / turns, TcpTo(HostOf(c, i % claims[c].hosts), ++source), "");
         if (!batch->Full()) continue;
-        plane->Process(*batch);
+        plane->Process(*batch, batches++ % workers);
         batch->Clear();
       }
     }
-    plane->Process(*batch);
+    plane->Process(*batch, batches++ % workers);
   }
   const auto snapshot = plane->Seal();
   std::vector<uint32_t> held;
@@ -129,6 +130,23 @@ TEST(SpillPool, AWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills) {
   std::vector<Claim> claims(4, {.packets_a_turn = 1'200, .first_turn = 2'400, .hosts = 20});
   claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
   EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999);
+}
+
+TEST(SpillPool, IsAsFairWhenWorkersQueueTheirUpdates) {
+  for (const int workers : {2, 3, 8}) {
+    SCOPED_TRACE(workers);
+    for (const bool reduces : {false, true}) {
+      for (const uint32_t hosts : {1, 20}) {
+        const Claim flood{
+            .packets_a_turn = 400, .reduces = reduces, .first_turn = 40, .hosts = hosts};
+        EXPECT_EQ(SpillsHeld({flood, {7}}, kPool, kTurns, workers)[1], 7 * kTurns)
+            << reduces << " " << hosts;
+      }
+    }
+    std::vector<Claim> claims(4, {.packets_a_turn = 1'200, .first_turn = 2'400, .hosts = 20});
+    claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
+    EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000, workers).back(), 29'999);
+  }
 }
 
 TEST(SpillPool, KnownBugNorDoesOneThatBeginsEarlyInTheWindow) {

@@ -22,7 +22,7 @@ Tallies::Tally* Tallies::Find(uint32_t key_word) {
   const uint64_t hash = program::HashKey(key, state_.layout.secret);
   const Refinement& refinement = *state_.refinement;
   const uint32_t slot =
-      key.empty() ? refinement.CellOf(0, key, hash).slot : refinement.PinOf(0, key, TagOf(hash));
+      key.empty() ? refinement.CellOf(0, key, hash).slot : refinement.PinOf(0, key, hash);
   if (slot == kNoSlot) return nullptr;
   return &by_key_.try_emplace(key_word, Tally{slot, TagOf(hash)}).first->second;
 }
@@ -38,17 +38,10 @@ void Tallies::Take(Updates& updates) {
 }
 
 void Tallies::Flush() {
-  const TableLayout& layout = state_.layout;
-  Registers& registers = state_.shared;
   for (const auto& [key_word, tally] : by_key_) {
-    if (registers.touched.Admits(1)) registers.touched.Add(tally.slot);
-    const SlotView slot(registers.slots, tally.slot, layout.key_words, layout.measures);
-    slot.elector->fingerprint = tally.tag >> (32 - program::kFingerprintBits);
-    std::fill_n(slot.key, layout.key_words, key_word);
-    for (uint32_t m = 0; m < layout.measures; ++m) {
-      slot.totals[m] += tally.sums[m];
-      slot.counted[m] += tally.sums[m];
-    }
+    if (state_.touched.Admits(1)) state_.touched.Add(tally.slot);
+    state_.rows.AddToOwnSlot(tally.slot, {&key_word, state_.layout.key_words}, tally.tag,
+                             tally.sums);
   }
   by_key_.clear();
 }

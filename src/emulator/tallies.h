@@ -23,7 +23,7 @@ class Tallies {
   // left.
   void Take(Updates& updates);
 
-  // Adds them to the shared registers. No worker may be running.
+  // Adds them to the registers. No worker may be running.
   void Flush();
 
  private:

@@ -7,10 +7,19 @@
 
 namespace needlepoint::emulator {
 
-// The words of an update: these, then what the layout's sources read.
+// The words of an update: these, and then what the layout's sources read. In a kDistinct table a
+// last one picks its set of the cache.
 enum UpdateWord : uint8_t { kUpdateRegion, kUpdateSlot, kUpdateTag, kUpdateKey };
 
-inline size_t UpdateWords(const TableLayout& layout) { return kUpdateKey + layout.sources.size(); }
+inline size_t SetColumn(const TableLayout& layout) { return kUpdateKey + layout.sources.size(); }
+inline size_t UpdateWords(const TableLayout& layout) {
+  return SetColumn(layout) + (layout.table.kind == program::TableKind::kDistinct ? 1 : 0);
+}
+
+// Marks on an update's region.
+inline constexpr uint32_t kMuted = 1U << 31;   // It is thinned out of the spills.
+inline constexpr uint32_t kClosed = 1U << 30;  // It may want a spill, but would be refused.
+static_assert(1U << program::kRegionBits <= kClosed);
 
 // Up to a batch of updates, with a column for each word.
 struct Updates {
@@ -18,30 +27,37 @@ struct Updates {
   uint32_t count = 0;
 };
 
+// Points at one update. Like a span, it does not pass its updates' constness on.
+class Cursor {
+ public:
+  Cursor(const Updates& updates, size_t index)
+      : first_(const_cast<uint32_t*>(updates.words[0].data()) + index) {}
+
+  uint32_t& operator[](size_t word) const { return first_[word * kColumnWords]; }
+  void operator++() { ++first_; }
+  Cursor operator+(size_t updates) const {
+    Cursor later = *this;
+    later.first_ += updates;
+    return later;
+  }
+
+ private:
+  uint32_t* first_;
+};
+
 // Reads the region and the operands of each packet of the mask, and drops those with no region.
-// For kDistinct it keeps only sampled pairs, and tags them with the low half of their hash.
+// For kDistinct it keeps only sampled pairs, and puts the low half of their hash in SetColumn.
 void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
                  const PacketMask& mask, const Classified& classified, Updates& updates);
 
-// Gives each update the cell that its key hashes to, and its key's tag. Returns those whose key may
-// be pinned.
-PacketMask HashUpdates(const TableLayout& layout, const Refinement& refinement, Updates& updates);
+// Copies so many words of the updates that the mask chooses. It can work in place.
+void CopyUpdates(const PacketMask& chosen, size_t words, const Updates& from, Updates& to);
 
-// For keys of one word. Looks for the mask's updates in their first buckets, and gives those that
-// it finds their pins. Returns those that may be in a later bucket.
-PacketMask TryFirstBuckets(const Refinement& refinement, const PacketMask& maybe_pinned,
-                           Updates& updates);
+// Of a mask over such copies, the mask over the updates that they were chosen from.
+PacketMask Deposit(const PacketMask& bits, const PacketMask& chosen);
 
-// Takes updates that have their slots. Mutes those that are thinned out, and lists those that go
-// through the cache, returning how many they are. Turns `pair_tags` into sets of the cache.
-uint32_t Sift(const Refinement& refinement, uint64_t& draws, Updates& updates, Column& pair_tags,
-              Column& cached);
-
-// Drops the updates that the mask leaves out. Each has so many words.
-void KeepUpdates(const PacketMask& kept, size_t words, Updates& updates);
-
-// Moves to `aside` the updates whose slot is below their region's limit.
-void SetAside(Words limits, size_t words, Updates& updates, Updates& aside);
+PacketMask Unmuted(const Updates& updates);
+void Unmute(const PacketMask& chosen, Updates& updates);
 
 // Drops the updates that have the first one's key, and adds them to `sums`. For a table of one
 // region, with at most one word of key and one sum besides its count. The updates have no slots

@@ -11,167 +11,168 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace needlepoint::emulator::HWY_NAMESPACE {
-#if HWY_TARGET == HWY_SCALAR
-void CountInVectors(const TableLayout&, Updates&, Registers&) {}
-#else
 namespace {
 
-constexpr uint32_t kPrefetchAhead = 2 * kMostLanes;
+constexpr int kRowShift = 5;
+static_assert(RowWords(1, 1) * sizeof(uint32_t) == 1 << kRowShift &&
+              RowWords(1, 2) * sizeof(uint32_t) == 1 << kRowShift);
 
-// A slot is two or three blocks. The first holds these words, and the others 64-bit counters.
-enum HeadWord : uint8_t { kFingerprint, kVotes, kKey };
-static_assert(SlotView::HeadBytes(1) == kBlockBytes);
+#if HWY_TARGET != HWY_SCALAR
+constexpr uint32_t kRowsAhead = 4 * kMostLanes;
+enum CounterWord : uint8_t { kCount, kNamedCount, kSum, kNamedSum };  // A row's second block.
 
-// The updates whose slot is that of one of the last few, so that both may be in one vector.
-HWY_INLINE Mask Clashes(const uint32_t* offsets) {
-  const Vector own = Load(offsets);
-  Vector nearest = hn::Xor(own, Load(offsets - 1));
-#pragma GCC unroll 16
-  for (uint32_t back = 2; back < kMostLanes; ++back) {
-    nearest = hn::Min(nearest, hn::Xor(own, Load(offsets - back)));
-  }
-  return hn::Eq(nearest, hn::Zero(Tag()));
-}
-
-// The regions whose credit has not yet fallen below 0.
-HWY_INLINE Mask MaySpill(const std::vector<int64_t>& credits, Vector regions) {
-  static_assert(std::endian::native == std::endian::little);
-  const uint32_t* high_halves = reinterpret_cast<const uint32_t*>(credits.data()) + 1;
-  return hn::Lt(Gather(high_halves, hn::Add(regions, regions)), Broadcast(1U << 31));
-}
-
-// Clears bits of a block's two counters, and then adds to them. The arguments go lane by lane.
-HWY_INLINE void AddTo(std::byte* blocks, const uint32_t* offsets, Mask clear_first, Vector first,
-                      Mask clear_second, Vector second) {
-  const hn::Repartition<uint64_t, Tag> counters;
-  const Vector zero = hn::Zero(Tag());
-  const Vector clear_low = hn::VecFromMask(Tag(), clear_first);
-  const Vector clear_high = hn::VecFromMask(Tag(), clear_second);
-  const Square cleared = Transpose({clear_low, clear_low, clear_high, clear_high});
-  const Square added = Transpose({first, zero, second, zero});
-  Square values = LoadBlocks(blocks, offsets);
-#pragma GCC unroll 4
-  for (uint32_t v = 0; v < kBlockWords; ++v) {
-    values[v] = hn::BitCast(Tag(), hn::Add(hn::BitCast(counters, hn::AndNot(cleared[v], values[v])),
-                                           hn::BitCast(counters, added[v])));
-  }
-  StoreBlocks(values, blocks, offsets);
-}
-
-// What the lanes that are counted do to their slots.
-struct Outcome {
-  Mask counted;
-  Mask seats;
-  Mask named;
-};
-
-HWY_INLINE Outcome Elect(const TableLayout& layout, Vector fingerprint, Vector key, Vector weight,
-                         Mask counted, Square& head) {
-  const Vector votes = head[kVotes];
-  const Vector most = Broadcast(layout.most_votes);
-  const Vector bonus = Broadcast(layout.incumbent_votes - 1);
-  const Mask agrees = hn::Eq(head[kFingerprint], fingerprint);
-  const Mask seats = hn::And(counted, hn::AndNot(agrees, hn::Lt(votes, weight)));
-  const Vector gained = hn::Add(votes, hn::Min(hn::Add(weight, bonus), hn::Sub(most, votes)));
-  const Vector won = hn::Min(hn::Add(hn::Sub(weight, votes), bonus), most);
-  const Vector left = hn::IfThenElse(seats, won, hn::Sub(votes, weight));
-  head[kVotes] = hn::IfThenElse(counted, hn::IfThenElse(agrees, gained, left), votes);
-  head[kFingerprint] = hn::IfThenElse(seats, fingerprint, head[kFingerprint]);
-  head[kKey] = hn::IfThenElse(seats, key, head[kKey]);
-  return {counted, seats, hn::And(counted, hn::Eq(head[kKey], key))};
-}
-
-template <size_t kMeasures>
-HWY_INLINE void Fold(const Outcome& outcome, Vector value, std::byte* slots,
-                     const uint32_t* offsets) {
-  const auto [counted, seats, named] = outcome;
-  const Mask never = hn::FirstN(Tag(), 0);
-  const Vector total = hn::IfThenElseZero(counted, Broadcast(1));
-  const Vector own = hn::IfThenElseZero(named, Broadcast(1));
-  if constexpr (kMeasures == 1) {
-    AddTo(slots + kBlockBytes, offsets, never, total, seats, own);
-  } else {
-    AddTo(slots + kBlockBytes, offsets, never, total, never, hn::IfThenElseZero(counted, value));
-    AddTo(slots + 2 * kBlockBytes, offsets, seats, own, seats, hn::IfThenElseZero(named, value));
-  }
-}
-
-// Where each update's slot starts, with room on both sides for looking back and ahead.
+// Where each update's row starts, with room for looking ahead.
 class Offsets {
  public:
   // Not inlined, or the compiler tries to keep a vector's offsets in its few scalar registers.
-  [[gnu::noinline]] Offsets(const Updates& updates, int slot_shift) {
-    std::fill_n(words_.begin(), kMostLanes, ~0U);
-    uint32_t* const first = &words_[kMostLanes];
-    for (uint32_t i = 0; i < updates.count; i += kLanes) {
-      Store(hn::ShiftLeftSame(Load(&updates.words[kUpdateSlot][i]), slot_shift), first + i);
-    }
-    for (uint32_t i = 0; i < kPrefetchAhead + kLanes; i += kLanes) {
-      Store(hn::Zero(Tag()), first + updates.count + i);
-    }
+  [[gnu::noinline]] explicit Offsets(const Updates& updates) {
+    const uint32_t count = updates.count;
+    const uint32_t* const slots = updates.words[kUpdateSlot].data();
+    for (uint32_t i = 0; i < count; i += kLanes)
+      Store(hn::ShiftLeft<kRowShift>(Load(slots + i)), &words_[i]);
+    for (uint32_t i = 0; i < kRowsAhead + kLanes; i += kLanes)
+      Store(hn::Zero(Tag()), &words_[count + i]);
   }
 
-  const uint32_t* From(uint32_t update) const { return &words_[kMostLanes + update]; }
+  const uint32_t* From(uint32_t update) const { return &words_[update]; }
 
  private:
-  alignas(64) std::array<uint32_t, kMostLanes + kColumnWords + kPrefetchAhead> words_;
+  alignas(64) std::array<uint32_t, kColumnWords + kRowsAhead> words_;
 };
 
-template <uint32_t kCount>
-HWY_INLINE void Prefetch(const std::byte* slots, const uint32_t* offsets) {
+HWY_INLINE void PrefetchRows(const std::byte* rows, const uint32_t* offsets) {
 #pragma GCC unroll 16
-  for (uint32_t i = 0; i < kCount; ++i) __builtin_prefetch(slots + offsets[i], 1);
+  for (uint32_t i = 0; i < kLanes; ++i) __builtin_prefetch(rows + offsets[i], 1);
 }
 
-template <size_t kMeasures>
-void CountAll(const TableLayout& layout, Updates& updates, Registers& registers) {
-  const Column* words = updates.words.data();
-  const uint32_t count = updates.count;
-  std::byte* const slots = registers.slots;
-  const bool spills_all = layout.table.kind == program::TableKind::kDistinct;
-  const Offsets offsets(updates, std::countr_zero(SlotView::Bytes(1, kMeasures)));
-  EndIndexes(&updates.words[kUpdateRegion][count]);
-  Prefetch<kPrefetchAhead>(slots, offsets.From(0));
-  PacketMask left;
-  Column unspilled;  // The region of each spill that was wanted in vain.
-  uint32_t* unspilled_end = unspilled.data();
-  for (uint32_t i = 0; i < count; i += kLanes) {
-    Prefetch<kLanes>(slots, offsets.From(i + kPrefetchAhead));
-    const Vector region = Load(&words[kUpdateRegion][i]);
-    const Vector key = Load(&words[kUpdateKey][i]);
-    const Vector value = kMeasures == 1 ? Broadcast(1) : Load(&words[kUpdateKey + 1][i]);
-    Square head = LoadWords(slots, offsets.From(i));
-    const Mask spills =
-        spills_all ? hn::Lt(region, Broadcast(kMuted))
-                   : hn::And(hn::Ne(head[kKey], key), hn::Ne(head[kFingerprint], hn::Zero(Tag())));
-    Mask waits = Clashes(offsets.From(i));
-    if (layout.spills) {
-      const Vector asking = hn::IfThenElseZero(spills, region);
-      waits = hn::Or(waits, hn::And(spills, MaySpill(registers.spill_credit, asking)));
-    }
-    const Mask present = hn::Lt(Numbered(i), Broadcast(count));
-    const Outcome outcome =
-        Elect(layout, hn::ShiftRight<32 - program::kFingerprintBits>(Load(&words[kUpdateTag][i])),
-              key, hn::Max(value, Broadcast(1)), hn::AndNot(waits, present), head);
-    StoreBlocks(Transpose(head), slots, offsets.From(i));
-    Fold<kMeasures>(outcome, value, slots, offsets.From(i));
-    unspilled_end = StoreChosen(region, BitsOf(hn::And(spills, outcome.counted)), unspilled_end);
-    left.words[i / 64] |= BitsOf(hn::And(waits, present)) << i % 64;
-  }
-  int64_t* const credits = registers.spill_credit.data();
-#pragma GCC unroll 4
-  for (const uint32_t* region = unspilled.data(); region != unspilled_end; ++region)
-    --credits[*region];
-  KeepUpdates(left, UpdateWords(layout), updates);
+// Each lane gets the value of the one so many before it, round the vector.
+HWY_INLINE Vector Rotated(Vector vector, uint32_t lanes) {
+  const Vector from = hn::And(Numbered(kLanes - lanes), Broadcast(kLanes - 1));
+  return hn::TableLookupLanes(vector, hn::IndicesFromVec(Tag(), from));
 }
+
+// How many lanes come before the first that repeats an earlier one.
+HWY_INLINE uint32_t DistinctLanes(Vector offsets) {
+  Vector nearest = hn::Xor(offsets, Rotated(offsets, 1));
+#pragma GCC unroll 8
+  for (uint32_t back = 2; back <= kLanes / 2; ++back)
+    nearest = hn::Min(nearest, hn::Xor(offsets, Rotated(offsets, back)));
+  if (hn::AllFalse(Tag(), hn::Eq(nearest, hn::Zero(Tag())))) return kLanes;
+  uint64_t repeats = 0;
+#pragma GCC unroll 8
+  for (uint32_t back = 1; back <= kLanes / 2; ++back) {
+    const uint64_t same = BitsOf(hn::Eq(offsets, Rotated(offsets, back)));
+    repeats |= (same >> back << back) | same << (kLanes - back);  // The later lane of each pair.
+  }
+  return std::countr_zero(repeats);
+}
+
+// What a vector of updates makes of its rows, and the records that it would write.
+struct Counted {
+  Rows rows;
+  Mask spills;
+  Mask rare;  // These lanes need what only CountEach does.
+  Vector key;
+  Vector packets;
+  Vector sum;
+};
+
+template <bool kSums>
+HWY_INLINE Counted CountVector(const Rows& before, Cursor update, Vector most_votes, Vector bonus) {
+  const auto [elected, votes, wanted, held] = before[0];
+  const auto [count, named_count, sum, named_sum] = before[1];
+  const Vector one = Broadcast(1);
+  const Vector key = Load(&update[kUpdateKey]);
+  const Vector fingerprint =
+      hn::ShiftRight<32 - program::kFingerprintBits>(Load(&update[kUpdateTag]));
+  const Vector value = kSums ? Load(&update[kUpdateKey + 1]) : one;
+  const Vector weight = hn::Max(value, one);
+
+  const Mask agrees = hn::Eq(hn::AndNot(Broadcast(kCarried), elected), fingerprint);
+  const Mask seats = hn::AndNot(agrees, hn::Lt(votes, weight));
+  const Mask same = hn::Eq(held, key);
+  const Mask loud = hn::Not(hn::TestBit(Load(&update[kUpdateRegion]), Broadcast(kMuted)));
+  const Mask spills = hn::AndNot(hn::Or(same, hn::Eq(elected, hn::Zero(Tag()))), loud);
+  const Vector worth = kSums ? weight : hn::Add(weight, bonus);
+  const Vector gained = hn::Add(votes, hn::Min(worth, hn::Sub(most_votes, votes)));
+  const Vector won = hn::Min(hn::Sub(worth, votes), most_votes);
+  const auto named = [&](Vector so_far, Vector more) HWY_ATTR {
+    return hn::IfThenElse(seats, more, hn::Add(so_far, hn::IfThenElseZero(same, more)));
+  };
+  const Square head = {
+      hn::IfThenElse(seats, fingerprint, elected),
+      hn::IfThenElse(agrees, gained, hn::IfThenElse(seats, won, hn::Sub(votes, weight))),
+      hn::Add(wanted, hn::IfThenElseZero(spills, one)), hn::IfThenElse(seats, key, held)};
+  const Square counters = {hn::Add(count, one), named(named_count, one),
+                           kSums ? hn::Add(sum, value) : sum,
+                           kSums ? named(named_sum, value) : named_sum};
+  Vector large = hn::Or(counters[kCount], hn::IfThenElseZero(seats, elected));
+  if (kSums) large = hn::Or(large, hn::Or(counters[kSum], value));
+  return {{head, counters},
+          spills,
+          hn::TestBit(large, Broadcast(kCarried)),
+          hn::IfThenElse(seats, held, key),
+          hn::IfThenElse(seats, named_count, one),
+          hn::IfThenElse(seats, named_sum, value)};
+}
+
+// A vector ends before the first update whose slot it already has, so the order is the packets'.
+template <bool kSums>
+void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows, Records& records) {
+  constexpr uint32_t kFewestLanes = std::max(2U, kLanes / 4);  // Fewer are quicker one by one.
+  const uint32_t count = updates.count;
+  const bool keeps = layout.spills && layout.table.kind == program::TableKind::kReduce;
+  const Vector most_votes = Broadcast(layout.most_votes);
+  const Vector bonus = Broadcast(layout.incumbent_votes - 1);
+  std::byte* const memory = rows.memory();
+  const Cursor first_update(updates, 0);
+  const Cursor first_record(records, 0);
+  const Offsets offsets(updates);
+  for (uint32_t i = 0; i < std::min(count, kRowsAhead); i += kLanes)
+    PrefetchRows(memory, offsets.From(i));
+  for (uint32_t i = 0, lanes = 0; i < count; i += lanes) {
+    const uint32_t* own = offsets.From(i);
+    const Cursor update = first_update + i;
+    PrefetchRows(memory, own + kRowsAhead);
+    lanes = std::min(DistinctLanes(Load(own)), count - i);
+    const Counted counted = CountVector<kSums>(LoadRows(memory, own), update, most_votes, bonus);
+    const uint64_t taken = (1U << lanes) - 1;
+    if (lanes < kFewestLanes || (BitsOf(counted.rare) & taken) != 0) [[unlikely]] {
+      lanes = std::min(kLanes, count - i);
+      rows.CountEach(Shape<1, 1 + kSums>{layout}, updates, i, i + lanes, records);
+      continue;
+    }
+    // The first lane overwrites what the lanes past the end store.
+    alignas(64) std::array<uint32_t, kLanes> targets;
+    Store(hn::IfThenElse(hn::FirstN(Tag(), lanes), Load(own), Broadcast(own[0])), targets.data());
+    StoreRows(counted.rows, memory, InMemory(targets.data()));
+    if (!keeps) continue;
+    const Vector region = Load(&update[kUpdateRegion]);
+    const Mask closed = hn::TestBit(region, Broadcast(kClosed));
+    const uint64_t kept = BitsOf(hn::AndNot(closed, counted.spills)) & taken;
+    const Cursor record = first_record + records.count;
+    StoreChosen(region, kept, &record[kUpdateRegion]);
+    StoreChosen(Load(&update[kUpdateSlot]), kept, &record[kUpdateSlot]);
+    StoreChosen(counted.packets, kept, &record[kRecordPackets]);
+    StoreChosen(counted.key, kept, &record[kUpdateKey]);
+    if (kSums) StoreChosen(counted.sum, kept, &record[kUpdateKey + 1]);
+    records.count += std::popcount(kept);
+  }
+}
+#endif
 
 }  // namespace
 
-void CountInVectors(const TableLayout& layout, Updates& updates, Registers& registers) {
-  if (layout.slots + layout.lendable > ~0U / kLineBytes) return;  // Offsets have 32 bits.
-  (layout.measures == 1 ? CountAll<1> : CountAll<2>)(layout, updates, registers);
-}
+void CountInVectors(const TableLayout& layout, const Updates& updates, SlotRows& rows,
+                    Records& records) {
+#if HWY_TARGET != HWY_SCALAR
+  if (layout.slots + layout.lendable <= ~0U >> kRowShift) {  // Offsets have 32 bits.
+    const auto count_all = layout.measures == 1 ? CountAll<false> : CountAll<true>;
+    return count_all(layout, updates, rows, records);
+  }
 #endif
+  rows.CountEach(Shape<>{layout}, updates, 0, updates.count, records);
+}
 
 }  // namespace needlepoint::emulator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -181,8 +182,9 @@ namespace needlepoint::emulator {
 
 HWY_EXPORT(CountInVectors);
 
-void CountInVectors(const TableLayout& layout, Updates& updates, Registers& registers) {
-  HWY_DYNAMIC_DISPATCH(CountInVectors)(layout, updates, registers);
+void CountInVectors(const TableLayout& layout, const Updates& updates, SlotRows& rows,
+                    Records& records) {
+  HWY_DYNAMIC_DISPATCH(CountInVectors)(layout, updates, rows, records);
 }
 
 }  // namespace needlepoint::emulator

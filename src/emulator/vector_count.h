@@ -1,15 +1,13 @@
-// Counts a vector of updates at a time, in the busiest kinds of table. It does to a slot just what
-// CountingKernel's loop would.
+// Counts a vector of updates at a time, in the busiest kinds of table.
 #pragma once
 
-#include "emulator/table_state.h"
-#include "emulator/updates.h"
+#include "emulator/slot_rows.h"
 
 namespace needlepoint::emulator {
 
-// For a key of one word, with a count and at most one sum. Leaves in `updates` those that must be
-// counted one by one: any that may spill, and any whose slot has just come up before. Which they
-// are does not depend on the vectors' width, though a CPU with no vectors leaves all.
-void CountInVectors(const TableLayout& layout, Updates& updates, Registers& registers);
+// Does just what SlotRows::CountEach would with all the updates, on any instruction set. The key
+// has one word, and there is at most one sum besides the count.
+void CountInVectors(const TableLayout& layout, const Updates& updates, SlotRows& rows,
+                    Records& records);
 
 }  // namespace needlepoint::emulator

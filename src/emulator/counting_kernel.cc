@@ -1,0 +1,90 @@
+#include "emulator/counting_kernel.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace needlepoint::emulator {
+namespace {
+
+// Fewer would neither fill vectors nor overlap their cache misses.
+constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
+constexpr uint32_t kFewestToTally = PacketBatch::kCapacity / 4;
+
+}  // namespace
+
+CountingKernel::CountingKernel(TableState& state, UpdateQueue& queue, int worker,
+                               KernelScratch& scratch)
+    : state_(state), layout_(state.layout), queue_(queue), worker_(worker), scratch_(scratch) {
+  if (Tallies::Suit(layout_)) tallies_.emplace(state);
+}
+
+void CountingKernel::Begin() {
+  const bool reduces = layout_.table.kind == program::TableKind::kReduce;
+  regions_.clear();
+  for (const RegionLayout& region : state_.refinement->regions()) {
+    regions_.push_back({region.first_slot, region.cells, region.pins,
+                        reduces && region.Credit() == 0 ? kClosed : 0, region.first_set,
+                        region.sets, region.thinning, region.own_slots});
+  }
+  closed_regions_ = 0;
+  skip_hits_.assign(state_.skip_hits.size(), 0);
+}
+
+void CountingKernel::Process(const PacketBatch& batch, const PacketMask& mask,
+                             Classified& classified) {
+  if (layout_.prefix_row != nullptr) state_.prefixes.Open(worker_);
+  Updates& prepared = scratch_.prepared;
+  ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
+  if (prepared.count == 0) return;
+  if (prepared.count >= kFewestToApply) ApplyWaiting();
+  AppendUpdates(prepared, queue_.Waiting(worker_));
+  if (queue_.Waiting(worker_).count >= kFewestToApply) ApplyWaiting();
+}
+
+void CountingKernel::ApplyWaiting() {
+  PlacedUpdates& updates = queue_.Waiting(worker_);
+  if (updates.count == 0) return;
+  if (!skip_hits_.empty()) DropSkipped(updates);
+  if (layout_.prefix_row != nullptr) state_.prefixes.Add(updates, worker_);
+  if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
+  if (updates.count == 0) return;
+  NoteClosedRegions();
+  PlaceUpdates(layout_, *state_.refinement, regions_, updates);
+  Sift(layout_, regions_, scratch_.draws, updates);
+  updates.second = scratch_.second;
+  queue_.Submit(worker_, scratch_.counting);
+}
+
+void CountingKernel::Flush() {
+  ApplyWaiting();
+  queue_.Finish(worker_, scratch_.counting);
+  if (tallies_) tallies_->Flush();
+  std::ranges::transform(skip_hits_, state_.skip_hits, state_.skip_hits.begin(), std::plus());
+  std::ranges::fill(skip_hits_, 0);
+}
+
+void CountingKernel::DropSkipped(Updates& updates) {
+  const SkipList& skips = state_.refinement->skips();
+  PacketMask kept = PacketMask::First(updates.count);
+  std::array<uint32_t, program::kMaxKeyWords> buffer;
+  const std::span element(buffer.data(), layout_.sources.size() - layout_.key_words);
+  Cursor update(updates, 0);
+  for (uint32_t i = 0; i < updates.count; ++i, ++update) {
+    for (size_t w = 0; w < element.size(); ++w)
+      element[w] = update[kUpdateKey + layout_.key_words + w];
+    if (const std::optional<uint32_t> entry = skips.Find(update[kUpdateRegion], element)) {
+      kept.Flip(i);
+      ++skip_hits_[*entry];
+    }
+  }
+  CopyUpdates(kept, UpdateWords(layout_), updates, updates);
+}
+
+// It is only to save work, so it does no harm that a worker learns of one late.
+void CountingKernel::NoteClosedRegions() {
+  const Words closed = state_.ClosedRegions();
+  for (const uint32_t region : closed.subspan(std::exchange(closed_regions_, closed.size())))
+    regions_[region].marks = kClosed;
+}
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,38 @@
+// Gives updates their slots, a vector at a time. It reads no register, so workers need no lock.
+#pragma once
+
+#include <vector>
+
+#include "emulator/updates.h"
+
+namespace needlepoint::emulator {
+
+// What vectors need of a region in one window. They read it four words at a time.
+struct alignas(32) RegionPlace {
+  uint32_t first_slot = 0;
+  uint32_t cells = 0;
+  uint32_t pins = 0;
+  uint32_t marks = 0;  // Its updates get these.
+  uint32_t first_set = 0;
+  uint32_t sets = 0;
+  uint32_t thinning = 1;
+  uint32_t own_slots = 0;
+};
+
+// Updates that have their slots, and all that the registers need to know of them.
+struct PlacedUpdates : Updates {
+  PacketMask pinned;
+  PacketMask cached;   // They go through the cache, in the set that their last column has.
+  PacketMask slotted;  // Their regions have key slots.
+  uint32_t second = 0;
+};
+
+// Gives each update its key's tag, its pin or else its cell, and its region's marks.
+void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
+                  std::span<const RegionPlace> regions, PlacedUpdates& updates);
+
+// Then mutes those that are thinned out. For a kDistinct table it also sets `cached` and `slotted`.
+void Sift(const TableLayout& layout, std::span<const RegionPlace> regions, uint64_t& draws,
+          PlacedUpdates& updates);
+
+}  // namespace needlepoint::emulator

@@ -1,0 +1,81 @@
+#include "emulator/update_queue.h"
+
+namespace needlepoint::emulator {
+namespace {
+
+// An owner that keeps up leaves a worker two or three.
+constexpr size_t kQueuedToTakeOver = 16;
+
+}  // namespace
+
+UpdateQueue::UpdateQueue(std::unique_ptr<TableCounter> counter, size_t words, int workers)
+    : counter_(std::move(counter)), words_(words), workers_(workers) {
+  for (Worker& worker : workers_) worker.waiting = EmptyList(worker);
+}
+
+std::unique_ptr<UpdateQueue::List> UpdateQueue::EmptyList(Worker& worker) const {
+  std::unique_ptr<List> list;
+  if (worker.spare.empty()) {
+    list = std::make_unique<List>();
+    list->words.resize(words_);
+  } else {
+    list = std::move(worker.spare.back());
+    worker.spare.pop_back();
+  }
+  list->count = 0;
+  list->counted.store(false, std::memory_order_relaxed);
+  return list;
+}
+
+void UpdateQueue::Submit(int worker, CountingScratch& scratch) {
+  Worker& own = workers_[worker];
+  const auto count_now = [&] {
+    counter_->Count(*own.waiting, scratch);
+    own.waiting->count = 0;
+  };
+  // A lone worker takes no lock, as a locked instruction waits for all its cache misses.
+  if (workers_.size() == 1) return count_now();
+
+  while (!own.queued.empty() && own.queued.front()->counted.load(std::memory_order_acquire)) {
+    own.spare.push_back(std::move(own.queued.front()));
+    own.queued.pop_front();
+  }
+  const int owner = owner_.load(std::memory_order_relaxed);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (own.queued.size() >= kMostQueued) lock.lock();
+  const bool wants = owner == worker || owner == kNoOwner || own.queued.size() >= kQueuedToTakeOver;
+  if (lock || (wants && lock.try_lock())) {
+    if (owner != worker) owner_.store(worker, std::memory_order_relaxed);
+    CountQueued(scratch);
+    return count_now();
+  }
+  List* const list = own.queued.emplace_back(std::exchange(own.waiting, EmptyList(own))).get();
+  list->next = newest_.load(std::memory_order_relaxed);
+  while (!newest_.compare_exchange_weak(list->next, list, std::memory_order_release,
+                                        std::memory_order_relaxed)) {
+  }
+}
+
+void UpdateQueue::CountQueued(CountingScratch& scratch) {
+  if (!HasQueued()) return;
+  List* oldest = nullptr;
+  for (List* list = newest_.exchange(nullptr, std::memory_order_acquire); list != nullptr;)
+    oldest = std::exchange(list, std::exchange(list->next, oldest));
+  while (oldest != nullptr) {
+    List& list = *std::exchange(oldest, oldest->next);
+    counter_->Count(list, scratch);
+    list.counted.store(true, std::memory_order_release);
+  }
+}
+
+void UpdateQueue::TryCounting(CountingScratch& scratch) {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) CountQueued(scratch);
+}
+
+void UpdateQueue::Finish(int worker, CountingScratch& scratch) {
+  CountQueued(scratch);
+  workers_[worker].queued.clear();
+  workers_[worker].spare.clear();
+}
+
+}  // namespace needlepoint::emulator

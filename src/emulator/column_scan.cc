@@ -15,8 +15,7 @@ namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
 constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
-constexpr uint32_t kPrefetchAhead = 64;                       // Packets.
-constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
+constexpr uint32_t kPrefetchAhead = 64;   // Packets.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
 // Of the vector of packets from `first` on.
@@ -176,33 +175,11 @@ std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
   return {hn::GetLane(hn::MinOfLanes(tag, earliest)), hn::GetLane(hn::MaxOfLanes(tag, latest))};
 }
 
-uint32_t Select(const PacketMask& mask, Column& selection) {
-  uint32_t* out = selection.data();
-  int most = 0;
-  for (const uint64_t bits : mask.words) most = std::max(most, std::popcount(bits));
-  // Either way the number of steps does not depend on the bits, which spares the branch predictor.
-  if (most <= kMostBitsToListOneByOne) {
-    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
-      uint64_t bits = mask.words[w];
-      for (int i = 0; i < most; i += 2) {
-        out[i] = 64 * w + std::countr_zero(bits);
-        bits &= bits - 1;
-        out[i + 1] = 64 * w + std::countr_zero(bits);
-        bits &= bits - 1;
-      }
-      out += std::popcount(mask.words[w]);
-    }
-    return out - selection.data();
-  }
-  Vector indexes = Numbered(0);
-  for (const uint64_t bits : mask.words) {
-#pragma GCC unroll 8
-    for (uint32_t i = 0; i < 64; i += kLanes) {
-      out = StoreChosen(indexes, bits >> i, out);
-      indexes = hn::Add(indexes, Broadcast(kLanes));
-    }
-  }
-  return out - selection.data();
+uint32_t Select(const PacketMask& mask, Column& selection) { return ListBits(mask, selection); }
+
+PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least) {
+  return Where(size, [&](uint32_t i)
+                         HWY_ATTR { return hn::Not(hn::Lt(Load(&words[i]), Broadcast(least))); });
 }
 
 uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
@@ -234,6 +211,7 @@ HWY_EXPORT(ScanBatch);
 HWY_EXPORT(Evaluate);
 HWY_EXPORT(TimeSpan);
 HWY_EXPORT(Select);
+HWY_EXPORT(AtLeast);
 HWY_EXPORT(EnterTrie);
 
 void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
@@ -252,6 +230,10 @@ std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
 
 uint32_t Select(const PacketMask& mask, Column& selection) {
   return HWY_DYNAMIC_DISPATCH(Select)(mask, selection);
+}
+
+PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least) {
+  return HWY_DYNAMIC_DISPATCH(AtLeast)(words, size, least);
 }
 
 uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,

@@ -105,6 +105,9 @@ std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch);
 // Lists the mask's bits, and returns how many there are.
 uint32_t Select(const PacketMask& mask, Column& selection);
 
+// The first `size` words that are at least `least`.
+PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least);
+
 // Looks up each packet's address in the root of a trie; see AddressClasses. Lists the packets that
 // reach a node, and returns how many they are.
 inline constexpr uint32_t kTrieNode = 1U << 31;

@@ -33,17 +33,17 @@ void CountingKernel::Begin() {
 void CountingKernel::Process(const PacketBatch& batch, const PacketMask& mask,
                              Classified& classified) {
   if (layout_.prefix_row != nullptr) state_.prefixes.Open(worker_);
-  Updates& prepared = scratch_.prepared;
-  ReadUpdates(layout_, state_.sample_seed, batch, mask, classified, prepared);
-  if (prepared.count == 0) return;
-  if (prepared.count >= kFewestToApply) ApplyWaiting();
-  AppendUpdates(prepared, queue_.Waiting(worker_));
+  reader_.Read(batch, mask, classified, state_.sample_seed, [&](uint32_t count) -> Updates& {
+    if (queue_.Waiting(worker_).count + count > PacketBatch::kCapacity) ApplyWaiting();
+    return queue_.Waiting(worker_);
+  });
   if (queue_.Waiting(worker_).count >= kFewestToApply) ApplyWaiting();
 }
 
 void CountingKernel::ApplyWaiting() {
   PlacedUpdates& updates = queue_.Waiting(worker_);
   if (updates.count == 0) return;
+  reader_.Finish(state_.sample_seed, updates);
   if (!skip_hits_.empty()) DropSkipped(updates);
   if (layout_.prefix_row != nullptr) state_.prefixes.Add(updates, worker_);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);

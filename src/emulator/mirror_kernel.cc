@@ -19,13 +19,13 @@ MirrorKernel::MirrorKernel(TableState& state, KernelScratch& scratch,
 void MirrorKernel::Process(const PacketBatch& batch, const PacketMask& mask,
                            Classified& classified) {
   const TableLayout& layout = state_.layout;
-  const std::optional<Field> routed = layout.table.route_field;
+  const Column* const classes = classified.ClassesFor(batch, layout.table.route_field, mask);
   Column& indexes = scratch_.counting.indexes;
   std::unique_lock lock(state_.mirror_mutex, std::defer_lock);
   bool has_tried = false;
   for (const uint32_t i : std::span(indexes).first(Select(mask, indexes))) {
-    const SpillOrigin origin{
-        layout.RegionOfClass(routed ? classified.classes[SideOf(*routed)][i] : 0), scratch_.second};
+    const SpillOrigin origin{layout.RegionOfClass(classes != nullptr ? (*classes)[i] : 0),
+                             scratch_.second};
     if (origin.region == program::kNoRegion) continue;
     if (!std::exchange(has_tried, true)) {
       waiting_bytes_ < kMostWaitingMirrorBytes ? void(lock.try_lock()) : lock.lock();

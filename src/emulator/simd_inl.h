@@ -118,6 +118,64 @@ HWY_INLINE uint32_t* StoreChosen(Vector vector, uint64_t bits, uint32_t* to) {
   return to + std::popcount(chosen);
 }
 
+// Keeps the words that the mask chooses among the first `size`. Can work in place.
+inline void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
+  for (uint32_t first = 0; first < size; first += 64) {
+    const uint64_t bits = mask.words[first / 64];
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < 64; i += kLanes)
+      out = StoreChosen(Load(&from[first + i]), bits >> i, out);
+  }
+}
+
+// Lists the mask's bits, and returns how many there are.
+inline uint32_t ListBits(const PacketMask& mask, Column& selection) {
+  constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
+  uint32_t* out = selection.data();
+  int most = 0;
+  for (const uint64_t bits : mask.words) most = std::max(most, std::popcount(bits));
+  // Either way the number of steps does not depend on the bits, which spares the branch predictor.
+  if (most <= kMostBitsToListOneByOne) {
+    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
+      uint64_t bits = mask.words[w];
+      for (int i = 0; i < most; i += 2) {
+        out[i] = 64 * w + std::countr_zero(bits);
+        bits &= bits - 1;
+        out[i + 1] = 64 * w + std::countr_zero(bits);
+        bits &= bits - 1;
+      }
+      out += std::popcount(mask.words[w]);
+    }
+    return out - selection.data();
+  }
+  Vector indexes = Numbered(0);
+  for (const uint64_t bits : mask.words) {
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < 64; i += kLanes) {
+      out = StoreChosen(indexes, bits >> i, out);
+      indexes = hn::Add(indexes, Broadcast(kLanes));
+    }
+  }
+  return out - selection.data();
+}
+
+// Gives the bits of `chosen`, from the lowest on, the values of those of `bits`.
+inline PacketMask DepositBits(const PacketMask& bits, const PacketMask& chosen) {
+  PacketMask spread;
+  for (uint32_t w = 0, used = 0; w < PacketMask::kWords; ++w) {
+    uint64_t next = bits.words[used / 64] >> used % 64;
+    if (used % 64 != 0) next |= bits.words[used / 64 + 1] << (64 - used % 64);
+    used += std::popcount(chosen.words[w]);
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+    spread.words[w] = _pdep_u64(next, chosen.words[w]);
+#else
+    for (uint64_t left = chosen.words[w]; left != 0; left &= left - 1, next >>= 1)
+      spread.words[w] |= left & -left & -(next & 1);
+#endif
+  }
+  return spread;
+}
+
 // A block is four words that lie together in memory, and a square has one for each lane. Loaded
 // and transposed, its first vector has each block's first word, and so on. No gather is as quick.
 inline constexpr uint32_t kBlockWords = 4;

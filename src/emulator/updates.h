@@ -1,4 +1,4 @@
-// Turns a table's packets into register updates, a vector at a time.
+// A table's register updates, in columns, and what vectors do with them.
 #pragma once
 
 #include <vector>
@@ -31,7 +31,7 @@ struct Updates {
 class Cursor {
  public:
   Cursor(const Updates& updates, size_t index)
-      : first_(const_cast<uint32_t*>(updates.words[0].data()) + index) {}
+      : first_(reinterpret_cast<uint32_t*>(const_cast<Column*>(updates.words.data())) + index) {}
 
   uint32_t& operator[](size_t word) const { return first_[word * kColumnWords]; }
   void operator++() { ++first_; }
@@ -44,11 +44,6 @@ class Cursor {
  private:
   uint32_t* first_;
 };
-
-// Reads the region and the operands of each packet of the mask, and drops those with no region.
-// For kDistinct it keeps only sampled pairs, and puts the low half of their hash in SetColumn.
-void ReadUpdates(const TableLayout& layout, uint64_t sample_seed, const PacketBatch& batch,
-                 const PacketMask& mask, const Classified& classified, Updates& updates);
 
 // Copies so many words of the updates that the mask chooses. It can work in place.
 void CopyUpdates(const PacketMask& chosen, size_t words, const Updates& from, Updates& to);
@@ -64,8 +59,5 @@ void Unmute(const PacketMask& chosen, Updates& updates);
 // yet.
 using Sums = std::array<uint64_t, 2>;
 void TakeFirstKey(const TableLayout& layout, Updates& updates, Sums& sums);
-
-// `to` must have room.
-void AppendUpdates(const Updates& from, Updates& to);
 
 }  // namespace needlepoint::emulator

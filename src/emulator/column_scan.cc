@@ -14,7 +14,6 @@ HWY_BEFORE_NAMESPACE();
 namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
-constexpr uint32_t kVectorsPerMaskWord = 64 / kLanes;
 constexpr uint32_t kPrefetchAhead = 64;   // Packets.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
@@ -23,106 +22,132 @@ HWY_INLINE void FillColumns(const PacketBatch& batch, uint32_t first, Columns& c
   std::array<uint32_t, kLanes> offsets;
 #pragma GCC unroll 16
   for (uint32_t i = 0; i < kLanes; ++i) offsets[i] = i * sizeof(Packet);
-#pragma GCC unroll 4
-  for (uint32_t word = 0; word < kPacketWords; word += kBlockWords) {
-    const auto* blocks = reinterpret_cast<const std::byte*>(&batch.packets[first].words[word]);
-    const Square rows = LoadWords(blocks, offsets.data());
-#pragma GCC unroll 4
-    for (uint32_t w = 0; w < kBlockWords; ++w) {
-      if (HasColumn(word + w)) Store(rows[w], &columns[word + w][first]);
-    }
-  }
-}
-
-// Sets the bits of the 64 words that start at `words`.
-HWY_INLINE void MarkWhere(const uint32_t* words, uint64_t& bits, auto passes) {
-  if constexpr (kLanes < 8) bits = 0;
+#pragma GCC unroll 2
+  for (uint32_t word = 0; word < kPacketWords; word += 2 * kBlockWords) {
+    const auto* start = reinterpret_cast<const std::byte*>(&batch.packets[first].words[word]);
+    const Rows rows = LoadRows(start, offsets.data());
 #pragma GCC unroll 8
-  for (uint32_t i = 0; i < 64; i += kLanes) {
-    const Mask mask = passes(Load(words + i), i / kLanes);
-    if constexpr (kLanes < 8) {
-      bits |= BitsOf(mask) << i;
-    } else {
-      hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits) + i / 8);
+    for (uint32_t w = 0; w < 2 * kBlockWords; ++w) {
+      if (HasColumn(word + w))
+        Store(rows[w / kBlockWords][w % kBlockWords], &columns[word + w][first]);
     }
   }
 }
 
-// The range must leave some value out.
-void ScanRange(const Column& column, uint32_t size, uint32_t mask, program::Test::Range range,
-               PacketMask& passed) {
-  const Vector kept = Broadcast(mask);
-  const Vector low = Broadcast(range.low);
-  const Vector width = Broadcast(range.high - range.low + 1);
-  const auto scan = [&](auto passes) HWY_ATTR {
-    for (uint32_t i = 0; i < size; i += 64) {
-      MarkWhere(&column[i], passed.words[i / 64],
-                [&](Vector words, uint32_t) HWY_ATTR { return passes(hn::And(words, kept)); });
-    }
+template <typename Lane>
+using LaneTag = hn::CappedTag<Lane, 64>;
+
+// Of the words from `shift` on, a vector of as many low bits as a lane has.
+template <typename Lane>
+HWY_INLINE hn::Vec<LaneTag<Lane>> Narrowed(const uint32_t* words, int shift) {
+  const LaneTag<Lane> tag;
+  if constexpr (sizeof(Lane) == sizeof(uint32_t)) {
+    return hn::ShiftRightSame(hn::LoadU(tag, words), shift);
+  } else {
+#if HWY_TARGET == HWY_SCALAR
+    return hn::Set(tag, *words >> shift);
+#else
+    using Wider = hwy::MakeWide<Lane>;
+    const auto later = Narrowed<Wider>(words + hn::MaxLanes(tag) / 2, shift);
+    return hn::ConcatEven(tag, hn::BitCast(tag, later),
+                          hn::BitCast(tag, Narrowed<Wider>(words, shift)));
+#endif
+  }
+}
+
+// Runs a test on a run of lanes, which stay in registers. Each has a miss, which is 0 once a range
+// has held it.
+template <typename Lane, uint32_t kRun>
+HWY_INLINE void ScanRun(const Lane* lanes, const LaneTest& test, uint8_t* bits) {
+  const LaneTag<Lane> tag;
+  constexpr uint32_t kWidth = hn::MaxLanes(tag);
+  const auto set = [&](uint32_t value) HWY_ATTR { return hn::Set(tag, static_cast<Lane>(value)); };
+  const auto each = [](auto step) HWY_ATTR {
+#pragma GCC unroll 8
+    for (uint32_t v = 0; v < kRun / kWidth; ++v) step(v);
   };
-  if (range.low == range.high)
-    return scan([&](Vector value) HWY_ATTR { return hn::Eq(value, low); });
-  scan([&](Vector value) HWY_ATTR { return hn::Lt(hn::Sub(value, low), width); });
-}
-
-// Keeps for each word a miss that is 0 once a range has held it.
-HWY_INLINE void ScanRanges(const uint32_t* words, const WordTest& test, uint64_t& bits) {
-  std::array<Vector, kVectorsPerMaskWord> values;
-  std::array<Vector, kVectorsPerMaskWord> misses;
-#pragma GCC unroll 8
-  for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
-    values[v] = hn::And(Load(words + v * kLanes), Broadcast(test.mask));
-    misses[v] = Broadcast(1);
-  }
-  const auto compare = [&](auto nearest) HWY_ATTR {
-#pragma GCC unroll 8
-    for (uint32_t v = 0; v < kVectorsPerMaskWord; ++v) {
-      misses[v] = hn::Min(misses[v], hn::Xor(values[v], nearest(values[v])));
-    }
+  const auto mask = set(test.mask);
+  const auto value = [&](uint32_t v)
+                         HWY_ATTR { return hn::And(hn::Load(tag, lanes + v * kWidth), mask); };
+  const auto mark = [&](auto passes) HWY_ATTR {
+    if constexpr (kWidth < 8) std::fill_n(bits, kRun / 8, 0);
+    each([&](uint32_t v) HWY_ATTR {
+      uint8_t few[8];
+      hn::StoreMaskBits(tag, passes(v), kWidth < 8 ? few : bits + v * kWidth / 8);
+      if constexpr (kWidth < 8) bits[v * kWidth / 8] |= few[0] << v * kWidth % 8;
+    });
   };
-  for (const program::Test::Range& range : test.ranges) {
-    const Vector low = Broadcast(range.low);
+  const auto miss = [&](uint32_t v, auto low, auto high) HWY_ATTR {
+    return hn::Xor(value(v), hn::Min(hn::Max(value(v), low), high));
+  };
+  if (test.ranges.size() == 1) {
+    const auto low = set(test.ranges[0].low);
+    const auto high = set(test.ranges[0].high);
+    if (test.ranges[0].low == test.ranges[0].high)
+      return mark([&](uint32_t v) HWY_ATTR { return hn::Eq(value(v), low); });
+    return mark([&](uint32_t v) HWY_ATTR { return hn::Eq(miss(v, low, high), hn::Zero(tag)); });
+  }
+  std::array<hn::Vec<LaneTag<Lane>>, kRun / kWidth> misses;
+  each([&](uint32_t v) HWY_ATTR { misses[v] = set(1); });
+  for (const program::Test::Range range : test.ranges) {
+    const auto low = set(range.low);
+    const auto high = set(range.high);
     if (range.low == range.high) {
-      compare([&](Vector) HWY_ATTR { return low; });
+      each([&](uint32_t v) HWY_ATTR { misses[v] = hn::Min(misses[v], hn::Xor(value(v), low)); });
     } else {
-      compare([&](Vector value)
-                  HWY_ATTR { return hn::Min(hn::Max(value, low), Broadcast(range.high)); });
+      each([&](uint32_t v) HWY_ATTR { misses[v] = hn::Min(misses[v], miss(v, low, high)); });
     }
   }
-  MarkWhere(words, bits,
-            [&](Vector, uint32_t v) HWY_ATTR { return hn::Eq(misses[v], Broadcast(0)); });
+  mark([&](uint32_t v) HWY_ATTR { return hn::Eq(misses[v], hn::Zero(tag)); });
 }
 
-uint64_t SearchRanges(const uint32_t* words, const WordTest& test) {
-  uint64_t bits = 0;
-  for (uint32_t i = 0; i < 64; ++i) {
-    const uint32_t value = words[i] & test.mask;
+template <typename Lane>
+void SearchRanges(const Lane* lanes, uint32_t size, const LaneTest& test, PacketMask& passed) {
+  passed = {};
+  for (uint32_t i = 0; i < size; ++i) {
+    const uint32_t value = lanes[i] & test.mask;
     const auto range =
         std::ranges::lower_bound(test.ranges, value, {}, &program::Test::Range::high);
-    bits |= uint64_t{range != test.ranges.end() && range->low <= value} << i;
+    passed.Flip(i, range != test.ranges.end() && range->low <= value);
   }
-  return bits;
+}
+
+template <typename Lane>
+void ScanPart(const WordPart& part, const Columns& columns, uint32_t size, PacketMask* passed) {
+  const LaneTag<Lane> tag;
+  constexpr uint32_t kWidth = hn::MaxLanes(tag);
+  constexpr uint32_t kRun = 8 * kWidth;
+  const uint32_t end = (size + kRun - 1) / kRun * kRun;
+  alignas(64) std::array<Lane, PacketBatch::kCapacity> lanes;
+  const uint32_t* const words = columns[part.word].data();
+  const int shift = part.shift;
+  for (uint32_t i = 0; i < end; i += kWidth)
+    hn::Store(Narrowed<Lane>(words + i, shift), tag, &lanes[i]);
+  for (const LaneTest& test : part.tests) {
+    if (test.ranges.size() > kMostRangesToScan) {
+      SearchRanges(lanes.data(), size, test, passed[test.index]);
+      continue;
+    }
+    auto* const bits = reinterpret_cast<uint8_t*>(passed[test.index].words.data());
+    for (uint32_t i = 0; i < end; i += kRun) ScanRun<Lane, kRun>(&lanes[i], test, bits + i / 8);
+  }
 }
 
 using MaskTag = hn::CappedTag<uint64_t, PacketMask::kWords>;
 
-// Those of `bits`, which start at word `w`, for which all the literals hold.
-HWY_INLINE hn::Vec<MaskTag> Narrow(hn::Vec<MaskTag> bits, std::span<const Literal> literals,
-                                   const PacketMask* passed, uint32_t w) {
-  const MaskTag tag;
-  for (const Literal& literal : literals) {
-    const auto both = hn::And(hn::Load(tag, &passed[literal.present].words[w]),
-                              hn::Load(tag, &passed[literal.test].words[w]));
-    bits = hn::And(bits, hn::Xor(both, hn::Set(tag, -uint64_t{literal.negated})));
-  }
-  return bits;
+// Calls `step` with a function that loads each vector of a mask, and the index of its first word.
+HWY_INLINE void ForMaskVectors(auto step) {
+#pragma GCC unroll 8
+  for (uint32_t w = 0; w < PacketMask::kWords; w += hn::MaxLanes(MaskTag()))
+    step([w](const PacketMask& mask) HWY_ATTR { return hn::Load(MaskTag(), &mask.words[w]); }, w);
 }
 
 }  // namespace
 
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
+void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Columns& columns,
                PacketMask* passed) {
-  const uint32_t size = (batch.size + 63) / 64 * 64;
+  static_assert(std::endian::native == std::endian::little);
+  const uint32_t size = batch.size;
   for (uint32_t i = 0; i < kPrefetchAhead; ++i) __builtin_prefetch(&batch.packets[i]);
   for (uint32_t i = 0; i < size; i += kLanes) {
     if (i + kPrefetchAhead < size) {
@@ -132,32 +157,37 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Column
     }
     FillColumns(batch, i, columns);
   }
-  for (const WordTest& test : tests) {
-    const Column& column = columns[test.word];
-    if (test.ranges.size() == 1 && test.ranges[0] != program::Test::Range()) {
-      ScanRange(column, size, test.mask, test.ranges[0], *passed);
-    } else if (test.ranges.size() <= kMostRangesToScan) {
-      for (uint32_t i = 0; i < size; i += 64) ScanRanges(&column[i], test, passed->words[i / 64]);
-    } else {
-      for (uint32_t i = 0; i < size; i += 64)
-        passed->words[i / 64] = SearchRanges(&column[i], test);
-    }
-    ++passed;
+  for (const WordPart& part : parts) {
+    const auto scan = part.bits == 8    ? ScanPart<uint8_t>
+                      : part.bits == 16 ? ScanPart<uint16_t>
+                                        : ScanPart<uint32_t>;
+    scan(part, columns, size, passed);
   }
 }
 
-void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
-              PacketMask* held) {
-  const MaskTag tag;
-  for (const Formula& formula : formulas) {
-    for (uint32_t w = 0; w < PacketMask::kWords; w += hn::Lanes(tag)) {
-      const auto eligible = Narrow(hn::Load(tag, &among.words[w]), formula.required, passed, w);
-      auto bits = hn::Zero(tag);
-      for (const auto& rule : formula.rules) bits = hn::Or(bits, Narrow(eligible, rule, passed, w));
-      hn::Store(bits, tag, &held->words[w]);
-    }
-    ++held;
+void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
+  for (const MaskStep step : steps) {
+    ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+      const auto both = hn::And(load(masks[step.a]), load(masks[step.b]));
+      hn::Store(hn::Xor(both, load(masks[step.flips])), MaskTag(), &masks[step.result].words[w]);
+    });
   }
+}
+
+uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
+                   uint32_t* not_empty) {
+  uint32_t count = 0;
+  for (uint32_t i = 0; const MaskPair& pair : pairs) {
+    auto any = hn::Zero(MaskTag());
+    ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+      const auto both = hn::And(load(masks[pair.first]), load(masks[pair.second]));
+      hn::Store(both, MaskTag(), &results[i].words[w]);
+      any = hn::Or(any, both);
+    });
+    not_empty[count] = i++;
+    count += !hn::AllTrue(MaskTag(), hn::Eq(any, hn::Zero(MaskTag())));
+  }
+  return count;
 }
 
 std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
@@ -182,25 +212,6 @@ PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least) {
                          HWY_ATTR { return hn::Not(hn::Lt(Load(&words[i]), Broadcast(least))); });
 }
 
-uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                   uint32_t size, Column& reached, Column& at_nodes) {
-  constexpr int kVersionShift = kTrieRootBits - std::countr_zero<uint32_t>(kHasIpv6);
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    const Vector root =
-        hn::ShiftLeft<kVersionShift>(hn::And(Load(&presence[i]), Broadcast(kHasIpv6)));
-    Store(hn::Or(root, hn::ShiftRight<32 - kTrieRootBits>(Load(&addresses[i]))), &reached[i]);
-  }
-  EndIndexes(&reached[size]);
-  LookUp(trie, reached.data(), size, reached.data());
-  EndIndexes(&reached[size]);
-  uint32_t* out = at_nodes.data();
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    out =
-        StoreChosen(Numbered(i), BitsOf(hn::TestBit(Load(&reached[i]), Broadcast(kTrieNode))), out);
-  }
-  return out - at_nodes.data();
-}
-
 }  // namespace needlepoint::emulator::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -208,20 +219,24 @@ HWY_AFTER_NAMESPACE();
 namespace needlepoint::emulator {
 
 HWY_EXPORT(ScanBatch);
-HWY_EXPORT(Evaluate);
+HWY_EXPORT(RunSteps);
+HWY_EXPORT(Intersect);
 HWY_EXPORT(TimeSpan);
 HWY_EXPORT(Select);
 HWY_EXPORT(AtLeast);
-HWY_EXPORT(EnterTrie);
 
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
+void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Columns& columns,
                PacketMask* passed) {
-  HWY_DYNAMIC_DISPATCH(ScanBatch)(batch, tests, columns, passed);
+  HWY_DYNAMIC_DISPATCH(ScanBatch)(batch, parts, columns, passed);
 }
 
-void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
-              PacketMask* held) {
-  HWY_DYNAMIC_DISPATCH(Evaluate)(formulas, passed, among, held);
+void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
+  HWY_DYNAMIC_DISPATCH(RunSteps)(steps, masks);
+}
+
+uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
+                   uint32_t* not_empty) {
+  return HWY_DYNAMIC_DISPATCH(Intersect)(pairs, masks, results, not_empty);
 }
 
 std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {
@@ -234,11 +249,6 @@ uint32_t Select(const PacketMask& mask, Column& selection) {
 
 PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least) {
   return HWY_DYNAMIC_DISPATCH(AtLeast)(words, size, least);
-}
-
-uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                   uint32_t size, Column& reached, Column& at_nodes) {
-  return HWY_DYNAMIC_DISPATCH(EnterTrie)(trie, addresses, presence, size, reached, at_nodes);
 }
 
 }  // namespace needlepoint::emulator

@@ -68,36 +68,38 @@ static_assert(sizeof(Column) == kColumnWords * sizeof(uint32_t));
 using Columns = std::array<Column, kPacketWords>;
 constexpr bool HasColumn(uint32_t word) { return word >= kPortsWord || word % kDstWord == 0; }
 
-// Passes if a packet's word, under `mask`, lies in one of the ranges, which ascend and are
-// disjoint.
-struct WordTest {
-  uint8_t word = kPresentWord;
+// Passes if a lane, under `mask`, lies in one of the ranges, which ascend and are disjoint.
+struct LaneTest {
+  uint32_t index = 0;  // Of its PacketMask.
   uint32_t mask = 0;
   std::vector<program::Test::Range> ranges;
-  auto operator<=>(const WordTest&) const = default;
+};
+
+// Tests on one byte or half of a word run on lanes of that size, of which a vector has more.
+struct WordPart {
+  uint8_t word = 0;
+  uint8_t shift = 0;
+  uint8_t bits = 0;
+  std::vector<LaneTest> tests;
 };
 
 // Fills the columns, and a mask for each test. What lies past the batch's size means nothing.
-void ScanBatch(const PacketBatch& batch, std::span<const WordTest> tests, Columns& columns,
+void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Columns& columns,
                PacketMask* passed);
 
-// Holds if the packet passes both tests, the first being for a field's presence; or if negated,
-// otherwise.
-struct Literal {
-  uint32_t present = 0;
-  uint32_t test = 0;
-  bool negated = false;
+// Sets a mask to (a & b) ^ flips. All four are indexes.
+struct MaskStep {
+  uint32_t a = 0;
+  uint32_t b = 0;
+  uint32_t flips = 0;
+  uint32_t result = 0;
 };
+void RunSteps(std::span<const MaskStep> steps, PacketMask* masks);
 
-// Holds if all of `required` do, and all of some rule.
-struct Formula {
-  std::vector<Literal> required;
-  std::vector<std::vector<Literal>> rules;
-};
-
-// Sets a mask for each formula: the packets of `among` for which it holds.
-void Evaluate(std::span<const Formula> formulas, const PacketMask* passed, const PacketMask& among,
-              PacketMask* held);
+// Sets a result for each pair. Lists those that are not empty, and returns how many they are.
+using MaskPair = std::pair<uint32_t, uint32_t>;
+uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
+                   uint32_t* not_empty);
 
 // The earliest and the latest of a batch's times. Needs a packet.
 std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch);
@@ -107,12 +109,5 @@ uint32_t Select(const PacketMask& mask, Column& selection);
 
 // The first `size` words that are at least `least`.
 PacketMask AtLeast(const Column& words, uint32_t size, uint32_t least);
-
-// Looks up each packet's address in the root of a trie; see AddressClasses. Lists the packets that
-// reach a node, and returns how many they are.
-inline constexpr uint32_t kTrieNode = 1U << 31;
-inline constexpr uint32_t kTrieRootBits = 16;
-uint32_t EnterTrie(const uint32_t* trie, const Column& addresses, const Column& presence,
-                   uint32_t size, Column& reached, Column& at_nodes);
 
 }  // namespace needlepoint::emulator

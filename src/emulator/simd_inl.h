@@ -95,7 +95,8 @@ HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
 // The lanes that the bits choose, moved to the front.
 HWY_INLINE Vector Chosen(Vector vector, uint64_t bits) {
 #if HWY_TARGET <= HWY_AVX3
-  return hn::Compress(vector, hn::LoadMaskBits(Tag(), reinterpret_cast<const uint8_t*>(&bits)));
+  // Highway's Compress zeroes the other lanes. On Zen 4 and 5, that form waits for its register.
+  return {_mm512_mask_compress_epi32(vector.raw, bits, vector.raw)};
 #else
   // Here Highway 1.0's Compress copies its table to the stack on every call.
   alignas(64) static constexpr auto kOrders = [] {
@@ -182,6 +183,9 @@ inline constexpr uint32_t kBlockWords = 4;
 inline constexpr size_t kBlockBytes = kBlockWords * sizeof(uint32_t);
 using Square = std::array<Vector, kBlockWords>;
 
+// A row is two blocks. Where a vector has room for one, it moves in one piece.
+using Rows = std::array<Square, 2>;
+
 #if HWY_TARGET == HWY_SCALAR
 HWY_INLINE Square LoadWords(const std::byte* base, const uint32_t* offsets) {
   const auto* words = reinterpret_cast<const uint32_t*>(base + offsets[0]);
@@ -223,9 +227,6 @@ HWY_INLINE Square LoadWords(const std::byte* base, const uint32_t* offsets) {
   return Transpose(LoadBlocks(base, offsets));
 }
 
-// A row is two blocks. Where a vector has room for one, it moves in one piece.
-using Rows = std::array<Square, 2>;
-
 #if HWY_MAX_BYTES > 16
 // Turns two vectors of rows into one of their first blocks and one of their second, or back.
 HWY_INLINE void SwapMiddleBlocks(Vector& a, Vector& b) {
@@ -263,10 +264,6 @@ HWY_INLINE void StoreRows(const Rows& words, std::byte* base, const uint32_t* of
   }
 }
 #else
-HWY_INLINE Rows LoadRows(const std::byte* base, const uint32_t* offsets) {
-  return {LoadWords(base, offsets), LoadWords(base + kBlockBytes, offsets)};
-}
-
 HWY_INLINE void StoreRows(const Rows& words, std::byte* base, const uint32_t* offsets) {
   const Rows rows = {Transpose(words[0]), Transpose(words[1])};
 #pragma GCC unroll 4
@@ -277,6 +274,12 @@ HWY_INLINE void StoreRows(const Rows& words, std::byte* base, const uint32_t* of
   }
 }
 #endif
+#endif
+
+#if HWY_TARGET == HWY_SCALAR || HWY_MAX_BYTES <= 16
+HWY_INLINE Rows LoadRows(const std::byte* base, const uint32_t* offsets) {
+  return {LoadWords(base, offsets), LoadWords(base + kBlockBytes, offsets)};
+}
 #endif
 
 // The words of the blocks that a vector of indexes picks, among those that lie kStepBytes apart.

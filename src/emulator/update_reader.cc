@@ -21,6 +21,12 @@ HWY_INLINE Vector Cut(Vector words, const WordSource& source, Vector mask) {
                  Broadcast(source.constant));
 }
 
+// By the high half of a pair's hash.
+HWY_INLINE Mask IsSampled(Vector high, Vector route) {
+  const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<program::kRegionBits>(route));
+  return hn::Not(hn::Lt(highest, high));
+}
+
 // Leaves the high half of each packet's hash in `highs`, and returns those that may be sampled.
 template <size_t kWords>
 PacketMask MayBeSampled(const UpdateReader& reader, uint32_t size, const Classified& classified,
@@ -77,15 +83,26 @@ void RouteColumn(const TableLayout& layout, const Column* classes, uint32_t size
 // With `highs`, it also drops those that their region does not sample.
 HWY_INLINE void RouteEach(const TableLayout& layout, const Column* classes, const Column* highs,
                           const PacketMask& mask, Routed& routed) {
-  const uint32_t* const route_of_class = layout.route_of_class.data();
-  size_t kept = 0;
-  for (size_t j = 0, matched = ListBits(mask, routed.packets); j < matched; ++j) {
-    const uint32_t i = routed.packets[j];
-    const uint32_t route = route_of_class[classes == nullptr ? 0 : (*classes)[i]];
-    const uint32_t high = highs == nullptr ? 0 : (*highs)[i];
-    routed.packets[kept] = i;
-    routed.routes[kept] = route;
-    kept += (route != program::kNoRegion) & (high <= ~0U >> (route >> program::kRegionBits));
+  uint32_t* const packets = routed.packets.data();
+  uint32_t* const routes = routed.routes.data();
+  const uint32_t matched = ListBits(mask, routed.packets);
+  EndIndexes(packets + matched);
+  if (classes == nullptr) {
+    std::fill_n(routes, matched, layout.route_of_class[0]);
+  } else {
+    LookUp(classes->data(), packets, matched, routes);
+    EndIndexes(routes + matched);
+    LookUp(layout.route_of_class.data(), routes, matched, routes);
+  }
+  Column own_highs;
+  if (highs != nullptr) LookUp(highs->data(), packets, matched, own_highs.data());
+  uint32_t kept = 0;
+  for (uint32_t i = 0; i < matched; i += kLanes) {
+    const Vector route = Load(routes + i);
+    Mask keeps = hn::And(hn::Ne(route, Broadcast(program::kNoRegion)), Before(matched, i));
+    if (highs != nullptr) keeps = hn::And(keeps, IsSampled(Load(&own_highs[i]), route));
+    StoreChosen(Load(packets + i), BitsOf(keeps), packets + kept);
+    kept = StoreChosen(route, BitsOf(keeps), routes + kept) - routes;
   }
   routed.count = kept;
 }
@@ -114,8 +131,7 @@ void Sample(const TableLayout& layout, uint64_t seed, Updates& updates) {
     Store(hash.low, &update[kUpdateKey + pair_words]);
     const Vector route = Load(&update[kUpdateRegion]);
     Store(hn::And(route, Broadcast((1U << program::kRegionBits) - 1)), &update[kUpdateRegion]);
-    const Vector highest = hn::Shr(Broadcast(~0U), hn::ShiftRight<program::kRegionBits>(route));
-    return hn::Not(hn::Lt(highest, hash.high));
+    return IsSampled(hash.high, route);
   });
   emulator::CopyUpdates(kept, UpdateWords(layout), updates, updates);
 }

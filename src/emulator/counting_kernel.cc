@@ -7,7 +7,7 @@ namespace needlepoint::emulator {
 namespace {
 
 // Fewer would neither fill vectors nor overlap their cache misses.
-constexpr uint32_t kFewestToApply = PacketBatch::kCapacity / 4;
+constexpr uint32_t kFewestToApply = PacketBatch::kCapacity * 3 / 4;
 constexpr uint32_t kFewestToTally = PacketBatch::kCapacity / 4;
 
 }  // namespace
@@ -34,24 +34,28 @@ void CountingKernel::Process(const PacketBatch& batch, const PacketMask& mask,
                              Classified& classified) {
   if (layout_.prefix_row != nullptr) state_.prefixes.Open(worker_);
   reader_.Read(batch, mask, classified, state_.sample_seed, [&](uint32_t count) -> Updates& {
-    if (queue_.Waiting(worker_).count + count > PacketBatch::kCapacity) ApplyWaiting();
+    if (queue_.Waiting(worker_).count + count > PacketBatch::kCapacity) Apply(/*may_hold=*/true);
     return queue_.Waiting(worker_);
   });
-  if (queue_.Waiting(worker_).count >= kFewestToApply) ApplyWaiting();
+  if (queue_.Waiting(worker_).count >= kFewestToApply) Apply(/*may_hold=*/true);
 }
 
 void CountingKernel::ApplyWaiting() {
+  if (queue_.Waiting(worker_).count > 0 || has_let_hold_) Apply(/*may_hold=*/false);
+}
+
+void CountingKernel::Apply(bool may_hold) {
   PlacedUpdates& updates = queue_.Waiting(worker_);
-  if (updates.count == 0) return;
   reader_.Finish(state_.sample_seed, updates);
   if (!skip_hits_.empty()) DropSkipped(updates);
-  if (layout_.prefix_row != nullptr) state_.prefixes.Add(updates, worker_);
+  if (layout_.prefix_row != nullptr && updates.count > 0) state_.prefixes.Add(updates, worker_);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
-  if (updates.count == 0) return;
+  if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
   NoteClosedRegions();
   PlaceUpdates(layout_, *state_.refinement, regions_, updates);
   Sift(layout_, regions_, scratch_.draws, updates);
   updates.second = scratch_.second;
+  updates.may_hold = has_let_hold_ = may_hold;
   queue_.Submit(worker_, scratch_.counting);
 }
 

@@ -19,7 +19,9 @@ MirrorKernel::MirrorKernel(TableState& state, KernelScratch& scratch,
 void MirrorKernel::Process(const PacketBatch& batch, const PacketMask& mask,
                            Classified& classified) {
   const TableLayout& layout = state_.layout;
-  const Column* const classes = classified.ClassesFor(batch, layout.table.route_field, mask);
+  const std::optional<Field> routed = layout.table.route_field;
+  const Column* const classes =
+      routed ? &classified.ClassesFor(batch, SideOf(*routed), mask) : nullptr;
   Column& indexes = scratch_.counting.indexes;
   std::unique_lock lock(state_.mirror_mutex, std::defer_lock);
   bool has_tried = false;

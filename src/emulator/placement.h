@@ -25,6 +25,7 @@ struct PlacedUpdates : Updates {
   PacketMask cached;   // They go through the cache, in the set that their last column has.
   PacketMask slotted;  // Their regions have key slots.
   uint32_t second = 0;
+  bool may_hold = false;  // Their records may wait for those of later updates.
 };
 
 // Gives each update its key's tag, its pin or else its cell, and its region's marks.

@@ -42,10 +42,11 @@ HWY_INLINE Mask Before(uint32_t count, uint32_t first) {
   return hn::Lt(Numbered(first), Broadcast(count));
 }
 
-// Makes the compiler read what it points to, where it would take a vector apart lane by lane.
-HWY_INLINE const uint32_t* InMemory(const uint32_t* words) {
-  asm("" : "+r"(words) : : "memory");
-  return words;
+// Makes the compiler read them from there, where it would take a vector apart lane by lane.
+HWY_INLINE const uint32_t* InMemory(const std::array<uint32_t, kLanes>& lanes) {
+  const uint32_t* first = lanes.data();
+  asm("" : "+r"(first) : "m"(lanes));
+  return first;
 }
 
 // With no branch, for a choice that no predictor could foresee.
@@ -129,24 +130,33 @@ inline void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, u
   }
 }
 
+// Calls `visit` with each of the mask's bits, in order. For a mask that has few.
+HWY_INLINE void ForEachBit(const PacketMask& mask, auto visit) {
+  const hn::CappedTag<uint64_t, PacketMask::kWords> tag;
+  uint32_t words = 0;
+#pragma GCC unroll 8
+  for (uint32_t w = 0; w < PacketMask::kWords; w += hn::MaxLanes(tag)) {
+    uint64_t bits = 0;
+    hn::StoreMaskBits(tag, hn::Ne(hn::Load(tag, &mask.words[w]), hn::Zero(tag)),
+                      reinterpret_cast<uint8_t*>(&bits));
+    words |= bits << w;
+  }
+  for (uint64_t done = 0; words != 0;) {  // One loop, so that one branch is mispredicted.
+    const uint32_t w = std::countr_zero(words);
+    const uint64_t left = mask.words[w] & ~done;
+    visit(64 * w + std::countr_zero(left));
+    const bool is_last = (left & (left - 1)) == 0;
+    done = (left ^ (left - 1)) & (uint64_t{is_last} - 1);
+    words &= words - is_last;
+  }
+}
+
 // Lists the mask's bits, and returns how many there are.
 inline uint32_t ListBits(const PacketMask& mask, Column& selection) {
-  constexpr int kMostBitsToListOneByOne = kLanes < 16 ? 8 : 4;  // Of a mask's word.
+  constexpr uint32_t kMostToListOneByOne = std::min(PacketBatch::kCapacity, 160 / kLanes);
   uint32_t* out = selection.data();
-  int most = 0;
-  for (const uint64_t bits : mask.words) most = std::max(most, std::popcount(bits));
-  // Either way the number of steps does not depend on the bits, which spares the branch predictor.
-  if (most <= kMostBitsToListOneByOne) {
-    for (uint32_t w = 0; w < PacketMask::kWords; ++w) {
-      uint64_t bits = mask.words[w];
-      for (int i = 0; i < most; i += 2) {
-        out[i] = 64 * w + std::countr_zero(bits);
-        bits &= bits - 1;
-        out[i + 1] = 64 * w + std::countr_zero(bits);
-        bits &= bits - 1;
-      }
-      out += std::popcount(mask.words[w]);
-    }
+  if (mask.Count() <= kMostToListOneByOne) {
+    ForEachBit(mask, [&](uint32_t i) { *out++ = i; });
     return out - selection.data();
   }
   Vector indexes = Numbered(0);

@@ -28,24 +28,44 @@ void CountInRows(Shape<kKeyWords, kMeasures> shape, const Updates& updates, Slot
 template <size_t kKeyWords, size_t kMeasures>
 class ReduceCounter final : public TableCounter {
  public:
-  explicit ReduceCounter(TableState& state) : state_(state) {}
+  explicit ReduceCounter(TableState& state) : state_(state) {
+    if (state.layout.has_key_slots) held_.words.resize(UpdateWords(state.layout));
+  }
 
   void Count(PlacedUpdates& updates, CountingScratch& scratch) override {
-    const Shape<kKeyWords, kMeasures> shape{state_.layout};
     Records& records = scratch.records;
-    records.count = 0;
-    records.large.clear();
     LogTouched(state_, updates);
-    CountInRows(shape, updates, state_.rows, records);
-    if (records.count == 0) return;
-    const size_t words = RecordWords(shape.key_words(), shape.measures());
-    const uint32_t* const end = state_.key_slots.Add(shape, records, scratch.leaving.data());
-    for (const uint32_t* record = scratch.leaving.data(); record != end; record += words)
-      state_.SpillRecord({record, words}, updates.second);
+    CountInRows(shape_, updates, state_.rows, records);
+    const bool holds =
+        state_.layout.has_key_slots && records.large.empty() && records.count < kFewestRecords;
+    if (!holds || updates.second != held_second_) Spill(held_, held_second_, scratch);
+    if (!holds) return Spill(records, updates.second, scratch);
+    AppendUpdates(records, held_);
+    records.count = 0;
+    held_second_ = updates.second;
+    if (held_.count >= kFewestRecords || !updates.may_hold) Spill(held_, held_second_, scratch);
   }
 
  private:
+  // Fewer would neither fill vectors nor overlap their cache misses, in each way of the key slots.
+  static constexpr uint32_t kFewestRecords = PacketBatch::kCapacity / 2;
+
+  // Uses them up.
+  void Spill(Records& records, uint32_t second, CountingScratch& scratch) {
+    if (records.count > 0) {
+      const size_t words = RecordWords(shape_.key_words(), shape_.measures());
+      const uint32_t* const end = state_.key_slots.Add(shape_, records, scratch.leaving.data());
+      for (const uint32_t* record = scratch.leaving.data(); record != end; record += words)
+        state_.SpillRecord({record, words}, second);
+    }
+    records.count = 0;
+    records.large.clear();
+  }
+
   TableState& state_;
+  const Shape<kKeyWords, kMeasures> shape_{state_.layout};
+  Records held_;
+  uint32_t held_second_ = 0;
 };
 
 template <size_t kKeyWords, size_t kPairWords>
@@ -68,7 +88,6 @@ class DistinctCounter final : public TableCounter {
     if (layout_.table.anonymous || reserves_samples_) return CountOneByOne(updates, scratch);
     for (const uint32_t i : Listed(Unmuted(updates), scratch))
       Spill(Cursor(updates, i), updates.second);
-    scratch.records.count = 0;
     CountInRows(shape_, updates, state_.rows, scratch.records);
     scratch.records.large.clear();
   }
@@ -82,7 +101,6 @@ class DistinctCounter final : public TableCounter {
 
   void CountOne(const Updates& updates, uint32_t i, CountingScratch& scratch) {
     if (layout_.table.anonymous) return void(++state_.Counters()[updates.words[kUpdateSlot][i]]);
-    scratch.records.count = 0;
     state_.rows.CountEach(shape_, updates, i, i + 1, scratch.records);
     scratch.records.large.clear();
   }
@@ -168,6 +186,7 @@ class DistinctCounter final : public TableCounter {
     CopyUpdates(slotted, kUpdateKey + PairWords(), updates, pairs);
     const PacketMask repeats = state_.key_slots.AddPairs<kPairWords>(pairs);
     kept = kept.Without(Deposit(repeats, slotted));
+    pairs.count = 0;
   }
 
   void HoldPair(Cursor update, SpillOrigin origin) const {

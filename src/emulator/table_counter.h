@@ -13,7 +13,7 @@ namespace needlepoint::emulator {
 struct CountingScratch {
   void MakeRoomFor(const TableLayout& layout);
 
-  Records records;
+  Records records;                // Empty between calls.
   std::vector<uint32_t> leaving;  // Records on their way to a meter.
   Column indexes;
   std::array<uint32_t, 1 + program::kMaxKeyWords> discarded;  // A way that nothing reads.

@@ -20,8 +20,8 @@ namespace needlepoint::emulator {
 // Each thread passes a `worker` number and a scratch of its own.
 class UpdateQueue {
  public:
-  // Only beyond so many lists of its own does a worker wait. Those are a quarter of a second's, at
-  // 8 million updates a second, and take about 40 MB.
+  // Only beyond so many lists of its own does a worker wait. They take about 40 MB, and last a
+  // tenth of a second at 20 million updates a second.
   static constexpr size_t kMostQueued = 4'096;
 
   // An update has so many words.

@@ -16,6 +16,8 @@ namespace {
 // From this many packets on, a pass over a whole column is quicker than fetching each one's word.
 constexpr uint32_t kFewestForColumns = std::min(PacketBatch::kCapacity, 1'280 / kLanes);
 
+constexpr uint32_t kMostToReadOneByOne = 5;
+
 HWY_INLINE Vector Cut(Vector words, const WordSource& source, Vector mask) {
   return hn::Max(hn::And(hn::ShiftRightSame(words, source.shift), mask),
                  Broadcast(source.constant));
@@ -120,6 +122,19 @@ HWY_INLINE void CopyBlocks(const UpdateReader& reader, const PacketBatch& batch,
   }
 }
 
+HWY_INLINE void ReadOneByOne(const UpdateReader& reader, const PacketBatch& batch,
+                             const PacketMask& mask, const Column* classes,
+                             const UpdateReader::RoomFor& room_for) {
+  ForEachBit(mask, [&](uint32_t i) {
+    const uint32_t route = reader.layout.route_of_class[classes == nullptr ? 0 : (*classes)[i]];
+    if (route == program::kNoRegion) return;
+    Updates& updates = room_for(1);
+    const Cursor to(updates, updates.count++);
+    to[kUpdateRegion] = route;
+    for (const auto [word, column] : reader.words) to[column] = batch.packets[i].words[word];
+  });
+}
+
 // Also cuts routes down to their regions.
 void Sample(const TableLayout& layout, uint64_t seed, Updates& updates) {
   const Cursor first(updates, 0);
@@ -150,7 +165,10 @@ void ReadUpdates(const UpdateReader& reader, const PacketBatch& batch, const Pac
     const auto may_be_sampled = layout.sources.size() == 2 ? MayBeSampled<2> : MayBeSampled<0>;
     mask = mask & may_be_sampled(reader, batch.size, classified, seed, highs);
   }
-  const Column* const classes = classified.ClassesFor(batch, layout.table.route_field, mask);
+  const Column* const classes =
+      reader.side ? &classified.ClassesFor(batch, *reader.side, mask) : nullptr;
+  if (routed.count <= kMostToReadOneByOne)
+    return ReadOneByOne(reader, batch, mask, classes, room_for);
   bool squeezes = false;
   if (hashes || routed.count < kFewestForColumns) {
     RouteEach(layout, classes, hashes ? &highs : nullptr, mask, routed);
@@ -222,7 +240,8 @@ UpdateReader::UpdateReader(const TableLayout& layout) : layout(layout) {
   for (const RegionLayout& region : layout.regions)
     least_shift = std::min(least_shift, region.sample_shift);
   const std::optional<Field> routed = layout.table.route_field;
-  if (!routed || SideOf(*routed) != kNarrowSide) least_broad_shift = least_shift;
+  if (routed) side = SideOf(*routed);
+  if (side != kNarrowSide) least_broad_shift = least_shift;
   for (const program::Route& route : layout.table.routes) {
     if (route.region != program::kNoRegion && IsBroadFor(*routed, route.prefix))
       least_broad_shift = std::min(least_broad_shift, layout.regions[route.region].sample_shift);

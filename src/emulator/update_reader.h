@@ -37,6 +37,7 @@ struct UpdateReader {
   };
 
   const TableLayout& layout;
+  std::optional<size_t> side;  // That it routes on.
   std::vector<PickedWord> words;
   std::vector<PickedBlock> blocks;  // The same again.
   std::vector<uint8_t> column_of_source;

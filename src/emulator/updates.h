@@ -48,6 +48,9 @@ class Cursor {
 // Copies so many words of the updates that the mask chooses. It can work in place.
 void CopyUpdates(const PacketMask& chosen, size_t words, const Updates& from, Updates& to);
 
+// `to` must have room, and no more words.
+void AppendUpdates(const Updates& from, Updates& to);
+
 // Of a mask over such copies, the mask over the updates that they were chosen from.
 PacketMask Deposit(const PacketMask& bits, const PacketMask& chosen);
 

@@ -45,26 +45,31 @@ HWY_INLINE void PrefetchRows(const std::byte* rows, const uint32_t* offsets) {
   for (uint32_t i = 0; i < kLanes; ++i) __builtin_prefetch(rows + offsets[i], 1);
 }
 
-// Each lane gets the value of the one so many before it, round the vector.
-HWY_INLINE Vector Rotated(Vector vector, uint32_t lanes) {
-  const Vector from = hn::And(Numbered(kLanes - lanes), Broadcast(kLanes - 1));
-  return hn::TableLookupLanes(vector, hn::IndicesFromVec(Tag(), from));
-}
-
 // How many lanes come before the first that repeats an earlier one.
 HWY_INLINE uint32_t DistinctLanes(Vector offsets) {
-  Vector nearest = hn::Xor(offsets, Rotated(offsets, 1));
-#pragma GCC unroll 8
-  for (uint32_t back = 2; back <= kLanes / 2; ++back)
-    nearest = hn::Min(nearest, hn::Xor(offsets, Rotated(offsets, back)));
-  if (hn::AllFalse(Tag(), hn::Eq(nearest, hn::Zero(Tag())))) return kLanes;
-  uint64_t repeats = 0;
+  uint64_t repeats = uint64_t{1} << kLanes;
+#if HWY_TARGET <= HWY_AVX3
+  Vector earlier;  // Every CPU of this target has the instruction, but Highway does not offer it.
+  asm("vpconflictd %1, %0" : "=v"(earlier.raw) : "v"(offsets.raw));
+  repeats |= BitsOf(hn::Ne(earlier, hn::Zero(Tag())));
+#else
 #pragma GCC unroll 8
   for (uint32_t back = 1; back <= kLanes / 2; ++back) {
-    const uint64_t same = BitsOf(hn::Eq(offsets, Rotated(offsets, back)));
+    const Vector from = hn::And(Numbered(kLanes - back), Broadcast(kLanes - 1));
+    const Vector rotated = hn::TableLookupLanes(offsets, hn::IndicesFromVec(Tag(), from));
+    const uint64_t same = BitsOf(hn::Eq(offsets, rotated));
     repeats |= (same >> back << back) | same << (kLanes - back);  // The later lane of each pair.
   }
+#endif
   return std::countr_zero(repeats);
+}
+
+// Not inlined, so that it leaves the vectors their registers.
+template <bool kSums>
+[[gnu::noinline]] void CountOneByOne(const TableLayout& layout, const Updates& updates,
+                                     uint32_t first, uint32_t end, SlotRows& rows,
+                                     Records& records) {
+  rows.CountEach(Shape<1, 1 + kSums>{layout}, updates, first, end, records);
 }
 
 // What a vector of updates makes of its rows, and the records that it would write.
@@ -119,7 +124,8 @@ HWY_INLINE Counted CountVector(const Rows& before, Cursor update, Vector most_vo
 // A vector ends before the first update whose slot it already has, so the order is the packets'.
 template <bool kSums>
 void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows, Records& records) {
-  constexpr uint32_t kFewestLanes = std::max(2U, kLanes / 4);  // Fewer are quicker one by one.
+  // Where one slot has most of the updates, they are quicker one by one.
+  constexpr uint32_t kFewestLanes = std::max(2U, kLanes / 4);
   const uint32_t count = updates.count;
   const bool keeps = layout.spills && layout.table.kind == program::TableKind::kReduce;
   const Vector most_votes = Broadcast(layout.most_votes);
@@ -135,27 +141,28 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
     const Cursor update = first_update + i;
     PrefetchRows(memory, own + kRowsAhead);
     lanes = std::min(DistinctLanes(Load(own)), count - i);
-    const Counted counted = CountVector<kSums>(LoadRows(memory, own), update, most_votes, bonus);
+    const auto [after, spills, rare, key, packets, sum] =
+        CountVector<kSums>(LoadRows(memory, own), update, most_votes, bonus);
     const uint64_t taken = (1U << lanes) - 1;
-    if (lanes < kFewestLanes || (BitsOf(counted.rare) & taken) != 0) [[unlikely]] {
+    if (lanes < kFewestLanes || (BitsOf(rare) & taken) != 0) [[unlikely]] {
       lanes = std::min(kLanes, count - i);
-      rows.CountEach(Shape<1, 1 + kSums>{layout}, updates, i, i + lanes, records);
+      CountOneByOne<kSums>(layout, updates, i, i + lanes, rows, records);
       continue;
     }
     // The first lane overwrites what the lanes past the end store.
     alignas(64) std::array<uint32_t, kLanes> targets;
     Store(hn::IfThenElse(hn::FirstN(Tag(), lanes), Load(own), Broadcast(own[0])), targets.data());
-    StoreRows(counted.rows, memory, InMemory(targets.data()));
+    StoreRows(after, memory, InMemory(targets));
     if (!keeps) continue;
     const Vector region = Load(&update[kUpdateRegion]);
     const Mask closed = hn::TestBit(region, Broadcast(kClosed));
-    const uint64_t kept = BitsOf(hn::AndNot(closed, counted.spills)) & taken;
+    const uint64_t kept = BitsOf(hn::AndNot(closed, spills)) & taken;
     const Cursor record = first_record + records.count;
     StoreChosen(region, kept, &record[kUpdateRegion]);
     StoreChosen(Load(&update[kUpdateSlot]), kept, &record[kUpdateSlot]);
-    StoreChosen(counted.packets, kept, &record[kRecordPackets]);
-    StoreChosen(counted.key, kept, &record[kUpdateKey]);
-    if (kSums) StoreChosen(counted.sum, kept, &record[kUpdateKey + 1]);
+    StoreChosen(packets, kept, &record[kRecordPackets]);
+    StoreChosen(key, kept, &record[kUpdateKey]);
+    if (kSums) StoreChosen(sum, kept, &record[kUpdateKey + 1]);
     records.count += std::popcount(kept);
   }
 }

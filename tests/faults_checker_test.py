@@ -19,6 +19,7 @@ ROWS = [{"ip.dst": "192.0.2.1", "syns": 50}, {"ip.dst": "198.51.100.7", "syns": 
 FORM = {"start": "then", "labels": {}, "keys": ["ip.dst"]}
 TRUE = FORM | {"rows": ROWS}
 SUSPECTED = {"certainty": "suspected"}
+EARLY = {"early": True, "exact": False}
 GIVEN_UP = SUSPECTED | {"reason": "no_longer_suspected"}
 
 
@@ -130,6 +131,24 @@ class AlertsTest(unittest.TestCase):
         self.assertIn("has no row", self.faults_of(("start", 2)))
         self.results[1]["labels"] = {"alerts": "off"}
         self.assertEqual(self.faults_of(), "")
+
+    def test_an_early_event_is_its_windows_only_one_and_agrees_with_its_result(self):
+        start = ("start", 1, EARLY)
+        self.assertEqual(self.faults_of(start, ("end", 3)), "")
+        self.assertIn("and another", self.faults_of(start, ("update", 1), ("end", 3)))
+        self.assertIn("rules the key out", self.faults_of(("start", 2, EARLY)))
+        self.assertIn(
+            "has more than", self.faults_of((*start[:2], EARLY | {"values": {"syns": 51}}))
+        )
+        self.assertIn("not a certain key", self.faults_of(("start", 1, EARLY | SUSPECTED)))
+        self.results[2] = self.results[1]
+        self.assertIn("was certain", self.faults_of(("start", 1), ("update", 2, EARLY)))
+
+    def test_an_early_event_stands_for_a_row_that_its_result_leaves_in_doubt(self):
+        self.results[1] = self.results[2] | {"affected": [missing("a")]}
+        self.assertEqual(self.faults_of(("start", 1, EARLY), ("end", 3)), "")
+        self.assertIn("lacks its end in 3", self.faults_of(("start", 1, EARLY)))
+        self.assertIn("has no row", self.faults_of(("start", 1), ("end", 3)))
 
     def test_an_absent_key_must_end(self):
         self.assertIn("lacks its end in 3", self.faults_of(("start", 1)))
@@ -469,6 +488,15 @@ class CheckerTest(unittest.TestCase):
     def test_rows_without_alerts(self):
         self.more_events.append({"event": "alerts", "events": []})
         self.expect("wrong_alert")
+
+    def test_false_early_alert_that_its_result_does_not_refute(self):
+        self.degrade(STEADY[0], FIRST + 1, entry({}))
+        event = EARLY | {"event": "start", "query": STEADY[0], "window": FIRST + 1, "id": "a"}
+        event |= {"key": {"ip.dst": "203.0.113.9"}, "values": {"syns": 50}, "certainty": "certain"}
+        self.more_events.append(
+            {"event": "alerts", "events": [event | {"since_window": FIRST + 1}]}
+        )
+        self.expect("untrue_alert", "wrong_alert")
 
     def test_lost_query(self):
         self.still_listed = self.listed

@@ -84,7 +84,7 @@ std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos w
 }
 
 absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes,
-                                                          const std::string& query,
+                                                          const std::string& name,
                                                           Nanos window_length, Window first,
                                                           Window end) {
   absl::StatusOr<LabelledBlock> parsed = ParseBlock(bytes);
@@ -112,9 +112,9 @@ absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes
     delivery::Record record{
         .revision = static_cast<store::Revision>(revision),
         .window = static_cast<Window>(window),
-        .query = query,
         .repeats = {static_cast<int64_t>(bare.repeats), window_length, {}, periods[i]},
         .long_labels = parsed->long_labels};
+    record.SetName(name);
     Window own = bundled ? record.FirstWindow() : record.window;
     std::string stamp = store::WindowMembers(own, window_length);
     for (BareLine& line : bare.lines) {

@@ -14,7 +14,7 @@ std::string EncodeBlock(std::span<const delivery::SharedRecord> records, Nanos w
 
 // Those that are stored under the windows in [first, end). kDataLoss if the bytes are no block.
 absl::StatusOr<std::vector<delivery::Record>> DecodeBlock(std::string_view bytes,
-                                                          const std::string& query,
+                                                          const std::string& name,
                                                           Nanos window_length, Window first,
                                                           Window end);
 

@@ -109,7 +109,7 @@ Batch MergeEvents(const Batch& first, const Batch& second) {
   }
   std::erase_if(merged.records, [&](const auto& record) { return record->window >= merged.end; });
   std::ranges::stable_sort(merged.records, {}, [](const delivery::SharedRecord& record) {
-    return std::tie(record->window, record->query);
+    return std::tie(record->window, record->Name());
   });
   return merged;
 }

@@ -30,7 +30,7 @@ struct Preface {
 
 struct BlockEntry {
   bool events = false;
-  std::string query;
+  std::string query;  // Its records' Record::Name.
   uint64_t bytes = 0;
   uint64_t inflated_bytes = 0;
   uint64_t hash = 0;
@@ -80,7 +80,7 @@ void AddBlock(bool events, std::string_view name, const std::string& block, Inde
 void AddBlocks(bool events, std::span<const SharedRecord> records, const SegmentExtras& extras,
                Index& index, std::string& out) {
   std::map<std::string_view, std::vector<SharedRecord>> by_query;
-  for (const SharedRecord& record : records) by_query[record->query].push_back(record);
+  for (const SharedRecord& record : records) by_query[record->Name()].push_back(record);
   for (const auto& [query, own] : by_query) {
     for (auto first = own.begin(), end = first; first != own.end(); first = end) {
       for (size_t bytes = 0; end != own.end() && bytes < kBlockBytes; ++end) {
@@ -136,7 +136,8 @@ absl::StatusOr<delivery::Batch> ReadRecords(const ReadAt& read, const SegmentId&
     const uint64_t offset = std::exchange(next, next + entry.bytes);
     if (entry.events != wanted.log.HoldsEvents()) continue;
     const std::optional<store::RepeatedWindows> lost = DamagedRecordOf(entry);
-    if (!wanted.queries.empty() && !wanted.queries.contains(lost ? lost->query : entry.query))
+    if (!wanted.queries.empty() &&
+        !wanted.queries.contains(lost ? lost->query : delivery::QueryNamedBy(entry.query)))
       continue;
     if (lost) {
       if (lost->last >= wanted.first) damaged.push_back(*lost);

@@ -35,6 +35,7 @@ Phase StoredPhase(const nlohmann::json& json) {
   const bool suspected = json.value("suspected", false);
   if (!json.value("started", false)) return suspected ? Phase::kHoldingSuspect : Phase::kHolding;
   if (suspected) return Phase::kSuspected;
+  if (json.value("early", false)) return Phase::kEarly;
   return json.value("awaits_row", false) ? Phase::kSuspectedAgain : Phase::kCertain;
 }
 
@@ -55,12 +56,17 @@ Transition TransitionOf(Phase phase, Evidence evidence) {
       {kHoldingSuspect, kHolding, kRowInHold, {kHolding, kNothing}},
       {kHoldingSuspect, kHolding, kSuspect, {kSuspected, kStart}},
       {kHoldingSuspect, kHolding, kRow, {kCertain, kStart}},
+      {kHoldingSuspect, kHolding, kProof, {kEarly, kStart}},
       {kHoldingSuspect, kHolding, kOver, {kEnded, kNothing}},
       {kSuspected, kSuspected, kSuspect, {kSuspected, kUpdateIfNews}},
       {kSuspected, kSuspected, kRow, {kCertain, kUpdate}},
+      {kSuspected, kSuspected, kProof, {kEarly, kUpdate}},
+      // Receivers would take a second event of that window for a repeat.
+      {kEarly, kEarly, kRow, {kCertain, kNothing}},
       {kCertain, kCertain, kRow, {kCertain, kUpdateIfNews}},
       {kCertain, kSuspectedAgain, kSuspect, {kSuspectedAgain, kSuspicionIfNews}},
       {kSuspectedAgain, kSuspectedAgain, kRow, {kCertain, kUpdate}},
+      {kSuspectedAgain, kSuspectedAgain, kProof, {kEarly, kUpdate}},
       {kSuspected, kSuspectedAgain, kOver, {kEnded, kEnd}},
       {kEnded, kEnded, kOver, {kEnded, kEarlierEnd}},
   });
@@ -92,6 +98,7 @@ void to_json(nlohmann::json& json, const Alert& alert) {
   VisitPlainMembers(alert, put);
   put("started", alert.IsFiring(), false);
   put("suspected", alert.IsSuspected(), false);
+  put("early", alert.phase == Phase::kEarly, false);
   put("awaits_row", alert.phase == Phase::kSuspectedAgain, false);
   put("of_earlier_version", alert.absence == Absence::kQueryChanged, false);
   put("behind_drain", alert.absence == Absence::kSwitchDrained, false);

@@ -13,6 +13,7 @@ enum class Phase : uint8_t {
   kHoldingSuspect,  // It waits out the start hold, and its key was last a suspect.
   kHolding,         // The same, and its key was last a row.
   kSuspected,       // It has started, and its key has not been a row since.
+  kEarly,           // A notice has made it certain, and the result of that window is still to come.
   kCertain,
   kSuspectedAgain,  // It is certain, but its latest event had the key as a suspect.
   kEnded,           // A restore has undone its `end`, which is all that it still sends.
@@ -24,7 +25,8 @@ enum class Evidence : uint8_t {
   kRowInHold,
   kSuspect,
   kRow,
-  kOver,  // It has been absent for the end hold, or the alert cannot go on for another reason.
+  kProof,  // A notice has it, and the start hold has passed.
+  kOver,   // It has been absent for the end hold, or the alert cannot go on for another reason.
 };
 
 enum class Announcement : uint8_t {
@@ -106,7 +108,7 @@ struct Alert {
   bool operator==(const Alert&) const = default;
 };
 
-// Only the members that lack their defaults are stored, under the names that every release reads.
+// Only the members that lack their defaults are stored, under the names that earlier releases read.
 void to_json(nlohmann::json& json, const Alert& alert);
 void from_json(const nlohmann::json& json, Alert& alert);
 

@@ -16,7 +16,6 @@ constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 2;
 constexpr size_t kMaxBacklogTurns = 2;  // At once.
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
-constexpr size_t kMaxBatchAlerts = 1'000;        // They are judged and packed on the event loop.
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 
 // Leaves out those that are damaged.
@@ -174,6 +173,9 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
                        position_ = subscription_->position();
                        stored_low_ = position_.Oldest();
                        unstored_ = true;
+                       notices_ =
+                           std::make_shared<NoticeReader>(context_, loaded_at_, [this] { Wake(); });
+                       notices_->Start();
                        Pump();
                      });
   return absl::OkStatus();
@@ -194,6 +196,7 @@ void Alerter::Pump() {
   TakeBacklog(batch);
   TakePending(batch);
   if (pending_.empty()) position_ = subscription_->position();
+  TakeNotices(batch);
   if (!batch.writes.empty()) return Commit(std::move(batch));
   if (!pending_.empty() && !FollowsGap(*pending_.front().record))
     return JudgeOffLoop(pending_.front());
@@ -336,17 +339,19 @@ bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
                                                 " is no result, and was skipped"));
   }
   if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events),
-           effect.long_labels))
+           effect.long_labels, record.query))
     return false;
   batch.relabels |= effect.relabels;
+  last_judged_[record.query] = record.window;
   if (open_.contains(record.query))
     awaited_[record.query] = WindowAfter(record.query, record.window);
   return true;
 }
 
-// False if the batch has no room; then nothing has changed.
+// False if the batch has no room; then nothing has changed. `name` is the events' Record::Name.
 bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-                  std::vector<std::string> events, const LongLabels& long_labels) {
+                  std::vector<std::string> events, const LongLabels& long_labels,
+                  const std::string& name) {
   if (events.empty() && next == AlertsOf(query)) return true;
   if (batch.writes.size() + 2 > 2 * kMaxBatchQueries) return false;
   std::vector<store::Operation> writes = {
@@ -354,7 +359,7 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAl
                           : store::Put(kStatePrefix + query, control::PackRecord(next))};
   if (!events.empty()) {
     const uint32_t level = latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
-    writes.push_back(store::Put(kEventLog.keys.Key(window, query),
+    writes.push_back(store::Put(kEventLog.keys.Key(window, name),
                                 EncodeEvents(std::move(events), level, long_labels)));
   }
   const auto replaced = batch.writes.find(kStatePrefix + query);
@@ -485,7 +490,7 @@ void Alerter::End(const std::vector<std::string>& queries) {
     LongLabels long_labels;
     auto events = EndAlerts(context_.cluster.config, query, window,
                             failed ? "query_failed" : "query_removed", next, &long_labels);
-    if (!Add(batch, query, window, std::move(next), std::move(events), long_labels)) break;
+    if (!Add(batch, query, window, std::move(next), std::move(events), long_labels, query)) break;
   }
   batch.writes.empty() ? Pump() : Commit(std::move(batch));
 }
@@ -496,6 +501,10 @@ void Alerter::Commit(Batch batch) {
                           kEventLog.settled.Put(Settled())}};
   for (auto& [key, write] : batch.writes) txn.then.push_back(std::move(write));
   if (backlog_stored_ || !backlog_.empty()) txn.then.push_back(backlog_.Write());
+  if (const Window settled = Settled(); settled > stored_settled_) {
+    txn.then.push_back(store::Delete(store::kNotices.Before(settled)));
+    std::erase_if(last_judged_, [&](const auto& one) { return one.second < settled; });
+  }
   txn.conditions.push_back(store::UnchangedSince({kAlertsSkipped.key}, loaded_at_));
   if (batch.relabels) {
     txn.conditions.push_back(store::UnchangedSince(control::AllTokens(), tokens_revision_));
@@ -529,6 +538,8 @@ void Alerter::Fail(const absl::Status& status) {
 void Alerter::Stop() {
   running_ = false;
   subscription_.reset();
+  notices_.reset();
+  last_judged_.clear();
   pending_.clear();
   judged_.reset();
   page_.reset();

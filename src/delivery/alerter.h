@@ -1,4 +1,4 @@
-// Runs committed results through the alert rules, on the leading planner.
+// Runs committed results and notices through the alert rules, on the leading planner.
 //
 //   alerts/cursor          its position in the result log
 //   alerts/state/<query>   the query's open alerts
@@ -18,6 +18,7 @@
 #include "control/latest_plan.h"
 #include "delivery/alert_backlog.h"
 #include "delivery/alerts.h"
+#include "delivery/notice_reader.h"
 #include "delivery/subscription.h"
 
 namespace needlepoint::delivery {
@@ -41,6 +42,8 @@ class Alerter {
   void SetActive(bool active);
 
  private:
+  static constexpr size_t kMaxBatchAlerts = 1'000;  // They are judged and packed on the event loop.
+
   // The writes of one transaction.
   struct Batch {
     std::map<std::string, store::Operation> writes;  // By key.
@@ -67,6 +70,10 @@ class Alerter {
   void TakeBacklog(Batch& batch);
   bool Apply(Batch& batch, const Record& record, Effect effect);
   void TakePending(Batch& batch);
+  void TakeNotices(Batch& batch);
+  // False if they must wait.
+  bool TakeNoticesOf(const std::string& query, Window window, const std::vector<std::string>& lines,
+                     Batch& batch);
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;
   static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
@@ -74,7 +81,7 @@ class Alerter {
   Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-           std::vector<std::string> events, const LongLabels& long_labels);
+           std::vector<std::string> events, const LongLabels& long_labels, const std::string& name);
   Period PeriodOf(const std::string& query) const;  // As its open alerts have it.
   Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;
@@ -106,6 +113,8 @@ class Alerter {
   size_t turns_ = 0;  // Of the backlog, under way.
   std::deque<std::pair<AlertBacklog::Turn, absl::StatusOr<SharedRecord>>> read_again_;
   std::deque<std::pair<SharedRecord, Effect>> backlog_judged_;
+  std::shared_ptr<NoticeReader> notices_;
+  std::map<std::string, Window> last_judged_;  // Since Load, by query, unless that is settled.
   OpenAlerts open_;
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;

@@ -13,7 +13,6 @@ namespace needlepoint::delivery {
 namespace {
 
 constexpr const char* kOverflowKey = "null";
-constexpr const char* kSwitchLabel = "alerts";
 // Values get longer after their alert has begun. Past this, an alert keeps those that it has.
 constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
 constexpr size_t kMaxCourseBytes = 2 * kMaxAlertBytesPerQuery;
@@ -63,6 +62,7 @@ struct Sighting {
   Json unseen;  // Only for the alert with no key, like the rest.
   bool only_unseen = false;
   SharedKeys shared;
+  bool early = false;  // It is a notice's.
 };
 
 // What some alerts take of their query's limits.
@@ -86,8 +86,12 @@ class Step {
         query_(query),
         window_(window),
         alerts_(alerts),
-        long_labels_(long_labels) {
+        long_labels_(long_labels) {}
+
+  // What comes before a result, or the end of all alerts.
+  void Begin() {
     for (auto& [key, alert] : alerts_.by_key) {
+      if (alert.announced != window_) LeaveEarlyPhase(alert);
       if (alert.course.window > 0 || alert.began != kNever) continue;
       // 0.6.0 stored no course.
       const Window gone = std::min({alert.unseen_since, alert.absent_since, window_});
@@ -102,13 +106,41 @@ class Step {
     alerts_.labels = std::move(labels);
   }
 
-  void Take(const Groups& groups) {
-    groups_ = &groups;
-    Take(groups.result);
+  // Calls one of the next two with the result, or with its groups if it has any.
+  void TakeGrouped(void (Step::*take)(const ResultView&), const ResultView& result) {
+    const std::optional<Groups> groups = GroupRows(result);
+    groups_ = groups ? &*groups : nullptr;
+    (this->*take)(groups ? groups->result : result);
     groups_ = nullptr;
   }
 
-  void Take(const ResultView& result) {
+  // It displaces no alert, and leaves the keys that do not fit to the result.
+  void TakeNotice(const ResultView& notice) {
+    FollowNames(notice.Drained(), window_, alerts_.drained_since);
+    CountBytes();
+    Load load;
+    for (const auto& [key, alert] : alerts_.by_key) load.Add(key, alert.values);
+    std::map<std::string, Sighting> proved;
+    for (const Json& row : notice.rows()) {
+      if (notice.IsOfDrainedSwitch(row) || notice.IsCutShort(row)) continue;
+      const Sighting alone{.values = notice.ValuesOf(row), .early = true};
+      Json& values = proved.emplace(notice.KeyOf(row).dump(), alone).first->second.values;
+      values = LargerOfEach(std::move(values), row);
+    }
+    for (const auto& [key, sighting] : proved) {
+      const auto open = alerts_.by_key.find(key);
+      const bool is_new = open == alerts_.by_key.end();
+      const Alert fresh{.since = window_};
+      const Alert& alert = is_new ? fresh : open->second;
+      const Transition transition = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
+      if (transition.announcement == Announcement::kNothing || AwaitsWholePast(notice, key))
+        continue;
+      if (is_new) load.Add(key, sighting.values.dump());
+      if (!is_new || load.Fits()) See(key, sighting, false);
+    }
+  }
+
+  void TakeResult(const ResultView& result) {
     if (result.rows().empty() && result.exact() && alerts_.by_key.empty()) return;
     ReorderKeys(query_, result, alerts_);
     const CoveredKeys covered(result);
@@ -126,7 +158,8 @@ class Step {
                                      !result.json().contains("missing_earlier");
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key) || alert.phase == Phase::kEnded) return false;
+      if (present.contains(key) || alert.phase == Phase::kEnded || alert.phase == Phase::kEarly)
+        return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
       if (alert.IsSuspected()) return LoseSuspect(result, key, alert, keys_take_turns);
       alert.absent_since = kNever;
@@ -137,15 +170,12 @@ class Step {
       return false;
     });
     if (MakeRoomFor(present)) present = Present(result, covered);
-    for (const auto& [key, alert] : alerts_.by_key) {
-      bytes_ += key.size() + alert.values.size();
-      if (alert.phase == Phase::kSuspectedAgain) bytes_ += alert.of_phase.text.size();
-      course_bytes_ += alert.course.Bytes();
-    }
+    CountBytes();
     for (auto& [key, sighting] : present) {
       sighting.suspected |= AwaitsWholePast(result, key);
       See(key, sighting, !InDoubt(result, covered, key));
     }
+    for (auto& [key, alert] : alerts_.by_key) LeaveEarlyPhase(alert);
     // Any alert that is open now may rest on what these counted, however old their drain is.
     for (const std::string& name : result.PartlyDrained())
       alerts_.drained_since[name] = window_ + 1;
@@ -168,6 +198,19 @@ class Step {
   std::vector<std::string> events;
 
  private:
+  // For a result that may lack a key which its notice had, as when another node has made it.
+  static void LeaveEarlyPhase(Alert& alert) {
+    if (alert.phase == Phase::kEarly) alert.phase = Phase::kCertain;
+  }
+
+  void CountBytes() {
+    for (const auto& [key, alert] : alerts_.by_key) {
+      bytes_ += key.size() + alert.values.size();
+      if (alert.phase == Phase::kSuspectedAgain) bytes_ += alert.of_phase.text.size();
+      course_bytes_ += alert.course.Bytes();
+    }
+  }
+
   void DropIf(const std::function<bool(const std::string& key, Alert&)>& over) {
     for (auto entry = alerts_.by_key.begin(); entry != alerts_.by_key.end();) {
       entry = over(entry->first, entry->second) ? alerts_.by_key.erase(entry) : std::next(entry);
@@ -219,10 +262,14 @@ class Step {
   }
 
   // Rows come before suspects. Of each, the keys that have an alert keep it, and new ones get what
-  // room is left. The alerts of other keys do not count, as they can give way.
+  // room is left. The alerts of other keys do not count, as they can give way, unless a
+  // notice has had the key.
   std::map<std::string, Sighting> Present(const ResultView& result,
                                           const CoveredKeys& covered) const {
     Load load;
+    for (const auto& [key, alert] : alerts_.by_key) {
+      if (alert.phase == Phase::kEarly) load.Add(key, alert.values);
+    }
     std::map<std::string, Sighting> present;
     const auto take = [&](const Json& rows, bool suspected) {
       // Rows can share a key.
@@ -239,7 +286,7 @@ class Step {
         std::string key = columns.dump();
         if (merged(key, row) || (suspected && !covered.Contains(columns))) continue;
         if (const auto kept = alerts_.by_key.find(key); kept != alerts_.by_key.end()) {
-          load.Add(key, kept->second.values);
+          if (kept->second.phase != Phase::kEarly) load.Add(key, kept->second.values);
           present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
         } else if (!result.IsCutShort(row)) {
           fresh.emplace_back(std::move(key), &row);
@@ -293,7 +340,7 @@ class Step {
     for (const auto& [key, alert] : alerts_.by_key) {
       if (key == kOverflowKey) continue;
       const auto seen = present.find(key);
-      if (seen != present.end() && !seen->second.suspected) {
+      if (alert.phase == Phase::kEarly || (seen != present.end() && !seen->second.suspected)) {
         load.Add(key, alert.values);
       } else {
         others.emplace_back(seen == present.end() ? alert.unseen_since : kNever, alert.announced,
@@ -317,7 +364,10 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
-    if (alert.phase == Phase::kEnded) return;
+    if (alert.phase == Phase::kEnded || (alert.phase == Phase::kEarly && sighting.suspected))
+      return;
+    // Its notice was all that had put it in doubt.
+    if (alert.phase == Phase::kEarly && alert.since == window_) alert.course.peak_exact = true;
     const auto [next, announcement] = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
     const bool is_back = NoteSeen(alert, exact);
     const bool has_new_labels = std::exchange(alert.has_new_labels, false);
@@ -354,12 +404,14 @@ class Step {
     }
     if (!due) return;
     sighting.ListKeysIn(alert);
-    Emit(starts ? "start" : "update", key, alert, {}, new_keys);
+    Emit(starts ? "start" : "update", key, alert, {},
+         sighting.early ? R"(,"early":true)" : new_keys);
   }
 
   Evidence EvidenceOf(const Sighting& sighting, const Alert& alert) const {
     if (alert.IsHolding() && Span(alert.since) < StartHold(sighting))
       return sighting.suspected ? Evidence::kSuspectInHold : Evidence::kRowInHold;
+    if (sighting.early) return Evidence::kProof;
     return sighting.suspected ? Evidence::kSuspect : Evidence::kRow;
   }
 
@@ -520,13 +572,13 @@ class Step {
 }  // namespace
 
 bool RaisesAlerts(const ResultView& result) {
-  return result.Labels().value(kSwitchLabel, "") != "off";
+  return result.Labels().value(query::kAlertsLabel, "") != "off";
 }
 
 // A quote in a label's value is escaped, so it cannot be taken for either of these.
 bool LineRaisesAlerts(std::string_view line) {
   const std::string_view heading = line.substr(0, line.find(R"("keys":[)"));
-  return heading.find(fmt::format(R"("{}":"off")", kSwitchLabel)) == std::string_view::npos;
+  return heading.find(fmt::format(R"("{}":"off")", query::kAlertsLabel)) == std::string_view::npos;
 }
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
@@ -534,6 +586,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        const Circumstances& circumstances,
                                        LongLabels* long_labels) {
   Step step(config, query, window, alerts, long_labels);
+  step.Begin();
   // Those ends have the labels that the alerts had, and so reach the same readers.
   if (const std::string_view reason = ReasonToEndAll(alerts, result, circumstances);
       !reason.empty())
@@ -554,9 +607,24 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
     alerts.period_since = window;
   if (RaisesAlerts(result)) {
     if (circumstances.skipped > 0) step.TakeSilence(window - circumstances.skipped);
-    const std::optional<Groups> groups = GroupRows(result);
-    groups ? step.Take(*groups) : step.Take(result);
+    step.TakeGrouped(&Step::TakeResult, result);
   }
+  if (alerts.by_key.empty()) alerts = {};
+  return std::move(step.events);
+}
+
+std::vector<std::string> AlertEarly(const Config& config, const std::string& query, Window window,
+                                    const ResultView& notice, QueryAlerts& alerts,
+                                    LongLabels* long_labels) {
+  if (!RaisesAlerts(notice)) return {};
+  if (alerts.by_key.empty()) {
+    alerts = {.version = notice.Version(),
+              .labels = notice.Labels().dump(),
+              .own_window = notice.Length(),
+              .period_since = notice.Length() > 0 ? window : 0};
+  }
+  Step step(config, query, window, alerts, long_labels);
+  step.TakeGrouped(&Step::TakeNotice, notice);
   if (alerts.by_key.empty()) alerts = {};
   return std::move(step.events);
 }
@@ -565,6 +633,7 @@ std::vector<std::string> EndAlerts(const Config& config, const std::string& quer
                                    std::string_view reason, QueryAlerts& alerts,
                                    LongLabels* long_labels) {
   Step step(config, query, window, alerts, long_labels);
+  step.Begin();
   step.EndAll(reason);
   alerts = {};
   return std::move(step.events);

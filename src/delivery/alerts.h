@@ -60,6 +60,12 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        const Circumstances& circumstances = {},
                                        LongLabels* long_labels = nullptr);
 
+// Takes a notice of the query's next result, and returns the events of the keys that it makes
+// certain. That result then has no event for them. Any open alerts are of the notice's version.
+std::vector<std::string> AlertEarly(const Config& config, const std::string& query, Window window,
+                                    const ResultView& notice, QueryAlerts& alerts,
+                                    LongLabels* long_labels = nullptr);
+
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,
                                    std::string_view reason, QueryAlerts& alerts,

@@ -12,6 +12,7 @@
 #include "query/limits.h"
 #include "store/cursor_repair.h"
 #include "store/keys.h"
+#include "store/notice_log.h"
 #include "store/record.h"
 
 namespace needlepoint::delivery {
@@ -282,6 +283,7 @@ void Janitor::DeleteUpTo(Window oldest, Window horizon, int deletions_left) {
       context_.store, floor, [=, this](const absl::StatusOr<store::Revision>& deleted) {
         if (!deleted.ok()) return Compact(deleted.status());
         const store::Txn rest{.then = {store::Delete(kEventLog.keys.Before(floor)),
+                                       store::Delete(store::kNotices.Before(floor)),
                                        store::Delete(kWeights.Before(floor))}};
         Run(rest, [=, this] {
           if (floor == horizon || deletions_left == 1) return Compact();

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "control/packed_record.h"
+#include "store/keys.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -52,10 +53,11 @@ bool Log::HoldsEvents() const { return std::string_view(keys.prefix) == kEventLo
 absl::StatusOr<Record> Log::DecodeKey(const store::Entry& entry) const {
   std::optional<store::ResultId> id = keys.Parse(entry.key);
   if (!id) return absl::DataLossError(fmt::format("stray key in the store: {}", entry.key));
-  return Record{.revision = entry.modified,
+  Record record{.revision = entry.modified,
                 .window = id->window,
-                .query = std::move(id->query),
                 .stored_bytes = entry.key.size() + entry.value.size()};
+  record.SetName(std::move(id->query));
+  return record;
 }
 
 absl::StatusOr<Record> Log::Decode(const store::Entry& entry) const {
@@ -95,6 +97,19 @@ std::string EncodeEvents(std::vector<std::string> lines, uint32_t level,
   return control::PackRecord(record);
 }
 
+std::string EarlyEventsName(const std::string& query, store::Revision revision) {
+  return fmt::format(".{}.{}", store::Padded(revision), query);
+}
+
+std::string QueryNamedBy(const std::string& name) {
+  return name.starts_with('.') ? name.substr(name.rfind('.') + 1) : name;
+}
+
+void Record::SetName(std::string name) {
+  query = QueryNamedBy(name);
+  if (query != name) early_name = std::move(name);
+}
+
 size_t Record::Bytes() const {
   size_t bytes = sizeof(Record) + query.size() + long_labels.Bytes();
   for (const std::string& line : lines) bytes += sizeof(std::string) + line.size();
@@ -131,7 +146,7 @@ size_t Position::LinesHad(const Record& record) const {
   if (record.revision <= done) return record.LineCount();
   const size_t unwanted = record.repeats.CountBefore(record.window, from);
   if (record.revision > through) return record.window < low ? record.LineCount() : unwanted;
-  const auto order = std::tie(record.window, record.query) <=> std::tie(window, query);
+  const auto order = std::tie(record.window, record.Name()) <=> std::tie(window, query);
   return order < 0 ? record.LineCount() : std::max(order == 0 ? lines : 0, unwanted);
 }
 

@@ -1,7 +1,8 @@
 // The two logs that clients follow, and a reader's position in one.
 //
-//   results/<window>/<query>   one result
-//   events/<window>/<query>    the alert events that the result caused
+//   results/<window>/<query>              one result
+//   events/<window>/<query>               the alert events that the result caused
+//   events/<window>/.<revision>.<query>   those that notices caused, which sort before the others
 #pragma once
 
 #include <algorithm>
@@ -19,6 +20,10 @@ struct Record {
   size_t Bytes() const;  // In memory.
   bool IsLarge() const;  // Too large to parse on the role's thread.
 
+  // What its key has after the window. Records are ordered by that.
+  const std::string& Name() const { return early_name.empty() ? query : early_name; }
+  void SetName(std::string name);
+
   // These count the earlier windows that share its key.
   Window FirstWindow() const { return repeats.First(window); }
   size_t LineCount() const { return lines.size() + repeats.count; }
@@ -31,7 +36,12 @@ struct Record {
   size_t stored_bytes = 0;
   store::Repeats repeats;  // For a result.
   LongLabels long_labels;  // For events, whose lines lack them.
+  std::string early_name;  // For events that notices caused.
 };
+
+// The revision is that of the alerter's cursor, so each of its transactions has its own names.
+std::string EarlyEventsName(const std::string& query, store::Revision revision);
+std::string QueryNamedBy(const std::string& name);
 
 using SharedRecord = std::shared_ptr<const Record>;
 
@@ -74,7 +84,7 @@ struct Position {
   store::Revision done = 0;
   store::Revision through = 0;
   Window window = 0;
-  std::string query;
+  std::string query;  // A Record::Name.
   size_t lines = 0;
   // Earlier windows are not wanted, even where a later record is repeated in them.
   Window from = 0;

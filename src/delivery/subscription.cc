@@ -169,7 +169,7 @@ void Subscription::FromRecent(const control::Callback<Page>& done) {
   });
   const auto sorted_end = owed.begin() + std::min(kPageRecords, std::ssize(owed));
   std::ranges::partial_sort(owed, sorted_end, {}, [](const SharedRecord& record) {
-    return std::tie(record->window, record->query);
+    return std::tie(record->window, record->Name());
   });
   Page page;
   auto page_end = owed.begin();
@@ -295,7 +295,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
   for (const store::Entry& entry : read.entries[1]) {
     NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
     if (!InPass(record) || !Wants(record.query)) {
-      at_.MoveTo(record.window, record.query);
+      at_.MoveTo(record.window, record.Name());
       continue;
     }
     if (entry.key == last_scanned_) continue;
@@ -310,7 +310,7 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
       if (expand_ == Expand::kNone)
         skipped_.push_back({record.query, record.window, record.window});
       last_scanned_ = entry.key;
-      at_.MoveTo(record.window, record.query);
+      at_.MoveTo(record.window, record.Name());
       continue;
     }
     NP_ASSIGN_OR_RETURN(record, std::move(whole));
@@ -348,7 +348,7 @@ bool Subscription::Deliver(const SharedRecord& record, Page& page, size_t& bytes
   if (bytes >= kPageBytes) return false;
   const size_t had = at_.LinesHad(*record);
   const size_t repeats = record->repeats.count;
-  at_.MoveTo(record->window, record->query);
+  at_.MoveTo(record->window, record->Name());
   const bool expands =
       record->repeats.lines.empty() ? expand_ == Expand::kAll : expand_ != Expand::kNone;
   at_.lines = expands ? had : std::max(had, repeats);

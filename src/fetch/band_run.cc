@@ -132,14 +132,26 @@ class BandRun : public QueryRun {
     Demand all;
     size_t asking = 0;
     for (Band& band : bands_) {
-      if (band.Need() == 0) continue;
+      const int64_t need = band.Need();
       const Demand& own = *band.outlook;
+      all.certain += own.certain;
+      if (need == 0) continue;
       all.round += own.round;
       all.withheld += own.withheld;
       all.held += own.held;
       all.least = std::max(all.least, own.least);
       all.futile = own.futile && (all.futile || asking == 0);
       all.divisible |= ++asking > 1 || own.divisible;
+    }
+    return all;
+  }
+
+  Findings Proved() override {
+    Findings all{.slices = slices_};
+    for (Band& band : bands_) {
+      Findings one = band.run->Proved();
+      if (&band == bands_.data()) all.key = one.key;
+      Merge(std::move(one), all);
     }
     return all;
   }

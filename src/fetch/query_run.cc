@@ -158,13 +158,17 @@ class Run : public QueryRun {
     demand.held = std::min(held_, round);
     demand.least = std::min(least_, round);
     demand.follows = std::ranges::any_of(proposals_, std::bind_front(&Run::IsForFollower, this));
-    demand.named = answer_ && 2 * std::ranges::count(answer_->rows, 0, &bounds::Row::fewest) <
-                                  std::ssize(answer_->rows);
+    if (answer_) {
+      const int64_t possible = std::ranges::count(answer_->rows, 0, &bounds::Row::fewest);
+      demand.certain = std::ssize(answer_->rows) - possible;
+      demand.named = demand.certain > possible;
+    }
     KeyedReader* leader = readers_.leader();
     if (leader == nullptr || (round == 0 && !triage_)) return demand;
     // It will not list its cells, but still seeks hot elements and settles the keys that it knows.
     if (leader->IsFlooded() && (!triage_ || leader->SeeksHotElements()))
-      return {.round = round, .held = demand.held, .least = demand.least};
+      return {
+          .round = round, .held = demand.held, .least = demand.least, .certain = demand.certain};
     const int64_t entries = leader->ScanPrice();
     const int64_t each = leader->IsDistinct() && !leader->map().table().anonymous
                              ? kTuplesPerSampledEntry
@@ -178,6 +182,21 @@ class Run : public QueryRun {
       leader->SetTriage(triage_);
     }
     return demand;
+  }
+
+  Findings Proved() override {
+    Deliberate();
+    const bool lacks_some = !readers_.Missing().empty() || PastIsInDoubt();
+    const int64_t work = extra_work_;
+    bounds::Relation proved = lacks_some ? Answer(Assume::kNothing) : *answer_;
+    extra_work_ = work;
+    // The readers remember the doubts of their latest rows.
+    if (lacks_some) Reconsider();
+    return {.slices = setup_.slices,
+            .divided_leaf = divided_leaf_.value_or(0),
+            .top_floor = top_floor_,
+            .seen = std::move(proved.rows),
+            .key = proved.key};
   }
 
   size_t SliceCount() const override { return readers_.SliceCount(); }

@@ -117,6 +117,7 @@ struct Demand {
   bool blind = false;      // It has yet to list its view, so the answers so far say little.
   bool follows = false;    // Some of `round` is about other views than the leading one.
   bool named = false;      // Most of its rows are certain, so it lacks mainly their values.
+  int64_t certain = 0;     // Rows, on the switches that have answered.
 };
 
 // No I/O and no clock. Call Next, then Absorb for each switch that answers and GiveUp for each that
@@ -163,6 +164,10 @@ class QueryRun {
 
   // Between rounds. A rough guess, from what switches have withheld and the rows still in doubt.
   virtual Demand Outlook() = 0;
+
+  // Between rounds. Its `seen` holds whatever the switches that have not answered will say. The run
+  // goes on as if it had not been asked.
+  virtual Findings Proved() { return {}; }
 
   // Into how many parts the query can be divided; 1 if it cannot be.
   virtual size_t SliceCount() const = 0;

@@ -95,6 +95,8 @@ class TwoPassRun : public QueryRun {
     if (recounting_.insert(switch_index).second) BeginSecond();
   }
 
+  Findings Proved() override { return (recounting_.empty() ? first_ : second_)->Proved(); }
+
   size_t SliceCount() const override { return first_->SliceCount(); }
 
   bool IsCostly() const override { return first_->IsCostly() || (second_ && second_->IsCostly()); }

@@ -9,6 +9,7 @@
 #include "delivery/scales.h"
 #include "fetch/kept_rows.h"
 #include "store/keys.h"
+#include "store/notice_log.h"
 
 namespace needlepoint::planner {
 namespace {
@@ -105,6 +106,7 @@ absl::Status RewindAlerts(const Dated& dated, Window present, Operations& writes
     alerts.period_since = std::min(alerts.period_since, present - 1);
     for (auto& [key, alert] : alerts.by_key) {
       if (!alert.IsFiring()) alert.since = std::min(alert.since, present - 1);
+      if (alert.phase == delivery::Phase::kEarly) alert.phase = delivery::Phase::kCertain;
       alert.announced = std::min(alert.announced, present);
       alert.course.window = std::min(alert.course.window, present - 1);
       if (alert.absent_since >= present) alert.absent_since = kNever;
@@ -333,7 +335,8 @@ absl::StatusOr<RewindStep> Rewind(const Dated& dated, const control::Snapshot& l
   }
   if (!step.is_last) return step;
   NP_RETURN_IF_ERROR(RewindReaders(dated, present, owed, txn.then));
-  for (const store::WindowKeys& keys : {store::kResults, store::kRepeats, delivery::kWeights}) {
+  for (const store::WindowKeys& keys :
+       {store::kResults, store::kRepeats, store::kNotices, delivery::kWeights}) {
     txn.then.push_back(store::Delete(keys.From(present)));
   }
   txn.then.push_back(store::Delete(store::kKeptRows.From(present + kept.longest)));

@@ -9,6 +9,7 @@
 
 namespace needlepoint::query {
 
+inline constexpr const char* kAlertsLabel = "alerts";  // With the value "off", a query has none.
 inline constexpr const char* kGroupingLabel = "group_alerts_by";
 
 struct GroupColumn {

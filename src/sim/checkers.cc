@@ -4,6 +4,7 @@
 
 #include "query/windows.h"
 #include "reference/judge.h"
+#include "sim/alert_checker.h"
 #include "sim/truth.h"
 #include "stream/timing.h"
 
@@ -202,6 +203,11 @@ class Checker {
     }
   }
 
+  void EarlyAlerts(Counters& counters) {
+    std::ranges::move(CheckEarlyAlerts(history_, truths_, counters),
+                      std::back_inserter(violations_));
+  }
+
   std::vector<Violation> violations() && { return std::move(violations_); }
 
  private:
@@ -281,6 +287,7 @@ std::vector<Violation> Check(const Workload& workload, Severity severity, const 
   checker.Budget();
   checker.Reservations(counters);
   checker.DurableQueries();
+  checker.EarlyAlerts(counters);
   return std::move(checker).violations();
 }
 

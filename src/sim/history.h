@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "allocate/planner.h"
-#include "store/result_log.h"
+#include "store/notice_log.h"
 
 namespace needlepoint::sim {
 
@@ -25,6 +25,10 @@ struct History {
     store::StoredResult result;
     Nanos time = 0;  // True, not on the committer's clock.
     uint32_t node = 0;
+  };
+  struct Event {
+    std::string line;
+    Nanos time = 0;  // Of its commit.
   };
   struct Plan {
     Window from = 0;
@@ -46,6 +50,8 @@ struct History {
   std::multimap<std::string, Window> switch_changes;  // The first window in or out of the cluster.
   int unanswered_requests = 0;
   std::vector<Commit> commits;
+  std::vector<store::Notice> notices;
+  std::vector<Event> events;
   std::vector<store::StoredResult> watched;                  // What a client of `watch` got.
   std::vector<std::vector<Intake>> intake;                   // By stream node.
   std::map<std::pair<std::string, Window>, int64_t> tuples;  // As runs reported them.

@@ -81,6 +81,11 @@ void World::NotePut(const store::Entry& put) {
   if (put.key.starts_with(store::PlanHeads().first)) {
     history_.plans.push_back(
         {store::ParsePlanHead(put)->from, time_.Now(), store::ParsePlanHead(put)->published});
+  } else if (put.key.starts_with(store::kNotices.prefix)) {
+    history_.notices.push_back(store::DecodeNotice(put).value());
+  } else if (put.key.starts_with(delivery::kEventLog.keys.prefix)) {
+    const delivery::Record record = delivery::kEventLog.Decode(put).value();
+    for (const std::string& line : record.lines) history_.events.push_back({line, time_.Now()});
   } else if (put.key.starts_with("results/")) {
     NoteReservations();
     const store::StoredResult result = *store::DecodeResult(put);

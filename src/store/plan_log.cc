@@ -4,6 +4,7 @@
 #include "base/proto.h"
 #include "protocol/codec.h"
 #include "store/keys.h"
+#include "store/notice_log.h"
 #include "store/record.h"
 #include "store/result_log.h"
 #include "store/shared_plans.h"
@@ -255,7 +256,8 @@ Publication PreparePlan(const plan::Plan& plan, const PlannerParts& own, const P
   NP_CHECK(base == nullptr || plan.from >= base->from);
   Publication publication = PrepareWrites(plan, own, base ? base->sequence + 1 : 1, id,
                                           base ? *base : PlanHead{}, base_plan);
-  publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from))};
+  publication.commit.conditions = {StillLatest(base), NoKeyIn(kResults.From(plan.from)),
+                                   NoKeyIn(kNotices.From(plan.from))};
   if (base && base->from == plan.from) {
     publication.commit.then.push_back(Delete(PrefixRange(base->body)));
   }

@@ -117,7 +117,8 @@ void LoadLatestCatalog(Store& store, std::function<void(absl::StatusOr<Catalog>)
 struct Publication {
   PlanHead head;
   std::vector<Txn> body;  // Run these first, in any order.
-  // Succeeds only while the base is the latest plan and no result from `from` on is committed.
+  // Succeeds only while the base is the latest plan, and no result or notice from `from` on is
+  // stored.
   Txn commit;
 };
 

@@ -7,6 +7,7 @@
 #include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
+#include "store/notice_log.h"
 #include "store/plan_follower.h"
 #include "store/result_log.h"
 
@@ -172,6 +173,13 @@ TEST_F(PlanLogTest, RefusesAChangeToAWindowWithAResult) {
   const auto first = Put(PlanOf(10), {});
   ASSERT_TRUE(database_.Apply({.then = {store::Put(kResults.Key(12, "q"), "")}}).ok());
   EXPECT_FALSE(Put(PlanOf(11), first));
+  EXPECT_FALSE(Put(PlanOf(12), first));
+  EXPECT_TRUE(Put(PlanOf(13), first));
+}
+
+TEST_F(PlanLogTest, RefusesAChangeToAWindowWithANotice) {
+  const auto first = Put(PlanOf(10), {});
+  ASSERT_TRUE(database_.Apply({.then = {PutNotice({12, "q", "{}"}, 1).value()}}).ok());
   EXPECT_FALSE(Put(PlanOf(12), first));
   EXPECT_TRUE(Put(PlanOf(13), first));
 }

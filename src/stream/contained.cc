@@ -59,6 +59,7 @@ class ContainedRun : public fetch::QueryRun {
   void Withdraw(uint32_t index) override { Call(&QueryRun::Withdraw, index); }
   void NoteRecounts(uint32_t index) override { Call(&QueryRun::NoteRecounts, index); }
   fetch::Demand Outlook() override { return Call(&QueryRun::Outlook); }
+  fetch::Findings Proved() override { return Call(&QueryRun::Proved); }
   size_t SliceCount() const override { return std::max<size_t>(Call(&QueryRun::SliceCount), 1); }
   bool IsCostly() const override { return Call(&QueryRun::IsCostly); }
   std::set<uint32_t> UnevenSwitches() const override { return Call(&QueryRun::UnevenSwitches); }
@@ -91,6 +92,17 @@ fetch::Findings ContainedNothingFound(const fetch::RunSetup& setup) {
   return TryOrElse(
       setup.window, [&] { return fetch::NothingFound(setup); },
       [&] { return FailedFindings(setup); });
+}
+
+query::Result ContainedProof(const fetch::RunSetup& setup, const fetch::Findings& proved,
+                             size_t max_rows) {
+  if (proved.seen.empty()) return {};
+  return TryOrElse(
+      setup.window,
+      [&] {
+        return fetch::Assemble(setup, {&proved, 1}, max_rows).result;
+      },
+      [] { return query::Result(); });
 }
 
 Finished ContainedResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,

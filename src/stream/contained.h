@@ -18,4 +18,8 @@ fetch::Findings ContainedNothingFound(const fetch::RunSetup& setup);
 Finished ContainedResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
                          const Pending& pending, Nanos window_length);
 
+// A result whose rows are those of the whole query that QueryRun::Proved shows to be certain.
+query::Result ContainedProof(const fetch::RunSetup& setup, const fetch::Findings& proved,
+                             size_t max_rows);
+
 }  // namespace needlepoint::stream

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "bounds/render.h"
+#include "stream/alerted_keys.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -91,6 +92,15 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
   }
 }
 
+void NameResult(const Pending& pending, Nanos window_length, query::Result& result) {
+  result.query = pending.query->name;
+  result.version = pending.query->version;
+  result.window = pending.window;
+  result.start = pending.query->split.period.FirstOf(pending.window) * window_length;
+  result.length = pending.query->split.every;
+  result.labels = pending.query->labels;
+}
+
 Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
                       const Pending& pending, Nanos window_length) {
   fetch::Outcome outcome;
@@ -98,12 +108,7 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   const auto make = [&](size_t max_rows) -> query::Result& {
     result = {};  // So that two are never held at once.
     outcome = fetch::Assemble(setup, parts, max_rows);
-    result.query = pending.query->name;
-    result.version = pending.query->version;
-    result.window = pending.window;
-    result.start = pending.query->split.period.FirstOf(pending.window) * window_length;
-    result.length = pending.query->split.every;
-    result.labels = pending.query->labels;
+    NameResult(pending, window_length, result);
     return result;
   };
   store::PackedLine line = CutToFit(make, query::FormatResult);
@@ -115,6 +120,7 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   if (pending.plan->members.level >= fetch::kLackedSwitchLevel &&
       std::ranges::any_of(result.affected, lacks_switch))
     outcome.usage.lacked_switch = true;
+  std::vector<uint64_t> keys = HashKeys(result);
   auto kept =
       pending.query->fallback ? std::make_shared<query::Result>(std::move(result)) : nullptr;
   return {.pending = pending,
@@ -123,7 +129,8 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
           .rows = rows,
           .result = std::move(kept),
           .kept = std::move(outcome.kept),
-          .exact = exact};
+          .exact = exact,
+          .keys = std::move(keys)};
 }
 
 Finished MergeResults(Finished whole, Finished fallback) {

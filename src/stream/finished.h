@@ -25,8 +25,12 @@ struct Finished {
   fetch::KeptWindow kept;
   std::vector<store::Operation> puts;  // In place of that, once the Keeper has had it.
   std::optional<store::Experience> experience;
-  bool exact = false;  // As the line says. `usage` goes only by the rows.
+  bool exact = false;          // As the line says. `usage` goes only by the rows.
+  std::vector<uint64_t> keys;  // See HashKeys.
 };
+
+// Sets all that says which result it is.
+void NameResult(const Pending& pending, Nanos window_length, query::Result& result);
 
 using FormatFunction = absl::FunctionRef<std::string(const query::Result&)>;
 

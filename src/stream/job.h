@@ -70,6 +70,10 @@ class Job {
   bool Overdue() const { return worker_.Overdue(); }
   bool proved_costly() const { return worker_.proved_costly(); }
   bool WantsNothing() const { return questions_.awaited() == 0 && priced_ && demand_.round == 0; }
+  bool BetweenRounds() const { return questions_.awaited() == 0 && priced_ && !worker_.busy(); }
+  int64_t certain_rows() const { return demand_.certain; }  // When it was last priced.
+  // Between rounds. See Worker::Compute.
+  void Look(auto work, auto done) { worker_.Compute(IsHeavy(), std::move(work), std::move(done)); }
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return questions_.awaited() == 0 && parked_at_; }
   // Its cells are full of small keys, which no budget would clear.

@@ -71,6 +71,7 @@ void PartRunner::Advance(Window closed, bool able) {
   for (Part& part : parts_) {
     if (part.job) Tend(part);
   }
+  notifier_.Flush();
   parts_.remove_if(
       [this](const Part& part) { return part.gone && by_id_.erase(part.terms.id) > 0; });
   std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
@@ -150,6 +151,8 @@ void PartRunner::Tend(Part& part) {
     part.job->Advance();
     Recount(part);
     part.job->CheckCutOff() ? LeaveToOthers(part) : EndIfOver(part);
+    if (!part.ending && !part.gone)
+      notifier_.Watch(*part.job, part.terms.priority.fallback, part.looks);
   }
   Recount(part);
   if (!part.gone) Answer(part);

@@ -10,6 +10,7 @@
 #include "stream/committer.h"
 #include "stream/job.h"
 #include "stream/keeper.h"
+#include "stream/notifier.h"
 #include "stream/run_setup.h"
 #include "stream/standby.h"
 
@@ -41,6 +42,8 @@ class PartRunner {
   // The latest window of which a peer's part has ended since the last call.
   std::optional<Window> TakeHelped() { return std::exchange(helped_, std::nullopt); }
 
+  Notifier& notifier() { return notifier_; }
+
   void MakeUpForPause();
   void AbandonAll();
 
@@ -58,6 +61,7 @@ class PartRunner {
     protocol::PartReport ended;  // Once it has findings.
     bool gone = false;
     protocol::Load load;  // As it is counted in `loads_`.
+    Notifier::Looks looks;
   };
   struct Memory {
     Window window = 0;
@@ -98,6 +102,7 @@ class PartRunner {
   Committer& committer_;
   WorkQueue& queue_;
   Keeper& keeper_;
+  Notifier notifier_{context_, results_, puller_, keeper_};
   std::list<Part> parts_;
   absl::flat_hash_map<uint64_t, Part*> by_id_;
   std::map<Window, protocol::Load> loads_;  // Of the parts that have a job and are not gone.

@@ -20,6 +20,7 @@ class Recounts {
 
   explicit Recounts(Nanos window_length) : window_length_(window_length) {}
 
+  bool HasSamples() const { return !samples_.empty(); }  // Only live switches send any.
   bool HasSample(Span span, uint32_t switch_index) const;
   std::vector<Span> LongSamplesOf(uint32_t switch_index) const;
   // What a long window's samples show is put down to its first window. Shorter results have samples

@@ -243,6 +243,7 @@ void Runner::Commit(Finished finished) {
     finished.experience = {query.version, partitions_.Price(query), static_cast<uint8_t>(record),
                            priorities_.Of(query, false).worth > 1};
   }
+  parts_.notifier().NoteResult(finished);
   keeper_.Keep(finished);
   committer_.Add(std::move(finished));
   context_.wake();

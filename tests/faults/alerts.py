@@ -46,6 +46,7 @@ class _Rows:
         self.gaps = {(name, "missing") for name in missing} | {(name, "silent") for name in silent}
         self._silent, self._partial = silent, missing - silent
         self.link_failures = result.get("link_down_since", {}).values()
+        self._has_rows = bool(self.keys)
         self.knows_gaps = bool(missing or self.keys or not self._affected)
         suspects = self.suspects if result.get("suspects_over_threshold") else {}
         self.suspected = {
@@ -53,6 +54,20 @@ class _Rows:
             for key, row in suspects.items()
             if key not in self.keys and self.may_hold(dict(key))
         }
+
+    def take_early(self, event):
+        """Says what is wrong with an early event. Its key is a row, even if the result lacks it."""
+        key = _key_of(event)
+        if key is None or event["event"] == "end" or _is_suspected(event) or event["exact"]:
+            return "is early, and not a certain key with lower bounds"
+        if not self.raises_alerts or not self.may_hold(dict(key)):
+            return "is early, and its result rules the key out"
+        row = self.by_key.setdefault(key, event["key"] | event["values"])
+        self.suspected.pop(key, None)
+        is_exact = not self._cover.narrowest(dict(key))
+        if is_exact and any(low is not None and low > row[c] for c, low in event["values"].items()):
+            return "is early, and has more than its result"
+        return None
 
     def _counts_losses(self):
         return self._partial and all(
@@ -70,7 +85,7 @@ class _Rows:
         """The `keys` of the entries that may hide a row from whoever reads only these alerts."""
         excused = (
             {"refining"}
-            if self.keys or self.suspects or self.cut_short
+            if self._has_rows or self.suspects or self.cut_short
             else {"refining", "switch_missing"}
         )
         return [
@@ -143,6 +158,15 @@ def find_disorder(events):
         yield "its events are out of window order"
     if len({(event["id"], event["window"], event["event"]) for event in events}) < len(events):
         yield "an event came twice"
+    yield from _find_hidden(events)
+
+
+def _find_hidden(events):
+    """Receivers drop repeats by `id` and `window`."""
+    counts = Counter((event["id"], event["window"]) for event in events)
+    for event in events:
+        if event.get("early") and counts[event["id"], event["window"]] > 1:
+            yield f"{event['key']} has an early event in {event['window']}, and another"
 
 
 def find_faults(events, results):
@@ -153,6 +177,10 @@ def find_faults(events, results):
     by_window = defaultdict(list)
     for event in events:
         by_window[event["window"]].append(event)
+        own = rows.get(event["window"])
+        if event.get("early") and own and (why := own.take_early(event)):
+            yield f"the {event['event']} of {event['key']} in {event['window']} {why}"
+    yield from _find_hidden(events)
     if events != [event for window in sorted(by_window) for event in by_window[window]]:
         yield "its events are out of window order"
     firing = {}  # The latest events, by key. Rows past the limit share the key None.
@@ -301,6 +329,8 @@ def _advance(firing, told, event, rows, names_more):
             return "follows no end"
     elif key not in firing or firing[key]["id"] != event["id"]:
         return "follows no start"
+    elif event.get("early") and not _is_suspected(told[key]):
+        return "is early, though the alert was certain"
     elif _is_suspected(event) and not _is_suspected(firing[key]):
         window = event["window"]
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS

@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from . import alerts, queries, rules, steadiness, truth
+from . import alerts, queries, rules, steadiness, truth, truthfulness
 from .assumptions import LOOKBACK_WINDOWS, MARGIN_SECONDS, Assumptions
 from .churn import BURST_SIZE
 from .history import History
@@ -189,8 +189,21 @@ class Checker:
                 faults = alerts.find_faults(events[name], results[name])
             for why in faults:
                 self._fail("wrong_alert", f"{name}: {why}")
+        early = [event for own in events.values() for event in own if event.get("early")]
+        self._figures["early_alert_events"] = len(early)
+        for event in early if self._truth is not None else ():
+            self._check_early_event(event)
         kinds = Counter(event["event"] for own in events.values() for event in own)
         self._figures["alert_events"] = dict(kinds) or "none recorded"
+
+    def _check_early_event(self, event):
+        """Its result may leave the key in doubt, so only the truth can confirm it."""
+        key = event["query"], event["window"]
+        if key not in self._results or self._spans_two_networks(self._results[key]):
+            return
+        by_window = self._truth.get(truth.name_of(self._history.owed(*key).text))
+        if by_window and (why := truthfulness.of_early_event(event, by_window[key[1]])):
+            self._fail("untrue_alert", f"{key}: the early event of {event['key']} {why}")
 
     def _check_blame(self):
         """A switch is named when it has failed, and nothing else is blamed on a fault."""

@@ -48,6 +48,11 @@ def of_alerts(events, pairs):
                     yield f"{key} is a true row in {window}, and has no alert"
 
 
+def of_early_event(event, true):
+    """Says what is wrong with it, or gives None."""
+    return _untruth(event | {"since_window": event["window"] + 1}, {event["window"]: (None, true)})
+
+
 def _untruth(event, pairs):
     def true_rows(window):
         return [row for row in pairs[window][1]["rows"] if event["key"].items() <= row.items()]

@@ -1,0 +1,81 @@
+#include "sim/alert_checker.h"
+
+#include <nlohmann/json.hpp>
+
+#include "reference/judge.h"
+
+namespace needlepoint::sim {
+namespace {
+
+using nlohmann::json;
+
+std::optional<std::string> FaultOfNotice(const std::string& line, const query::Result& truth) {
+  const absl::StatusOr<query::Result> notice = query::ParseResult(line, truth.columns);
+  if (!notice.ok() || notice->version != truth.version) return "it is of another version";
+  return reference::FindFault(*notice, truth);
+}
+
+// Each value is a lower bound of some true row with the key.
+bool IsTrue(const json& event, const query::Result& truth) {
+  const json result = json::parse(query::FormatResult(truth));
+  json rows = json::array();
+  for (const json& row : result.at("rows")) {
+    json with_key = row;
+    with_key.update(event.at("key"));
+    if (with_key == row) rows.push_back(row);
+  }
+  for (const auto& cell : event.at("values").items()) {
+    const auto bounds = [&](const json& row) { return cell.value() <= row.at(cell.key()); };
+    if (std::none_of(rows.begin(), rows.end(), bounds)) return false;
+  }
+  return !rows.empty() && event.at("version") == truth.version && event.at("exact") == false;
+}
+
+}  // namespace
+
+std::vector<Violation> CheckEarlyAlerts(const History& history,
+                                        const std::map<Slot, query::Result>& truths,
+                                        Counters& counters) {
+  std::vector<Violation> violations;
+  const auto fail = [&](Promise promise, const Slot& slot, const std::string& what) {
+    violations.push_back({promise, fmt::format("{}: {}", Describe(slot), what)});
+  };
+  const auto truth_of = [&](const Slot& slot) -> const query::Result* {
+    const auto truth = truths.find(slot);
+    if (truth != truths.end()) return &truth->second;
+    if (slot.second <= kLastWindow)
+      fail(Promise::kChangesAtBoundaries, slot, "early, and not owed");
+    return nullptr;
+  };
+  for (const store::Notice& notice : history.notices) {
+    const Slot slot{notice.query, notice.window};
+    const query::Result* truth = truth_of(slot);
+    if (truth == nullptr) continue;
+    ++counters["notices compared"];
+    if (const auto fault = FaultOfNotice(notice.line, *truth))
+      fail(Promise::kExactOrMarked, slot, "a notice is untrue: " + *fault);
+  }
+  std::map<std::string, Window> latest;  // By query.
+  std::set<std::pair<std::string, Window>> sent;
+  std::set<std::pair<std::string, json>> firing;
+  for (const History::Event& stored : history.events) {
+    const json event = json::parse(stored.line);
+    const Slot slot{event.at("query").get<std::string>(), event.at("window").get<Window>()};
+    if (!sent.emplace(event.at("id"), slot.second).second)
+      fail(Promise::kOneResultPerWindow, slot, "an event looks like a repeat: " + stored.line);
+    if (std::exchange(latest[slot.first], slot.second) > slot.second)
+      fail(Promise::kOneResultPerWindow, slot, "an event is out of window order");
+    const std::pair alert(slot.first, event.at("key"));
+    if (event.at("event") == "end") firing.erase(alert);
+    if (event.at("event") == "start" && !firing.insert(alert).second)
+      fail(Promise::kOneResultPerWindow, slot, "an alert starts twice: " + stored.line);
+    const query::Result* truth = event.contains("early") ? truth_of(slot) : nullptr;
+    if (truth == nullptr) continue;
+    ++counters["early alerts compared"];
+    if (!IsTrue(event, *truth))
+      fail(Promise::kExactOrMarked, slot, "an early alert is untrue: " + stored.line);
+  }
+  return violations;
+}
+
+}  // namespace needlepoint::sim

@@ -1,0 +1,206 @@
+// Alerts that start before their results, as a switch is slow.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/parallel.h"
+#include "packet/make_packet.h"
+#include "query/compile.h"
+#include "sim/alert_checker.h"
+#include "sim/clients.h"
+#include "sim/staff.h"
+#include "store/keys.h"
+
+namespace needlepoint::sim {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kEarlyQueries = R"(
+  query counts { packets | reduce n = count() by ip.dst | filter n > 300 }
+  query sums { packets | reduce bytes = sum(frame.len) by ip.dst | filter bytes > 20_000 }
+  query sources { packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst | filter n > 300 }
+  query sudden {
+    let warm = packets | reduce n = count() by ip.dst | filter n > 100;
+    warm | filter n > 300 | anti join previous(warm) on ip.dst
+  }
+  query refutable {
+    let talk = packets | filter tcp.flags == 16 | reduce segments = count() by ip.dst;
+    packets | filter tcp.flags == 2 | reduce syns = count() by ip.dst | filter syns > 100
+      | left join talk on ip.dst | filter syns > 2 * segments
+  }
+  query report [alerts = "off"] { packets | reduce n = count() by ip.dst | filter n > 300 }
+)";
+
+constexpr NodeId kSlowSwitch{Role::kSwitch, 3};
+constexpr size_t kSlowSeeds = 12 / kSanitizerSlowdown;
+constexpr Nanos kSlowness = 2'400 * kMillisecond;
+
+// 10.0.0.1 is attacked in windows 3 to 5, and 10.0.0.2 from 8 on. 10.0.0.9 has many SYNs, and all
+// its data enters at the slow switch.
+Workload FloodWorkload(uint32_t level = store::kNoticeLevel) {
+  spdlog::set_level(spdlog::level::off);
+  Workload workload{.level = level};
+  runtime::Cluster& cluster = workload.cluster;
+  cluster.config = {.window_length = kWindowLength, .stream_nodes = 3};
+  cluster.config.levers.solver = false;
+  cluster.topology = MakeTopology(cluster.config, {"s0", "s1", "s2", "s3"});
+  cluster.timeline.stretches = {{kFirstWindow, kNever}};
+  workload.first_queries = query::Compile({{"-", kEarlyQueries}}).value();
+  for (Window w = 0; w <= kLastWindow - kFirstWindow; ++w) {
+    const auto send = [&](uint32_t sources, uint32_t at, uint32_t host, uint32_t flags) {
+      for (uint32_t i = 0; i < sources; ++i) {
+        const Flow flow{Prefix::V4(0xc6120000 | at << 12 | i), Prefix::V4(host), 40'000, 80};
+        workload.packets.push_back({at, StartOf(kFirstWindow + w) + kSecond, MakeTcp(flow, flags)});
+      }
+    };
+    send(110, 0, 0x0a000009, 0x02);
+    send(110, kSlowSwitch.index, 0x0a000009, 0x10);
+    for (uint32_t at = 0; at < 4; ++at) {
+      if (w >= 3 && w <= 5) send(200, at, 0x0a000001, 0x02);
+      if (w >= 8) send(200, at, 0x0a000002, 0x02);
+    }
+  }
+  return workload;
+}
+
+// It stops just before the close of each of these windows.
+void MakeSlow(World& world, NodeId node, Window first, Window last) {
+  for (Window window = first; window <= last; ++window) {
+    const Nanos wait = CloseOf(window) - world.time().Now();
+    world.time().After(wait - kMillisecond, [&world, node] {
+      if (World::Process* process = world.Find(node)) process->environment->Pause();
+    });
+    world.time().After(wait + kSlowness, [&world, node] {
+      if (World::Process* process = world.Find(node)) process->environment->Resume();
+    });
+  }
+}
+
+class EarlyAlerts : public testing::Test {
+ protected:
+  void Run(bool slow, const Tamper& tamper = nullptr) {
+    world_.emplace(workload_, Dice(1), tamper);
+    if (slow) MakeSlow(*world_, kSlowSwitch, kFirstWindow + 2, kHealWindow - 1);
+    Watcher watcher(*world_, Dice(2));
+    world_->time().RunUntil(CloseOf(kLastWindow + 2));
+    for (const Violation& one : Check(workload_, Severity::kSwitches, history(), counters_))
+      violations_.push_back(one.what);
+  }
+
+  const History& history() { return world_->history(); }
+
+  // Its certain starts and ends in short, while there is traffic.
+  std::vector<std::string> Story(const std::string& query) {
+    std::vector<std::string> story;
+    for (const History::Event& stored : history().events) {
+      const json event = json::parse(stored.line);
+      const Window window = event["window"];
+      if (event["query"] != query || window > kLastWindow || event["certainty"] != "certain" ||
+          event["event"] == "update")
+        continue;
+      story.push_back(fmt::format("{} {} {}", window - kFirstWindow,
+                                  event["event"].get<std::string>(),
+                                  event["key"]["ip.dst"].get<std::string>()));
+      if (event.contains("early")) story.back() += " early";
+      if (stored.time > CloseOf(window) + kSecond) story.back() += " slowly";
+    }
+    return story;
+  }
+
+  Workload workload_ = FloodWorkload();
+  std::optional<World> world_;
+  Counters counters_;
+  std::vector<std::string> violations_;
+};
+
+TEST_F(EarlyAlerts, StartWithoutTheSlowSwitchIfItCannotRefuteThem) {
+  Run(true);
+  EXPECT_THAT(violations_, IsEmpty());
+  for (const char* query : {"counts", "sums", "sources"}) {
+    EXPECT_THAT(Story(query), ElementsAre("3 start 10.0.0.1 early", "7 end 10.0.0.1 slowly",
+                                          "8 start 10.0.0.2 early"))
+        << query;
+  }
+  // The slow switch could refute these, with its past or with the data of a host.
+  for (const char* query : {"sudden", "refutable"}) {
+    EXPECT_THAT(Story(query), testing::Contains("3 start 10.0.0.1 slowly")) << query;
+    EXPECT_THAT(Story(query), testing::Not(testing::Contains(testing::ContainsRegex("early|0.9"))));
+  }
+  // One for each alert, and none for a key that has one.
+  EXPECT_EQ(history().notices.size(), 6);
+  EXPECT_THAT(world_->database().Apply({.then = {store::Get(store::kNotices.From(0))}})->entries[0],
+              IsEmpty());
+}
+
+TEST_F(EarlyAlerts, CostNothingWhileNoSwitchIsSlow) {
+  Run(false);
+  EXPECT_THAT(history().notices, IsEmpty());
+  EXPECT_THAT(Story("counts"),
+              ElementsAre("3 start 10.0.0.1", "7 end 10.0.0.1", "8 start 10.0.0.2"));
+}
+
+TEST_F(EarlyAlerts, WaitUntilEveryNodeIsUpgraded) {
+  workload_ = FloodWorkload(store::kNoticeLevel - 1);
+  Run(true);
+  EXPECT_THAT(history().notices, IsEmpty());
+  EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 slowly");
+}
+
+TEST_F(EarlyAlerts, KeepTheStartHold) {
+  workload_.cluster.config.alert_start_hold = 2 * kWindowLength;
+  Run(true);
+  EXPECT_THAT(Story("counts"), ElementsAre("4 start 10.0.0.1 early", "7 end 10.0.0.1 slowly",
+                                           "9 start 10.0.0.2 early"));
+}
+
+TEST_F(EarlyAlerts, TheCheckerCatchesAFalseOne) {
+  Run(true, [](const History&, Nanos, protocol::Message& message) {
+    auto* report = std::get_if<protocol::Report>(&message);
+    if (report == nullptr || report->window != kFirstWindow + 2) return;
+    for (program::Section& section : report->sections) {
+      for (program::Reading& entry : section.entries) entry.counted[0] *= 4;
+    }
+  });
+  EXPECT_THAT(violations_, testing::IsSupersetOf({HasSubstr("a notice is untrue"),
+                                                  HasSubstr("an early alert is untrue")}));
+}
+
+// Queries are edited and switches drained meanwhile, and nodes crash, pause and are cut off.
+Counters CheckWithSlowSwitches(uint64_t seed) {
+  Dice dice(seed);
+  Workload workload = MakeWorkload(dice.Fork(), /*spans_time=*/seed % 2 == 1);
+  workload.level = store::kNoticeLevel;
+  World world(workload, dice.Fork(), nullptr);
+  ScheduleFaults(world, dice.Fork());
+  const Operator first(world, "north", dice.Fork());
+  const Operator second(world, "south", dice.Fork());
+  const Drainer drainer(world, dice.Fork());
+  const Watcher watcher(world, dice.Fork());
+  MakeSlow(world, dice.Pick(world.Nodes(Role::kSwitch)), kFirstWindow, kHealWindow - 2);
+  world.time().RunUntil(CloseOf(kLastWindow + 2));
+  Counters counters;
+  const History& history = world.history();
+  for (const Violation& violation :
+       CheckEarlyAlerts(history, TrueResults(workload, history, Promised(history)), counters))
+    ADD_FAILURE() << "seed " << seed << ": " << violation.what;
+  return counters;
+}
+
+TEST(EarlyAlertsUnderFaults, AreTrueAndStartOnce) {
+  spdlog::set_level(spdlog::level::off);
+  std::atomic<int64_t> compared = 0;
+  const auto check = [&](size_t seed, size_t /*thread*/) {
+    compared += CheckWithSlowSwitches(seed)["early alerts compared"];
+    return absl::OkStatus();
+  };
+  ASSERT_TRUE(ParallelFor(kSlowSeeds, CoreCount(), check).ok());
+  EXPECT_GT(compared, 0);
+}
+
+}  // namespace
+}  // namespace needlepoint::sim

@@ -12,7 +12,7 @@ constexpr std::array<std::string_view, kCauses> kCausePhrases = {
     "waiting for other runs", "waiting for a node to take it", "waiting for the store"};
 constexpr size_t kNamesInASentence = 3;
 // A switch is named if results waited for it for this fraction of the typical one's time.
-constexpr Nanos kNotableFraction = 10;
+constexpr Nanos kNotableFraction = 5;
 
 std::string InMs(Nanos time) {
   return fmt::format("{} ms", (time + kMillisecond / 2) / kMillisecond);

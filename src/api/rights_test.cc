@@ -26,6 +26,8 @@ const std::map<std::string, RouteTrial> kRouteTrials = {
     {"/v1/status", {kValidKinds}},
     {"/v1/switches", {"RWrw"}},
     {"/v1/timeline", {kValidKinds}},
+    {"/v1/windows", {"RWrw"}},
+    {"/v1/windows/{window}", {"RWrw", "/v1/windows/latest"}},
     {"/v1/queries", {kValidKinds}},
     {"/v1/queries/{name}", {kValidKinds, "/v1/queries/{}"}},
     {"/v1/queries/{name}/result", {kValidKinds, "/v1/queries/{}/result"}},
@@ -69,7 +71,11 @@ class RightsTest : public planner::PlannersTest, public testing::WithParamInterf
     }
     time_.RunUntil((results.back().window + 1) * kLength);
     control::PutResults(database_, results, results.front().window + 1);
-    time_.RunFor(2 * control::kBeat);
+    const Window window = results.back().window;
+    const protocol::TimelineReport times{.commits = {{window, "globex"}}};
+    Node().Receive({protocol::Role::kStream, 0},
+                   protocol::UsageReport{.window = window, .timeline = times}, 0);
+    time_.RunFor(2 * kLength + timeline::kReportingTime + control::kBeat);
   }
 
   void AddToken(char kind, const Json& rights) {

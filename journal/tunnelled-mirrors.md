@@ -40,4 +40,16 @@ Following several interleaved counters in one session was dropped: a path that d
 A first version judged a fresh interface by any number of packets. Six tests of filters below a link then failed, as each sends one VXLAN frame on an idle link. They were right: a stray packet is no mirror, and the first finding now takes ten.
 A single reply cannot excuse a tunnel either, since a host with a tunnel device sends its own router solicitations back.
 
+## Cost
+
+CPU seconds in user mode to replay 2 million frames of 60 bytes through the stock queries, as the median of five alternate runs on a busy machine:
+
+| | 0.7.0 | now |
+|---|---|---|
+| No tunnel, when the check parsed every frame's IP headers | 0.97 | 1.10 |
+| No tunnel, with a quick test for plain TCP and UDP | 1.08 | 1.09 |
+| The same frames in ERSPAN II, unwrapped | | 1.31 |
+
+The guess that a second parse of the headers would cost 10 ns was wrong: it cost 60.
+
 **Not seen:** a mirror that is under half of its interface's packets. A flood inside it changes that.

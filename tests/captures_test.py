@@ -136,6 +136,17 @@ class CapturesTest(ClusterTestCase):
         self.assertEqual(total(cut=10, whole=50), 10 * 1414 + 50 * 500)
         self.assertEqual(total(cut=2, whole=50), 2 * 128 + 50 * 500)
 
+    def test_a_mirror_that_cuts_the_ip_header_degrades_counts_of_bytes(self):
+        (self.folder / "edge.pcap").write_bytes(pcap([10], SYN[:32]))
+        queries = """query a { packets | reduce n = count() by in_port }
+            query b { packets | reduce n = sum(frame.len) }
+            query c { packets | filter frame.len > 40 | reduce n = count() }
+            query d { packets | reduce n = count() by frame.len }"""
+        queries = self.write("q.npq", queries)
+        done = needlepoint("run", "--traces", self.folder / "edge.pcap", "--queries", queries)
+        statuses = {r["query"]: r["status"] for r in map(json.loads, done.stdout.splitlines())}
+        self.assertEqual(statuses, {"a": "exact"} | dict.fromkeys("bcd", "degraded"))
+
     def test_a_cut_payload_degrades_only_the_queries_that_read_it(self):
         frame = SYN[:17] + b"\x2c" + SYN[18:] + b"GET "
         files = {"edge.pcap": pcap([10], frame), "edge.pcap1": pcap([11], frame, len(SYN) + 2)}

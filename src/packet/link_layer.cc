@@ -257,6 +257,7 @@ class Unwrapper {
     if (!Need(kEthernetHeaderBytes + 2)) return kUnknown;
     const uint32_t ip = TypeByIpVersion(rest_.bytes);
     if (ip != kUnknown && FillsTheRest(ip)) return ip;
+    if (out_.cut) return kUnknown;
     if (LooksLikeEthernet()) return kEtherBridged;
     if (Byte(0) >> 4 == 0) return Pass(4, kEtherBridged);  // A pseudowire's control word.
     if (Byte(0) != 0x10) return ip;

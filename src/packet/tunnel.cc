@@ -12,6 +12,20 @@ using Outer = Tunnel::Outer;
 constexpr uint32_t kEtherErspan2 = 0x88be;  // Also of type I, which has no header.
 constexpr uint32_t kEtherErspan3 = 0x22eb;
 
+constexpr uint32_t kVxlanPort = 4'789, kVxlanGenericPort = 4'790, kLinuxVxlanPort = 8'472;
+constexpr uint32_t kGenevePort = 6'081, kGreInUdpPort = 4'754, kTzspPort = 37'008;
+constexpr uint32_t kHpPort = 7'932, kJuniperPort = 30'030;
+constexpr uint32_t kHasVni = 0x08;  // In VXLAN's first byte.
+
+constexpr bool IsVxlanPort(uint32_t port) {
+  return port == kVxlanPort || port == kVxlanGenericPort || port == kLinuxVxlanPort;
+}
+
+constexpr bool IsTunnelPort(uint32_t port) {
+  return IsVxlanPort(port) || port == kGenevePort || port == kGreInUdpPort || port == kTzspPort ||
+         port == kHpPort || port == kJuniperPort;
+}
+
 // By the EtherType that a tunnel's header gives.
 std::optional<Link> LinkInside(uint32_t type) {
   if (type == kEtherBridged) return Link::kEthernet;
@@ -54,23 +68,22 @@ class TunnelReader {
     constexpr uint32_t kTzspOfEthernet = 0x01000001;
     if (!rest_.Captured(4)) return {Outer::kUnknown};
     const uint32_t port = Short(2);
-    const bool is_vxlan_port = port == 4789 || port == 4790 || port == 8472;
+    const bool is_vxlan_port = IsVxlanPort(port);
     rest_.Skip(kUdpHeaderBytes);
     if (!rest_.Captured(kVxlanBytes)) {
       return {is_vxlan_port && rest_.CutBefore(kVxlanBytes) ? Outer::kUnknown : Outer::kOtherIp};
     }
     if (is_vxlan_port ? (Load8(rest_.bytes, 0) & kHasVni) != 0 : IsPlainVxlan()) return Vxlan(port);
-    if (port == 6081 && LinkInside(Short(2))) Begin("Geneve");
-    if (port == 4754 && LinkInside(Short(2))) Begin("GRE in UDP");
-    if (port == 37008 && Load32(rest_.bytes, 0) == kTzspOfEthernet) Begin("TZSP");
-    if (port == 7932) Begin("HP ERM");
-    if (port == 30030) Begin("Juniper's packet mirror");
+    if (port == kGenevePort && LinkInside(Short(2))) Begin("Geneve");
+    if (port == kGreInUdpPort && LinkInside(Short(2))) Begin("GRE in UDP");
+    if (port == kTzspPort && Load32(rest_.bytes, 0) == kTzspOfEthernet) Begin("TZSP");
+    if (port == kHpPort) Begin("HP ERM");
+    if (port == kJuniperPort) Begin("Juniper's packet mirror");
     return tunnel_;
   }
 
  private:
   static constexpr size_t kVxlanBytes = 8;
-  static constexpr uint32_t kHasVni = 0x08;
 
   uint32_t Short(size_t at) const { return Load16(rest_.bytes, at); }
 
@@ -111,11 +124,11 @@ class TunnelReader {
   }
 
   Tunnel Vxlan(uint32_t port) {
-    constexpr uint32_t kGenericPort = 4790, kNamesProtocol = 0x04;
+    constexpr uint32_t kNamesProtocol = 0x04;
     constexpr auto kProtocols = std::to_array<uint32_t>(
         {0, kEtherIpv4, kEtherIpv6, kEtherBridged, kEtherServiceHeader, kEtherMpls});
     Begin("VXLAN", MirrorTunnel::kVxlan);
-    if (port != kGenericPort || (Load8(rest_.bytes, 0) & kNamesProtocol) == 0) {
+    if (port != kVxlanGenericPort || (Load8(rest_.bytes, 0) & kNamesProtocol) == 0) {
       return FrameAfter(kVxlanBytes, Link::kEthernet);
     }
     const uint32_t next = Load8(rest_.bytes, 3);
@@ -133,6 +146,21 @@ uint64_t HashOfAddress(const Packet& packet, Word first) {
 }
 
 }  // namespace
+
+bool IsPlainlyNoTunnel(const Frame& frame) {
+  constexpr size_t kIp = kEthernetHeaderBytes;
+  const std::string_view bytes = frame.bytes;
+  if (frame.link != Link::kEthernet || bytes.size() < kIp + kIpv6HeaderBytes) return false;
+  const uint32_t start = Load32(bytes, 12);
+  const bool is_ipv4 = start >> 8 == 0x080045 && (Load16(bytes, kIp + 6) & 0x1fff) == 0;
+  if (!is_ipv4 && start >> 12 != 0x86dd6) return false;
+  const uint32_t protocol = Load8(bytes, kIp + (is_ipv4 ? 9 : 6));
+  const size_t udp = kIp + (is_ipv4 ? kIpv4HeaderBytes : kIpv6HeaderBytes);
+  if (protocol != kProtoUdp || bytes.size() < udp + kUdpHeaderBytes + 4)
+    return protocol == kProtoTcp;
+  return !IsTunnelPort(Load16(bytes, udp + 2)) && Load32(bytes, udp + kUdpHeaderBytes) != kHasVni
+                                                                                              << 24;
+}
 
 Tunnel FindTunnel(const Frame& frame) {
   Packet packet;

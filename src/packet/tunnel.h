@@ -36,4 +36,7 @@ struct Tunnel {
 
 Tunnel FindTunnel(const Frame& frame);
 
+// True of most frames that are kOtherIp, and much quicker than FindTunnel.
+bool IsPlainlyNoTunnel(const Frame& frame);
+
 }  // namespace needlepoint

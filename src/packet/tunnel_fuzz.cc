@@ -60,6 +60,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   for (const Link link : {Link::kEthernet, Link::kRawIp}) {
     const Frame frame = {link, bytes, static_cast<uint32_t>(size)};
+    if (IsPlainlyNoTunnel(frame)) NP_CHECK(FindTunnel(frame).outer != Tunnel::Outer::kTunnel);
     TunnelTally tally;
     AsFrame(frame, std::nullopt, tally);
     for (const char* name : {"none", "erspan", "gre", "vxlan"}) {

@@ -27,6 +27,10 @@ bool TakeMirrored(std::optional<MirrorTunnel> setting, Frame& frame) {
 bool TunnelTally::Take(std::optional<MirrorTunnel> setting, Frame& frame) {
   using Outer = Tunnel::Outer;
   if (setting == MirrorTunnel::kNone) return true;
+  if (IsPlainlyNoTunnel(frame)) {
+    ++others_;
+    return !setting;
+  }
   const Tunnel tunnel = FindTunnel(frame);
   if (setting && (tunnel.IsOf(*setting) || tunnel.outer == Outer::kUnknown)) {
     if (tunnel.number) numbers_.Add(tunnel.session, {*tunnel.number, 1});

@@ -169,11 +169,11 @@ absl::Status ForEachCsvRow(const std::string& path, std::string_view text, CsvDi
                            uint32_t from_line, const TakeCsvRow& take) {
   CsvParser parser(dialect);
   text = WithoutByteOrderMark(text);
-  const char* row_start = nullptr;
+  const auto* row_start = text.begin();
   for (uint32_t number = 1, first = from_line; !text.empty(); ++number) {
     std::string_view line = TakeLine(text);
     if (number < from_line) continue;
-    if (number == first) row_start = line.data();
+    if (number == first) row_start = line.begin();
     const bool is_list = dialect.comments == CsvDialect::Comments::kAlsoAfterCells;
     if (is_list) line = BeforeComment(line);
     if (number == first && (line.empty() || IsComment(line, dialect))) {
@@ -194,7 +194,7 @@ absl::Status ForEachCsvRow(const std::string& path, std::string_view text, CsvDi
       return BadInput("{}:{}: a table may have at most {} columns", path, first, kMaxListItems);
     }
     if (parser.has_row() && first < number &&
-        HasSwallowedRows(cells, {row_start, text.data()}, dialect.separator)) {
+        HasSwallowedRows(cells, {row_start, text.begin()}, dialect.separator)) {
       return QuotingFault(
           path, first,
           "a lone `\"` begins a cell that takes in the next rows; write the value out");

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "packet/prefix.h"
+#include "query/limits.h"
 
 namespace needlepoint::query {
 namespace {
@@ -41,7 +42,7 @@ bool LinesAreRows(std::string_view lines, char separator) {
   bool is_alike = false;
   const absl::string_view text(lines.data(), lines.size());
   for (const auto line : absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
-    const Pieces pieces = absl::StrSplit(line, separator);
+    const Pieces pieces = absl::StrSplit(line, absl::MaxSplits(separator, kMaxListItems));
     if (count++ == 0) first = pieces;
     if (pieces.size() != first.size() || pieces.size() == 1) return false;
     is_alike = is_alike || (count > 1 && AreLikeRows(first, pieces));

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "packet/field.h"
 #include "query/format.h"
 #include "query/result.h"
 #include "query/table.h"

@@ -134,6 +134,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The runs behind the performance page](published-runs.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
+- [The storm at full size: where the time goes](storm-on-many-hosts.md)
 
 ## Checking and building
 

@@ -90,3 +90,68 @@ Installing the packages on a new machine was not timed, and may add two minutes.
 
 The prediction from the parts was 20 to 21 minutes without that. It had the tests without deadlines too cheap: under ThreadSanitizer alone they take 94 core-minutes,
 and the longest takes over four minutes. They and `crowded`, at eight minutes, now set the time.
+
+## The second schedule
+
+At 0.7.0 CI took 49 min 40 s with a warm compiler cache, and had refused three of five tries. One refusal was a [full disk](bugs/no-history-on-a-low-disk.md). The aims were 20 minutes warm and 30 cold,
+with no assertion, seed, fault or limit changed and nothing retried.
+
+| phase of that run | seconds | CPU seconds |
+|---|---|---|
+| Without deadlines, side by side: ThreadSanitizer; AddressSanitizer; release; linters | 1,571; 953; 183; 1,314 | 20,600; 8,700; 1,500; 7,000 |
+| On the wall clock, one after another: release; ThreadSanitizer; AddressSanitizer; fuzzers | 1,067; 213; 82; 31 | 4,000; 930; 350; 310 |
+
+So the first half was short of CPU, and in the second, seven eighths of the machine lay idle. The figures below are from single runs on a machine with a load of 50 to 120 on its 32 cores.
+
+### ThreadSanitizer
+
+**I expected most from running only the tests that start a thread, and it was worth little.** A `main` for the release build logged, for each test, its CPU time and glibc's `__libc_single_threaded`.
+The 1,191 tests without a thread took 78 of 869 CPU seconds. The planner prices queries on threads, so nearly every dear test has some, and three of the simulator's campaigns are half of the total. It was dropped, and every test still runs under ThreadSanitizer.
+
+| `simulate --seeds 4` | CPU seconds | the runs are those of the release build's compiler |
+|---|---|---|
+| Release | 4.2 | |
+| GCC 12's code and runtime | 110 | yes |
+| The same on two cores, so that the planner starts fewer threads | 100 | yes |
+| Clang 22's code and runtime | 42 | **no** |
+| **GCC's code, linked with LLVM 22's runtime** | **52** | yes |
+
+Clang's build is the fastest, but its counters differ for the same seeds, perhaps as it evaluates arguments in another order. CI would then run seeds that no developer has run. Both runtimes have the same interface, so only the link changed.
+A planted race is reported with its source lines, and fails the program. The rest of the time is the runtime's checks of reads and writes.
+
+### Cores on the wall clock
+
+The plan was one core for each ordinary test, as 40 of them had averaged 0.67 of a core. I ran all 304 but the fault and peak tests once, each on one core with a tmpfs, and with a compiler at the lowest priority on the same core.
+One failed for lack of CPU: the rig's run on real processes was 77% exact where it needs 90%. It now has four cores again, as have the live interfaces' tests and the fast replay.
+
+But the 141 tests of 10 s or more kept their core 61% busy, and many over 90%, while `status` gives a local node 600 ms to answer. One clean round cannot show that 300 such tests fail less than once in 10,000 runs each.
+**So an ordinary test gets two cores,** and its pass on one is its margin. That costs about 3,500 core-seconds, or two minutes. The C++ tests also have two, down from four. All 412 passed so under ThreadSanitizer.
+
+### The rest
+
+| change | gain |
+|---|---|
+| All builds' wall-clock tests and the fuzzers in one run of CTest | The short phases, 326 s in all, now fill cores that lay idle. |
+| clang-tidy's record beside ccache's, by relative paths | A source that any checkout has passed takes 0.12 s. All 830 took 7,000 CPU seconds in each new clone. |
+| The checkout's path in one small object | Test batches no longer miss the cache in a new clone. |
+| Compressed line tables, at link time only | The release build with its tests takes 1.9 GB, down from 2.9. |
+| A private tmpfs | No time. It takes free space and the disk's queue from the causes that tests share. |
+| 102 Python tests moved to the pool without deadlines | Seconds. They are now part of `make test`. |
+
+`make test` took 5 min 58 s after the build, on four busy cores and as a user without privileges. The first tutorial needs a virtual link, which that user gets in a user namespace.
+
+### Why a short stall of the disk silences all three planners
+
+A local cluster ran on a disk image, which was frozen again and again while clients read from each planner.
+
+| frozen for | `/v1/queries`, at every planner | `/v1/status` |
+|---|---|---|
+| 0.5 s; 1 s | waits 0.7 s; 1.2 s | 0.01 s |
+| 1.5 s; 2 s | 503 after 1.6 s | 0.01 s |
+| 4 s | 503 after 2.6 s, or an answer after 4.3 s | 0.01 s, but up to 2.2 s at the leading planner |
+| 4 s, with the logs on another disk | the same | 0.05 s at most |
+
+There are two causes. A read of the queries must see every acknowledged change, so it asks a quorum of etcd, and a member that waits for its disk answers nothing. On one host all three members share the disk, so the planners are not independent.
+That is right, and a deployment's members have disks of their own. Also, a node writes its log from its event loop. The leading planner logs that alerts are stopped, and then answers nothing until the disk does. That is open: a log thread would mend it, but could lose the last lines before a crash.
+
+The fault tests' clients try each planner once, for 2 s, so it takes a stall of several seconds to fail them. `test_restarts_on_live_interfaces` passed with its disk frozen for 1.2 s in every 5.

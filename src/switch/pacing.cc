@@ -14,9 +14,11 @@ constexpr Nanos kShortestSlice = 5 * kMillisecond;
 constexpr Nanos kLongestSlice = 30 * kMillisecond;
 constexpr int64_t kMostSlicesAtOnce = 10;
 // A slice starts with waking up and refilling the caches, so traffic that can wait is read less
-// often. The seal waits for the window's last slice, so that is kept smaller.
+// often.
 constexpr int64_t kPacketsWorthWaking = 200'000;
-constexpr int64_t kPacketsInLastSlices = 20'000;
+// The seal waits for the window's last slice, so the slices halve towards the close, down to this.
+constexpr int64_t kPacketsInLastSlice = 20'000;
+constexpr Nanos kShortestLastSlice = kMillisecond;
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
 // this last part of a window, or twice that if they were slow, beside its packets. The seal does
@@ -109,8 +111,10 @@ void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
   if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
     Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
   }
-  const int64_t gathered = open_->next_prepared ? kPacketsInLastSlices : kPacketsWorthWaking;
-  const Nanos stride = std::clamp(open_->packet_gap * gathered, slice, kMostSlicesAtOnce * slice);
+  const Nanos worth_waking = open_->can_wait ? open_->packet_gap * kPacketsWorthWaking : 0;
+  const Nanos last_slice = std::max(open_->packet_gap * kPacketsInLastSlice, kShortestLastSlice);
+  const Nanos stride = std::min(std::clamp(worth_waking, slice, kMostSlicesAtOnce * slice),
+                                std::max((end - next_packet) / 2, last_slice));
   const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
   const Nanos due = std::min(next_packet + stride, stop);
   const bool runs_ahead = now < due && now >= next_packet && awaits_packets_;

@@ -232,7 +232,8 @@ void SwitchNode::Run(Nanos until) {
         }
         const Nanos span = slice.until - std::exchange(open_->read_until, slice.until);
         if (!awaits && slice.shed == 0) catch_up_.NoteSlice(span, environment_.Steady() - began);
-        open_->packet_gap = slice.can_wait ? span / (packets() - before + 1) : 0;
+        open_->packet_gap = span / (packets() - before + 1);
+        open_->can_wait = slice.can_wait;
         awaits_packets_ = slice.awaits_packets;
         for (const Window windows : running_.periods) {
           if (FirstCounted({windows}) == window_) carried_over_[windows] = slice.carried_over;
@@ -301,7 +302,7 @@ void SwitchNode::Seal() {
                         std::move(long_samples)},
                        swapped, cluster_.unpaced ? 0 : running_.read_time);
         }
-        const bool packets_can_wait = open_->packet_gap > 0 && !cluster_.unpaced;
+        const bool packets_can_wait = open_->can_wait && !cluster_.unpaced;
         open_.reset();
         const Nanos late = environment_.Now() - DelayOf(window_) - StartOf(window_ + 1);
         MoveTo(window_ + 1);

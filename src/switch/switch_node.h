@@ -82,7 +82,8 @@ class SwitchNode : public runtime::Node {
   struct OpenWindow {
     Nanos read_until = 0;
     int64_t packets_before = 0;
-    Nanos packet_gap = 0;  // The mean in the last slice, or 0 if packets cannot wait.
+    Nanos packet_gap = 0;   // The mean in the last slice.
+    bool can_wait = false;  // Its packets can.
     bool previewed = false;
     bool next_prepared = false;
   };

@@ -94,7 +94,7 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
                      [this, arrival = arrivals_] { waiting_.erase(arrival); });
   const emulator::Snapshot* snapshot = BeingRead(pull.window);
   waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
-  if (snapshot != nullptr) LineUp(arrivals_, *snapshot);
+  if (snapshot != nullptr) LineUp(arrivals_, RunsFor(*snapshot, waiting_.at(arrivals_).pull.asks));
   ++arrivals_;
 }
 
@@ -143,30 +143,33 @@ const emulator::Snapshot* Archive::BeingRead(Window window) const {
              : nullptr;
 }
 
-// The nodes that need least go first. That is the same order at every switch, so they have all
-// their answers early. One node's pulls keep their order, from which it tells that one was lost.
+// The nodes with the least share of the reading go first. That is the same order at every switch,
+// so they have all their answers early. One node's pulls keep their order, from which it tells that
+// one was lost.
 void Archive::LineUpWaiting() {
   const emulator::Snapshot* snapshot =
       being_read_.empty() ? nullptr : BeingRead(being_read_.begin()->first);
   if (snapshot == nullptr) return;
   std::vector<std::pair<protocol::NodeId, uint64_t>> arrivals;
-  std::map<protocol::NodeId, Nanos> needs;
+  std::map<uint64_t, RegisterRuns> runs;  // By arrival.
+  std::map<protocol::NodeId, RegisterRuns> needs;
   for (const auto& [arrival, waiting] : waiting_) {
     if (waiting.in_line || BeingRead(waiting.pull.window) == nullptr) continue;
     arrivals.emplace_back(waiting.from, arrival);
-    needs[waiting.from] += RegisterReader::TimeFor(*snapshot, waiting.pull.asks);
+    const RegisterRuns& own = runs[arrival] = RunsFor(*snapshot, waiting.pull.asks);
+    needs[waiting.from].insert(own.begin(), own.end());
   }
+  const std::map<protocol::NodeId, Nanos> shares = ShareOut(needs);
   std::ranges::sort(arrivals, {},
-                    [&](const auto& one) { return std::pair(needs[one.first], one); });
-  for (const auto& [from, arrival] : arrivals) LineUp(arrival, *snapshot);
+                    [&](const auto& one) { return std::pair(shares.at(one.first), one); });
+  for (const auto& [from, arrival] : arrivals) LineUp(arrival, runs[arrival]);
 }
 
-void Archive::LineUp(uint64_t arrival, const emulator::Snapshot& snapshot) {
+void Archive::LineUp(uint64_t arrival, const RegisterRuns& runs) {
   Waiting& waiting = waiting_.at(arrival);
   waiting.in_line = true;
   line_.push_back(arrival);
-  const Nanos due =
-      being_read_.at(waiting.pull.window).Read(snapshot, waiting.pull.asks, waiting.arrived);
+  const Nanos due = being_read_.at(waiting.pull.window).Read(runs, waiting.arrived);
   environment_.After(std::clamp<Nanos>(due - environment_.Now(), 0, kLongestWait), [this] {
     if (auto first = waiting_.extract(line_.front())) Enqueue(std::move(first.mapped()));
     line_.pop_front();

@@ -105,7 +105,7 @@ class Archive {
   void AnswerWaiting();
   const emulator::Snapshot* BeingRead(Window window) const;
   void LineUpWaiting();
-  void LineUp(uint64_t arrival, const emulator::Snapshot& snapshot);
+  void LineUp(uint64_t arrival, const RegisterRuns& runs);
   void Enqueue(Waiting ready);
   void AnswerNext();
   std::optional<program::Section> SectionFor(const program::Ask& ask);

@@ -4,18 +4,32 @@
 
 namespace needlepoint::switches {
 
-Nanos RegisterReader::TimeFor(const emulator::Snapshot& snapshot,
-                              std::span<const program::Ask> asks) {
-  return RegisterReader(0).Read(snapshot, asks, 0);
+RegisterRuns RunsFor(const emulator::Snapshot& snapshot, std::span<const program::Ask> asks) {
+  RegisterRuns runs;
+  for (const program::Ask& ask : asks) {
+    for (const emulator::RegisterRun& run : snapshot.TotalsOf(ask.view))
+      runs[run.id] = run.read_time;
+  }
+  return runs;
 }
 
-Nanos RegisterReader::Read(const emulator::Snapshot& snapshot, std::span<const program::Ask> asks,
-                           Nanos asked) {
+std::map<protocol::NodeId, Nanos> ShareOut(const std::map<protocol::NodeId, RegisterRuns>& needs) {
+  absl::flat_hash_map<uint64_t, int64_t> readers;
+  for (const auto& [node, runs] : needs) {
+    for (const auto& [id, time] : runs) ++readers[id];
+  }
+  std::map<protocol::NodeId, Nanos> shares;
+  for (const auto& [node, runs] : needs) {
+    Nanos& share = shares[node];
+    for (const auto& [id, time] : runs) share += time / readers[id];
+  }
+  return shares;
+}
+
+Nanos RegisterReader::Read(const RegisterRuns& runs, Nanos asked) {
   busy_until_ = std::max(busy_until_, asked);
-  for (const program::Ask& ask : asks) {
-    for (const emulator::RegisterRun& run : snapshot.TotalsOf(ask.view)) {
-      if (read_.insert(run.id).second) busy_until_ += run.read_time;
-    }
+  for (const auto& [id, time] : runs) {
+    if (read_.insert(id).second) busy_until_ += time;
   }
   return busy_until_;
 }

@@ -133,7 +133,8 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
       origin{FirstIdOf(topology, switch_index), topology.switches[switch_index].site,
              topology.switches[switch_index].core_ports},
       classifier(*program, origin),
-      host_rows_read_time(program::HostRowsReadTime(*program, limits)) {
+      leases_read_time(program::LeasesReadTime(*program, limits)),
+      host_block_read_time(program::HostBlocksReadTime(*program, 1, limits)) {
   tables.reserve(program->tables.size());
   for (uint32_t t = 0; t < program->tables.size(); ++t) {
     tables.emplace_back(program->tables[t], classifier, origin, limits, program->secret,

@@ -120,7 +120,8 @@ struct ProgramLayout {
   const std::shared_ptr<const program::Program> program;
   const Origin origin;
   const Classifier classifier;
-  const Nanos host_rows_read_time;
+  const Nanos leases_read_time;
+  const Nanos host_block_read_time;
   std::vector<TableLayout> tables;
   absl::flat_hash_map<uint64_t, const program::View*> views;
 };

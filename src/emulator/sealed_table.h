@@ -31,6 +31,7 @@ class SealedTable {
     std::vector<uint64_t> skip_hits;      // By entry of the skip list.
     std::vector<uint64_t> thin_pairs;     // See SpillMeters.
     PrefixCounts prefixes;
+    uint32_t claimed_blocks = 0;  // Of the host rows.
   };
   struct Entries {
     uint32_t first = 0;

@@ -7,7 +7,18 @@
 namespace needlepoint::emulator {
 namespace {
 
-constexpr uint64_t kHostRowsRun = program::kNoRegion - 1;  // No table has so many regions.
+// No table has so many regions.
+constexpr uint64_t kLeasesRun = program::kNoRegion - 1;
+constexpr uint64_t kHostCountersRun = program::kNoRegion - 2;
+
+// The agent knows which counters of the host rows it has lent, and the leases say which were
+// claimed. All others are still zero.
+double HostBlocksInUse(const SealedTable& table) {
+  double blocks = table.contents().claimed_blocks;
+  for (const Loan& loan : table.refinement().loans())
+    blocks += loan.is_net ? 1 : 1.0 / program::kBlockCounters;
+  return blocks;
+}
 
 int64_t BytesHeld(const std::optional<SealedTable>& table) { return table ? table->Bytes() : 0; }
 
@@ -80,9 +91,11 @@ std::vector<RegisterRun> SealedWindow::TotalsOf(uint64_t id) const {
   }
   if (layout.common_read_time > 0)
     runs.push_back({uint64_t{view.table} << 32 | program::kNoRegion, layout.common_read_time});
-  if (!refinement.loans().empty() ||
-      std::ranges::count(layout_->program->zoom.hosts.claimers, view.table) > 0) {
-    runs.push_back({kHostRowsRun, layout_->host_rows_read_time});
+  if (std::ranges::count(layout_->program->zoom.hosts.claimers, view.table) > 0)
+    runs.push_back({kLeasesRun, layout_->leases_read_time});
+  if (const double blocks = HostBlocksInUse(*table); blocks > 0) {
+    runs.push_back({uint64_t{view.table} << 32 | kHostCountersRun,
+                    static_cast<Nanos>(blocks * layout_->host_block_read_time)});
   }
   return runs;
 }

@@ -241,5 +241,14 @@ TEST_F(ZoomRowsTest, AnAnswerWaitsUntilTheRowsThatItUsesAreRead) {
   EXPECT_EQ(BytesAwaited(), kCells + 256 * kCounter);
 }
 
+TEST_F(ZoomRowsTest, AnAnswerWaitsForNoBlockThatIsNeitherLentNorClaimed) {
+  Install(Rows(1, 8, {0}, {0}));
+  Count({});
+  const int64_t unused = BytesAwaited();
+  EXPECT_LT(unused, 256);
+  Count(Flood(1));
+  EXPECT_EQ(BytesAwaited(), unused + int64_t{256} * 4);
+}
+
 }  // namespace
 }  // namespace needlepoint::emulator

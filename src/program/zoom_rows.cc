@@ -368,11 +368,20 @@ Nanos PrefixRowReadTime(const Program& program, uint32_t table, const SwitchLimi
   return TimeToRead(PrefixCellBits(program.tables[table], limits) * row->counters, limits);
 }
 
+Nanos LeasesReadTime(const Program& program, const SwitchLimits& limits) {
+  const HostRows& hosts = program.zoom.hosts;
+  return TimeToRead(std::ssize(hosts.claim_seats) * ClaimBits(limits) * hosts.blocks, limits);
+}
+
+Nanos HostBlocksReadTime(const Program& program, int64_t blocks, const SwitchLimits& limits) {
+  if (program.zoom.hosts.seats.empty()) return 0;
+  return TimeToRead(blocks * HostCellBits(program, limits) * kBlockCounters, limits);
+}
+
 Nanos HostRowsReadTime(const Program& program, const SwitchLimits& limits) {
   const HostRows& hosts = program.zoom.hosts;
-  const int64_t counters = std::ssize(hosts.seats) * HostCellBits(program, limits) * kBlockCounters;
-  const int64_t leases = std::ssize(hosts.claim_seats) * ClaimBits(limits);
-  return TimeToRead((counters + leases) * hosts.blocks, limits);
+  return LeasesReadTime(program, limits) +
+         HostBlocksReadTime(program, std::ssize(hosts.seats) * hosts.blocks, limits);
 }
 
 void AddZoomUsage(const Program& program, const SwitchLimits& limits, ProgramUsage& usage) {

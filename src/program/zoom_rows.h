@@ -51,7 +51,9 @@ absl::Status CheckZoomRows(const Program& program, const SwitchLimits& limits);
 // What the agent takes to read the table's prefix row, if it has one.
 Nanos PrefixRowReadTime(const Program& program, uint32_t table, const SwitchLimits& limits);
 // The same for all the host rows, with their leases.
-Nanos HostRowsReadTime(const Program& program, const SwitchLimits& limits);
+Nanos LeasesReadTime(const Program& program, const SwitchLimits& limits);
+Nanos HostBlocksReadTime(const Program& program, int64_t blocks, const SwitchLimits& limits);
+Nanos HostRowsReadTime(const Program& program, const SwitchLimits& limits);  // All of both.
 
 // To the usage of the program's tables.
 void AddZoomUsage(const Program& program, const SwitchLimits& limits, ProgramUsage& usage);

@@ -723,6 +723,17 @@ TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOther) {
   EXPECT_EQ(States(0, 1), "CC");
 }
 
+TEST_F(SwitchNodeTest, ABusySwitchHasFewPacketsLeftAtTheClose) {
+  std::vector<MemoryPacket> packets;
+  for (Nanos at = kLength - 60 * kMillisecond; at < kLength; at += 500)
+    packets.push_back({0, kFirst * kLength + at, emulator::TcpTo(kHost)});
+  traffic_ = MemoryTraffic(emulator::kTestTopology, kLength, packets);
+  Publish(0);
+  Start();
+  time_.RunUntil((kFirst + 1) * kLength - 1);
+  EXPECT_GE(node_->packets(), std::ssize(packets) - 20'000);
+}
+
 TEST_F(RunningSwitchTest, AfterAMoveItVouchesForNothingUntilItIsMovedBack) {
   const auto publish = [&](Window from, std::vector<plan::Member> switches) {
     members_ = {{.switches = {switches.size(), {"s", 0}}, .sites = {"s"}}, std::move(switches)};

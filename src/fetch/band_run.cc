@@ -156,6 +156,12 @@ class BandRun : public QueryRun {
     return all;
   }
 
+  std::vector<program::Focus> Focus() override {
+    std::vector<program::Focus> all;
+    for (Band& band : bands_) MoveAll(band.run->Focus(), all);
+    return all;
+  }
+
   size_t SliceCount() const override { return slice_count_; }
 
   bool IsCostly() const override {

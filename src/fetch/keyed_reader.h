@@ -102,6 +102,7 @@ class KeyedReader : public Reader {
   // Starts to track another reader's key.
   void Follow(const KeyedReader& leader, const Doubt& key, const program::Key& own, const Aim& aim);
   void NoteUnsettled(const Doubt& doubt) { unsettled_.insert(doubt.Pack()); }
+  void ForgetUnsettled() { unsettled_.clear(); }
   void NoteRow(const Doubt& key) { ledger_.keys()[key.index].has_row = true; }
 
   // Of the keys in doubt, keeps those that have no pin yet, and that there is one for.

@@ -199,6 +199,11 @@ class Run : public QueryRun {
             .key = proved.key};
   }
 
+  std::vector<program::Focus> Focus() override {
+    SetReach();
+    return readers_.Focus(answer_ ? *answer_ : Answer(Assume::kOnlyPresent));
+  }
+
   size_t SliceCount() const override { return readers_.SliceCount(); }
 
   bool IsCostly() const override { return extra_work_ + readers_.work() > kCostlyWork; }

@@ -169,6 +169,9 @@ class QueryRun {
   // goes on as if it had not been asked.
   virtual Findings Proved() { return {}; }
 
+  // Between rounds. The focus that Finish would give now. The run may go on.
+  virtual std::vector<program::Focus> Focus() { return {}; }
+
   // Into how many parts the query can be divided; 1 if it cannot be.
   virtual size_t SliceCount() const = 0;
 

@@ -401,17 +401,31 @@ void ReaderSet::AddWatchedKeys(Hints& hints) const {
   }
 }
 
+std::vector<program::Focus> ReaderSet::Focus(const bounds::Relation& answer) {
+  for (uint32_t i = 0; i < readers_.size(); ++i) {
+    if (KeyedReader* reader = Keyed(i)) reader->ForgetUnsettled();
+  }
+  for (const bounds::Row& row : answer.rows) {
+    for (size_t i = 0; i < row.doubts.size() && !row.IsExact(); ++i) {
+      const Doubt doubt = Doubt::Unpack(row.doubts[i]);
+      if (KeyedReader* reader = Keyed(doubt.reader)) reader->NoteUnsettled(doubt);
+    }
+  }
+  std::vector<program::Focus> focus;
+  AddFocus(focus);
+  return focus;
+}
+
 void ReaderSet::Conclude(const bounds::Relation& answer, Outcome& outcome) {
   for (const bounds::Row& row : answer.rows) {
     for (const uint64_t packed : row.doubts) {
       const Doubt doubt = Doubt::Unpack(packed);
       KeyedReader* reader = Keyed(doubt.reader);
-      if (reader == nullptr) continue;
-      if (!row.IsExact()) reader->NoteUnsettled(doubt);
-      if (row.fewest > 0 && doubt.about == Doubt::About::kKey) reader->NoteRow(doubt);
+      if (reader != nullptr && row.fewest > 0 && doubt.about == Doubt::About::kKey)
+        reader->NoteRow(doubt);
     }
   }
-  AddFocus(outcome.focus);
+  outcome.focus = Focus(answer);
   for (size_t leaf = 0; leaf < readers_of_.size(); ++leaf) {
     LeafUsage& usage = outcome.usage.leaves.emplace_back(LeafUsage{.tap = query_.leaves[leaf].tap});
     ReportAll(readers_of_[leaf], usage);

@@ -65,6 +65,8 @@ class ReaderSet {
 
   // Fills in the outcome's focus, hints and usage of leaves.
   void Conclude(const bounds::Relation& answer, Outcome& outcome);
+  // Only the focus of that. Unlike Conclude, it may be followed by further rounds.
+  std::vector<program::Focus> Focus(const bounds::Relation& answer);
 
  private:
   // The leaf, if the query can be divided by it.

@@ -75,7 +75,7 @@ class TwoPassRun : public QueryRun {
   void Overhear(uint32_t switch_index, const std::vector<program::Ask>& asks,
                 const std::vector<program::Section>& sections) override {
     first_->Absorb(switch_index, asks, sections);
-    given_up_.erase(switch_index);
+    if (given_up_.erase(switch_index) > 0) LetSecondAsk(switch_index);
   }
 
   void GiveUp(uint32_t switch_index) override {
@@ -87,8 +87,7 @@ class TwoPassRun : public QueryRun {
   void Withdraw(uint32_t switch_index) override {
     given_up_.erase(switch_index);
     first_->Withdraw(switch_index);
-    if (second_ && !uneven_.contains(switch_index) && !recounting_.contains(switch_index))
-      second_->Withdraw(switch_index);
+    LetSecondAsk(switch_index);
   }
 
   void NoteRecounts(uint32_t switch_index) override {
@@ -96,6 +95,8 @@ class TwoPassRun : public QueryRun {
   }
 
   Findings Proved() override { return (recounting_.empty() ? first_ : second_)->Proved(); }
+
+  std::vector<program::Focus> Focus() override { return first_->Focus(); }
 
   size_t SliceCount() const override { return first_->SliceCount(); }
 
@@ -146,6 +147,11 @@ class TwoPassRun : public QueryRun {
     if (second.held == 0 && second.least == 0) return false;  // It asks for no spills yet.
     const int64_t price = first_->Outlook().round;
     return price > 0 && price < second.round;
+  }
+
+  void LetSecondAsk(uint32_t switch_index) {
+    if (second_ && !uneven_.contains(switch_index) && !recounting_.contains(switch_index))
+      second_->Withdraw(switch_index);
   }
 
   Round NoteAsker(Round round) {

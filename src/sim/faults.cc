@@ -11,6 +11,7 @@ constexpr Nanos kHour = 3'600 * kSecond;
 constexpr Nanos kElection = 600 * kMillisecond;
 // A node counts as failed for this long after its fault: it starts, checks its clock, catches up.
 constexpr Nanos kRecovery = 3 * kSecond;
+constexpr Nanos kLongestSealDelay = 2'500 * kMillisecond;
 constexpr std::array kRoleNames = {"switch", "stream", "planner"};
 constexpr std::array kClockErrors = {100 * kMillisecond, kSecond, 7 * kSecond, 5 * kHour};
 
@@ -202,6 +203,22 @@ class Scheduler {
 };
 
 }  // namespace
+
+// Some stay late for a few windows, and half of the delays are the longest.
+void SlowDownSwitches(Workload& workload, Dice dice) {
+  const int64_t percent = dice.Pick({5, 15, 30});
+  for (uint32_t index = 0; index < workload.cluster.topology.switches.size(); ++index) {
+    Nanos delay = 0;
+    for (Window window = kFirstWindow; window < kHealWindow; ++window) {
+      if (dice.Percent(percent)) {
+        delay = std::min(dice.Between(0, 2 * kLongestSealDelay), kLongestSealDelay);
+      } else if (dice.Percent(60)) {
+        delay = 0;
+      }
+      if (delay > 0) workload.seal_delays[{index, window}] = delay;
+    }
+  }
+}
 
 Schedule ScheduleFaults(World& world, Dice dice) { return Scheduler(world, dice).Draw(); }
 

@@ -28,6 +28,9 @@ struct Schedule {
   std::vector<Fault> faults;     // Those that strike one node.
 };
 
+// Makes some switches seal some windows late, until kHealWindow. Call it before the world is made.
+void SlowDownSwitches(Workload& workload, Dice dice);
+
 // Every fault has ended when kHealWindow starts.
 Schedule ScheduleFaults(World& world, Dice dice);
 

@@ -34,6 +34,11 @@ std::vector<std::string> TellSetting(const Workload& workload, const Schedule& s
       config.limits.register_bits_per_stage, workload.training.empty() ? "untrained" : "trained",
       static_cast<int>(schedule.severity))};
   story.insert(story.end(), schedule.log.begin(), schedule.log.end());
+  for (const auto& [where, delay] : workload.seal_delays) {
+    const Nanos close = CloseOf(where.second);
+    story.push_back(fmt::format("{:6.3f} to {:6.3f}: late seal switch {}", Seconds(close),
+                                Seconds(close + delay), where.first));
+  }
   return story;
 }
 
@@ -68,6 +73,7 @@ Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor) {
   const bool mixed = seed >= kFirstMixedSeed;
   Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
   if (mixed) Mix(workload);
+  if (seed >= kFirstSlowSeed) SlowDownSwitches(workload, dice.Fork());
   World world(workload, dice.Fork(), tamper);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
   Operator first(world, "north", dice.Fork());
@@ -86,6 +92,8 @@ Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor) {
 
   const History& history = world.history();
   Run run{.counters = history.counters, .story = Tell(workload, schedule, history)};
+  if (!workload.seal_delays.empty())
+    run.counters["fault: late seal"] = std::ssize(workload.seal_delays);
   run.violations = Check(workload, schedule.severity, history, run.counters);
   if (mixed) {
     std::ranges::move(CheckStrictly(workload, schedule, history, run.counters),

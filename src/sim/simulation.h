@@ -20,6 +20,9 @@ inline constexpr uint64_t kFirstSeedToSpanTime = 1'000'000;
 // and the checks are stricter.
 inline constexpr uint64_t kFirstMixedSeed = 2'000'000;
 
+// From this one on, switches also seal up to 2.5 s late. That excuses no result from being exact.
+inline constexpr uint64_t kFirstSlowSeed = 3'000'000;
+
 // Falsifies what the clients saw, to test a check.
 using Doctor = std::function<void(History&)>;
 

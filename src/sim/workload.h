@@ -1,6 +1,7 @@
 // The cluster, the traffic and the queries of one seed.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ struct Workload {
   std::vector<MemoryPacket> packets;
   std::vector<MemoryPacket> training;  // May be empty.
   std::vector<query::Query> first_queries;
+  std::map<std::pair<uint32_t, Window>, Nanos> seal_delays;  // By switch.
   std::vector<store::Entry> stored;       // What an earlier cluster left, in place of a first plan.
   std::vector<std::string> stream_zones;  // By node, or empty.
   // In place of `packets` and `training`, for traffic that is too large to hold.

@@ -137,8 +137,12 @@ void World::StartRole(NodeId id, Process& process) const {
   const runtime::Cluster& cluster = workload_.cluster;
   runtime::Environment& environment = *process.environment;
   if (id.role == Role::kSwitch) {
+    const auto delay = [&delays = workload_.seal_delays, id](Window window) {
+      const auto found = delays.find({id.index, window});
+      return found != delays.end() ? found->second : 0;
+    };
     process.StartSwitch(cluster, id.index, environment, *traffic_.open(id.index),
-                        std::bind_front(traffic_.open, id.index));
+                        std::bind_front(traffic_.open, id.index), nullptr, delay);
   } else if (id.role == Role::kStream) {
     process.StartStream(cluster, id.index, environment, *process.store);
   } else {

@@ -60,6 +60,7 @@ class ContainedRun : public fetch::QueryRun {
   void NoteRecounts(uint32_t index) override { Call(&QueryRun::NoteRecounts, index); }
   fetch::Demand Outlook() override { return Call(&QueryRun::Outlook); }
   fetch::Findings Proved() override { return Call(&QueryRun::Proved); }
+  std::vector<program::Focus> Focus() override { return Call(&QueryRun::Focus); }
   size_t SliceCount() const override { return std::max<size_t>(Call(&QueryRun::SliceCount), 1); }
   bool IsCostly() const override { return Call(&QueryRun::IsCostly); }
   std::set<uint32_t> UnevenSwitches() const override { return Call(&QueryRun::UnevenSwitches); }

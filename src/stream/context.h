@@ -42,6 +42,11 @@ struct Context {
   int64_t nodes() const { return std::ssize(roster.nodes); }
   Nanos PullLead() const { return timing.PullLead(switches()); }
   Nanos SinceClose(Window window) const { return environment.Now() - timing.Close(window); }
+  // In awake time, for a pull that leaves now. One that leaves before the close waits at the
+  // switch.
+  Nanos AnswerableAt(Window window) const {
+    return clock.Awake() + std::clamp<Nanos>(-SinceClose(window), 0, PullLead());
+  }
 };
 
 }  // namespace needlepoint::stream

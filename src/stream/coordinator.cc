@@ -479,11 +479,11 @@ void Coordinator::Remember() {
 }
 
 // The bounds allow already for what those switches have not said, so they stay as they are.
-void Coordinator::BlameLaggards(fetch::Findings& findings) const {
+void Coordinator::BlameSlowLinks(fetch::Findings& findings) const {
   if (findings.stopped != query::Reason::kDeadline) return;
   const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
-  for (const uint32_t index : tools_.links.Laggards()) {
-    if (index >= outsiders.size() || outsiders[index]) continue;
+  for (uint32_t index = 0; index < outsiders.size(); ++index) {
+    if (outsiders[index] || tools_.links.StateOf(index) != Links::State::kSlow) continue;
     if (!findings.HasBounded()) findings.bounded = findings.seen;
     const auto place = std::ranges::lower_bound(findings.missing, index);
     if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);
@@ -506,7 +506,7 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   for (Part& part : parts_) {
     if (!part.findings) continue;
     for (const auto& row : part.findings->seen) cells += std::max(row.cells.size(), kLeastColumns);
-    BlameLaggards(all->emplace_back(*std::move(part.findings)));
+    BlameSlowLinks(all->emplace_back(*std::move(part.findings)));
   }
   if (failed_) *all = {FailedFindings(setup_)};
   auto finished = std::make_shared<std::optional<Finished>>();

@@ -108,7 +108,7 @@ class Coordinator {
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
-  void BlameLaggards(fetch::Findings& findings) const;
+  void BlameSlowLinks(fetch::Findings& findings) const;
   bool HasGrown() const;
   int64_t ExpectedRows() const;
   // With the rows that the next result is expected to name.

@@ -20,6 +20,22 @@ constexpr int64_t kStepsToEnd = 3;  // One more round, the run's findings, and t
 constexpr int64_t kOverbooking = 16;
 constexpr int64_t kNamingOverbooking = 4;
 
+template <typename T>
+bool IsSubset(std::vector<T> some, std::vector<T> all) {
+  std::ranges::sort(some);
+  std::ranges::sort(all);
+  return std::ranges::includes(all, some);
+}
+
+// Focus takes a message to every switch, and makes each build its tables again.
+void DropRepeats(const std::vector<program::Focus>& sent, std::vector<program::Focus>& focus) {
+  std::erase_if(focus, [&](const program::Focus& one) {
+    const auto earlier = std::ranges::find(sent, one.tap, &program::Focus::tap);
+    return earlier != sent.end() && one.skips == earlier->skips &&
+           IsSubset(one.pins, earlier->pins) && IsSubset(one.zooms, earlier->zooms);
+  });
+}
+
 }  // namespace
 
 Job::Job(const Context& context, Puller& puller, Pending pending, const protocol::Assign& terms,
@@ -99,6 +115,7 @@ void Job::Advance() {
         demand_ = demand;
         shown_ = Estimate(demand);
         spent_when_priced_ = spent_;
+        held_back_ = CatchingUp();
         priced_ = true;
         parked_at_.reset();
       });
@@ -138,7 +155,9 @@ bool Job::IsReady() const {
 }
 
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
-  finishes_ = ration.finishes;
+  // It has had all the tuples that it can use in good time, so only catching up could lack any.
+  if (WantsNothing() && SinceClose() < context_.timing.PinsDue()) throttled_ = account_->waited = false;
+  finishes_ = ration.finishes || WantsNothing();
   throttled_ |= !finishes_;
   if (parked_at_ &&
       (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {
@@ -255,9 +274,24 @@ bool Job::LacksOnlyTime() const {
 std::optional<query::Reason> Job::WhyStopped() const {
   if (WantsNothing()) return std::nullopt;
   // Between rounds it may also be stopped, or kept waiting, for another part that lacks tuples.
-  const bool out_of_time =
-      questions_.awaited() > 0 || (!shared_ && (SinceClose() >= Deadline() || TooSlowToGoOn()));
+  const bool may_have_waited = shared_ && !questions_.went_on();
+  const bool out_of_time = questions_.awaited() > 0 ||
+                           (!may_have_waited && (SinceClose() >= Deadline() || TooSlowToGoOn()));
   return out_of_time && !throttled() ? query::Reason::kDeadline : query::Reason::kThrottled;
+}
+
+void Job::PinEarly(std::function<void(std::vector<program::Focus>)> done) {
+  const Timing& timing = context_.timing;
+  if (early_focus_ || SinceClose() < timing.focus_times[0] - timing.round_trip / 2 || BeganLate() ||
+      questions_.Survey().stragglers == 0 || questions_.awaited() > 0 || worker_.busy()) {
+    return;
+  }
+  worker_.Compute(
+      IsHeavy(), [](fetch::QueryRun& run) { return run.Focus(); },
+      [this, done = std::move(done)](std::vector<program::Focus> focus) {
+        early_focus_ = focus;
+        done(std::move(focus));
+      });
 }
 
 void Job::Finish(std::function<void(fetch::Conclusion)> done) {
@@ -270,18 +304,22 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     if (!questions_.IsExcused(index)) continue;
     worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });
-    const bool out_of_time = !waited && (questions_.RequestOf(index)->first_sent || has_room);
+    // Questions wait here for a slow link, as they do for the budget.
+    const bool out_of_time = !waited && (questions_.RequestOf(index)->first_sent || has_room ||
+                                         puller_.links().StateOf(index) != Links::State::kPrompt);
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
     }
   }
-  // Questions wait here for a slow link, as they do for the budget.
-  if (stopped && !waited && !puller_.links().Laggards().empty()) stopped = query::Reason::kDeadline;
   // A run that is finished takes no more answers.
   questions_.DropAll();
   NoteRecounts();
   worker_.Compute(
-      IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); }, std::move(done));
+      IsHeavy(), [stopped](fetch::QueryRun& run) { return run.Finish(stopped); },
+      [this, done = std::move(done)](fetch::Conclusion conclusion) {
+        if (early_focus_) DropRepeats(*early_focus_, conclusion.findings.focus);
+        done(std::move(conclusion));
+      });
 }
 
 void Job::Abandon() {

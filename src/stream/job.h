@@ -46,7 +46,8 @@ class Job {
   bool has_own_questions() const { return demand_.follows; }
   bool divisible() const { return demand_.divisible; }
 
-  // Gives up on stragglers for the time being if that ends the round, and prices the next one.
+  // Goes on without late switches if that ends the round, and prices the next one. When such a
+  // switch answers, further rounds ask it what it has missed, and the others what it has raised.
   void Advance();
 
   // `next_load` is what the next window's runs are expected to take at this node. It is `crowded`
@@ -83,6 +84,10 @@ class Job {
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
 
+  // Gives `done` the pins that the run knows of, once, if a late switch would hold them up. It may
+  // run at once. Finish then repeats only those of a table for which there are others.
+  void PinEarly(std::function<void(std::vector<program::Focus>)> done);
+
   // Needs !Computing(). `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(fetch::Conclusion)> done);
   // Ends it at once, with nothing to show. A Finish that is under way never ends.
@@ -105,6 +110,7 @@ class Job {
   // Another's reads may be all that it lacks for its rows.
   bool Names() const { return rows_ > 0 || (shared_ && shared_->bears_fruit()); }
   int64_t Booking() const;
+  int64_t CatchingUp() const;
   bool IsReady() const;
   bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
   void SetCapacities(Claim& claim, int64_t next_load) const;
@@ -154,10 +160,12 @@ class Job {
   int64_t accounted_ = 0;  // Of that, what its account has shown.
   int64_t in_flight_ = 0;  // What the switches have queued for it.
   int64_t spent_when_priced_ = 0;
+  int64_t held_back_ = 0;  // For catching up, as of then.
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;
   timeline::RunTimer timer_{SinceClose(), 2 * context_.timing.tick};
+  std::optional<std::vector<program::Focus>> early_focus_;
 };
 
 }  // namespace needlepoint::stream

@@ -87,6 +87,16 @@ int64_t Job::Booking() const {
                 context_.switches() / 8 + 1, least_useful_}));
 }
 
+// What is held back for the switches that it went on without: their first answers, as much again as
+// any other has taken, and a question to all about what they raise.
+int64_t Job::CatchingUp() const {
+  const Questions::Outstanding& open = questions_.Survey();
+  if (open.stragglers == 0) return 0;
+  const int64_t others = std::max<int64_t>(context_.switches() - open.stragglers, 1);
+  return std::llround(open.held_up) + open.stragglers * (rounds_ + spent_ / others) +
+         others / kFilledFraction;
+}
+
 // A run is planned to end within a window. Only near that end may it count on the time up to the
 // deadline. It passes the time for its pins only if it then fits beside the next window's runs.
 void Job::SetCapacities(Claim& claim, int64_t next_load) const {
@@ -155,7 +165,7 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
   const bool grown = HasJustGrown();
   const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
   Claim claim{
-      .need = (Unmet() + Sharers() - 1) / Sharers(),
+      .need = (std::max(Unmet(), held_back_) + Sharers() - 1) / Sharers(),
       .spent = spent_ / Sharers(),
       .price = Price(),
       .part = static_cast<double>(std::max<int64_t>(expected_, 1)) /

@@ -5,36 +5,35 @@
 namespace needlepoint::stream {
 namespace {
 
-constexpr int kSlowLagFraction = 3;  // Of a pull's life.
-constexpr int kLagWindows = 4;       // For so long after a slow answer, others are expected.
+constexpr int kCongestedFraction = 3;  // Of a pull's life.
+constexpr int kLagWindows = 3;  // For so long after most links were slow, that is expected again.
 constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
-
-// A node that is cut off after it still shows that in time for a successor.
-Nanos MostLagOfOneAnswer(const Timing& timing) { return timing.silent_after * 3 / 8; }
 
 }  // namespace
 
 Links::State Links::StateOf(uint32_t switch_index) const {
   if (switch_index >= links_.size()) return State::kPrompt;
+  const Timing& timing = context_.timing;
   const Link& link = links_[switch_index];
-  return link.silent ? State::kSilent : Overdue(link) ? State::kOverdue : State::kPrompt;
+  const Nanos awake = context_.clock.Awake();
+  const Nanos owed = awake - link.unanswered_since.value_or(awake);
+  if (owed > timing.switch_wait + 2 * usual_lag()) return State::kSilent;
+  if (link.last_lags[1] + timing.round_trip > Patience()) return State::kSlow;
+  if (owed > Patience()) return State::kOverdue;
+  const bool late = owed >= timing.round_trip + usual_lag() || awake < link.rests_until;
+  return late ? State::kLate : State::kPrompt;
 }
 
-bool Links::Overdue(const Link& link) const {
-  return link.unanswered_since && context_.clock.Awake() - *link.unanswered_since >
-                                      context_.timing.straggler_wait + Leeway(link);
-}
-
-bool Links::IsSlow(uint32_t switch_index) const {
-  return links_[switch_index].lag > context_.timing.pull_life / kSlowLagFraction;
+bool Links::IsCongested(uint32_t switch_index) const {
+  return LagOf(links_[switch_index]) > context_.timing.pull_life / kCongestedFraction;
 }
 
 bool Links::TakesPulls(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
   const Nanos awake = context_.clock.Awake();
   // What waits for a slow link here goes in one pull, and does not lengthen the link's queue.
-  const bool is_busy = IsSlow(switch_index) && link.unanswered_since.value_or(kNever) <= awake;
-  return !link.silent && !is_busy && awake >= link.rests_until;
+  const bool is_busy = IsCongested(switch_index) && link.unanswered_since.value_or(kNever) <= awake;
+  return !is_busy && awake >= link.rests_until && StateOf(switch_index) != State::kSilent;
 }
 
 void Links::NoteSent(uint32_t switch_index, Nanos answerable, bool is_probe) {
@@ -44,82 +43,63 @@ void Links::NoteSent(uint32_t switch_index, Nanos answerable, bool is_probe) {
   if (!link.unanswered_since) link.unanswered_since = answerable;
 }
 
-void Links::NoteWorstLag(Link& link, Nanos lag) const {
-  if (lag < link.lag / 2) return;
-  link.lag = std::max(link.lag, lag);
-  link.lagged = context_.clock.Awake();
+void Links::RecentLag::Note(Nanos latest, Nanos now, Nanos memory) {
+  if (now - seen > memory) lag = 0;
+  if (latest < lag / 2) return;
+  lag = std::max(lag, latest);
+  seen = now;
 }
 
 void Links::NoteLag(uint32_t switch_index, Nanos lag) {
   if (switch_index >= links_.size()) return;
   Link& link = links_[switch_index];
   link.last_lags = {link.last_lags[1], lag};
+  link.has_news = true;
   const Nanos queue = std::ranges::min(link.last_lags);
-  link.queue = std::max(link.queue, queue);
-  NoteWorstLag(link, queue);
   // Pulls would expire in such a queue, and so only keep it from draining.
   const bool clogged = queue > context_.timing.pull_life + context_.timing.slow_link_grace;
   link.rests_until = clogged ? context_.clock.Awake() + queue : 0;
 }
 
-void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, Nanos lag,
-                       bool settles) {
+void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bool settles) {
   Link& link = links_[switch_index];
   link.heard = context_.clock.Awake();
   link.doubted = false;
   link.holds_from = report.holds_from;
   link.down_since = report.link_down_since;
-  if (settles) {
-    // When most switches were silent and one comes back, the fault was probably this node's.
-    if (Overdue(link) && !ReachesMostSwitches()) ForgiveSilence();
-    link.unanswered_since.reset();
-    link.silent = false;
-  }
-  NoteWorstLag(link, lag);
+  if (!settles) return;
+  // When most switches were silent and one comes back, the fault was probably this node's.
+  if (StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ForgiveSilence();
+  link.unanswered_since.reset();
 }
 
+// Switches that are late in turn do not add up to a slow network, so each link's lag is soon
+// forgotten.
 void Links::FindUsualLag() {
-  const Nanos since = context_.clock.Awake() - kLagWindows * context_.timing.window;
+  const Timing& timing = context_.timing;
+  const Nanos awake = context_.clock.Awake();
   std::vector<Nanos> lags;
   for (Link& link : links_) {
-    // A queue that has grown shorter may still be long.
-    if (link.lag > 0 && link.lagged < since) {
-      link.lagged = link.heard.value_or(0);
-      link.lag = link.queue =
-          link.lagged < since ? 0 : std::max<Nanos>(std::ranges::min(link.last_lags), 0);
-    }
-    if (link.lag > 0) lags.push_back(ExpectedLag(link));
+    // A lasting queue counts in full, as probes and takeovers would keep it long. One answer counts
+    // for so little that a node which is cut off after it still shows that in time for a successor.
+    const Nanos most = std::max(std::ranges::min(link.last_lags), timing.silent_after * 3 / 8);
+    const bool is_news = std::exchange(link.has_news, false);
+    link.recent.Note(is_news ? std::min(link.last_lags[1], most) : 0, awake, timing.window);
+    if (link.recent.lag > 0) lags.push_back(link.recent.lag);
   }
   const int64_t half = context_.switches() / 2;
   if (std::ssize(lags) > half) std::ranges::nth_element(lags, lags.begin() + half, std::greater());
-  usual_lag_ = std::ssize(lags) > half ? lags[half] : 0;
+  usual_lag_.Note(std::ssize(lags) > half ? lags[half] : 0, awake, kLagWindows * timing.window);
 }
 
-// A lasting queue counts in full, as probes and takeovers would keep it long.
-Nanos Links::ExpectedLag(const Link& link) const {
-  return std::min(link.lag, std::max(link.queue, MostLagOfOneAnswer(context_.timing)));
-}
-
-// What every wait for the switch is prolonged by.
-Nanos Links::Leeway(const Link& link) const { return 2 * std::max(ExpectedLag(link), usual_lag_); }
-
-// It goes by the queue of now, so that a link that is fast again soon makes up for lost pulls.
+// The next probe comes before the last has expired, so one is waiting whenever a late switch seals.
+// But a queue that most links have would only grow by that. It is the queue of now that counts, so
+// that a link that is fast again soon makes up for lost pulls.
 Nanos Links::ProbeGap(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
-  const Nanos usual = std::min(Leeway(link), 2 * MostLagOfOneAnswer(context_.timing));
+  const Nanos queue = std::min(std::ranges::min(link.last_lags), usual_lag());
   return context_.timing.probe_interval +
-         std::max(usual, 2 * std::min(link.queue, std::ranges::min(link.last_lags)));
-}
-
-Nanos Links::Patience() const { return context_.timing.straggler_wait + UsualLeeway(); }
-
-std::vector<uint32_t> Links::Laggards() const {
-  const Nanos most_lag = Patience() - context_.timing.round_trip;
-  std::vector<uint32_t> laggards;
-  for (uint32_t index = 0; index < links_.size(); ++index) {
-    if (links_[index].lag > most_lag) laggards.push_back(index);
-  }
-  return laggards;
+         std::max(std::min(2 * LagOf(link), context_.timing.slow_link_grace), 2 * queue);
 }
 
 std::map<uint32_t, Window> Links::PortsDownSince(Window window) const {
@@ -141,11 +121,10 @@ void Links::Tick() {
   const Nanos awake = context_.clock.Awake();
   FindUsualLag();
   none_owes_before_ = awake;
-  for (Link& link : links_) {
-    none_owes_before_ = std::min(none_owes_before_, link.unanswered_since.value_or(kNever));
-    if (Overdue(link)) lapse_ = std::max(lapse_, link.unanswered_since);
-    link.silent = link.unanswered_since &&
-                  awake - *link.unanswered_since > context_.timing.silent_after + Leeway(link);
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const std::optional<Nanos>& since = links_[index].unanswered_since;
+    none_owes_before_ = std::min(none_owes_before_, since.value_or(kNever));
+    if (since && StateOf(index) >= State::kOverdue) lapse_ = std::max(lapse_, since);
   }
   CompareWithPeers();
 }
@@ -158,10 +137,10 @@ void Links::CompareWithPeers() {
   peers_reach_more_ = false;
   for (const uint32_t index : context_.roster.witnesses) {
     if (index >= links_.size()) break;
-    const bool overdue = Overdue(links_[index]);
+    const bool overdue = StateOf(index) >= State::kOverdue;
     auto& heard = links_[index].heard_by_peers;
     if (!overdue || (heard && awake - heard->second > timing.silent_after)) heard.reset();
-    peers_reach_more_ |= heard && heard->second - heard->first >= timing.straggler_wait;
+    peers_reach_more_ |= heard && heard->second - heard->first >= timing.patience;
     if (overdue) unheard_.push_back(index);
   }
   if (!ReachesMostSwitches()) unheard_.clear();
@@ -188,13 +167,12 @@ void Links::ForgiveSilence(uint32_t switch_index) {
   if (switch_index >= links_.size()) return;
   Link& link = links_[switch_index];
   if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
-  link.silent = false;
 }
 
 std::optional<bool> Links::Answers(uint32_t switch_index) {
   if (switch_index >= links_.size()) return false;
   Link& link = links_[switch_index];
-  if (Overdue(link)) return false;
+  if (StateOf(switch_index) >= State::kOverdue) return false;
   if (link.heard && context_.clock.Awake() - *link.heard < context_.timing.probe_interval)
     return true;
   link.doubted = true;
@@ -207,10 +185,17 @@ bool Links::MostOweSince(Nanos time) const {
   });
 }
 
+bool Links::MayBeCutOff() const {
+  return PeersHearMore() ||
+         MostOweSince(context_.clock.Awake() - context_.timing.round_trip - usual_lag());
+}
+
 bool Links::ReachesMostSwitches() const {
-  if (context_.clock.Awake() - none_owes_before_ <= context_.timing.straggler_wait) return true;
+  const Timing& timing = context_.timing;
+  if (context_.clock.Awake() - none_owes_before_ <= std::min(timing.patience, timing.switch_wait))
+    return true;
   return !context_.roster.HoldsForMost(
-      [&](uint32_t index) { return index < links_.size() && Overdue(links_[index]); });
+      [&](uint32_t index) { return StateOf(index) >= State::kOverdue; });
 }
 
 }  // namespace needlepoint::stream

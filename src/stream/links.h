@@ -13,29 +13,27 @@ namespace needlepoint::stream {
 // times are in awake time.
 class Links {
  public:
+  // Each wait is longer while most links are slow.
   enum class State : uint8_t {
     kPrompt,
-    kOverdue,  // It has owed an answer for longer than its link, or most links, would explain.
-    kSilent,   // For so long that nobody should wait for it.
+    kLate,     // It has owed an answer for over a round trip, so rounds go on without it.
+    kSlow,     // Its last answer took longer than the patience, so it may cost a run its time.
+    kOverdue,  // It has owed one for that long, so a result may name it.
+    kSilent,   // It has owed one for `switch_wait`, so nothing waits for it.
   };
 
   explicit Links(const Context& context) : context_(context) {}
 
   State StateOf(uint32_t switch_index) const;
 
-  // How long a round waits for a switch, which is longer while most links are slow.
-  Nanos Patience() const;
-  // What most links' slowness prolongs every wait by.
-  Nanos UsualLeeway() const { return 2 * usual_lag_; }
-  // The switches that answer, but have lately taken longer than that.
-  std::vector<uint32_t> Laggards() const;
-  // Its link is slow and its answer overdue, so what waits for it is not about to be sent.
-  bool IsStuck(uint32_t switch_index) const {
-    return StateOf(switch_index) >= State::kOverdue && IsSlow(switch_index);
-  }
+  // By how much most links' answers have lately exceeded a round trip.
+  Nanos usual_lag() const { return usual_lag_.lag; }
+  Nanos Patience() const { return context_.timing.patience + 2 * usual_lag(); }
 
   // Whether it reaches most switches, and every one that a peer is known to reach.
   bool ReachesSwitches() const { return ReachesMostSwitches() && !peers_reach_more_; }
+  // Most switches are late, or a peer hears one that is overdue here. It will soon know.
+  bool MayBeCutOff() const;
   // Whether the switch answers this node just now. If that is not known yet, it is probed.
   std::optional<bool> Answers(uint32_t switch_index);
   // If it owes an answer, the wait for that begins anew.
@@ -57,17 +55,22 @@ class Links {
   std::map<uint32_t, Window> PortsDownSince(Window window) const;
 
   // The rest is for the puller.
+  struct RecentLag {  // The greatest, until none has come near it for a while.
+    void Note(Nanos latest, Nanos now, Nanos memory);
+
+    Nanos lag = 0;
+    Nanos seen = 0;
+  };
   struct Link {
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> last_sent;
     std::optional<Nanos> heard;
     bool doubted = false;  // It is to be probed, though it owes no answer.
-    bool silent = false;
-    Nanos lag = 0;     // The most by which a recent answer exceeded a round trip.
-    Nanos lagged = 0;  // When that was.
-    // The lags of its last two answers, expired ones too. A pause makes only one of them late.
+    // By how much its last two answers exceeded a round trip, expired ones too. After a pause or a
+    // late seal the newest pull has waited least, so only a slow link makes the last one long.
     std::array<Nanos, 2> last_lags{};
-    Nanos queue = 0;  // The most of `lag` that two answers running have shown.
+    bool has_news = false;  // Since the last tick.
+    RecentLag recent;
     Nanos rests_until = 0;
     Window holds_from = protocol::Report{}.holds_from;
     std::optional<Window> down_since;
@@ -84,9 +87,10 @@ class Links {
   // Of any report, even one that is of no use.
   void NoteLag(uint32_t switch_index, Nanos lag);
   // `settles`: it shows that the switch can answer what it owes.
-  void NoteAnswer(uint32_t switch_index, const protocol::Report& report, Nanos lag, bool settles);
+  void NoteAnswer(uint32_t switch_index, const protocol::Report& report, bool settles);
 
-  bool IsSlow(uint32_t switch_index) const;
+  // Whether a pull may outlive its credit on the way.
+  bool IsCongested(uint32_t switch_index) const;
   bool TakesPulls(uint32_t switch_index) const;
   Nanos ProbeGap(uint32_t switch_index) const;
   bool MostOweSince(Nanos time) const;
@@ -94,11 +98,8 @@ class Links {
   std::optional<Nanos> lapse() const { return lapse_; }
 
  private:
-  void NoteWorstLag(Link& link, Nanos lag) const;
+  Nanos LagOf(const Link& link) const { return std::max(link.last_lags[1], usual_lag()); }
   void FindUsualLag();
-  Nanos ExpectedLag(const Link& link) const;
-  Nanos Leeway(const Link& link) const;
-  bool Overdue(const Link& link) const;
   bool ReachesMostSwitches() const;
   void CompareWithPeers();
 
@@ -107,7 +108,7 @@ class Links {
   std::optional<Nanos> lapse_;
   Nanos none_owes_before_ = 0;  // It spares most walks over the links.
   std::vector<uint32_t> unheard_;
-  Nanos usual_lag_ = 0;  // The median of the links'.
+  RecentLag usual_lag_;  // Of the links' median.
   bool peers_reach_more_ = false;
 };
 

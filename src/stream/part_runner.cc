@@ -151,8 +151,10 @@ void PartRunner::Tend(Part& part) {
     part.job->Advance();
     Recount(part);
     part.job->CheckCutOff() ? LeaveToOthers(part) : EndIfOver(part);
-    if (!part.ending && !part.gone)
+    if (!part.ending && !part.gone) {
       notifier_.Watch(*part.job, part.terms.priority.fallback, part.looks);
+      part.job->PinEarly(std::bind_front(&Committer::AddFocus, &committer_, part.terms.window));
+    }
   }
   Recount(part);
   if (!part.gone) Answer(part);
@@ -168,6 +170,12 @@ void PartRunner::EndIfOver(Part& part) {
   const Job& job = *part.job;
   if (job.Computing()) return;
   if (ShouldReturn(part)) return Return(part, true);
+  // While it waited for a slow switch, this node may have been cut off without asking any other.
+  const bool may_blame_wrongly = job.questions().went_on() &&
+                                 job.questions().Survey().first_answers &&
+                                 job.SinceClose() < job.Deadline() + context_.timing.round_trip &&
+                                 puller_.links().MayBeCutOff();
+  if (may_blame_wrongly && !part.abridge) return;
   if (part.abridge || (part.stop && !job.questions().ExpectsFirstAnswers()) || IsOver(job))
     End(part);
 }
@@ -220,7 +228,7 @@ bool PartRunner::IsOver(const Job& job) const {
   const Nanos since_close = context_.SinceClose(job.pending().window);
   if (job.WantsNothing() && !job.questions().ExpectsAnswers()) {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
-           since_close >= timing.straggler_wait;
+           since_close >= timing.patience;
   }
   if (job.TooSlowToGoOn()) return true;
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a

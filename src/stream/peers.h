@@ -25,7 +25,7 @@ class Peers {
   Health Check(uint32_t node);
 
   // For how long this node's slow links would explain that another hears nothing.
-  Nanos QueueAllowance() const { return 2 * links_.UsualLeeway(); }
+  Nanos QueueAllowance() const { return 4 * links_.usual_lag(); }
   // After Check. It says that it is cut off, but for no longer than that.
   bool MayOnlyQueue(uint32_t node) const;
 

@@ -78,12 +78,6 @@ void Puller::NoteLoss(Outbox& outbox, SwitchRequest& request) {
   outbox.limited = context_.clock.Awake();
 }
 
-// A pull that leaves before the close waits at the switch.
-Nanos Puller::AnswerableAt(Window window) const {
-  return context_.clock.Awake() +
-         std::clamp<Nanos>(-context_.SinceClose(window), 0, context_.PullLead());
-}
-
 void Puller::Flush() {
   const std::vector<uint32_t>& serving = context_.roster.switches;
   if (!serving.empty()) MakeRoomFor(serving.back());
@@ -166,7 +160,7 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
     request->account->changed = true;
     request->pull = next_id_;
     request->last_credit = credit;
-    request->last_sent = AnswerableAt(request->window);
+    request->last_sent = context_.AnswerableAt(request->window);
     if (!request->first_sent) request->first_sent = request->last_sent;
   }
   pull.packed_asks = context_.keys->Pack(draft.switch_index, new_asks);
@@ -178,7 +172,7 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
   if (begins_sweep) {
     sent.sweep = sweep_;
     ++sweep_pulls_;
-    sweep_due_ = AnswerableAt(sent.window) + context_.timing.round_trip;
+    sweep_due_ = context_.AnswerableAt(sent.window) + context_.timing.round_trip;
   }
   Send(std::move(sent), std::move(pull));
 }
@@ -191,17 +185,22 @@ bool Puller::NeedsProbe(uint32_t switch_index) const {
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
-// One for a switch in doubt names the last closed window, which an answer shows to be sealed. Any
-// other names no window, and so is answered whatever this node's clock says.
+// A slow switch may not have sealed the last closed window, so earlier asks are tried first.
+// One for a switch in doubt names the last closed window, which an answer shows to be sealed.
+// Any other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
+  const Window closed = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
+  Window earliest = kNever;
   for (const auto& weak : outboxes_[switch_index].requests) {
-    const Window window = weak.lock()->window;
-    if (probe.window == 0 || context_.SinceClose(window) >= 0)
-      probe.window = std::max(probe.window, window);
+    const auto request = weak.lock();
+    if (probe.window == 0 || request->window <= closed)
+      probe.window = std::max(probe.window, request->window);
+    if (request->pull != 0) earliest = std::min(earliest, request->window);
   }
+  probe.window = std::min(probe.window, std::max(earliest, closed - 1));
   if (probe.window == 0 && links_[switch_index].doubted && time_.Agreed()) {
-    probe.window = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
+    probe.window = closed;
   }
   Send(std::move(probe), {});
 }
@@ -210,12 +209,12 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.clock = time_.Now();
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
-  sent.answerable = AnswerableAt(sent.window);
+  sent.answerable = context_.AnswerableAt(sent.window);
   links_.NoteSent(sent.switch_index, sent.answerable, sent.parts.empty());
   context_.budget.Grant(sent.credit);
   // A pull that outlives its credit in a queue has to be followed by another, through the same
   // queue.
-  if (links_.IsSlow(sent.switch_index) && slow_credit_ + sent.credit <= MostSlowCredit()) {
+  if (links_.IsCongested(sent.switch_index) && slow_credit_ + sent.credit <= MostSlowCredit()) {
     sent.grace = context_.timing.slow_link_grace;
     slow_credit_ += sent.credit;
   }
@@ -326,7 +325,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     vain_probes_ = {};
     probes_help_until_ = context_.clock.Awake() + context_.timing.answer_gap;
   }
-  links_.NoteAnswer(switch_index, report, lag, settles);
+  links_.NoteAnswer(switch_index, report, settles);
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
   std::erase_if(outbox.requests, [](const auto& weak) {

@@ -78,7 +78,6 @@ class Puller {
   int64_t MostTuples(uint32_t switch_index) const;
   void NoteLoss(Outbox& outbox, SwitchRequest& request);
   int64_t EarlierCredit(int64_t tuples);
-  Nanos AnswerableAt(Window window) const;
   void Release(Sent& sent);
   void SendRequests();
   void Send(const Draft& draft, bool begins_sweep);

@@ -3,6 +3,7 @@
 namespace needlepoint::stream {
 
 void Questions::Open(uint32_t switch_index, std::shared_ptr<SwitchRequest> request) {
+  if (awaited_ == 0) due_ = context_.AnswerableAt(request->window) + context_.timing.round_trip;
   questions_[switch_index].request = std::move(request);
   questions_[switch_index].given_up = false;
   ++awaited_;
@@ -13,6 +14,7 @@ std::shared_ptr<SwitchRequest> Questions::Close(uint32_t switch_index) {
   Question& question = questions_[switch_index];
   question.heard = true;
   if (!question.given_up) --awaited_;
+  due_ = std::max(due_, context_.clock.Awake() + context_.timing.answer_gap);
   account_->changed = true;
   return std::move(question.request);
 }
@@ -25,13 +27,15 @@ void Questions::DropAll() {
 std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
   std::vector<uint32_t> dropped;
   std::vector<uint32_t> stragglers;
+  const bool is_due = context_.clock.Awake() >= due_;
   bool ends_round = true;
   for (uint32_t index = 0; index < questions_.size() && ends_round; ++index) {
     const Question& question = questions_[index];
     if (!question.request || question.given_up) continue;
-    if (links_.StateOf(index) == Links::State::kSilent) {
+    const Links::State state = links_.StateOf(index);
+    if (state == Links::State::kSilent) {
       dropped.push_back(index);
-    } else if (IsStraggler(question) || (question.request->Waits() && links_.IsStuck(index))) {
+    } else if (is_due && state != Links::State::kPrompt) {
       stragglers.push_back(index);
     } else {
       ends_round = false;
@@ -41,8 +45,10 @@ std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
   const auto straggles = [&](uint32_t index) {
     return std::ranges::binary_search(stragglers, index);
   };
-  if (ends_round && (time_is_short || !context_.roster.HoldsForMost(straggles)))
+  if (ends_round && (time_is_short || !context_.roster.HoldsForMost(straggles))) {
     dropped.insert(dropped.end(), stragglers.begin(), stragglers.end());
+    went_on_ |= !stragglers.empty();
+  }
   for (const uint32_t index : dropped) questions_[index].given_up = true;
   awaited_ -= dropped.size();
   account_->changed |= !dropped.empty();
@@ -53,13 +59,18 @@ std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
 const Questions::Outstanding& Questions::Survey() const {
   if (!std::exchange(account_->changed, false)) return outstanding_;
   outstanding_ = {};
-  for (const auto& [request, given_up, heard] : questions_) {
+  for (uint32_t index = 0; index < questions_.size(); ++index) {
+    const auto& [request, given_up, heard] = questions_[index];
     if (!request) continue;
     outstanding_.first_answers |= !heard && (request->first_sent || given_up);
     outstanding_.sent += request->first_sent ? 1 : 0;
     outstanding_.given_up |= given_up;
-    if (given_up) continue;
     outstanding_.since = std::min(outstanding_.since, request->first_sent.value_or(kNever));
+    if (given_up && Expects(index)) {
+      ++outstanding_.stragglers;
+      outstanding_.held_up += request->expected;
+    }
+    if (given_up) continue;
     outstanding_.tuples += request->expected;
     if (request->ticket != 0) outstanding_.queued += request->expected;
     if (request->Waits()) outstanding_.unsent += request->expected;
@@ -106,19 +117,12 @@ bool Questions::AwaitsMostSwitches() const {
       [](const Question& question) { return question.request && question.request->first_sent; });
 }
 
-bool Questions::IsStraggler(const Question& question) const {
-  const std::optional<Nanos>& sent = question.request->first_sent;
-  return sent && context_.clock.Awake() - *sent >= links_.Patience();
-}
-
 bool Questions::LacksMostSwitches() const {
+  const Nanos long_ago = context_.clock.Awake() - links_.Patience();
   const auto lacks = [&](const Question& question) {
-    return question.request && (question.given_up || IsStraggler(question));
+    return question.request && question.request->first_sent.value_or(kNever) <= long_ago;
   };
-  if (links_.ReachesSwitches()) {
-    const Nanos long_ago = context_.clock.Awake() - context_.timing.straggler_wait;
-    return (Survey().given_up || Survey().since <= long_ago) && HoldsForMost(lacks);
-  }
+  if (links_.ReachesSwitches()) return Survey().since <= long_ago && HoldsForMost(lacks);
   // However lately this run has asked, it would blame a switch that owes another run an answer.
   for (uint32_t index = 0; index < questions_.size(); ++index) {
     const Question& question = questions_[index];

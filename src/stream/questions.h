@@ -19,8 +19,10 @@ class Questions {
   struct Outstanding {
     size_t sent = 0;
     bool first_answers = false;  // A switch that was asked has told the run nothing yet.
-    bool given_up = false;       // Some are, and the rest leaves those out.
     Nanos since = kNever;        // When the first was sent.
+    bool given_up = false;       // Some are, and the rest leaves those out.
+    int64_t stragglers = 0;      // Those of them that may yet be answered,
+    double held_up = 0;          // and the tuples that are expected of those.
     double tuples = 0;           // That are expected.
     double queued = 0;           // Of those, like the next.
     double unsent = 0;
@@ -31,6 +33,7 @@ class Questions {
 
   size_t size() const { return questions_.size(); }
   size_t awaited() const { return awaited_; }  // Open, and not given up.
+  bool went_on() const { return went_on_; }    // Without a switch that was only late.
   const std::shared_ptr<Account>& account() const { return account_; }
   // Null unless the question is open.
   const SwitchRequest* RequestOf(uint32_t switch_index) const {
@@ -41,7 +44,7 @@ class Questions {
   std::shared_ptr<SwitchRequest> Close(uint32_t switch_index);  // It is answered.
   void DropAll();
 
-  // Gives up on silent switches, and on stragglers if that ends the round. Returns them.
+  // Gives up on silent switches, and on late ones if that ends the round. Returns them.
   std::vector<uint32_t> DropStragglers(bool time_is_short);
 
   const Outstanding& Survey() const;
@@ -67,7 +70,6 @@ class Questions {
   };
 
   bool Expects(uint32_t switch_index) const;
-  bool IsStraggler(const Question& question) const;
   bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
 
   const Context& context_;
@@ -76,6 +78,8 @@ class Questions {
   size_t awaited_ = 0;
   const std::shared_ptr<Account> account_ = std::make_shared<Account>();
   mutable Outstanding outstanding_;  // Out of date if the account has changed.
+  Nanos due_ = 0;  // In awake time. Until then, the round waits even for late switches.
+  bool went_on_ = false;
   bool excused_ = false;
 };
 

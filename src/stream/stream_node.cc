@@ -20,7 +20,7 @@ Roster FirstRoster(const runtime::Cluster& cluster) {
 StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Environment& environment,
                        store::Store& store, RunFactory make_run)
     : cluster_(std::move(cluster)),
-      timing_(cluster_.config.window_length),
+      timing_(cluster_.config.window_length, cluster_.config.switch_wait),
       time_(cluster_, environment, store),
       clock_(time_, timing_),
       budget_(clock_, timing_, cluster_.config.budget / cluster_.config.stream_nodes),

@@ -91,6 +91,7 @@ TEST_F(StreamNodeTest, ALongBacklogClears) {
 }
 
 TEST_F(StreamNodeTest, ASlowSwitchIsAwaitedAndADeadOneOnlyOnce) {
+  cluster_.config.switch_wait = 2 * kSecond;
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 5);
   time_.RunFor(kSecond);
@@ -113,6 +114,7 @@ TEST_F(StreamNodeTest, ALiveSwitchIsAwaitedPastTheUsualEnd) {
 }
 
 TEST_F(StreamNodeTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
+  cluster_.config.switch_wait = 2 * kSecond;
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 3);
   time_.RunFor(kSecond);
@@ -320,6 +322,7 @@ TEST_F(StreamNodeTest, APartIsRunAgainWhenItsPeerDiesOrItsOwner) {
 }
 
 TEST_F(StreamNodeTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswers) {
+  cluster_.config.switch_wait = 2 * kSecond;
   cluster_.config.budget = 16'000;
   Publish(kFirst, {Divisible("wide", 0), Query("light", 0)});
   Launch(16, 4);

@@ -18,11 +18,12 @@ namespace needlepoint::stream {
 
 inline constexpr uint64_t kDivisible = 1;
 inline constexpr uint64_t kCostly = 2;
+inline constexpr uint64_t kPins = 3;
 
 // Needs so many records from every switch, over three rounds or more. The number travels in its
-// only leaf's view, and the leaf's tap says whether it is kDivisible or kCostly. A threshold
-// divides the number, and makes the run inexact. An exact run has as many rows as the leaf has
-// keys.
+// only leaf's view, and the leaf's tap says whether it is kDivisible or kCostly, or kPins a key. A
+// threshold divides the number, and makes the run inexact. An exact run has as many rows as the
+// leaf has keys.
 class ScriptedRun : public fetch::QueryRun {
  public:
   ScriptedRun(const fetch::RunSetup& setup, std::function<void()> on_round)
@@ -86,11 +87,16 @@ class ScriptedRun : public fetch::QueryRun {
     for (size_t i = 0; i < needed_.size(); ++i) tuples += listed_[i] && !away_[i] ? needed_[i] : 0;
     return {round, tuples, false, leaf_.tap == kDivisible};
   }
+  std::vector<program::Focus> Focus() override {
+    if (leaf_.tap != kPins) return {};
+    return {{.tap = leaf_.tap, .pins = {{1}}}};
+  }
   size_t SliceCount() const override { return leaf_.tap == kDivisible ? program::kSlices : 1; }
   bool IsCostly() const override { return leaf_.tap == kCostly && rounds_ > 0; }
   fetch::Conclusion Finish(std::optional<query::Reason> stopped) override {
     const bool exact = std::ranges::max(needed_) <= 0 && !leaf_.threshold;
-    fetch::Findings findings{.slices = slices_, .usage = {.rounds = rounds_, .exact = exact}};
+    fetch::Findings findings{
+        .slices = slices_, .focus = Focus(), .usage = {.rounds = rounds_, .exact = exact}};
     findings.seen.assign(leaf_.key_count,
                          {.cells = bounds::Cells(columns_.size(), bounds::Bound::Between(1, 1))});
     if (!exact) {
@@ -178,11 +184,13 @@ class Rig : public testing::Test {
     Nanos loses_asks_until = 0;  // It still answers probes.
     Nanos clock_error = 0;
     Nanos slowness = 0;
+    Nanos seal_delay = 0;
     Nanos time_per_pull = 0;  // On its link, where pulls queue and may expire.
     Nanos link_free = 0;
     Window windows_held = 1'000'000;
     bool quiet = false;  // Silence is its answer to every ask, and is as good as records.
     int pulls = 0;
+    std::vector<std::pair<Window, Nanos>> pinned;  // From which window, and when that was sent.
   };
   struct Delivery {
     Window window = 0;
@@ -280,13 +288,17 @@ class Rig : public testing::Test {
       if (to.role != protocol::Role::kConductor) return;
       reported_tuples_ += usage->tuples;
       reported_peak_ = std::max(reported_peak_, usage->peak_tuples_per_second);
+    } else if (const auto* committed = std::get_if<protocol::Committed>(&message)) {
+      if (!committed->packed_focus.empty() &&
+          !keys_[{to.index, from}].UnpackFocus(committed->packed_focus).empty())
+        switches_[to.index].pinned.emplace_back(committed->focus_from, time_.Now());
     } else if (const auto* pull = std::get_if<protocol::Pull>(&message)) {
       FakeSwitch& fake = switches_[to.index];
       ++fake.pulls;
       if (hosts_[from].cut_from_switches || time_.Now() < fake.deaf_until) return;
       if (hosts_[from].lost_switches.contains(to.index)) return;
       if (!pull->turns.empty() && time_.Now() < fake.loses_asks_until) return;
-      const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) - time_.Now();
+      const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) + fake.seal_delay - time_.Now();
       if (wait > pull->expires - pull->sent) return;
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
       const Nanos way = fake.link_free - time_.Now() + kOneWay;

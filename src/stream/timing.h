@@ -10,7 +10,10 @@
 namespace needlepoint::stream {
 
 struct Timing {
-  explicit Timing(Nanos window_length) : window(window_length) {}
+  // See Config::switch_wait.
+  explicit Timing(Nanos window_length, Nanos chosen_wait = 0) : window(window_length) {
+    if (chosen_wait > 0) switch_wait = chosen_wait;
+  }
 
   Nanos Close(Window w) const { return (w + 1) * window; }
 
@@ -65,9 +68,10 @@ struct Timing {
   Nanos last_look_lead = OfWindow(300) + 3 * one_way;
   Nanos answer_gap = Short(60);  // Once a round's answers pause so long, others need not wait.
   Nanos probe_interval = Short(300);
-  Nanos straggler_wait = Short(600);
-  Nanos silent_after = Short(2'000);
-  Nanos overdue = Short(700);  // After the close.
+  Nanos patience = Short(600);        // With a switch, until it may be at fault.
+  Nanos switch_wait = Short(3'400);   // One that seals 3 s late has answered a probe by then.
+  Nanos silent_after = Short(2'000);  // Of a stream node.
+  Nanos overdue = Short(700);         // After the close.
   Nanos poll_interval = Short(400);
   Nanos ping_interval = std::max(Short(200), 20 * kMillisecond);
   Nanos pong_wait = Short(450);

@@ -106,6 +106,7 @@ TEST_F(WitnessesTest, ASwitchThatWasOffWhileItWasOutGetsTimeToAnswer) {
 }
 
 TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
+  cluster_.config.switch_wait = 2 * kSecond;
   plan::PlannedQuery query = Query("q", 0);
   query.split.leaves[0].lag = 1;
   Publish(kFirst, {query});

@@ -7,6 +7,7 @@
 #include "program/key.h"
 #include "program/limits.h"
 #include "program/match.h"
+#include "property/late_runs.h"
 #include "property/shared_runs.h"
 #include "property/suspects.h"
 #include "property/whole_price.h"
@@ -310,8 +311,12 @@ class Runner {
     };
     const bool in_parts = trial_.helpers > 0 && window % 2 == 0;
     fetch::LocalOutcome local;
-    if (trial_.shared) {
-      Dice dice(Mix(trial_.seed, window));
+    Dice dice(Mix(trial_.seed, window));
+    if (trial_.late) {
+      local.outcome = RunWithLateAnswers(SetUp(planned, window), snapshot_at, budget,
+                                         in_parts ? trial_.helpers : 1, trial_.shared, dice,
+                                         tally_["late answers"]);
+    } else if (trial_.shared) {
       local.outcome = RunShared(SetUp(planned, window), snapshot_at, budget,
                                 in_parts ? trial_.helpers : 1, dice, tally_["overheard"]);
     } else {

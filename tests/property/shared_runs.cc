@@ -68,8 +68,8 @@ class SharingPair {
 
 }  // namespace
 
-fetch::Outcome RunShared(const RunSetup& setup, const fetch::SnapshotAt& snapshot_at,
-                         int64_t budget, size_t parts, Dice& dice, int64_t& overheard) {
+fetch::Outcome RunEachPart(const RunSetup& setup, size_t parts,
+                           const std::function<fetch::Conclusion(const RunSetup&)>& run) {
   const std::vector<double> weights(QueryRun::Create(setup)->SliceCount());
   std::vector<fetch::Findings> findings;
   std::shared_ptr<const fetch::Hints> hints;
@@ -77,7 +77,7 @@ fetch::Outcome RunShared(const RunSetup& setup, const fetch::SnapshotAt& snapsho
     RunSetup part = setup;
     part.slices = slices;
     if (slices == program::kAllSlices) part.last_place = 0;
-    fetch::Conclusion conclusion = SharingPair(part, snapshot_at, overheard).Run(budget, dice);
+    fetch::Conclusion conclusion = run(part);
     findings.push_back(std::move(conclusion.findings));
     hints = std::move(conclusion.hints);
   }
@@ -85,6 +85,13 @@ fetch::Outcome RunShared(const RunSetup& setup, const fetch::SnapshotAt& snapsho
   outcome.hints = std::move(hints);
   outcome.usage.tuples = 0;  // They keep to no budget.
   return outcome;
+}
+
+fetch::Outcome RunShared(const RunSetup& setup, const fetch::SnapshotAt& snapshot_at,
+                         int64_t budget, size_t parts, Dice& dice, int64_t& overheard) {
+  return RunEachPart(setup, parts, [&](const RunSetup& part) {
+    return SharingPair(part, snapshot_at, overheard).Run(budget, dice);
+  });
 }
 
 }  // namespace needlepoint::property

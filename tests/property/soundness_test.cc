@@ -97,6 +97,10 @@ TEST(Results, HoldTheTruthWhenRunsShareTheirReads) {
   RunSeeds(SharedTrial, 300, {"overheard", "exact, with rows", "degraded, with rows"});
 }
 
+TEST(Results, HoldTheTruthWhenRunsGoOnWithoutLateSwitches) {
+  RunSeeds(LateTrial, 130, {"late answers", "view drawn", "bands", "exact, with rows"});
+}
+
 TEST(Results, HoldTheTruthUnderHarshLimits) {
   RunSeeds(HarshTrial, 300,
            {"exact, with rows", "degraded, with rows", "refused", "pins", "zooms", "refining",

@@ -311,6 +311,18 @@ Trial SharedTrial(uint64_t seed) {
   return trial;
 }
 
+Trial LateTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial,   CrowdedTrial, DividedTrial, SkippingTrial,
+                                 DrawingTrial, ZoomingTrial, BandedTrial,  SharedTrial,
+                                 EarlierTrial, OutageTrial,  MergedTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed / kKinds.size());
+  trial.late = true;
+  trial.max_rows = Trial().max_rows;
+  // Its parts are not run again when the floor of a `top` proves too high.
+  if (trial.must_be_exact || trial.must_suspect) trial.helpers = 0;
+  return trial;
+}
+
 Trial SkippingTrial(uint64_t seed) {
   Dice dice(Mix(seed, 5));
   Trial trial = RandomTrial(seed, dice);

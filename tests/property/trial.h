@@ -44,6 +44,7 @@ struct Trial {
   bool squeezed = false;      // Each plan's regions are cut down at random before switches get it.
   bool skipping = false;      // Distinct tables get skip entries, and switches lists of their own.
   bool shared = false;        // Each query runs twice, and the two runs share their reads.
+  bool late = false;          // Runs go on without some answers, which come later.
   bool drawn = false;         // Each plan's distinct tables are cut down by Crowd.
   bool zooming = false;       // Plans get small rows by prefix, and switches zooms of their own.
   int workers = 1;            // Of each switch. Several take turns, and are previewed in between.
@@ -95,6 +96,9 @@ Trial OddZoomingTrial(uint64_t seed);
 
 // A crowded, divided or skipping one, or an ample one, with runs that share their reads.
 Trial SharedTrial(uint64_t seed);
+
+// One of the other kinds, whose runs go on without late switches.
+Trial LateTrial(uint64_t seed);
 
 // An ample, harsh, crowded or divided one, whose queries look their thresholds up by address.
 Trial BandedTrial(uint64_t seed);

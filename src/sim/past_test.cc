@@ -252,6 +252,27 @@ TEST_F(PastTest, ANewVersionGoesOnWithThePastIfItKeepsTheSameRows) {
   EXPECT_TRUE(fresh_from);
 }
 
+// The rows of either version are kept under the last window that reads them.
+TEST_F(PastTest, ABacklogIsCommittedThoughAnEditInItShortensThePast) {
+  const auto version = [](int seconds) {
+    return fmt::format(
+        "query q {{ let x = packets | reduce n = count() | filter n > 1; earlier(x, {}s, 3s) | "
+        "reduce all = "
+        "sum(n) }}",
+        seconds);
+  };
+  Send(1, 0, 20);
+  Start(version(9));
+  Replace(version(6));
+  world_->time().RunFor(kSecond * 9 / 10);
+  ++world_->conditions().store_down;
+  RunInto(7);
+  --world_->conditions().store_down;
+  RunInto(12);
+  EXPECT_EQ(Results().size(), 12);
+  EXPECT_EQ(Results().rbegin()->second["version"], 2);
+}
+
 TEST_F(PastTest, ThePastOutlastsEditsOfATablesUnusedColumns) {
   const auto version = [](const char* table) {
     return query::CompileWithTable(

@@ -364,8 +364,12 @@ Cursor AddCommit(Txn& txn, const Cursors& known, const std::string& query,
     // Or else the cursor may have come and gone since it was read.
     txn.conditions.push_back(FloorUnchanged(known));
   }
-  for (const NewResult& result : results)
-    std::ranges::copy(result.kept, std::back_inserter(txn.then));
+  // Two versions may keep rows under one key, and a transaction may write a key only once.
+  std::map<std::string_view, const Operation*> kept;
+  for (const NewResult& result : results) {
+    for (const Operation& put : result.kept) kept[put.range.first] = &put;
+  }
+  for (const auto& [key, put] : kept) txn.then.push_back(*put);
   while (!results.empty()) {
     const size_t count = CountBundled(results);
     const bool bundles = count >= kLeastBundledResults;

@@ -156,7 +156,8 @@ bool Job::IsReady() const {
 
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
   // It has had all the tuples that it can use in good time, so only catching up could lack any.
-  if (WantsNothing() && SinceClose() < context_.timing.PinsDue()) throttled_ = account_->waited = false;
+  if (WantsNothing() && SinceClose() < context_.timing.PinsDue())
+    throttled_ = account_->waited = false;
   finishes_ = ration.finishes || WantsNothing();
   throttled_ |= !finishes_;
   if (parked_at_ &&

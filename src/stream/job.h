@@ -160,7 +160,7 @@ class Job {
   int64_t accounted_ = 0;  // Of that, what its account has shown.
   int64_t in_flight_ = 0;  // What the switches have queued for it.
   int64_t spent_when_priced_ = 0;
-  int64_t held_back_ = 0;  // For catching up, as of then.
+  int64_t held_back_ = 0;     // For catching up, as of then.
   int64_t being_built_ = 0;   // The grant of a round that is not yet sent.
   int64_t least_useful_ = 0;  // A grant below this has bought nothing.
   std::optional<int64_t> parked_at_;

@@ -57,7 +57,7 @@ TEST(StoredAlert, IsWrittenAsTheLastReleaseReadsIt) {
       nlohmann::json ours = defaults;
       ours.update(theirs.get<Alert>());
       // It reads neither of these then.
-      if (theirs["suspect_values"] == "") theirs["suspect_window"] = 0;
+      if (theirs.value("suspect_values", "").empty()) theirs["suspect_window"] = 0;
       if (theirs["of_earlier_version"]) theirs["behind_drain"] = false;
       EXPECT_EQ(ours, theirs);
     }

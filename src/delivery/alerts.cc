@@ -384,7 +384,8 @@ class Step {
       alert.phase = next;
       return SuspectAgain(key, alert, sighting, new_keys);
     }
-    if (alert.IsSuspected() && !sighting.suspected)
+    // A suspect's values bound nothing, unless it was an exact row with too little past.
+    if (alert.IsSuspected() && !sighting.suspected && !alert.course.peak_exact)
       course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     alert.phase = next;
     Follow(alert.course, sighting.values, exact);

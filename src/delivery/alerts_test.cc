@@ -444,6 +444,15 @@ TEST_F(AlertRulesTest, AnAlertThatIsOpenedAgainBesideOnesOfALaterVersionIsNotCle
   EXPECT_EQ(Take(result), (Counts{{"query_changed", 1}}));
 }
 
+TEST_F(AlertRulesTest, AnExactRowThatWasSuspectedAfterADrainCountsTowardsThePeak) {
+  query::Result result = control::TestResult("q", 1, {{"192.0.2.7", 4'000}});
+  result.drained_earlier = result.back_from_drain = {"a"};
+  ASSERT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_),
+              ElementsAre(testing::HasSubstr("suspected")));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2, kFlood)), alerts_),
+              ElementsAre(testing::HasSubstr(R"("peak":{"n":4000},"peak_exact":true)")));
+}
+
 TEST_F(AlertRulesTest, AnAlertWithNoStoredCourseLastsUntilItsKeyWent) {
   ASSERT_THAT(Play("PPPP."), ElementsAre("start 0"));
   Alert& alert = alerts_.by_key.begin()->second;

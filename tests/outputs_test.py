@@ -268,6 +268,24 @@ class PostgresTest(PostgresTestCase):
                 [[n, n, True] for n in counts],
             )
 
+    def test_a_replays_alerts_are_added_once_and_a_role_for_results_alone_goes_on(self):
+        scenario = self.write("s.toml", self.settings + SCENARIO)
+        columns = "event, key, certainty, early, body -> 'labels' ->> 'customer'"
+        for _ in range(2):
+            first = json.loads(self.succeed("run", "--scenario", scenario, "--windows=1"))
+            keys = [{"ip.proto": row["ip.proto"]} for row in first["rows"]]
+            self.assertTrue(keys)
+            self.assertCountEqual(
+                self.select(f"SELECT {columns} FROM needlepoint_events"),
+                [["start", key, "certain", False, "o'neil; -- \\ \\x00"] for key in keys],
+            )
+        self.alter("""DROP TABLE needlepoint_events; CREATE ROLE writer LOGIN;
+            REVOKE CREATE ON SCHEMA public FROM PUBLIC;
+            GRANT ALL ON needlepoint_results, needlepoint_values TO writer""")
+        scenario = self.write("s.toml", self.settings.replace("noc", "writer") + SCENARIO)
+        self.succeed("run", "--scenario", scenario, "--windows=2")
+        self.assertEqual(self.select("SELECT count(*) FROM needlepoint_results"), [[2]])
+
     def test_a_role_with_its_own_schema_takes_no_other_clusters_tables(self):
         west = "CREATE ROLE west LOGIN IN ROLE noc; CREATE SCHEMA AUTHORIZATION west"
         subprocess.run([self.programs / "psql", self.url, "-Xqc", west], check=True)

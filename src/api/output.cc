@@ -5,6 +5,7 @@
 
 #include "api/alertmanager.h"
 #include "api/limits.h"
+#include "api/postgres_event_sink.h"
 #include "api/postgres_sink.h"
 #include "net/trace_clock.h"
 
@@ -43,6 +44,8 @@ absl::StatusOr<std::unique_ptr<Output>> Output::Create(net::asio::io_context& io
   std::unique_ptr<Sink> sink;
   if (to.kind == kPostgres) {
     sink = std::make_unique<PostgresSink>(io, node.context(), to.url);
+  } else if (to.kind == kPostgresEvents) {
+    sink = std::make_unique<PostgresEventSink>(io, to.url);
   } else if (const std::optional<WebhookUrl> url = ParseWebhookUrl(to.url); !url) {
     return BadInput("each webhook or Alertmanager must be an http:// or https:// URL");
   } else if (to.kind == kAlertmanager) {

@@ -125,13 +125,13 @@ absl::Status AddValueRows(const delivery::ResultView& result, const std::string&
   return absl::OkStatus();
 }
 
+}  // namespace
+
 // PostgreSQL's text cannot hold a zero byte, so it is written as results write other odd bytes.
-std::string ArrayOf(std::string rows) {
+std::string ArrayForPostgres(std::string rows) {
   if (!rows.empty()) rows.pop_back();
   return '[' + absl::StrReplaceAll(rows, {{R"(\\)", R"(\\)"}, {R"(\u0000)", R"(\\x00)"}}) + ']';
 }
-
-}  // namespace
 
 absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nanos window_length,
                            const InsertOnce& insert) {
@@ -139,10 +139,11 @@ absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nano
   std::string value_rows;
   Window unfinished = -1;
   const auto flush = [&](std::optional<Window> within) {
-    return insert({ArrayOf(std::exchange(result_rows, {})), ArrayOf(std::exchange(value_rows, {})),
-                   fmt::format("{}e-9", window_length),
-                   std::to_string(std::exchange(unfinished, within.value_or(-1)))},
-                  !within);
+    return insert(
+        {ArrayForPostgres(std::exchange(result_rows, {})),
+         ArrayForPostgres(std::exchange(value_rows, {})), fmt::format("{}e-9", window_length),
+         std::to_string(std::exchange(unfinished, within.value_or(-1)))},
+        !within);
   };
   for (const delivery::SharedRecord& record : results) {
     if (IsInspectionsResult(record->lines[0])) continue;

@@ -53,6 +53,7 @@ bool IsNoEnd(const RefusedEvent& refused) {
 // URLs often hold secrets. The one database keeps its position through a new password or host.
 std::string Destination::Id() const {
   if (kind == Kind::kPostgres) return "postgresql";
+  if (kind == Kind::kPostgresEvents) return "postgresql-events";
   return fmt::format("{}{:016x}", kind == Kind::kAlertmanager ? "alertmanager-" : "",
                      HashBytes(url));
 }
@@ -74,7 +75,9 @@ std::vector<Destination> DestinationsOf(const Config& config) {
   for (const std::string& url : config.batch_webhooks) add({kBatchWebhook, url});
   for (const std::string& url : config.webhooks) add({kWebhook, url});
   for (const std::string& url : config.alertmanagers) add({kAlertmanager, url});
-  if (!config.postgresql.empty()) add({kPostgres, config.postgresql});
+  if (config.postgresql.empty()) return all;
+  add({kPostgres, config.postgresql});
+  add({kPostgresEvents, config.postgresql});
   return all;
 }
 

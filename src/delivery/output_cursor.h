@@ -22,7 +22,7 @@ inline constexpr store::WindowKeys kDiscards{"discards/"};
 inline constexpr std::string_view kIsFailing = " is failing";
 
 struct Destination {
-  enum class Kind : uint8_t { kWebhook, kBatchWebhook, kAlertmanager, kPostgres };
+  enum class Kind : uint8_t { kWebhook, kBatchWebhook, kAlertmanager, kPostgres, kPostgresEvents };
 
   Log log() const { return kind == Kind::kPostgres ? kResultLog : kEventLog; }
   std::string Id() const;

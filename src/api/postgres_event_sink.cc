@@ -1,0 +1,69 @@
+#include "api/postgres_event_sink.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "api/postgres_rows.h"
+
+namespace needlepoint::api {
+namespace {
+
+// It finds the table as kCreateTablesSql finds the others.
+constexpr const char* kCreateEventsSql = R"(
+DO $$ BEGIN
+  IF to_regclass(CASE WHEN has_schema_privilege(current_schema(), 'CREATE')
+                 THEN quote_ident(current_schema()) || '.' ELSE '' END || 'needlepoint_events') IS NULL THEN
+    CREATE TABLE needlepoint_events (
+      id text NOT NULL, window_number bigint NOT NULL, event text NOT NULL, query text NOT NULL,
+      start timestamptz, key jsonb, certainty text NOT NULL, early boolean NOT NULL,
+      body jsonb NOT NULL, PRIMARY KEY (id, window_number, event));
+    CREATE INDEX ON needlepoint_events (query, start);
+  END IF;
+END $$)";
+
+constexpr const char* kInsertEventsSql = R"(
+INSERT INTO needlepoint_events (id, window_number, event, query, start, key, certainty, early, body)
+SELECT e ->> 'id', (e ->> 'window')::bigint, e ->> 'event', e ->> 'query',
+  (e ->> 'start')::timestamptz, nullif(e -> 'key', 'null'), coalesce(e ->> 'certainty', 'certain'),
+  e -> 'early' IS NOT NULL, e
+FROM jsonb_array_elements($1::jsonb) e ON CONFLICT DO NOTHING)";
+
+}  // namespace
+
+void PostgresEventSink::Send(const Lines& lines, std::function<void(Outcome)> done) {
+  std::string events;
+  size_t count = 0;
+  while (count < std::min(lines.size(), kMaxBatchEvents) && events.size() < kMaxBatchBytes)
+    events += lines[count++].line() + ',';
+  Write(std::move(events), [count, done = std::move(done)](const absl::Status& failure) {
+    done({.finished = failure.ok() ? count : 0, .failure = failure});
+  });
+}
+
+// This creates the table. While no event waits, the output of results reports a database that is
+// away.
+void PostgresEventSink::Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) {
+  Write("", [done = std::move(done)](const auto& /*failure*/) { done(absl::OkStatus()); });
+}
+
+// A role that was set up for results alone goes on with those, and is no failure.
+void PostgresEventSink::Write(std::string events, std::function<void(absl::Status)> done) {
+  net::asio::post(thread_, [this, events = std::move(events), done = std::move(done)]() mutable {
+    const absl::Status status = Insert(std::move(events));
+    const bool denied = absl::IsPermissionDenied(status);
+    if (!std::exchange(was_denied_, denied) && denied)
+      spdlog::warn("PostgreSQL gets no alert events: {}", std::string(status.message()));
+    net::asio::post(io_, std::bind_front(std::move(done), denied ? absl::OkStatus() : status));
+  });
+}
+
+absl::Status PostgresEventSink::Insert(std::string events) {
+  if (!connection_.is_open()) {
+    NP_RETURN_IF_ERROR(connection_.Open());
+    NP_RETURN_IF_ERROR(connection_.Run(kCreateEventsSql));
+  }
+  return connection_.Run(kInsertEventsSql, {ArrayForPostgres(std::move(events))});
+}
+
+}  // namespace needlepoint::api

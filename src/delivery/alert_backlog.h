@@ -2,7 +2,8 @@
 //
 //   alerts/backlog   their first and last windows, by query (JSON)
 //
-// A query enters with a large result, and leaves once that and all after it are judged.
+// A query enters with a result that is large, or has many alerts to judge, and leaves once that and
+// all after it are judged.
 #pragma once
 
 #include "delivery/subscription.h"

@@ -78,6 +78,26 @@ TEST_F(AlertBacklogTest, LargeResultsDelayOnlyTheirOwnQuerysAlerts) {
 }
 
 // The feed unpacks results in their order, before the alerter can put any aside.
+TEST_F(AlertBacklogTest, SoDoSmallOnesWithManyAlertsToStartOrToEnd) {
+  constexpr uint32_t kVictims = 800;
+  SetJudgingTime(kLength / 2);
+  query::Result flooded = ResultOf("large", next_, false, false);
+  for (uint32_t i = 0; i < kVictims; ++i) flooded.rows.push_back({Prefix::V4(i), 1});
+  control::PutResults(database_, {flooded, ResultOf("small", next_, true, false)}, next_ + 1);
+  ++next_;
+  time_.RunFor(kLength / 4);
+  EXPECT_EQ(StoryOf("small"), Lines{"start 5"});
+  EXPECT_EQ(StoryOf("large"), Lines{});
+  time_.RunFor(kLength);
+  EXPECT_EQ(StoryOf("large"), Lines(kVictims, "start 5"));
+  SetJudgingTime(10 * kLength);
+  for (int i = 0; i < 2; ++i) Commit(false);
+  EXPECT_EQ(StoryOf("small"), (Lines{"start 5", "cleared 7"}));
+  EXPECT_EQ(StoryOf("large").size(), kVictims);
+  time_.RunFor(30 * kLength);
+  EXPECT_EQ(std::ranges::count(StoryOf("large"), "cleared 7"), kVictims);
+}
+
 TEST_F(AlertBacklogTest, KnownBugUnpackingALargeResultDelaysNoOtherQuerysAlerts) {
   SetJudgingTime(10 * kLength);
   query::Result large = ResultOf("large", next_, true, true);

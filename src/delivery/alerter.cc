@@ -14,7 +14,9 @@ namespace {
 const std::string kStatePrefix(kAlertStatePrefix);
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 2;
-constexpr size_t kMaxBacklogTurns = 2;  // At once.
+constexpr size_t kMaxBacklogTurns = 2;    // At once.
+constexpr size_t kMaxAlertsOnLoop = 100;  // Of one query, like the next.
+constexpr size_t kMaxLineBytesOnLoop = 10'000;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 
@@ -197,15 +199,14 @@ void Alerter::Pump() {
   TakePending(batch);
   if (pending_.empty()) position_ = subscription_->position();
   TakeNotices(batch);
-  if (!batch.writes.empty()) return Commit(std::move(batch));
+  if (!batch.writes.empty()) {
+    if (!backlog_.empty() && Passed().empty()) BeginTurns();
+    return Commit(std::move(batch));
+  }
   if (!pending_.empty() && !FollowsGap(*pending_.front().record))
     return JudgeOffLoop(pending_.front());
   if (const auto passed = Passed(); !passed.empty()) return AskResults(passed);
-  for (; turns_ < kMaxBacklogTurns; ++turns_) {
-    const std::optional<AlertBacklog::Turn> turn = backlog_.TakeTurn();
-    if (!turn) break;
-    BeginTurn(*turn);
-  }
+  BeginTurns();
   if (position_.Oldest() > stored_low_ || Settled() > stored_settled_) return Commit({});
   if (beat_due_ && std::exchange(unstored_, false)) return Commit({});
   if (std::exchange(beat_due_, false)) {
@@ -234,6 +235,22 @@ bool Alerter::MayDefer() const {
          latest_.Cached() && latest_.Cached()->plan->members.level >= kAlertBacklogLevel;
 }
 
+// Judging it takes about a millisecond or more, as each of its rows and alerts has its own work.
+bool Alerter::IsHeavy(const Delivery& delivery) const {
+  const auto open = open_.find(delivery.record->query);
+  return (open != open_.end() && open->second.by_key.size() > kMaxAlertsOnLoop) ||
+         (delivery.line().size() > kMaxLineBytesOnLoop && LineRaisesAlerts(delivery.line()));
+}
+
+// Needs Passed() to be empty, as a gap in a query's results must end its alerts first.
+void Alerter::BeginTurns() {
+  for (; turns_ < kMaxBacklogTurns; ++turns_) {
+    const std::optional<AlertBacklog::Turn> turn = backlog_.TakeTurn();
+    if (!turn) break;
+    BeginTurn(*turn);
+  }
+}
+
 // Nothing else changes the query's alerts meanwhile. A turn that outlasts a Stop is dropped.
 void Alerter::BeginTurn(const AlertBacklog::Turn& turn) {
   const auto end_into = [this](auto& queue, auto key) {
@@ -246,14 +263,14 @@ void Alerter::BeginTurn(const AlertBacklog::Turn& turn) {
   };
   if (!turn.record)
     return ReadNextResult(context_, results_, turn.query, turn.first, end_into(read_again_, turn));
-  context_.Compute(std::bind_front(Judge, context_.cluster.config, Delivery{turn.record},
+  context_.Compute(std::bind_front(JudgeAndPack, context_.cluster.config, Delivery{turn.record},
                                    AlertsOf(turn.query), CircumstancesOf(*turn.record)),
                    end_into(backlog_judged_, turn.record));
 }
 
 void Alerter::TakeBacklog(Batch& batch) {
   for (; !backlog_judged_.empty(); backlog_judged_.pop_front()) {
-    const auto& [record, effect] = backlog_judged_.front();
+    auto& [record, effect] = backlog_judged_.front();
     if (!Apply(batch, *record, effect)) return;
     backlog_.Advance(record->query, record->window);
     unstored_ = true;
@@ -299,10 +316,17 @@ Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, Q
   return effect;
 }
 
+Alerter::Effect Alerter::JudgeAndPack(const Config& config, const Delivery& delivery,
+                                      QueryAlerts alerts, const Circumstances& circumstances) {
+  Effect effect = Judge(config, delivery, std::move(alerts), circumstances);
+  if (!effect.next.by_key.empty()) effect.packed = control::PackRecord(effect.next);
+  return effect;
+}
+
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
   context_.Compute(
-      std::bind_front(Judge, context_.cluster.config, delivery, AlertsOf(delivery.record->query),
-                      CircumstancesOf(*delivery.record)),
+      std::bind_front(JudgeAndPack, context_.cluster.config, delivery,
+                      AlertsOf(delivery.record->query), CircumstancesOf(*delivery.record)),
       [this](Effect effect) {
         judged_ = std::move(effect);
         Pump();
@@ -318,14 +342,15 @@ void Alerter::TakePending(Batch& batch) {
     if (record.IsLarge() && !follows_backlog && !open_.contains(record.query) &&
         !LineRaisesAlerts(pending_.front().line()))
       judged_ = Effect{};
-    if (follows_backlog || (record.IsLarge() && !judged_ && MayDefer())) {
+    const bool is_heavy = record.IsLarge() || IsHeavy(pending_.front());
+    if (follows_backlog || (is_heavy && !judged_ && MayDefer())) {
       backlog_.Add(pending_.front().record);
     } else {
       if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
       Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
                               : Judge(context_.cluster.config, pending_.front(),
                                       AlertsOf(record.query), CircumstancesOf(record));
-      if (!Apply(batch, record, std::move(effect))) return;
+      if (!Apply(batch, record, effect)) return;
     }
     position_ = pending_.front().after;
     unstored_ = true;
@@ -333,14 +358,12 @@ void Alerter::TakePending(Batch& batch) {
 }
 
 // Like Add.
-bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
+bool Alerter::Apply(Batch& batch, const Record& record, Effect& effect) {
   if (effect.damaged) {
     results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
                                                 " is no result, and was skipped"));
   }
-  if (!Add(batch, record.query, record.window, std::move(effect.next), std::move(effect.events),
-           effect.long_labels, record.query))
-    return false;
+  if (!Add(batch, record.query, record.window, effect, record.query)) return false;
   batch.relabels |= effect.relabels;
   last_judged_[record.query] = record.window;
   if (open_.contains(record.query))
@@ -349,18 +372,21 @@ bool Alerter::Apply(Batch& batch, const Record& record, Effect effect) {
 }
 
 // False if the batch has no room; then nothing has changed. `name` is the events' Record::Name.
-bool Alerter::Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-                  std::vector<std::string> events, const LongLabels& long_labels,
+bool Alerter::Add(Batch& batch, const std::string& query, Window window, Effect& effect,
                   const std::string& name) {
-  if (events.empty() && next == AlertsOf(query)) return true;
+  QueryAlerts& next = effect.next;
+  const auto open = open_.find(query);
+  if (effect.events.empty() && (open == open_.end() ? next == QueryAlerts{} : next == open->second))
+    return true;
+  if (effect.packed.empty() && !next.by_key.empty()) effect.packed = control::PackRecord(next);
   if (batch.writes.size() + 2 > 2 * kMaxBatchQueries) return false;
-  std::vector<store::Operation> writes = {
-      next.by_key.empty() ? store::Delete({kStatePrefix + query})
-                          : store::Put(kStatePrefix + query, control::PackRecord(next))};
-  if (!events.empty()) {
+  std::vector<store::Operation> writes = {next.by_key.empty()
+                                              ? store::Delete({kStatePrefix + query})
+                                              : store::Put(kStatePrefix + query, effect.packed)};
+  if (!effect.events.empty()) {
     const uint32_t level = latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
     writes.push_back(store::Put(kEventLog.keys.Key(window, name),
-                                EncodeEvents(std::move(events), level, long_labels)));
+                                EncodeEvents(effect.events, level, effect.long_labels)));
   }
   const auto replaced = batch.writes.find(kStatePrefix + query);
   size_t bytes = batch.bytes - (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
@@ -486,11 +512,11 @@ void Alerter::End(const std::vector<std::string>& queries) {
       continue;
     }
     const bool failed = latest && latest->catalog.failed.contains(query);
-    QueryAlerts next = open_.at(query);
-    LongLabels long_labels;
-    auto events = EndAlerts(context_.cluster.config, query, window,
-                            failed ? "query_failed" : "query_removed", next, &long_labels);
-    if (!Add(batch, query, window, std::move(next), std::move(events), long_labels, query)) break;
+    Effect effect{open_.at(query)};
+    effect.events =
+        EndAlerts(context_.cluster.config, query, window, failed ? "query_failed" : "query_removed",
+                  effect.next, &effect.long_labels);
+    if (!Add(batch, query, window, effect, query)) break;
   }
   batch.writes.empty() ? Pump() : Commit(std::move(batch));
 }

@@ -59,6 +59,7 @@ class Alerter {
     LongLabels long_labels;
     bool damaged = false;
     bool relabels = false;
+    std::string packed;  // `next` as it is stored, if another thread has made that.
   };
 
   absl::Status Load(const store::TxnResult& read);
@@ -66,9 +67,11 @@ class Alerter {
   void Wake();
   void AwaitWork();
   bool MayDefer() const;
+  bool IsHeavy(const Delivery& delivery) const;
+  void BeginTurns();
   void BeginTurn(const AlertBacklog::Turn& turn);
   void TakeBacklog(Batch& batch);
-  bool Apply(Batch& batch, const Record& record, Effect effect);
+  bool Apply(Batch& batch, const Record& record, Effect& effect);
   void TakePending(Batch& batch);
   void TakeNotices(Batch& batch);
   // False if they must wait.
@@ -78,10 +81,12 @@ class Alerter {
   QueryAlerts AlertsOf(const std::string& query) const;
   static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
                       const Circumstances& circumstances);
+  static Effect JudgeAndPack(const Config& config, const Delivery& delivery, QueryAlerts alerts,
+                             const Circumstances& circumstances);
   Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
-  bool Add(Batch& batch, const std::string& query, Window window, QueryAlerts next,
-           std::vector<std::string> events, const LongLabels& long_labels, const std::string& name);
+  bool Add(Batch& batch, const std::string& query, Window window, Effect& effect,
+           const std::string& name);
   Period PeriodOf(const std::string& query) const;  // As its open alerts have it.
   Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;

@@ -31,25 +31,21 @@ bool Alerter::TakeNoticesOf(const std::string& query, Window window,
   // A large result of the query may be on another thread, with a copy of its alerts.
   if (backlog_.Has(query) || judged_) return false;
   if (Settled() < window && last < 0) return false;
-  QueryAlerts next = AlertsOf(query);
-  std::vector<std::string> events;
-  LongLabels long_labels;
+  Effect effect{AlertsOf(query)};
   for (const std::string& line : lines) {
     const absl::StatusOr<ResultView> notice = ResultView::Parse(line);
     if (!notice.ok()) continue;
     const Period period = Period::Of(notice->Length(), context_.WindowLength());
     if (Settled() < window && last != period.FirstOf(window) - 1) return false;
-    if (!FitsOpenAlerts(*notice, next) ||
+    if (!FitsOpenAlerts(*notice, effect.next) ||
         CircumstancesOf({.window = window, .query = query}).skipped > 0)
       return true;
-    std::ranges::move(
-        AlertEarly(context_.cluster.config, query, window, *notice, next, &long_labels),
-        std::back_inserter(events));
+    std::ranges::move(AlertEarly(context_.cluster.config, query, window, *notice, effect.next,
+                                 &effect.long_labels),
+                      std::back_inserter(effect.events));
   }
-  if (events.empty()) return true;
-  if (!Add(batch, query, window, std::move(next), std::move(events), long_labels,
-           EarlyEventsName(query, cursor_revision_)))
-    return false;
+  if (effect.events.empty()) return true;
+  if (!Add(batch, query, window, effect, EarlyEventsName(query, cursor_revision_))) return false;
   awaited_.try_emplace(query, window);
   return true;
 }

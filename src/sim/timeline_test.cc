@@ -163,6 +163,8 @@ TEST_F(WindowTimeline, AShortBudgetIsBlamedAndNoSwitch) {
   EXPECT_EQ(window.results[0].commit.query, "q0");
   EXPECT_GT(window.slowest.committed, 2 * kSecond);
   EXPECT_EQ(window.slowest.waits.MainCause(), Cause::kBudget);
+  EXPECT_GT(window.results[0].runs, 1);
+  EXPECT_EQ(window.total.For(Cause::kTakeover), 0);
   EXPECT_THAT(window.verdict, HasSubstr("waiting for the budget"));
   EXPECT_LT(window.switches[0].held, 4 * kOneWay);
 }

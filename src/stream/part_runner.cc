@@ -311,7 +311,10 @@ protocol::PartReport PartRunner::Describe(const Part& part, State state) const {
 
 void PartRunner::Return(Part& part, bool able) {
   protocol::PartReport report = Describe(part, State::kReturned);
-  if (part.job) report.unmet = part.job->Unmet();
+  if (part.job) {
+    report.unmet = part.job->Unmet();
+    committer_.timeline().NoteRun(part.job->pending(), part.owner, part.job->EndTimes());
+  }
   if (!able) report.load.reset();
   Drop(part);
   context_.tell(part.owner, std::move(report));

@@ -41,6 +41,10 @@ Waits WaitsOf(const ResultTimes& result) {
   }
   // If there is no run, a peer has yet to report it.
   waits[result.run && result.run->node == commit.node ? Wait::kComputing : Wait::kParts] += left;
+  // Only the wait for its first run is for a node to take it.
+  const Nanos again = waits[Wait::kStart] - std::min(waits[Wait::kStart], result.began);
+  waits[Wait::kStart] -= again;
+  waits[Wait::kParts] += again;
   waits[Wait::kEarlierResult] = in_turn - computed;
   waits[Wait::kCommit] = committed - in_turn;
   return waits;
@@ -61,6 +65,7 @@ std::vector<ResultTimes> ResultsOf(const WindowRecords& records, const plan::Mem
     if (place == places.end() || results[place->second].commit.node != run.maker) continue;
     ResultTimes& result = results[place->second];
     ++result.runs;
+    if (!run.waits.empty()) result.began = std::min(result.began, run.waits[0]);
     if (!result.run || EndOf(run) > EndOf(*result.run)) result.run = run;
   }
   for (ResultTimes& result : results) {

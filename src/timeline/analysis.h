@@ -41,6 +41,7 @@ struct NodeTimes {
 struct ResultTimes {
   protocol::CommitTimes commit;
   int64_t runs = 0;
+  Nanos began = kNever;                   // The first of them.
   std::optional<protocol::RunTimes> run;  // That ended last.
   std::string last_switch;                // The name of that run's.
   Waits waits;                            // They add up to the time of the commit.

@@ -47,6 +47,15 @@ TEST_F(AnalysisTest, ADividedResultIsSplitByItsLastPart) {
   EXPECT_EQ(result.waits.all, expected.all);
 }
 
+TEST_F(AnalysisTest, APartThatBeginsAgainIsNoTakeover) {
+  records_.commits = {{.query = "q", .computed = 900, .in_turn = 900, .committed = 900}};
+  AddRun(0, 0, Wait::kStart, 900);
+  EXPECT_EQ(Analyzed().total[Wait::kStart], 900);
+  AddRun(0, 0, Wait::kBudget, 800);
+  EXPECT_EQ(Analyzed().total[Wait::kStart], 0);
+  EXPECT_EQ(Analyzed().total[Wait::kParts], 900);
+}
+
 TEST_F(AnalysisTest, APeersClockAndARepeatedCommitChangeNoSum) {
   records_.commits = {{.query = "q", .node = 1, .committed = 990},
                       {.query = "q", .computed = 500, .in_turn = 500, .committed = 520}};

@@ -11,7 +11,7 @@ namespace needlepoint::timeline {
 
 // Nodes send their waits in this order, so new ones go last.
 enum class Wait : uint8_t {
-  kStart,          // For its last run to begin, as after a takeover.
+  kStart,          // For its first run to begin, as after a takeover.
   kFirstHalf,      // For half of the first round's answers.
   kLaterHalves,    // Likewise, of later rounds.
   kOtherHalves,    // For the rest of each round's.
@@ -19,7 +19,7 @@ enum class Wait : uint8_t {
   kBudget,         // For tuples.
   kTurn,           // For other runs' rounds, whose messages or answers it shares.
   kComputing,      // Or for its node's threads.
-  kParts,          // For a peer's findings to arrive and be merged.
+  kParts,          // For a part to be placed again, or for a peer's findings.
   kEarlierResult,  // Of the same query, which must be committed first.
   kCommit,
 };

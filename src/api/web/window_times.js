@@ -21,10 +21,10 @@ const PHASES = {
   nodes_committed: "Stream nodes have committed theirs",
 };
 const WAITS = {
-  start: "Its last run to begin", first_half: "Half of the first answers",
+  start: "A node to begin it", first_half: "Half of the first answers",
   later_halves: "Half of later rounds' answers", other_halves: "The rest of each round's answers",
   slow_switches: "Switches that rounds went on without", budget: "The budget",
-  turn: "Other runs' rounds", computing: "Computing", parts: "A peer's findings",
+  turn: "Other runs' rounds", computing: "Computing", parts: "Its parts to be placed or merged",
   earlier_result: "The query's earlier result", commit: "The store",
 };
 

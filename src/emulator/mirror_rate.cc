@@ -1,6 +1,6 @@
 #include "emulator/mirror_rate.h"
 
-#include <cstring>
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -56,10 +56,14 @@ bool Serve(int64_t room, uint32_t second, const std::deque<TableState>& tables,
 template <typename Keep>
 void KeepSpills(TableState& table, size_t words, Keep keep) {
   size_t kept = 0;
-  for (size_t i = 0; i < table.origins.size(); ++i) {
-    if (!keep(table.origins[i])) continue;
-    std::memmove(&table.spills[kept * words], &table.spills[i * words], words * sizeof(uint32_t));
-    table.origins[kept++] = table.origins[i];
+  for (size_t first = 0, end = 0; first < table.origins.size(); first = ++end) {
+    while (end < table.origins.size() && keep(table.origins[end])) ++end;
+    if (kept != first) {
+      std::shift_left(table.spills.begin() + kept * words, table.spills.begin() + end * words,
+                      (first - kept) * words);
+      std::shift_left(table.origins.begin() + kept, table.origins.begin() + end, first - kept);
+    }
+    kept += end - first;
   }
   table.origins.resize(kept);
   table.spills.resize(kept * words);
@@ -89,8 +93,14 @@ void MirrorRate::DropExcess(std::deque<TableState>& tables) const {
   if (spills <= RoomIn((window_length_ - 1) / kSecond)) return;
 
   std::map<uint32_t, std::vector<Queue>> by_second;
+  uint32_t last_second = 0;  // Spills are nearly in the order of their times.
+  Queue* last_queues = nullptr;
   const auto queue_of = [&](SpillOrigin origin, size_t first) -> Queue& {
-    return by_second.try_emplace(origin.second, regions).first->second[first + origin.region];
+    if (last_queues == nullptr || origin.second != last_second) {
+      last_second = origin.second;
+      last_queues = by_second.try_emplace(last_second, regions).first->second.data();
+    }
+    return last_queues[first + origin.region];
   };
   for_each_table([&](const TableState& table, size_t, size_t first) {
     for (const SpillOrigin origin : table.origins) {

@@ -259,9 +259,10 @@ absl::StatusOr<CaptureIndex> IndexAssuming(const PortFilter& assumed,
   TransitCheck transit(rules);
   TunnelCheck tunnels(rules.tunnel);
   const auto visit = [&](CaptureReader::Record& record, Window window) {
-    ports.Add(reader.section(), record);
     losses.Add(record, window);
     overlaps.Add(reader.record(), record);
+    if (!record.is_packet) return;
+    ports.Add(reader.section(), record);
     const bool counts = assumed.Counts(record);
     if (!(counts ? tunnels.Take(record.frame, window) : TakeMirrored(rules.tunnel, record.frame)))
       return;

@@ -147,6 +147,16 @@ TEST_F(CaptureIndexTest, ASectionThatRepeatsAnEarlierOneIsRefused) {
   EXPECT_EQ(Fate(Record(1) + shared + next + shared + Record(4)), "refused");
 }
 
+TEST_F(CaptureIndexTest, ErfsMetadataAndPaddingAreNoPackets) {
+  const auto erf = [](uint32_t type, uint32_t interface) {
+    return Record(1, fmt::format("0000000000000000 {:02x}04 0048 0000 0036 0000 {}", type, kFrame),
+                  "", interface);
+  };
+  const std::string blocks = Interface(197) + erf(27, 0) + erf(2, 0) + erf(48, 0) + erf(27, 1);
+  EXPECT_EQ(Fate(blocks, Interface(197)), "-k--");
+  EXPECT_THAT(Index(blocks, Interface(197)).warnings, IsEmpty());
+}
+
 TEST_F(CaptureIndexTest, APortNumberOfOver31BitsIsRefused) {
   EXPECT_EQ(Fate(Cooked(0x7fffffff, Way::kIn, kSyn), Interface(kCooked2)), "k");
   const std::string bytes = kBigSection + Interface(kCooked2) + Cooked(0x80000000, Way::kIn, kSyn);

@@ -39,6 +39,7 @@ class CaptureReader {
     bool has_direction = false;
     bool is_outgoing = false;    // By its own mark.
     bool has_time = true;        // A pcapng simple packet block has none.
+    bool is_packet = true;       // ERF also has records of metadata and of padding.
     bool follows_drops = false;  // Since its interface's last record.
   };
 
@@ -174,6 +175,7 @@ inline bool CaptureReader::Need(size_t count, std::string_view& bytes) {
   record.frame.link = interface.link;
   record.interface = record.frame.in_port = number;
   record.device = interface.device;
+  record.is_packet = true;
   if (IsCooked(interface.link)) [[unlikely]] {
     return ReadCookedHeader(record);
   }

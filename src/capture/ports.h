@@ -22,7 +22,7 @@ struct PortFilter {
            std::ranges::find(only, port) != only.end();
   }
   bool Counts(const CaptureReader::Record& record) const {
-    return (counts_outgoing || !record.is_outgoing) &&
+    return record.is_packet && (counts_outgoing || !record.is_outgoing) &&
            CountsPort(record.frame.in_port, record.device == Device::kLoopback);
   }
 

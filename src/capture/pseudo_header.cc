@@ -6,7 +6,14 @@ namespace {
 enum LinkType : uint32_t { kErf = 197, kPppWithDirection = 204, kHdlcWithDirection = 205 };
 
 // Endace's record types. Some others have a colour where these count lost packets.
-enum ErfType : uint32_t { kErfSerial = 1, kErfEthernet = 2, kErfIpv4 = 22, kErfIpv6 = 23 };
+enum ErfType : uint32_t {
+  kErfSerial = 1,
+  kErfEthernet = 2,
+  kErfIpv4 = 22,
+  kErfIpv6 = 23,
+  kErfMetadata = 27,
+  kErfPadding = 48
+};
 
 Link ErfLink(uint32_t type) {
   if (type == kErfEthernet || type == 11 || type == 16 || type == 20) return Link::kEthernet;
@@ -25,6 +32,7 @@ void TakeErfHeader(CaptureReader::Record& record) {
   for (bool more = Load8(bytes, 8) >= kMore; more && size < bytes.size(); size += kExtensionBytes) {
     more = Load8(bytes, size) >= kMore;
   }
+  record.is_packet = type != kErfMetadata && type != kErfPadding;
   frame.link = ErfLink(type);
   frame.wire_length = Load16(bytes, 14);
   if (frame.link == Link::kEthernet) size += kEthernetPadBytes;

@@ -174,6 +174,16 @@ void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
   }
 }
 
+PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks) {
+  PacketMask all;
+  ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+    auto any = hn::Zero(MaskTag());
+    for (const uint32_t index : indexes) any = hn::Or(any, load(masks[index]));
+    hn::Store(any, MaskTag(), &all.words[w]);
+  });
+  return all;
+}
+
 uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
                    uint32_t* not_empty) {
   uint32_t count = 0;
@@ -220,6 +230,7 @@ namespace needlepoint::emulator {
 
 HWY_EXPORT(ScanBatch);
 HWY_EXPORT(RunSteps);
+HWY_EXPORT(Union);
 HWY_EXPORT(Intersect);
 HWY_EXPORT(TimeSpan);
 HWY_EXPORT(Select);
@@ -232,6 +243,10 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Column
 
 void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
   HWY_DYNAMIC_DISPATCH(RunSteps)(steps, masks);
+}
+
+PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks) {
+  return HWY_DYNAMIC_DISPATCH(Union)(indexes, masks);
 }
 
 uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,

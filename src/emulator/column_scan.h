@@ -96,6 +96,8 @@ struct MaskStep {
 };
 void RunSteps(std::span<const MaskStep> steps, PacketMask* masks);
 
+PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks);
+
 // Sets a result for each pair. Lists those that are not empty, and returns how many they are.
 using MaskPair = std::pair<uint32_t, uint32_t>;
 uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,

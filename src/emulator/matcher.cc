@@ -40,7 +40,7 @@ uint32_t Matcher::Test(const WordTest& test) {
 }
 
 uint32_t Matcher::Step(uint32_t a, uint32_t b, uint32_t flips) {
-  if (a == b && flips == kNone) return a;
+  if (flips == kNone && (a == b || a == kAll || b == kAll)) return a == kAll ? b : a;
   const auto [known, is_new] =
       known_steps_.try_emplace({std::min(a, b), std::max(a, b), flips}, masks());
   if (is_new)

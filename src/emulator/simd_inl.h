@@ -42,11 +42,10 @@ HWY_INLINE Mask Before(uint32_t count, uint32_t first) {
   return hn::Lt(Numbered(first), Broadcast(count));
 }
 
-// Makes the compiler read them from there, where it would take a vector apart lane by lane.
-HWY_INLINE const uint32_t* InMemory(const std::array<uint32_t, kLanes>& lanes) {
-  const uint32_t* first = lanes.data();
-  asm("" : "+r"(first) : "m"(lanes));
-  return first;
+// Makes the compiler read the words again, where it would try to keep them all in registers.
+HWY_INLINE const uint32_t* Opaque(const uint32_t* words) {
+  asm("" : "+r"(words));
+  return words;
 }
 
 // With no branch, for a choice that no predictor could foresee.

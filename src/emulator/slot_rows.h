@@ -69,8 +69,8 @@ class SlotRows {
   // Counts the updates from `first` to before `end`, in order. Appends to the records, which need
   // room for as many.
   template <typename Widths>
-  void CountEach(Widths shape, const Updates& updates, uint32_t first, uint32_t end,
-                 Records& records);
+  [[gnu::always_inline]] void CountEach(Widths shape, const Updates& updates, uint32_t first,
+                                        uint32_t end, Records& records);
 
   // Seats the key of a slot that no other key can reach, and adds to its counts and sums.
   void AddToOwnSlot(uint32_t slot, Words key, uint32_t tag, std::span<const uint64_t> sums);
@@ -108,8 +108,8 @@ class SlotRows {
 // the incumbent's name only if the whole key is the same. A record is written whether or not it is
 // kept, and registers are updated through masks.
 template <typename Widths>
-void SlotRows::CountEach(Widths shape, const Updates& updates, uint32_t first, uint32_t end,
-                         Records& records) {
+inline void SlotRows::CountEach(Widths shape, const Updates& updates, uint32_t first, uint32_t end,
+                                Records& records) {
   const size_t key_words = shape.key_words();
   const size_t measures = shape.measures();
   const size_t voting = shape.voting_measure();

@@ -18,10 +18,12 @@ static_assert(RowWords(1, 1) * sizeof(uint32_t) == 1 << kRowShift &&
               RowWords(1, 2) * sizeof(uint32_t) == 1 << kRowShift);
 
 #if HWY_TARGET != HWY_SCALAR
+constexpr uint32_t kAllLanes = (1U << kLanes) - 1;
+constexpr int kMostLate = kLanes / 2;  // With more, all lanes are quicker one by one.
 constexpr uint32_t kRowsAhead = 4 * kMostLanes;
 enum CounterWord : uint8_t { kCount, kNamedCount, kSum, kNamedSum };  // A row's second block.
 
-// Where each update's row starts, with room for looking ahead.
+// Where each update's row starts. The last is repeated, for looking ahead and for a last vector.
 class Offsets {
  public:
   // Not inlined, or the compiler tries to keep a vector's offsets in its few scalar registers.
@@ -30,8 +32,8 @@ class Offsets {
     const uint32_t* const slots = updates.words[kUpdateSlot].data();
     for (uint32_t i = 0; i < count; i += kLanes)
       Store(hn::ShiftLeft<kRowShift>(Load(slots + i)), &words_[i]);
-    for (uint32_t i = 0; i < kRowsAhead + kLanes; i += kLanes)
-      Store(hn::Zero(Tag()), &words_[count + i]);
+    const Vector last = Broadcast(slots[count - 1] << kRowShift);
+    for (uint32_t i = 0; i < kRowsAhead + kLanes; i += kLanes) Store(last, &words_[count + i]);
   }
 
   const uint32_t* From(uint32_t update) const { return &words_[update]; }
@@ -45,9 +47,9 @@ HWY_INLINE void PrefetchRows(const std::byte* rows, const uint32_t* offsets) {
   for (uint32_t i = 0; i < kLanes; ++i) __builtin_prefetch(rows + offsets[i], 1);
 }
 
-// How many lanes come before the first that repeats an earlier one.
-HWY_INLINE uint32_t DistinctLanes(Vector offsets) {
-  uint64_t repeats = uint64_t{1} << kLanes;
+// The lanes that repeat an earlier one.
+HWY_INLINE uint32_t Repeats(Vector offsets) {
+  uint64_t repeats = 0;
 #if HWY_TARGET <= HWY_AVX3
   Vector earlier;  // Every CPU of this target has the instruction, but Highway does not offer it.
   asm("vpconflictd %1, %0" : "=v"(earlier.raw) : "v"(offsets.raw));
@@ -61,7 +63,7 @@ HWY_INLINE uint32_t DistinctLanes(Vector offsets) {
     repeats |= (same >> back << back) | same << (kLanes - back);  // The later lane of each pair.
   }
 #endif
-  return std::countr_zero(repeats);
+  return repeats & kAllLanes;
 }
 
 // Not inlined, so that it leaves the vectors their registers.
@@ -121,11 +123,9 @@ HWY_INLINE Counted CountVector(const Rows& before, Cursor update, Vector most_vo
           hn::IfThenElse(seats, named_sum, value)};
 }
 
-// A vector ends before the first update whose slot it already has, so the order is the packets'.
+// Of the lanes that have one slot, the vector counts the first, and the others follow one by one.
 template <bool kSums>
 void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows, Records& records) {
-  // Where one slot has most of the updates, they are quicker one by one.
-  constexpr uint32_t kFewestLanes = std::max(2U, kLanes / 4);
   const uint32_t count = updates.count;
   const bool keeps = layout.spills && layout.table.kind == program::TableKind::kReduce;
   const Vector most_votes = Broadcast(layout.most_votes);
@@ -136,34 +136,38 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
   const Offsets offsets(updates);
   for (uint32_t i = 0; i < std::min(count, kRowsAhead); i += kLanes)
     PrefetchRows(memory, offsets.From(i));
-  for (uint32_t i = 0, lanes = 0; i < count; i += lanes) {
+  for (uint32_t i = 0; i < count; i += kLanes) {
     const uint32_t* own = offsets.From(i);
     const Cursor update = first_update + i;
     PrefetchRows(memory, own + kRowsAhead);
-    lanes = std::min(DistinctLanes(Load(own)), count - i);
-    const auto [after, spills, rare, key, packets, sum] =
-        CountVector<kSums>(LoadRows(memory, own), update, most_votes, bonus);
-    const uint64_t taken = (1U << lanes) - 1;
-    if (lanes < kFewestLanes || (BitsOf(rare) & taken) != 0) [[unlikely]] {
-      lanes = std::min(kLanes, count - i);
+    const uint32_t lanes = std::min(kLanes, count - i);
+    const uint32_t present = (1U << lanes) - 1;
+    uint32_t late = Repeats(Load(own)) & present;
+    const Counted counted = CountVector<kSums>(LoadRows(memory, own), update, most_votes, bonus);
+    if (std::popcount(late) > kMostLate || (BitsOf(counted.rare) & present) != 0) [[unlikely]] {
       CountOneByOne<kSums>(layout, updates, i, i + lanes, rows, records);
       continue;
     }
-    // The first lane overwrites what the lanes past the end store.
-    alignas(64) std::array<uint32_t, kLanes> targets;
-    Store(hn::IfThenElse(hn::FirstN(Tag(), lanes), Load(own), Broadcast(own[0])), targets.data());
-    StoreRows(after, memory, InMemory(targets));
-    if (!keeps) continue;
+    StoreRows(counted.rows, memory, Opaque(own));
     const Vector region = Load(&update[kUpdateRegion]);
     const Mask closed = hn::TestBit(region, Broadcast(kClosed));
-    const uint64_t kept = BitsOf(hn::AndNot(closed, spills)) & taken;
-    const Cursor record = first_record + records.count;
-    StoreChosen(region, kept, &record[kUpdateRegion]);
-    StoreChosen(Load(&update[kUpdateSlot]), kept, &record[kUpdateSlot]);
-    StoreChosen(packets, kept, &record[kRecordPackets]);
-    StoreChosen(key, kept, &record[kUpdateKey]);
-    if (kSums) StoreChosen(sum, kept, &record[kUpdateKey + 1]);
-    records.count += std::popcount(kept);
+    uint32_t kept = keeps ? BitsOf(hn::AndNot(closed, counted.spills)) & present & ~late : 0;
+    const auto append = [&](uint32_t chosen) HWY_ATTR {
+      const Cursor record = first_record + records.count;
+      records.count += std::popcount(chosen);
+      StoreChosen(region, chosen, &record[kUpdateRegion]);
+      StoreChosen(Load(&update[kUpdateSlot]), chosen, &record[kUpdateSlot]);
+      StoreChosen(counted.packets, chosen, &record[kRecordPackets]);
+      StoreChosen(counted.key, chosen, &record[kUpdateKey]);
+      if (kSums) StoreChosen(counted.sum, chosen, &record[kUpdateKey + 1]);
+    };
+    for (; late != 0; late &= late - 1) {  // Records keep the order of their packets.
+      const uint32_t lane = std::countr_zero(late);
+      if (keeps) append(kept & ((1U << lane) - 1));
+      kept &= ~0U << lane;
+      rows.CountEach(Shape<1, 1 + kSums>{layout}, updates, i + lane, i + lane + 1, records);
+    }
+    if (keeps) append(kept);
   }
 }
 #endif
@@ -172,6 +176,7 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
 
 void CountInVectors(const TableLayout& layout, const Updates& updates, SlotRows& rows,
                     Records& records) {
+  if (updates.count == 0) return;
 #if HWY_TARGET != HWY_SCALAR
   if (layout.slots + layout.lendable <= ~0U >> kRowShift) {  // Offsets have 32 bits.
     const auto count_all = layout.measures == 1 ? CountAll<false> : CountAll<true>;

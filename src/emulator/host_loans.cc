@@ -1,7 +1,6 @@
 #include "emulator/host_loans.h"
 
 #include <algorithm>
-#include <map>
 
 #include "program/key.h"
 #include "program/zoom_rows.h"
@@ -25,22 +24,23 @@ Key NetKeyOf(const TableLayout& layout, Key key) {
 }  // namespace
 
 LentKeys::LentKeys(const TableLayout& layout, std::span<const Loan> loans) : layout_(layout) {
-  for (const Loan& loan : loans) loans_.emplace(loan.key, loan.is_net);
+  for (const Loan& loan : loans) (loan.is_net ? nets_ : hosts_).insert(loan.key);
 }
 
 bool LentKeys::Has(const Key& key) const {
-  return !loans_.empty() && key.size() == layout_.key_words &&
-         (loans_.contains({key, false}) || loans_.contains({NetKeyOf(layout_, key), true}));
+  return key.size() == layout_.key_words &&
+         ((!hosts_.empty() && hosts_.contains(key)) ||
+          (!nets_.empty() && nets_.contains(NetKeyOf(layout_, key))));
 }
 
 LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pins,
                        std::span<const Prefix> zooms) {
   const bool has_nets = !program::HasIpv6Keys(layout.table);
   std::vector<const Key*> wanted;
-  absl::flat_hash_set<Key> seen;
-  std::map<Key, int64_t> hosts;  // By net.
+  KeySet<const Key*> seen(pins.size());
+  KeyMap<Key, int64_t> hosts(has_nets ? pins.size() : 0);  // By net.
   for (const Key* key : pins) {
-    if (!seen.insert(*key).second) continue;
+    if (!seen.insert(key).second) continue;
     wanted.push_back(key);
     if (has_nets) ++hosts[NetKeyOf(layout, *key)];
   }
@@ -58,7 +58,7 @@ LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pi
     lacking -= kBlockCounters;
   }
   std::erase_if(wanted, [&](const Key* key) {
-    return has_nets && hosts[NetKeyOf(layout, *key)] >= kHostsOfFloodedNet;
+    return !flooded.empty() && hosts[NetKeyOf(layout, *key)] >= kHostsOfFloodedNet;
   });
   for (size_t i = layout.pins; i < wanted.size(); ++i) request.needed.push_back({*wanted[i]});
 
@@ -70,10 +70,12 @@ LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pi
     doubted.insert(net);
     if (layout.key_words == 1) hosts.try_emplace(Key{net});
   }
+  const std::ptrdiff_t of_floods = std::ssize(request.useful);
   for (const auto& [net, count] : hosts) {
     if (count < kHostsOfFloodedNet && doubted.contains(net[layout.prefix_word]))
       request.useful.push_back({net, true});
   }
+  std::ranges::sort(request.useful.begin() + of_floods, request.useful.end(), {}, &Loan::key);
   return request;
 }
 

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "emulator/key_hash.h"
 #include "emulator/layout.h"
 
 namespace needlepoint::emulator {
@@ -25,7 +26,8 @@ class LentKeys {
 
  private:
   const TableLayout& layout_;
-  absl::flat_hash_set<std::pair<program::Key, bool>> loans_;
+  KeySet<program::Key> hosts_;
+  KeySet<program::Key> nets_;
 };
 
 // Its rows are not chosen yet.

@@ -16,26 +16,39 @@ constexpr int64_t kPooledPinWindows = 4;
 // A zoom removes the doubt that called for it, so it lasts longer, and pins in it renew it.
 constexpr int64_t kZoomWindows = 16;
 
-// Puts `asked` in front, and cuts the list to its quota.
+// Of a list of what is asked for: where each is.
+template <typename T>
+struct Places : absl::flat_hash_map<T, size_t> {
+  static const T& Handle(const T& what) { return what; }
+};
+template <>
+struct Places<program::Key> : KeyMap<const program::Key*, size_t> {
+  static const program::Key* Handle(const program::Key& key) { return &key; }
+};
+
+// Puts those of `asked` that fit in front, and cuts the list to its quota. False if none fits.
 template <typename Wish, typename T>
-void Promote(const std::vector<T>& asked, int64_t now, size_t quota, std::vector<Wish>& wishes) {
-  if (asked.empty()) return;
+bool Promote(const std::vector<T>& asked, auto fits, int64_t now, size_t quota,
+             std::vector<Wish>& wishes) {
+  if (std::ranges::none_of(asked, fits)) return false;
   std::vector<Wish> merged;
-  absl::flat_hash_map<T, size_t> places;
+  Places<T> places;
   merged.reserve(std::min(quota, asked.size() + wishes.size()));
   places.reserve(std::min(quota, asked.size()));
   for (const T& what : asked) {
-    if (merged.size() < quota && places.try_emplace(what, merged.size()).second)
+    if (merged.size() < quota && fits(what) &&
+        places.try_emplace(Places<T>::Handle(what), merged.size()).second)
       merged.push_back({what, now});
   }
   for (Wish& wish : wishes) {  // They differ from each other.
-    if (const auto known = places.find(wish.what); known != places.end()) {
+    if (const auto known = places.find(Places<T>::Handle(wish.what)); known != places.end()) {
       merged[known->second].written = wish.written;
     } else if (merged.size() < quota) {
       merged.push_back(std::move(wish));
     }
   }
   wishes = std::move(merged);
+  return true;
 }
 
 // Something that a tap wants, and how much: every tap's first wish comes before any second one.
@@ -72,6 +85,7 @@ std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint
 void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
   layout_ = std::move(layout);
   refinements_.assign(layout_->tables.size(), nullptr);
+  tables_.assign(layout_->tables.size(), {});
   lender_ = {};
   requests_.assign(layout_->tables.size(), {});
   loans_.assign(layout_->tables.size(), {});
@@ -79,6 +93,7 @@ void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
   for (const program::View& view : layout_->program->views) {
     Tap& tap = taps_[view.tap];
     tap.views.push_back(&view);
+    tables_[view.table].views.emplace_back(&view, &tap);
     tap.layout_id = Mix(tap.layout_id, view.id);
     tap.quota = std::max<size_t>(tap.quota, view.pin_quota);
     const uint32_t reserved = view.pin_quota - std::min(view.pin_quota, view.pooled_pins);
@@ -155,13 +170,13 @@ int64_t Taps::WriteSkips(int64_t writes) {
 void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
                   const std::vector<Prefix>& zooms) {
   const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
-  std::vector<program::Key> fitting = pins;
-  std::erase_if(fitting, [&](const program::Key& key) { return key.size() != key_words; });
-  Promote(fitting, age_, tap.quota, tap.pins);
-  Promote(zooms, age_, tap.quota, tap.zooms);
+  const auto fits = [&](const program::Key& key) { return key.size() == key_words; };
+  const bool has_pins = Promote(pins, fits, age_, tap.quota, tap.pins);
+  const bool has_zooms = Promote(
+      zooms, [](const Prefix&) { return true; }, age_, tap.quota, tap.zooms);
   has_unwritten_ = true;
   // Their order decides who gets the room, if the table has too little.
-  if (!fitting.empty() || !zooms.empty()) MarkStale(tap);
+  if (has_pins || has_zooms) MarkStale(tap);
 }
 
 void Taps::Age() {
@@ -199,10 +214,10 @@ int64_t Taps::LendHosts(int64_t writes) {
   for (const uint32_t table : layout_->program->zoom.hosts.tables) {
     if (refinements_[table] != nullptr) continue;
     stale = true;
-    const TableEntries wishes = WishesFor(table, /*written=*/false);
     std::vector<const program::Key*> keys;
-    for (const TableEntries::Pin& pin : wishes.pins) keys.push_back(&pin.key);
-    requests_[table] = RequestFor(layout_->tables[table], keys, wishes.zooms);
+    for (const WantedPin& pin : KnownPins(table)) keys.push_back(&pin.tap->pins[pin.rank].what);
+    requests_[table] =
+        RequestFor(layout_->tables[table], keys, WantedZooms(table, /*only_written=*/false));
   }
   if (!stale) return 0;
   int64_t left = writes;
@@ -217,16 +232,13 @@ int64_t Taps::LendHosts(int64_t writes) {
 // Drops the wishes that the table has no room for. After their reserved pins, the taps take turns.
 void Taps::DividePool(uint32_t table) {
   std::vector<Tap*> borrowers;
-  absl::flat_hash_set<program::Key> pinned;
   const size_t room = layout_->tables[table].pins;
-  std::vector<Tap*> all;
   size_t wishes = 0;
-  for (const program::View& view : layout_->program->views) {
-    if (view.table == table) wishes += all.emplace_back(&taps_.at(view.tap))->pins.size();
-  }
+  for (const auto& [view, tap] : tables_[table].views) wishes += tap->pins.size();
   if (wishes <= room) return;
   const LentKeys lent(layout_->tables[table], loans_[table]);
-  for (Tap* tap : all) {
+  KeySet<program::Key> pinned(room);
+  for (const auto& [view, tap] : tables_[table].views) {
     for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i) {
       if (!lent.Has(tap->pins[i].what)) pinned.insert(tap->pins[i].what);
     }
@@ -238,8 +250,11 @@ void Taps::DividePool(uint32_t table) {
       if (next >= tap->pins.size()) return true;
       const program::Key& key = tap->pins[next].what;
       if (lent.Has(key)) return false;
-      if (pinned.size() < room) pinned.insert(key);
-      if (!pinned.contains(key)) tap->pins.resize(next);
+      if (pinned.size() < room) {
+        pinned.insert(key);
+      } else if (!pinned.contains(key)) {
+        tap->pins.resize(next);
+      }
       return false;
     });
   }
@@ -272,38 +287,57 @@ int64_t Taps::Write(int64_t writes) {
   return std::ssize(unwritten);
 }
 
-TableEntries Taps::WishesFor(uint32_t table, bool written) const {
+std::vector<Taps::WantedPin> Taps::WantedPins(uint32_t table) const {
   const TableLayout& layout = layout_->tables[table];
-  std::vector<Ranked<TableEntries::Pin>> pins;
-  std::vector<TableEntries::Skips> skips;
-  std::vector<Ranked<Prefix>> zooms;
-  for (const program::View& view : layout_->program->views) {
-    if (view.table != table) continue;
-    const Tap& tap = taps_.at(view.tap);
-    const auto index = static_cast<uint32_t>(&view - layout_->program->views.data());
-    if (layout.table.skip_entries > 0) skips.push_back({index, tap.skips});
-    if (layout.key_words == 0) continue;
-    for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
-      const program::Key& key = tap.pins[rank].what;
-      if ((written && !tap.pins[rank].written) || key.size() != layout.key_words) continue;
-      const uint32_t region = layout.RegionFor(view, key);
-      if (region != program::kNoRegion) pins.push_back({rank, {region, key}});
-    }
-    for (size_t rank = 0; rank < tap.zooms.size(); ++rank) {
-      if (!written || tap.zooms[rank].written) zooms.push_back({rank, tap.zooms[rank].what});
+  std::vector<WantedPin> pins;
+  if (layout.key_words == 0) return pins;
+  auto left = tables_[table].views;
+  for (uint32_t rank = 0; !left.empty(); ++rank) {
+    std::erase_if(left, [&](const auto& one) { return rank >= one.second->pins.size(); });
+    for (const auto& [view, tap] : left) {
+      const program::Key& key = tap->pins[rank].what;
+      if (key.size() != layout.key_words) continue;
+      const uint32_t region = layout.RegionFor(*view, key);
+      if (region != program::kNoRegion) pins.push_back({tap, rank, region});
     }
   }
-  std::ranges::stable_sort(pins, {}, [](const auto& pin) { return pin.rank; });
+  return pins;
+}
+
+std::span<const Taps::WantedPin> Taps::KnownPins(uint32_t table) {
+  std::optional<std::vector<WantedPin>>& pins = tables_[table].pins;
+  if (!pins) pins = WantedPins(table);
+  return *pins;
+}
+
+std::vector<Prefix> Taps::WantedZooms(uint32_t table, bool only_written) const {
+  const TableLayout& layout = layout_->tables[table];
+  if (layout.key_words == 0) return {};
+  std::vector<Ranked<Prefix>> zooms;
+  for (const auto& [view, tap] : tables_[table].views) {
+    for (size_t rank = 0; rank < tap->zooms.size(); ++rank) {
+      if (!only_written || tap->zooms[rank].written) zooms.push_back({rank, tap->zooms[rank].what});
+    }
+  }
   // Zoom levels need the wider prefixes first. A prefix row does not, and a finer one is worth
   // more.
   const int order = layout.table.zoom_levels.empty() ? -1 : 1;
   std::ranges::stable_sort(
       zooms, {}, [&](const auto& zoom) { return std::pair(order * zoom.what.length, zoom.rank); });
-  return {Unranked(pins), Unranked(zooms), std::move(skips)};
+  return Unranked(zooms);
 }
 
-TableEntries Taps::EntriesOf(uint32_t table) const {
-  TableEntries entries = WishesFor(table, /*written=*/true);
+TableEntries Taps::EntriesOf(uint32_t table, std::span<const WantedPin> pins) const {
+  TableEntries entries{.zooms = WantedZooms(table, /*only_written=*/true)};
+  entries.pins.reserve(pins.size());
+  for (const auto& [tap, rank, region] : pins) {
+    if (rank < tap->pins.size() && tap->pins[rank].written)
+      entries.pins.push_back({region, tap->pins[rank].what});
+  }
+  for (const auto& [view, tap] : tables_[table].views) {
+    const auto index = static_cast<uint32_t>(view - layout_->program->views.data());
+    if (layout_->tables[table].table.skip_entries > 0) entries.skips.push_back({index, tap->skips});
+  }
   entries.loans = loans_[table];
   AddStandingZooms(layout_->tables[table], entries.loans, entries.zooms);
   return entries;
@@ -311,7 +345,8 @@ TableEntries Taps::EntriesOf(uint32_t table) const {
 
 std::vector<TableEntries> Taps::Entries() const {
   std::vector<TableEntries> entries(refinements_.size());
-  for (uint32_t table = 0; table < entries.size(); ++table) entries[table] = EntriesOf(table);
+  for (uint32_t table = 0; table < entries.size(); ++table)
+    entries[table] = EntriesOf(table, WantedPins(table));
   return entries;
 }
 
@@ -324,7 +359,8 @@ int64_t Taps::Refine(int64_t writes) {
   if (has_unwritten_) written += Write(writes - written);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
     if (refinements_[table] == nullptr)
-      refinements_[table] = RefinementOf(*layout_, table, EntriesOf(table));
+      refinements_[table] = RefinementOf(*layout_, table, EntriesOf(table, KnownPins(table)));
+    tables_[table].pins.reset();
   }
   return written;
 }

@@ -70,6 +70,18 @@ class Taps {
     std::optional<std::vector<program::Key>> unwritten_skips;  // To take their place.
   };
 
+  // A pin that a tap wants in one of its tables.
+  struct WantedPin {
+    const Tap* tap = nullptr;
+    uint32_t rank = 0;  // Its index in the tap's pins.
+    uint32_t region = 0;
+  };
+  // What is known of a table between two programs.
+  struct TableTaps {
+    std::vector<std::pair<const program::View*, Tap*>> views;
+    std::optional<std::vector<WantedPin>> pins;  // See WantedPins. Only during Refine.
+  };
+
   void Wishes(Tap& tap, const std::vector<program::Key>& pins, const std::vector<Prefix>& zooms);
   void MarkStale(const Tap& tap);
   void WantSkips(Tap& tap, std::vector<program::Key> elements) const;
@@ -78,13 +90,17 @@ class Taps {
   void AgeZooms(Tap& tap);
   int64_t LendHosts(int64_t writes);
   void DividePool(uint32_t table);
-  // With `written`, only those that have been.
-  TableEntries WishesFor(uint32_t table, bool written) const;
-  TableEntries EntriesOf(uint32_t table) const;
+  // Every tap's first comes before any second. They hold until a tap gets more pins; those that it
+  // has lost are past the end of its list.
+  std::vector<WantedPin> WantedPins(uint32_t table) const;
+  std::span<const WantedPin> KnownPins(uint32_t table);
+  std::vector<Prefix> WantedZooms(uint32_t table, bool only_written) const;
+  TableEntries EntriesOf(uint32_t table, std::span<const WantedPin> pins) const;
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::map<uint64_t, Tap> taps_;
   std::vector<std::shared_ptr<const Refinement>> refinements_;  // Null where out of date.
+  std::vector<TableTaps> tables_;
   HostLender lender_;
   std::vector<LoanRequest> requests_;  // By table, like the next.
   HostLender::ByTable loans_;

@@ -149,11 +149,16 @@ TEST(SpillPool, IsAsFairWhenWorkersQueueTheirUpdates) {
   }
 }
 
+// Whether the count loses any depends on when its updates come, so the flood tries several starts.
 TEST(SpillPool, KnownBugNorDoesOneThatBeginsEarlyInTheWindow) {
-  std::vector<Claim> claims(
-      8, {.packets_a_turn = 1'200, .first_turn = 100, .hosts = 20, .turns = 200});
-  claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
-  KNOWN_BUG(EXPECT_EQ(SpillsHeld(claims, 600'000, 3'000).back(), 29'999));
+  std::vector<uint32_t> held;
+  for (const int first_turn : {100, 130, 150}) {
+    std::vector<Claim> claims(
+        8, {.packets_a_turn = 1'200, .first_turn = first_turn, .hosts = 20, .turns = 200});
+    claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});
+    held.push_back(SpillsHeld(claims, 600'000, 3'000).back());
+  }
+  KNOWN_BUG(EXPECT_EQ(std::ranges::min(held), 29'999));
 }
 
 TEST(SpillPool, KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld) {

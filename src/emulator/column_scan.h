@@ -13,8 +13,8 @@
 
 namespace needlepoint::emulator {
 
-// A bit for each packet of a batch.
-struct alignas(64) PacketMask {
+// A bit for each packet of a batch. GCC 12 does not align the room for a result that is discarded.
+struct alignas(64) [[nodiscard]] PacketMask {
   static constexpr uint32_t kWords = PacketBatch::kCapacity / 64;
 
   static PacketMask First(uint32_t count) {

@@ -44,6 +44,7 @@ void HashKeys(const TableLayout& layout, const PinIndex& pins, Updates& updates,
     const Vector displaced = hn::Mul(hn::Xor(Load(&mixed[i]), Load(&entries[i])), scramble);
     Store(hn::Mul(SpreadEach(displaced, size), entry_bytes), &entries[i]);
   }
+  PrefetchAll(reinterpret_cast<const std::byte*>(pins.entries()), entries.data(), count);
 }
 
 // With 0 for any number of words.

@@ -68,6 +68,16 @@ HWY_INLINE void LookUp(const auto* table, const uint32_t* indexes, uint32_t coun
   }
 }
 
+// For a table that is too large for the nearest cache. Loads that miss fill the CPU's window, while
+// prefetches leave it at once.
+HWY_INLINE void PrefetchAll(const auto* table, const uint32_t* indexes, uint32_t count) {
+  constexpr uint32_t kStep = 8;
+  for (size_t first = 0; first < count; first += kStep) {
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kStep; ++i) __builtin_prefetch(table + indexes[first + i]);
+  }
+}
+
 HWY_INLINE uint64_t BitsOf(Mask mask) {
   uint64_t bits = 0;
   hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits));

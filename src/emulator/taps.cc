@@ -19,7 +19,7 @@ constexpr int64_t kZoomWindows = 16;
 // Of a list of what is asked for: where each is.
 template <typename T>
 struct Places : absl::flat_hash_map<T, size_t> {
-  static const T& Handle(const T& what) { return what; }
+  static T Handle(const T& what) { return what; }
 };
 template <>
 struct Places<program::Key> : KeyMap<const program::Key*, size_t> {

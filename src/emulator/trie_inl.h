@@ -51,6 +51,7 @@ struct TrieWalk {
   HWY_INLINE void Step(const uint32_t* trie, Column& leaves) {
     const uint32_t end = count;
     EndIndexes(&nodes[end]);
+    PrefetchAll(trie, nodes.data(), end);
     LookUp(trie, nodes.data(), end, nodes.data());
 #pragma GCC unroll 4
     for (uint32_t i = 0; i < end; ++i) leaves[numbers[i]] = nodes[i];

@@ -20,7 +20,7 @@ static_assert(RowWords(1, 1) * sizeof(uint32_t) == 1 << kRowShift &&
 #if HWY_TARGET != HWY_SCALAR
 constexpr uint32_t kAllLanes = (1U << kLanes) - 1;
 constexpr int kMostLate = kLanes / 2;  // With more, all lanes are quicker one by one.
-constexpr uint32_t kRowsAhead = 4 * kMostLanes;
+constexpr uint32_t kRowsAhead = 8 * kMostLanes;
 enum CounterWord : uint8_t { kCount, kNamedCount, kSum, kNamedSum };  // A row's second block.
 
 // Where each update's row starts. The last is repeated, for looking ahead and for a last vector.

@@ -9,7 +9,6 @@ namespace {
 using program::Region;
 using program::Table;
 using testing::ElementsAre;
-using testing::Field;
 
 program::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t budget) {
   program::Program program;
@@ -19,8 +18,8 @@ program::Program Lay(const std::vector<std::vector<SpillClaim>>& claims, int64_t
   return program;
 }
 
-auto Pool(uint32_t size) { return Field(&Table::spill_pool, size); }
-auto Rank(uint8_t rank) { return Field(&Region::pool_rank, rank); }
+auto Pool(uint32_t size) { return testing::Field(&Table::spill_pool, size); }
+auto Rank(uint8_t rank) { return testing::Field(&Region::pool_rank, rank); }
 
 // Of tables that keep their whole pools.
 std::vector<Table> Divide(std::vector<std::vector<SpillClaim>> claims, int64_t budget) {
@@ -67,8 +66,8 @@ TEST(DivideSpills, OnASwitchWithFewSpillsEachTableKeepsItsOwn) {
 
 TEST(DivideSpills, ASteadyClaimGetsAQuotaAsFarAsThereIsRoom) {
   const auto tables = Divide({{{.peak = 900, .steady = 900}, {.peak = 90, .steady = 60}}}, 3'200);
-  EXPECT_THAT(tables[0].regions,
-              ElementsAre(Field(&Region::spill_quota, 0), Field(&Region::spill_quota, 60)));
+  EXPECT_THAT(tables[0].regions, ElementsAre(testing::Field(&Region::spill_quota, 0),
+                                             testing::Field(&Region::spill_quota, 60)));
 }
 
 TEST(DivideSpills, ATableWhoseUsualSpillsAreUnknownPutsNoneWhereAFloodCouldTakeThem) {
@@ -118,7 +117,7 @@ TEST(LimitMirrors, NeedsOverAQuarterOfTheSpillsLeaveASmallMirrorItsPool) {
 
 TEST(DivideSpills, LeavesNeedsOverTheBudgetForTheCheckerToRefuse) {
   const auto tables = Divide({{{80, 90, 90}, {80, 90, 90}}}, 100);
-  EXPECT_THAT(tables[0].regions, testing::Each(Field(&Region::spill_quota, 80)));
+  EXPECT_THAT(tables[0].regions, testing::Each(testing::Field(&Region::spill_quota, 80)));
   EXPECT_THAT(tables, ElementsAre(Pool(0)));
 }
 

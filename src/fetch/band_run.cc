@@ -140,6 +140,7 @@ class BandRun : public QueryRun {
       all.withheld += own.withheld;
       all.held += own.held;
       all.least = std::max(all.least, own.least);
+      all.blind |= own.blind;
       all.futile = own.futile && (all.futile || asking == 0);
       all.divisible |= ++asking > 1 || own.divisible;
     }

@@ -27,6 +27,7 @@ constexpr int64_t kBulkTuples = 20'000;
 // The entries that a scan lists call for reads, and a distinct count's for hundreds of samples.
 constexpr int64_t kTuplesPerEntry = 2;
 constexpr int64_t kTuplesPerSampledEntry = 8;
+constexpr int64_t kUsualEntriesPerRead = 8;  // Of ordinary traffic, few entries call for anything.
 constexpr size_t kFewestDoubtsToDivide = 8;
 
 // A part leaves room for what its scan calls for, and proving a distinct count calls for most.
@@ -173,9 +174,9 @@ class Run : public QueryRun {
     const int64_t each = leader->IsDistinct() && !leader->map().table().anonymous
                              ? kTuplesPerSampledEntry
                              : kTuplesPerEntry;
-    demand.withheld = entries * each;
+    demand.withheld = HasLongLists() ? entries + entries / kUsualEntriesPerRead : entries * each;
     demand.blind = entries == 0 && std::ranges::any_of(proposals_, scans);
-    if (entries > tuples_) {
+    if (entries > tuples_ && !HasLongLists()) {
       leader->SetTriage(true);
       demand.futile = leader->IsFlooded() && !leader->SeeksHotElements();
       demand.divisible = !leader->IsFlooded();
@@ -330,6 +331,7 @@ class Run : public QueryRun {
   bool NeedsTriage(int64_t budget) const {
     const KeyedReader* leader = readers_.leader();
     if (leader == nullptr) return false;
+    if (HasLongLists()) return leader->ScanPrice() > budget;
     // Whatever its budget seems to be, other parts may yet take that.
     const bool was_exact = setup_.hints != nullptr && setup_.hints->exact;
     if (IsPart() && !was_exact && !named_ &&
@@ -359,6 +361,10 @@ class Run : public QueryRun {
   bool IsForFollower(const Proposal& proposal) const {
     return readers_.leader() != nullptr && proposal.doubt.reader != readers_.leader()->index();
   }
+
+  // Needs a leader. A band has thousands of thresholds' worth of traffic, so a long list is no sign
+  // of a flood. A distinct count must still leave most of its budget for proofs.
+  bool HasLongLists() const { return setup_.scattered && !readers_.leader()->IsDistinct(); }
 
   bool IsPart() const { return setup_.slices != program::kAllSlices; }
 

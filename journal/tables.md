@@ -65,7 +65,7 @@ Registers now count too. And that one query for each band would model the design
 ## Left open
 
 - A query with a join, a `top` or a second `reduce` gets no bands.
-- Three queries with 35,000 routes leave no entries for other network-wide queries.
+- Three queries with 35,000 routes left no entries for other network-wide queries, until [direct routes](direct-routes.md).
 
 ## Details as built in c54366f8
 

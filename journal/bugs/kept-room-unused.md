@@ -12,10 +12,10 @@ Sweeps over small switches did not show the fault, so `chooser_test.cc` gives th
 
 Those sweeps found another fault. A request of 128 small queries is admitted whole with 9,000 or 10,000 bits a stage, but 25 are refused with 11,000. That is [now fixed](larger-switch-refuses.md).
 
-When `planner_bench` adds the queries of `kestrel-1000`, seed 853, in 50 requests, 584 are whole, 577 coarse and 839 refused. As one request, none is refused. Release 0.6.0 was not measured so.
+When the queries of `kestrel-1000`, seed 853, were added in 50 requests, before queries could yield, 584 were whole, 577 coarse and 839 refused. As one request, none is refused. Release 0.6.0 was not measured so.
 
 The first refusal there comes from the limit on demands. A late query counts with all the tuples that its whole form wants, so a few hundred fill the limit, and the next is refused though its coarsest form needs 627.
 A band of that limit for coarsest forms should admit them. We did not add one, as each further late query still [costs the running ones](newcomers-take-slots.md) tuples.
 `PlannerTest.KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests` shows a second cause: on a tiny switch, the first three queries keep all the 128 pins that each wants.
 
-Letting only the very first request keep more than a sixteenth of its wants was tried, and did not make that test pass.
+Letting only the very first request keep more than a sixteenth of its wants was tried, and did not make that test pass. Nor does [yielding](../admission-order.md), as a want of 128 pins is met in full even at a 64th.

@@ -255,12 +255,16 @@ void Puller::Tick() {
   for (auto pull = sent_.lower_bound(lapsed_before_);
        pull != sent_.end() && awake - pull->second.awake > life; ++pull) {
     const Nanos age = awake - pull->second.awake;
-    if (age > life + pull->second.grace) Release(pull->second);
+    if (age > life + pull->second.grace) {
+      lapsed_.Add(pull->second.switch_index, pull->first, pull->second.credit);
+      Release(pull->second);
+    }
     if (slow_credit_ == 0 || age > life + context_.timing.slow_link_grace)
       lapsed_before_ = pull->first;
   }
   while (!sent_.empty() && awake - sent_.begin()->second.awake > kRememberedLives * life)
     forgotten_before_ = sent_.extract(sent_.begin()).key() + 1;
+  lapsed_.Tick();
   links_.Tick();
 }
 
@@ -280,8 +284,16 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   for (const program::Section& section : report.sections) tuples += section.Tuples();
   const auto found = sent_.find(report.id);
   const bool was_asked = found != sent_.end() && found->second.switch_index == switch_index;
+  const Nanos lapsed_since = context_.clock.Awake() - context_.timing.grant_life;
+  if (std::exchange(last_report_, context_.clock.Awake()) < lapsed_since &&
+      links_.MostOweSince(lapsed_since)) {
+    lapsed_.KeepBack();
+  }
+  const bool is_own = report.id >= first_id_ && report.id < next_id_;
+  const int64_t covered = is_own ? lapsed_.Answer(switch_index, report.id, tuples) : 0;
   // What a faulty switch claims beyond its credit must not cost the others theirs.
-  context_.budget.Receive(tuples, bytes, was_asked ? found->second.granted : EarlierCredit(tuples));
+  context_.budget.Receive(
+      tuples, bytes, was_asked ? found->second.granted : std::max(covered, EarlierCredit(tuples)));
   if (report.lacks_keys) context_.keys->Forget(switch_index);
   if (!was_asked) {
     if (report.id >= first_id_ && report.id < forgotten_before_)

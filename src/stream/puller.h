@@ -7,6 +7,7 @@
 
 #include "stream/context.h"
 #include "stream/credits.h"
+#include "stream/lapsed_credit.h"
 #include "stream/links.h"
 #include "stream/recounts.h"
 #include "timekeeping/cluster_clock.h"
@@ -99,6 +100,8 @@ class Puller {
   const uint64_t first_id_;
   uint64_t next_id_ = first_id_;
   Credits credits_;
+  LapsedCredit lapsed_{context_};
+  Nanos last_report_ = 0;  // In awake time.
   int64_t slow_credit_ = 0;
   int64_t earlier_credit_used_ = 0;
   // New requests wait until the last ones' pulls are answered, or their answers have stopped

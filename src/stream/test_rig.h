@@ -187,6 +187,7 @@ class Rig : public testing::Test {
     Nanos seal_delay = 0;
     Nanos time_per_pull = 0;  // On its link, where pulls queue and may expire.
     Nanos link_free = 0;
+    Nanos held_until = 0;  // What it sends before arrives then, as TCP holds it through a cut.
     Window windows_held = 1'000'000;
     bool quiet = false;  // Silence is its answer to every ask, and is as good as records.
     int pulls = 0;
@@ -333,7 +334,9 @@ class Rig : public testing::Test {
   }
 
   void Post(protocol::NodeId from, uint32_t to, protocol::Message message, int64_t tuples) {
-    time_.After(kOneWay, [=, this] {
+    const Nanos held =
+        from.role == protocol::Role::kSwitch ? switches_[from.index].held_until - time_.Now() : 0;
+    time_.After(std::max(kOneWay, held), [=, this] {
       if (!hosts_[to].process) return;
       hosts_[to].process->environment->After(0, [=, this] {
         hosts_[to].intake.emplace_back(time_.Now(), tuples);

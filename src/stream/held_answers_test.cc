@@ -1,0 +1,34 @@
+// TCP delivers after a cut what the switches had sent as it began.
+
+#include "stream/test_rig.h"
+
+namespace needlepoint::stream {
+namespace {
+
+// The cut's length, the time between one link's return and the next's, and when the cut begins
+// after a window's close, all in milliseconds.
+class HeldAnswersTest : public Rig,
+                        public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(HeldAnswersTest, StayWithinTheShare) {
+  const auto [length, stagger, begin] = GetParam();
+  cluster_.config.budget = 2'000;
+  Publish(kFirst, {Query("glutton", 0, 100'000), Query("modest", 0, 60)});
+  Launch(1, 4);
+  time_.RunUntil(Close(kFirst + 3) + begin * kMillisecond);
+  for (size_t i = 0; i < switches_.size(); ++i) {
+    switches_[i].held_until = time_.Now() + (length + static_cast<int>(i) * stagger) * kMillisecond;
+    switches_[i].deaf_until = switches_[i].held_until;
+  }
+  time_.RunUntil(Close(kFirst + 9));
+  EXPECT_LE(PeakIntake(0), 2'000);
+  EXPECT_TRUE(Results("modest").back().exact);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cuts, HeldAnswersTest,
+                         testing::Combine(testing::Values(1'700, 3'300, 6'700),
+                                          testing::Values(0, 10, 100, 300),
+                                          testing::Values(-10, 20, 100, 1100, 1200, 2200)));
+
+}  // namespace
+}  // namespace needlepoint::stream

@@ -1,0 +1,35 @@
+# A switch that falls behind, or loses a core
+
+**Problem.** On shared hosts a fifth of the switches were late at some time. One that was a window behind skipped to the present. That spoiled
+the open window, the one that it landed in, and a third for `previous`, for all 500 queries. Workers also met at the end of every 30 ms slice, so one
+without a core stopped the others.
+
+## When to give a window up
+
+| option | verdict |
+|---|---|
+| Skip to the present when a window behind (0.7.0) | It never counts a window from its start again while it is too slow. |
+| Give up only once the deadline has passed | On paper: the next window then starts a whole window late, so a switch that is at all too slow loses every window. |
+| Give up as soon as the speed says so | On paper: before the close the next window gains nothing, and a switch that counts nothing never learns that it is fast again. |
+| **At or after the close, if the recent speed cannot meet the deadline** | Chosen. The partial answer is prompt, and the next window is counted from its start. |
+
+The speed is the best of the last three slices, so one pause does not count as slowness. A window that is already too late is still finished if that, at half the
+speed, leaves the next on time. Then `previous` and long tables lose nothing by a pause of two windows. Without that margin a switch near its limit would stay late for good.
+A live switch drops and counts the rest of the window that it gives up. Those frames have known times, so unlike the kernel's drops they put no doubt on the next window.
+
+| | 0.7.0 | now |
+|---|---|---|
+| A pause from 1.5 to 3.5 windows, in virtual time | three windows lost | none |
+| A pause from 1.5 to 5.5 | five, by its rule | three, all past their deadlines |
+| Complete windows of a real switch with 20 million packets a second and about three quarters of the CPU that it needed | 1 of 57 | 19 of 50 |
+
+The last row is one run of each, before the pipeline was rewritten, on two cores of a machine with a load of 70. The best of three slices is optimistic under
+such uneven load. The switch sometimes tried until just before a deadline, failed, and then had to give up the next window too.
+
+A first version skipped a window at its close if the switch still had no plan. A restarted switch was then silent for two windows in place of one, and the drain policy took it out of service.
+
+## A worker without a core
+
+The slice stays, as lanes report their losses at its end. While one is running and some worker has run out of packets, the role moves its end forward every 30 ms, and the
+free workers go on with every lane that the stuck one does not hold. Overload moves nothing, so lanes do not drift apart then.
+Workers with no slices at all would have needed each lane to report by itself, for no further gain. The preview and the seal still need every worker.

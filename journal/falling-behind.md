@@ -31,5 +31,7 @@ A first version skipped a window at its close if the switch still had no plan. A
 ## A worker without a core
 
 The slice stays, as lanes report their losses at its end. While one is running and some worker has run out of packets, the role moves its end forward every 30 ms, and the
-free workers go on with every lane that the stuck one does not hold. Overload moves nothing, so lanes do not drift apart then.
+free workers go on with every lane that the stuck one does not hold.
+A slice grows to at most 0.3 s. The first version had no such limit, on the guess that an overloaded switch has no idle worker. On full shared hosts some worker is always without a core
+when the others end. One slice then became a whole window, the switch never came to decide, and it sealed a whole window 6.4 s late and lost the next two.
 Workers with no slices at all would have needed each lane to report by itself, for no further gain. The preview and the seal still need every worker.

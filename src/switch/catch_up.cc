@@ -7,11 +7,13 @@ namespace {
 
 // Without it, a switch that only just keeps up would stay late, and miss every deadline.
 constexpr double kMargin = 2;
+// Of a window. The time of a shorter slice is mostly that of waking up.
+constexpr int64_t kShortestTimedFraction = 200;
 
 }  // namespace
 
 void CatchUp::NoteSlice(Nanos span, Nanos took) {
-  if (span <= 0) return;
+  if (span * kShortestTimedFraction < length_) return;
   std::shift_right(costs_.begin(), costs_.end(), 1);
   costs_.front() = static_cast<double>(took) / static_cast<double>(span);
 }

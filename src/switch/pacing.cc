@@ -91,12 +91,12 @@ void SwitchNode::GiveUp() {
 }
 
 // A slice ends only when all its workers have. The others go on meanwhile, if one has lost its
-// core.
+// core. On a full host one always has, and only between slices can the switch give a window up.
 void SwitchNode::ExtendSlice(Nanos slice, Nanos delay) {
   environment_.After(delay, [this, slice, running = slices_run_] {
     if (running != slices_run_) return;
-    pump_.Extend(std::min(environment_.Now() - DelayOf(window_), StartOf(window_ + 1)),
-                 kMostSlicesAtOnce * slice);
+    pump_.Extend(std::min({environment_.Now() - DelayOf(window_), StartOf(window_ + 1),
+                           open_->read_until + kMostSlicesAtOnce * slice}));
     ExtendSlice(slice, slice);
   });
 }

@@ -180,11 +180,11 @@ void Pump::Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done) {
   StartIdleWorkers();
 }
 
-void Pump::Extend(Nanos until, Nanos most) {
+void Pump::Extend(Nanos until) {
   std::optional<LaneSharer>& sharer = shared_->sharer;
   if (!sharer || !sharer->HasIdled() || until <= sharer->until()) return;
-  shared_->slice_until = std::min(until, shared_->slice_until + most);
-  sharer->Extend(shared_->slice_until);
+  shared_->slice_until = until;
+  sharer->Extend(until);
   StartIdleWorkers();
 }
 

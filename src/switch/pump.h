@@ -65,8 +65,8 @@ class Pump {
   // Live lanes drop their packets before `shed_until`.
   void Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done);
   // May be called at any time. If a slice is running and some of its workers have run out of
-  // packets, lets them go on to that later time, or by `most`.
-  void Extend(Nanos until, Nanos most);
+  // packets, lets them go on to that later time.
+  void Extend(Nanos until);
   void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
   void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 

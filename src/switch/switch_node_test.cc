@@ -711,14 +711,17 @@ TEST_F(OverloadedSwitchTest, KeepsNobodyWaitingForWindowsThatItCannotFinish) {
   EXPECT_EQ(StatesAtCost(2.3, kLength / 2), std::string(24, 'P'));
 }
 
-TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOther) {
+TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOtherForATenthOfAWindow) {
   Publish(0);
   Start(/*workers=*/2);
-  RunTo(0.2);
+  RunTo(0.195);
   int offloads = 0;
   environment_.time_spent = [&] { return ++offloads == 2 ? kLength / 2 : 0; };
+  RunTo(0.28);
+  EXPECT_EQ(node_->packets(), 9);
+  // A slice that grew without end would keep the switch from ever giving up a window.
   RunTo(0.65);
-  EXPECT_GE(node_->packets(), 0.6 * kPacketsPerWindow);
+  EXPECT_EQ(node_->packets(), 9);
   RunTo(2.01);
   EXPECT_EQ(States(0, 1), "CC");
 }

@@ -118,6 +118,7 @@ The 1,191 tests without a thread took 78 of 869 CPU seconds. The planner prices 
 
 Clang's build is the fastest, but its counters differ for the same seeds, perhaps as it evaluates arguments in another order. CI would then run seeds that no developer has run. Both runtimes have the same interface, so only the link changed.
 A planted race is reported with its source lines, and fails the program. The rest of the time is the runtime's checks of reads and writes.
+All tests but the three largest campaigns then passed under it, those without deadlines in 5,500 CPU seconds. By the release build's shares, all would take about 11,000, down from 20,600.
 
 ### Cores on the wall clock
 
@@ -139,6 +140,9 @@ But the 141 tests of 10 s or more kept their core 61% busy, and many over 90%, w
 | 102 Python tests moved to the pool without deadlines | Seconds. They are now part of `make test`. |
 
 `make test` took 5 min 58 s after the build, on four busy cores and as a user without privileges. The first tutorial needs a virtual link, which that user gets in a user namespace.
+
+From these parts, a warm run should take about 26 minutes: 11 without deadlines, 1 for the tutorials and 14 on the wall clock. **That misses the aim of 20.** The sanitizers' 20,000 CPU seconds and the fault tests' 12,000 reserved core-seconds stand in the way.
+Running the former on the cores that the latter leave idle would save about eight minutes, but pinning divides neither the caches nor the memory's bandwidth.
 
 ### Why a short stall of the disk silences all three planners
 

@@ -12,7 +12,7 @@
 namespace needlepoint::timeline {
 
 inline constexpr Window kDetailedWindows = 100;
-inline constexpr size_t kMostRecords = 400'000;  // Of all windows. They take about 100 MB.
+inline constexpr size_t kMostRecords = 400'000;  // Of all windows. They take 90 to 140 MB.
 // A seal waits for the switch's next word to a planner, and then for that planner's to the others.
 inline constexpr Nanos kReportingTime = protocol::kWatchPeriod * 5 / 2;
 

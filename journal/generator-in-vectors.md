@@ -32,8 +32,8 @@ Most of the surge's further gain is its SYNs, whose hashes, bots, ports and vict
   each packet cost more than all that the vectors had gained.
 - **Vectors would make flows cheap.** A flow took 73 ns, of which a third waited for one table of source blocks. The prefetch gained more than the arithmetic.
 - Filling a vector with `memcpy` from eight bytes went through the stack, and that one stall made the whole generator 45% slower.
-- Fetching the small tables whole before each call, prefetching the next flows of a ring, a longer prefetch distance and huge pages for the heap
-  were all within the noise, and were dropped.
+- Fetching the small tables whole before each call, prefetching the next flows of a ring and a longer prefetch distance were all within the noise, and were dropped.
+- Huge pages for the heap (`MIMALLOC_LARGE_OS_PAGES=1`) took the generator from 22.9 to 20.1 cycles, but two pairs of whole switches in `switch_bench` showed no gain. They stay off.
 
 ## One model
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
@@ -59,6 +60,20 @@ TEST_F(Mixed, EveryPromiseHolds) {
     std::erase_if(unmet, [&](const std::string& rare) { return campaign.counters[rare] > 0; });
   }
   EXPECT_EQ(unmet, none_);
+}
+
+// In the last three, a node is cut off while it waits for a switch, or wakes up to a slow one.
+TEST_F(Mixed, SlowSwitchesCostNoPromise) {
+  Counters counters;
+  const std::array<uint64_t, 10> seeds = {0, 1, 2, 3, 5, 6, 8, 4, 69, 278};
+  for (const uint64_t seed : std::span(seeds).last(seeds.size() / kSanitizerSlowdown)) {
+    sim::Run run = Simulate(kFirstSlowSeed + seed);
+    for (const Violation& violation : run.violations)
+      ADD_FAILURE() << "simulate --replay " << kFirstSlowSeed + seed << ": " << violation.what;
+    for (const auto& [name, count] : run.counters) counters[name] += count;
+  }
+  for (const char* event : {"fault: late seal", "takeovers and returns", "program swaps"})
+    EXPECT_GT(counters[event], 0) << event;
 }
 
 TEST_F(Mixed, CatchesLateDeliveryAForgottenDrainAndAGapInTheHistory) {

@@ -55,7 +55,8 @@ class Job {
   Claim MakeClaim(int64_t next_load, bool crowded) const;
   void Serve(const Ration& ration, bool claimed_a_round);
   bool throttled() const { return throttled_ || account_->waited; }
-  bool finishes() const { return finishes_; }  // When it was last served.
+  void NoteThrottledPart() { throttled_ = true; }  // Another of its result, for which it stops.
+  bool finishes() const { return finishes_; }      // When it was last served.
 
   // All three are after the close. A run that cannot be exact ends early, in time for its pins.
   Nanos SinceClose() const { return context_.SinceClose(pending_.window); }

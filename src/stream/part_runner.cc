@@ -246,6 +246,7 @@ bool PartRunner::IsOver(const Job& job) const {
 
 void PartRunner::End(Part& part) {
   part.ending = true;
+  if (part.stop) part.job->NoteThrottledPart();
   protocol::PartReport report = Describe(part, State::kDone);
   report.unheard = part.job->questions().Unheard();
   part.job->Finish([this, &part, report](fetch::Conclusion conclusion) {

@@ -1,0 +1,13 @@
+# A slow switch and a failed stream node together can degrade a result (open)
+
+**Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. No result was wrong or late. Each case had a tight budget and three switches.
+
+| seed | what happens |
+|---|---|
+| 3000747 | Two stream nodes fail, and a successor begins after the next window's close. One pull carries its questions about both windows, and so waits for the later seal. The result names a switch that had long sealed its window. |
+| 3000265 | The owner is cut off from the switches and the store while it waits for a slow switch. It regains the store, begins again with no room, and commits a `throttled` result before its successor's exact one. |
+
+**Tried.** A pull of its own for each window that the switch is not known to have sealed. Its extra reports cost a crowded node one exact result in six, and kept clogged links from draining.
+A probe now asks about the earlier window first, which mends the first case unless most links have lately been slow, as probes are then rare.
+
+**To try.** Split the pull only for a run that has taken over.

@@ -33,6 +33,7 @@ struct SwitchRequest {
   double expected = 0;  // The tuples still to come: a guess, until the switch has counted them.
   uint32_t spare = 0;   // See protocol::Turn, as for the next.
   bool may_cut = false;
+  bool urgent = false;  // It does not wait for the next sweep.
 
   // The rest is the puller's.
   uint32_t switch_index = 0;

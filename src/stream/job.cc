@@ -147,11 +147,18 @@ int64_t Job::LimitFor(int64_t grant) const {
                   demand_.held > grant ? demand_.round * grant / demand_.held : demand_.round);
 }
 
+// It has little time to catch up in, and the next window's first sweep would take a third of that.
+bool Job::IsUrgent() const {
+  const Timing& timing = context_.timing;
+  return questions_.went_on() && finishes_ && !BeganLate() &&
+         SinceClose() > timing.window - timing.least_run;
+}
+
 bool Job::IsReady() const {
   // Only their first answers show that a surge has hit the other queries.
   const Nanos start = pending_.query->late ? 2 * context_.timing.round_trip : -context_.PullLead();
   return questions_.awaited() == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
-         puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
+         (puller_.BetweenRounds() || IsUrgent()) && context_.SinceClose(pending_.window) >= start;
 }
 
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
@@ -233,6 +240,7 @@ void Job::Ask(fetch::Round round, int64_t expected) {
     request->expected = fill * static_cast<double>(request->Cost());
     // Credits are whole tuples. Rounded up, they would leave nothing for the last switches.
     if (is_short && request->expected > 1) request->expected = std::floor(request->expected);
+    request->urgent = IsUrgent();
     request->may_cut = !TakesWholeAnswers();
     // A run that has grown far beyond its history must find that out soon.
     if (rounds_ == 0 && !request->may_cut)

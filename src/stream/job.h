@@ -112,6 +112,7 @@ class Job {
   bool Names() const { return rows_ > 0 || (shared_ && shared_->bears_fruit()); }
   int64_t Booking() const;
   int64_t CatchingUp() const;
+  bool IsUrgent() const;
   bool IsReady() const;
   bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
   void SetCapacities(Claim& claim, int64_t next_load) const;

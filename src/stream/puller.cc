@@ -52,10 +52,10 @@ void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& re
   MakeRoomFor(switch_index);
   request->CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
   request->switch_index = switch_index;
-  request->sweep = sweep_ + 1;
+  request->sweep = request->urgent ? sweep_ : sweep_ + 1;
   outboxes_[switch_index].requests.push_back(request);
   credits_.LineUp(request);
-  has_new_ = true;
+  has_new_ |= !request->urgent;
 }
 
 void Puller::MakeRoomFor(uint32_t switch_index) {

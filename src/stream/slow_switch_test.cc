@@ -74,6 +74,13 @@ TEST_F(SlowSwitchTest, OneThatSealsWithinAWindowIsNeverNamed) {
   }
 }
 
+TEST_F(SlowSwitchTest, CatchingUpDoesNotWaitForTheNextWindowsFirstAnswers) {
+  LaunchWith({Query("a", 0)});
+  switches_[3].seal_delay = 2'750 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 6) + kSecond);
+  ExpectExact("a", 6, switches_[3].seal_delay + (1 + 3 * 2 + 1) * kOneWay);
+}
+
 TEST_F(SlowSwitchTest, TheOthersAreAskedEverythingMeanwhile) {
   constexpr int64_t kRecords = 300;
   LaunchWith({Query("a", 0, kRecords)});

@@ -1,6 +1,6 @@
 # A slow switch and a failed stream node together can degrade a result (open)
 
-**Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. No result was wrong or late. Each case had a tight budget and three switches.
+**Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. About one in 300 fails, and no result was wrong or late. Both traced cases had a tight budget and three switches. Seed 3000375 names a healthy switch too, and was not traced.
 
 | seed | what happens |
 |---|---|

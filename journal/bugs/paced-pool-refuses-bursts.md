@@ -22,7 +22,7 @@ Counts of 3 to 30 a millisecond then kept all their spills beside floods in four
 **What failed.** An overdraft for every count held the burst too. But a burst looks just like the start of a flood, which then overdrew as well, and three tests of quiet counts failed.
 An overdraft at half the rank let a count of little worth take a better one's spills.
 
-**What is left.** The burst, and a flood that begins before the count has shown itself steady, as at 0.1 s.
+**What is left.** The burst, and a flood that begins before the count has shown itself steady, as at 0.15 s.
 
 **Tests.** `SpillPool.AWideFloodThatBeginsAtOnceCostsASmallerCountNoSpills`, `KnownBugNorDoesOneThatBeginsEarlyInTheWindow` and `KnownBugABurstOfAThirtiethOfAnIdlePoolIsHeld`.
 

@@ -16,6 +16,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Inside the emulator](emulator.md)
 - [Making one switch fast](data-plane-speed.md)
 - [Where a switch's CPU goes](agent-cpu.md)
+- [A cheaper pipeline](narrow-rows.md)
+- [Workers that do not wait for each other](update-queues.md)
+- [The generator in vectors](generator-in-vectors.md)
+- [A switch that falls behind, or loses a core](falling-behind.md)
+- [From the close to a switch's first answers](close-to-first-answer.md)
 
 ## Distinct counts
 
@@ -46,6 +51,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The stream node's CPU](stream-cpu.md)
 - [From the close to the result](delivery-time.md)
 - [One deadline](one-deadline.md)
+- [Going on without a slow switch](slow-switches.md)
 
 ## Planning and admission
 
@@ -59,6 +65,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Pins for a surge, and room that running queries keep](shared-room.md)
 - [Recovering when traffic moves](recovery.md)
 - [Planning a large request](planning-speed.md)
+- [Admission in any order](admission-order.md)
+- [Routes and runs for 10,000 customers](direct-routes.md)
 
 ## The language
 
@@ -104,6 +112,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [History on the page](page-history.md)
 - [Named tokens and the log of changes](named-tokens.md)
 - [An alert's phases](alert-phases.md)
+- [Alerts that do not wait for their results](early-alerts.md)
 
 ## Captures and live interfaces
 
@@ -135,6 +144,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Figures of earlier releases](earlier-figures.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [The storm at full size: where the time goes](storm-on-many-hosts.md)
+- [A window's timeline](window-timeline.md)
 
 ## Checking and building
 

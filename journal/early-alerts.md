@@ -27,7 +27,7 @@ The study's traps:
 - **Receivers drop repeats by `id` and `window`.** So the window's result adds no event for an alert in the phase `kEarly`. It cannot end or displace it either, even with no end hold.
 - **Restarts and copies.** A notice rests on the same answers and bounds as a result, so those need nothing new.
 - **Transit.** The samples of the switches that have answered are compared before each look. A packet that entered at the slow switch and is counted at another still counts once, which is true unless the query cares where.
-  Such queries get no notice on live switches while a first answer is owed. No test has a live slow switch that is also an unlisted entry.
+  Such queries get no notice on live switches while a first answer is owed. That is tested in the simulator with planted samples, and not on real interfaces.
 
 ## Measured
 

@@ -158,6 +158,21 @@ TEST_F(EarlyAlerts, KeepTheStartHold) {
                                            "9 start 10.0.0.2 early"));
 }
 
+// The packets that one switch has counted may have entered at the slow one.
+TEST_F(EarlyAlerts, OnLiveSwitchesWaitIfItMattersWhereAPacketEntered) {
+  const char* text = R"(query placed {
+    packets | filter switch == "s1" or switch == "s3" | reduce n = count() by ip.dst | filter n > 150
+  })";
+  workload_.first_queries.push_back(query::Compile({{"-", text}}).value().at(0));
+  Run(true);
+  EXPECT_EQ(Story("placed").at(0), "3 start 10.0.0.1 early");
+  Run(true, [](const History&, Nanos, protocol::Message& message) {
+    if (auto* report = std::get_if<protocol::Report>(&message)) report->sample.emplace();
+  });
+  EXPECT_EQ(Story("placed").at(0), "3 start 10.0.0.1 slowly");
+  EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 early");
+}
+
 TEST_F(EarlyAlerts, TheCheckerCatchesAFalseOne) {
   Run(true, [](const History&, Nanos, protocol::Message& message) {
     auto* report = std::get_if<protocol::Report>(&message);

@@ -35,3 +35,17 @@ free workers go on with every lane that the stuck one does not hold.
 A slice grows to at most 0.3 s. The first version had no such limit, on the guess that an overloaded switch has no idle worker. On full shared hosts some worker is always without a core
 when the others end. One slice then became a whole window, the switch never came to decide, and it sealed a whole window 6.4 s late and lost the next two.
 Workers with no slices at all would have needed each lane to report by itself, for no further gain. The preview and the seal still need every worker.
+
+## With a third of the CPU taken away
+
+**The target, a seal within 0.2 s at p99, was missed.** One switch had Kestrel's mean rate, 20 million packets a second, with two threads on two cores. On each core a real-time process
+took 100 ms at random times, a third of the time. The two builds ran side by side, once, on a machine with a load of 35 to 80, whose other work also reached those cores.
+
+| | 0.7.0 | now, with the rewritten pipeline |
+|---|---|---|
+| complete windows | 61 of 153 | 155 of 159 |
+| seal after the close: median, p90, p99 | 1.6, 2.7 and 3.1 s | 0.31, 1.8 and 3.0 s |
+| CPU a window | 3.6 s, with packets skipped | 3.3 s |
+
+The switch needs 3.3 of the 4 core-seconds that are left, so a run of bad luck takes many windows to work off. The next step is a cheaper packet, and then this run again on a quiet machine.
+The gain of extending slices was not measured alone on the wall clock.

@@ -171,6 +171,8 @@ TEST_F(EarlyAlerts, OnLiveSwitchesWaitIfItMattersWhereAPacketEntered) {
   });
   EXPECT_EQ(Story("placed").at(0), "3 start 10.0.0.1 slowly");
   EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 early");
+  // A link on the way may add a tag to each frame.
+  EXPECT_EQ(Story("sums").at(0), "3 start 10.0.0.1 slowly");
 }
 
 TEST_F(EarlyAlerts, TheCheckerCatchesAFalseOne) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
+#include "protocol/level.h"
 #include "sim/simulation.h"
 
 namespace needlepoint::sim {
@@ -60,6 +61,14 @@ TEST_F(Mixed, EveryPromiseHolds) {
     std::erase_if(unmet, [&](const std::string& rare) { return campaign.counters[rare] > 0; });
   }
   EXPECT_EQ(unmet, none_);
+}
+
+// That is a cluster's level until its last node is upgraded.
+TEST_F(Mixed, SoTheyDoAtTheLevelOfTheLastRelease) {
+  const Campaign campaign = SimulateMany(kFirstMixedSeed, kMixedSeedsAtOnce, CoreCount(), nullptr,
+                                         protocol::BuildLevel() - 1);
+  for (const auto& [seed, violations] : campaign.failures)
+    ADD_FAILURE() << "seed " << seed << ": " << violations[0].what;
 }
 
 // In the last three, a node is cut off while it waits for a switch, or wakes up to a slow one.

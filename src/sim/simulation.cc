@@ -18,10 +18,10 @@ namespace {
 constexpr Window kMixedRetention = 4;
 constexpr int64_t kBitsForEveryLongQuery = 2'000'000;  // They share no tables.
 
-void Mix(Workload& workload) {
+void Mix(Workload& workload, uint32_t level) {
   Config& config = workload.cluster.config;
   workload.archives = true;
-  workload.level = protocol::BuildLevel();
+  workload.level = level;
   config.retention = kMixedRetention * kWindowLength;
   if (!workload.tight) config.limits.register_bits_per_stage = kBitsForEveryLongQuery;
 }
@@ -68,11 +68,12 @@ std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule
 
 }  // namespace
 
-Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor) {
+Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor,
+             std::optional<uint32_t> mixed_level) {
   Dice dice(seed);
   const bool mixed = seed >= kFirstMixedSeed;
   Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
-  if (mixed) Mix(workload);
+  if (mixed) Mix(workload, mixed_level.value_or(protocol::BuildLevel()));
   if (seed >= kFirstSlowSeed) SlowDownSwitches(workload, dice.Fork());
   World world(workload, dice.Fork(), tamper);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
@@ -108,11 +109,12 @@ Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor) {
   return run;
 }
 
-Campaign SimulateMany(uint64_t first_seed, size_t seeds, size_t threads, const Tamper& tamper) {
+Campaign SimulateMany(uint64_t first_seed, size_t seeds, size_t threads, const Tamper& tamper,
+                      std::optional<uint32_t> mixed_level) {
   Campaign campaign;
   std::mutex mutex;
   const auto simulate = [&](size_t index, size_t /*thread*/) {
-    Run run = Simulate(first_seed + index, tamper);
+    Run run = Simulate(first_seed + index, tamper, nullptr, mixed_level);
     const std::scoped_lock lock(mutex);
     for (const auto& [name, count] : run.counters) campaign.counters[name] += count;
     if (!run.violations.empty()) campaign.failures[first_seed + index] = std::move(run.violations);

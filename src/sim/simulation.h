@@ -26,7 +26,9 @@ inline constexpr uint64_t kFirstSlowSeed = 3'000'000;
 // Falsifies what the clients saw, to test a check.
 using Doctor = std::function<void(History&)>;
 
-Run Simulate(uint64_t seed, const Tamper& tamper = nullptr, const Doctor& doctor = nullptr);
+// `mixed_level` is the protocol level of the mixed seeds, by default the build's.
+Run Simulate(uint64_t seed, const Tamper& tamper = nullptr, const Doctor& doctor = nullptr,
+             std::optional<uint32_t> mixed_level = std::nullopt);
 
 struct Campaign {
   std::map<uint64_t, std::vector<Violation>> failures;  // By seed.
@@ -34,6 +36,7 @@ struct Campaign {
 };
 
 Campaign SimulateMany(uint64_t first_seed, size_t seeds, size_t threads,
-                      const Tamper& tamper = nullptr);
+                      const Tamper& tamper = nullptr,
+                      std::optional<uint32_t> mixed_level = std::nullopt);
 
 }  // namespace needlepoint::sim

@@ -262,9 +262,11 @@ void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) 
     Overhear();
     shared_->Record(member_, switch_index, request->asks, sections);
   }
-  worker_.Apply([this, switch_index, request = std::move(request),
+  // A round that is being built may ask this switch anew, and must not take this for its answer.
+  const auto take = being_built_ > 0 ? &fetch::QueryRun::Overhear : &fetch::QueryRun::Absorb;
+  worker_.Apply([this, take, switch_index, request = std::move(request),
                  sections = std::move(sections)](fetch::QueryRun& run) {
-    run.Absorb(switch_index, request->asks, sections);
+    (run.*take)(switch_index, request->asks, sections);
     priced_ = false;
   });
   if (questions_.awaited() == 0) context_.wake();

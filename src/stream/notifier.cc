@@ -26,11 +26,15 @@ bool ChangesOnTheWay(Field field) {
   return std::ranges::count(kFields, field) > 0;
 }
 
-bool SelectsByPlace(const program::Table& table) {
+bool ReadsPlace(const program::Table& table) {
   const auto reads = [](const auto& list) {
     return std::ranges::any_of(list, [](const auto& one) { return ChangesOnTheWay(one.field); });
   };
-  return std::ranges::any_of(table.match, reads) || reads(table.keys) || reads(table.elements) ||
+  const auto measures = [](const program::Measure& measure) {
+    return measure.fold != query::Fold::kCount && ChangesOnTheWay(measure.operand.field);
+  };
+  return std::ranges::any_of(table.measures, measures) || std::ranges::any_of(table.match, reads) ||
+         reads(table.keys) || reads(table.elements) ||
          std::ranges::any_of(table.carried, ChangesOnTheWay);
 }
 
@@ -41,8 +45,8 @@ bool DependsOnPlace(const fetch::RunSetup& setup) {
   if (!layout.program) return false;
   return std::ranges::any_of(layout.query->leaves, [&](const bounds::Leaf& leaf) {
     const auto view = std::ranges::find(layout.program->views, leaf.tap, &program::View::tap);
-    return !leaf.origins.empty() || (view != layout.program->views.end() &&
-                                     SelectsByPlace(layout.program->tables[view->table]));
+    return !leaf.origins.empty() ||
+           (view != layout.program->views.end() && ReadsPlace(layout.program->tables[view->table]));
   });
 }
 

@@ -113,8 +113,10 @@ TEST_F(StreamNodeTest, ALiveSwitchIsAwaitedPastTheUsualEnd) {
   ExpectExact("a", 2, 3'400 * kMillisecond);
 }
 
-TEST_F(StreamNodeTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
-  cluster_.config.switch_wait = 2 * kSecond;
+using SwitchWaitTest = WithEitherWait<StreamNodeTest>;
+INSTANTIATE_TEST_SUITE_P(Short, SwitchWaitTest, testing::Bool());
+
+TEST_P(SwitchWaitTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
   Publish(kFirst, {Query("a", 0)});
   Launch(2, 3);
   time_.RunFor(kSecond);
@@ -125,7 +127,7 @@ TEST_F(StreamNodeTest, WrongOrDeadSwitchesStillLeaveResultsOnTime) {
   ASSERT_EQ(Results("a").size(), 8);
   for (const Delivery& result : Results("a")) {
     EXPECT_FALSE(result.exact);
-    EXPECT_LT(result.delay, 3 * kSecond);
+    EXPECT_LT(result.delay, MostDelay());
   }
 }
 
@@ -321,15 +323,19 @@ TEST_F(StreamNodeTest, APartIsRunAgainWhenItsPeerDiesOrItsOwner) {
   ExpectExact("wide", 48, 2 * kWindow);
 }
 
-TEST_F(StreamNodeTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswers) {
-  cluster_.config.switch_wait = 2 * kSecond;
+TEST_P(SwitchWaitTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswers) {
   cluster_.config.budget = 16'000;
   Publish(kFirst, {Divisible("wide", 0), Query("light", 0)});
   Launch(16, 4);
   time_.RunUntil(Close(kFirst + 4) + kOneWay);
   switches_[2].deaf_until = kNever;
   time_.RunUntil(Close(kFirst + 6));
-  EXPECT_LT(Results("wide").at(4).delay, 3 * kSecond);
+  const Nanos delay = Results("wide").at(4).delay;
+  if (GetParam()) {
+    EXPECT_LT(delay, MostDelay());
+  } else {
+    KNOWN_BUG(EXPECT_LT(delay, MostDelay()));
+  }
 }
 
 TEST_F(StreamNodeTest, ASuccessorOffersNoPartToTheNodeThatItStandsInFor) {

@@ -401,4 +401,16 @@ class Rig : public testing::Test {
   int64_t largest_report_ = kNever;  // In tuples. Larger ones are dropped.
 };
 
+// Runs a test with the default wait for a switch, and with a short one.
+template <typename Fixture>
+class WithEitherWait : public Fixture, public testing::WithParamInterface<bool> {
+ protected:
+  WithEitherWait() {
+    if (GetParam()) this->cluster_.config.switch_wait = 2 * kSecond;
+  }
+
+  // Of a result that waits in vain.
+  static Nanos MostDelay() { return GetParam() ? 3 * kSecond : 3'500 * kMillisecond; }
+};
+
 }  // namespace needlepoint::stream

@@ -105,8 +105,10 @@ TEST_F(WitnessesTest, ASwitchThatWasOffWhileItWasOutGetsTimeToAnswer) {
   EXPECT_TRUE(Results("q").at(6).exact);
 }
 
-TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
-  cluster_.config.switch_wait = 2 * kSecond;
+using WitnessesWaitTest = WithEitherWait<WitnessesTest>;
+INSTANTIATE_TEST_SUITE_P(Short, WitnessesWaitTest, testing::Bool());
+
+TEST_P(WitnessesWaitTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
   plan::PlannedQuery query = Query("q", 0);
   query.split.leaves[0].lag = 1;
   Publish(kFirst, {query});
@@ -118,7 +120,7 @@ TEST_F(WitnessesTest, PreviousNamesRemovedSwitchesThatAreOffWithoutDelay) {
   time_.RunUntil(Close(kFirst + 6));
   const std::vector<Delivery> results = Results("q");
   EXPECT_EQ(results.at(3).missing, 3);
-  EXPECT_LT(results.at(3).delay, kWindow);
+  EXPECT_LT(results.at(3).delay, MostDelay());
   EXPECT_TRUE(results.at(4).exact);
 }
 

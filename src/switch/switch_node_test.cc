@@ -193,7 +193,7 @@ class SwitchNodeTest : public testing::Test {
   SwitchNode* answering_ = nullptr;  // In its place.
 };
 
-TEST_F(SwitchNodeTest, ReportsItsLatestLinkToFailFromLevel2On) {
+TEST_F(SwitchNodeTest, ReportsItsLatestLinkToFailFromLevel3On) {
   const auto reported = [this](Window window, std::vector<std::string> down) {
     faults_.down_links = std::move(down);
     RunTo(static_cast<double>(window) + 1.5);

@@ -159,3 +159,11 @@ There are two causes. A read of the queries must see every acknowledged change, 
 That is right, and a deployment's members have disks of their own. Also, a node writes its log from its event loop. The leading planner logs that alerts are stopped, and then answers nothing until the disk does. That is open: a log thread would mend it, but could lose the last lines before a crash.
 
 The fault tests' clients try each planner once, for 2 s, so it takes a stall of several seconds to fail them. `test_restarts_on_live_interfaces` passed with its disk frozen for 1.2 s in every 5.
+
+## Whole runs of the second schedule
+
+These ran in a fresh clone, on 32 cores. The aims were 20 minutes warm and 30 cold. The tests on the wall clock take 12 minutes by themselves, and the sanitizers' tests without deadlines 14,000 CPU seconds, so the first aim is out of reach without dropping checks.
+
+| commit | caches | minutes | of those, on the wall clock | tests |
+|---|---|---|---|---|
+| fdfddfb6 | warm for the release build, and mostly cold for the other three and the linter | 28.0 | 12.3 | 8,523 passed, none failed |

@@ -15,6 +15,6 @@ Its rows and bounds stay as they were. An exact result still has to wait for eve
 ## Open again
 
 Since [rounds go on without a slow switch](../slow-switches.md), a link is judged by its last answer, which is prompt after a pause. In one run of the same script on a busy machine, 33 of 480 results ran out of time or tuples and named no switch.
-A switch whose every answer is slow is still named. The cause is inferred, and the run was not traced.
+On a quieter machine, 23 did, all with `deadline`. A switch whose every answer is slow is still named. The cause is inferred, and the run was not traced.
 
 Some of those results may not name it, as it answered within 3 s of the close. The others could: a result that runs out of time should also name each switch whose question is overdue, which `Questions::Unheard` lists.

@@ -167,3 +167,7 @@ These ran in a fresh clone, on 32 cores. The aims were 20 minutes warm and 30 co
 | commit | caches | minutes | of those, on the wall clock | tests |
 |---|---|---|---|---|
 | fdfddfb6 | warm for the release build, and mostly cold for the other three and the linter | 28.0 | 12.3 | 8,523 passed, none failed |
+| 5949e71f | warm, but for what one commit changed | 24.2 | 12.5 | 8,535 passed, none failed |
+| 5949e71f | warm | 23.7 | 12.5 | 8,535 passed, none failed |
+
+These three ran in a row, and there were no others.

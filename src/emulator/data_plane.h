@@ -11,6 +11,7 @@
 #include "config/config.h"
 #include "emulator/preview.h"
 #include "packet/packet.h"
+#include "program/digest.h"
 
 namespace needlepoint::emulator {
 
@@ -91,6 +92,12 @@ class DataPlane {
   virtual void Process(const PacketBatch& batch, int worker = 0) = 0;
   // Of the open window so far. Null if the agent has no time to read its registers twice a window.
   virtual std::unique_ptr<Preview> Peek() = 0;
+  // By ask, and safe on any: the open window's keys that have reached its step since it was first
+  // asked, as far as the agent can follow them. Long tables have none.
+  virtual std::vector<std::vector<program::Digest>> ReadDigests(
+      std::span<const program::DigestAsk> asks) {
+    return std::vector<std::vector<program::Digest>>(asks.size());
+  }
   virtual std::unique_ptr<Snapshot> Seal() = 0;
 };
 

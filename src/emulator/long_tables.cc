@@ -106,6 +106,10 @@ class PlaneWithLongTables final : public DataPlane {
     long_.Process(batch, worker);
   }
   std::unique_ptr<Preview> Peek() override { return long_.Peek(others_->Peek()); }
+  std::vector<std::vector<program::Digest>> ReadDigests(
+      std::span<const program::DigestAsk> asks) override {
+    return others_->ReadDigests(asks);
+  }
   std::unique_ptr<Snapshot> Seal() override { return long_.Seal(others_->Seal()); }
 
  private:

@@ -36,6 +36,7 @@ class ReduceCounter final : public TableCounter {
     Records& records = scratch.records;
     LogTouched(state_, updates);
     CountInRows(shape_, updates, state_.rows, records);
+    state_.steps.Look(updates);
     const bool holds =
         state_.layout.has_key_slots && records.large.empty() && records.count < kFewestRecords;
     if (!holds || updates.second != held_second_) Spill(held_, held_second_, scratch);

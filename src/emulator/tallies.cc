@@ -42,6 +42,7 @@ void Tallies::Flush() {
     if (state_.touched.Admits(1)) state_.touched.Add(tally.slot);
     state_.rows.AddToOwnSlot(tally.slot, {&key_word, state_.layout.key_words}, tally.tag,
                              tally.sums);
+    state_.steps.Look(0, tally.slot);
   }
   by_key_.clear();
 }

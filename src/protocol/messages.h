@@ -12,6 +12,7 @@
 
 #include "base/proto_bulk.h"
 #include "fetch/query_run.h"
+#include "program/digest.h"
 #include "program/readout.h"
 #include "protocol/timeline_report.h"
 
@@ -111,6 +112,29 @@ struct Committed {
   std::vector<program::Focus> focus;
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
   std::string packed_focus;  // In place of `focus`: see key_book.h.
+};
+
+// Stream node to switch, from level 3 on: a standing request for the open window's counts of keys
+// that may be about to pass a threshold. It replaces the node's earlier ones.
+struct WatchCounts {
+  struct Item {
+    program::DigestAsk ask;
+    uint64_t threshold = 0;  // Network-wide.
+  };
+  Nanos sent = 0;
+  Nanos expires = 0;
+  std::vector<Item> items;
+  // The node's credit, in digests: so many at once, and one more after each gap.
+  uint32_t burst = 0;
+  Nanos gap = 0;
+};
+
+// Each digest is a tuple. There is no mark besides, as silence proves nothing.
+struct Digests {
+  Window window = 0;
+  Nanos clock = 0;  // The switch's, on sending.
+  std::vector<program::Digest> digests;
+  std::optional<std::vector<uint64_t>> sample;  // As in a Report, of the window so far.
 };
 
 // Between stream nodes; each counts as one tuple. A node that may be ahead of the time does not
@@ -215,6 +239,7 @@ struct UsageReport {
   int64_t request_items = 0;                   // In its messages to switches.
   int64_t request_bytes = 0;
   std::optional<TimelineReport> timeline;  // From level 3 on.
+  std::optional<int64_t> digests;          // Of `tuples`. Likewise.
 };
 
 // An unpaced replay has a conductor in place of a clock. It lets switches run a window only once
@@ -367,10 +392,10 @@ struct Vitals {
   uint32_t level = 0;           // Its release has this protocol level.
 };
 
-using Message =
-    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
-                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
-                 Sighting, SetTime, FetchSegment, SegmentPart, Restart, TimelineReport>;
+using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
+                             Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
+                             PlanProgram, Enroll, Seek, Sighting, SetTime, FetchSegment,
+                             SegmentPart, Restart, TimelineReport, WatchCounts, Digests>;
 
 }  // namespace needlepoint::protocol
 

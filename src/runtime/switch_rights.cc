@@ -17,6 +17,7 @@ absl::Status CheckSwitchMaySay(const net::SwitchKey& key, const protocol::Messag
     return BadInput("it has the key of switch {}, and asks to join as another node", key.name);
   }
   if (SeeksSeat(message) || std::holds_alternative<protocol::Report>(message) ||
+      std::holds_alternative<protocol::Digests>(message) ||
       std::holds_alternative<protocol::Done>(message) ||
       std::holds_alternative<protocol::Vitals>(message)) {
     return absl::OkStatus();

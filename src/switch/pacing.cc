@@ -19,6 +19,7 @@ constexpr int64_t kPacketsWorthWaking = 200'000;
 // The seal waits for the window's last slice, so the slices halve towards the close, down to this.
 constexpr int64_t kPacketsInLastSlice = 20'000;
 constexpr Nanos kShortestLastSlice = kMillisecond;
+constexpr int64_t kSlicesInDigestGap = 2;  // At most.
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
 // this last part of a window, or twice that if they were slow, beside its packets. The seal does
@@ -111,7 +112,13 @@ void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
   if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
     Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
   }
-  const Nanos worth_waking = open_->can_wait ? open_->packet_gap * kPacketsWorthWaking : 0;
+  // A switch that is behind sends them less often, and the seal waits for none.
+  const Nanos digested = std::max(open_->digested_until, StartOf(window_));
+  if (digests_.Watches() && end - next_packet > slice &&
+      next_packet - digested >= std::max(slice, now - next_packet))
+    return SendDigests();
+  const Nanos worth_waking = std::min(open_->can_wait ? open_->packet_gap * kPacketsWorthWaking : 0,
+                                      digests_.Watches() ? kSlicesInDigestGap * slice : kNever);
   const Nanos last_slice = std::max(open_->packet_gap * kPacketsInLastSlice, kShortestLastSlice);
   const Nanos stride = std::min(std::clamp(worth_waking, slice, kMostSlicesAtOnce * slice),
                                 std::max((end - next_packet) / 2, last_slice));

@@ -209,6 +209,14 @@ void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
           [preview, done = std::move(done)] { done(std::move(*preview)); });
 }
 
+void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
+                       std::function<void(std::vector<std::vector<program::Digest>>)> done) {
+  auto digests = std::make_shared<std::vector<std::vector<program::Digest>>>();
+  Offload([shared = shared_, asks = std::move(asks),
+           digests] { *digests = shared->plane->ReadDigests(*asks); },
+          [digests, done = std::move(done)] { done(std::move(*digests)); });
+}
+
 void Pump::Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done) {
   auto sealed = std::make_shared<std::unique_ptr<emulator::Snapshot>>();
   Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },

@@ -68,6 +68,8 @@ class Pump {
   // packets, lets them go on to that later time.
   void Extend(Nanos until);
   void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
+  void ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
+                   std::function<void(std::vector<std::vector<program::Digest>>)> done);
   void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 
  private:

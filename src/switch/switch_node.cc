@@ -68,6 +68,9 @@ void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_
     if (!committed->packed_focus.empty())
       committed->focus = archive_.KeysOf(from).UnpackFocus(committed->packed_focus);
     if (!committed->focus.empty()) AddFocus(std::move(*committed));
+  } else if (auto* watch = std::get_if<protocol::WatchCounts>(&message)) {
+    if (from.role == protocol::Role::kStream)
+      digests_.Take(from.index, std::move(*watch), environment_.Now(), environment_.Steady());
   } else if (const auto* proceed = std::get_if<protocol::Proceed>(&message)) {
     if (!cluster_.unpaced) return;
     conductor_ = from;
@@ -252,6 +255,28 @@ void SwitchNode::Peek() {
     // With no clock, stream nodes could read what a slow switch would have only after the close.
     if (!cluster_.unpaced || PreviewTime() + DelayOf(window_) < StartOf(window_ + 1))
       archive_.SetPreview(window_, std::move(preview));
+    Step();
+  });
+}
+
+// Digests are lower bounds, so only packets that may be of another window forbid them.
+void SwitchNode::SendDigests() {
+  open_->digested_until = open_->read_until;
+  DigestAgent::Asks asks = digests_.NextAsks(environment_.Steady());
+  if (asks == nullptr) return Step();
+  pump_.ReadDigests(std::move(asks), [this](std::vector<std::vector<program::Digest>> by_ask) {
+    NoteClock(environment_.Now());
+    if (window_ <= spoiled_through_) return Step();
+    const double progress = static_cast<double>(open_->read_until - StartOf(window_)) /
+                            static_cast<double>(cluster_.config.window_length);
+    protocol::Digests message{window_, clock_};
+    for (auto& [node, digests] :
+         digests_.Choose(std::move(by_ask), {window_, progress, environment_.Steady()})) {
+      if (!message.sample) message.sample = pump_.SampledPackets().Marks();
+      if (message.sample->empty()) message.sample.reset();
+      message.digests = std::move(digests);
+      environment_.Send({protocol::Role::kStream, node}, message);
+    }
     Step();
   });
 }

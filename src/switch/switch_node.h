@@ -11,6 +11,7 @@
 #include "switch/archive.h"
 #include "switch/catch_up.h"
 #include "switch/clock_watch.h"
+#include "switch/digest_agent.h"
 #include "switch/plan_subscriber.h"
 #include "switch/pump.h"
 
@@ -84,6 +85,7 @@ class SwitchNode : public runtime::Node {
     int64_t packets_before = 0;
     Nanos packet_gap = 0;   // The mean in the last slice.
     bool can_wait = false;  // Its packets can.
+    Nanos digested_until = 0;
     bool previewed = false;
     bool next_prepared = false;
   };
@@ -112,6 +114,7 @@ class SwitchNode : public runtime::Node {
                std::optional<Pump::Opening> opening);
   void Run(Nanos until);
   void Peek();
+  void SendDigests();
   bool HasMovedAway(const plan::Members& members);
   void Seal();
 
@@ -143,6 +146,7 @@ class SwitchNode : public runtime::Node {
   PlanSubscriber& plans_;
   Pump pump_;
   Archive archive_;
+  DigestAgent digests_;
   CatchUp catch_up_{cluster_.config.window_length};
   uint64_t slices_run_ = 0;
 

@@ -8,6 +8,7 @@ class BacklogTest : public Rig {
  protected:
   static constexpr int kQueriesEach = 150;
   static constexpr int kMissed = 10;
+  static constexpr int kOldest = 296;
 
   // Both nodes miss some windows, and each run then takes over a second.
   BacklogTest() {
@@ -15,6 +16,7 @@ class BacklogTest : public Rig {
     queries.reserve(size_t{2} * kQueriesEach);
     for (int i = 0; i < 2 * kQueriesEach; ++i)
       queries.push_back(Query(fmt::format("q{:03}", i), i % 2));
+    queries[kOldest].admission = -1;
     Publish(kFirst, queries);
     Launch(2, 1);
     time_.RunUntil(Close(kFirst) + kSecond);
@@ -32,6 +34,13 @@ TEST_F(BacklogTest, FewLateRunsAreUnderWayAtOnce) {
   time_.RunFor(kSecond);
   EXPECT_GT(hosts_[0].runs, kQueriesEach);
   EXPECT_LT(hosts_[0].runs, 2 * kQueriesEach);
+}
+
+TEST_F(BacklogTest, TheOldestQueryCatchesUpFirstWhateverItsName) {
+  const std::string oldest = fmt::format("q{:03}", kOldest);
+  time_.RunFor(3 * kWindow);
+  EXPECT_GE(Results(oldest).size(), Results("q000").size());
+  EXPECT_GT(Results(oldest).size(), Results("q298").size());
 }
 
 TEST_F(BacklogTest, EachNodeMakesUpOnlyItsOwnResults) {

@@ -102,15 +102,17 @@ Committer::Batch Committer::Gather(Window end) {
   return batch;
 }
 
-// Results that are still on time go first, and then the oldest.
+// The oldest queries go first. Among equals, results that are still on time do, and then the
+// oldest.
 std::vector<Committer::Queues::value_type*> Committer::InTurn() {
   std::vector<Queues::value_type*> queues;
   for (auto& entry : held_) {
     if (!entry.second.in_flight) queues.push_back(&entry);
   }
   std::ranges::stable_sort(queues, {}, [this](const Queues::value_type* entry) {
-    const Window window = entry->second.results.begin()->first;
-    return std::pair(context_.SinceClose(window + kWindowsUntilLate) > 0, window);
+    const auto& [window, held] = *entry->second.results.begin();
+    return std::tuple(held.finished.pending.Seniority(),
+                      context_.SinceClose(window + kWindowsUntilLate) > 0, window);
   });
   return queues;
 }

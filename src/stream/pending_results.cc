@@ -168,6 +168,9 @@ const std::vector<const QueryState*>& PendingResults::Watched() const {
       watched_->push_back(&state);
     }
   }
+  std::ranges::stable_sort(*watched_, {}, [](const QueryState* state) {
+    return state->open.empty() ? std::nullopt : std::optional(state->open.front().Seniority());
+  });
   return *watched_;
 }
 

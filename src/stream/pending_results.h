@@ -30,6 +30,9 @@ struct Pending {
   Succession succession;
   uint32_t rank = 0;  // This node's, like the next.
   uint32_t turn = 0;
+
+  // Where CPU time runs short, at a node or in the store, the lowest goes first.
+  std::pair<bool, int64_t> Seniority() const { return {query->late, query->admission}; }
 };
 
 // A node beyond kNearRank leaves a result alone until it has seen it open for this long.
@@ -77,7 +80,8 @@ class PendingResults {
   bool TakeRelease() { return std::exchange(released_, false); }
 
   const std::map<std::string, QueryState>& queries() const { return queries_; }
-  // Those in which this node may have something to do: as a rule a few in a hundred. In order.
+  // Those in which this node may have something to do: as a rule a few in a hundred. By the
+  // seniority of their first open results.
   const std::vector<const QueryState*>& Watched() const;
   const store::Cursors& cursors() const { return cursors_; }
   store::PlanFollower& plans() { return plans_; }

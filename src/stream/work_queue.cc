@@ -7,6 +7,7 @@ namespace needlepoint::stream {
 namespace {
 
 constexpr size_t kMostStalls = 3;  // In a window.
+constexpr size_t kMostTrialsAtOnce = 64;
 
 }  // namespace
 
@@ -15,12 +16,12 @@ std::shared_ptr<WorkQueue::Step> WorkQueue::Add(const Pending& pending, Effort e
                                                 std::function<void()> done) {
   const Nanos now = context_.clock.Awake();
   auto step =
-      std::make_shared<Step>(Step{std::move(work), std::move(done), pending.window, now, now});
+      std::make_shared<Step>(Step{std::move(work), std::move(done), {}, pending.window, now, now});
+  Place place{pending.Seniority(), pending.query->first_window, pending.query->name};
   if (effort == Effort::kOrdinary) {
-    Offload(LaneOf(effort, 0), step, [] {});
+    Offload(LaneOf(effort, 0), {{std::move(place), step}}, [](const Held&) {});
   } else {
-    Lane& lane = effort == Effort::kCostly ? costly_ : unknown_;
-    lane.held.emplace(Place{pending.query->first_window, pending.query->name}, step);
+    (effort == Effort::kCostly ? costly_ : unknown_).held.emplace(std::move(place), step);
     context_.wake();
   }
   return step;
@@ -41,28 +42,63 @@ void WorkQueue::Advance(Lane& lane) {
       std::ranges::find(lane.running, std::optional<Place>()) - lane.running.begin();
   if (thread == kThreadsPerEffort || std::ranges::any_of(lane.running, goes_before)) return;
   const Nanos now = context_.clock.Awake();
-  auto next = lane.held.extract(lane.held.begin());
-  if (std::exchange(lane.last_place, next.key()) != next.key()) lane.place_since = now;
-  const std::shared_ptr<Step> step = next.mapped().lock();
+  Held batch = TakeBatch(lane.held);
+  const Place& place = batch.begin()->first;
+  if (std::exchange(lane.last_place, place) != place) lane.place_since = now;
   // A query that waits for its own earlier window must cut its runs short, or none would end.
-  step->joined = std::max(step->added, lane.place_since);
-  lane.running[thread] = next.key();
-  Offload(LaneOf(lane.effort, thread), step, [this, &lane, thread] {
+  for (const auto& [other, weak] : batch) {
+    const std::shared_ptr<Step> step = weak.lock();
+    step->joined = std::max(step->added, other == place ? lane.place_since : now);
+  }
+  lane.running[thread] = place;
+  Offload(LaneOf(lane.effort, thread), std::move(batch), [this, &lane, thread](Held rest) {
+    lane.held.merge(rest);
     lane.running[thread].reset();
     context_.wake();
   });
 }
 
-void WorkQueue::Offload(size_t lane, const std::shared_ptr<Step>& step,
-                        std::function<void()> then) {
+// Only queries that began together share one, as its steps end together.
+WorkQueue::Held WorkQueue::TakeBatch(Held& held) {
+  const auto joins = [first_window = held.begin()->first.first_window](const auto& entry) {
+    return entry.first.first_window == first_window && entry.second.lock()->proved_costly;
+  };
+  const size_t most = joins(*held.begin()) ? kMostTrialsAtOnce : 1;
+  Held batch;
+  do {
+    batch.insert(held.extract(held.begin()));
+  } while (batch.size() < most && !held.empty() && joins(*held.begin()));
+  return batch;
+}
+
+void WorkQueue::Offload(size_t lane, Held batch, std::function<void(Held)> then) {
+  struct Task {
+    std::weak_ptr<Step> step;
+    std::function<void()> work;
+    std::function<bool()> proved_costly;
+  };
+  std::vector<Task> tasks;
+  for (const auto& [place, weak] : batch) {
+    const std::shared_ptr<Step> step = weak.lock();
+    tasks.push_back({weak, step->work, step->proved_costly});
+  }
+  const auto passed = std::make_shared<size_t>(0);
   context_.environment.OffloadApart(
       lane,
-      [weak = std::weak_ptr(step), work = std::move(step->work)] {
-        if (!weak.expired()) work();
+      [passed, tasks = std::move(tasks)] {
+        for (const Task& task : tasks) {
+          ++*passed;
+          if (task.step.expired()) continue;
+          task.work();
+          if (task.proved_costly && task.proved_costly()) return;
+        }
       },
-      [weak = std::weak_ptr(step), then = std::move(then)] {
-        if (const auto wanted = weak.lock()) wanted->done();
-        then();
+      [passed, batch = std::move(batch), then = std::move(then)] {
+        const auto rest = std::next(batch.begin(), static_cast<ptrdiff_t>(*passed));
+        for (auto entry = batch.begin(); entry != rest; ++entry) {
+          if (const auto wanted = entry->second.lock()) wanted->done();
+        }
+        then({rest, batch.end()});
       });
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "stream/context.h"
 #include "stream/pending_results.h"
@@ -25,13 +26,16 @@ constexpr size_t LaneOf(Effort effort, size_t thread) {
 // A step cannot be interrupted, so each effort has a thread of its own. Ordinary steps run in the
 // order in which they come. The others are held, and the oldest query's go first, whichever node
 // owns it: taking turns, all would miss their deadlines. A step that finds only newer queries'
-// steps running does not wait for them, and gets a further thread.
+// steps running does not wait for them, and gets a further thread. Trials go in batches, as the
+// node looks at all its runs between two turns.
 class WorkQueue {
  public:
   // Destroying it drops `done`, and `work` too unless that has begun.
   struct Step {
     std::function<void()> work;  // Runs beside others, so it must own all that it changes.
     std::function<void()> done;
+    // Set for a trial: a step that is quick unless it proves costly, which this tells afterwards.
+    std::function<bool()> proved_costly;
     Window window = 0;
     Nanos added = 0;   // In awake time, like the next.
     Nanos joined = 0;  // When it no longer waited for other queries' held steps.
@@ -55,21 +59,26 @@ class WorkQueue {
 
  private:
   struct Place {
+    std::pair<bool, int64_t> seniority;
     Window first_window = 0;
     std::string query;
     auto operator<=>(const Place&) const = default;
   };
 
+  using Held = std::multimap<Place, std::weak_ptr<Step>>;
+
   struct Lane {
     Effort effort;
-    std::multimap<Place, std::weak_ptr<Step>> held;
+    Held held;
     Place last_place;       // Of the last step that was let go.
     Nanos place_since = 0;  // When steps of other places last were, in awake time.
     std::array<std::optional<Place>, kThreadsPerEffort> running;
   };
 
   void Advance(Lane& lane);
-  void Offload(size_t lane, const std::shared_ptr<Step>& step, std::function<void()> then);
+  static Held TakeBatch(Held& held);
+  // Runs the steps in order, up to the first trial that proves costly. `then` gets the rest.
+  void Offload(size_t lane, Held batch, std::function<void(Held)> then);
 
   const Context& context_;
   Lane unknown_{Effort::kUnknown};

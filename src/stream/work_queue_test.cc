@@ -186,6 +186,21 @@ TEST_F(WorkQueueTest, NewerQueriesDoNotDelayACostlyOne) {
   ExpectAlwaysExact(0, Results(queries_[0].name).at(2).delay + 100 * kMillisecond);
 }
 
+// One turn of the thread stands for the node's look at all its runs.
+TEST_F(WorkQueueTest, ManyCheapJoinsAreExactFromTheirFirstWindow) {
+  newcomers_from_ = kFirst;
+  for (int i = 0; i < 60; ++i) Add(1, kLight).split.steps[0].inputs = {0, 0};
+  Run({.unknown = 30 * kMillisecond});
+  for (size_t i = 0; i < queries_.size(); ++i) EXPECT_GE(ExactOf(i), kWindows) << i;
+}
+
+TEST_F(WorkQueueTest, AnEditLeavesACostlyQueryItsPlace) {
+  for (int i = 0; i < 12; ++i) Add(1, kLight, kCostly).admission = i;
+  queries_[0].first_window = kFirst;
+  Run({150 * kMillisecond});
+  ExpectAlwaysExact(0, kWindow);
+}
+
 TEST_F(WorkQueueTest, TooManyHeavyQueriesAreOnTime) {
   Add(30, 10'000);
   Run({150 * kMillisecond});

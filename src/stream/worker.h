@@ -59,6 +59,8 @@ class Worker {
           for (const auto& step : std::exchange(waiting_, {})) step(*run_);
           context_.wake();
         });
+    if (!heavy && effort == Effort::kUnknown)
+      step_->proved_costly = [run = run_] { return run->IsCostly(); };
   }
 
   // Runs a short step on this thread, as soon as the run is free.

@@ -101,7 +101,9 @@ struct Addition {
   bool yields = false;
   std::optional<AllocatedQuery> relabelled;  // The running version, if only labels change.
 
-  bool Waits() const { return draft && !draft->form; }
+  bool lacks_cpu = false;
+
+  bool Waits() const { return draft && !draft->form && !lacks_cpu; }
   // Whether an earlier admission of the same change chose a form, or found none.
   bool WasTried() const {
     return change->draft && (change->draft->form || !change->draft->why.empty());
@@ -208,6 +210,7 @@ class Admission {
   void Run() {
     const Config& config = network_.config;
     const auto any = [](const Change&) { return true; };
+    RefuseBeyondCpu();
     if (plan_.queries.empty()) {
       Admit(Claim::kFirstQueries, Ledger::OfDemands({}, false, config), any);
       for (const auto& [name, why] : ReserveFirst(plan_.queries, network_)) {
@@ -231,6 +234,23 @@ class Admission {
   bool laid_out() const { return laid_out_; }
 
  private:
+  // No coarser form would help, as a result costs its questions and its commit in any form.
+  void RefuseBeyondCpu() {
+    std::vector<Addition*> priced;
+    for (Addition& one : additions_) {
+      if (one.Waits() && one.change->cpu && !IsInspection(*one.change)) priced.push_back(&one);
+    }
+    if (priced.empty()) return;
+    std::ranges::stable_sort(priced, {},
+                             [](auto* one) { return one->draft->best.expected_tuples; });
+    CpuLedger ledger(*priced.front()->change->cpu, plan_.queries, network_);
+    for (Addition* one : priced) {
+      const absl::Status taken = ledger.Take(one->draft->best);
+      one->lacks_cpu = !taken.ok();
+      one->draft->why = std::string(taken.message());
+    }
+  }
+
   // Such a version has all that the running one had, so it needs no admission.
   void Relabel() {
     std::vector<AllocatedQuery> versions;
@@ -402,10 +422,11 @@ Verdict VerdictOn(const Addition& addition, const Versions& planned) {
   Verdict verdict = addition.verdict;
   if (!addition.draft) return verdict;
   const std::string& why = addition.draft->why;
-  if (addition.Waits()) {
-    return {.name = verdict.name,
-            .kind = Verdict::Kind::kRefused,
-            .why = why + "; a narrower filter, a higher threshold or fewer queries may fit"};
+  if (!addition.draft->form) {
+    const char* cure = addition.lacks_cpu
+                           ? "; remove queries, or give the cluster more CPU time"
+                           : "; a narrower filter, a higher threshold or fewer queries may fit";
+    return {.name = verdict.name, .kind = Verdict::Kind::kRefused, .why = why + cure};
   }
   const AllocatedQuery& query = *planned.at(verdict.name);
   if (!query.IsCoarse()) return verdict;

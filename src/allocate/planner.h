@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "allocate/allocation.h"
+#include "allocate/cpu_prices.h"
 #include "config/config.h"
 #include "fetch/query_run.h"
 #include "packet/source.h"
@@ -27,6 +28,7 @@ struct Change {
   std::stop_token abandoned;  // Once it is set, Admit soon returns a decision that is of no use.
   // The names of the labels that tokens are limited to. If they are not known, any may be.
   std::optional<std::set<std::string>> token_labels;
+  std::optional<CpuUse> cpu;  // Without it, the query's CPU time is not priced.
 };
 
 struct Verdict {

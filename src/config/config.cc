@@ -66,6 +66,7 @@ std::vector<Setting> Settings(Config& c) {
       {"planner", "nodes", Count{&c.planner_nodes, 1, 9}},
       {"store", "nodes", Count{&c.store_nodes, 0, 7}},
       {"store", "retention", Duration{{&c.retention, kSecond, kHour * 24 * 365}}},
+      {"store", "result_microseconds", Count{&c.result_microseconds, 0, kBillion}},
       {"history", "keep", Duration{{&c.history_keep, 0, kHour * 24 * 3'650}}},
       {"history", "postgresql", DatabaseUrl{&c.postgresql}},
       {"levers", "share", &c.levers.share},
@@ -277,6 +278,8 @@ std::string FormatConfig(const Config& config) {
   }
   // Nodes of an earlier release refuse a file with a key that they do not know.
   if (config.switch_wait == 0) table("stream").erase("switch_wait");
+  if (config.result_microseconds == Config().result_microseconds)
+    table("store").erase("result_microseconds");
   for (const auto& [site, switches] : config.sites) table("sites").insert(site, ToToml(switches));
   for (const auto& [name, ports] : config.core_ports) {
     table("core_ports").insert(name, ToToml(ports));

@@ -91,6 +91,8 @@ struct Config {
   // sooner while a switch is slow, but none of them is exact, so it is off. Set it where a prompt
   // result matters more than an exact one. See journal/slow-switches.md.
   Nanos switch_wait = 0;
+  // The CPU time that admission allows for a result, at each member of etcd and at each planner.
+  int64_t result_microseconds = 150;
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

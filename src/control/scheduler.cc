@@ -73,6 +73,7 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
     });
   }
   for (allocate::Change& change : request.changes) {
+    change.cpu = cpu_.Use();
     if (change.windows > 0 || (change.query && change.query->every > 0))
       change.timeline = context_.cluster.timeline;
   }

@@ -8,6 +8,7 @@
 
 #include "control/calendar.h"
 #include "control/change_log.h"
+#include "control/cpu_log.h"
 #include "control/pricer.h"
 #include "control/rehearsals.h"
 #include "control/turn.h"
@@ -37,6 +38,7 @@ class Scheduler {
                std::optional<Window> from = std::nullopt);
 
   void WarmUp() { pricer_.WarmUp(); }
+  void NoteUsage(const protocol::UsageReport& report) { cpu_.Note(report); }
 
   bool Idle() const { return !busy_ && Waiting() == 0; }
 
@@ -80,6 +82,7 @@ class Scheduler {
   LatestPlan& latest_;
   const Calendar& calendar_;
   timekeeping::ClusterClock& clock_;
+  CpuLog cpu_{context_};
   Pricer pricer_{context_, latest_};
   Rehearsals rehearsals_{context_, latest_, calendar_};
   Turn turn_{context_};

@@ -5,6 +5,7 @@
 
 #include <ctime>
 
+#include "base/parallel.h"
 #include "base/process.h"
 #include "net/credentials.h"
 #include "net/local_peer.h"
@@ -30,6 +31,19 @@ std::string SwitchNameOf(const deploy::ClusterFile& cluster, NodeId node) {
 bool FollowsRevocations(const deploy::ClusterFile& cluster, NodeId node) {
   return !cluster.credentials.empty() &&
          (node.role == Role::kStream || node.role == Role::kPlanner);
+}
+
+protocol::Host HostOf(const deploy::ClusterFile& cluster, NodeId self) {
+  protocol::Host host{.cores = static_cast<int64_t>(CoreCount())};
+  if (self.role != Role::kStream) return host;
+  const net::Address& own = cluster.streams.at(self.index);
+  const auto is_here = [&](const net::Address& other) { return other.host == own.host; };
+  for (uint32_t i = 0; i < cluster.streams.size(); ++i)
+    host.stream_nodes += is_here(cluster.streams[i]) && !cluster.removed.contains({self.role, i});
+  host.store_nodes =
+      std::ranges::count_if(cluster.planners, is_here, &deploy::PlannerEntry::address) +
+      std::ranges::count_if(cluster.etcd, is_here, &etcd::EtcdMember::address);
+  return host;
 }
 
 }  // namespace
@@ -346,6 +360,12 @@ runtime::Cluster Participant::TakeStart(StartRecord start) {
   cluster.planner_zones = deploy::ArchivePlaces(cluster_);
   cluster.store_quota_bytes = cluster_.store_quota_bytes;
   cluster.process_cpu = [] { return Nanos{std::clock()} * (kSecond / CLOCKS_PER_SEC); };
+  cluster.thread_cpu = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * kSecond + time.tv_nsec;
+  };
+  if (!cluster.unpaced) cluster.host = HostOf(cluster_, self_);
   return cluster;
 }
 

@@ -122,6 +122,7 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
 
 void PlannerNode::OnUsage(uint32_t node, const protocol::UsageReport& report) {
   usage_.Note(node, report);
+  scheduler_.NoteUsage(report);
   for (const protocol::UsageReport::Entry& entry : report.entries) {
     context_.planner->Observe(entry.query, entry.version, report.window, entry.usage);
   }

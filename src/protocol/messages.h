@@ -223,6 +223,23 @@ struct PartReport {
 using PeerMessage = std::variant<Ping, Pong, Assign, Collect, PartReport>;
 
 // Stream node to every planner, after its commits for a window.
+// Where a node runs. Its cluster file says which nodes are on the same host.
+struct Host {
+  int64_t cores = 0;  // That it may use. 0 if its time is virtual, and computing takes none.
+  int64_t stream_nodes = 0;
+  int64_t store_nodes = 0;  // etcd's members and the planners, which all handle every result.
+};
+
+inline constexpr uint32_t kCpuLevel = 3;
+
+// What a stream node has used since its last report.
+struct CpuReport {
+  Nanos elapsed = 0;  // In real time.
+  Nanos thread = 0;   // The node's own.
+  Nanos process = 0;
+  Host host;
+};
+
 struct UsageReport {
   struct Entry {
     std::string query;
@@ -240,6 +257,7 @@ struct UsageReport {
   int64_t request_bytes = 0;
   std::optional<TimelineReport> timeline;  // From level 3 on.
   std::optional<int64_t> digests;          // Of `tuples`. Likewise.
+  std::optional<CpuReport> cpu;            // From kCpuLevel on.
 };
 
 // An unpaced replay has a conductor in place of a clock. It lets switches run a window only once

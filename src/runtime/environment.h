@@ -21,7 +21,9 @@ struct Cluster {
   double speed = 1;                        // Trace time for each unit of real time, if it is paced.
   std::vector<std::string> planner_zones;  // By planner, or empty.
   int64_t store_quota_bytes = int64_t{8} << 30;
-  Nanos (*process_cpu)() = [] { return Nanos{0}; };  // So far. It is only shown to people.
+  Nanos (*process_cpu)() = [] { return Nanos{0}; };  // So far, like the next.
+  Nanos (*thread_cpu)() = [] { return Nanos{0}; };
+  protocol::Host host;
 };
 
 // Callbacks run one at a time on the role's thread, never from inside the call that set them up,

@@ -282,6 +282,8 @@ void Committer::ReportUsage(Window window, std::vector<protocol::UsageReport::En
   report.window = window;
   report.entries = std::move(entries);
   report.timeline = timeline_.Take();
+  const auto plan = results_.plans().LatestLoaded(window);
+  if (plan && plan->members.level >= protocol::kCpuLevel) report.cpu = cpu_.Take();
   for (uint32_t index = 0; index < context_.cluster.config.planner_nodes; ++index) {
     context_.environment.Send({protocol::Role::kPlanner, index}, report);
   }

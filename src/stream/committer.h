@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "stream/cpu_meter.h"
 #include "stream/finished.h"
 #include "stream/timeline_recorder.h"
 
@@ -82,6 +83,7 @@ class Committer {
   const Context& context_;
   PendingResults& results_;
   TimelineRecorder timeline_{context_};
+  CpuMeter cpu_{context_};
   Queues held_;
   size_t held_bytes_ = 0;
   int in_flight_ = 0;

@@ -7,7 +7,6 @@ time for one steady window, and how soon results arrive. It does not check the a
 
 import argparse
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -15,25 +14,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from harness.process import find_program
+from harness.process import children, cpu_seconds, find_program
 from harness.scenario import WINDOW_SECONDS, Scenario
 
 ROLES = ("switch", "stream", "planner", "etcd")
 WARM_UP_WINDOWS = 2
 # Each switch process holds the generator's tables, so a thousand need smaller ones.
 FEWER_KEYS = {"network.destinations": 2_000_000, "network.sources": 10_000_000}
-
-
-def children(pid: int) -> list[int]:
-    tasks = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for task in tasks for child in task.read_text().split()]
-
-
-def cpu_seconds(pid: int) -> float:
-    """Of the process and its children."""
-    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    own = (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
-    return own + sum(map(cpu_seconds, children(pid)))
 
 
 def cpu_by_role(roles: dict[int, str]) -> tuple[float, dict[str, float]]:

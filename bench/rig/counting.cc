@@ -118,12 +118,11 @@ absl::StatusOr<Counted> Restorer::Restore(uint32_t index, std::string_view bytes
   std::vector<emulator::TablePreview> previews;
   std::vector<emulator::SealedTable> tables;
   std::vector<bool> partial;
-  std::vector<uint32_t> scratch;
   tables.reserve(counted.tables.size());
   for (size_t t = 0; t < counted.tables.size(); ++t) {
     CountedTable& table = counted.tables[t];
     previews.push_back({refinements_[t], std::move(table.preview)});
-    tables.emplace_back(layout_->tables[t], refinements_[t], std::move(table.sealed), scratch);
+    tables.emplace_back(layout_->tables[t], refinements_[t], std::move(table.sealed));
     partial.push_back(table.partial);
   }
   auto sealed = std::make_unique<emulator::SealedWindow>(layout_, network_.traffic.topology, index,

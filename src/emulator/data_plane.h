@@ -21,6 +21,7 @@ struct RegisterRun {
   Nanos read_time = 0;
 };
 
+class Helpers;
 class Snapshot;
 
 // What a long table has counted in a period.
@@ -70,6 +71,9 @@ class DataPlane {
                                            const Topology& topology, uint32_t switch_index,
                                            int workers = 1);
   virtual ~DataPlane() = default;
+
+  // Peek and Seal then share their work with them.
+  virtual void UseHelpers(std::shared_ptr<Helpers> /*helpers*/) {}
 
   // Stages a program for the next Begin. Refuses one that breaks a limit, and keeps the old one.
   virtual absl::Status Install(std::shared_ptr<const program::Program> program) = 0;

@@ -18,23 +18,4 @@ void KeySlots::Begin(uint64_t seed) {
   used_.clear();
 }
 
-std::vector<Words> KeySlots::Held() const {
-  // Most are ordered by their cell and one word of their key, with no look at their slots.
-  std::vector<std::pair<uint64_t, Words>> order;
-  order.reserve(used_.size());
-  for (const uint32_t index : used_) {
-    const Words record = Words(held_).subspan(index * slot_words_, slot_words_);
-    const uint32_t last_word = record[kRecordKey + layout_.key_words - 1];
-    order.emplace_back(uint64_t{record[kRecordCell]} << 32 | last_word, record);
-  }
-  std::ranges::sort(order, [](const auto& a, const auto& b) {
-    return a.first != b.first ? a.first < b.first
-                              : std::ranges::lexicographical_compare(a.second, b.second);
-  });
-  std::vector<Words> held;
-  held.reserve(order.size());
-  for (const auto& [place, record] : order) held.push_back(record);
-  return held;
-}
-
 }  // namespace needlepoint::emulator

@@ -47,8 +47,9 @@ class KeySlots {
   template <size_t kPairWords>
   PacketMask AddPairs(const Updates& updates);
 
-  // The records that they hold, by cell. A key can have one in each way, and those come together.
-  std::vector<Words> Held() const;
+  // The records that they hold, in no order. A key can have one in each way.
+  uint32_t CountHeld() const { return used_.size(); }
+  const uint32_t* Held(uint32_t number) const { return &held_[used_[number] * slot_words_]; }
 
  private:
   void Prefetch(const Column& indexes, uint32_t count) const {

@@ -78,6 +78,9 @@ class PlaneWithLongTables final : public DataPlane {
   PlaneWithLongTables(std::unique_ptr<DataPlane> others, PlaneSetup setup)
       : others_(std::move(others)), long_(std::move(setup)) {}
 
+  void UseHelpers(std::shared_ptr<Helpers> helpers) override {
+    others_->UseHelpers(std::move(helpers));
+  }
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
     NP_RETURN_IF_ERROR(others_->Install(program));
     long_.Install(*program);

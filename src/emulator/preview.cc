@@ -1,6 +1,5 @@
 #include "emulator/preview.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -30,15 +29,15 @@ struct Candidate {
 // One look at one table.
 class Search {
  public:
-  Search(const program::Look& look, uint32_t index, const TableLayout& layout,
-         const TablePreview& table, const PinnedPackets* last_pins, std::vector<Candidate>& found)
+  Search(const program::Look& look, uint32_t index, const TableLayout& layout, TablePreview& table,
+         const PinnedPackets* last_pins, std::vector<Candidate>& found)
       : look_(look),
         index_(index),
         layout_(layout),
         refinement_(*table.refinement),
         table_(table.contents),
+        spills_(table.spills),
         last_pins_(last_pins),
-        known_(look.known.begin(), look.known.end()),
         found_(found) {}
 
   void Run(const program::View& view, std::optional<uint64_t> last_packets) {
@@ -51,7 +50,6 @@ class Search {
     flooded_ = last_packets && packets > kLeapFactor * *last_packets;
     cutoff_ = 1 + static_cast<double>(look_.cutoff) / (flooded_ ? kFloodedCutoffDivisor : 1);
     for (const uint32_t region : view.regions) SearchCells(refinement_.regions()[region]);
-    if (!contested_.empty()) SearchSpills();
     for (const uint32_t region : view.regions) SearchPins(region);
   }
 
@@ -67,12 +65,18 @@ class Search {
   }
 
  private:
-  // A cell that holds enough for a heavy key besides its incumbent.
-  struct Contested {
-    Words incumbent;
-    double rest = 0;      // As a multiple of the cutoff.
-    uint32_t spills = 0;  // Of other keys than the incumbent.
-  };
+  Words Spill(uint32_t serial) const {
+    return Words(table_.spills).subspan(serial * spill_words_, spill_words_);
+  }
+  Words KeyOfSpill(uint32_t serial) const { return Spill(serial).subspan(1, layout_.key_words); }
+
+  std::span<uint32_t> SpillsIn(uint32_t first_slot, uint32_t end_slot) {
+    if (!spills_) {
+      spills_.emplace(table_.spills.size() / spill_words_, refinement_.slots(),
+                      [this](uint32_t serial) { return Spill(serial)[0]; });
+    }
+    return spills_->RowsIn(first_slot, end_slot);
+  }
 
   size_t FirstFrom(uint32_t slot) const {
     return std::ranges::lower_bound(rows_.slots, slot) - rows_.slots.begin();
@@ -122,35 +126,32 @@ class Search {
       const double counted = unit * static_cast<double>(rows_.counted[at]);
       const Words key = Words(rows_.keys).subspan(cell * layout_.key_words, layout_.key_words);
       if (rows_.counted[cell * layout_.measures] >= kFewestPreviewedPackets) Offer(key, counted);
-      if (total - counted >= 1) contested_[rows_.slots[cell]] = {key, total - counted};
+      if (total - counted >= 1 && (cell + 1 == end || !rows_.Repeats(cell + 1)))
+        SearchSpills(rows_.slots[cell], key, total - counted);
     }
   }
 
   // A key is taken to have as much of its cell's rest as it has of the cell's spills.
-  void SearchSpills() {
-    absl::flat_hash_map<std::pair<uint32_t, program::Key>, uint32_t> spills_of;
-    for (size_t at = 0, words = SpillWords(layout_); at < table_.spills.size(); at += words) {
-      const auto cell = contested_.find(table_.spills[at]);
-      const Words key = Words(table_.spills).subspan(at + 1, layout_.key_words);
-      if (cell == contested_.end() || std::ranges::equal(key, cell->second.incumbent)) continue;
-      ++cell->second.spills;
-      ++spills_of[{cell->first, program::Key(key.begin(), key.end())}];
-    }
-    for (const auto& [place, spills] : spills_of) {
-      const Contested& cell = contested_.at(place.first);
-      if (spills >= kFewestSpillsOfKey) Offer(place.second, cell.rest * spills / cell.spills);
+  void SearchSpills(uint32_t cell, Words incumbent, double rest) {
+    const std::span<uint32_t> spills = SpillsIn(cell, cell + 1);
+    const auto key_of = [this](uint32_t serial) { return KeyOfSpill(serial); };
+    const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
+    if (!std::ranges::is_sorted(spills, less, key_of)) std::ranges::sort(spills, less, key_of);
+    const auto others = static_cast<double>(
+        spills.size() - std::ranges::equal_range(spills, incumbent, less, key_of).size());
+    for (size_t first = 0, end = 1; first < spills.size(); first = end++) {
+      const Words key = key_of(spills[first]);
+      while (end < spills.size() && !less(key, key_of(spills[end]))) ++end;
+      if (end - first >= kFewestSpillsOfKey && !std::ranges::equal(key, incumbent))
+        Offer(key, rest * static_cast<double>(end - first) / others);
     }
   }
 
-  void AddElements(uint32_t region, SpilledElements& spilled) const {
+  void AddElements(uint32_t region, SpilledElements& spilled) {
     const RegionLayout& slots = refinement_.regions()[region];
-    std::vector<Words> held;
-    for (size_t at = 0, words = SpillWords(layout_); at < table_.spills.size(); at += words) {
-      if (table_.spills[at] >= slots.first_slot && table_.spills[at] < slots.EndSlot())
-        held.push_back(Words(table_.spills).subspan(at, words).subspan(1 + layout_.key_words));
-    }
-    for (const Words element : held)
-      spilled.Add(element,
+    const Words held = SpillsIn(slots.first_slot, slots.EndSlot());
+    for (const uint32_t serial : held)
+      spilled.Add(Spill(serial).subspan(1 + layout_.key_words),
                   static_cast<double>(table_.pairs[region]) / static_cast<double>(held.size()));
   }
 
@@ -161,6 +162,7 @@ class Search {
   void Add(Words words, double excess) {
     if (TagOf(program::HashKey(words, layout_.secret)) % look_.parts != look_.part) return;
     program::Key key(words.begin(), words.end());
+    if (known_.empty()) known_.insert(look_.known.begin(), look_.known.end());
     if (!known_.contains(key)) found_.push_back({excess, {index_, std::move(key)}});
   }
 
@@ -172,21 +174,22 @@ class Search {
   const Refinement& refinement_;
   const TablePreview::Contents& table_;
   const EntryRows& rows_ = table_.rows;
+  const size_t spill_words_ = SpillWords(layout_);
+  std::optional<BySlot>& spills_;
   const PinnedPackets* const last_pins_;
-  const absl::flat_hash_set<program::Key> known_;
+  absl::flat_hash_set<program::Key> known_;  // Filled on demand, as most looks find nothing.
   std::vector<Candidate>& found_;
-  absl::flat_hash_map<uint32_t, Contested> contested_;  // By slot.
 };
 
 }  // namespace
 
-std::optional<program::Section> Preview::Answer(const program::Ask& ask) const {
+std::optional<program::Section> Preview::Answer(const program::Ask& ask) {
   std::vector<Candidate> found;
   for (uint32_t i = 0; i < ask.looks.size(); ++i) {
     const program::Look& look = ask.looks[i];
     const auto other = std::ranges::find_if(
         others_, [&](const Preview& one) { return one.layout_->views.contains(look.view); });
-    const Preview& own = other != others_.end() ? *other : *this;
+    Preview& own = other != others_.end() ? *other : *this;
     const auto view = own.layout_->views.find(look.view);
     if (view == own.layout_->views.end()) continue;
     const TableLayout& layout = own.layout_->tables[view->second->table];

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "emulator/by_slot.h"
 #include "emulator/refinement.h"
 #include "emulator/slot_entries.h"
 #include "program/readout.h"
@@ -31,6 +33,7 @@ struct TablePreview {
   };
   std::shared_ptr<const Refinement> refinement;
   Contents contents;
+  std::optional<BySlot> spills;  // Made when a look first needs it.
 };
 
 // The packets in each view's cells in the last window. If it can skip elements, those count too.
@@ -55,7 +58,7 @@ class Preview {
   void Include(Preview other) { others_.push_back(std::move(other)); }
 
   // Answers the ask's looks. Safe on any ask; a look that makes no sense finds nothing.
-  std::optional<program::Section> Answer(const program::Ask& ask) const;
+  std::optional<program::Section> Answer(const program::Ask& ask);
 
  private:
   std::shared_ptr<const ProgramLayout> layout_;

@@ -21,7 +21,7 @@ uint32_t SpillWords(const TableLayout& layout) {
 }
 
 SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refinement> refinement,
-                         Contents contents, std::vector<uint32_t>& scratch)
+                         Contents contents)
     : layout_(layout),
       refinement_(std::move(refinement)),
       contents_(std::move(contents)),
@@ -30,10 +30,9 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
       by_entry_(contents_.spills.size() / spill_words_),
       all_held_(contents_.rows.slots.size()) {
   const uint32_t entries = contents_.rows.slots.size();
-  std::vector<uint32_t>& entry_of_slot = scratch;
-  if (entries > 0 && entry_of_slot.size() < refinement_->slots())
-    entry_of_slot.resize(refinement_->slots());
-  for (uint32_t entry = entries; entry-- > 0;) entry_of_slot[SlotOf(entry)] = entry;
+  std::vector<uint32_t> entry_of_slot(by_entry_.empty() ? 0 : refinement_->slots());
+  for (uint32_t entry = by_entry_.empty() ? 0 : entries; entry-- > 0;)
+    entry_of_slot[SlotOf(entry)] = entry;
   block_shift_ =
       static_cast<int>(std::bit_width(refinement_->slots() / (entries / kEntriesInBlock + 2)));
   for (uint32_t entry = 0; entry < entries; ++entry) {

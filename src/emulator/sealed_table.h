@@ -38,9 +38,8 @@ class SealedTable {
     uint32_t end = 0;
   };
 
-  // `scratch` is only borrowed, to spare an allocation.
   SealedTable(const TableLayout& layout, std::shared_ptr<const Refinement> refinement,
-              Contents contents, std::vector<uint32_t>& scratch);
+              Contents contents);
 
   const TableLayout& layout() const { return layout_; }
   const Refinement& refinement() const { return *refinement_; }

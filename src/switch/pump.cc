@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/process.h"
+#include "emulator/helpers.h"
 #include "packet/lane_sharer.h"
 
 namespace needlepoint::switches {
@@ -94,6 +95,7 @@ struct Pump::Shared {
   std::vector<TransitSample> samples;  // By lane.
   std::vector<PacketBatch> batches;    // By worker.
   std::unique_ptr<emulator::DataPlane> plane;
+  const std::shared_ptr<emulator::Helpers> helpers = std::make_shared<emulator::Helpers>();
   Window window = 0;                   // The open one.
   std::optional<Window> last_lacking;  // The latest that a lane lacked packets of.
   uint64_t lost = 0;
@@ -120,6 +122,7 @@ Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment
       plane ? std::move(plane)
             : emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
                                           cluster.topology, index, workers);
+  shared_->plane->UseHelpers(shared_->helpers);
 }
 
 Pump::~Pump() { shared_->stopped = true; }
@@ -144,6 +147,18 @@ void Pump::Offload(std::function<void()> work, std::function<void()> done) {
   if (!light_) return environment_.Offload(std::move(work), std::move(done));
   work();
   environment_.After(0, std::move(done));
+}
+
+void Pump::OffloadToAll(const std::function<void()>& work, const std::function<void()>& done) {
+  ++helpers_round_;
+  for (size_t thread = 0; thread < (light_ ? 1 : working_.size()); ++thread) {
+    const auto led = std::make_shared<bool>();
+    Offload([shared = shared_, round = helpers_round_, work,
+             led] { *led = shared->helpers->Join(round, work); },
+            [led, done] {
+              if (*led) done();
+            });
+  }
 }
 
 void Pump::Prepare(Change change, std::optional<Opening> opening,
@@ -205,8 +220,8 @@ void Pump::StartIdleWorkers() {
 
 void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
   auto preview = std::make_shared<std::unique_ptr<emulator::Preview>>();
-  Offload([shared = shared_, preview] { *preview = shared->plane->Peek(); },
-          [preview, done = std::move(done)] { done(std::move(*preview)); });
+  OffloadToAll([shared = shared_, preview] { *preview = shared->plane->Peek(); },
+               [preview, done = std::move(done)] { done(std::move(*preview)); });
 }
 
 void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
@@ -219,8 +234,8 @@ void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> as
 
 void Pump::Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done) {
   auto sealed = std::make_shared<std::unique_ptr<emulator::Snapshot>>();
-  Offload([shared = shared_, sealed] { *sealed = shared->Seal(); },
-          [sealed, done = std::move(done)] { done(std::move(*sealed)); });
+  OffloadToAll([shared = shared_, sealed] { *sealed = shared->Seal(); },
+               [sealed, done = std::move(done)] { done(std::move(*sealed)); });
 }
 
 }  // namespace needlepoint::switches

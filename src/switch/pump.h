@@ -76,10 +76,13 @@ class Pump {
   struct Shared;  // With work in flight, which may outlive the pump.
 
   void Offload(std::function<void()> work, std::function<void()> done);
+  // The first thread that is free does the work, and the data plane may have the others help.
+  void OffloadToAll(const std::function<void()>& work, const std::function<void()>& done);
   void StartIdleWorkers();
 
   std::vector<bool> working_;  // By worker.
   std::function<void(Slice)> slice_done_;
+  uint64_t helpers_round_ = 0;
   // The open window is an empty one of a replay. Waking a thread would cost more than its work.
   bool light_ = false;
   runtime::Environment& environment_;

@@ -133,12 +133,11 @@ void ScanPart(const WordPart& part, const Columns& columns, uint32_t size, Packe
   }
 }
 
-using MaskTag = hn::CappedTag<uint64_t, PacketMask::kWords>;
+using MaskTag = hn::CappedTag<uint64_t, 8>;
 
 // Calls `step` with a function that loads each vector of a mask, and the index of its first word.
-HWY_INLINE void ForMaskVectors(auto step) {
-#pragma GCC unroll 8
-  for (uint32_t w = 0; w < PacketMask::kWords; w += hn::MaxLanes(MaskTag()))
+HWY_INLINE void ForMaskVectors(uint32_t size, auto step) {
+  for (uint32_t w = 0; w * 64 < size; w += hn::MaxLanes(MaskTag()))
     step([w](const PacketMask& mask) HWY_ATTR { return hn::Load(MaskTag(), &mask.words[w]); }, w);
 }
 
@@ -165,18 +164,18 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Column
   }
 }
 
-void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
+void RunSteps(std::span<const MaskStep> steps, uint32_t size, PacketMask* masks) {
   for (const MaskStep step : steps) {
-    ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+    ForMaskVectors(size, [&](auto load, uint32_t w) HWY_ATTR {
       const auto both = hn::And(load(masks[step.a]), load(masks[step.b]));
       hn::Store(hn::Xor(both, load(masks[step.flips])), MaskTag(), &masks[step.result].words[w]);
     });
   }
 }
 
-PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks) {
+PacketMask Union(std::span<const uint32_t> indexes, uint32_t size, const PacketMask* masks) {
   PacketMask all;
-  ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+  ForMaskVectors(size, [&](auto load, uint32_t w) HWY_ATTR {
     auto any = hn::Zero(MaskTag());
     for (const uint32_t index : indexes) any = hn::Or(any, load(masks[index]));
     hn::Store(any, MaskTag(), &all.words[w]);
@@ -184,12 +183,14 @@ PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks) {
   return all;
 }
 
-uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
-                   uint32_t* not_empty) {
+uint32_t Intersect(std::span<const MaskPair> pairs, uint32_t size, const PacketMask* masks,
+                   PacketMask* results, uint32_t* not_empty) {
   uint32_t count = 0;
   for (uint32_t i = 0; const MaskPair& pair : pairs) {
     auto any = hn::Zero(MaskTag());
-    ForMaskVectors([&](auto load, uint32_t w) HWY_ATTR {
+    for (uint32_t w = 0; w < PacketMask::kWords; w += hn::MaxLanes(MaskTag()))
+      hn::Store(any, MaskTag(), &results[i].words[w]);
+    ForMaskVectors(size, [&](auto load, uint32_t w) HWY_ATTR {
       const auto both = hn::And(load(masks[pair.first]), load(masks[pair.second]));
       hn::Store(both, MaskTag(), &results[i].words[w]);
       any = hn::Or(any, both);
@@ -241,17 +242,17 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Column
   HWY_DYNAMIC_DISPATCH(ScanBatch)(batch, parts, columns, passed);
 }
 
-void RunSteps(std::span<const MaskStep> steps, PacketMask* masks) {
-  HWY_DYNAMIC_DISPATCH(RunSteps)(steps, masks);
+void RunSteps(std::span<const MaskStep> steps, uint32_t size, PacketMask* masks) {
+  HWY_DYNAMIC_DISPATCH(RunSteps)(steps, size, masks);
 }
 
-PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks) {
-  return HWY_DYNAMIC_DISPATCH(Union)(indexes, masks);
+PacketMask Union(std::span<const uint32_t> indexes, uint32_t size, const PacketMask* masks) {
+  return HWY_DYNAMIC_DISPATCH(Union)(indexes, size, masks);
 }
 
-uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
-                   uint32_t* not_empty) {
-  return HWY_DYNAMIC_DISPATCH(Intersect)(pairs, masks, results, not_empty);
+uint32_t Intersect(std::span<const MaskPair> pairs, uint32_t size, const PacketMask* masks,
+                   PacketMask* results, uint32_t* not_empty) {
+  return HWY_DYNAMIC_DISPATCH(Intersect)(pairs, size, masks, results, not_empty);
 }
 
 std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch) {

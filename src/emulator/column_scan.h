@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -28,22 +29,23 @@ struct alignas(64) [[nodiscard]] PacketMask {
   bool Has(uint32_t i) const { return (words[i / 64] >> i % 64 & 1) != 0; }
   void Flip(uint32_t i, bool flips = true) { words[i / 64] ^= uint64_t{flips} << i % 64; }
 
-  [[gnu::always_inline]] PacketMask operator&(PacketMask other) const {
-    for (uint32_t w = 0; w < kWords; ++w) other.words[w] &= words[w];
-    return other;
+  [[gnu::always_inline]] PacketMask operator&(const PacketMask& other) const {
+    return Combine(other, std::bit_and());
   }
-  [[gnu::always_inline]] PacketMask operator|(PacketMask other) const {
-    for (uint32_t w = 0; w < kWords; ++w) other.words[w] |= words[w];
-    return other;
+  [[gnu::always_inline]] PacketMask operator|(const PacketMask& other) const {
+    return Combine(other, std::bit_or());
   }
-  [[gnu::always_inline]] PacketMask Without(PacketMask other) const {
-    for (uint32_t w = 0; w < kWords; ++w) other.words[w] = words[w] & ~other.words[w];
-    return other;
+  [[gnu::always_inline]] PacketMask Without(const PacketMask& other) const {
+    return Combine(other, [](uint64_t own, uint64_t others) { return own & ~others; });
+  }
+  [[gnu::always_inline]] PacketMask Combine(const PacketMask& other, auto combine) const {
+    PacketMask mask;
+    for (uint32_t w = 0; w < kWords; ++w) mask.words[w] = combine(words[w], other.words[w]);
+    return mask;
   }
 
-  bool Any() const {
+  [[gnu::always_inline]] bool Any() const {
     uint64_t any = 0;
-#pragma GCC unroll 8
     for (const uint64_t word : words) any |= word;
     return any != 0;
   }
@@ -87,6 +89,8 @@ struct WordPart {
 void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Columns& columns,
                PacketMask* passed);
 
+// These three take the size of the batch. A step leaves anything in the bits past it.
+
 // Sets a mask to (a & b) ^ flips. All four are indexes.
 struct MaskStep {
   uint32_t a = 0;
@@ -94,14 +98,14 @@ struct MaskStep {
   uint32_t flips = 0;
   uint32_t result = 0;
 };
-void RunSteps(std::span<const MaskStep> steps, PacketMask* masks);
+void RunSteps(std::span<const MaskStep> steps, uint32_t size, PacketMask* masks);
 
-PacketMask Union(std::span<const uint32_t> indexes, const PacketMask* masks);
+PacketMask Union(std::span<const uint32_t> indexes, uint32_t size, const PacketMask* masks);
 
 // Sets a result for each pair. Lists those that are not empty, and returns how many they are.
 using MaskPair = std::pair<uint32_t, uint32_t>;
-uint32_t Intersect(std::span<const MaskPair> pairs, const PacketMask* masks, PacketMask* results,
-                   uint32_t* not_empty);
+uint32_t Intersect(std::span<const MaskPair> pairs, uint32_t size, const PacketMask* masks,
+                   PacketMask* results, uint32_t* not_empty);
 
 // The earliest and the latest of a batch's times. Needs a packet.
 std::pair<Nanos, Nanos> TimeSpan(const PacketBatch& batch);

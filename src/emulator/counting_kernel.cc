@@ -7,8 +7,8 @@ namespace needlepoint::emulator {
 namespace {
 
 // Fewer would neither fill vectors nor overlap their cache misses.
-constexpr uint32_t kFewestToApply = PacketBatch::kCapacity * 3 / 4;
-constexpr uint32_t kFewestToTally = PacketBatch::kCapacity / 4;
+constexpr uint32_t kFewestToApply = 384;
+constexpr uint32_t kFewestToTally = 128;
 
 }  // namespace
 

@@ -542,7 +542,8 @@ class WorkersTest : public DataPlaneTest {
   static constexpr uint32_t kBatch = PacketBatch::kCapacity;
 };
 
-// The first key's packets have four votes each, so the second is seated by its packet 2,049.
+// The first key's packets have four votes each, so the second is seated by the first packet of its
+// fifth batch.
 TEST_F(WorkersTest, ACellEndsWithOneIncumbentAndEveryPacket) {
   RunWorkers({.cells = 1}, {{1}, {2, 2, 2, 2}, {2, 2, 2}});
   EXPECT_THAT(Hosts(Answer({.limit = kAll, .cutoff = 0}).entries), ElementsAre(2));

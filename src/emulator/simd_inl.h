@@ -141,7 +141,8 @@ inline void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, u
 
 // Calls `visit` with each of the mask's bits, in order. For a mask that has few.
 HWY_INLINE void ForEachBit(const PacketMask& mask, auto visit) {
-  const hn::CappedTag<uint64_t, PacketMask::kWords> tag;
+  const hn::CappedTag<uint64_t, 8> tag;
+  static_assert(PacketMask::kWords <= 32);
   uint32_t words = 0;
 #pragma GCC unroll 8
   for (uint32_t w = 0; w < PacketMask::kWords; w += hn::MaxLanes(tag)) {
@@ -162,7 +163,7 @@ HWY_INLINE void ForEachBit(const PacketMask& mask, auto visit) {
 
 // Lists the mask's bits, and returns how many there are.
 inline uint32_t ListBits(const PacketMask& mask, Column& selection) {
-  constexpr uint32_t kMostToListOneByOne = std::min(PacketBatch::kCapacity, 160 / kLanes);
+  constexpr uint32_t kMostToListOneByOne = PacketBatch::kCapacity / 3 / kLanes;
   uint32_t* out = selection.data();
   if (mask.Count() <= kMostToListOneByOne) {
     ForEachBit(mask, [&](uint32_t i) { *out++ = i; });

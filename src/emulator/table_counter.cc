@@ -49,7 +49,7 @@ class ReduceCounter final : public TableCounter {
 
  private:
   // Fewer would neither fill vectors nor overlap their cache misses, in each way of the key slots.
-  static constexpr uint32_t kFewestRecords = PacketBatch::kCapacity / 2;
+  static constexpr uint32_t kFewestRecords = 256;
 
   // Uses them up.
   void Spill(Records& records, uint32_t second, CountingScratch& scratch) {

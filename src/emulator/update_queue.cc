@@ -4,7 +4,7 @@ namespace needlepoint::emulator {
 namespace {
 
 // An owner that keeps up leaves a worker two or three.
-constexpr size_t kQueuedToTakeOver = 16;
+constexpr size_t kQueuedToTakeOver = 8;
 
 }  // namespace
 

@@ -22,7 +22,7 @@ class UpdateQueue {
  public:
   // Only beyond so many lists of its own does a worker wait. They take about 40 MB, and last a
   // tenth of a second at 20 million updates a second.
-  static constexpr size_t kMostQueued = 4'096;
+  static constexpr size_t kMostQueued = 1'024;
 
   // An update has so many words.
   UpdateQueue(std::unique_ptr<TableCounter> counter, size_t words, int workers);

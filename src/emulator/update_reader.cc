@@ -14,7 +14,7 @@ namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
 // From this many packets on, a pass over a whole column is quicker than fetching each one's word.
-constexpr uint32_t kFewestForColumns = std::min(PacketBatch::kCapacity, 1'280 / kLanes);
+constexpr uint32_t kFewestForColumns = PacketBatch::kCapacity * 5 / 2 / std::max(kLanes, 4U);
 
 constexpr uint32_t kMostToReadOneByOne = 5;
 

@@ -76,7 +76,9 @@ struct Topology {
 
 // Packets that entered at one switch. Reused from call to call, so that nothing is allocated.
 struct PacketBatch {
-  static constexpr uint32_t kCapacity = 512;
+  // Most tables get under one packet in a hundred, and each pays for a batch; see
+  // journal/fewer-steps.md.
+  static constexpr uint32_t kCapacity = 2'048;
 
   struct Extent {
     uint32_t offset;

@@ -29,7 +29,7 @@ void Keep(const PacketBatch& from, uint32_t i, TrafficSample& sample) {
   auto& batches = sample.batches;
   if (batches.empty() || batches.back()->Full() ||
       batches.back()->switch_index != from.switch_index) {
-    batches.push_back(std::make_unique<PacketBatch>());
+    batches.push_back(std::make_unique_for_overwrite<PacketBatch>());
     batches.back()->switch_index = from.switch_index;
     batches.back()->site_index = from.site_index;
   }

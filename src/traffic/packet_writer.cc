@@ -45,9 +45,9 @@ HWY_INLINE Mask IsMultipleOf5(Numbers x) {
 void LayOutBatch(PacketBatch& batch, Nanos start, Nanos gap, uint32_t first, uint32_t step,
                  Placer::List& places) {
   Numbers times = Counting(start, gap);
-  for (size_t i = 0; i < PacketBatch::kCapacity; i += kLanes, times = times + gap * kLanes)
+  for (size_t i = 0; i < batch.size; i += kLanes, times = times + gap * kLanes)
     Store(times, reinterpret_cast<uint64_t*>(&batch.times[i]));
-  std::memset(batch.payloads.data(), 0, sizeof batch.payloads);
+  std::memset(batch.payloads.data(), 0, batch.size * sizeof batch.payloads[0]);
 
   const hn::CappedTag<uint32_t, 2 * kMostLanes> tag;
   const uint32_t lanes = hn::Lanes(tag);
@@ -56,7 +56,7 @@ void LayOutBatch(PacketBatch& batch, Nanos start, Nanos gap, uint32_t first, uin
     places[i] = first;
   const auto stride = hn::Set(tag, lanes * step % size);
   auto next = hn::LoadU(tag, places.data());
-  for (size_t i = lanes; i < PacketBatch::kCapacity; i += lanes) {
+  for (size_t i = lanes; i < size; i += lanes) {
     next = hn::Add(next, stride);
     next = hn::Min(next, hn::Sub(next, hn::Set(tag, size)));
     hn::StoreU(next, tag, &places[i]);

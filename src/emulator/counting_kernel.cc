@@ -21,10 +21,12 @@ CountingKernel::CountingKernel(TableState& state, UpdateQueue& queue, int worker
 void CountingKernel::Begin() {
   const bool reduces = layout_.table.kind == program::TableKind::kReduce;
   regions_.clear();
-  for (const RegionLayout& region : state_.refinement->regions()) {
+  classes_.clear();
+  sets_.clear();
+  for (uint32_t r = 0; const RegionLayout& region : state_.refinement->regions()) {
     regions_.push_back({region.first_slot, region.cells, region.pins,
-                        reduces && region.Credit() == 0 ? kClosed : 0, region.first_set,
-                        region.sets, region.thinning, region.own_slots});
+                        r++ | (reduces && region.Credit() == 0 ? kClosed : 0)});
+    sets_.push_back({region.first_set, region.sets, region.thinning, region.own_slots});
   }
   closed_regions_ = 0;
   skip_hits_.assign(state_.skip_hits.size(), 0);
@@ -51,9 +53,8 @@ void CountingKernel::Apply(bool may_hold) {
   if (layout_.prefix_row != nullptr && updates.count > 0) state_.prefixes.Add(updates, worker_);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
-  NoteClosedRegions();
-  PlaceUpdates(layout_, *state_.refinement, regions_, updates);
-  Sift(layout_, regions_, scratch_.draws, updates);
+  PlaceUpdates(layout_, *state_.refinement, Places(), updates);
+  Sift(layout_, sets_, scratch_.draws, updates);
   updates.second = scratch_.second;
   updates.may_hold = has_let_hold_ = may_hold;
   queue_.Submit(worker_, scratch_.counting);
@@ -84,11 +85,19 @@ void CountingKernel::DropSkipped(Updates& updates) {
   CopyUpdates(kept, UpdateWords(layout_), updates, updates);
 }
 
-// It is only to save work, so it does no harm that a worker learns of one late.
-void CountingKernel::NoteClosedRegions() {
+// A region is closed only to save work, so it does no harm that a worker learns of one late.
+std::span<const CellPlace> CountingKernel::Places() {
   const Words closed = state_.ClosedRegions();
-  for (const uint32_t region : closed.subspan(std::exchange(closed_regions_, closed.size())))
-    regions_[region].marks = kClosed;
+  for (const uint32_t region : closed.subspan(std::exchange(closed_regions_, closed.size()))) {
+    regions_[region].region |= kClosed;
+    classes_.clear();
+  }
+  if (!layout_.places_by_class) return regions_;
+  for (uint32_t c = classes_.size(); c < layout_.route_of_class.size(); ++c) {
+    const uint32_t region = layout_.RegionOfClass(c);
+    classes_.push_back(regions_[region == program::kNoRegion ? 0 : region]);
+  }
+  return classes_;
 }
 
 }  // namespace needlepoint::emulator

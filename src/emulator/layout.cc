@@ -15,6 +15,20 @@ namespace {
 // large flow must oust a small one at once.
 constexpr uint32_t kIncumbentVotes = 4;
 
+// Each takes 16 bytes of a worker's cache.
+constexpr size_t kMostClassesToPlaceBy = 2'048;
+
+bool RoutesAll(const TableLayout& layout) {
+  const uint32_t versions = Info(*layout.table.route_field).present;
+  for (uint32_t c = 0; const Prefix& prefix : layout.classes->prefixes()) {
+    const bool may_come = (versions & (prefix.v6 ? kHasIpv6 : kHasIpv4)) != 0;
+    if (may_come && layout.classes->IsReached(c) && layout.route_of_class[c] == program::kNoRegion)
+      return false;
+    ++c;
+  }
+  return true;
+}
+
 uint32_t TopBits(int bits) { return bits <= 0 ? 0 : ~0U << (32 - std::min(bits, 32)); }
 
 // A switch gets a new id when it moves. Its keys and elements must still equal its former self's.
@@ -105,6 +119,8 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
   for (const Prefix& prefix : classes->prefixes()) {
     route_of_class.push_back(route_to(router.RegionOf(prefix)));
   }
+  places_by_class = thinnest_shift == 0 && regions.size() > 1 && table.skip_entries == 0 &&
+                    route_of_class.size() <= kMostClassesToPlaceBy && RoutesAll(*this);
   if (const std::optional<uint32_t> key = program::RoutedKey(table)) {
     routed_word = program::WordsOf(std::span(table.keys).first(*key));
   }

@@ -109,6 +109,9 @@ struct TableLayout {
   const AddressClasses* classes = nullptr;  // If it has routes.
   // kNoRegion, or a region with its sample shift above it. Without routes there is one class.
   std::vector<uint32_t> route_of_class;
+  // If every packet that matches has a region, and none is sampled, its class can stand for its
+  // route until it gets its cell. That saves a lookup.
+  bool places_by_class = false;
   std::optional<uint32_t> routed_word;  // Where in a key the routed address starts, if it is there.
 };
 

@@ -13,83 +13,99 @@ HWY_BEFORE_NAMESPACE();
 namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
-// Leaves the low half of each key's hash in place of its slot, and in `entries` the byte at which
-// its entry in the PinIndex starts.
-template <size_t kKeyWords>
-void HashKeys(const TableLayout& layout, const PinIndex& pins, Updates& updates, Column& entries) {
-  const uint32_t count = updates.count;
-  const size_t key_words = kKeyWords == 0 ? layout.key_words : kKeyWords;
-  const Cursor first(updates, 0);
+// Each step takes so many updates, whose words then stay in the nearest cache for the next.
+constexpr uint32_t kRun = 256;
+
+// What a run of updates needs to look for its pins.
+struct PinSearch {
+  using Run = std::array<uint32_t, kRun>;
+  alignas(64) Run mixed;
+  Run places;  // In the PinIndex, in bytes: of a displacement, and then of an entry.
+  Run first_pins;
+  Run pin_counts;
+};
+
+HWY_INLINE void FindCells(const TableLayout& layout, size_t key_words, const CellPlace* places,
+                          int bucket_shift, Cursor first, uint32_t count, PinSearch& search) {
   const Halves seed = HalvesOf(layout.secret);
-  const Vector scramble = Broadcast(PinIndex::kScramble);
-  const int bucket_shift = pins.bucket_shift();
-  Column mixed;
+  for (uint32_t i = 0; i < count; i += kLanes)
+    Store(hn::ShiftLeft<4>(Load(&(first + i)[kUpdateRegion])), &search.places[i]);
+  static_assert(sizeof(CellPlace) == 1 << 4);
   for (uint32_t i = 0; i < count; i += kLanes) {
     const Cursor update = first + i;
+    const auto [first_slot, cells, pin_count, region] =
+        LoadWords(reinterpret_cast<const std::byte*>(places), &search.places[i]);
     const Halves hash =
         HashEach(seed, key_words, [&](size_t w) HWY_ATTR { return Load(&update[kUpdateKey + w]); });
     const Vector tag = hn::Max(hash.high, Broadcast(kLowestTag));
-    const Vector salted = hn::Add(tag, hn::Mul(Load(&update[kUpdateRegion]), scramble));
-    Store(hash.low, &update[kUpdateSlot]);
+    const Vector salted = hn::Add(
+        tag, hn::Mul(hn::AndNot(Broadcast(kClosed), region), Broadcast(PinIndex::kScramble)));
+    Store(region, &update[kUpdateRegion]);
+    Store(hn::Add(first_slot, SpreadEach(hash.low, cells)), &update[kUpdateSlot]);
     Store(tag, &update[kUpdateTag]);
-    Store(hn::Xor(hash.low, salted), &mixed[i]);
-    Store(hn::ShiftRightSame(salted, bucket_shift), &entries[i]);
+    Store(hn::Xor(hash.low, salted), &search.mixed[i]);
+    Store(hn::ShiftRightSame(salted, bucket_shift), &search.places[i]);
+    Store(hn::Add(first_slot, cells), &search.first_pins[i]);
+    Store(pin_count, &search.pin_counts[i]);
   }
-  if (pins.size() == 0) return;
-  EndIndexes(&entries[count]);
-  LookUp(pins.displacements(), entries.data(), count, entries.data());
-  const Vector size = Broadcast(pins.size());
-  const Vector entry_bytes = Broadcast((1 + key_words) * sizeof(uint32_t));
-  for (uint32_t i = 0; i < count; i += kLanes) {
-    const Vector displaced = hn::Mul(hn::Xor(Load(&mixed[i]), Load(&entries[i])), scramble);
-    Store(hn::Mul(SpreadEach(displaced, size), entry_bytes), &entries[i]);
-  }
-  PrefetchAll(reinterpret_cast<const std::byte*>(pins.entries()), entries.data(), count);
 }
 
-// With 0 for any number of words.
-template <size_t kKeyWords>
-void PlaceAll(const TableLayout& layout, const PinIndex& pins, const RegionPlace* regions,
-              PlacedUpdates& updates) {
-  const size_t key_words = kKeyWords == 0 ? layout.key_words : kKeyWords;
-  const Cursor first(updates, 0);
-  const auto* const first_entry = reinterpret_cast<const std::byte*>(pins.entries());
-  const bool has_pins = pins.size() > 0;
-  Column entries;
-  EndIndexes(&(first + updates.count)[kUpdateRegion]);
-  HashKeys<kKeyWords>(layout, pins, updates, entries);
-  updates.pinned = Where(updates.count, [&](uint32_t i) HWY_ATTR {
+HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, uint32_t count,
+                         PinSearch& search, MaskWriter& pinned) {
+  const Vector size = Broadcast(pins.size());
+  const Vector entry_bytes = Broadcast((1 + key_words) * sizeof(uint32_t));
+  const uint16_t* const displacements = pins.displacements();
+  const auto* const entries = reinterpret_cast<const std::byte*>(pins.entries());
+  LookUp(displacements, search.places.data(), WholeVectors(count), search.places.data());
+  for (uint32_t i = 0; i < count; i += kLanes) {
+    const Vector displaced = hn::Mul(hn::Xor(Load(&search.mixed[i]), Load(&search.places[i])),
+                                     Broadcast(PinIndex::kScramble));
+    Store(hn::Mul(SpreadEach(displaced, size), entry_bytes), &search.places[i]);
+  }
+  for (uint32_t i = 0; i < count; i += kLanes) {
     const Cursor update = first + i;
-    const auto [first_slot, cells, pin_count, marks] =
-        LookUpBlocks<sizeof(RegionPlace)>(regions, &update[kUpdateRegion]);
-    const Vector cell = hn::Add(first_slot, SpreadEach(Load(&update[kUpdateSlot]), cells));
-    Store(hn::Or(Load(&update[kUpdateRegion]), marks), &update[kUpdateRegion]);
-    Store(cell, &update[kUpdateSlot]);
-    if (!has_pins) return hn::FirstN(Tag(), 0);
-    Square entry = LoadWords(first_entry, &entries[i]);
+    Square entry = LoadWords(entries, &search.places[i]);
     const Vector pin = entry[0];
-    Mask found = hn::Lt(hn::Sub(pin, hn::Add(first_slot, cells)), pin_count);
+    Mask found = hn::Lt(hn::Sub(pin, Load(&search.first_pins[i])), Load(&search.pin_counts[i]));
     for (size_t block = 0; block <= key_words; block += kBlockWords) {
-      if (block > 0) entry = LoadWords(first_entry + block * sizeof(uint32_t), &entries[i]);
+      if (block > 0) entry = LoadWords(entries + block * sizeof(uint32_t), &search.places[i]);
 #pragma GCC unroll 4
       for (size_t w = 0; w < kBlockWords; ++w) {
         if (block + w > 0 && block + w <= key_words)
           found = hn::And(found, hn::Eq(entry[w], Load(&update[kUpdateKey + block + w - 1])));
       }
     }
-    Store(hn::IfThenElse(found, pin, cell), &update[kUpdateSlot]);
-    return found;
-  });
+    Store(hn::IfThenElse(found, pin, Load(&update[kUpdateSlot])), &update[kUpdateSlot]);
+    pinned.Add(found);
+  }
+}
+
+// With 0 for any number of words.
+template <size_t kKeyWords>
+void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
+              PlacedUpdates& updates) {
+  const size_t key_words = kKeyWords == 0 ? layout.key_words : kKeyWords;
+  const uint32_t count = updates.count;
+  const Cursor first(updates, 0);
+  EndIndexes(&(first + count)[kUpdateRegion]);
+  PinSearch search;
+  MaskWriter pinned(updates.pinned);
+  for (uint32_t done = 0; done < count; done += kRun) {
+    const uint32_t size = std::min(kRun, count - done);
+    FindCells(layout, key_words, places, pins.bucket_shift(), first + done, size, search);
+    if (pins.size() > 0) FindPins(pins, key_words, first + done, size, search, pinned);
+  }
+  pinned.EndAt(count);
 }
 
 }  // namespace
 
-void PlaceByHash(const TableLayout& layout, const PinIndex& pins, const RegionPlace* regions,
+void PlaceByHash(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
                  PlacedUpdates& updates) {
-  (layout.key_words == 1 ? PlaceAll<1> : PlaceAll<0>)(layout, pins, regions, updates);
+  (layout.key_words == 1 ? PlaceAll<1> : PlaceAll<0>)(layout, pins, places, updates);
 }
 
-void SiftAll(const RegionPlace* regions, uint64_t seed, Column* sets, PlacedUpdates& updates) {
+void SiftAll(const SetPlace* regions, uint64_t seed, Column* sets, PlacedUpdates& updates) {
   const uint32_t count = updates.count;
   uint32_t* const marked = updates.words[kUpdateRegion].data();
   const Vector zero = Broadcast(0);
@@ -100,7 +116,7 @@ void SiftAll(const RegionPlace* regions, uint64_t seed, Column* sets, PlacedUpda
   updates.slotted = {};
   updates.cached = Where(count, [&](uint32_t i) HWY_ATTR {
     const auto [first_set, set_count, thinning, own_slots] =
-        LookUpBlocks<sizeof(RegionPlace)>(&regions->first_set, &numbers[i]);
+        LookUpBlocks<sizeof(SetPlace)>(regions, &numbers[i]);
     const Mask thinned = hn::AndNot(MaskAt(updates.pinned, i), hn::Lt(Broadcast(1), thinning));
     const Vector draw = Stir(Stir({Numbered(seed + i), Broadcast(seed >> 32)})).high;
     const Mask muted = hn::And(thinned, hn::Ne(SpreadEach(draw, thinning), zero));
@@ -123,9 +139,9 @@ HWY_EXPORT(PlaceByHash);
 HWY_EXPORT(SiftAll);
 
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
-                  std::span<const RegionPlace> regions, PlacedUpdates& updates) {
+                  std::span<const CellPlace> places, PlacedUpdates& updates) {
   const PinIndex& pins = refinement.pin_index();
-  HWY_DYNAMIC_DISPATCH(PlaceByHash)(layout, pins, regions.data(), updates);
+  HWY_DYNAMIC_DISPATCH(PlaceByHash)(layout, pins, places.data(), updates);
   if (!refinement.Zooms() && !pins.overflows()) return;
   std::array<uint32_t, program::kMaxKeyWords> buffer;
   const std::span key(buffer.data(), layout.key_words);
@@ -143,7 +159,7 @@ void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
   }
 }
 
-void Sift(const TableLayout& layout, std::span<const RegionPlace> regions, uint64_t& draws,
+void Sift(const TableLayout& layout, std::span<const SetPlace> regions, uint64_t& draws,
           PlacedUpdates& updates) {
   updates.cached = updates.slotted = {};
   const bool has_pairs = layout.table.kind == program::TableKind::kDistinct;

@@ -7,12 +7,14 @@
 
 namespace needlepoint::emulator {
 
-// What vectors need of a region in one window. They read it four words at a time.
-struct alignas(32) RegionPlace {
+// What vectors need of a region in one window. They read four words at a time.
+struct alignas(16) CellPlace {
   uint32_t first_slot = 0;
   uint32_t cells = 0;
   uint32_t pins = 0;
-  uint32_t marks = 0;  // Its updates get these.
+  uint32_t region = 0;  // With the marks that its updates get.
+};
+struct alignas(16) SetPlace {
   uint32_t first_set = 0;
   uint32_t sets = 0;
   uint32_t thinning = 1;
@@ -28,12 +30,13 @@ struct PlacedUpdates : Updates {
   bool may_hold = false;  // Their records may wait for those of later updates.
 };
 
-// Gives each update its key's tag, its pin or else its cell, and its region's marks.
+// Gives each update its key's tag, its pin or else its cell, and its marked region. `places` are
+// by class or by region, as the layout says.
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
-                  std::span<const RegionPlace> regions, PlacedUpdates& updates);
+                  std::span<const CellPlace> places, PlacedUpdates& updates);
 
 // Then mutes those that are thinned out. For a kDistinct table it also sets `cached` and `slotted`.
-void Sift(const TableLayout& layout, std::span<const RegionPlace> regions, uint64_t& draws,
+void Sift(const TableLayout& layout, std::span<const SetPlace> regions, uint64_t& draws,
           PlacedUpdates& updates);
 
 }  // namespace needlepoint::emulator

@@ -12,6 +12,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <span>
 
 #include "emulator/column_scan.h"
 
@@ -59,11 +61,13 @@ HWY_INLINE void EndIndexes(uint32_t* end) {
   for (uint32_t i = 0; i < kMostLanes; i += kLanes) Store(Broadcast(0), end + i);
 }
 
+constexpr uint32_t WholeVectors(uint32_t count) { return (count + kLanes - 1) / kLanes * kLanes; }
+
 // Can work in place. Plain loads, as gathers are microcoded on many CPUs.
 HWY_INLINE void LookUp(const auto* table, const uint32_t* indexes, uint32_t count, uint32_t* out) {
-  constexpr uint32_t kStep = 8;
+  constexpr uint32_t kStep = kLanes;
   for (size_t first = 0; first < count; first += kStep) {
-#pragma GCC unroll 8
+#pragma GCC unroll 16
     for (size_t i = 0; i < kStep; ++i) out[first + i] = table[indexes[first + i]];
   }
 }
@@ -90,15 +94,37 @@ HWY_INLINE Mask MaskAt(const PacketMask& mask, uint32_t first) {
   return hn::LoadMaskBits(Tag(), reinterpret_cast<const uint8_t*>(&bits));
 }
 
+// Fills a mask, a vector at a time.
+class MaskWriter {
+ public:
+  HWY_INLINE explicit MaskWriter(PacketMask& mask) : mask_(mask) { mask = {}; }
+
+  HWY_INLINE void Add(Mask lanes) {
+    if constexpr (kLanes >= 8) {
+      hn::StoreMaskBits(Tag(), lanes,
+                        reinterpret_cast<uint8_t*>(mask_.words.data()) + vectors_ * (kLanes / 8));
+    } else {
+      mask_.words[vectors_ * kLanes / 64] |= BitsOf(lanes) << vectors_ * kLanes % 64;
+    }
+    ++vectors_;
+  }
+
+  // Clears the last vector's lanes past so many items.
+  HWY_INLINE void EndAt(uint32_t count) {
+    if (count % 64 != 0) mask_.words[count / 64] &= (1ULL << count % 64) - 1;
+  }
+
+ private:
+  PacketMask& mask_;
+  size_t vectors_ = 0;
+};
+
 // A bit for each of `count` items. `passes` takes the index of a vector's first.
 HWY_INLINE PacketMask Where(uint32_t count, auto passes) {
   PacketMask mask;
-  for (uint32_t first = 0; first < count; first += 64) {
-    const uint32_t size = std::min(64U, count - first);
-    uint64_t bits = 0;
-    for (uint32_t i = 0; i < size; i += kLanes) bits |= BitsOf(passes(first + i)) << i;
-    mask.words[first / 64] = bits & (~0ULL >> (64 - size));
-  }
+  MaskWriter writer(mask);
+  for (uint32_t i = 0; i < count; i += kLanes) writer.Add(passes(i));
+  writer.EndAt(count);
   return mask;
 }
 
@@ -129,14 +155,46 @@ HWY_INLINE uint32_t* StoreChosen(Vector vector, uint64_t bits, uint32_t* to) {
   return to + std::popcount(chosen);
 }
 
-// Keeps the words that the mask chooses among the first `size`. Can work in place.
-inline void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
-  for (uint32_t first = 0; first < size; first += 64) {
-    const uint64_t bits = mask.words[first / 64];
-#pragma GCC unroll 8
-    for (uint32_t i = 0; i < 64; i += kLanes)
-      out = StoreChosen(Load(&from[first + i]), bits >> i, out);
+// Of the vector that starts at bit `first`.
+HWY_INLINE uint32_t BitsAt(const PacketMask& mask, size_t first) {
+  if constexpr (kLanes < 8) return mask.words[first / 64] >> first % 64 & ((1U << kLanes) - 1);
+  std::conditional_t<kLanes == 16, uint16_t, uint8_t> bits;
+  std::memcpy(&bits, reinterpret_cast<const uint8_t*>(mask.words.data()) + first / 8, sizeof bits);
+  return bits;
+}
+
+struct ColumnMove {
+  const uint32_t* from;
+  uint32_t* to;
+};
+
+template <size_t kColumns>
+void SqueezeSome(const ColumnMove* moves, const PacketMask& mask, uint32_t size) {
+  std::array<ColumnMove, kColumns> own;
+  std::copy_n(moves, kColumns, own.begin());
+  size_t kept = 0;
+#pragma GCC unroll 2
+  for (size_t i = 0; i < size; i += kLanes) {
+    const uint32_t bits = BitsAt(mask, i);
+    std::array<Vector, kColumns> chosen;
+#pragma GCC unroll 4
+    for (size_t c = 0; c < kColumns; ++c) chosen[c] = Chosen(Load(own[c].from + i), bits);
+#pragma GCC unroll 4
+    for (size_t c = 0; c < kColumns; ++c) Store(chosen[c], own[c].to + kept);
+    kept += std::popcount(bits);
   }
+}
+
+// Keeps the words that the mask chooses among the first `size` of each column. Can work in place.
+inline void Squeeze(std::span<const ColumnMove> moves, const PacketMask& mask, uint32_t size) {
+  static constexpr std::array kByWidth = {SqueezeSome<1>, SqueezeSome<2>, SqueezeSome<3>,
+                                          SqueezeSome<4>};
+  for (size_t done = 0; done < moves.size(); done += kByWidth.size())
+    kByWidth[std::min(moves.size() - done, kByWidth.size()) - 1](&moves[done], mask, size);
+}
+inline void Squeeze(const Column& from, const PacketMask& mask, uint32_t size, uint32_t* out) {
+  const ColumnMove move{from.data(), out};
+  SqueezeSome<1>(&move, mask, size);
 }
 
 // Calls `visit` with each of the mask's bits, in order. For a mask that has few.

@@ -111,7 +111,6 @@ HWY_INLINE void RouteEach(const TableLayout& layout, const Column* classes, cons
 
 HWY_INLINE void CopyBlocks(const UpdateReader& reader, const PacketBatch& batch, Routed& routed,
                            Cursor to) {
-  EndIndexes(&routed.packets[routed.count]);
   for (const auto [first_word, columns] : reader.blocks) {
     const uint32_t* const first = &batch.packets[0].words[first_word];
     for (uint32_t i = 0; i < routed.count; i += kLanes) {
@@ -126,7 +125,8 @@ HWY_INLINE void ReadOneByOne(const UpdateReader& reader, const PacketBatch& batc
                              const PacketMask& mask, const Column* classes,
                              const UpdateReader::RoomFor& room_for) {
   ForEachBit(mask, [&](uint32_t i) {
-    const uint32_t route = reader.layout.route_of_class[classes == nullptr ? 0 : (*classes)[i]];
+    uint32_t route = classes == nullptr ? 0 : (*classes)[i];
+    if (!reader.layout.places_by_class) route = reader.layout.route_of_class[route];
     if (route == program::kNoRegion) return;
     Updates& updates = room_for(1);
     const Cursor to(updates, updates.count++);
@@ -169,23 +169,35 @@ void ReadUpdates(const UpdateReader& reader, const PacketBatch& batch, const Pac
       reader.side ? &classified.ClassesFor(batch, *reader.side, mask) : nullptr;
   if (routed.count <= kMostToReadOneByOne)
     return ReadOneByOne(reader, batch, mask, classes, room_for);
-  bool squeezes = false;
-  if (hashes || routed.count < kFewestForColumns) {
+  const bool lists = hashes || routed.count < kFewestForColumns;
+  if (layout.places_by_class) {
+    if (lists || !reader.in_columns) ListBits(mask, routed.packets);
+  } else if (lists) {
     RouteEach(layout, classes, hashes ? &highs : nullptr, mask, routed);
   } else {
     RouteColumn(layout, classes, batch.size, mask, routed);
-    squeezes = reader.in_columns && routed.count >= kFewestForColumns;
-    if (!squeezes) ListBits(mask, routed.packets);
+    if (!reader.in_columns || routed.count < kFewestForColumns) ListBits(mask, routed.packets);
   }
   const uint32_t count = routed.count;
   if (count == 0) return;
+  const bool squeezes = !lists && reader.in_columns && count >= kFewestForColumns;
   Updates& updates = room_for(count);
   const Cursor to(updates, std::exchange(updates.count, updates.count + count));
-  for (uint32_t i = 0; i < count; i += kLanes)
-    Store(Load(&routed.routes[i]), &(to + i)[kUpdateRegion]);
+  std::array<ColumnMove, kMostUpdateWords> moves;
+  size_t moved = 0;
+  if (!squeezes) EndIndexes(&routed.packets[count]);
+  if (!layout.places_by_class) {
+    for (uint32_t i = 0; i < count; i += kLanes)
+      Store(Load(&routed.routes[i]), &(to + i)[kUpdateRegion]);
+  } else if (squeezes) {
+    moves[moved++] = {classes->data(), &to[kUpdateRegion]};
+  } else {
+    LookUp(classes->data(), routed.packets.data(), count, &to[kUpdateRegion]);
+  }
   if (!squeezes) return CopyBlocks(reader, batch, routed, to);
   for (const auto [word, column] : reader.words)
-    Squeeze(classified.columns[word], mask, batch.size, &to[column]);
+    moves[moved++] = {classified.columns[word].data(), &to[column]};
+  Squeeze({moves.data(), moved}, mask, batch.size);
 }
 
 // Sources that share a word find it in the column of the first, so that one is cut last.

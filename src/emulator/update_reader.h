@@ -25,8 +25,9 @@ struct UpdateReader {
   // For kDistinct it keeps only sampled pairs, and puts the low half of their hash in SetColumn.
   void Finish(uint64_t seed, Updates& updates) const;
 
-  // An unfinished update has a route in place of its region, and whole words of its packet. Where
-  // an operand depends on the version of IP, it has kPresentWord in place of its slot.
+  // An unfinished update has a route or a class in place of its region, and whole words of its
+  // packet. Where an operand depends on the version of IP, it has kPresentWord in place of its
+  // slot.
   struct PickedWord {
     uint8_t word = 0;
     uint8_t column = 0;

@@ -1,6 +1,8 @@
 // A table's register updates, in columns, and what vectors do with them.
 #pragma once
 
+#include <boost/core/noinit_adaptor.hpp>
+
 #include <vector>
 
 #include "emulator/refinement.h"
@@ -10,6 +12,9 @@ namespace needlepoint::emulator {
 // The words of an update: these, and then what the layout's sources read. In a kDistinct table a
 // last one picks its set of the cache.
 enum UpdateWord : uint8_t { kUpdateRegion, kUpdateSlot, kUpdateTag, kUpdateKey };
+
+inline constexpr size_t kMostUpdateWords =
+    kUpdateKey + program::kMaxKeyWords + program::kMaxMeasures;
 
 inline size_t SetColumn(const TableLayout& layout) { return kUpdateKey + layout.sources.size(); }
 inline size_t UpdateWords(const TableLayout& layout) {
@@ -23,7 +28,8 @@ static_assert(1U << program::kRegionBits <= kClosed);
 
 // Up to a batch of updates, with a column for each word.
 struct Updates {
-  std::vector<Column> words;
+  // Most lists stay short, so most of their pages are never touched.
+  std::vector<Column, boost::noinit_adaptor<std::allocator<Column>>> words;
   uint32_t count = 0;
 };
 

@@ -163,11 +163,11 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
     };
     for (; late != 0; late &= late - 1) {  // Records keep the order of their packets.
       const uint32_t lane = std::countr_zero(late);
-      if (keeps) append(kept & ((1U << lane) - 1));
+      if (const uint32_t earlier = kept & ((1U << lane) - 1)) append(earlier);
       kept &= ~0U << lane;
       rows.CountEach(Shape<1, 1 + kSums>{layout}, updates, i + lane, i + lane + 1, records);
     }
-    if (keeps) append(kept);
+    if (kept != 0) append(kept);
   }
 }
 #endif

@@ -201,6 +201,7 @@ TEST_F(ZoomRowsTest, WorkersShareClaimsAndBlocks) {
           plane_->Process(*batch, worker);
           batch->Clear();
         }
+        plane_->Process(*batch, worker);
       });
     }
     threads.clear();

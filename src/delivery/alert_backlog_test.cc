@@ -140,5 +140,85 @@ TEST_F(AlertBacklogTest, EachEventComesOnceThroughRestartsBundlesAndGaps) {
   EXPECT_EQ(Settled(), next_);
 }
 
+// Enough queries with a thousand alerts each that their courses are saved in every other window.
+class ManyAlertsTest : public AlertBacklogTest {
+ protected:
+  static constexpr int kQueries = 6;
+
+  void SetUp() override {
+    AlertBacklogTest::SetUp();
+    for (int i = 0; i < kQueries; ++i)
+      Change(control::TestChange(control::TestSource(fmt::format("flood{}", i))));
+  }
+  void Flood(int64_t packets) {
+    std::vector<query::Result> results;
+    for (int i = 0; i < kQueries; ++i) {
+      results.push_back(control::TestResult(fmt::format("flood{}", i), next_));
+      for (uint32_t victim = 0; victim < kMaxAlertsPerQuery && packets > 0; ++victim)
+        results.back().rows.push_back({Prefix::V4(victim), packets});
+    }
+    control::PutResults(database_, results, next_ + 1);
+    ++next_;
+    time_.RunFor(kLength);
+  }
+
+  int state_writes_ = 0;
+  const std::shared_ptr<store::MemoryDatabase::Listener> count_ =
+      std::make_shared<store::MemoryDatabase::Listener>([this](const store::Entry& put) {
+        state_writes_ += put.key.starts_with(kAlertStatePrefix) ? 1 : 0;
+      });
+};
+
+TEST_F(ManyAlertsTest, TheyAreSavedLessOftenAndTheirPeaksOutlastEveryPlanner) {
+  ASSERT_TRUE(Submit({.level = kUnsavedCoursesLevel}).ok());
+  Flood(100);
+  database_.Listen(count_);
+  Flood(110);
+  Flood(190);
+  EXPECT_EQ(state_writes_, kQueries);
+  const Window first_unsaved = AlertBacklog::Decode(Stored({kAlertBacklogKey}), 0)->Oldest();
+  EXPECT_EQ(first_unsaved, next_ - 1);
+  EXPECT_EQ(Settled(), next_);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  time_.RunFor(2 * kLength);
+  Flood(0);
+  Flood(0);
+  int ends = 0;
+  for (const store::Entry& entry : Stored(kEventLog.keys.From(kFirst + 6))) {
+    const Record record = kEventLog.Decode(entry).value();
+    EXPECT_EQ(record.lines.size(), kMaxAlertsPerQuery);
+    const Json end = Json::parse(record.lines.at(0));
+    EXPECT_EQ(end["reason"], "cleared");
+    EXPECT_EQ(end["peak"].begin().value(), 190);
+    EXPECT_EQ(end["last_window"], next_ - 3);
+    ++ends;
+  }
+  EXPECT_EQ(ends, kQueries);
+  EXPECT_TRUE(Stored({kAlertBacklogKey}).empty());
+}
+
+TEST_F(ManyAlertsTest, AllAreSavedWhileAnEarlierReleaseMayTakeTheLead) {
+  Flood(100);
+  database_.Listen(count_);
+  Flood(110);
+  EXPECT_EQ(state_writes_, kQueries);
+}
+
+TEST_F(AlertBacklogTest, AfterAnOutageAQuerysResultsAreJudgedTogether) {
+  for (auto& planner : planners_) planner.reset();
+  for (int window = 0; window < 30; ++window) {
+    query::Result result = ResultOf("large", next_, false, false);
+    for (uint32_t i = 0; i < 400; ++i) result.rows.push_back({Prefix::V4(i), 100 + window});
+    control::PutResults(database_, {result}, next_ + 1);
+    ++next_;
+  }
+  time_.RunFor(30 * kLength);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  SetJudgingTime(kSecond);
+  time_.RunFor(15 * kSecond);
+  EXPECT_EQ(Settled(), next_);
+  EXPECT_EQ(StoryOf("large"), Lines(400, "start 5"));
+}
+
 }  // namespace
 }  // namespace needlepoint::delivery

@@ -14,11 +14,21 @@ namespace {
 const std::string kStatePrefix(kAlertStatePrefix);
 constexpr Window kOverdueWindows = 3;
 constexpr size_t kMaxBatchQueries = store::kMaxTxnOperations / 2 - 2;
-constexpr size_t kMaxBacklogTurns = 2;    // At once.
-constexpr size_t kMaxAlertsOnLoop = 100;  // Of one query, like the next.
+constexpr size_t kMaxBacklogJobs = 2;  // At once, like the next two.
+constexpr size_t kMaxBacklogReads = 8;
+constexpr size_t kMaxPagesAhead = 64;
+constexpr size_t kMaxJobBytes = 400'000;  // Of results, unless it has only one turn.
+constexpr size_t kRowBytes = 30;  // An open alert counts as a row, since the result may be empty.
+constexpr size_t kMaxJobTurns = 64;
+// If more are open, each query's courses are saved less often, so that the writes do not grow.
+constexpr size_t kAlertsSavedInWindow = 5'000;
+constexpr Nanos kLongestUnsaved = 60 * kSecond;  // A new leader must read those results again.
+constexpr size_t kMaxAlertsOnLoop = 100;         // Of one query, like the next two.
+constexpr size_t kMaxAlertsOnBusyLoop = 10;      // While over kAlertsSavedInWindow are open.
 constexpr size_t kMaxLineBytesOnLoop = 10'000;
 constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
+constexpr size_t kMaxLoadedBytes = 100'000;  // Of states, before the alerter begins or in one job.
 
 // Leaves out those that are damaged.
 absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
@@ -128,33 +138,76 @@ void Alerter::SetActive(bool active) {
                 store::Get({kAlertBacklogKey})}},
       [this](absl::StatusOr<store::TxnResult> read) {
         if (!read.ok()) return Stop();
-        if (const absl::Status loaded = Load(*read); !loaded.ok()) Fail(loaded);
+        Load(*read);
       });
 }
 
-absl::Status Alerter::Load(const store::TxnResult& read) {
-  NP_ASSIGN_OR_RETURN(open_, DecodeStates(read.entries[1]));
-  for (const store::Entry& state : read.entries[1]) {
-    if (open_.contains(state.key.substr(kStatePrefix.size()))) continue;
+// The smallest states are unpacked first, so that the others delay only their own queries.
+void Alerter::Load(const store::TxnResult& read) {
+  loaded_at_ = read.revision;
+  stored_settled_ = DecodeSettled(read.entries[2]);
+  std::vector<store::Entry> states = read.entries[1];
+  std::ranges::stable_sort(states, {}, [](const store::Entry& one) { return one.value.size(); });
+  auto end = states.begin();
+  for (size_t bytes = 0; end != states.end(); ++end) {
+    bytes += end->value.size();
+    if (bytes > kMaxLoadedBytes && MayDefer()) break;
+  }
+  std::vector<store::Entry> parked(std::make_move_iterator(states.rbegin()),
+                                   std::make_move_iterator(std::make_reverse_iterator(end)));
+  states.erase(end, states.end());
+  absl::Status loaded = TakeStates(states, DecodeStates(states));
+  if (loaded.ok()) loaded = Subscribe(read, std::move(parked));
+  if (!loaded.ok()) Fail(loaded);
+}
+
+absl::Status Alerter::TakeStates(const std::vector<store::Entry>& states,
+                                 absl::StatusOr<OpenAlerts> open) {
+  NP_RETURN_IF_ERROR(open.status());
+  for (const store::Entry& state : states) {
+    const std::string query = state.key.substr(kStatePrefix.size());
+    backlog_.Unpark(query);
+    if (open->contains(query)) continue;
     results_.NoteUnreadable(
         absl::DataLossError(state.key + " is damaged, so those alerts begin anew"));
     context_.store.Run(
-        {{store::UnchangedSince({state.key}, read.revision)}, {store::Delete({state.key})}},
+        {{store::UnchangedSince({state.key}, loaded_at_)}, {store::Delete({state.key})}},
         [](const auto&) {});
   }
-  loaded_at_ = read.revision;
-  stored_settled_ = DecodeSettled(read.entries[2]);
-  awaited_.clear();
-  for (const auto& [query, alerts] : open_) {
+  for (auto& [query, alerts] : *open) {
     Window had = std::max(stored_settled_ - 1, alerts.period_since);
     for (const auto& [key, alert] : alerts.by_key) had = std::max(had, alert.ValuesWindow());
+    Count(query, alerts.by_key.size());
+    open_[query] = std::move(alerts);
     awaited_[query] = WindowAfter(query, had);
   }
+  return absl::OkStatus();
+}
+
+void Alerter::UnpackParked() {
+  const auto states = std::make_shared<std::vector<store::Entry>>();
+  for (size_t bytes = 0; !parked_.empty() && bytes < kMaxLoadedBytes; parked_.pop_back()) {
+    bytes += parked_.back().value.size();
+    states->push_back(std::move(parked_.back()));
+  }
+  if (states->empty()) return;
+  context_.Compute([states] { return DecodeStates(*states); },
+                   [this, states, run = std::weak_ptr(subscription_)](auto open) {
+                     if (run.expired()) return;
+                     unpacked_.Update(TakeStates(*states, std::move(open)));
+                     UnpackParked();
+                     Wake();
+                   });
+}
+
+absl::Status Alerter::Subscribe(const store::TxnResult& read, std::vector<store::Entry> parked) {
   NP_ASSIGN_OR_RETURN(Window floor, store::WindowMark::Decode(read.entries[3]));
   floor = std::max(floor, DecodeSettled(read.entries[4]));
   const absl::StatusOr<AlertBacklog> backlog = AlertBacklog::Decode(read.entries[5], floor);
   if (!backlog.ok()) results_.NoteUnreadable(backlog.status());
   backlog_ = backlog.value_or(AlertBacklog());
+  parked_ = std::move(parked);
+  for (const store::Entry& state : parked_) backlog_.Park(state.key.substr(kStatePrefix.size()));
   backlog_stored_ = !read.entries[5].empty();
   std::optional<Position> position;
   cursor_revision_ = 0;
@@ -178,6 +231,7 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
                        notices_ =
                            std::make_shared<NoticeReader>(context_, loaded_at_, [this] { Wake(); });
                        notices_->Start();
+                       UnpackParked();
                        Pump();
                      });
   return absl::OkStatus();
@@ -185,20 +239,27 @@ absl::Status Alerter::Load(const store::TxnResult& read) {
 
 void Alerter::Pump() {
   if (!active_) return Stop();
-  if (const auto page = std::exchange(page_, std::nullopt)) {
-    if (!page->ok()) return Fail(page->status());
-    pending_.assign((*page)->begin(), (*page)->end());
+  if (!unpacked_.ok()) return Fail(absl::Status(unpacked_));
+  for (const auto& page : std::exchange(pages_, {})) {
+    if (!page.ok()) return Fail(page.status());
+    pending_.insert(pending_.end(), page->begin(), page->end());
   }
-  for (const auto& [turn, record] : std::exchange(read_again_, {})) {
-    if (!record.ok()) return Fail(record.status());
-    *record && (*record)->window <= turn.last ? backlog_.Hold(*record)
-                                              : backlog_.Advance(turn.query, turn.last);
+  for (auto& [turn, records] : std::exchange(read_again_, {})) {
+    if (!records.ok()) return Fail(records.status());
+    !records->empty() && records->front()->window <= turn.last
+        ? backlog_.Hold(turn.query, *records)
+        : AdvanceBacklog(turn.query, turn.last);
   }
+  // The backlog gets the room that the others leave.
   Batch batch;
-  TakeBacklog(batch);
   TakePending(batch);
   if (pending_.empty()) position_ = subscription_->position();
   TakeNotices(batch);
+  if (!backlog_judged_.empty()) {
+    TakeBacklog(batch);
+    TakeNotices(batch);
+  }
+  if (pending_.empty()) ReadAhead();
   if (!batch.writes.empty()) {
     if (!backlog_.empty() && Passed().empty()) BeginTurns();
     return Commit(std::move(batch));
@@ -212,15 +273,19 @@ void Alerter::Pump() {
   if (std::exchange(beat_due_, false)) {
     if (const auto unplanned = Unplanned(); !unplanned.empty()) return AskPlan(unplanned);
   }
-  AwaitWork();
+  ReadAhead();
+  idle_ = true;
 }
 
-void Alerter::AwaitWork() {
-  idle_ = true;
-  if (std::exchange(reading_, true)) return;
+// It goes on during a commit, so that one query's result does not wait for a commit after each page
+// of the others'.
+void Alerter::ReadAhead() {
+  if (pages_.size() >= kMaxPagesAhead || std::exchange(reading_, true)) return;
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
     reading_ = false;
-    page_ = std::move(page);
+    const bool may_have_more = page.ok() && !page->empty();
+    pages_.push_back(std::move(page));
+    if (!idle_ && may_have_more) ReadAhead();
     Wake();
   });
 }
@@ -232,49 +297,109 @@ void Alerter::Wake() {
 // A replay is over when the cursor has passed its last result.
 bool Alerter::MayDefer() const {
   return !context_.cluster.unpaced && context_.cluster.timeline.stretches.back().last == kNever &&
-         latest_.Cached() && latest_.Cached()->plan->members.level >= kAlertBacklogLevel;
+         Level() >= kAlertBacklogLevel;
+}
+
+uint32_t Alerter::Level() const {
+  return latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
 }
 
 // Judging it takes about a millisecond or more, as each of its rows and alerts has its own work.
 bool Alerter::IsHeavy(const Delivery& delivery) const {
   const auto open = open_.find(delivery.record->query);
-  return (open != open_.end() && open->second.by_key.size() > kMaxAlertsOnLoop) ||
+  const size_t most = open_count_ > kAlertsSavedInWindow ? kMaxAlertsOnBusyLoop : kMaxAlertsOnLoop;
+  return (open != open_.end() && open->second.by_key.size() > most) ||
          (delivery.line().size() > kMaxLineBytesOnLoop && LineRaisesAlerts(delivery.line()));
 }
 
 // Needs Passed() to be empty, as a gap in a query's results must end its alerts first.
+// A turn that outlasts a Stop is dropped.
 void Alerter::BeginTurns() {
-  for (; turns_ < kMaxBacklogTurns; ++turns_) {
-    const std::optional<AlertBacklog::Turn> turn = backlog_.TakeTurn();
-    if (!turn) break;
-    BeginTurn(*turn);
+  while (jobs_ < kMaxBacklogJobs && backlog_judged_.empty()) {
+    std::vector<AlertBacklog::Turn> turns;
+    const auto work = std::make_shared<std::vector<Judging>>();
+    for (size_t bytes = 0;
+         bytes < kMaxJobBytes && turns.size() < kMaxJobTurns && reads_ < kMaxBacklogReads;) {
+      std::optional<AlertBacklog::Turn> turn = backlog_.TakeTurn();
+      if (!turn) break;
+      if (turn->records.empty()) {
+        ReadAgain(*turn);
+        continue;
+      }
+      work->push_back(LendAlerts(*turn));
+      bytes += turn->bytes + kRowBytes * work->back().alerts.by_key.size();
+      turns.push_back(*std::move(turn));
+    }
+    if (turns.empty()) return;
+    ++jobs_;
+    const auto judge = [work, config = context_.cluster.config] {
+      std::vector<Effect> effects;
+      for (Judging& judging : *work) effects.push_back(Judge(config, std::move(judging)));
+      return effects;
+    };
+    context_.Compute(judge, [this, turns, run = std::weak_ptr(subscription_)](auto effects) {
+      if (run.expired()) return;
+      --jobs_;
+      for (size_t i = 0; i < turns.size(); ++i)
+        backlog_judged_.emplace_back(turns[i], std::move(effects[i]));
+      Wake();
+    });
   }
 }
 
-// Nothing else changes the query's alerts meanwhile. A turn that outlasts a Stop is dropped.
-void Alerter::BeginTurn(const AlertBacklog::Turn& turn) {
-  const auto end_into = [this](auto& queue, auto key) {
-    return [this, &queue, key, run = std::weak_ptr(subscription_)](auto outcome) {
-      if (run.expired()) return;
-      --turns_;
-      queue.emplace_back(key, std::move(outcome));
-      Wake();
-    };
-  };
-  if (!turn.record)
-    return ReadNextResult(context_, results_, turn.query, turn.first, end_into(read_again_, turn));
-  context_.Compute(std::bind_front(JudgeAndPack, context_.cluster.config, Delivery{turn.record},
-                                   AlertsOf(turn.query), CircumstancesOf(*turn.record)),
-                   end_into(backlog_judged_, turn.record));
+void Alerter::ReadAgain(const AlertBacklog::Turn& turn) {
+  ++reads_;
+  ReadNextResults(context_, results_, turn,
+                  [this, turn, run = std::weak_ptr(subscription_)](auto records) {
+                    if (run.expired()) return;
+                    --reads_;
+                    read_again_.emplace_back(turn, std::move(records));
+                    Wake();
+                  });
+}
+
+// The queries are saved in different windows.
+Saving Alerter::SavingOf(const std::string& query, Window window, bool may_wait) const {
+  const std::optional<Window> unsaved = backlog_.UnsavedSince(query);
+  const auto interval = std::min(static_cast<Window>(open_count_ / kAlertsSavedInWindow) + 1,
+                                 std::max<Window>(kLongestUnsaved / context_.WindowLength(), 1));
+  const bool is_due = (wire::Fingerprint(query) % interval + window) % interval == 0 ||
+                      window - unsaved.value_or(window) >= interval;
+  if (may_wait && !is_due && Level() >= kUnsavedCoursesLevel) return Saving::kLater;
+  return unsaved ? Saving::kAlways : Saving::kIfChanged;
+}
+
+// Nothing else reads or changes the query's alerts until its turn is over.
+Judging Alerter::LendAlerts(const AlertBacklog::Turn& turn) {
+  Judging judging{.recalls = turn.recalls, .level = Level()};
+  if (const auto open = open_.find(turn.query); open != open_.end()) {
+    auto by_key = std::exchange(open->second.by_key, {});
+    judging.alerts = open->second;
+    judging.alerts.by_key = std::move(by_key);
+  }
+  judging.saving = SavingOf(turn.query, turn.records.back()->window, judging.alerts.own_window == 0);
+  for (const SharedRecord& record : turn.records)
+    judging.results.push_back({record, CircumstancesOf(*record)});
+  return judging;
 }
 
 void Alerter::TakeBacklog(Batch& batch) {
+  const size_t on_loop = batch.alerts;
   for (; !backlog_judged_.empty(); backlog_judged_.pop_front()) {
-    auto& [record, effect] = backlog_judged_.front();
-    if (!Apply(batch, *record, effect)) return;
-    backlog_.Advance(record->query, record->window);
+    auto& [turn, effect] = backlog_judged_.front();
+    if (!Apply(batch, turn.query, effect)) break;
+    if (!turn.recalls && !effect.saves &&
+        (effect.moves_courses || backlog_.UnsavedSince(turn.query)))
+      backlog_.NoteUnsaved(turn.query, turn.first, effect.last);
+    AdvanceBacklog(turn.query, effect.last);
     unstored_ = true;
   }
+  batch.alerts = on_loop;
+}
+
+void Alerter::AdvanceBacklog(const std::string& query, Window judged) {
+  backlog_.Advance(query, judged);
+  if (!backlog_.Has(query) && !open_.contains(query)) backlog_.NoteSaved(query);
 }
 
 bool Alerter::FollowsGap(const Record& record) const {
@@ -287,7 +412,7 @@ QueryAlerts Alerter::AlertsOf(const std::string& query) const {
 }
 
 Circumstances Alerter::CircumstancesOf(const Record& record) const {
-  if (!open_.contains(record.query)) return {};
+  if (!open_.contains(record.query) && !backlog_.Has(record.query)) return {};
   Circumstances circumstances{
       .skipped = SkippedBefore(context_.cluster.timeline, PeriodOf(record.query), record.window),
       .token_labels = token_labels_};
@@ -302,31 +427,16 @@ Circumstances Alerter::CircumstancesOf(const Record& record) const {
   return circumstances;
 }
 
-// A damaged result has no effect.
-Alerter::Effect Alerter::Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
-                               const Circumstances& circumstances) {
-  Effect effect{std::move(alerts)};
-  if (const auto result = ResultView::Parse(delivery.line()); result.ok()) {
-    effect.relabels = !effect.next.by_key.empty() && effect.next.labels != result->Labels().dump();
-    effect.events = AdvanceAlerts(config, delivery.record->query, delivery.record->window, *result,
-                                  effect.next, circumstances, &effect.long_labels);
-  } else {
-    effect.damaged = true;
-  }
-  return effect;
-}
-
-Alerter::Effect Alerter::JudgeAndPack(const Config& config, const Delivery& delivery,
-                                      QueryAlerts alerts, const Circumstances& circumstances) {
-  Effect effect = Judge(config, delivery, std::move(alerts), circumstances);
-  if (!effect.next.by_key.empty()) effect.packed = control::PackRecord(effect.next);
-  return effect;
+Judging Alerter::JudgingOf(const SharedRecord& record) const {
+  return {.alerts = AlertsOf(record->query),
+          .results = {{record, CircumstancesOf(*record)}},
+          .saving = SavingOf(record->query, record->window, false),
+          .level = Level()};
 }
 
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
   context_.Compute(
-      std::bind_front(JudgeAndPack, context_.cluster.config, delivery,
-                      AlertsOf(delivery.record->query), CircumstancesOf(*delivery.record)),
+      std::bind_front(Judge, context_.cluster.config, JudgingOf(delivery.record)),
       [this](Effect effect) {
         judged_ = std::move(effect);
         Pump();
@@ -341,16 +451,15 @@ void Alerter::TakePending(Batch& batch) {
     const bool follows_backlog = backlog_.Has(record.query);
     if (record.IsLarge() && !follows_backlog && !open_.contains(record.query) &&
         !LineRaisesAlerts(pending_.front().line()))
-      judged_ = Effect{};
+      judged_ = Effect{.saves = false, .last = record.window};
     const bool is_heavy = record.IsLarge() || IsHeavy(pending_.front());
     if (follows_backlog || (is_heavy && !judged_ && MayDefer())) {
       backlog_.Add(pending_.front().record);
     } else {
       if (FollowsGap(record) || (record.IsLarge() && !judged_)) return;
       Effect effect = judged_ ? *std::exchange(judged_, std::nullopt)
-                              : Judge(context_.cluster.config, pending_.front(),
-                                      AlertsOf(record.query), CircumstancesOf(record));
-      if (!Apply(batch, record, effect)) return;
+                              : Judge(context_.cluster.config, JudgingOf(pending_.front().record));
+      if (!Apply(batch, record.query, effect)) return;
     }
     position_ = pending_.front().after;
     unstored_ = true;
@@ -358,16 +467,15 @@ void Alerter::TakePending(Batch& batch) {
 }
 
 // Like Add.
-bool Alerter::Apply(Batch& batch, const Record& record, Effect& effect) {
+bool Alerter::Apply(Batch& batch, const std::string& query, Effect& effect) {
   if (effect.damaged) {
-    results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(record.window, record.query) +
+    results_.NoteUnreadable(absl::DataLossError(kResultLog.keys.Key(*effect.damaged, query) +
                                                 " is no result, and was skipped"));
   }
-  if (!Add(batch, record.query, record.window, effect, record.query)) return false;
+  if (!Add(batch, query, effect.last, effect, query)) return false;
   batch.relabels |= effect.relabels;
-  last_judged_[record.query] = record.window;
-  if (open_.contains(record.query))
-    awaited_[record.query] = WindowAfter(record.query, record.window);
+  last_judged_[query] = effect.last;
+  if (open_.contains(query)) awaited_[query] = WindowAfter(query, effect.last);
   return true;
 }
 
@@ -375,26 +483,22 @@ bool Alerter::Apply(Batch& batch, const Record& record, Effect& effect) {
 bool Alerter::Add(Batch& batch, const std::string& query, Window window, Effect& effect,
                   const std::string& name) {
   QueryAlerts& next = effect.next;
-  const auto open = open_.find(query);
-  if (effect.events.empty() && (open == open_.end() ? next == QueryAlerts{} : next == open->second))
-    return true;
-  if (effect.packed.empty() && !next.by_key.empty()) effect.packed = control::PackRecord(next);
-  if (batch.writes.size() + 2 > 2 * kMaxBatchQueries) return false;
-  std::vector<store::Operation> writes = {next.by_key.empty()
-                                              ? store::Delete({kStatePrefix + query})
-                                              : store::Put(kStatePrefix + query, effect.packed)};
-  if (!effect.events.empty()) {
-    const uint32_t level = latest_.Cached() ? latest_.Cached()->plan->members.level : 1;
-    writes.push_back(store::Put(kEventLog.keys.Key(window, name),
-                                EncodeEvents(effect.events, level, effect.long_labels)));
+  if (effect.saves) {
+    effect.Pack(window, name, Level());
+    if (batch.writes.size() + 1 + effect.logged.size() > 2 * kMaxBatchQueries) return false;
+    const std::string key = kStatePrefix + query;
+    const auto replaced = batch.writes.find(key);
+    size_t bytes = batch.bytes + effect.packed.size() -
+                   (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
+    for (const store::Operation& write : effect.logged) bytes += write.value.size();
+    if (!batch.writes.empty() && bytes > kMaxBatchBytes) return false;
+    batch.bytes = bytes;
+    batch.alerts += next.by_key.size();
+    batch.writes[key] = next.by_key.empty() ? store::Delete({key}) : store::Put(key, effect.packed);
+    for (const store::Operation& write : effect.logged) batch.writes[write.range.first] = write;
+    backlog_.NoteSaved(query);
   }
-  const auto replaced = batch.writes.find(kStatePrefix + query);
-  size_t bytes = batch.bytes - (replaced == batch.writes.end() ? 0 : replaced->second.value.size());
-  for (const store::Operation& write : writes) bytes += write.value.size();
-  if (!batch.writes.empty() && bytes > kMaxBatchBytes) return false;
-  batch.bytes = bytes;
-  batch.alerts += next.by_key.size();
-  for (const store::Operation& write : writes) batch.writes[write.range.first] = write;
+  Count(query, next.by_key.size());
   if (next.by_key.empty()) {
     open_.erase(query);
     awaited_.erase(query);
@@ -402,6 +506,12 @@ bool Alerter::Add(Batch& batch, const std::string& query, Window window, Effect&
     open_[query] = std::move(next);
   }
   return true;
+}
+
+void Alerter::Count(const std::string& query, size_t alerts) {
+  open_count_ += alerts;
+  open_count_ -= std::exchange(counts_[query], alerts);
+  if (alerts == 0) counts_.erase(query);
 }
 
 Period Alerter::PeriodOf(const std::string& query) const {
@@ -429,15 +539,15 @@ Window Alerter::Settled() const {
 // The queries whose awaited window the log has passed. Either it has no result, or that was read
 // before this planner took the lead.
 std::vector<std::string> Alerter::Passed() const {
-  std::map<std::string, Window> coming = backlog_.NextWindows();
+  std::map<std::string, Window> coming;
   for (const Delivery& delivery : pending_) {
     coming.try_emplace(delivery.record->query, delivery.record->FirstWindow());
   }
   std::vector<std::string> passed;
   for (const auto& [query, window] : awaited_) {
     const auto next = coming.find(query);
-    if (window < (next == coming.end() ? position_.Oldest() : next->second))
-      passed.push_back(query);
+    const Window unread = next == coming.end() ? position_.Oldest() : next->second;
+    if (window < backlog_.NextWindow(query).value_or(unread)) passed.push_back(query);
     if (passed.size() == kMaxBatchQueries) break;
   }
   return passed;
@@ -568,9 +678,16 @@ void Alerter::Stop() {
   last_judged_.clear();
   pending_.clear();
   judged_.reset();
-  page_.reset();
+  pages_.clear();
   reading_ = idle_ = false;
-  turns_ = 0;
+  jobs_ = reads_ = open_count_ = 0;
+  // A million alerts take a while to free.
+  if (!open_.empty())
+    context_.Compute([open = std::make_shared<OpenAlerts>(std::exchange(open_, {}))] { open->clear(); return true; }, [](bool) {});
+  counts_.clear();
+  awaited_.clear();
+  parked_.clear();
+  unpacked_ = absl::OkStatus();
   read_again_.clear();
   backlog_judged_.clear();
 }

@@ -18,6 +18,7 @@
 #include "control/latest_plan.h"
 #include "delivery/alert_backlog.h"
 #include "delivery/alerts.h"
+#include "delivery/judgement.h"
 #include "delivery/notice_reader.h"
 #include "delivery/subscription.h"
 
@@ -48,30 +49,27 @@ class Alerter {
   struct Batch {
     std::map<std::string, store::Operation> writes;  // By key.
     size_t bytes = 0;
-    size_t alerts = 0;      // That were judged for it.
+    size_t alerts = 0;      // That were judged for it on the event loop.
     bool relabels = false;  // It then depends on the tokens' labels.
   };
 
-  // What one result does to its query's alerts.
-  struct Effect {
-    QueryAlerts next;
-    std::vector<std::string> events;
-    LongLabels long_labels;
-    bool damaged = false;
-    bool relabels = false;
-    std::string packed;  // `next` as it is stored, if another thread has made that.
-  };
-
-  absl::Status Load(const store::TxnResult& read);
+  void Load(const store::TxnResult& read);
+  absl::Status Subscribe(const store::TxnResult& read, std::vector<store::Entry> parked);
+  absl::Status TakeStates(const std::vector<store::Entry>& states, absl::StatusOr<OpenAlerts> open);
+  void UnpackParked();
   void Pump();
   void Wake();
-  void AwaitWork();
+  void ReadAhead();
   bool MayDefer() const;
+  uint32_t Level() const;
   bool IsHeavy(const Delivery& delivery) const;
   void BeginTurns();
-  void BeginTurn(const AlertBacklog::Turn& turn);
+  void ReadAgain(const AlertBacklog::Turn& turn);
+  Saving SavingOf(const std::string& query, Window window, bool may_wait) const;
+  Judging LendAlerts(const AlertBacklog::Turn& turn);
   void TakeBacklog(Batch& batch);
-  bool Apply(Batch& batch, const Record& record, Effect& effect);
+  void AdvanceBacklog(const std::string& query, Window judged);
+  bool Apply(Batch& batch, const std::string& query, Effect& effect);
   void TakePending(Batch& batch);
   void TakeNotices(Batch& batch);
   // False if they must wait.
@@ -79,14 +77,12 @@ class Alerter {
                      Batch& batch);
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;
-  static Effect Judge(const Config& config, const Delivery& delivery, QueryAlerts alerts,
-                      const Circumstances& circumstances);
-  static Effect JudgeAndPack(const Config& config, const Delivery& delivery, QueryAlerts alerts,
-                             const Circumstances& circumstances);
+  Judging JudgingOf(const SharedRecord& record) const;
   Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
   bool Add(Batch& batch, const std::string& query, Window window, Effect& effect,
            const std::string& name);
+  void Count(const std::string& query, size_t alerts);
   Period PeriodOf(const std::string& query) const;  // As its open alerts have it.
   Window WindowAfter(const std::string& query, Window window) const;
   Window OldestAwaited() const;
@@ -110,17 +106,22 @@ class Alerter {
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;
   std::optional<Effect> judged_;  // Of the first of those, if it is large.
-  std::optional<absl::StatusOr<Subscription::Page>> page_;  // That has come since Pump last ran.
+  std::vector<absl::StatusOr<Subscription::Page>> pages_;  // That have come since Pump last ran.
   bool reading_ = false;
   bool idle_ = false;  // Pump waits for a page or the backlog, and not for the store.
   AlertBacklog backlog_;
   bool backlog_stored_ = false;
-  size_t turns_ = 0;  // Of the backlog, under way.
-  std::deque<std::pair<AlertBacklog::Turn, absl::StatusOr<SharedRecord>>> read_again_;
-  std::deque<std::pair<SharedRecord, Effect>> backlog_judged_;
+  size_t jobs_ = 0;   // Under way on other threads, each with some of the backlog's turns.
+  size_t reads_ = 0;  // Likewise, from the store.
+  std::deque<std::pair<AlertBacklog::Turn, absl::StatusOr<std::vector<SharedRecord>>>> read_again_;
+  std::deque<std::pair<AlertBacklog::Turn, Effect>> backlog_judged_;
+  std::vector<store::Entry> parked_;  // States that are still packed.
+  absl::Status unpacked_;             // Of the others.
   std::shared_ptr<NoticeReader> notices_;
   std::map<std::string, Window> last_judged_;  // Since Load, by query, unless that is settled.
-  OpenAlerts open_;
+  OpenAlerts open_;        // A query's `by_key` is away during its turn.
+  std::map<std::string, size_t> counts_;  // Of their alerts,
+  size_t open_count_ = 0;  // and in all.
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;
   Position position_;

@@ -54,7 +54,8 @@ void Janitor::Sweep(Window unarchived) {
   read.then.insert(read.then.end(),
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                     store::GetKeys(control::Receipts()), store::Get(OutputCursors()),
-                    store::Get({store::kCrowdedKey}), timekeeping::StoredTime::Read()});
+                    store::Get({store::kCrowdedKey}), timekeeping::StoredTime::Read(),
+ store::Get({kAlertBacklogKey})});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     const absl::Status read = result.ok() ? Read(*std::move(result)) : result.status();
     read.ok() ? ReadStretches() : Compact(read);
@@ -67,7 +68,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
   absl::StatusOr<store::Cursors> cursors = store::DecodeCursors(result);
   if (!cursors.ok()) store::MendCursor(context_.store, result);
   NP_ASSIGN_OR_RETURN(survey_->cursors, std::move(cursors));
-  const auto found = std::span(result.entries).last(6);
+  const auto found = std::span(result.entries).last(7);
   for (const store::Entry& entry : found[0]) {
     absl::StatusOr<store::PlanHead> head = store::ParsePlanHead(entry);
     if (head.ok()) {
@@ -79,6 +80,7 @@ absl::Status Janitor::Read(store::TxnResult result) {
   }
   if (found[0].empty()) return absl::UnavailableError("there is no plan yet");
   survey_->alerted = DecodeSettled(found[1]);
+  survey_->unsaved = AlertBacklog::Decode(found[6], 0).value_or(AlertBacklog()).Oldest();
   survey_->receipts = std::move(found[2]);
   survey_->crowded = !found[4].empty();
   survey_->time = timekeeping::StoredTime::Decode(found[5]);
@@ -189,7 +191,7 @@ Window Janitor::AgeHorizon() const {
   // A replay can run through the retention faster than any receiver takes its events.
   const bool replay = context_.cluster.timeline.stretches.back().last != kNever;
   if (replay) horizon = std::min(horizon, survey_->posted);
-  horizon = std::min(horizon, survey_->alerted);
+  horizon = std::min({horizon, survey_->alerted, survey_->unsaved});
   if (!survey_->crowded) horizon = std::min(horizon, survey_->unarchived);
   return horizon;
 }

@@ -16,9 +16,11 @@ constexpr int kStillBeatsBeforeTakeover = 6;
 // The store's client may wait far longer, while this planner's watchers miss their deadline.
 constexpr Nanos kSilenceBeforeUnreachable = kSecond;
 
-// A leader's link may carry its beats, which are small, and nothing else.
-constexpr int kSettlingsBeforeTakeover = 2;
-constexpr int kIdleBeatsBeforeTakeover = 10;
+// A leader may have the CPU or the link for its beats, which are small, and for little else.
+constexpr Window kLaggingWindows = 2;
+constexpr Nanos kLaggingTime = 2 * kSecond;
+constexpr int kUnreadBeatsBeforeTakeover = 10;
+constexpr int kUnjudgedBeatsBeforeTakeover = 120;
 constexpr int kMostPatienceDoublings = 6;  // The work may be slow for any leader.
 
 }  // namespace
@@ -29,31 +31,43 @@ std::vector<store::Condition> Leadership::MayWrite(const std::string& name) cons
     return store::Condition{store::Condition::Kind::kValueEquals, {kLeaderKey}, 0, planner};
   };
   if (leading_) return {held_by(name)};
-  const int patience = kIdleBeatsBeforeTakeover << work_.failed_leaders;
-  if (work_.settlings >= kSettlingsBeforeTakeover && work_.beats >= patience) {
-    return {held_by(work_.leader),
-            {.range = {delivery::kAlertCursorKey}, .revision = work_.alerts}};
-  }
+  // After a pause, what it has seen may be long over.
+  const bool is_fresh = context_.environment.Now() - beat_began_ < 3 * kLeaderBeat;
+  if (is_fresh && (read_.is_too_long || judged_.is_too_long)) return {held_by(leader_)};
   return {
       {.range = {kLeaderKey}, .revision = still_beats_ >= kStillBeatsBeforeTakeover ? seen_ : 0}};
 }
 
 void Leadership::NoteWork(const store::TxnResult& read) {
   if (context_.cluster.unpaced) return;
-  if (read.succeeded || read.entries[0].empty()) {
-    work_.settlings = work_.beats = 0;
-    return work_.leader.clear();
+  const bool is_led = !read.succeeded && !read.entries[0].empty();
+  const std::string before = std::exchange(leader_, is_led ? read.entries[0][0].value : "");
+  if (!is_led) {
+    for (Lag* lag : {&read_, &judged_}) *lag = {.failed_leaders = lag->failed_leaders};
+    return;
   }
-  const auto modified = [&](size_t key) {
-    return read.entries[key].empty() ? 0 : read.entries[key][0].modified;
-  };
-  const Work before = std::exchange(work_, {read.entries[0][0].value, modified(1), modified(2)});
-  if (work_.alerts != before.alerts) return;
-  const bool is_new = work_.leader != before.leader;
-  work_.failed_leaders = std::min(before.failed_leaders + (is_new ? 1 : 0), kMostPatienceDoublings);
-  if (is_new) return;
-  work_.settlings = before.settlings + (work_.settled != before.settled ? 1 : 0);
-  work_.beats = work_.settlings > 0 ? before.beats + 1 : 0;
+  const Window settled = delivery::DecodeSettled(read.entries[2]);
+  const auto cursor = delivery::Position::Parse(read.entries[1].empty() ? "" : read.entries[1][0].value);
+  NoteLag(read_, cursor.ok() ? cursor->Oldest() : 0, settled, kUnreadBeatsBeforeTakeover,
+          leader_ != before);
+  NoteLag(judged_, delivery::DecodeSettled(read.entries[3]), settled, kUnjudgedBeatsBeforeTakeover,
+          leader_ != before);
+}
+
+void Leadership::NoteLag(Lag& lag, Window mark, Window settled, int patience,
+                         bool new_leader) const {
+  const Nanos length = context_.WindowLength();
+  if (settled - mark < std::max(kLaggingWindows, kLaggingTime / length)) {
+    lag = {};
+    return;
+  }
+  if (new_leader) lag = {.failed_leaders = std::min(lag.failed_leaders + 1, kMostPatienceDoublings)};
+  patience <<= lag.failed_leaders;
+  // It then gains half a window in each.
+  const bool catches_up = 2 * (mark - lag.mark) >= 3 * patience * kLeaderBeat / length + 1;
+  if (lag.beats == 0 || catches_up)
+    lag = {.mark = mark, .settled = settled, .failed_leaders = lag.failed_leaders};
+  lag.is_too_long = ++lag.beats > patience && settled > lag.settled;
 }
 
 bool Leadership::SurelyLeading() const {
@@ -65,8 +79,8 @@ void Leadership::Beat() {
   const std::string name = std::to_string(context_.index);
   store::Txn txn{MayWrite(name),
                  {store::Put(kLeaderKey, name)},
-                 {store::Get({kLeaderKey}), store::GetKeys({delivery::kAlertCursorKey}),
-                  store::kSettled.Read()}};
+                 {store::Get({kLeaderKey}), store::Get({delivery::kAlertCursorKey}),
+                  store::kSettled.Read(), delivery::kEventLog.settled.Read()}};
   context_.environment.After(kSilenceBeforeUnreachable, [this, before = beats_answered_] {
     if (beats_answered_ == before) store_reachable_ = false;
   });

@@ -60,6 +60,31 @@ TEST_F(LeadershipTest, ALeaderThatBeatsButHearsOfNoResultsIsReplaced) {
   }
 }
 
+// Its cursor moves often enough, but ever further behind.
+TEST_F(LeadershipTest, ASlowLeaderIsReplacedAndOneThatCatchesUpIsNot) {
+  control::PutFirstPlan(database_, cluster_);
+  Window settled = kFirst + 100;
+  Window read = kFirst;
+  const auto lead = [&](int seconds, int windows_in_six) {
+    for (int second = 0; second < seconds; ++second) {
+      settled += second % 3 == 0 ? 1 : 0;
+      read += second % (6 / windows_in_six) == 0 ? 1 : 0;
+      const auto beat = database_.Apply(
+          {{{store::Condition::Kind::kValueEquals, {store::kLeaderKey}, 0, "0"}},
+           {store::Put(store::kLeaderKey, "0"), store::kSettled.Put(settled),
+            delivery::kEventLog.settled.Put(read),
+            store::Put(delivery::kAlertCursorKey, delivery::Position{.low = read}.ToString())}});
+      if (!beat.value().succeeded) return false;
+      time_.RunFor(kSecond);
+    }
+    return true;
+  };
+  ASSERT_TRUE(database_.Apply({.then = {store::Put(store::kLeaderKey, "0")}}).ok());
+  Restart(1);
+  EXPECT_TRUE(lead(60, 6));
+  EXPECT_FALSE(lead(12, 1));
+}
+
 TEST_F(LeadershipTest, ALeaderWhoseBeatsStopIsNotSureOfTheLead) {
   Start();
   time_.RunFor(5 * control::kBeat);

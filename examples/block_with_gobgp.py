@@ -4,7 +4,8 @@
     needlepoint watch --events --from oldest | block_with_gobgp.py --never-block never.txt
 
 It acts only on certain alerts of queries with a label such as `block = "TCP SYN"`. It inspects
-the victim, and announces a rule for each kind of traffic whose name begins with those words.
+an alert's victims together, and announces a rule for each of their prefixes and each kind of
+traffic whose name begins with those words.
 When it stops, it withdraws its rules. `inspect` finds the cluster by the environment.
 """
 
@@ -28,16 +29,34 @@ VICTIM_COLUMNS = ("ip.dst", "ipv6.dst", "net.dst", "net")
 SHORTEST_PREFIX = {4: 24, 6: 48}
 LEAST_SHARE = 0.1  # Of the victim's packets, for a kind to be blocked.
 RETRY_SECONDS = 30
+MOST_INSPECTED = 256  # Prefixes, at once.
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
 
 
 @dataclass
 class Attack:
-    victim: Network
     query: str
     kinds: str  # With commas between.
-    rules: list[Rule] = field(default_factory=list)
+    victims: list[Network] = field(default_factory=list)
+    rules: dict[Network, list[Rule]] = field(default_factory=dict)
+    inspected: set[Network] = field(default_factory=set)  # Others have borrowed their rules.
+    tried: dict[Network, float] = field(default_factory=dict)  # When each last was.
+    at_once: int = MOST_INSPECTED
     next_try: float = 0
+
+    def uninspected(self) -> list[Network]:
+        left = (victim for victim in self.victims if victim not in self.inspected)
+        return sorted(left, key=lambda victim: self.tried.get(victim, 0))
+
+    def wanted_rules(self) -> list[Rule]:
+        """A prefix that has grown keeps the rules of its parts until it has its own."""
+        current = {victim for victim in self.victims if victim in self.rules}
+        return [
+            rule
+            for victim, rules in self.rules.items()
+            if victim in current or current.isdisjoint(around(victim))
+            for rule in rules
+        ]
 
 
 def output_of(*command: str) -> str | None:
@@ -57,8 +76,38 @@ def victim_in(key: dict[str, Any]) -> Network | None:
         return None
 
 
-def was_under_way(attack: Attack, report: dict[str, Any]) -> bool:
-    """Whether the query names the victim in the inspected window, which may be a pause."""
+def around(net: Network) -> list[Network]:
+    return [net.supernet(new_prefix=length) for length in range(net.prefixlen + 1)]
+
+
+def leading_bits(net: Network, length: int) -> tuple[int, int, int]:
+    """Like a supernet, but quick enough for each of a carpet's rows."""
+    return net.version, length, int(net.network_address) >> (net.max_prefixlen - length)
+
+
+def victims_of(event: dict[str, Any]) -> list[Network]:
+    """A group's prefixes hold no net without a victim, so they may be wider than a key may."""
+    listed = event.get("prefixes", {})
+    for column in VICTIM_COLUMNS:
+        if column in listed:
+            return [ip_network(prefix) for prefix in listed[column]]
+    victim = victim_in(event["key"] or {})
+    return [victim] if victim and victim.prefixlen >= SHORTEST_PREFIX[victim.version] else []
+
+
+def blockable_parts(victim: Network, never: list[Network]) -> list[Network]:
+    near = [net for net in never if net.version == victim.version and net.overlaps(victim)]
+    if not near:
+        return [victim]
+    is_all_listed = any(net.prefixlen <= victim.prefixlen for net in near)
+    if is_all_listed or victim.prefixlen >= SHORTEST_PREFIX[victim.version]:
+        logging.info("sparing %s: it is on the never-block list", victim)
+        return []
+    return [part for half in victim.subnets() for part in blockable_parts(half, near)]
+
+
+def attacked_in(attack: Attack, report: dict[str, Any]) -> list[Network]:
+    """The victims that the query names in the inspected window, which may be a pause."""
     watch = (
         "needlepoint",
         "watch",
@@ -68,20 +117,56 @@ def was_under_way(attack: Attack, report: dict[str, Any]) -> bool:
         "--json",
     )
     result = json.loads(output_of("timeout", "10", *watch) or "{}")
-    return result.get("start") == report["start"] and any(
-        named and named.overlaps(attack.victim) for named in map(victim_in, result["rows"])
-    )
+    if result.get("start") != report["start"]:
+        return []
+    named = {net for net in map(victim_in, result["rows"]) if net}
+    lengths = {victim.prefixlen for victim in attack.victims}
+    inside = {leading_bits(net, n) for n in lengths for net in named if n <= net.prefixlen}
+    return [
+        victim
+        for victim in attack.victims
+        if leading_bits(victim, victim.prefixlen) in inside or not named.isdisjoint(around(victim))
+    ]
 
 
-def find_rules(attack: Attack, report: dict[str, Any]) -> list[Rule]:
+def find_rules(attack: Attack, report: dict[str, Any], victim: Network) -> list[Rule]:
     wanted = tuple(f"{kind.strip()} " for kind in attack.kinds.split(","))
     return [
-        (report["flowspec_family"], *kind["flowspec"])
+        (report["flowspec_family"], "destination", str(victim), *kind["flowspec"][2:])
         for kind in report["kinds"]
         if kind["flowspec"]
         and kind["share"] >= LEAST_SHARE
         and f"{kind['name']} ".startswith(wanted)
     ]
+
+
+def inspect(attack: Attack) -> None:
+    waiting = attack.uninspected()
+    if not waiting:  # An event has just changed them.
+        return
+    chosen = [victim for victim in waiting if victim.version == waiting[0].version]
+    chosen = chosen[: attack.at_once]
+    attack.tried.update(dict.fromkeys(chosen, time.monotonic()))
+    name = f"{chosen[0]} and {len(chosen) - 1} more" if len(chosen) > 1 else chosen[0]
+    output = output_of("needlepoint", "inspect", *map(str, chosen), "--quick", "--json")
+    attack.next_try = time.monotonic()
+    if not output and len(chosen) > 1:  # The switches keep room for only one prefix.
+        attack.at_once = 1
+        return
+    report = json.loads(output or '{"kinds": []}')
+    attacked = attacked_in(attack, report) if output else chosen
+    if not any(victim.overlaps(one) for victim in chosen for one in attacked):
+        logging.info("sparing %s for now: no attack in the inspected window", name)
+    elif find_rules(attack, report, chosen[0]):
+        for victim in attacked:
+            if victim in chosen or (
+                victim.version == chosen[0].version and victim not in attack.rules
+            ):
+                attack.rules[victim] = find_rules(attack, report, victim)
+        attack.inspected.update(victim for victim in attacked if victim in chosen)
+    else:
+        attack.next_try += RETRY_SECONDS
+        logging.info("sparing %s for now: no flood of %s was found", name, attack.kinds)
 
 
 class Blocker:
@@ -105,16 +190,14 @@ class Blocker:
             del self.attacks[event["id"]]
         if is_over:
             return
-        key = event["key"] or {}
-        victim = victim_in(key)
+        victims = victims_of(event)
         if event.get("certainty", "certain") != "certain":
-            logging.info("sparing %s: its alert is only suspected", victim)
-        elif victim is None or victim.prefixlen < SHORTEST_PREFIX[victim.version]:
-            logging.info("sparing %s: it is no single victim or net", key)
-        elif any(net.version == victim.version and net.overlaps(victim) for net in self.never):
-            logging.info("sparing %s: it is on the never-block list", victim)
-        elif event["id"] not in self.attacks:
-            self.attacks[event["id"]] = Attack(victim, event["query"], kind)
+            logging.info("sparing %s: its alert is only suspected", event["key"])
+        elif not victims:
+            logging.info("sparing %s: it is no single victim or net", event["key"])
+        else:
+            parts = [part for victim in victims for part in blockable_parts(victim, self.never)]
+            self.attacks.setdefault(event["id"], Attack(event["query"], kind)).victims = parts
 
     def change(self, verb: str, rule: Rule) -> bool:
         family, *match = rule
@@ -143,25 +226,12 @@ class Blocker:
 
     def step(self) -> None:
         attacks = list(self.attacks.values())
-        self.announce_only([rule for attack in attacks for rule in attack.rules])
-        due = [one for one in attacks if not one.rules and one.next_try <= time.monotonic()]
-        if not due or self.over_cap:
-            time.sleep(0.5)
-            return
-        attack = min(due, key=lambda one: one.next_try)
-        output = output_of("needlepoint", "inspect", str(attack.victim), "--json")
-        report = json.loads(output or '{"kinds": []}')
-        rules = find_rules(attack, report)
-        attack.next_try = time.monotonic()
-        if output and not was_under_way(attack, report):
-            logging.info("sparing %s for now: no attack in the inspected window", attack.victim)
-        elif rules:
-            attack.rules = rules
+        self.announce_only([rule for attack in attacks for rule in attack.wanted_rules()])
+        due = [one for one in attacks if one.uninspected() and one.next_try <= time.monotonic()]
+        if due and not self.over_cap:
+            inspect(min(due, key=lambda one: one.next_try))
         else:
-            attack.next_try += RETRY_SECONDS
-            logging.info(
-                "sparing %s for now: no flood of %s was found", attack.victim, attack.kinds
-            )
+            time.sleep(0.1)
 
 
 def read_networks(path: str) -> list[Network]:

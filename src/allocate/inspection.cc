@@ -26,17 +26,27 @@ std::vector<query::Query> ModelOf(const std::string& victim) {
 
 bool HasStepsOfInspection(const query::Query& query) {
   if (query.steps.size() < 2 || query.steps[1].condition.literals.empty()) return false;
-  const auto* prefix = std::get_if<Prefix>(&query.steps[1].condition.literals.front());
-  if (prefix == nullptr) return false;
+  std::vector<Prefix> victims;
+  for (const auto& literal : query.steps[1].condition.literals) {
+    const auto* prefix = std::get_if<Prefix>(&literal);
+    if (prefix == nullptr) return false;
+    victims.push_back(*prefix);
+  }
   const auto has_body = [&](const std::string& body) {
     const auto model = query::Compile({{"model", fmt::format("query model {{ {} }}", body)}});
     return model.ok() && HashOfSteps(model->front()) == HashOfSteps(query);
   };
-  const std::string victim = FormatPrefix(*prefix);
+  const std::string victim = VictimText(victims);
   return has_body(InspectionCount(victim)) || has_body(InspectionSample(victim));
 }
 
 }  // namespace
+
+std::string VictimText(std::span<const Prefix> victims) {
+  std::string text;
+  for (const Prefix& victim : victims) text += (text.empty() ? "" : ", ") + FormatPrefix(victim);
+  return victims.size() == 1 ? text : '{' + text + '}';
+}
 
 std::string InspectionCount(const std::string& victim) {
   return InspectionSample(victim) +

@@ -2,6 +2,8 @@
 // packets at each switch, and one samples them. Neither costs more as an attack grows.
 #pragma once
 
+#include <span>
+
 #include "allocate/budget.h"
 #include "allocate/planner.h"
 #include "allocate/sharing.h"
@@ -12,6 +14,9 @@
 namespace needlepoint::allocate {
 
 using program::kInspectionLabel;
+
+// One prefix, or a set of several.
+std::string VictimText(std::span<const Prefix> victims);
 
 // The two queries' bodies. The count's columns are switch, site, pkts and bytes.
 std::string InspectionCount(const std::string& victim);

@@ -58,7 +58,7 @@ Json AlertAnnotations(const Json& alert) {
     if (alert.contains(name)) annotations[name] = AsText(alert[name]);
   }
   // A value keeps its name, if it has one of these.
-  for (const char* name : {"seconds", "drained", "unseen", "shared_by"}) {
+  for (const char* name : {"seconds", "drained", "unseen", "shared_by", "prefixes"}) {
     if (alert.contains(name)) annotations.emplace(name, AsText(alert[name]));
   }
   std::string summary = alert.value("query", "") + ':';

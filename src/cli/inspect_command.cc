@@ -8,18 +8,23 @@ namespace needlepoint::cli {
 namespace {
 
 constexpr uint32_t kFirstOneIn = 64;  // A guess, as nothing is known of the traffic yet.
+// With `--quick`, one of these has 250 to 2,000 packets of any flood up to 65 million a window.
+constexpr std::array<uint32_t, 3> kSpareOneIns = {512, 4'096, 32'768};
+constexpr size_t kFewestQuickPackets = 200;
 constexpr int kMostSampleTries = 3;
+constexpr size_t kMostVictims = 256;
 constexpr uint32_t kTooThinFactor = 4;
 constexpr int64_t kFallenFactor = 4;
 
 struct InspectOptions {
   Remote remote;
-  std::string victim;
+  std::vector<std::string> victims;
+  bool quick = false;
   std::string pcap;
   std::string label;
 };
 
-std::string InspectionQuery(const InspectOptions& options, uint32_t one_in,
+std::string InspectionQuery(const InspectOptions& options, const std::string& name, uint32_t one_in,
                             const std::string& body) {
   std::string label;
   if (const size_t equals = options.label.find('='); equals != std::string::npos) {
@@ -28,43 +33,63 @@ std::string InspectionQuery(const InspectOptions& options, uint32_t one_in,
       label += c == '"' || c == '\\' ? std::string{'\\', c} : std::string{c};
     label += '"';
   }
-  return fmt::format("query {} [alerts = \"off\", {} = \"{}\"{}] {{ {} }}\n", NewRunName(),
+  return fmt::format("query {} [alerts = \"off\", {} = \"{}\"{}] {{ {} }}\n", name,
                      allocate::kInspectionLabel, one_in, label, body);
 }
 
-// Fills in the counts and the sample, from the next window.
-absl::Status InspectWindow(const InspectOptions& options, Inspection& inspection) {
-  const std::string victim = FormatPrefix(inspection.victim);
-  const std::string text =
-      InspectionQuery(options, 1, allocate::InspectionCount(victim)) +
-      InspectionQuery(options, inspection.one_in, allocate::InspectionSample(victim));
-  NP_ASSIGN_OR_RETURN(std::vector<query::Result> results, AskForOneWindow(options.remote, text));
+// Fills in the counts and the densest sample that is whole, from the next window.
+absl::Status InspectWindow(const InspectOptions& options, std::span<const uint32_t> spare_one_ins,
+                           Inspection& inspection) {
+  const std::string victim = allocate::VictimText(inspection.Victims());
+  std::string text = InspectionQuery(options, NewRunName(), 1, allocate::InspectionCount(victim));
+  std::map<std::string, uint32_t> one_ins;
+  const auto add_sample = [&](uint32_t one_in) {
+    const std::string name = NewRunName();
+    text += InspectionQuery(options, name, one_in, allocate::InspectionSample(victim));
+    return one_ins.emplace(name, one_in).first->first;
+  };
+  add_sample(inspection.one_in);
+  std::set<std::string> spare;
+  for (const uint32_t one_in : spare_one_ins) spare.insert(add_sample(one_in));
+  NP_ASSIGN_OR_RETURN(std::vector<query::Result> results,
+                      AskForOneWindow(options.remote, text, spare));
+  std::map<uint32_t, std::vector<SampledPacket>> samples;
   for (query::Result& result : results) {
-    if (result.columns.size() == kFields.size()) {
-      inspection.sample = PacketsIn(result);
+    if (one_ins.contains(result.query)) {
+      samples[one_ins.at(result.query)] = PacketsIn(result);
     } else {
       inspection.counts = std::move(result);
     }
   }
+  for (auto& [one_in, sample] : samples) {
+    inspection.one_in = one_in;
+    inspection.sample = std::move(sample);
+    if (inspection.IsSampleWhole()) break;
+  }
   return absl::OkStatus();
 }
 
-absl::StatusOr<Inspection> Inspect(const InspectOptions& options, const Prefix& victim) {
+absl::StatusOr<Inspection> Inspect(const InspectOptions& options,
+                                   const std::vector<Prefix>& victims) {
   NP_ASSIGN_OR_RETURN(const api::Json status, options.remote.Get({"status"}));
   const double seconds = status.value("window_seconds", 0.0);
   if (seconds <= 0) return absl::UnavailableError("the cluster is not ready; see its `status`");
   Inspection best;
   ProgressLine progress;
   for (int tries = 0; tries < kMostSampleTries; ++tries) {
-    Inspection next{.victim = victim,
+    Inspection next{.victim = victims.front(),
+ .more_victims = {victims.begin() + 1, victims.end()},
                     .window_length = std::llround(seconds * kSecond),
                     .one_in = tries == 0 ? kFirstOneIn : best.BestOneIn()};
     progress.Show(fmt::format("Sampling one packet in {}", GroupDigits(next.one_in)));
-    NP_RETURN_IF_ERROR(InspectWindow(options, next));
+    const size_t spares = options.quick && tries == 0 ? kSpareOneIns.size() : 0;
+    NP_RETURN_IF_ERROR(InspectWindow(options, std::span(kSpareOneIns).first(spares), next));
     // A flood that has paused or moved on is still what the operator asks about.
     best.has_fallen = next.Packets() * kFallenFactor < best.Packets();
     if (!best.has_fallen) best = std::move(next);
-    if (best.IsSampleWhole() && best.one_in / best.BestOneIn() < kTooThinFactor) break;
+    const bool will_do = best.one_in / best.BestOneIn() < kTooThinFactor ||
+                         (options.quick && best.sample.size() >= kFewestQuickPackets);
+    if (best.IsSampleWhole() && will_do) break;
   }
   return best;
 }
@@ -76,19 +101,24 @@ absl::Status SaveSample(const Inspection& inspection, const std::string& path) {
       inspection.sample, inspection.counts.start,
       fmt::format("One in {} of the packets to {}. Headers are rebuilt from their fields, and each "
                   "packet has the time at which its window began.",
-                  inspection.one_in, FormatPrefix(inspection.victim)));
+                  inspection.one_in, allocate::VictimText(inspection.Victims())));
   return file.flush() ? absl::OkStatus() : SystemError("cannot write " + path);
 }
 
 absl::Status RunInspect(const InspectOptions& options) {
-  const std::optional<Prefix> victim = ParsePrefix(options.victim);
-  if (!victim) {
-    return BadInput("`{}` is not an address, or a prefix with no bits set past its length",
-                    options.victim);
+  std::vector<Prefix> victims;
+  for (const std::string& text : options.victims) {
+    const std::optional<Prefix> victim = ParsePrefix(text);
+    if (!victim)
+      return BadInput("`{}` is not an address, or a prefix with no bits set past its length", text);
+    victims.push_back(*victim);
+    if (victim->v6 != victims.front().v6) return BadInput("inspect IPv4 and IPv6 victims apart");
   }
+  if (victims.size() > kMostVictims)
+    return BadInput("at most {} victims can be inspected together", kMostVictims);
   if (!options.label.empty() && options.label.find('=') == std::string::npos)
     return BadInput("--label {}: write KEY=VALUE", options.label);
-  NP_ASSIGN_OR_RETURN(const Inspection inspection, Inspect(options, *victim));
+  NP_ASSIGN_OR_RETURN(const Inspection inspection, Inspect(options, victims));
   absl::Status saved =
       options.pcap.empty() ? absl::OkStatus() : SaveSample(inspection, options.pcap);
   const api::Json report = InspectionJson(inspection);
@@ -106,9 +136,11 @@ void AddInspectCommand(CLI::App& program) {
                                  "needlepoint inspect 198.51.100.7 --pcap flood.pcapng\n"
                                  "needlepoint inspect 2001:db8:a::/48 --json",
                                  [options] { return RunInspect(*options); });
-  command.add_option("victim", options->victim, "An address or a prefix")
+  command.add_option("victim", options->victims, "An address or a prefix; several are inspected as one")
       ->type_name("VICTIM")
       ->required();
+  command.add_flag("--quick", options->quick,
+ "Take four samples at once, so that one try is usually enough");
   command.add_option("--pcap", options->pcap, "Save the sampled packets, as pcapng")
       ->type_name("FILE");
   command.add_option("--label", options->label, "The label that your token is limited to")

@@ -167,11 +167,18 @@ std::string RuleText(const api::Json& report) {
     match += word.find_first_of("=!") == std::string::npos ? " " + word : " '" + word + "'";
   return fmt::format(
       "\nThis Flowspec rule drops the first kind, whether it is the attack or not:\n"
-      "  gobgp global rib -a {} add match{} then discard\n",
-      Plain(report.at("flowspec_family")), match);
+      "  gobgp global rib -a {} add match{} then discard\n{}",
+      Plain(report.at("flowspec_family")), match,
+      report.contains("more_victims") ? "Repeat it with each other victim as its destination.\n" : "");
 }
 
 }  // namespace
+
+std::vector<Prefix> Inspection::Victims() const {
+  std::vector<Prefix> victims = more_victims;
+  victims.insert(victims.begin(), victim);
+  return victims;
+}
 
 int64_t Inspection::Packets() const { return SumOfColumn(counts, kPacketsColumn); }
 int64_t Inspection::Bytes() const { return SumOfColumn(counts, kBytesColumn); }
@@ -198,6 +205,8 @@ api::Json InspectionJson(const Inspection& inspection) {
       {"exact", inspection.counts.affected.empty() && inspection.counts.drained.empty()},
       {"packets", inspection.Packets()},
       {"bytes", inspection.Bytes()}};
+  for (const Prefix& victim : inspection.more_victims)
+    report["more_victims"].push_back(FormatPrefix(victim));
   AddRates(report, inspection.Packets(), inspection.Bytes(), inspection.window_length);
   report["sample"] = {{"packets", inspection.sample.size()},
                       {"one_in", inspection.one_in},
@@ -212,8 +221,9 @@ api::Json InspectionJson(const Inspection& inspection) {
 }
 
 std::string InspectionText(const api::Json& report) {
-  std::string text = fmt::format("{} got {}{} packets and {} Mbit a second in window {} ({}).\n",
-                                 Plain(report.at("victim")), report.at("exact") ? "" : "at least ",
+  const size_t more = report.value("more_victims", api::Json()).size();
+  std::string text = fmt::format("{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n",
+                                 Plain(report.at("victim")), more == 0 ? "" : fmt::format(" and {} more", more), report.at("exact") ? "" : "at least ",
                                  GroupDigits(report.at("packets_per_second")), MegabitsText(report),
                                  Plain(report.at("window")), Plain(report.at("start")));
   for (const std::string warning : report.at("warnings")) text += Printable(warning) + '\n';

@@ -8,12 +8,14 @@ namespace needlepoint::cli {
 
 struct Inspection {
   Prefix victim;
+  std::vector<Prefix> more_victims;  // Of the same IP version. The rules are for the first.
   Nanos window_length = 0;
   query::Result counts;  // Of allocate::InspectionCount.
   uint32_t one_in = 1;
   std::vector<SampledPacket> sample;
   bool has_fallen = false;  // A later window had far less traffic.
 
+  std::vector<Prefix> Victims() const;
   int64_t Packets() const;
   int64_t Bytes() const;
   // The thinning that suits this window's traffic.

@@ -219,18 +219,19 @@ std::string NewRunName() {
 }
 
 absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
-                                                           const std::string& text) {
+                                                           const std::string& text, const std::set<std::string>& spare) {
   const api::ChangeRequest request{.sources = {{"-", text}}, .windows = 1};
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(request.sources));
   NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
   for (const Verdict& verdict : answer.verdicts) {
-    if (verdict.kind == Verdict::Kind::kRefused) return OverLimit("{}", OutcomeText(verdict));
+    if (verdict.kind == Verdict::Kind::kRefused && !spare.contains(verdict.name)) return OverLimit("{}", OutcomeText(verdict));
   }
   std::vector<query::Result> results;
   for (const query::Query& query : queries) {
     const auto verdict = std::ranges::find(answer.verdicts, query.name, &Verdict::name);
     if (verdict == answer.verdicts.end()) return absl::InternalError("a query got no verdict");
+    if (verdict->kind == Verdict::Kind::kRefused) continue;
     Owed owed{query.name, verdict->first_window, request.windows,
               static_cast<Nanos>(remote.timeout_seconds * kSecond)};
     absl::StatusOr<query::Result> result;
@@ -242,7 +243,7 @@ absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
                                      {{"query", query.name}, {"from", std::to_string(owed.first)}},
                                      take, nullptr, [&] { return owed.Check(*client); }));
     NP_RETURN_IF_ERROR(result.status());
-    results.push_back(*std::move(result));
+    results.emplace_back(*std::move(result)).query = query.name;
   }
   return results;
 }

@@ -24,6 +24,7 @@ void VisitPlainMembers(auto& alert, const auto& visit) {
   visit("unseen", alert.listed.unseen, fresh.listed.unseen);
   visit("shared_by", alert.listed.shared_by, fresh.listed.shared_by);
   visit("named", alert.listed.named, fresh.listed.named);
+  visit("prefixes", alert.listed.prefixes, fresh.listed.prefixes);
   visit("has_new_labels", alert.has_new_labels, fresh.has_new_labels);
   const bool ended = alert.phase == Phase::kEnded;
   visit(ended ? "end" : "suspect_values", alert.of_phase.text, fresh.of_phase.text);

@@ -72,11 +72,12 @@ struct PhaseText {
   bool operator==(const PhaseText&) const = default;
 };
 
-// What the alert with no key has said of the keys that it stands for.
+// What a group's alert, or the one with no key, has said of the keys that it stands for.
 struct ListedKeys {
   std::string unseen;     // Any Unseen::patterns of its latest event.
   std::string shared_by;  // Likewise, SharedKeys::Cover.
   NamedBuckets named;
+  std::string prefixes;  // A PrefixList's text, of all its events.
   bool operator==(const ListedKeys&) const = default;
 };
 

@@ -39,14 +39,15 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
   return fmt::format(
       R"("id":"{}","query":{},"version":{},"labels":{},"key":{},"values":{},)"
       R"("exact":{},"certainty":"{}","since_window":{},"since":"{}",)"
-      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{}{})",
+      R"("last_window":{},"duration_seconds":{},"peak":{},"peak_exact":{}{}{}{}{})",
       IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels, key, alert.values,
       alert.exact, alert.IsSuspected() ? "suspected" : "certain", alert.since, FormatInstant(began),
       last, static_cast<double>(duration) / kSecond,
       alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact,
       ScopeMembers(alerts),
       alert.listed.unseen.empty() ? "" : R"(,"unseen":)" + alert.listed.unseen,
-      alert.listed.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.listed.shared_by);
+      alert.listed.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.listed.shared_by,
+      alert.listed.prefixes.empty() ? "" : R"(,"prefixes":)" + alert.listed.prefixes);
 }
 
 std::optional<Window> WindowOfEnd(std::string_view event) {
@@ -83,7 +84,8 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
                                .peak = end.value("peak", Json()).dump()},
                     .began = ParseInstant(end.value("since", "")).value_or(kNever),
                     .absence = absence,
-                    .id = end.value("id", "")};
+                    .id = end.value("id", ""),
+ .listed = {.prefixes = end.contains("prefixes") ? end["prefixes"].dump() : ""}};
   if (alert.since >= before) return;
   const std::string labels = long_labels.Restore(end.value("labels", Json::object()).dump());
   const std::string key = end.value("key", Json()).dump();

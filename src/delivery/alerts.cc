@@ -15,7 +15,7 @@ namespace {
 constexpr const char* kOverflowKey = "null";
 // Values get longer after their alert has begun. Past this, an alert keeps those that it has.
 constexpr size_t kMaxGrownBytes = 2 * kMaxAlertBytesPerQuery;
-constexpr size_t kMaxCourseBytes = 2 * kMaxAlertBytesPerQuery;
+constexpr size_t kMaxCourseBytes = 2 * kMaxAlertBytesPerQuery;  // With the prefixes.
 // In the query's windows. Or else a false suspicion would last as long as its query is degraded.
 constexpr int64_t kLongestTurn = 100;
 constexpr size_t kMaxLargestBytes = 100'000;  // Of groups' rows, in one window's events.
@@ -207,7 +207,8 @@ class Step {
     for (const auto& [key, alert] : alerts_.by_key) {
       bytes_ += key.size() + alert.values.size();
       if (alert.phase == Phase::kSuspectedAgain) bytes_ += alert.of_phase.text.size();
-      course_bytes_ += alert.course.Bytes();
+      course_bytes_ += alert.course.Bytes() + alert.listed.prefixes.size();
+      prefix_bytes_ += alert.listed.prefixes.size();
     }
   }
 
@@ -371,11 +372,13 @@ class Step {
     const auto [next, announcement] = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
     const bool is_back = NoteSeen(alert, exact);
     const bool has_new_labels = std::exchange(alert.has_new_labels, false);
-    const std::string new_keys = announcement == Announcement::kNothing
-                                     ? ""
-                                     : sighting.shared.NameNew(window_, alert.listed.named);
+    const bool may_tell = announcement != Announcement::kNothing;
+    const std::string new_keys =
+        may_tell ? sighting.shared.NameNew(window_, alert.listed.named) : "";
+    const PrefixList prefixes = may_tell ? PrefixesOf(key, alert) : PrefixList();
     const bool is_news = announcement == Announcement::kUpdate || is_back || has_new_labels ||
-                         !new_keys.empty() || sighting.HasMoreUnseen(alert);
+                         !new_keys.empty() || sighting.HasMoreUnseen(alert) ||
+ (!prefixes.text.empty() && prefixes.text != alert.listed.prefixes);
     // An alert that has been announced as certain takes its values only from rows.
     if (announcement == Announcement::kSuspicionIfNews) {
       const PhaseText told =
@@ -406,7 +409,25 @@ class Step {
     if (!due) return;
     sighting.ListKeysIn(alert);
     Emit(starts ? "start" : "update", key, alert, {},
-         sighting.early ? R"(,"early":true)" : new_keys);
+         (sighting.early ? R"(,"early":true)" : new_keys) + ListPrefixes(prefixes, alert));
+  }
+
+  // Empty unless the key is a group's, and it has rows.
+  PrefixList PrefixesOf(const std::string& key, const Alert& alert) const {
+    if (groups_ == nullptr || !groups_->victims.contains(key)) return {};
+    const size_t room = std::min(kMaxPrefixBytes - std::min(prefix_bytes_, kMaxPrefixBytes),
+                                 kMaxCourseBytes - std::min(course_bytes_, kMaxCourseBytes));
+    return ExtendPrefixes(alert.listed.prefixes, groups_->victims.at(key), room);
+  }
+
+  // Gives the event's member for those that do not fit.
+  std::string ListPrefixes(const PrefixList& prefixes, Alert& alert) {
+    if (!prefixes.text.empty()) {
+      const size_t before = std::exchange(alert.listed.prefixes, prefixes.text).size();
+      prefix_bytes_ = prefix_bytes_ + prefixes.text.size() - before;
+      course_bytes_ = course_bytes_ + prefixes.text.size() - before;
+    }
+    return prefixes.left_out == 0 ? "" : fmt::format(R"(,"more_prefixes":{})", prefixes.left_out);
   }
 
   Evidence EvidenceOf(const Sighting& sighting, const Alert& alert) const {
@@ -477,7 +498,7 @@ class Step {
                   .course = alert.course,
                   .began = alert.began,
                   .id = alert.id,
-                  .listed = {alert.listed.unseen, alert.listed.shared_by}};
+                  .listed = {alert.listed.unseen, alert.listed.shared_by, {}, alert.listed.prefixes}};
     bytes_ -= alert.of_phase.text.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();
@@ -567,6 +588,7 @@ class Step {
   const Groups* groups_ = nullptr;  // While they are taken.
   size_t bytes_ = 0;                // Of its keys and values.
   size_t course_bytes_ = 0;
+  size_t prefix_bytes_ = 0;
   size_t largest_bytes_ = 0;
 };
 

@@ -61,6 +61,42 @@ Json SumGroups(const ResultView& result, const query::Grouping& grouping, GroupM
   return sums;
 }
 
+std::optional<Prefix> PrefixIn(const Json* row, const std::string& column) {
+  const Json& cell = CellOf(row, column);
+  return cell.is_string() ? ParsePrefix(cell.get_ref<const std::string&>()) : std::nullopt;
+}
+
+// The first key column with an address, and a packet's source only if there is no other.
+std::string VictimColumn(const ResultView& result, const Json* row) {
+  std::string source;
+  for (const std::string column : result.json()["keys"]) {
+    if (!PrefixIn(row, column)) continue;
+    if (!column.ends_with("src")) return column;
+    if (source.empty()) source = column;
+  }
+  return source;
+}
+
+std::map<std::string, Victims> VictimsOf(const ResultView& result, const query::Grouping& grouping,
+                                         const GroupMembers& groups) {
+  std::map<std::string, Victims> victims;
+  for (const auto& [key, rows] : groups) {
+    const std::string column = VictimColumn(result, rows.front());
+    const auto grouped = std::ranges::find(grouping, column, &query::GroupColumn::name);
+    const auto is_in_key = [&](bool v6) {
+      return grouped != grouping.end() &&
+             (!grouped->lengths || (*grouped->lengths)[v6 ? 1 : 0] >= NetLength(v6));
+    };
+    std::vector<Prefix> prefixes;
+    for (const Json* row : rows) {
+      if (const auto prefix = PrefixIn(row, column); prefix && !is_in_key(prefix->v6))
+        prefixes.push_back(*prefix);
+    }
+    if (!prefixes.empty()) victims[key] = {column, FewestPrefixes(std::move(prefixes))};
+  }
+  return victims;
+}
+
 void MarkSilentGroups(const ResultView& result, const query::Grouping& grouping,
                       ResultView& groups) {
   std::set<std::string> keys;
@@ -101,6 +137,7 @@ std::optional<Groups> GroupRows(const ResultView& result) {
     if (!covered->Contains(result.KeyOf(row))) continue;
     suspects[GroupKeyOf(*grouping, row).dump()].push_back(&row);
   }
+  std::map<std::string, Victims> victims = VictimsOf(result, *grouping, rows);
   Json json = {{"keys", Json::array()},
                {"affected", Json::array()},
                {"rows", SumGroups(result, *grouping, rows)},
@@ -115,7 +152,7 @@ std::optional<Groups> GroupRows(const ResultView& result) {
     if (!json.contains(name)) json[name] = value;
   }
   rows.merge(suspects);
-  Groups groups{ResultView::Of(std::move(json)).value(), std::move(rows)};
+  Groups groups{ResultView::Of(std::move(json)).value(), std::move(rows), std::move(victims)};
   if (groups.result.AlarmingSuspects().empty()) MarkSilentGroups(result, *grouping, groups.result);
   return groups;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "delivery/result_view.h"
+#include "delivery/victim_prefixes.h"
 #include "query/alert_grouping.h"
 
 namespace needlepoint::delivery {
@@ -14,6 +15,7 @@ struct Groups {
   ResultView result;
   // By a group's key, as JSON text: its largest rows by their first value, or else its suspects.
   std::map<std::string, std::vector<const Json*>> largest;
+  std::map<std::string, Victims> victims;  // Likewise, of its rows, unless the key says as much.
 };
 
 // None if each key has its own alert.

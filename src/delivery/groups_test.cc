@@ -48,6 +48,27 @@ TEST_F(GroupsTest, AnAttackThatMovesInsideAPrefixIsOneAlert) {
   EXPECT_EQ(event_["peak"].dump(), R"({"n":70,"rows_in_group":2})");
 }
 
+TEST_F(GroupsTest, ACarpetsAlertHasThePrefixesOfAllItsVictimsSoFar) {
+  label_ = "";
+  const auto carpet = [this](uint32_t first_net, uint32_t nets) {
+    query::Result result = Next({});
+    for (uint32_t i = first_net << 8; i < (first_net + nets) << 8; i += 16)
+      result.rows.push_back({Prefix::V4(0x6446'0000 + i), 1});
+    return Take(result).substr(0, 6);
+  };
+  EXPECT_EQ(carpet(0, 63), "start ");
+  EXPECT_EQ(event_["prefixes"]["ip.dst"].dump(),
+            R"(["100.70.0.0/19","100.70.32.0/20","100.70.48.0/21","100.70.56.0/22",)"
+            R"("100.70.60.0/23","100.70.62.0/24"])");
+  EXPECT_EQ(carpet(1, 62), "");
+  alerts_ = nlohmann::json(alerts_).get<QueryAlerts>();
+  EXPECT_EQ(carpet(1, 63), "update");
+  EXPECT_EQ(event_["prefixes"].dump(), R"({"ip.dst":["100.70.0.0/18"]})");
+  EXPECT_EQ(carpet(0, 0), "");
+  EXPECT_EQ(carpet(0, 0), "cleare");
+  EXPECT_EQ(event_["prefixes"].dump(), R"({"ip.dst":["100.70.0.0/18"]})");
+}
+
 TEST_F(GroupsTest, MoreRowsThanTheLimitOfAlertsAreOneAndTheirSumSaturates) {
   label_ = "";
   query::Result result = Next({});

@@ -112,6 +112,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [History on the page](page-history.md)
 - [Named tokens and the log of changes](named-tokens.md)
 - [An alert's phases](alert-phases.md)
+- [Any number of alerts](any-number-of-alerts.md)
+- [One mitigation for a carpet attack](carpet-mitigation.md)
 - [Alerts that do not wait for their results](early-alerts.md)
 
 ## Captures and live interfaces

@@ -11,6 +11,7 @@ import subprocess
 import time
 import unittest
 from collections import Counter
+from ipaddress import ip_network
 from pathlib import Path
 
 from local_cluster import ClusterTestCase, eventually, needlepoint
@@ -182,8 +183,62 @@ class InspectTest(ClusterTestCase):
         blocker.send_signal(signal.SIGHUP)
         send(alert(suspected), f"blocked destination {suspected}")
 
+    def test_a_carpet_attack_is_one_alert_and_one_inspection(self):
+        labels = '[group_alerts_by = "", block = "UDP"]'
+        rows = "filter ip.proto == 17 and ip.len > 1400 and udp.srcport in {123, 389, 1900, 11211}"
+        victims = "reduce n = count() by ip.dst | filter n > 10"
+        self.start(
+            '[surge]\nkind = "udp_amplification"\nstart_window = 0\nwindows = 3_600\n'
+            "prefixes = 64\nhosts = 4\nsites = 2\n"
+            f"[queries]\ntext = 'query carpet {labels} {{ packets | {rows} | {victims} }}'\n"
+        )
+        nets = set()
+
+        def all_are_listed():
+            alerts = self.succeed("history", "carpet", "--events", "--json").splitlines()
+            for prefix in json.loads(alerts[-1]).get("prefixes", {}).get("ip.dst", []) if alerts else []:
+                wide = ip_network(prefix)
+                nets.update(wide.supernet(max(wide.prefixlen - 24, 0)).subnets(new_prefix=24))
+            return len(nets) >= 64 and alerts[-1]
+
+        event = eventually(all_are_listed)
+        self.assertEqual(len(nets), 64)
+        target = f"unix://{self.folder}/gobgp"
+        programs = Path(os.environ["NEEDLEPOINT"]).absolute().parent
+        environment = {"PATH": f"{programs}:{os.environ['PATH']}", "NEEDLEPOINT_DIR": str(self.dir)}
+        options = ("--gobgp", target, "--never-block", self.write("never", ""), "--max-rules=999")
+        for command in (
+            ("gobgpd", "-f", EXAMPLES / "gobgpd.toml", "--api-hosts", target, "--pprof-disable"),
+            (EXAMPLES / "block_with_gobgp.py", *options),
+        ):
+            process = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, env=environment
+            )
+            self.addCleanup(process.communicate)
+            self.addCleanup(process.kill)
+        process.stdin.write(f"{event}\n".encode())
+        process.stdin.flush()
+        rib = ("gobgp", "--target", target, "--json", "global", "rib", "-a", "ipv4-flowspec")
+        listed = set(json.loads(event)["prefixes"]["ip.dst"])
+
+        def rules():
+            found = subprocess.run(rib, capture_output=True, text=True).stdout
+            return re.findall(r'"\[destination: (.*?)\](.*?)"', found)
+
+        eventually(lambda: {destination for destination, _ in rules()} == listed)
+        for _, match in rules():
+            self.assertRegex(match, r"protocol: ==udp..source-port: ==\d+")
+
 
 class BlockerTest(unittest.TestCase):
+    def test_a_wide_prefix_loses_only_the_nets_on_the_never_block_list(self):
+        program = runpy.run_path(EXAMPLES / "block_with_gobgp.py")
+        blocker = program["Blocker"]([ip_network("100.70.1.9")], 9, "")
+        event = {"event": "start", "id": "a", "query": "q", "labels": {"block": "UDP"}, "key": {}}
+        blocker.take({**event, "prefixes": {"ip.dst": ["100.70.0.0/22"]}})
+        victims = [str(victim) for victim in blocker.attacks["a"].victims]
+        self.assertEqual(victims, ["100.70.0.0/24", "100.70.2.0/23"])
+
     def test_a_rule_that_gobgp_refuses_keeps_no_other_victim_waiting(self):
         blocker = runpy.run_path(EXAMPLES / "block_with_gobgp.py")["Blocker"]([], 1, "")
         blocker.change = lambda verb, rule: rule != ("ipv4", "bad")

@@ -16,7 +16,6 @@ An alert also stores 7 members where it stored 23. These were not measured apart
 
 **Test.** `AlertBacklogTest.SoDoSmallOnesWithManyAlertsToStartOrToEnd`.
 
-## Still open
+## What followed
 
-The work follows the open alerts, and not what changed. Each query's whole state is judged and stored in every window, as its peaks and last values move. So the flooded queries' own alerts fall behind once that takes over two threads.
-A million alerts were not tried. One way on is to store a state only with an event, and to let a new leader judge the windows since then again from the backlog.
+The work still followed the open alerts, and not what changed. [Any number of alerts](../any-number-of-alerts.md) goes on from there.

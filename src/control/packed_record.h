@@ -11,10 +11,13 @@
 
 namespace needlepoint::control {
 
+inline std::string PackText(const std::string& record) {
+  return wire::Encode(store::PackedLine{record.size(), Compress(record)});
+}
+
 template <typename T>
 std::string PackRecord(const T& value) {
-  const std::string text = store::FormatRecord(value);
-  return wire::Encode(store::PackedLine{text.size(), Compress(text)});
+  return PackText(store::FormatRecord(value));
 }
 
 template <typename T>

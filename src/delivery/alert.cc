@@ -1,5 +1,7 @@
 #include "delivery/alert.h"
 
+#include <fmt/format.h>
+
 #include <array>
 
 namespace needlepoint::delivery {
@@ -30,6 +32,54 @@ void VisitPlainMembers(auto& alert, const auto& visit) {
   visit(ended ? "end" : "suspect_values", alert.of_phase.text, fresh.of_phase.text);
   visit(ended ? "end_window" : "suspect_window", alert.of_phase.window, fresh.of_phase.window);
 }
+
+void VisitStoredMembers(const Alert& alert, const auto& put) {
+  VisitPlainMembers(alert, put);
+  put("started", alert.IsFiring(), false);
+  put("suspected", alert.IsSuspected(), false);
+  put("early", alert.phase == Phase::kEarly, false);
+  put("awaits_row", alert.phase == Phase::kSuspectedAgain, false);
+  put("of_earlier_version", alert.absence == Absence::kQueryChanged, false);
+  put("behind_drain", alert.absence == Absence::kSwitchDrained, false);
+}
+
+// Writes JSON without building its tree, as that took most of the time of storing an alert.
+struct Writer {
+  void Value(bool flag) { text += flag ? "true" : "false"; }
+  void Value(int64_t number) {
+    const fmt::format_int digits(number);
+    text.append(digits.data(), digits.size());
+  }
+  void Value(const NamedBuckets& named) { text += nlohmann::json(named).dump(); }
+  void Value(std::string_view value) {
+    text += '"';
+    for (const char c : value) {
+      if (c == '"' || c == '\\') text += '\\';
+      if (static_cast<unsigned char>(c) >= ' ') {
+        text += c;
+      } else {
+        text += fmt::format("\\u{:04x}", static_cast<int>(c));
+      }
+    }
+    text += '"';
+  }
+  void Value(const Course& course) {
+    text += '{';
+    Member("window", course.window);
+    Member("values", course.values);
+    Member("exact", course.exact);
+    Member("peak", course.peak);
+    Member("peak_exact", course.peak_exact);
+    text.back() = '}';
+  }
+  void Member(std::string_view name, const auto& value) {
+    text.append("\"").append(name).append("\":");
+    Value(value);
+    text += ',';
+  }
+
+  std::string& text;
+};
 
 Phase StoredPhase(const nlohmann::json& json) {
   if (!json.value("end", "").empty()) return Phase::kEnded;
@@ -93,16 +143,20 @@ std::string_view Alert::ReasonForAbsence() const {
 
 void to_json(nlohmann::json& json, const Alert& alert) {
   json = nlohmann::json::object();
-  const auto put = [&json](const char* name, const auto& member, const auto& usual) {
+  VisitStoredMembers(alert, [&json](const char* name, const auto& member, const auto& usual) {
     if (member != usual) json[name] = member;
-  };
-  VisitPlainMembers(alert, put);
-  put("started", alert.IsFiring(), false);
-  put("suspected", alert.IsSuspected(), false);
-  put("early", alert.phase == Phase::kEarly, false);
-  put("awaits_row", alert.phase == Phase::kSuspectedAgain, false);
-  put("of_earlier_version", alert.absence == Absence::kQueryChanged, false);
-  put("behind_drain", alert.absence == Absence::kSwitchDrained, false);
+  });
+}
+
+void AppendStored(std::string& text, std::string_view name, const Alert& alert) {
+  Writer writer{text};
+  writer.Value(name);
+  text += ":{";
+  VisitStoredMembers(alert, [&](std::string_view stored, const auto& member, const auto& usual) {
+    if (member != usual) writer.Member(stored, member);
+  });
+  if (text.back() == ',') text.pop_back();
+  text += "},";
 }
 
 void from_json(const nlohmann::json& json, Alert& alert) {

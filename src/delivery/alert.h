@@ -113,4 +113,7 @@ struct Alert {
 void to_json(nlohmann::json& json, const Alert& alert);
 void from_json(const nlohmann::json& json, Alert& alert);
 
+// Appends the same members as to_json gives, under that name and followed by a comma.
+void AppendStored(std::string& text, std::string_view name, const Alert& alert);
+
 }  // namespace needlepoint::delivery

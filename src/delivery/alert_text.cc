@@ -5,6 +5,7 @@
 
 #include "base/time_format.h"
 #include "base/wire.h"
+#include "control/packed_record.h"
 #include "delivery/alerts.h"
 
 namespace needlepoint::delivery {
@@ -24,6 +25,18 @@ std::string ScopeMembers(const QueryAlerts& alerts) {
 }
 
 }  // namespace
+
+std::string PackAlerts(QueryAlerts& alerts) {
+  constexpr std::string_view kHeading = R"({"by_key":{)";  // The members are sorted.
+  auto by_key = std::exchange(alerts.by_key, {});
+  const std::string rest = store::FormatRecord(alerts);
+  alerts.by_key = std::move(by_key);
+  NP_CHECK(rest.starts_with(kHeading));
+  std::string text(kHeading);
+  for (const auto& [key, alert] : alerts.by_key) AppendStored(text, key, alert);
+  if (text.back() == ',') text.pop_back();
+  return control::PackText(text.append(rest, kHeading.size()));
+}
 
 std::string IdOf(const std::string& query, const std::string& key, const Alert& alert) {
   return alert.id.empty() ? fmt::format("{:016x}", wire::Fingerprint(query, key, alert.since))

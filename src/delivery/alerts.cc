@@ -1,5 +1,7 @@
 #include "delivery/alerts.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cmath>
 
 #include "base/period.h"
@@ -81,12 +83,12 @@ struct Load {
 class Step {
  public:
   Step(const Config& config, const std::string& query, Window window, QueryAlerts& alerts,
-       LongLabels* long_labels)
+       LongLabels* long_labels, std::span<const SteadyRow> steady = {})
       : config_(config),
         query_(query),
         window_(window),
         alerts_(alerts),
-        long_labels_(long_labels) {}
+        long_labels_(long_labels), steady_rows_(steady) {}
 
   // What comes before a result, or the end of all alerts.
   void Begin() {
@@ -144,6 +146,7 @@ class Step {
     if (result.rows().empty() && result.exact() && alerts_.by_key.empty()) return;
     ReorderKeys(query_, result, alerts_);
     const CoveredKeys covered(result);
+    TakeSteadyRows(result, covered);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
     // A run that has found nothing may not have read the past either.
@@ -158,7 +161,7 @@ class Step {
                                      !result.json().contains("missing_earlier");
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key) || alert.phase == Phase::kEnded || alert.phase == Phase::kEarly)
+      if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded)
         return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
       if (alert.IsSuspected()) return LoseSuspect(result, key, alert, keys_take_turns);
@@ -203,6 +206,23 @@ class Step {
     if (alert.phase == Phase::kEarly) alert.phase = Phase::kCertain;
   }
 
+  void TakeSteadyRows(const ResultView& result, const CoveredKeys& covered) {
+    steady_.reserve(steady_rows_.size());
+    for (const SteadyRow& row : steady_rows_) {
+      Course& course = row.alert->course;
+      course.exact = !InDoubt(result, covered, *row.key);
+      course.values = row.values;
+      course.peak = row.peak;
+      NoteSeen(*row.alert, course.exact);
+      steady_.insert(row.alert);
+    }
+  }
+
+  // It stays open, whatever the rows that are judged one by one.
+  bool HasPlace(const Alert& alert) const {
+    return alert.phase == Phase::kEarly || steady_.contains(&alert);
+  }
+
   void CountBytes() {
     for (const auto& [key, alert] : alerts_.by_key) {
       bytes_ += key.size() + alert.values.size();
@@ -236,7 +256,7 @@ class Step {
       if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
     }
     DropIf([&](const std::string& key, Alert& alert) {
-      if (present.contains(key) || alert.phase == Phase::kEnded) return false;
+      if (steady_.contains(&alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;
       const Json columns = Json::parse(key, nullptr, false);
       const bool over = regrouping.HasOtherColumns(columns) ||
                         (alert.absence == Absence::kQueryChanged &&
@@ -269,7 +289,7 @@ class Step {
                                           const CoveredKeys& covered) const {
     Load load;
     for (const auto& [key, alert] : alerts_.by_key) {
-      if (alert.phase == Phase::kEarly) load.Add(key, alert.values);
+      if (HasPlace(alert)) load.Add(key, alert.values);
     }
     std::map<std::string, Sighting> present;
     const auto take = [&](const Json& rows, bool suspected) {
@@ -287,6 +307,7 @@ class Step {
         std::string key = columns.dump();
         if (merged(key, row) || (suspected && !covered.Contains(columns))) continue;
         if (const auto kept = alerts_.by_key.find(key); kept != alerts_.by_key.end()) {
+          if (steady_.contains(&kept->second)) continue;
           if (kept->second.phase != Phase::kEarly) load.Add(key, kept->second.values);
           present.emplace(std::move(key), Sighting{result.ValuesOf(row), suspected});
         } else if (!result.IsCutShort(row)) {
@@ -341,7 +362,7 @@ class Step {
     for (const auto& [key, alert] : alerts_.by_key) {
       if (key == kOverflowKey) continue;
       const auto seen = present.find(key);
-      if (alert.phase == Phase::kEarly || (seen != present.end() && !seen->second.suspected)) {
+      if (HasPlace(alert) || (seen != present.end() && !seen->second.suspected)) {
         load.Add(key, alert.values);
       } else {
         others.emplace_back(seen == present.end() ? alert.unseen_since : kNever, alert.announced,
@@ -585,6 +606,8 @@ class Step {
   const Window hold_ = std::max<Nanos>(config_.alert_end_hold - 1, 0) / config_.window_length + 1;
   QueryAlerts& alerts_;
   LongLabels* const long_labels_;
+  const std::span<const SteadyRow> steady_rows_;
+  absl::flat_hash_set<const Alert*> steady_;  // Their alerts.
   const Groups* groups_ = nullptr;  // While they are taken.
   size_t bytes_ = 0;                // Of its keys and values.
   size_t course_bytes_ = 0;
@@ -607,8 +630,8 @@ bool LineRaisesAlerts(std::string_view line) {
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances,
-                                       LongLabels* long_labels) {
-  Step step(config, query, window, alerts, long_labels);
+                                       LongLabels* long_labels, std::span<const SteadyRow> steady) {
+  Step step(config, query, window, alerts, long_labels, steady);
   step.Begin();
   // Those ends have the labels that the alerts had, and so reach the same readers.
   if (const std::string_view reason = ReasonToEndAll(alerts, result, circumstances);

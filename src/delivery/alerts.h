@@ -49,6 +49,17 @@ struct Circumstances {
       0;  // The latest window, up to this one, that was the first without a switch.
 };
 
+// A row that changes only its alert's course: see steady_rows.h.
+struct SteadyRow {
+  const std::string* key = nullptr;
+  Alert* alert = nullptr;
+  std::string values;
+  std::string peak;
+};
+
+// Like control::PackRecord, but several times as fast.
+std::string PackAlerts(QueryAlerts& alerts);
+
 // False if a label turns them off.
 bool RaisesAlerts(const ResultView& result);
 bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the result.
@@ -58,7 +69,7 @@ bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances = {},
-                                       LongLabels* long_labels = nullptr);
+                                       LongLabels* long_labels = nullptr, std::span<const SteadyRow> steady = {});
 
 // Takes a notice of the query's next result, and returns the events of the keys that it makes
 // certain. That result then has no event for them. Any open alerts are of the notice's version.

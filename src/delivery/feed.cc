@@ -12,6 +12,10 @@ namespace {
 constexpr Nanos kLeastAbsence = 3 * control::kBeat;
 constexpr Nanos kDamageShown = 300 * kSecond;  // Nothing mends it, so it is shown for a time.
 constexpr size_t kMostBytesToInflateOnLoop = 2 << 20;  // A few milliseconds' worth.
+// It keeps so many windows of small records even past kMaxRecentBytes. Or else a reader that once
+// had to go to the store would never get back to memory.
+constexpr Window kSurgeWindows = 5;
+constexpr size_t kMaxSurgeBytes = 8 * Feed::kMaxRecentBytes;
 constexpr size_t kDecodingLane = 2;                    // The archive has those before it.
 
 }  // namespace
@@ -115,7 +119,13 @@ void Feed::Take(store::Changes changes) {
          [this, revisions = std::move(revisions), through = changes.through](Decoded records) {
            for (size_t i = 0; i < records.size(); ++i) Add(revisions[i], std::move(records[i]));
            through_ = std::max(through_, through);
-           for (; recent_bytes_ > kMaxRecentBytes; recent_.pop_front()) {
+           const auto has_too_much = [this] {
+             if (recent_bytes_ <= kMaxRecentBytes) return false;
+             const Window span = recent_.back()->window - recent_.front()->window;
+             return recent_bytes_ > kMaxSurgeBytes || std::abs(span) >= kSurgeWindows ||
+                    recent_.front()->IsLarge();
+           };
+           for (; has_too_much(); recent_.pop_front()) {
              recent_bytes_ -= recent_.front()->Bytes();
              start_ = std::max(start_, recent_.front()->revision);
            }

@@ -16,7 +16,7 @@ namespace needlepoint::delivery {
 // it holds up nobody.
 class Feed {
  public:
-  static constexpr size_t kMaxRecentBytes = 32 << 20;
+  static constexpr size_t kMaxRecentBytes = 32 << 20;  // More while a surge lasts.
   static constexpr int kMaxReadsAtOnce = 2;  // Of readers that are behind.
 
   Feed(runtime::Environment& environment, store::Store& store, Log log)

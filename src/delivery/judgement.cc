@@ -1,6 +1,6 @@
 #include "delivery/judgement.h"
 
-#include "control/packed_record.h"
+#include "delivery/steady_rows.h"
 
 namespace needlepoint::delivery {
 namespace {
@@ -41,21 +41,21 @@ bool IsFull(const Effect& effect) {
 void JudgeOne(const Config& config, const Judging::Result& one, Effect& effect) {
   const Record& record = *one.record;
   effect.last = record.window;
-  const auto result = ResultView::Parse(record.lines.at(0));
+  const auto result = SplitSteadyRows(config, record.window, record.lines.at(0), effect.next, one.circumstances);
   if (!result.ok()) {
     effect.damaged = record.window;
     return;
   }
-  effect.relabels |= !effect.next.by_key.empty() && effect.next.labels != result->Labels().dump();
-  effect.events = AdvanceAlerts(config, record.query, record.window, *result, effect.next,
-                                one.circumstances, &effect.long_labels);
+  effect.relabels |= !effect.next.by_key.empty() && effect.next.labels != result->rest.Labels().dump();
+  effect.events = AdvanceAlerts(config, record.query, record.window, result->rest, effect.next,
+                                one.circumstances, &effect.long_labels, result->steady);
 }
 
 }  // namespace
 
 void Effect::Pack(Window window, const std::string& name, uint32_t level) {
   LogEvents(*this, window, name, level);
-  if (saves && packed.empty() && !next.by_key.empty()) packed = control::PackRecord(next);
+  if (saves && packed.empty() && !next.by_key.empty()) packed = PackAlerts(next);
 }
 
 Effect Judge(const Config& config, Judging judging) {

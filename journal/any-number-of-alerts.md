@@ -1,0 +1,46 @@
+# Any number of alerts
+
+## The problem
+
+The leader parsed, copied, judged, packed and stored every open alert in every window, because an alert's peak and last values move with each row.
+That was about 14 µs and 20 stored bytes for each, so a million needed 14 s of CPU in a window of 3 s. The least is to read each row's text once, which we reckon at 0.2 µs.
+A leader that was slow, but not stuck, also kept the lead for good.
+
+## What is stored
+
+| option | outcome |
+|---|---|
+| A second record with only the courses | It still writes every alert in every window, and seven readers and writers of the state would need it. Not built. |
+| A base and deltas | It follows churn too, but each of those seven must merge them. Not built. |
+| Store only with events, and judge the windows since then again | A restore can give the stored alerts an `end` to send, which would then land in a window that readers have passed. |
+| The same, but a new leader takes only the courses from that second judging | Chosen. It can make no event, and the stored form is that of 0.7.0. |
+
+A state is stored at once if anything but courses changed. Otherwise it is stored once in `open alerts / 5,000 + 1` windows, and at least once a minute. So a cluster with few alerts works as before.
+The unsaved windows are in `alerts/backlog`, from protocol level 3 on, and the janitor keeps their results.
+
+## What is judged
+
+- **Steady rows** are read from the result's text, without a JSON tree. A row is steady if its alert is certain and at rest, and no value has doubled. The other rows take the usual way, and a test compares both ways on random histories.
+- A state is written without a JSON tree too.
+- A turn takes all of a query's waiting results, up to 1 MB, and a job takes many queries' turns. That is what lets alerts catch up after an outage.
+- Other queries' results go into a transaction first, and pages are read during a commit. Before, a backlog that was never empty could keep both waiting.
+- A new leader unpacks its smallest states first, and the others off the event loop.
+
+These were not measured apart.
+
+## A slow leader
+
+A follower used to ask only whether the alerts' cursor had been written. It now compares the cursor with the results.
+It takes the lead if the cursor has lagged by two windows for 5 s, and has not gained half a window in each. The backlog has the same rule with 60 s, as a surge makes that long under any leader. Both waits double with each leader that fails.
+
+## Measured
+
+All are single runs on the wall clock, on a host that was busy with builds.
+
+The figures are to follow.
+
+## Still open
+
+- One start or end stores its query's whole state, which is about 20 kB for a thousand alerts. Deltas are the next step.
+- Suspected and grouped alerts, and queries with `every` or a `switch` key, have no steady rows.
+- Every planner's ledger reads all states in each second that has an event, and `/v1/alerts`, the metrics and Alertmanager unpack them all.

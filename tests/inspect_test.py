@@ -196,7 +196,9 @@ class InspectTest(ClusterTestCase):
 
         def all_are_listed():
             alerts = self.succeed("history", "carpet", "--events", "--json").splitlines()
-            for prefix in json.loads(alerts[-1]).get("prefixes", {}).get("ip.dst", []) if alerts else []:
+            for prefix in (
+                json.loads(alerts[-1]).get("prefixes", {}).get("ip.dst", []) if alerts else []
+            ):
                 wide = ip_network(prefix)
                 nets.update(wide.supernet(max(wide.prefixlen - 24, 0)).subnets(new_prefix=24))
             return len(nets) >= 64 and alerts[-1]

@@ -78,7 +78,7 @@ absl::StatusOr<Inspection> Inspect(const InspectOptions& options,
   ProgressLine progress;
   for (int tries = 0; tries < kMostSampleTries; ++tries) {
     Inspection next{.victim = victims.front(),
- .more_victims = {victims.begin() + 1, victims.end()},
+                    .more_victims = {victims.begin() + 1, victims.end()},
                     .window_length = std::llround(seconds * kSecond),
                     .one_in = tries == 0 ? kFirstOneIn : best.BestOneIn()};
     progress.Show(fmt::format("Sampling one packet in {}", GroupDigits(next.one_in)));
@@ -136,11 +136,13 @@ void AddInspectCommand(CLI::App& program) {
                                  "needlepoint inspect 198.51.100.7 --pcap flood.pcapng\n"
                                  "needlepoint inspect 2001:db8:a::/48 --json",
                                  [options] { return RunInspect(*options); });
-  command.add_option("victim", options->victims, "An address or a prefix; several are inspected as one")
+  command
+      .add_option("victim", options->victims,
+                  "An address or a prefix; several are inspected as one")
       ->type_name("VICTIM")
       ->required();
   command.add_flag("--quick", options->quick,
- "Take four samples at once, so that one try is usually enough");
+                   "Take four samples at once, so that one try is usually enough");
   command.add_option("--pcap", options->pcap, "Save the sampled packets, as pcapng")
       ->type_name("FILE");
   command.add_option("--label", options->label, "The label that your token is limited to")

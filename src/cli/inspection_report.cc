@@ -169,7 +169,8 @@ std::string RuleText(const api::Json& report) {
       "\nThis Flowspec rule drops the first kind, whether it is the attack or not:\n"
       "  gobgp global rib -a {} add match{} then discard\n{}",
       Plain(report.at("flowspec_family")), match,
-      report.contains("more_victims") ? "Repeat it with each other victim as its destination.\n" : "");
+      report.contains("more_victims") ? "Repeat it with each other victim as its destination.\n"
+                                      : "");
 }
 
 }  // namespace
@@ -222,10 +223,11 @@ api::Json InspectionJson(const Inspection& inspection) {
 
 std::string InspectionText(const api::Json& report) {
   const size_t more = report.value("more_victims", api::Json()).size();
-  std::string text = fmt::format("{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n",
-                                 Plain(report.at("victim")), more == 0 ? "" : fmt::format(" and {} more", more), report.at("exact") ? "" : "at least ",
-                                 GroupDigits(report.at("packets_per_second")), MegabitsText(report),
-                                 Plain(report.at("window")), Plain(report.at("start")));
+  std::string text = fmt::format(
+      "{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n", Plain(report.at("victim")),
+      more == 0 ? "" : fmt::format(" and {} more", more), report.at("exact") ? "" : "at least ",
+      GroupDigits(report.at("packets_per_second")), MegabitsText(report),
+      Plain(report.at("window")), Plain(report.at("start")));
   for (const std::string warning : report.at("warnings")) text += Printable(warning) + '\n';
   if (report.at("packets") == 0) return text;
 

@@ -219,13 +219,15 @@ std::string NewRunName() {
 }
 
 absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
-                                                           const std::string& text, const std::set<std::string>& spare) {
+                                                           const std::string& text,
+                                                           const std::set<std::string>& spare) {
   const api::ChangeRequest request{.sources = {{"-", text}}, .windows = 1};
   NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(request.sources));
   NP_ASSIGN_OR_RETURN(const auto client, remote.Connect());
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
   for (const Verdict& verdict : answer.verdicts) {
-    if (verdict.kind == Verdict::Kind::kRefused && !spare.contains(verdict.name)) return OverLimit("{}", OutcomeText(verdict));
+    if (verdict.kind == Verdict::Kind::kRefused && !spare.contains(verdict.name))
+      return OverLimit("{}", OutcomeText(verdict));
   }
   std::vector<query::Result> results;
   for (const query::Query& query : queries) {

@@ -33,7 +33,8 @@ std::string NewRunName();
 // Adds the queries in `text` for one window, and gives their results, in any order. Those in
 // `spare` are left out if they are refused. A result's `query` is set.
 absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
-                                                           const std::string& text, const std::set<std::string>& spare);
+                                                           const std::string& text,
+                                                           const std::set<std::string>& spare);
 
 // Adds a query that expires, and prints its results.
 absl::Status RunQuery(const ChangeOptions& options);

@@ -151,7 +151,8 @@ std::optional<AlertBacklog::Turn> AlertBacklog::TakeTurn() {
   }
   const size_t fit = kMaxTurnBytes / std::max(entry.bytes, kMaxTurnBytes / kMaxTurnWindows);
   if (entry.bytes > 0)
-    turn.windows_to_read = std::clamp(static_cast<Window>(fit), Window{1}, turn.last - turn.first + 1);
+    turn.windows_to_read =
+        std::clamp(static_cast<Window>(fit), Window{1}, turn.last - turn.first + 1);
   entry.has_turn = true;
   served_ = std::max(served_, entry.served);
   entry.served += turn.bytes;
@@ -180,15 +181,15 @@ void ReadNextResults(const control::Context& context, Feed& results, const Alert
   store::Txn txn;
   for (Window window = turn.first; window < turn.first + turn.windows_to_read; ++window)
     txn.then.push_back(store::Get({kResultLog.keys.Key(window, turn.query)}));
-  context.store.Run(
-      std::move(txn), [=, first = turn.first, &context](absl::StatusOr<store::TxnResult> read) {
-        if (!read.ok()) return done(read.status());
-        if (read->entries[0].empty()) return scan();
-        context.Compute(std::bind_front(DecodeRun, *std::move(read), first),
-                        [=](std::vector<SharedRecord> records) {
-                          records.empty() ? scan() : done(std::move(records));
-                        });
-      });
+  context.store.Run(std::move(txn),
+                    [=, first = turn.first, &context](absl::StatusOr<store::TxnResult> read) {
+                      if (!read.ok()) return done(read.status());
+                      if (read->entries[0].empty()) return scan();
+                      context.Compute(std::bind_front(DecodeRun, *std::move(read), first),
+                                      [=](std::vector<SharedRecord> records) {
+                                        records.empty() ? scan() : done(std::move(records));
+                                      });
+                    });
 }
 
 }  // namespace needlepoint::delivery

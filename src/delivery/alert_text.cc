@@ -98,7 +98,7 @@ void ReopenAlert(const std::string& event, Window before, QueryAlerts& alerts,
                     .began = ParseInstant(end.value("since", "")).value_or(kNever),
                     .absence = absence,
                     .id = end.value("id", ""),
- .listed = {.prefixes = end.contains("prefixes") ? end["prefixes"].dump() : ""}};
+                    .listed = {.prefixes = end.contains("prefixes") ? end["prefixes"].dump() : ""}};
   if (alert.since >= before) return;
   const std::string labels = long_labels.Restore(end.value("labels", Json::object()).dump());
   const std::string key = end.value("key", Json()).dump();

@@ -377,7 +377,8 @@ Judging Alerter::LendAlerts(const AlertBacklog::Turn& turn) {
     judging.alerts = open->second;
     judging.alerts.by_key = std::move(by_key);
   }
-  judging.saving = SavingOf(turn.query, turn.records.back()->window, judging.alerts.own_window == 0);
+  judging.saving =
+      SavingOf(turn.query, turn.records.back()->window, judging.alerts.own_window == 0);
   for (const SharedRecord& record : turn.records)
     judging.results.push_back({record, CircumstancesOf(*record)});
   return judging;
@@ -435,12 +436,11 @@ Judging Alerter::JudgingOf(const SharedRecord& record) const {
 }
 
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
-  context_.Compute(
-      std::bind_front(Judge, context_.cluster.config, JudgingOf(delivery.record)),
-      [this](Effect effect) {
-        judged_ = std::move(effect);
-        Pump();
-      });
+  context_.Compute(std::bind_front(Judge, context_.cluster.config, JudgingOf(delivery.record)),
+                   [this](Effect effect) {
+                     judged_ = std::move(effect);
+                     Pump();
+                   });
 }
 
 // Stops when the batch is full, before a result that may follow a gap in its query's, and before a
@@ -683,7 +683,12 @@ void Alerter::Stop() {
   jobs_ = reads_ = open_count_ = 0;
   // A million alerts take a while to free.
   if (!open_.empty())
-    context_.Compute([open = std::make_shared<OpenAlerts>(std::exchange(open_, {}))] { open->clear(); return true; }, [](bool) {});
+    context_.Compute(
+        [open = std::make_shared<OpenAlerts>(std::exchange(open_, {}))] {
+          open->clear();
+          return true;
+        },
+        [](bool) {});
   counts_.clear();
   awaited_.clear();
   parked_.clear();

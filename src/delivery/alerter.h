@@ -105,7 +105,7 @@ class Alerter {
   bool running_ = false;
   std::shared_ptr<Subscription> subscription_;
   std::deque<Delivery> pending_;
-  std::optional<Effect> judged_;  // Of the first of those, if it is large.
+  std::optional<Effect> judged_;                           // Of the first of those, if it is large.
   std::vector<absl::StatusOr<Subscription::Page>> pages_;  // That have come since Pump last ran.
   bool reading_ = false;
   bool idle_ = false;  // Pump waits for a page or the backlog, and not for the store.
@@ -119,9 +119,9 @@ class Alerter {
   absl::Status unpacked_;             // Of the others.
   std::shared_ptr<NoticeReader> notices_;
   std::map<std::string, Window> last_judged_;  // Since Load, by query, unless that is settled.
-  OpenAlerts open_;        // A query's `by_key` is away during its turn.
-  std::map<std::string, size_t> counts_;  // Of their alerts,
-  size_t open_count_ = 0;  // and in all.
+  OpenAlerts open_;                            // A query's `by_key` is away during its turn.
+  std::map<std::string, size_t> counts_;       // Of their alerts,
+  size_t open_count_ = 0;                      // and in all.
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;
   Position position_;

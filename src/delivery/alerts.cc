@@ -88,7 +88,8 @@ class Step {
         query_(query),
         window_(window),
         alerts_(alerts),
-        long_labels_(long_labels), steady_rows_(steady) {}
+        long_labels_(long_labels),
+        steady_rows_(steady) {}
 
   // What comes before a result, or the end of all alerts.
   void Begin() {
@@ -161,8 +162,7 @@ class Step {
                                      !result.json().contains("missing_earlier");
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded)
-        return false;
+      if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;
       if (!InDoubt(result, covered, key)) return Miss(key, alert);
       if (alert.IsSuspected()) return LoseSuspect(result, key, alert, keys_take_turns);
       alert.absent_since = kNever;
@@ -256,7 +256,8 @@ class Step {
       if (!alerts_.by_key.contains(key)) regrouping.AddNewKey(key);
     }
     DropIf([&](const std::string& key, Alert& alert) {
-      if (steady_.contains(&alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;
+      if (steady_.contains(&alert) || present.contains(key) || alert.phase == Phase::kEnded)
+        return false;
       const Json columns = Json::parse(key, nullptr, false);
       const bool over = regrouping.HasOtherColumns(columns) ||
                         (alert.absence == Absence::kQueryChanged &&
@@ -399,7 +400,7 @@ class Step {
     const PrefixList prefixes = may_tell ? PrefixesOf(key, alert) : PrefixList();
     const bool is_news = announcement == Announcement::kUpdate || is_back || has_new_labels ||
                          !new_keys.empty() || sighting.HasMoreUnseen(alert) ||
- (!prefixes.text.empty() && prefixes.text != alert.listed.prefixes);
+                         (!prefixes.text.empty() && prefixes.text != alert.listed.prefixes);
     // An alert that has been announced as certain takes its values only from rows.
     if (announcement == Announcement::kSuspicionIfNews) {
       const PhaseText told =
@@ -513,13 +514,14 @@ class Step {
   void SuspectAgain(const std::string& key, Alert& alert, const Sighting& sighting,
                     const std::string& new_keys) {
     sighting.ListKeysIn(alert);
-    Alert suspect{.phase = Phase::kSuspected,
-                  .since = alert.since,
-                  .values = sighting.values.dump(),
-                  .course = alert.course,
-                  .began = alert.began,
-                  .id = alert.id,
-                  .listed = {alert.listed.unseen, alert.listed.shared_by, {}, alert.listed.prefixes}};
+    Alert suspect{
+        .phase = Phase::kSuspected,
+        .since = alert.since,
+        .values = sighting.values.dump(),
+        .course = alert.course,
+        .began = alert.began,
+        .id = alert.id,
+        .listed = {alert.listed.unseen, alert.listed.shared_by, {}, alert.listed.prefixes}};
     bytes_ -= alert.of_phase.text.size();
     if (bytes_ + suspect.values.size() > kMaxGrownBytes) suspect.values = "{}";
     bytes_ += suspect.values.size();
@@ -608,8 +610,8 @@ class Step {
   LongLabels* const long_labels_;
   const std::span<const SteadyRow> steady_rows_;
   absl::flat_hash_set<const Alert*> steady_;  // Their alerts.
-  const Groups* groups_ = nullptr;  // While they are taken.
-  size_t bytes_ = 0;                // Of its keys and values.
+  const Groups* groups_ = nullptr;            // While they are taken.
+  size_t bytes_ = 0;                          // Of its keys and values.
   size_t course_bytes_ = 0;
   size_t prefix_bytes_ = 0;
   size_t largest_bytes_ = 0;
@@ -629,8 +631,8 @@ bool LineRaisesAlerts(std::string_view line) {
 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
-                                       const Circumstances& circumstances,
-                                       LongLabels* long_labels, std::span<const SteadyRow> steady) {
+                                       const Circumstances& circumstances, LongLabels* long_labels,
+                                       std::span<const SteadyRow> steady) {
   Step step(config, query, window, alerts, long_labels, steady);
   step.Begin();
   // Those ends have the labels that the alerts had, and so reach the same readers.

@@ -69,7 +69,8 @@ bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the 
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances = {},
-                                       LongLabels* long_labels = nullptr, std::span<const SteadyRow> steady = {});
+                                       LongLabels* long_labels = nullptr,
+                                       std::span<const SteadyRow> steady = {});
 
 // Takes a notice of the query's next result, and returns the events of the keys that it makes
 // certain. That result then has no event for them. Any open alerts are of the notice's version.

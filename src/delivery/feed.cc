@@ -16,7 +16,7 @@ constexpr size_t kMostBytesToInflateOnLoop = 2 << 20;  // A few milliseconds' wo
 // had to go to the store would never get back to memory.
 constexpr Window kSurgeWindows = 5;
 constexpr size_t kMaxSurgeBytes = 8 * Feed::kMaxRecentBytes;
-constexpr size_t kDecodingLane = 2;                    // The archive has those before it.
+constexpr size_t kDecodingLane = 2;  // The archive has those before it.
 
 }  // namespace
 

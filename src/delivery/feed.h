@@ -17,7 +17,7 @@ namespace needlepoint::delivery {
 class Feed {
  public:
   static constexpr size_t kMaxRecentBytes = 32 << 20;  // More while a surge lasts.
-  static constexpr int kMaxReadsAtOnce = 2;  // Of readers that are behind.
+  static constexpr int kMaxReadsAtOnce = 2;            // Of readers that are behind.
 
   Feed(runtime::Environment& environment, store::Store& store, Log log)
       : environment_(environment), store_(store), log_(log) {}

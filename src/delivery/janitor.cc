@@ -55,7 +55,7 @@ void Janitor::Sweep(Window unarchived) {
                    {store::Get(store::PlanHeads()), kEventLog.settled.Read(),
                     store::GetKeys(control::Receipts()), store::Get(OutputCursors()),
                     store::Get({store::kCrowdedKey}), timekeeping::StoredTime::Read(),
- store::Get({kAlertBacklogKey})});
+                    store::Get({kAlertBacklogKey})});
   context_.store.Run(std::move(read), [this](absl::StatusOr<store::TxnResult> result) {
     const absl::Status read = result.ok() ? Read(*std::move(result)) : result.status();
     read.ok() ? ReadStretches() : Compact(read);

@@ -44,9 +44,9 @@ class Janitor {
     store::Cursors cursors;
     std::vector<store::PlanHead> heads;
     Window unarchived = 0;
-    Window alerted = 0;      // Alerts have seen every result of an earlier window.
+    Window alerted = 0;       // Alerts have seen every result of an earlier window.
     Window unsaved = kNever;  // A new leader would read the results from this one on again.
-    Window posted = kNever;  // Every output has had the lines of earlier windows.
+    Window posted = kNever;   // Every output has had the lines of earlier windows.
     std::vector<store::Entry> receipts;
     bool crowded = false;
     timekeeping::StoredTime time;

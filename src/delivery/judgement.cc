@@ -41,12 +41,14 @@ bool IsFull(const Effect& effect) {
 void JudgeOne(const Config& config, const Judging::Result& one, Effect& effect) {
   const Record& record = *one.record;
   effect.last = record.window;
-  const auto result = SplitSteadyRows(config, record.window, record.lines.at(0), effect.next, one.circumstances);
+  const auto result =
+      SplitSteadyRows(config, record.window, record.lines.at(0), effect.next, one.circumstances);
   if (!result.ok()) {
     effect.damaged = record.window;
     return;
   }
-  effect.relabels |= !effect.next.by_key.empty() && effect.next.labels != result->rest.Labels().dump();
+  effect.relabels |=
+      !effect.next.by_key.empty() && effect.next.labels != result->rest.Labels().dump();
   effect.events = AdvanceAlerts(config, record.query, record.window, result->rest, effect.next,
                                 one.circumstances, &effect.long_labels, result->steady);
 }

@@ -11,10 +11,13 @@ namespace {
 
 query::Result RandomResult(Dice& dice, Window window, uint32_t victims) {
   query::Result result = control::TestResult(
-      "q", window, {}, dice.Percent(20) ? std::vector<std::string>{"0.0.0.0/28"} : std::vector<std::string>{});
+      "q", window, {},
+      dice.Percent(20) ? std::vector<std::string>{"0.0.0.0/28"} : std::vector<std::string>{});
   result.version = 1 + window / 70;
-  result.columns = {{"ip.dst", Type::kAddress}, {"name", Type::kText},
-                    {"n", Type::kNumber, true}, {"m", Type::kNumber, true}};
+  result.columns = {{"ip.dst", Type::kAddress},
+                    {"name", Type::kText},
+                    {"n", Type::kNumber, true},
+                    {"m", Type::kNumber, true}};
   if (window % 50 > 45) result.labels["note"] = R"("rows":[{)";
   if (!result.affected.empty()) result.suspects.emplace();
   result.suspects_over_threshold = result.suspects.has_value();
@@ -37,7 +40,8 @@ TEST(SteadyRowsTest, TheyChangeNoEventAndNoAlert) {
   size_t steady = 0;
   for (Window window = 1; window < 130; ++window) {
     const bool overflows = window > 120 && window < 125;
-    const std::string line = query::FormatResult(RandomResult(dice, window, overflows ? 1'150 : 40));
+    const std::string line =
+        query::FormatResult(RandomResult(dice, window, overflows ? 1'150 : 40));
     const SplitResult parts = SplitSteadyRows(config, window, line, split, {}).value();
     steady += parts.steady.size();
     ASSERT_EQ(AdvanceAlerts(config, "q", window, parts.rest, split, {}, nullptr, parts.steady),

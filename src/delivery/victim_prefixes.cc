@@ -23,7 +23,8 @@ std::vector<Prefix> ListedIn(const std::string& text, const std::string& column)
   const Json lists = text.empty() ? Json() : Json::parse(text, nullptr, false);
   if (!lists.contains(column)) return prefixes;
   for (const Json& listed : lists[column]) {
-    if (const auto prefix = listed.is_string() ? ParsePrefix(listed.get<std::string>()) : std::nullopt)
+    if (const auto prefix =
+            listed.is_string() ? ParsePrefix(listed.get<std::string>()) : std::nullopt)
       prefixes.push_back(*prefix);
   }
   return prefixes;

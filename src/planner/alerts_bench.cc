@@ -1,10 +1,10 @@
-// How long one query's alerts take while many others are open. Two planners with their archives run on
-// real etcd, and another thread commits results as the stream nodes would.
+// How long one query's alerts take while many others are open. Two planners with their archives run
+// on real etcd, and another thread commits results as the stream nodes would.
 //
 //   alerts_bench [QUERIES [WINDOWS [KEYS_REPLACED_IN_EACH_WINDOW]]]
 //
-// Each query has 1,000 rows with random values. They begin to be flooded over the first ten windows.
-// Two thirds of the way through, the leader stops.
+// Each query has 1,000 rows with random values. They begin to be flooded over the first ten
+// windows. Two thirds of the way through, the leader stops.
 
 #include <thread>
 
@@ -34,14 +34,14 @@ struct Client {
   etcd::EtcdStore store{loop, endpoints};
 };
 
-void Lead(const std::stop_token& stop, const etcd::TestEtcd& etcd, const runtime::Cluster& cluster, uint32_t index) {
+void Lead(const std::stop_token& stop, const etcd::TestEtcd& etcd, const runtime::Cluster& cluster,
+          uint32_t index) {
   Client self{etcd.endpoints};
   const auto history = etcd.folder.path() / fmt::format("history-{}", index);
   NP_CHECK(MakeFolder(history).ok());
   NP_CHECK(self.loop.Sleep(index * kSecond).ok());
   PlannerNode node(cluster, index, self.loop, self.store, control::TestPlanner(cluster),
-                   delivery::kMaxRetainedBytes,
-                   archive::OpenFolder(history, 8ULL << 30));
+                   delivery::kMaxRetainedBytes, archive::OpenFolder(history, 8ULL << 30));
   node.Start();
   node.Submit({.id = "level", .level = delivery::kUnsavedCoursesLevel}, [](const auto&) {});
   self.loop.RunUntil([&] { return stop.stop_requested(); }).IgnoreError();
@@ -94,10 +94,12 @@ void Measure(int64_t queries, Window windows, int64_t replaced) {
     const int64_t flooded = std::min(queries, queries * age / kRampWindows);
     std::vector<store::PackedLine> lines;
     for (int64_t i = 0; i < flooded; ++i)
-      lines.push_back(ResultOf(fmt::format("q{}", i), window, age * replaced, 1'000 - 2 * replaced, dice));
+      lines.push_back(
+          ResultOf(fmt::format("q{}", i), window, age * replaced, 1'000 - 2 * replaced, dice));
     lines.push_back(ResultOf("probe", window, age, 1, dice));
     self.loop.Sleep((window + 1) * kWindowLength - net::WallNow()).IgnoreError();
-    const store::Cursors known = Must(store::DecodeCursors(self.Run({.then = store::CursorReads()})));
+    const store::Cursors known =
+        Must(store::DecodeCursors(self.Run({.then = store::CursorReads()})));
     // The probe comes last, and so has all the others' results before it.
     store::Txn txn;
     for (int64_t i = 0; i <= flooded; ++i) {
@@ -109,8 +111,8 @@ void Measure(int64_t queries, Window windows, int64_t replaced) {
     }
     committed[window] = net::WallNow();
     self.loop.RunUntil([&] { return seen.contains(window); }, 1'800 * kMillisecond).IgnoreError();
-    const Window settled =
-        delivery::DecodeSettled(self.Run({.then = {delivery::kEventLog.settled.Read()}}).entries[0]);
+    const Window settled = delivery::DecodeSettled(
+        self.Run({.then = {delivery::kEventLog.settled.Read()}}).entries[0]);
     states.push_back(fmt::format("{:6} {:12} {:22}", age, flooded * (1'000 - 2 * replaced),
                                  window - std::clamp(settled, first, window)));
     if (age == windows * 2 / 3) leader.request_stop();

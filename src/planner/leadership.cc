@@ -47,7 +47,8 @@ void Leadership::NoteWork(const store::TxnResult& read) {
     return;
   }
   const Window settled = delivery::DecodeSettled(read.entries[2]);
-  const auto cursor = delivery::Position::Parse(read.entries[1].empty() ? "" : read.entries[1][0].value);
+  const auto cursor =
+      delivery::Position::Parse(read.entries[1].empty() ? "" : read.entries[1][0].value);
   NoteLag(read_, cursor.ok() ? cursor->Oldest() : 0, settled, kUnreadBeatsBeforeTakeover,
           leader_ != before);
   NoteLag(judged_, delivery::DecodeSettled(read.entries[3]), settled, kUnjudgedBeatsBeforeTakeover,
@@ -61,7 +62,8 @@ void Leadership::NoteLag(Lag& lag, Window mark, Window settled, int patience,
     lag = {};
     return;
   }
-  if (new_leader) lag = {.failed_leaders = std::min(lag.failed_leaders + 1, kMostPatienceDoublings)};
+  if (new_leader)
+    lag = {.failed_leaders = std::min(lag.failed_leaders + 1, kMostPatienceDoublings)};
   patience <<= lag.failed_leaders;
   // It then gains half a window in each.
   const bool catches_up = 2 * (mark - lag.mark) >= 3 * patience * kLeaderBeat / length + 1;

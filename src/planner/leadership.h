@@ -1,6 +1,7 @@
 // Picks the planner that does the background work. The leader rewrites one key every beat, and
 // another takes the key when it has stood still for a few, or the alerts lag behind the results and
-// are not catching up. Two may lead for a moment, so all that a leader does must be safe when done twice.
+// are not catching up. Two may lead for a moment, so all that a leader does must be safe when done
+// twice.
 #pragma once
 
 #include "control/context.h"
@@ -40,8 +41,8 @@ class Leadership {
   store::Revision seen_ = 0;  // Of the key.
   int still_beats_ = 0;
   std::string leader_;
-  Lag read_;    // Of the alerts' cursor, for which all queries wait.
-  Lag judged_;  // Of their backlog, which a surge makes long under any leader.
+  Lag read_;              // Of the alerts' cursor, for which all queries wait.
+  Lag judged_;            // Of their backlog, which a surge makes long under any leader.
   Nanos beat_began_ = 0;  // The last that was answered.
   uint64_t beats_answered_ = 0;
 };

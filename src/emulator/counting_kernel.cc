@@ -53,7 +53,7 @@ void CountingKernel::Apply(bool may_hold) {
   if (layout_.prefix_row != nullptr && updates.count > 0) state_.prefixes.Add(updates, worker_);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
-  PlaceUpdates(layout_, *state_.refinement, Places(), updates);
+  PlaceUpdates(layout_, *state_.refinement, Places(), updates, queue_.Next(worker_));
   Sift(layout_, sets_, scratch_.draws, updates);
   updates.second = scratch_.second;
   updates.may_hold = has_let_hold_ = may_hold;

@@ -32,8 +32,11 @@ struct PlacedUpdates : Updates {
 
 // Gives each update its key's tag, its pin or else its cell, and its marked region. `places` are
 // by class or by region, as the layout says.
+//
+// `next` is null, or the list that will be filled after this one. Another core has read it, and
+// each write would wait for its line, so those are fetched meanwhile.
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
-                  std::span<const CellPlace> places, PlacedUpdates& updates);
+                  std::span<const CellPlace> places, PlacedUpdates& updates, const Updates* next);
 
 // Then mutes those that are thinned out. For a kDistinct table it also sets `cached` and `slotted`.
 void Sift(const TableLayout& layout, std::span<const SetPlace> regions, uint64_t& draws,

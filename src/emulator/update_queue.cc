@@ -3,7 +3,7 @@
 namespace needlepoint::emulator {
 namespace {
 
-// An owner that keeps up leaves a worker two or three.
+constexpr size_t kUsuallyQueued = 3;  // If the owner keeps up.
 constexpr size_t kQueuedToTakeOver = 8;
 
 }  // namespace
@@ -27,6 +27,13 @@ std::unique_ptr<UpdateQueue::List> UpdateQueue::EmptyList(Worker& worker) const 
   return list;
 }
 
+void UpdateQueue::Recycle(Worker& worker) {
+  while (!worker.queued.empty() && worker.queued.front()->counted.load(std::memory_order_acquire)) {
+    worker.spare.push_back(std::move(worker.queued.front()));
+    worker.queued.pop_front();
+  }
+}
+
 void UpdateQueue::Submit(int worker, CountingScratch& scratch) {
   Worker& own = workers_[worker];
   const auto count_now = [&] {
@@ -36,20 +43,20 @@ void UpdateQueue::Submit(int worker, CountingScratch& scratch) {
   // A lone worker takes no lock, as a locked instruction waits for all its cache misses.
   if (workers_.size() == 1) return count_now();
 
-  while (!own.queued.empty() && own.queued.front()->counted.load(std::memory_order_acquire)) {
-    own.spare.push_back(std::move(own.queued.front()));
-    own.queued.pop_front();
-  }
+  Recycle(own);
   const int owner = owner_.load(std::memory_order_relaxed);
   std::unique_lock lock(mutex_, std::defer_lock);
   if (own.queued.size() >= kMostQueued) lock.lock();
   const bool wants = owner == worker || owner == kNoOwner || own.queued.size() >= kQueuedToTakeOver;
-  if (lock || (wants && lock.try_lock())) {
+  own.queues = !lock && !(wants && lock.try_lock());
+  if (!own.queues) {
     if (owner != worker) owner_.store(worker, std::memory_order_relaxed);
     CountQueued(scratch);
     return count_now();
   }
-  List* const list = own.queued.emplace_back(std::exchange(own.waiting, EmptyList(own))).get();
+  List* const list = own.queued.emplace_back(std::move(own.waiting)).get();
+  own.waiting = own.next ? std::move(own.next) : EmptyList(own);
+  own.next = EmptyList(own);
   list->next = newest_.load(std::memory_order_relaxed);
   while (!newest_.compare_exchange_weak(list->next, list, std::memory_order_release,
                                         std::memory_order_relaxed)) {
@@ -74,8 +81,9 @@ void UpdateQueue::TryCounting(CountingScratch& scratch) {
 
 void UpdateQueue::Finish(int worker, CountingScratch& scratch) {
   CountQueued(scratch);
-  workers_[worker].queued.clear();
-  workers_[worker].spare.clear();
+  Worker& own = workers_[worker];
+  Recycle(own);
+  own.spare.resize(std::min(own.spare.size(), kUsuallyQueued));
 }
 
 }  // namespace needlepoint::emulator

@@ -24,39 +24,46 @@ class UpdateQueue {
   // tenth of a second at 20 million updates a second.
   static constexpr size_t kMostQueued = 1'024;
 
+  static constexpr int kNoOwner = -1;
+
   // An update has so many words.
   UpdateQueue(std::unique_ptr<TableCounter> counter, size_t words, int workers);
 
   // The list that the worker is filling.
   PlacedUpdates& Waiting(int worker) { return *workers_[worker].waiting; }
 
+  // The one after it, if the worker's last list was queued. Otherwise null.
+  const Updates* Next(int worker) const {
+    return workers_[worker].queues ? workers_[worker].next.get() : nullptr;
+  }
+
   // Counts that list or queues it, and starts an empty one. A worker's lists keep their order.
   void Submit(int worker, CountingScratch& scratch);
 
   // Counts what is queued, unless another worker is at the table.
   void TryCounting(CountingScratch& scratch);
-  bool IsDueTo(int worker) const {
-    return owner_.load(std::memory_order_relaxed) == worker && HasQueued();
-  }
+  int Owner() const { return owner_.load(std::memory_order_relaxed); }
+  bool IsDueTo(int worker) const { return Owner() == worker && HasQueued(); }
   bool HasQueued() const { return newest_.load(std::memory_order_relaxed) != nullptr; }
 
-  // Counts what is queued, and frees the worker's spare lists. No worker may be running.
+  // Counts what is queued, and frees most of the worker's spare lists. No worker may be running.
   void Finish(int worker, CountingScratch& scratch);
 
  private:
-  static constexpr int kNoOwner = -1;
-
   struct List : PlacedUpdates {
     List* next = nullptr;
     std::atomic<bool> counted = false;
   };
   struct alignas(kLineBytes) Worker {
     std::unique_ptr<List> waiting;
+    std::unique_ptr<List> next;
+    bool queues = false;
     std::deque<std::unique_ptr<List>> queued;  // Oldest first.
     std::vector<std::unique_ptr<List>> spare;
   };
 
   std::unique_ptr<List> EmptyList(Worker& worker) const;
+  static void Recycle(Worker& worker);
   void CountQueued(CountingScratch& scratch);  // Needs the lock.
 
   const std::unique_ptr<TableCounter> counter_;

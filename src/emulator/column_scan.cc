@@ -14,7 +14,7 @@ HWY_BEFORE_NAMESPACE();
 namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
-constexpr uint32_t kPrefetchAhead = 64;   // Packets.
+constexpr uint32_t kScannedAtOnce = 512;  // Packets, whose columns stay in the nearest cache.
 constexpr size_t kMostRangesToScan = 64;  // With more, a binary search is quicker.
 
 // Of the vector of packets from `first` on.
@@ -37,57 +37,65 @@ HWY_INLINE void FillColumns(const PacketBatch& batch, uint32_t first, Columns& c
 template <typename Lane>
 using LaneTag = hn::CappedTag<Lane, 64>;
 
-// Of the words from `shift` on, a vector of as many low bits as a lane has.
-template <typename Lane>
-HWY_INLINE hn::Vec<LaneTag<Lane>> Narrowed(const uint32_t* words, int shift) {
+// Before AVX-512, x86 has no comparison of unsigned lanes.
+template <typename Lanes>
+HWY_INLINE auto NoMore(Lanes a, Lanes b) {
+  return hn::Eq(hn::Max(a, b), b);
+}
+
+// Of the words from that bit on, a vector of as many low bits as a lane has.
+template <typename Lane, int kShift>
+HWY_INLINE hn::Vec<LaneTag<Lane>> Narrowed(const uint32_t* words) {
   const LaneTag<Lane> tag;
   if constexpr (sizeof(Lane) == sizeof(uint32_t)) {
-    return hn::ShiftRightSame(hn::LoadU(tag, words), shift);
+    return hn::LoadU(tag, words);
   } else {
 #if HWY_TARGET == HWY_SCALAR
-    return hn::Set(tag, *words >> shift);
+    return hn::Set(tag, *words >> kShift);
 #else
-    using Wider = hwy::MakeWide<Lane>;
-    const auto later = Narrowed<Wider>(words + hn::MaxLanes(tag) / 2, shift);
-    return hn::ConcatEven(tag, hn::BitCast(tag, later),
-                          hn::BitCast(tag, Narrowed<Wider>(words, shift)));
+    constexpr int kBits = 8 * sizeof(Lane);
+    const auto wider = [&](size_t first) HWY_ATTR {
+      return hn::BitCast(tag, Narrowed<hwy::MakeWide<Lane>, kShift & ~kBits>(words + first));
+    };
+    const auto later = wider(hn::MaxLanes(tag) / 2);
+    if constexpr ((kShift & kBits) != 0) return hn::ConcatOdd(tag, later, wider(0));
+    return hn::ConcatEven(tag, later, wider(0));
 #endif
   }
 }
 
-// Runs a test on a run of lanes, which stay in registers. Each has a miss, which is 0 once a range
-// has held it.
-template <typename Lane, uint32_t kRun>
-HWY_INLINE void ScanRun(const Lane* lanes, const LaneTest& test, uint8_t* bits) {
+// Runs a test on a run of lanes, which stay in registers.
+template <typename Lane, uint32_t kVectors>
+HWY_INLINE void ScanRun(const std::array<hn::Vec<LaneTag<Lane>>, kVectors>& lanes,
+                        const LaneTest& test, uint8_t* bits) {
   const LaneTag<Lane> tag;
   constexpr uint32_t kWidth = hn::MaxLanes(tag);
   const auto set = [&](uint32_t value) HWY_ATTR { return hn::Set(tag, static_cast<Lane>(value)); };
   const auto each = [](auto step) HWY_ATTR {
 #pragma GCC unroll 8
-    for (uint32_t v = 0; v < kRun / kWidth; ++v) step(v);
+    for (uint32_t v = 0; v < kVectors; ++v) step(v);
   };
   const auto mask = set(test.mask);
-  const auto value = [&](uint32_t v)
-                         HWY_ATTR { return hn::And(hn::Load(tag, lanes + v * kWidth), mask); };
+  const auto value = [&](uint32_t v) HWY_ATTR { return hn::And(lanes[v], mask); };
   const auto mark = [&](auto passes) HWY_ATTR {
-    if constexpr (kWidth < 8) std::fill_n(bits, kRun / 8, 0);
+    if constexpr (kWidth < 8) std::fill_n(bits, kVectors * kWidth / 8, 0);
     each([&](uint32_t v) HWY_ATTR {
       uint8_t few[8];
       hn::StoreMaskBits(tag, passes(v), kWidth < 8 ? few : bits + v * kWidth / 8);
       if constexpr (kWidth < 8) bits[v * kWidth / 8] |= few[0] << v * kWidth % 8;
     });
   };
-  const auto miss = [&](uint32_t v, auto low, auto high) HWY_ATTR {
-    return hn::Xor(value(v), hn::Min(hn::Max(value(v), low), high));
-  };
   if (test.ranges.size() == 1) {
-    const auto low = set(test.ranges[0].low);
-    const auto high = set(test.ranges[0].high);
-    if (test.ranges[0].low == test.ranges[0].high)
-      return mark([&](uint32_t v) HWY_ATTR { return hn::Eq(value(v), low); });
-    return mark([&](uint32_t v) HWY_ATTR { return hn::Eq(miss(v, low, high), hn::Zero(tag)); });
+    const auto [least, most] = test.ranges[0];
+    const auto low = set(least);
+    if (least == most) return mark([&](uint32_t v) HWY_ATTR { return hn::Eq(value(v), low); });
+    const auto high = set(most);
+    if (most >= test.mask) return mark([&](uint32_t v) HWY_ATTR { return NoMore(low, value(v)); });
+    return mark([&](uint32_t v)
+                    HWY_ATTR { return NoMore(hn::Sub(value(v), low), hn::Sub(high, low)); });
   }
-  std::array<hn::Vec<LaneTag<Lane>>, kRun / kWidth> misses;
+  // A miss is 0 once a range has held its lane.
+  std::array<hn::Vec<LaneTag<Lane>>, kVectors> misses;
   each([&](uint32_t v) HWY_ATTR { misses[v] = set(1); });
   for (const program::Test::Range range : test.ranges) {
     const auto low = set(range.low);
@@ -95,42 +103,52 @@ HWY_INLINE void ScanRun(const Lane* lanes, const LaneTest& test, uint8_t* bits) 
     if (range.low == range.high) {
       each([&](uint32_t v) HWY_ATTR { misses[v] = hn::Min(misses[v], hn::Xor(value(v), low)); });
     } else {
-      each([&](uint32_t v) HWY_ATTR { misses[v] = hn::Min(misses[v], miss(v, low, high)); });
+      each([&](uint32_t v) HWY_ATTR {
+        misses[v] = hn::Min(misses[v], hn::Xor(value(v), hn::Min(hn::Max(value(v), low), high)));
+      });
     }
   }
   mark([&](uint32_t v) HWY_ATTR { return hn::Eq(misses[v], hn::Zero(tag)); });
 }
 
-template <typename Lane>
-void SearchRanges(const Lane* lanes, uint32_t size, const LaneTest& test, PacketMask& passed) {
+void SearchRanges(const Column& words, int shift, uint32_t size, const LaneTest& test,
+                  PacketMask& passed) {
   passed = {};
   for (uint32_t i = 0; i < size; ++i) {
-    const uint32_t value = lanes[i] & test.mask;
+    const uint32_t value = words[i] >> shift & test.mask;
     const auto range =
         std::ranges::lower_bound(test.ranges, value, {}, &program::Test::Range::high);
     passed.Flip(i, range != test.ranges.end() && range->low <= value);
   }
 }
 
-template <typename Lane>
-void ScanPart(const WordPart& part, const Columns& columns, uint32_t size, PacketMask* passed) {
-  const LaneTag<Lane> tag;
-  constexpr uint32_t kWidth = hn::MaxLanes(tag);
-  constexpr uint32_t kRun = 8 * kWidth;
-  const uint32_t end = (size + kRun - 1) / kRun * kRun;
-  alignas(64) std::array<Lane, PacketBatch::kCapacity> lanes;
-  const uint32_t* const words = columns[part.word].data();
-  const int shift = part.shift;
-  for (uint32_t i = 0; i < end; i += kWidth)
-    hn::Store(Narrowed<Lane>(words + i, shift), tag, &lanes[i]);
-  for (const LaneTest& test : part.tests) {
-    if (test.ranges.size() > kMostRangesToScan) {
-      SearchRanges(lanes.data(), size, test, passed[test.index]);
-      continue;
+// The packets from `first` to before `end`, and maybe a few more.
+template <typename Lane, int kShift>
+void ScanPart(const WordPart& part, const Column& words, uint32_t first, uint32_t end,
+              PacketMask* passed) {
+  constexpr uint32_t kWidth = hn::MaxLanes(LaneTag<Lane>());
+  constexpr uint32_t kVectors = HWY_TARGET <= HWY_AVX3 || kWidth < 2 ? 8 : 4;  // Fit in registers.
+  static_assert(kScannedAtOnce % (kVectors * kWidth) == 0);
+  for (uint32_t i = first; i < end; i += kVectors * kWidth) {
+    std::array<hn::Vec<LaneTag<Lane>>, kVectors> lanes;
+#pragma GCC unroll 8
+    for (uint32_t v = 0; v < kVectors; ++v)
+      lanes[v] = Narrowed<Lane, kShift>(&words[i + v * kWidth]);
+    for (const LaneTest& test : part.tests) {
+      if (test.ranges.size() > kMostRangesToScan) continue;
+      ScanRun<Lane, kVectors>(lanes, test,
+                              reinterpret_cast<uint8_t*>(passed[test.index].words.data()) + i / 8);
     }
-    auto* const bits = reinterpret_cast<uint8_t*>(passed[test.index].words.data());
-    for (uint32_t i = 0; i < end; i += kRun) ScanRun<Lane, kRun>(&lanes[i], test, bits + i / 8);
   }
+}
+
+auto ScannerOf(const WordPart& part) {
+  static constexpr std::array kOfBytes = {ScanPart<uint8_t, 0>, ScanPart<uint8_t, 8>,
+                                          ScanPart<uint8_t, 16>, ScanPart<uint8_t, 24>};
+  static constexpr std::array kOfHalves = {ScanPart<uint16_t, 0>, ScanPart<uint16_t, 16>};
+  return part.bits == 8    ? kOfBytes[part.shift / 8]
+         : part.bits == 16 ? kOfHalves[part.shift / 16]
+                           : ScanPart<uint32_t, 0>;
 }
 
 using MaskTag = hn::CappedTag<uint64_t, 8>;
@@ -147,20 +165,17 @@ void ScanBatch(const PacketBatch& batch, std::span<const WordPart> parts, Column
                PacketMask* passed) {
   static_assert(std::endian::native == std::endian::little);
   const uint32_t size = batch.size;
-  for (uint32_t i = 0; i < kPrefetchAhead; ++i) __builtin_prefetch(&batch.packets[i]);
-  for (uint32_t i = 0; i < size; i += kLanes) {
-    if (i + kPrefetchAhead < size) {
-#pragma GCC unroll 16
-      for (uint32_t j = 0; j < kLanes; ++j)
-        __builtin_prefetch(&batch.packets[i + kPrefetchAhead + j]);
-    }
-    FillColumns(batch, i, columns);
+  for (uint32_t first = 0; first < size; first += kScannedAtOnce) {
+    const uint32_t end = std::min(size, first + kScannedAtOnce);
+    for (uint32_t i = first; i < end; i += kLanes) FillColumns(batch, i, columns);
+    for (const WordPart& part : parts)
+      ScannerOf(part)(part, columns[part.word], first, end, passed);
   }
   for (const WordPart& part : parts) {
-    const auto scan = part.bits == 8    ? ScanPart<uint8_t>
-                      : part.bits == 16 ? ScanPart<uint16_t>
-                                        : ScanPart<uint32_t>;
-    scan(part, columns, size, passed);
+    for (const LaneTest& test : part.tests) {
+      if (test.ranges.size() > kMostRangesToScan)
+        SearchRanges(columns[part.word], part.shift, size, test, passed[test.index]);
+    }
   }
 }
 

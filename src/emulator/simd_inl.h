@@ -75,9 +75,9 @@ HWY_INLINE void LookUp(const auto* table, const uint32_t* indexes, uint32_t coun
 // For a table that is too large for the nearest cache. Loads that miss fill the CPU's window, while
 // prefetches leave it at once.
 HWY_INLINE void PrefetchAll(const auto* table, const uint32_t* indexes, uint32_t count) {
-  constexpr uint32_t kStep = 8;
+  constexpr uint32_t kStep = kLanes;
   for (size_t first = 0; first < count; first += kStep) {
-#pragma GCC unroll 8
+#pragma GCC unroll 16
     for (size_t i = 0; i < kStep; ++i) __builtin_prefetch(table + indexes[first + i]);
   }
 }
@@ -317,8 +317,14 @@ HWY_INLINE Square LoadWords(const std::byte* base, const uint32_t* offsets) {
 #if HWY_MAX_BYTES > 16
 // Turns two vectors of rows into one of their first blocks and one of their second, or back.
 HWY_INLINE void SwapMiddleBlocks(Vector& a, Vector& b) {
-  const Vector firsts = hn::OddEvenBlocks(hn::SwapAdjacentBlocks(b), a);
-  b = hn::OddEvenBlocks(b, hn::SwapAdjacentBlocks(a));
+#if HWY_TARGET <= HWY_AVX3
+  // GCC would make two instructions of each.
+  const Vector firsts{_mm512_mask_shuffle_i32x4(a.raw, 0xf0f0, b.raw, b.raw, 0xb1)};
+  b.raw = _mm512_mask_shuffle_i32x4(b.raw, 0x0f0f, a.raw, a.raw, 0xb1);
+#else
+  const Vector firsts = hn::ConcatLowerLower(Tag(), b, a);
+  b = hn::ConcatUpperUpper(Tag(), b, a);
+#endif
   a = firsts;
 }
 

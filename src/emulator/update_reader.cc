@@ -14,7 +14,7 @@ namespace needlepoint::emulator::HWY_NAMESPACE {
 namespace {
 
 // From this many packets on, a pass over a whole column is quicker than fetching each one's word.
-constexpr uint32_t kFewestForColumns = PacketBatch::kCapacity * 5 / 2 / std::max(kLanes, 4U);
+uint32_t FewestForColumns(const PacketBatch& batch) { return batch.size * 5 / 2 / kLanes + kLanes; }
 
 constexpr uint32_t kMostToReadOneByOne = 5;
 
@@ -160,7 +160,7 @@ void ReadUpdates(const UpdateReader& reader, const PacketBatch& batch, const Pac
   Routed routed;
   routed.count = mask.Count();
   Column highs;
-  const bool hashes = reader.samples_first && routed.count >= kFewestForColumns;
+  const bool hashes = reader.samples_first && routed.count >= FewestForColumns(batch);
   if (hashes) {
     const auto may_be_sampled = layout.sources.size() == 2 ? MayBeSampled<2> : MayBeSampled<0>;
     mask = mask & may_be_sampled(reader, batch.size, classified, seed, highs);
@@ -169,18 +169,19 @@ void ReadUpdates(const UpdateReader& reader, const PacketBatch& batch, const Pac
       reader.side ? &classified.ClassesFor(batch, *reader.side, mask) : nullptr;
   if (routed.count <= kMostToReadOneByOne)
     return ReadOneByOne(reader, batch, mask, classes, room_for);
-  const bool lists = hashes || routed.count < kFewestForColumns;
+  const bool lists = hashes || routed.count < FewestForColumns(batch);
   if (layout.places_by_class) {
     if (lists || !reader.in_columns) ListBits(mask, routed.packets);
   } else if (lists) {
     RouteEach(layout, classes, hashes ? &highs : nullptr, mask, routed);
   } else {
     RouteColumn(layout, classes, batch.size, mask, routed);
-    if (!reader.in_columns || routed.count < kFewestForColumns) ListBits(mask, routed.packets);
+    if (!reader.in_columns || routed.count < FewestForColumns(batch))
+      ListBits(mask, routed.packets);
   }
   const uint32_t count = routed.count;
   if (count == 0) return;
-  const bool squeezes = !lists && reader.in_columns && count >= kFewestForColumns;
+  const bool squeezes = !lists && reader.in_columns && count >= FewestForColumns(batch);
   Updates& updates = room_for(count);
   const Cursor to(updates, std::exchange(updates.count, updates.count + count));
   std::array<ColumnMove, kMostUpdateWords> moves;

@@ -82,6 +82,8 @@ void WritePackets(const Flows& flows, size_t first, size_t count, const uint32_t
       Store(shape << std::countr_zero(sizeof(Half)), &offsets[i]);
       unfinished |= BitsOf(FlowWriter::kFirstUnfinishedShape - 1 < shape) << i;
     }
+    Packet* const to = batch.packets.data();
+#pragma GCC unroll 4
     for (size_t i = 0; i < size; ++i) {
       __builtin_prefetch(ends + i + kFlowsPrefetched);
       Half head;
@@ -89,7 +91,7 @@ void WritePackets(const Flows& flows, size_t first, size_t count, const uint32_t
       std::memcpy(&head, ends + i, sizeof head);
       std::memcpy(&tail, shapes + offsets[i], sizeof tail);
       tail |= reinterpret_cast<Half>(Pairs{} + owns[i]) & Half{~0U, 0, 0, 0, 0, ~0U, 0, 0};
-      uint32_t* const words = batch.packets[places[i]].words.data();
+      uint32_t* const words = to[places[i]].words.data();
       std::memcpy(words, &head, sizeof head);
       std::memcpy(words + kPortsWord, &tail, sizeof tail);
     }

@@ -53,6 +53,7 @@ class KeySlots {
 
  private:
   void Prefetch(const Column& indexes, uint32_t count) const {
+#pragma GCC unroll 4
     for (uint32_t i = 0; i < count; ++i) __builtin_prefetch(&held_[indexes[i] * slot_words_], 1);
   }
 

@@ -60,17 +60,19 @@ void TryOwnSlots(const Leases::Ways& ways, const Updates& updates, size_t key_wo
   }
 }
 
-// Leaves in `outcomes` a number above kLongestLease for each one that is turned away.
-void TryLeases(uint32_t* leases, const Applicants& applicants, Column& outcomes) {
-  const uint32_t count = applicants.count;
-  for (uint32_t i = 0; i < count; ++i) __builtin_prefetch(leases + applicants.tried[i], 1);
-  for (uint32_t i = 0; i < count; ++i) {
+// Leaves in `outcomes` each one's lease, as it left it.
+void TryLeases(uint32_t* leases, Applicants& applicants, Column& outcomes) {
+  const size_t count = applicants.count;
+  EndIndexes(&applicants.tried[count]);
+  PrefetchAll(leases, applicants.tried.data(), count);
+#pragma GCC unroll 4
+  for (size_t i = 0; i < count; ++i) {
     uint32_t& lease = leases[applicants.tried[i]];
     const uint32_t print = applicants.prints[i];
     const uint32_t extended = std::min(lease + kLeaseExtension, print + kLongestLease);
-    const uint32_t contested = Pick((lease & kLongestLease) == 0, print + kFirstLease, lease - 1);
-    lease = Pick((lease ^ print) <= kLongestLease, extended, contested);
-    outcomes[i] = lease ^ print;
+    const uint32_t contested =
+        PickIfBelow(lease & kLongestLease, 1, print + kFirstLease, lease - 1);
+    outcomes[i] = lease = PickIfBelow(lease ^ print, kLongestLease + 1, extended, contested);
   }
 }
 
@@ -88,12 +90,14 @@ void ChooseSlots(const Leases::Ways& ways, const Updates& updates, size_t key_wo
     TryLeases(ways.leases, applicants, outcomes);
     const uint32_t count = std::exchange(applicants.count, 0);
     for (uint32_t i = 0; i < count; i += kLanes) {
-      const Mask refused = hn::Lt(Broadcast(kLongestLease), Load(&outcomes[i]));
+      const Mask refused = hn::Lt(Broadcast(kLongestLease),
+                                  hn::Xor(Load(&outcomes[i]), Load(&applicants.prints[i])));
       const Halves hash = MixEach({Load(&applicants.lows[i]), Load(&applicants.highs[i])});
       applicants.Append(BitsOf(hn::And(refused, Before(count, i))), Load(&applicants.numbers[i]),
                         hash, Load(&applicants.prints[i]),
                         hn::Add(Broadcast(way), SpreadEach(hash.low, Broadcast(way_size))));
     }
+#pragma GCC unroll 4
     for (uint32_t i = 0, left = applicants.count; i < left; ++i)
       slots[applicants.numbers[i]] = applicants.tried[i];
   }

@@ -51,8 +51,14 @@ HWY_INLINE const uint32_t* Opaque(const uint32_t* words) {
 }
 
 // With no branch, for a choice that no predictor could foresee.
-HWY_INLINE uint32_t Pick(bool condition, uint32_t if_so, uint32_t otherwise) {
-  return otherwise ^ ((otherwise ^ if_so) & -uint32_t{condition});
+HWY_INLINE uint32_t PickIfBelow(uint32_t value, uint32_t limit, uint32_t if_so,
+                                uint32_t otherwise) {
+#if HWY_ARCH_X86_64
+  asm("cmp %2, %1; cmovb %3, %0" : "+r"(otherwise) : "r"(value), "ri"(limit), "r"(if_so) : "cc");
+  return otherwise;
+#else
+  return value < limit ? if_so : otherwise;
+#endif
 }
 
 // Lanes past the end of a list are looked up with the rest, so they must be valid indexes.

@@ -33,8 +33,10 @@ struct BareRows {
     update[kUpdateRegion] = marks;
     update[kUpdateSlot] = slot;
     update[kUpdateTag] = (1 + key % 3) * kLowestTag;  // So keys share fingerprints.
-    update[kUpdateKey] = key;
-    if (layout.measures > 1) update[kUpdateKey + 1] = value;
+    // Wider keys differ in only one of their words.
+    for (size_t w = 0; w < layout.key_words; ++w)
+      update[kUpdateKey + w] = w == key % layout.key_words ? key : 0;
+    if (layout.measures > 1) update[kUpdateKey + layout.key_words] = value;
   }
 
   // Returns each record's slot, key and counts.
@@ -46,19 +48,21 @@ struct BareRows {
     updates.count = 0;
     std::vector<std::vector<uint64_t>> made;
     for (Cursor record(records, 0); made.size() < records.count; ++record) {
-      made.push_back({record[kUpdateSlot], record[kUpdateKey]});
+      made.push_back({record[kUpdateSlot]});
+      for (size_t w = 0; w < layout.key_words; ++w) made.back().push_back(record[kUpdateKey + w]);
       const uint32_t packets = record[kRecordPackets];
       for (size_t m = 0; m < layout.measures; ++m) {
         made.back().push_back(packets >= kCarried ? records.large[packets - kCarried][m]
                               : m == 0            ? packets
-                                                  : record[kUpdateKey + 1]);
+                                                  : record[kUpdateKey + layout.key_words]);
       }
     }
     return made;
   }
 
   std::vector<uint64_t> Read(uint32_t slot) const {
-    std::vector<uint64_t> counters = {rows.KeyOf(slot)[0], rows.Wanted(slot)};
+    std::vector<uint64_t> counters(rows.KeyOf(slot).begin(), rows.KeyOf(slot).end());
+    counters.push_back(rows.Wanted(slot));
     for (size_t m = 0; m < layout.measures; ++m)
       counters.insert(counters.end(), {rows.Total(slot, m), rows.Named(slot, m)});
     return counters;
@@ -66,7 +70,7 @@ struct BareRows {
 
   const ProgramLayout program;
   const TableLayout& layout = program.tables[0];
-  std::vector<uint32_t> memory = std::vector<uint32_t>(kCells * RowWords(1, 2));
+  std::vector<uint32_t> memory = std::vector<uint32_t>(kCells * RowWords(5, 2));
   SlotRows rows{layout};
   Updates updates;
   Records records;
@@ -74,12 +78,13 @@ struct BareRows {
 
 constexpr program::Region kBareRegion = {.cells = BareRows::kCells, .spill_quota = 1};
 
-void ExpectVectorsToMatch(const program::Table& table) {
+void ExpectVectorsToMatch(const program::Table& table, uint64_t rounds = 300) {
   BareRows one_by_one(table);
   BareRows in_vectors(table);
-  for (uint64_t round = 0; round < 300; ++round) {
+  for (uint64_t round = 0; round < rounds; ++round) {
     const uint32_t slots = 1 + Mix(1, round) % BareRows::kCells;
-    for (uint32_t i = Mix(2, round) % (PacketBatch::kCapacity + 1); i > 0; --i) {
+    for (uint32_t i = Mix(2, round) % (round % 8 == 0 ? PacketBatch::kCapacity + 1 : 513); i > 0;
+         --i) {
       const uint64_t draw = Mix(round, i);
       const uint32_t value = draw >> (round % 10 == 0 ? 32 : 54);
       const uint32_t marks = std::array{0U, 0U, kMuted, kClosed}[Mix(draw) % 4];
@@ -96,6 +101,16 @@ TEST(SlotRows, VectorsCountAndSpillInTheOrderOfThePackets) {
   OnEveryInstructionSet([] {
     ExpectVectorsToMatch(CountBy({{Field::kIpDst}}, kBareRegion));
     ExpectVectorsToMatch(SumOfLengthsBy({{Field::kIpDst}}, kBareRegion));
+  });
+}
+
+TEST(SlotRows, SoDoThoseOfWiderKeys) {
+  OnEveryInstructionSet([] {
+    const program::Operand port{Field::kTcpDstPort};
+    ExpectVectorsToMatch(CountBy({{Field::kIpv6Dst}}, kBareRegion), 40);
+    ExpectVectorsToMatch(SumOfLengthsBy({{Field::kIpDst}, port}, kBareRegion), 40);
+    ExpectVectorsToMatch(SumOfLengthsBy({{Field::kIpv6Dst}}, kBareRegion), 40);
+    ExpectVectorsToMatch(SumOfLengthsBy({{Field::kIpv6Dst}, port}, kBareRegion), 40);
   });
 }
 

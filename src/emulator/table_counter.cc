@@ -15,7 +15,8 @@ void LogTouched(TableState& state, const Updates& updates) {
 template <size_t kKeyWords, size_t kMeasures>
 void CountInRows(Shape<kKeyWords, kMeasures> shape, const Updates& updates, SlotRows& rows,
                  Records& records) {
-  if constexpr (kKeyWords == 1) {
+  if constexpr (std::ranges::count(kVectorWidths,
+                                   std::pair<uint32_t, uint32_t>(kKeyWords, kMeasures)) > 0) {
     CountInVectors(shape.layout, updates, rows, records);
   } else {
     const size_t row_bytes = RowWords(shape.key_words(), shape.measures()) * sizeof(uint32_t);

@@ -44,8 +44,8 @@ class Snapshot {
   // Safe on any ask; one that makes no sense gets kUnknown. `ask.window` is not looked at.
   virtual std::optional<program::Section> Answer(const program::Ask& ask) = 0;
 
-  // What the agent must have read before it answers an ask about the view.
-  virtual std::vector<RegisterRun> TotalsOf(uint64_t /*view*/) const { return {}; }
+  // What the agent must have read before it answers the ask. Safe on any.
+  virtual std::vector<RegisterRun> TotalsOf(const program::Ask& /*ask*/) const { return {}; }
 
   // Makes every later answer kPartial.
   virtual void MarkPartial() = 0;

@@ -1,5 +1,7 @@
 #include "emulator/host_loans.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "program/key.h"
@@ -23,30 +25,40 @@ Key NetKeyOf(const TableLayout& layout, Key key) {
 
 }  // namespace
 
-LentKeys::LentKeys(const TableLayout& layout, std::span<const Loan> loans) : layout_(layout) {
-  for (const Loan& loan : loans) (loan.is_net ? nets_ : hosts_).insert(loan.key);
+LentKeys::LentKeys(const TableLayout& layout, std::span<const Loan> loans)
+    : layout_(layout), hosts_(layout.key_words, loans.size()), nets_(hosts_) {
+  for (const Loan& loan : loans) (loan.is_net ? nets_ : hosts_).Add(loan.key);
 }
 
 bool LentKeys::Has(const Key& key) const {
   return key.size() == layout_.key_words &&
-         ((!hosts_.empty() && hosts_.contains(key)) ||
-          (!nets_.empty() && nets_.contains(NetKeyOf(layout_, key))));
+         (hosts_.Has(key) || (nets_.size() > 0 && nets_.Has(NetKeyOf(layout_, key))));
 }
 
 LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pins,
                        std::span<const Prefix> zooms) {
   const bool has_nets = !program::HasIpv6Keys(layout.table);
-  std::vector<const Key*> wanted;
-  KeySet<const Key*> seen(pins.size());
-  KeyMap<Key, int64_t> hosts(has_nets ? pins.size() : 0);  // By net.
+  if (!has_nets && pins.size() <= layout.pins) return {};
+  KeyNumbers seen(layout.key_words, pins.size());
+  KeyNumbers nets(layout.key_words, pins.size() + zooms.size());
+  std::vector<int64_t> hosts(pins.size() + zooms.size());  // By net.
+  std::vector<std::pair<const Key*, uint32_t>> wanted;     // With their nets.
+  wanted.reserve(pins.size());
+  std::array<uint32_t, program::kMaxKeyWords> net_key{};
   for (const Key* key : pins) {
-    if (!seen.insert(key).second) continue;
-    wanted.push_back(key);
-    if (has_nets) ++hosts[NetKeyOf(layout, *key)];
+    if (!seen.Add(*key)) continue;
+    wanted.emplace_back(key, 0);
+    if (!has_nets) continue;
+    for (size_t w = 0; w < layout.key_words; ++w) net_key[w] = key->data()[w];
+    net_key[layout.prefix_word] &= ~(kBlockCounters - 1);
+    ++hosts[wanted.back().second = nets.Number({net_key.data(), layout.key_words})];
   }
+  const auto key_of = [&](uint32_t net) {
+    return Key(nets.KeyOf(net).begin(), nets.KeyOf(net).end());
+  };
   std::vector<std::pair<int64_t, Key>> flooded;
-  for (const auto& [net, count] : hosts) {
-    if (count >= kHostsOfFloodedNet) flooded.emplace_back(count, net);
+  for (uint32_t net = 0; net < nets.size(); ++net) {
+    if (hosts[net] >= kHostsOfFloodedNet) flooded.emplace_back(hosts[net], key_of(net));
   }
   std::ranges::sort(flooded, std::greater());
 
@@ -57,10 +69,8 @@ LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pi
     (lacking > 0 ? request.needed : request.useful).push_back({net, true});
     lacking -= kBlockCounters;
   }
-  std::erase_if(wanted, [&](const Key* key) {
-    return !flooded.empty() && hosts[NetKeyOf(layout, *key)] >= kHostsOfFloodedNet;
-  });
-  for (size_t i = layout.pins; i < wanted.size(); ++i) request.needed.push_back({*wanted[i]});
+  std::erase_if(wanted, [&](const auto& host) { return hosts[host.second] >= kHostsOfFloodedNet; });
+  for (size_t i = layout.pins; i < wanted.size(); ++i) request.needed.push_back({*wanted[i].first});
 
   // A zoom has no other operands, so it takes those of the keys that are wanted in it.
   absl::flat_hash_set<uint32_t> doubted;
@@ -68,12 +78,12 @@ LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pi
     if (!has_nets || zoom.v6 || zoom.length != program::kNetLength) continue;
     const uint32_t net = static_cast<uint32_t>(zoom.high >> 32) & ~(kBlockCounters - 1);
     doubted.insert(net);
-    if (layout.key_words == 1) hosts.try_emplace(Key{net});
+    if (layout.key_words == 1) nets.Add({&net, 1});
   }
   const std::ptrdiff_t of_floods = std::ssize(request.useful);
-  for (const auto& [net, count] : hosts) {
-    if (count < kHostsOfFloodedNet && doubted.contains(net[layout.prefix_word]))
-      request.useful.push_back({net, true});
+  for (uint32_t net = 0; net < nets.size() && !doubted.empty(); ++net) {
+    if (hosts[net] < kHostsOfFloodedNet && doubted.contains(nets.KeyOf(net)[layout.prefix_word]))
+      request.useful.push_back({key_of(net), true});
   }
   std::ranges::sort(request.useful.begin() + of_floods, request.useful.end(), {}, &Loan::key);
   return request;

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "emulator/key_hash.h"
+#include "emulator/key_numbers.h"
 #include "emulator/layout.h"
 
 namespace needlepoint::emulator {
@@ -26,8 +26,8 @@ class LentKeys {
 
  private:
   const TableLayout& layout_;
-  KeySet<program::Key> hosts_;
-  KeySet<program::Key> nets_;
+  KeyNumbers hosts_;
+  KeyNumbers nets_;
 };
 
 // Its rows are not chosen yet.

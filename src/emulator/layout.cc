@@ -104,7 +104,7 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
   }
   using Holds = program::Array::Holds;
   slot_read_time = static_cast<double>(program::ReadTime(table, Holds::kTotals, limits)) / slots;
-  common_read_time = program::ReadTime(table, Holds::kSlots, limits);
+  key_slots_read_time = program::ReadTime(table, Holds::kSlots, limits);
   const auto route_to = [&](uint32_t region) {
     return region == program::kNoRegion
                ? region
@@ -155,7 +155,7 @@ ProgramLayout::ProgramLayout(std::shared_ptr<const program::Program> checked,
   for (uint32_t t = 0; t < program->tables.size(); ++t) {
     tables.emplace_back(program->tables[t], classifier, origin, limits, program->secret,
                         program::LendableTo(*program, t), program::PrefixRowOf(*program, t));
-    tables.back().common_read_time += program::PrefixRowReadTime(*program, t, limits);
+    tables.back().prefix_row_read_time = program::PrefixRowReadTime(*program, t, limits);
   }
   for (const program::View& view : program->views) views.try_emplace(view.id, &view);
 }

@@ -96,7 +96,8 @@ struct TableLayout {
   const uint32_t prefix_word;  // Where in a key the address starts, if it has either.
   uint32_t slots = 0;          // Without any that are lent.
   double slot_read_time = 0;   // In nanoseconds.
-  Nanos common_read_time = 0;  // Of what its regions share: the key slots and the prefix row.
+  Nanos key_slots_read_time = 0;
+  Nanos prefix_row_read_time = 0;
   uint32_t sets = 0;
   uint32_t thinnest_shift = 0;
   bool thins = false;

@@ -19,12 +19,10 @@ class SnapshotWithAbsences final : public Snapshot {
       : counts_(std::move(counts)), absences_(absences) {}
 
   std::optional<program::Section> Answer(const program::Ask& ask) override {
-    program::Ask plain = ask;
-    plain.view ^= absences_;
-    return counts_->Answer(plain);
+    return counts_->Answer(Plain(ask));
   }
-  std::vector<RegisterRun> TotalsOf(uint64_t view) const override {
-    return counts_->TotalsOf(view ^ absences_);
+  std::vector<RegisterRun> TotalsOf(const program::Ask& ask) const override {
+    return counts_->TotalsOf(Plain(ask));
   }
   void MarkPartial() override { counts_->MarkPartial(); }
   void MarkDropped(uint64_t packets) override { counts_->MarkDropped(packets); }
@@ -33,6 +31,11 @@ class SnapshotWithAbsences final : public Snapshot {
   int64_t Bytes() const override { return counts_->Bytes(); }
 
  private:
+  program::Ask Plain(program::Ask ask) const {
+    ask.view ^= absences_;
+    return ask;
+  }
+
   const std::unique_ptr<Snapshot> counts_;
   const uint64_t absences_;
 };
@@ -47,10 +50,10 @@ class SnapshotWithLongTables final : public Snapshot {
     return (table != nullptr ? *table->snapshot : *others_).Answer(ask);
   }
 
-  std::vector<RegisterRun> TotalsOf(uint64_t view) const override {
-    const LongSnapshot* table = Find(view);
-    if (table == nullptr) return others_->TotalsOf(view);
-    std::vector<RegisterRun> runs = table->snapshot->TotalsOf(view);
+  std::vector<RegisterRun> TotalsOf(const program::Ask& ask) const override {
+    const LongSnapshot* table = Find(ask.view);
+    if (table == nullptr) return others_->TotalsOf(ask);
+    std::vector<RegisterRun> runs = table->snapshot->TotalsOf(ask);
     for (RegisterRun& run : runs) run.id = Mix(run.id, table->views[0]);
     return runs;
   }

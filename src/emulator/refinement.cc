@@ -1,24 +1,14 @@
 #include "emulator/refinement.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <numeric>
 
+#include "emulator/key_numbers.h"
 #include "emulator/prefix_row.h"
 #include "program/key.h"
 
 namespace needlepoint::emulator {
 namespace {
-
-struct PinHasher {
-  size_t operator()(const PinIndex::Pin* pin) const { return Mix(pin->hash + pin->region); }
-};
-struct SamePin {
-  bool operator()(const PinIndex::Pin* a, const PinIndex::Pin* b) const {
-    return a->region == b->region && std::ranges::equal(a->key, b->key);
-  }
-};
 
 // Up to 32 bits of an address, from bit `from` to before bit `to`.
 uint32_t BitsBetween(const uint32_t* address, int from, int to) {
@@ -63,17 +53,15 @@ void Refinement::AddPins(std::span<const Pin> own) {
       pins.push_back({region, key});
   }
   const size_t most = pins.size() + std::min<size_t>(own.size(), layout_.pins);
-  pins.insert(pins.end(), own.begin(), own.end());
   std::vector<PinIndex::Pin> added;
   added.reserve(most);
-  absl::flat_hash_set<const PinIndex::Pin*, PinHasher, SamePin> known(most);
-  for (const auto& [region, key] : pins) {
-    if (added.size() == most) break;
-    added.push_back({region, key, program::HashKey(key, layout_.secret), regions_[region].pins});
-    if (known.insert(&added.back()).second) {
-      ++regions_[region].pins;
-    } else {
-      added.pop_back();
+  KeyNumbers known(layout_.key_words, most);
+  for (const std::span<const Pin> some : {std::span<const Pin>(pins), own}) {
+    for (const auto& [region, key] : some) {
+      if (added.size() == most) break;
+      if (!known.Add(key, region)) continue;
+      added.push_back(
+          {region, key, program::HashKey(key, layout_.secret), regions_[region].pins++});
     }
   }
   for (size_t r = 1; r < regions_.size(); ++r) regions_[r].first_slot = regions_[r - 1].EndSlot();

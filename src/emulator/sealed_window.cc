@@ -8,8 +8,10 @@ namespace needlepoint::emulator {
 namespace {
 
 // No table has so many regions.
+constexpr uint64_t kKeySlotsRun = program::kNoRegion;
 constexpr uint64_t kLeasesRun = program::kNoRegion - 1;
 constexpr uint64_t kHostCountersRun = program::kNoRegion - 2;
+constexpr uint64_t kPrefixRowRun = program::kNoRegion - 3;
 
 // The agent knows which counters of the host rows it has lent, and the leases say which were
 // claimed. All others are still zero.
@@ -72,8 +74,8 @@ std::optional<program::Section> SealedWindow::Answer(const program::Ask& ask) {
   return section;
 }
 
-std::vector<RegisterRun> SealedWindow::TotalsOf(uint64_t id) const {
-  const auto found = layout_->views.find(id);
+std::vector<RegisterRun> SealedWindow::TotalsOf(const program::Ask& ask) const {
+  const auto found = layout_->views.find(ask.view);
   if (found == layout_->views.end()) return {};
   const program::View& view = *found->second;
   const std::optional<SealedTable>& table = tables_[view.table];
@@ -89,8 +91,10 @@ std::vector<RegisterRun> SealedWindow::TotalsOf(uint64_t id) const {
     const double time = layout.slot_read_time * (region.cells + own_share * region.pins);
     runs.push_back({uint64_t{view.table} << 32 | index, static_cast<Nanos>(time)});
   }
-  if (layout.common_read_time > 0)
-    runs.push_back({uint64_t{view.table} << 32 | program::kNoRegion, layout.common_read_time});
+  if (layout.key_slots_read_time > 0)
+    runs.push_back({uint64_t{view.table} << 32 | kKeySlotsRun, layout.key_slots_read_time});
+  if (layout.prefix_row != nullptr && ask.by_prefix)
+    runs.push_back({uint64_t{view.table} << 32 | kPrefixRowRun, layout.prefix_row_read_time});
   if (std::ranges::count(layout_->program->zoom.hosts.claimers, view.table) > 0)
     runs.push_back({kLeasesRun, layout_->leases_read_time});
   if (const double blocks = HostBlocksInUse(*table); blocks > 0) {

@@ -17,7 +17,7 @@ class SealedWindow final : public Snapshot {
                uint32_t switch_index, std::vector<SealedTable> tables, std::vector<bool> partial);
 
   std::optional<program::Section> Answer(const program::Ask& ask) override;
-  std::vector<RegisterRun> TotalsOf(uint64_t id) const override;
+  std::vector<RegisterRun> TotalsOf(const program::Ask& ask) const override;
   void MarkPartial() override { partial_.assign(tables_.size(), true); }
   void MarkDropped(uint64_t packets) override { dropped_ = packets; }
   int64_t LargestTableBytes() const override;

@@ -1,6 +1,5 @@
 #include "emulator/taps.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -15,34 +14,36 @@ namespace {
 constexpr int64_t kPooledPinWindows = 4;
 // A zoom removes the doubt that called for it, so it lasts longer, and pins in it renew it.
 constexpr int64_t kZoomWindows = 16;
+constexpr int64_t kMostWritesOfLoan = 2;
 
-// Of a list of what is asked for: where each is.
-template <typename T>
-struct Places : absl::flat_hash_map<T, size_t> {
-  static T Handle(const T& what) { return what; }
-};
-template <>
-struct Places<program::Key> : KeyMap<const program::Key*, size_t> {
-  static const program::Key* Handle(const program::Key& key) { return &key; }
-};
+Words AsWords(const program::Key& key) { return key; }
+std::array<uint32_t, 5> AsWords(const Prefix& prefix) {
+  const auto word = [](uint64_t bits) { return static_cast<uint32_t>(bits); };
+  return {word(prefix.high >> 32), word(prefix.high), word(prefix.low >> 32), word(prefix.low),
+          word(prefix.length * 2 + (prefix.v6 ? 1 : 0))};
+}
 
-// Puts those of `asked` that fit in front, and cuts the list to its quota. False if none fits.
+// Puts those of `asked` that have so many words in front, and cuts the list to its quota. False if
+// that leaves it as it was.
 template <typename Wish, typename T>
-bool Promote(const std::vector<T>& asked, auto fits, int64_t now, size_t quota,
-             std::vector<Wish>& wishes) {
-  if (std::ranges::none_of(asked, fits)) return false;
+bool Promote(const std::vector<T>& asked, size_t words, int64_t now, size_t quota,
+             KeyNumbers& places, std::vector<Wish>& wishes) {
+  const auto fits = [&](const T& what) { return AsWords(what).size() == words; };
+  const size_t most = std::min(quota, asked.size());
+  size_t same = 0;
+  for (; same < std::min(most, wishes.size()) && asked[same] == wishes[same].what; ++same)
+    wishes[same].asked_at = now;
+  if (same == most || std::ranges::none_of(asked, fits)) return false;
   std::vector<Wish> merged;
-  Places<T> places;
   merged.reserve(std::min(quota, asked.size() + wishes.size()));
-  places.reserve(std::min(quota, asked.size()));
+  places.Reset(words, most);
   for (const T& what : asked) {
-    if (merged.size() < quota && fits(what) &&
-        places.try_emplace(Places<T>::Handle(what), merged.size()).second)
+    if (merged.size() < quota && fits(what) && places.Add(AsWords(what)))
       merged.push_back({what, now});
   }
   for (Wish& wish : wishes) {  // They differ from each other.
-    if (const auto known = places.find(Places<T>::Handle(wish.what)); known != places.end()) {
-      merged[known->second].written = wish.written;
+    if (const uint32_t place = places.Find(AsWords(wish.what)); place != KeyNumbers::kNone) {
+      merged[place].written = wish.written;
     } else if (merged.size() < quota) {
       merged.push_back(std::move(wish));
     }
@@ -65,14 +66,11 @@ std::vector<T> Unranked(const std::vector<Ranked<T>>& ranked) {
   return plain;
 }
 
-}  // namespace
-
-std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint32_t table,
-                                               const TableEntries& entries) {
+// With these pins in place of the entries' own.
+std::shared_ptr<const Refinement> RefinementWith(const ProgramLayout& layout, uint32_t table,
+                                                 std::span<const Refinement::Pin> pins,
+                                                 const TableEntries& entries) {
   const TableLayout& own = layout.tables[table];
-  std::vector<Refinement::Pin> pins;
-  pins.reserve(entries.pins.size());
-  for (const auto& [region, key] : entries.pins) pins.push_back({region, key});
   std::vector<SkipList::Wish> wishes;
   wishes.reserve(entries.skips.size());
   for (const auto& [view, elements] : entries.skips)
@@ -80,6 +78,16 @@ std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint
   return std::make_shared<Refinement>(
       own, pins, entries.zooms,
       own.table.skip_entries == 0 ? SkipList() : SkipList(own, std::move(wishes)), entries.loans);
+}
+
+}  // namespace
+
+std::shared_ptr<const Refinement> RefinementOf(const ProgramLayout& layout, uint32_t table,
+                                               const TableEntries& entries) {
+  std::vector<Refinement::Pin> pins;
+  pins.reserve(entries.pins.size());
+  for (const auto& [region, key] : entries.pins) pins.push_back({region, key});
+  return RefinementWith(layout, table, pins, entries);
 }
 
 void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
@@ -170,11 +178,10 @@ int64_t Taps::WriteSkips(int64_t writes) {
 void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
                   const std::vector<Prefix>& zooms) {
   const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
-  const auto fits = [&](const program::Key& key) { return key.size() == key_words; };
-  const bool has_pins = Promote(pins, fits, age_, tap.quota, tap.pins);
-  const bool has_zooms = Promote(
-      zooms, [](const Prefix&) { return true; }, age_, tap.quota, tap.zooms);
-  has_unwritten_ = true;
+  const bool has_pins = Promote(pins, key_words, age_, tap.quota, numbers_, tap.pins);
+  const bool has_zooms =
+      Promote(zooms, AsWords(Prefix()).size(), age_, tap.quota, numbers_, tap.zooms);
+  has_unwritten_ |= has_pins || has_zooms;
   // Their order decides who gets the room, if the table has too little.
   if (has_pins || has_zooms) MarkStale(tap);
 }
@@ -210,11 +217,12 @@ void Taps::AgeZooms(Tap& tap) {
 
 // Returns how many entries it wrote.
 int64_t Taps::LendHosts(int64_t writes) {
-  bool stale = false;
+  bool stale = lender_lacked_writes_;
   for (const uint32_t table : layout_->program->zoom.hosts.tables) {
     if (refinements_[table] != nullptr) continue;
     stale = true;
     std::vector<const program::Key*> keys;
+    keys.reserve(KnownPins(table).size());
     for (const WantedPin& pin : KnownPins(table)) keys.push_back(&pin.tap->pins[pin.rank].what);
     requests_[table] =
         RequestFor(layout_->tables[table], keys, WantedZooms(table, /*only_written=*/false));
@@ -226,6 +234,7 @@ int64_t Taps::LendHosts(int64_t writes) {
     if (loans[table] != loans_[table]) refinements_[table] = nullptr;
   }
   loans_ = std::move(loans);
+  lender_lacked_writes_ = left < kMostWritesOfLoan;
   return writes - left;
 }
 
@@ -237,10 +246,15 @@ void Taps::DividePool(uint32_t table) {
   for (const auto& [view, tap] : tables_[table].views) wishes += tap->pins.size();
   if (wishes <= room) return;
   const LentKeys lent(layout_->tables[table], loans_[table]);
-  KeySet<program::Key> pinned(room);
+  const uint32_t key_words = layout_->tables[table].key_words;
+  const auto needs_room = [&](const program::Key& key) {
+    return key.size() == key_words && !lent.Has(key);
+  };
+  KeyNumbers& pinned = numbers_;
+  pinned.Reset(key_words, wishes);
   for (const auto& [view, tap] : tables_[table].views) {
     for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i) {
-      if (!lent.Has(tap->pins[i].what)) pinned.insert(tap->pins[i].what);
+      if (needs_room(tap->pins[i].what)) pinned.Add(tap->pins[i].what);
     }
     if (tap->pins.size() > tap->reserved) borrowers.push_back(tap);
   }
@@ -249,10 +263,10 @@ void Taps::DividePool(uint32_t table) {
       const size_t next = tap->reserved + turn;
       if (next >= tap->pins.size()) return true;
       const program::Key& key = tap->pins[next].what;
-      if (lent.Has(key)) return false;
+      if (!needs_room(key)) return false;
       if (pinned.size() < room) {
-        pinned.insert(key);
-      } else if (!pinned.contains(key)) {
+        pinned.Add(key);
+      } else if (!pinned.Has(key)) {
         tap->pins.resize(next);
       }
       return false;
@@ -330,9 +344,8 @@ std::vector<Prefix> Taps::WantedZooms(uint32_t table, bool only_written) const {
 TableEntries Taps::EntriesOf(uint32_t table, std::span<const WantedPin> pins) const {
   TableEntries entries{.zooms = WantedZooms(table, /*only_written=*/true)};
   entries.pins.reserve(pins.size());
-  for (const auto& [tap, rank, region] : pins) {
-    if (rank < tap->pins.size() && tap->pins[rank].written)
-      entries.pins.push_back({region, tap->pins[rank].what});
+  for (const WantedPin& pin : pins) {
+    if (const program::Key* key = pin.Written()) entries.pins.push_back({pin.region, *key});
   }
   for (const auto& [view, tap] : tables_[table].views) {
     const auto index = static_cast<uint32_t>(view - layout_->program->views.data());
@@ -350,6 +363,16 @@ std::vector<TableEntries> Taps::Entries() const {
   return entries;
 }
 
+// As RefinementOf its entries, but with no copy of the keys.
+std::shared_ptr<const Refinement> Taps::Build(uint32_t table) {
+  std::vector<Refinement::Pin> pins;
+  pins.reserve(KnownPins(table).size());
+  for (const WantedPin& pin : KnownPins(table)) {
+    if (const program::Key* key = pin.Written()) pins.push_back({pin.region, *key});
+  }
+  return RefinementWith(*layout_, table, pins, EntriesOf(table, {}));
+}
+
 int64_t Taps::Refine(int64_t writes) {
   int64_t written = LendHosts(writes);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
@@ -358,8 +381,7 @@ int64_t Taps::Refine(int64_t writes) {
   written += WriteSkips(writes - written);
   if (has_unwritten_) written += Write(writes - written);
   for (uint32_t table = 0; table < refinements_.size(); ++table) {
-    if (refinements_[table] == nullptr)
-      refinements_[table] = RefinementOf(*layout_, table, EntriesOf(table, KnownPins(table)));
+    if (refinements_[table] == nullptr) refinements_[table] = Build(table);
     tables_[table].pins.reset();
   }
   return written;

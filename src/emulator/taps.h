@@ -72,6 +72,11 @@ class Taps {
 
   // A pin that a tap wants in one of its tables.
   struct WantedPin {
+    // Null if it waits for a write, or the tap has lost it.
+    const program::Key* Written() const {
+      return rank < tap->pins.size() && tap->pins[rank].written ? &tap->pins[rank].what : nullptr;
+    }
+
     const Tap* tap = nullptr;
     uint32_t rank = 0;  // Its index in the tap's pins.
     uint32_t region = 0;
@@ -96,6 +101,7 @@ class Taps {
   std::span<const WantedPin> KnownPins(uint32_t table);
   std::vector<Prefix> WantedZooms(uint32_t table, bool only_written) const;
   TableEntries EntriesOf(uint32_t table, std::span<const WantedPin> pins) const;
+  std::shared_ptr<const Refinement> Build(uint32_t table);
 
   std::shared_ptr<const ProgramLayout> layout_;
   std::map<uint64_t, Tap> taps_;
@@ -104,6 +110,8 @@ class Taps {
   HostLender lender_;
   std::vector<LoanRequest> requests_;  // By table, like the next.
   HostLender::ByTable loans_;
+  KeyNumbers numbers_;  // Scratch.
+  bool lender_lacked_writes_ = false;
   bool has_unwritten_ = false;
   int64_t age_ = 0;  // Windows.
 };

@@ -86,7 +86,8 @@ class ZoomRowsTest : public testing::Test {
   // At a byte each microsecond.
   int64_t BytesAwaited() const {
     Nanos time = 0;
-    for (const RegisterRun& run : snapshot_->TotalsOf(0)) time += run.read_time;
+    for (const RegisterRun& run : snapshot_->TotalsOf({.by_prefix = program::ByPrefix()}))
+      time += run.read_time;
     EXPECT_LE(time, program::ReadTime(*program_, limits_));
     return (time + 500) / 1'000;
   }
@@ -232,6 +233,7 @@ TEST_F(ZoomRowsTest, AnAnswerWaitsUntilTheRowsThatItUsesAreRead) {
   constexpr int64_t kCells = 4 * (kCounter + 5);  // With their electors.
   Install({.prefixes = {{0, 1'024, 4}}});
   EXPECT_EQ(BytesAwaited(), kCells + 1'024 * kCounter);
+  EXPECT_EQ(snapshot_->TotalsOf({}).size(), 1) << "an ask that is not by prefix needs no row";
   Install(Rows(1, 1, {0}, {0}));
   Count(Flood(1));
   EXPECT_GT(BytesAwaited(), kCells + 256 * kCounter);  // The lease too.

@@ -146,10 +146,9 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   const bool follows = restarts != nullptr && restarts->as_new.waits();
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.CheckPlace(file, index));
   const auto threads = static_cast<size_t>(file.switches[index].threads);
-  NP_ASSIGN_OR_RETURN(
-      const auto self,
-      Participant::Join(std::move(file), {Role::kSwitch, index},
-                        threads + kSpareThreads + kPreparingThreads, /*listens=*/!follows));
+  NP_ASSIGN_OR_RETURN(const auto self,
+                      Participant::Join(std::move(file), {Role::kSwitch, index},
+                                        kSpareThreads + kPreparingThreads, /*listens=*/!follows));
   const deploy::SwitchEntry& entry = self->cluster().switches[index];
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;

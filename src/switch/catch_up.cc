@@ -18,6 +18,10 @@ void CatchUp::NoteSlice(Nanos span, Nanos took) {
   costs_.front() = static_cast<double>(took) / static_cast<double>(span);
 }
 
+double CatchUp::ShareNeeded(Nanos span, Nanos within) const {
+  return std::ranges::min(costs_) * static_cast<double>(span) / static_cast<double>(within);
+}
+
 bool CatchUp::ShouldGiveUp(Nanos now, Nanos read_until, Nanos end) const {
   if (now < end) return false;
   const double cost = std::ranges::min(costs_);

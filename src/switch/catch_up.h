@@ -12,8 +12,11 @@ class CatchUp {
  public:
   explicit CatchUp(Nanos window_length) : length_(window_length) {}
 
-  // Counting the packets of a `span` of time `took` so long.
+  // Counting the packets of a `span` of time `took` so long, or would have with all workers.
   void NoteSlice(Nanos span, Nanos took);
+
+  // The share of the workers that it takes to count a `span` of packets `within` so long.
+  double ShareNeeded(Nanos span, Nanos within) const;
 
   // Never before the window's `end`, as the next one would gain nothing by that. A window that must
   // miss its deadline is still finished if the next has time to spare, since `previous` and long

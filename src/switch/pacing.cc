@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "switch/switch_node.h"
 
@@ -20,6 +21,7 @@ constexpr int64_t kPacketsWorthWaking = 200'000;
 constexpr int64_t kPacketsInLastSlice = 20'000;
 constexpr Nanos kShortestLastSlice = kMillisecond;
 constexpr int64_t kSlicesInDigestGap = 2;  // At most.
+constexpr double kBusyShare = 0.85;        // Of the time that a slice may take, if all goes well.
 constexpr int64_t kSlicesToAwaitPlan = 10;
 // The next window's tables take longer to build than a seal and its answers, so they are built in
 // this last part of a window, or twice that if they were slow, beside its packets. The seal does
@@ -85,7 +87,7 @@ void SwitchNode::GiveUp() {
   // Frames that are dropped and counted leave upper bounds, which a skip does not.
   if (clock_watch_) {
     shed_until_ = StartOf(window_ + 1);
-    return Run(shed_until_);
+    return Run(shed_until_, pump_.workers());
   }
   MarkGap(window_);
   Seal();
@@ -99,6 +101,24 @@ void SwitchNode::ExtendSlice(Nanos slice, Nanos delay) {
     pump_.Extend(std::min({environment_.Now() - DelayOf(window_), StartOf(window_ + 1),
                            open_->read_until + kMostSlicesAtOnce * slice}));
     ExtendSlice(slice, slice);
+  });
+}
+
+// Workers that share a table spend much of their time on passing it between their cores, so no more
+// are woken than the packets need: see journal/crew.md.
+void SwitchNode::RunWithin(Nanos until, Nanos within) {
+  const double share =
+      open_->can_wait ? catch_up_.ShareNeeded(until - open_->read_until, within) / kBusyShare : 1;
+  const auto crew = static_cast<int>(std::ceil(std::min(share, 1.0) * pump_.workers()));
+  if (crew < pump_.workers() && pump_.workers() > 1) ReinforceAfter(within + within / 4);
+  Run(until, crew);
+}
+
+void SwitchNode::ReinforceAfter(Nanos delay) {
+  environment_.After(delay, [this, delay, running = slices_run_] {
+    if (running != slices_run_) return;
+    pump_.Reinforce();
+    ReinforceAfter(std::max(delay / 2, kShortestSlice));
   });
 }
 
@@ -126,8 +146,11 @@ void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
   const Nanos due = std::min(next_packet + stride, stop);
   const bool runs_ahead = now < due && now >= next_packet && awaits_packets_;
   if (now < due && !runs_ahead) return StepAfter(std::min(due - now, stride));
-  if (pump_.HasSeveralWorkers()) ExtendSlice(slice, runs_ahead ? due - now + slice : slice);
-  Run(runs_ahead ? due : std::min({now, end, next_packet + kMostSlicesAtOnce * slice}));
+  if (pump_.workers() > 1) ExtendSlice(slice, runs_ahead ? due - now + slice : slice);
+  const Nanos until =
+      runs_ahead ? due : std::min({now, end, next_packet + kMostSlicesAtOnce * slice});
+  RunWithin(until,
+            std::clamp((end - now) / 2, kShortestLastSlice, std::max(stride, kShortestLastSlice)));
 }
 
 void SwitchNode::StepOnClock() {
@@ -186,7 +209,8 @@ void SwitchNode::StepUnderConductor() {
     // Lanes take turns, as what the meters pass depends on the order of the packets.
     const Nanos slice = cluster_.config.window_length / kSlicesPerWindow;
     const Nanos stop = open_->previewed ? StartOf(window_ + 1) : PreviewTime();
-    return Run(pump_.HasSeveralLanes() ? std::min(open_->read_until + slice, stop) : stop);
+    return Run(pump_.HasSeveralLanes() ? std::min(open_->read_until + slice, stop) : stop,
+               pump_.workers());
   }
   if (window_ > allowed_ || window_ == kNever || plans_.FirstFrom() == kNever ||
       !plans_.HasSeen(plans_due_)) {

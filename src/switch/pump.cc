@@ -13,6 +13,13 @@ namespace {
 // Unpaced switches often outnumber the cores, and each turn starts by refilling the caches.
 constexpr Nanos kUnpacedTurn = 50 * kMillisecond;
 
+// A worker that is called and gets no core has nothing in hand, so its slice can end without it.
+enum class Duty : uint8_t { kOff, kCalled, kWorking };
+
+bool ChangeDuty(std::atomic<Duty>& duty, Duty from, Duty to) {
+  return duty.compare_exchange_strong(from, to);
+}
+
 }  // namespace
 
 struct Pump::Shared {
@@ -30,6 +37,7 @@ struct Pump::Shared {
   }
 
   void Work(int worker) {
+    if (!ChangeDuty(duties[worker], Duty::kCalled, Duty::kWorking)) return;
     if (unpaced) AskForTurnsOf(kUnpacedTurn);
     PacketBatch& batch = batches[worker];
     while (sharer && !stopped && sharer->Read(worker, batch)) {
@@ -92,8 +100,9 @@ struct Pump::Shared {
   Lanes lanes;
   OpenLanes reopen;
   std::vector<uint32_t> core_ports;
-  std::vector<TransitSample> samples;  // By lane.
-  std::vector<PacketBatch> batches;    // By worker.
+  std::vector<TransitSample> samples;     // By lane.
+  std::vector<PacketBatch> batches;       // By worker.
+  std::vector<std::atomic<Duty>> duties;  // Likewise.
   std::unique_ptr<emulator::DataPlane> plane;
   const std::shared_ptr<emulator::Helpers> helpers = std::make_shared<emulator::Helpers>();
   Window window = 0;                   // The open one.
@@ -117,7 +126,8 @@ Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment
   shared_->reopen = std::move(reopen);
   shared_->core_ports = cluster.topology.switches[index].core_ports;
   shared_->batches.resize(workers);
-  working_.resize(workers);
+  shared_->duties = std::vector<std::atomic<Duty>>(workers);
+  offloaded_.resize(workers);
   shared_->plane =
       plane ? std::move(plane)
             : emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
@@ -131,8 +141,6 @@ bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 
 bool Pump::HasSeveralLanes() const { return shared_->lanes.size() > 1; }
 
-bool Pump::HasSeveralWorkers() const { return working_.size() > 1; }
-
 int64_t Pump::packets() const { return shared_->packets; }
 
 std::vector<program::Focus> Pump::Wanted() const { return shared_->plane->Wanted(); }
@@ -143,21 +151,24 @@ TransitSample Pump::SampledPackets() const {
   return all;
 }
 
-void Pump::Offload(std::function<void()> work, std::function<void()> done) {
-  if (!light_) return environment_.Offload(std::move(work), std::move(done));
+void Pump::Offload(int worker, std::function<void()> work, std::function<void()> done) {
+  if (!light_) return environment_.OffloadApart(worker, std::move(work), std::move(done));
   work();
   environment_.After(0, std::move(done));
 }
 
 void Pump::OffloadToAll(const std::function<void()>& work, const std::function<void()>& done) {
   ++helpers_round_;
-  for (size_t thread = 0; thread < (light_ ? 1 : working_.size()); ++thread) {
+  for (int worker = 0; worker < (light_ ? 1 : workers()); ++worker) {
     const auto led = std::make_shared<bool>();
-    Offload([shared = shared_, round = helpers_round_, work,
-             led] { *led = shared->helpers->Join(round, work); },
-            [led, done] {
-              if (*led) done();
-            });
+    Offload(
+        worker,
+        [shared = shared_, round = helpers_round_, work, led] {
+          *led = shared->helpers->Join(round, work);
+        },
+        [led, done] {
+          if (*led) done();
+        });
   }
 }
 
@@ -167,32 +178,41 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
   const auto is_empty = [&](const auto& lane) { return lane->IsEmpty(opening->window); };
   light_ = shared_->unpaced && opening && !opening->reopen && !change.program &&
            !shared_->lanes.empty() && std::ranges::all_of(shared_->lanes, is_empty);
-  Offload(
-      [shared = shared_, installed, change = std::move(change), opening] {
-        if (change.program) *installed = shared->plane->Install(change.program);
-        if (change.serves && installed->ok()) shared->plane->SetMembership(change.serves);
-        for (const program::Focus& focus : change.focus) shared->plane->Apply(focus);
-        if (!opening) return shared->plane->Prepare();
-        if (opening->reopen) shared->Reopen();
-        for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
-        shared->BeginSamples(opening->sample_seed);
-        shared->window = opening->window;
-        shared->plane->Begin(opening->window);
-      },
-      [installed, done = std::move(done)] { done(*installed); });
+  auto work = [shared = shared_, installed, change = std::move(change), opening] {
+    if (change.program) *installed = shared->plane->Install(change.program);
+    if (change.serves && installed->ok()) shared->plane->SetMembership(change.serves);
+    for (const program::Focus& focus : change.focus) shared->plane->Apply(focus);
+    if (!opening) return shared->plane->Prepare();
+    if (opening->reopen) shared->Reopen();
+    for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
+    shared->BeginSamples(opening->sample_seed);
+    shared->window = opening->window;
+    shared->plane->Begin(opening->window);
+  };
+  auto then = [installed, done = std::move(done)] { done(*installed); };
+  opening ? Offload(0, std::move(work), std::move(then))
+          : environment_.Offload(std::move(work), std::move(then));
 }
 
 void Pump::Discard(Nanos until, std::function<void(Slice)> done) {
-  environment_.Offload([shared = shared_, until] { shared->Discard(until); },
-                       [this, done = std::move(done)] { done(shared_->EndSlice()); });
+  environment_.OffloadApart(
+      0, [shared = shared_, until] { shared->Discard(until); },
+      [this, done = std::move(done)] { done(shared_->EndSlice()); });
 }
 
-void Pump::Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done) {
+void Pump::Run(Nanos until, Nanos shed_until, int crew, std::function<void(Slice)> done) {
   for (const auto& lane : shared_->lanes) lane->ShedUntil(shed_until);
   if (shared_->status.ok()) shared_->sharer.emplace(shared_->lanes, until, shared_->batches.size());
   shared_->slice_until = until;
   slice_done_ = std::move(done);
-  StartIdleWorkers();
+  crew_ = std::clamp(crew, 1, workers());
+  CallCrew();
+}
+
+void Pump::Reinforce() {
+  if (!slice_done_ || crew_ == workers()) return;
+  crew_ = std::min(2 * crew_, workers());
+  CallCrew();
 }
 
 void Pump::Extend(Nanos until) {
@@ -200,22 +220,39 @@ void Pump::Extend(Nanos until) {
   if (!sharer || !sharer->HasIdled() || until <= sharer->until()) return;
   shared_->slice_until = until;
   sharer->Extend(until);
-  StartIdleWorkers();
+  CallCrew();
 }
 
-void Pump::StartIdleWorkers() {
-  for (int worker = 0; worker < std::ssize(working_); ++worker) {
-    if (working_[worker]) continue;
-    working_[worker] = true;
-    Offload([shared = shared_, worker] { shared->Work(worker); },
-            [this, worker] {
-              working_[worker] = false;
-              if (std::ranges::count(working_, true) > 0) return;
-              // They may all have left just as the slice was extended.
-              if (shared_->sharer && !shared_->sharer->HasEnded()) return StartIdleWorkers();
-              std::exchange(slice_done_, nullptr)(shared_->EndSlice());
-            });
+void Pump::CallCrew() {
+  for (int worker = 0; worker < crew_; ++worker) {
+    if (ChangeDuty(shared_->duties[worker], Duty::kOff, Duty::kCalled) && !offloaded_[worker])
+      Wake(worker);
   }
+}
+
+void Pump::Wake(int worker) {
+  offloaded_[worker] = true;
+  Offload(
+      worker, [shared = shared_, worker] { shared->Work(worker); },
+      [this, worker] {
+        offloaded_[worker] = false;
+        std::atomic<Duty>& duty = shared_->duties[worker];
+        // It may have been too late for one slice, and been called again for the next.
+        if (duty == Duty::kCalled) return Wake(worker);
+        if (ChangeDuty(duty, Duty::kWorking, Duty::kOff)) EndSliceIfOver();
+      });
+}
+
+void Pump::EndSliceIfOver() {
+  const auto works = [](const std::atomic<Duty>& duty) { return duty == Duty::kWorking; };
+  if (std::ranges::any_of(shared_->duties, works)) return;
+  // They may all have left just as the slice was extended.
+  if (shared_->sharer && !shared_->sharer->HasEnded()) return CallCrew();
+  for (std::atomic<Duty>& duty : shared_->duties) ChangeDuty(duty, Duty::kCalled, Duty::kOff);
+  if (std::ranges::any_of(shared_->duties, works)) return;
+  Slice slice = shared_->EndSlice();
+  slice.crew = crew_;
+  std::exchange(slice_done_, nullptr)(std::move(slice));
 }
 
 void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
@@ -227,9 +264,12 @@ void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
 void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
                        std::function<void(std::vector<std::vector<program::Digest>>)> done) {
   auto digests = std::make_shared<std::vector<std::vector<program::Digest>>>();
-  Offload([shared = shared_, asks = std::move(asks),
-           digests] { *digests = shared->plane->ReadDigests(*asks); },
-          [digests, done = std::move(done)] { done(std::move(*digests)); });
+  Offload(
+      0,
+      [shared = shared_, asks = std::move(asks), digests] {
+        *digests = shared->plane->ReadDigests(*asks);
+      },
+      [digests, done = std::move(done)] { done(std::move(*digests)); });
 }
 
 void Pump::Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done) {

@@ -41,6 +41,7 @@ class Pump {
     bool can_wait = false;        // All the lanes can.
     bool awaits_packets = false;  // The next slice may be run before its time.
     std::vector<std::string> down_links;
+    int crew = 1;  // In the end.
   };
 
   // Without a `plane`, it makes an emulator.
@@ -50,7 +51,7 @@ class Pump {
 
   bool CanReopen() const;
   bool HasSeveralLanes() const;
-  bool HasSeveralWorkers() const;
+  int workers() const { return static_cast<int>(offloaded_.size()); }
   int64_t packets() const;
   std::vector<program::Focus> Wanted() const;  // Only while none of its work runs.
   TransitSample SampledPackets() const;        // Of the last window, between slices.
@@ -62,8 +63,10 @@ class Pump {
                std::function<void(absl::Status)> done);
   // With no window open, empties the lanes that cannot wait of their packets before `until`.
   void Discard(Nanos until, std::function<void(Slice)> done);
-  // Live lanes drop their packets before `shed_until`.
-  void Run(Nanos until, Nanos shed_until, std::function<void(Slice)> done);
+  // Wakes only the first `crew` workers. Live lanes drop their packets before `shed_until`.
+  void Run(Nanos until, Nanos shed_until, int crew, std::function<void(Slice)> done);
+  // May be called at any time. Doubles the crew of a slice that is running.
+  void Reinforce();
   // May be called at any time. If a slice is running and some of its workers have run out of
   // packets, lets them go on to that later time.
   void Extend(Nanos until);
@@ -75,12 +78,16 @@ class Pump {
  private:
   struct Shared;  // With work in flight, which may outlive the pump.
 
-  void Offload(std::function<void()> work, std::function<void()> done);
+  // Each worker has its own thread, so that its caches stay warm from one slice to the next.
+  void Offload(int worker, std::function<void()> work, std::function<void()> done);
   // The first thread that is free does the work, and the data plane may have the others help.
   void OffloadToAll(const std::function<void()>& work, const std::function<void()>& done);
-  void StartIdleWorkers();
+  void CallCrew();
+  void Wake(int worker);
+  void EndSliceIfOver();
 
-  std::vector<bool> working_;  // By worker.
+  std::vector<bool> offloaded_;  // By worker: it has been woken for a slice, and has not come back.
+  int crew_ = 1;
   std::function<void(Slice)> slice_done_;
   uint64_t helpers_round_ = 0;
   // The open window is an empty one of a replay. Waking a thread would cost more than its work.

@@ -213,10 +213,10 @@ void SwitchNode::Prepare(Window window, const std::shared_ptr<const plan::Plan>&
   });
 }
 
-void SwitchNode::Run(Nanos until) {
+void SwitchNode::Run(Nanos until, int crew) {
   const bool awaits = until > environment_.Now();
   pump_.Run(
-      until, shed_until_,
+      until, shed_until_, crew,
       [this, awaits, began = environment_.Steady(), before = packets()](const Pump::Slice& slice) {
         ++slices_run_;
         if (!cluster_.unpaced) NoteClock(environment_.Now());
@@ -234,7 +234,8 @@ void SwitchNode::Run(Nanos until) {
           if (IsMiscount(slice.status)) spoiled_through_ = std::max(spoiled_through_, window_);
         }
         const Nanos span = slice.until - std::exchange(open_->read_until, slice.until);
-        if (!awaits && slice.shed == 0) catch_up_.NoteSlice(span, environment_.Steady() - began);
+        if (!awaits && slice.shed == 0)
+          catch_up_.NoteSlice(span, (environment_.Steady() - began) * slice.crew / pump_.workers());
         open_->packet_gap = span / (packets() - before + 1);
         open_->can_wait = slice.can_wait;
         awaits_packets_ = slice.awaits_packets;

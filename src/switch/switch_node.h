@@ -35,8 +35,8 @@ struct Offer {
 // A window is answered as complete only if all its packets went through the data plane.
 class SwitchNode : public runtime::Node {
  public:
-  // The environment needs `workers` threads to offload to, and two more. With `reopen`, the
-  // switch recovers from a read error, and from a clock that was far ahead. The caller starts
+  // It takes one of the environment's lanes for each worker, and two other threads. With `reopen`,
+  // the switch recovers from a read error, and from a clock that was far ahead. The caller starts
   // `plans`. A `plane` takes the place of the emulator.
   SwitchNode(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
              PlanSubscriber& plans, Lanes lanes, int workers = 1, OpenLanes reopen = nullptr,
@@ -112,13 +112,15 @@ class SwitchNode : public runtime::Node {
   // Except this one, if it opens no window.
   void Prepare(Window window, const std::shared_ptr<const plan::Plan>& plan,
                std::optional<Pump::Opening> opening);
-  void Run(Nanos until);
+  void Run(Nanos until, int crew);
   void Peek();
   void SendDigests();
   bool HasMovedAway(const plan::Members& members);
   void Seal();
 
   void NoteSeal(Nanos swapped, bool whole);
+  void RunWithin(Nanos until, Nanos within);
+  void ReinforceAfter(Nanos delay);
   void ExtendSlice(Nanos slice, Nanos delay);
   void NoteClock(Nanos now);
   bool ShouldRewind(Nanos now) const;

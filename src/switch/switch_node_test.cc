@@ -85,8 +85,15 @@ class CostlyEnvironment : public runtime::VirtualEnvironment {
     work();
     After(time_spent() - before, std::move(done));
   }
+  void OffloadApart(size_t lane, std::function<void()> work, std::function<void()> done) override {
+    ++woken[lane];
+    if (!wakes_after.contains(lane)) return Offload(std::move(work), std::move(done));
+    After(wakes_after[lane], [=, this] { Offload(work, done); });
+  }
 
   std::function<Nanos()> time_spent;
+  std::map<size_t, int> woken;  // By lane, like the next.
+  std::map<size_t, Nanos> wakes_after;
 };
 
 // Windows and times count from kFirst.
@@ -724,6 +731,30 @@ TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOtherForATenthOfAWindow) {
   EXPECT_EQ(node_->packets(), 9);
   RunTo(2.01);
   EXPECT_EQ(States(0, 1), "CC");
+}
+
+TEST_F(SwitchNodeTest, AWorkerThatNeverGotACoreHoldsUpNeitherASliceNorTheSeal) {
+  environment_.wakes_after[1] = kLength * 7 / 5;
+  Publish(0);
+  Start(/*workers=*/2);
+  for (Window window = 0; window < 4; ++window) {
+    RunTo(window + 1.001);
+    EXPECT_EQ(States(window, window), "C");
+  }
+}
+
+TEST_F(SwitchNodeTest, WakesOneWorkerWhileThatIsEnoughAndMoreWhenItLosesItsCore) {
+  faults_.can_wait = true;
+  Publish(0);
+  Start(/*workers=*/4);
+  RunTo(0.1);
+  environment_.woken.clear();
+  RunTo(0.4);
+  EXPECT_THAT(environment_.woken, testing::ElementsAre(testing::Key(0)));
+  environment_.wakes_after[0] = kLength;
+  RunTo(0.69);
+  EXPECT_TRUE(environment_.woken.contains(1));
+  EXPECT_GE(node_->packets(), 15);
 }
 
 TEST_F(SwitchNodeTest, ABusySwitchHasFewPacketsLeftAtTheClose) {

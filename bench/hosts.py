@@ -96,7 +96,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--windows", type=int, metavar="N")
     add("--packets-per-second", type=float, metavar="N")
     add("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")
-    add("--pack", type=float, default=6e6, metavar="N", help="packets a second for each thread")
+    add("--pack", type=float, default=4e6, metavar="N", help="packets a second for each thread")
     add("--truth-windows", type=int, default=3, metavar="N", help="how many are checked")
     add("--sample", type=float, default=5, metavar="PERCENT", help="of unattacked queries")
     add("--base-port", type=int, default=7400)

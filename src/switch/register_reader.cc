@@ -7,8 +7,7 @@ namespace needlepoint::switches {
 RegisterRuns RunsFor(const emulator::Snapshot& snapshot, std::span<const program::Ask> asks) {
   RegisterRuns runs;
   for (const program::Ask& ask : asks) {
-    for (const emulator::RegisterRun& run : snapshot.TotalsOf(ask))
-      runs[run.id] = run.read_time;
+    for (const emulator::RegisterRun& run : snapshot.TotalsOf(ask)) runs[run.id] = run.read_time;
   }
   return runs;
 }

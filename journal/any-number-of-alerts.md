@@ -37,10 +37,27 @@ It takes the lead if the cursor has lagged by two windows for 5 s, and has not g
 
 All are single runs on the wall clock, on a host that was busy with builds.
 
-The figures are to follow.
+`alerts_bench` floods 1,000 queries of 1,000 rows over ten windows, on real etcd and three cores that it shared with compilers. It times another query's alert, whose result is committed last in each window.
+It does not check the flooded queries' events; the unit tests do.
+
+| run | the other query's alert | the flooded queries' alerts |
+|---|---|---|
+| One planner | At most 0.21 s while the million started, and 0.01 to 0.02 s after that. | Up to five windows behind, and level four windows after the last had started. |
+| Two planners, with about half of the cores' time | At most 0.64 s. When the leader stopped, one took 4.3 s, of which 3 s are the wait for its beats. | They fell 27 windows behind, and did not catch up. |
+
+After the first takeovers, the other query's alerts stayed over 1.8 s late. One window's results were more than the 32 MB that a planner kept in memory, so a reader that had gone to the store could not get back.
+A planner now keeps five windows of small results, up to 256 MB.
+
+With whole clusters on two cores, before steady rows were added:
+
+| case | outcome |
+|---|---|
+| 120,000 open alerts | Another query's alerts took 6.2, 5.6 and 3.9 s while those started, and 0.6 to 1.5 s after that. |
+| A leader that runs for 3 ms in 100 | It lost the lead. One window's alerts took 8.1 s, and from the third after it they took 0.2 to 0.4 s. |
 
 ## Still open
 
 - One start or end stores its query's whole state, which is about 20 kB for a thousand alerts. Deltas are the next step.
 - Suspected and grouped alerts, and queries with `every` or a `switch` key, have no steady rows.
+- Starting a million alerts, and taking them over, need more than a core for some windows. The catching up after an outage was tested in virtual time only.
 - Every planner's ledger reads all states in each second that has an event, and `/v1/alerts`, the metrics and Alertmanager unpack them all.

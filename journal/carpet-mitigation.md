@@ -26,4 +26,6 @@ The first sample takes one packet in 64, which is too dense for any flood over 4
 
 ## Measured
 
-The figures are to follow.
+One live switch on a veth pair had windows of 3 s, and 10,000 good packets a second. The attack added 50,000 from port 123 to all 16,384 hosts of 100.70.0.0/18.
+Debian's GoBGP had the one rule for that /18, UDP and source port 123 at 9.1 and 9.5 s after the first packet, in two runs on the wall clock. The rule matches none of the good packets, and went when the attack ended.
+Both attacks began in the first second of a window. `inspect_test.py` has 64 scattered nets, without a deadline.

@@ -192,19 +192,18 @@ class InspectTest(ClusterTestCase):
             "prefixes = 64\nhosts = 4\nsites = 2\n"
             f"[queries]\ntext = 'query carpet {labels} {{ packets | {rows} | {victims} }}'\n"
         )
-        nets = set()
+        heard = self.folder / "heard"
+        watch = ("watch", "carpet", "--events", "--from=oldest", "--out", heard)
+        self.background(*watch, "--dir", self.dir)
 
-        def all_are_listed():
-            alerts = self.succeed("history", "carpet", "--events", "--json").splitlines()
-            for prefix in (
-                json.loads(alerts[-1]).get("prefixes", {}).get("ip.dst", []) if alerts else []
-            ):
-                wide = ip_network(prefix)
-                nets.update(wide.supernet(max(wide.prefixlen - 24, 0)).subnets(new_prefix=24))
-            return len(nets) >= 64 and alerts[-1]
+        def event_with_all_nets():
+            for line in heard.read_text().split("\n")[:-1] if heard.exists() else []:
+                prefixes = json.loads(line).get("prefixes", {}).get("ip.dst", [])
+                if sum(max(ip_network(one).num_addresses // 256, 1) for one in prefixes) == 64:
+                    return line
+            return None
 
-        event = eventually(all_are_listed)
-        self.assertEqual(len(nets), 64)
+        event = eventually(event_with_all_nets)
         target = f"unix://{self.folder}/gobgp"
         programs = Path(os.environ["NEEDLEPOINT"]).absolute().parent
         environment = {"PATH": f"{programs}:{os.environ['PATH']}", "NEEDLEPOINT_DIR": str(self.dir)}

@@ -29,10 +29,10 @@ constexpr double kCrowdedShare = 0.9;
 constexpr double kFullShare = 0.99;           // Of etcd's own limit.
 constexpr int kFullRoundsBeforeWidening = 8;  // Twice what the leader takes to shed its keys.
 
-EtcdEndpoints EndpointsOf(const EtcdOptions& options, const net::Tls& tls) {
-  EtcdEndpoints endpoints{.tls = tls};
-  for (const EtcdMember& member : options.members) endpoints.members.push_back(member.address);
-  return endpoints;
+std::vector<net::Address> AddressesOf(const EtcdOptions& options) {
+  std::vector<net::Address> addresses;
+  for (const EtcdMember& member : options.members) addresses.push_back(member.address);
+  return addresses;
 }
 
 // The sum of those series of a Prometheus metric that have the label.
@@ -51,7 +51,7 @@ uint64_t SumOf(const std::string& metrics, const char* metric, const char* label
 EtcdAdmin::EtcdAdmin(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls)
     : loop_(loop),
       options_(options),
-      client_(loop, EndpointsOf(options, tls)),
+      gateways_(Gateways(loop.io(), AddressesOf(options), tls)),
       peer_port_(loop.io(), options.members[options.self].peer, tls),
       health_(loop, options, tls) {}
 
@@ -63,7 +63,7 @@ absl::StatusOr<json> EtcdAdmin::Call(size_t member, std::string path, const json
 absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Nanos patience) {
   patience = std::max({patience, kSecond, kElectionsPerAdminCall * options_.election_timeout});
   return GatewayAnswer(loop_.Await<absl::StatusOr<net::HttpResponse>>(
-      [&](auto done) { client_.member(member).Send(std::move(request), patience, done); }));
+      [&](auto done) { gateways_[member].Send(std::move(request), patience, done); }));
 }
 
 std::optional<uint64_t> EtcdAdmin::QuorumTerm(size_t member) {
@@ -109,7 +109,7 @@ absl::Status EtcdAdmin::HandLeadershipTo(size_t member) {
 absl::StatusOr<std::string> EtcdAdmin::ValueOf(const std::string& key) {
   NP_ASSIGN_OR_RETURN(const json found, Call(options_.self, "/v3/kv/range", RangeJson({key})));
   const json& pairs = Child(found, "kvs");
-  return pairs.empty() ? "" : ToEntry(pairs.front()).value;
+  return pairs.empty() ? "" : BytesField(pairs.front(), "value");
 }
 
 bool EtcdAdmin::TellsPeersOf(uint64_t id) {
@@ -267,7 +267,7 @@ absl::StatusOr<EtcdAdmin::Copies> EtcdAdmin::CountCopies() {
 absl::StatusOr<std::string> EtcdAdmin::Metrics(Nanos patience) {
   NP_ASSIGN_OR_RETURN(
       net::HttpResponse response, loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
-        client_.member(options_.self).Send({.method = "GET", .target = "/metrics"}, patience, done);
+        gateways_[options_.self].Send({.method = "GET", .target = "/metrics"}, patience, done);
       }));
   return std::move(response.body);
 }

@@ -3,6 +3,7 @@
 
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_health.h"
+#include "etcd/etcd_json.h"
 #include "store/store.h"
 
 namespace needlepoint::etcd {
@@ -79,7 +80,7 @@ class EtcdAdmin {
 
   runtime::EventLoop& loop_;
   EtcdOptions options_;
-  EtcdClient client_;
+  std::vector<net::HttpClient> gateways_;
   net::HttpClient peer_port_;
   EtcdHealth health_;
   size_t healthy_ = 0;

@@ -1,7 +1,5 @@
 #include "etcd/etcd_client.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,23 +7,11 @@
 namespace needlepoint::etcd {
 namespace {
 
-using nlohmann::json;
-
 constexpr int kElectionsOfPatience = 3;
 constexpr Nanos kLeastPatience = 750 * kMillisecond;
 constexpr int kMaxPatienceFactor = 8;
 constexpr int kPatiencesPerCall = 2;
 constexpr Nanos kLeastUsualLatency = 50 * kMillisecond;  // Covers a busy host's scheduling.
-
-// etcd gives these before it proposes anything.
-constexpr std::array<std::string_view, 4> kRefusals = {
-    "etcdserver: no leader", "etcdserver: not capable", "etcdserver: too many requests",
-    "etcdserver: rpc not supported for learner"};
-
-std::string TextField(const json& object, const char* key) {
-  const json& field = Child(object, key);
-  return field.is_string() ? field.get<std::string>() : "";
-}
 
 bool IsMemberFault(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsAborted(status) ||
@@ -34,51 +20,6 @@ bool IsMemberFault(const absl::Status& status) {
 
 }  // namespace
 
-const json& Child(const json& object, const char* key) {
-  static const json absent;
-  const auto found = object.find(key);
-  return found == object.end() ? absent : *found;
-}
-
-std::string BytesField(const json& object, const char* key) {
-  std::string bytes;
-  absl::Base64Unescape(TextField(object, key), &bytes);
-  return bytes;
-}
-
-uint64_t NumberField(const json& object, const char* key) {
-  if (const json& field = Child(object, key); field.is_number()) return field.get<uint64_t>();
-  uint64_t number = 0;
-  return absl::SimpleAtoi(TextField(object, key), &number) ? number : 0;
-}
-
-net::HttpRequest GatewayRequest(std::string path, const json& body) {
-  return {.target = std::move(path),
-          .headers = {{"Grpc-Metadata-Hasleader", "true"}},
-          .body = body.dump()};
-}
-
-net::HttpRequest QuorumProbe() { return GatewayRequest("/v3/kv/range", {{"key", "AA=="}}); }
-
-bool IsOfLeader(const json& status) {
-  return status.contains("leader") &&
-         status["leader"] == Child(Child(status, "header"), "member_id");
-}
-
-absl::StatusOr<json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response) {
-  NP_RETURN_IF_ERROR(response.status());
-  json body = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (response->status == 200 && body.is_object()) return body;
-  const std::string message = TextField(body, "message");
-  if (std::ranges::count(kRefusals, message) > 0) return absl::UnavailableError(message);
-  const auto code = static_cast<absl::StatusCode>(NumberField(body, "code"));  // gRPC's are absl's.
-  if (code == absl::StatusCode::kOk) {
-    return absl::AbortedError(fmt::format("etcd answered with HTTP status {}", response->status));
-  }
-  return absl::Status(code == absl::StatusCode::kUnavailable ? absl::StatusCode::kAborted : code,
-                      message);
-}
-
 EtcdClient::EtcdClient(runtime::EventLoop& loop, const EtcdEndpoints& endpoints)
     : loop_(loop),
       current_(loop.Random() % endpoints.members.size()),
@@ -86,7 +27,7 @@ EtcdClient::EtcdClient(runtime::EventLoop& loop, const EtcdEndpoints& endpoints)
       patience_(min_patience_),
       usual_latency_(kLeastUsualLatency) {
   for (const net::Address& address : endpoints.members) {
-    members_.push_back({{loop.io(), address, endpoints.tls}});
+    members_.push_back({{loop.io(), address, endpoints.tls, std::nullopt, net::HttpVersion::k2}});
   }
 }
 
@@ -94,15 +35,15 @@ void EtcdClient::Avoid(size_t index) {
   if (current_ == index) current_ = (index + 1) % members_.size();
 }
 
-void EtcdClient::Call(std::string path, const json& body, Done done) {
+void EtcdClient::Call(net::HttpRequest request, Done done) {
   if (queue_.size() == kMaxQueuedCalls) {
     return loop_.AfterWall(0, [done = std::move(done)] {
       done(absl::UnavailableError("too many calls are waiting for the store"));
     });
   }
-  const auto call = std::make_shared<Pending>(
-      Pending{GatewayRequest(std::move(path), body), std::move(done), patience_,
-              net::SteadyNow() + kPatiencesPerCall * patience_});
+  const auto call =
+      std::make_shared<Pending>(Pending{std::move(request), std::move(done), patience_,
+                                        net::SteadyNow() + kPatiencesPerCall * patience_});
   call->request.patience_if_slow = kPatiencesPerCall * kMaxPatienceFactor * min_patience_;
   queue_.push_back(call);
   StartQueued();
@@ -127,20 +68,20 @@ void EtcdClient::Attempt(const SharedCall& call) {
   const auto answered = [this, call, route,
                          sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
     std::erase(call->waiting, route);
-    absl::StatusOr<json> body = GatewayAnswer(response);
-    if (!IsMemberFault(body.status())) {
+    absl::StatusOr<Reply> reply = ReadReply(std::move(response));
+    if (!IsMemberFault(reply.status())) {
       NoteLatency(net::SteadyNow() - sent);
       backoff_.Reset();
       next_probes_ = 0;
-      if (!body.ok()) return Finish(call, body.status());
-      Heard(route.member, *body);
-      Finish(call, Answer{*std::move(body), call->copies > 1});
+      if (!reply.ok()) return Finish(call, reply.status());
+      Heard(route.member, reply->header);
+      Finish(call, Answer{*std::move(reply), call->copies > 1});
       if (route.member == current_) ResendStranded();
       return;
     }
     Avoid(route.member);
-    if (absl::IsUnavailable(body.status())) --call->copies;
-    if (call->waiting.empty()) Retry(call, body.status());
+    if (absl::IsUnavailable(reply.status())) --call->copies;
+    if (call->waiting.empty()) Retry(call, reply.status());
   };
   ++call->copies;
   call->waiting.push_back(route);
@@ -192,27 +133,27 @@ void EtcdClient::Attend(const std::weak_ptr<Pending>& weak, Nanos began) {
 
 void EtcdClient::Probe(size_t index) {
   if (std::exchange(members_[index].probing, true)) return;
-  const auto answered =
-      [this, index, sent = net::SteadyNow()](const absl::StatusOr<net::HttpResponse>& response) {
-        members_[index].probing = false;
-        const absl::StatusOr<json> body = GatewayAnswer(response);
-        if (!body.ok()) return;
-        Heard(index, *body);
-        if (index == current_) return ResendStranded();
-        // When the whole store has stalled, the member in use answers at about the same time.
-        loop_.AfterWall(usual_latency_, [this, index, sent] {
-          if (members_[current_].heard < sent) current_ = index;
-          ResendStranded();
-        });
-      };
-  net::HttpRequest probe = QuorumProbe();
+  const auto answered = [this, index,
+                         sent = net::SteadyNow()](absl::StatusOr<net::HttpResponse> response) {
+    members_[index].probing = false;
+    const absl::StatusOr<Reply> reply = ReadReply(std::move(response));
+    if (!reply.ok()) return;
+    Heard(index, reply->header);
+    if (index == current_) return ResendStranded();
+    // When the whole store has stalled, the member in use answers at about the same time.
+    loop_.AfterWall(usual_latency_, [this, index, sent] {
+      if (members_[current_].heard < sent) current_ = index;
+      ResendStranded();
+    });
+  };
+  net::HttpRequest probe = QuorumCall();
   probe.patience_if_slow = kMaxPatienceFactor * min_patience_;
   member(index).Send(std::move(probe), min_patience_, answered);
 }
 
-void EtcdClient::Heard(size_t index, const json& answer) {
+void EtcdClient::Heard(size_t index, const Header& header) {
   members_[index].heard = net::SteadyNow();
-  term_ = std::max(term_, NumberField(Child(answer, "header"), "raft_term"));
+  term_ = std::max(term_, header.term);
 }
 
 // A member never answers a write that it passed to a leader that was then lost.

@@ -1,10 +1,10 @@
-// Calls to etcd's JSON gateway, with short deadlines and failover between members.
+// Calls to etcd's gRPC service, with short deadlines and failover between members.
 #pragma once
 
 #include <deque>
-#include <nlohmann/json.hpp>
 #include <vector>
 
+#include "etcd/etcd_grpc.h"
 #include "net/backoff.h"
 #include "net/http_client.h"
 #include "runtime/event_loop.h"
@@ -17,27 +17,6 @@ struct EtcdEndpoints {
   Nanos election_timeout = 250 * kMillisecond;
 };
 
-// The gateway writes bytes in base64 and 64-bit numbers as text, and leaves out zeros.
-std::string BytesField(const nlohmann::json& object, const char* key);
-uint64_t NumberField(const nlohmann::json& object, const char* key);
-const nlohmann::json& Child(const nlohmann::json& object, const char* key);  // Null if absent.
-
-// A member that has no leader refuses this at once, instead of holding it.
-net::HttpRequest GatewayRequest(std::string path, const nlohmann::json& body);
-
-// The least of reads that a member answers only while it is part of a quorum.
-net::HttpRequest QuorumProbe();
-
-// Deletes nothing. But it goes through the log, so the member that answers it has applied every
-// earlier write. It is taken even by a store that is full.
-inline constexpr char kEmptyWritePath[] = "/v3/kv/deleterange";
-inline nlohmann::json EmptyWrite() { return {{"key", "AA=="}}; }
-
-bool IsOfLeader(const nlohmann::json& status);  // A member's answer to "maintenance/status".
-
-// As from an HttpClient, kUnavailable means that nothing was applied.
-absl::StatusOr<nlohmann::json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response);
-
 // Calls stay with one member. When it is slow to answer, every member is probed with a small read.
 // That tells a lost member or a new leader, after which the waiting calls are sent again, from a
 // store that is only busy, which copies would make busier.
@@ -49,14 +28,14 @@ class EtcdClient {
   static constexpr size_t kMaxQueuedCalls = 4'096;
 
   struct Answer {
-    nlohmann::json body;
+    Reply reply;
     bool repeated = false;  // Another copy of the call may have been applied, or may still be.
   };
   using Done = std::function<void(absl::StatusOr<Answer>)>;
 
   EtcdClient(runtime::EventLoop& loop, const EtcdEndpoints& endpoints);
 
-  void Call(std::string path, const nlohmann::json& body, Done done);
+  void Call(net::HttpRequest request, Done done);
 
   size_t size() const { return members_.size(); }
   size_t current() const { return current_; }
@@ -101,7 +80,7 @@ class EtcdClient {
   // Until the call is done: probes while it is slow, and gives it up when its time is over.
   void Attend(const std::weak_ptr<Pending>& weak, Nanos began);
   void Probe(size_t index);
-  void Heard(size_t index, const nlohmann::json& answer);
+  void Heard(size_t index, const Header& header);
   void ResendStranded();
 
   runtime::EventLoop& loop_;

@@ -1,82 +1,37 @@
 // Against members that answer only as they are told to.
 #include "etcd/etcd_client.h"
 
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
-#include <boost/asio/write.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
+#include <protozero/pbf_reader.hpp>
 
 #include "base/must.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_store.h"
+#include "etcd/test_member.h"
 
 namespace needlepoint::etcd {
 namespace {
 
-namespace http = boost::beast::http;
 using nlohmann::json;
 
-struct FakeMember {
-  using Caller = std::shared_ptr<net::Socket>;
-
-  static void Write(const Caller& caller, const std::string& bytes) {
-    net::ErrorCode caller_has_left;
-    boost::asio::write(caller->tcp(), boost::asio::buffer(bytes), caller_has_left);
+// Whether the body of a TxnCall has a deletion in either branch.
+bool Deletes(const std::string& body) {
+  for (protozero::pbf_reader txn(body.data() + 5, body.size() - 5); txn.next();) {
+    const bool is_step = txn.tag() != 1;
+    if (protozero::pbf_reader part = txn.get_message(); is_step && part.next(3)) return true;
   }
-
-  void Reply(const Caller& caller, const std::string& body, int status = 200) {
-    Write(caller,
-          fmt::format("HTTP/1.1 {} OK\r\nContent-Length: {}\r\n\r\n{}", status, body.size(), body));
-    Read(caller);
-  }
-
-  void Answer(const Caller& caller) {
-    Reply(caller, json{{"header", {{"raft_term", term}, {"revision", revision}}}}.dump());
-  }
-
-  static void Announce(const Caller& watcher, store::Revision put) {
-    const json event = {{"kv", {{"key", absl::Base64Escape("k")}, {"mod_revision", put}}}};
-    Write(watcher, json{{"result", {{"events", json::array({event})}}}}.dump() + "\n");
-  }
-
-  void Read(const Caller& caller) {
-    const auto in =
-        std::make_shared<std::pair<boost::beast::flat_buffer, http::request<http::string_body>>>();
-    http::async_read(*caller, in->first, in->second, [=, this](net::ErrorCode error, size_t) {
-      if (error) return;
-      const std::string path(in->second.target());
-      asked[path].push_back(json::parse(in->second.body(), nullptr, /*allow_exceptions=*/false));
-      if (script.contains(path)) return script[path](caller);
-      if (in->second.target() == "/v3/watch") Write(caller, "HTTP/1.1 200 OK\r\n\r\n");
-      if (in->second.target() == "/v3/kv/txn" && answers_calls) return Answer(answered = caller);
-      if (in->second.target() != QuorumProbe().target) return held.push_back(caller);
-      probes.push_back(caller);
-      if (!silent) Answer(caller);
-    });
-  }
-
-  std::shared_ptr<net::Listener> listener;
-  bool silent = false;  // To probes too.
-  bool answers_calls = false;
-  Caller answered;  // The latest of those.
-  int term = 1;
-  store::Revision revision = 0;
-  std::map<std::string, std::function<void(const Caller&)>>
-      script;                                      // By path; comes before all else.
-  std::map<std::string, std::vector<json>> asked;  // The bodies, by path.
-  std::vector<Caller> probes;
-  std::vector<Caller> held;  // All other requests.
-};
+  return false;
+}
 
 // The client would wait for hours, so nothing that it does is the work of a timeout.
 class EtcdClientTest : public testing::Test {
  protected:
   EtcdClientTest() {
     for (FakeMember& member : members_) {
-      member.listener = Must(net::Listener::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
-                                                 [&member](auto caller) { member.Read(caller); }));
+      member.listener =
+          Must(net::Listener::Open(loop_.io(), {"127.0.0.1", 0}, nullptr,
+                                   [&member](auto caller) { member.Accept(caller); }));
       endpoints_.members.push_back({"127.0.0.1", member.listener->port()});
     }
     client_.emplace(loop_, endpoints_);
@@ -84,7 +39,8 @@ class EtcdClientTest : public testing::Test {
 
   FakeMember& InUse() { return members_[client_->current()]; }
   void Call() {
-    client_->Call("/", {}, [this](const auto& answer) { answers_.push_back(answer.value()); });
+    client_->Call({.target = "/"},
+                  [this](const auto& answer) { answers_.push_back(answer.value()); });
   }
   size_t Held() const {
     return members_[0].held.size() + members_[1].held.size() + members_[2].held.size();
@@ -184,7 +140,7 @@ TEST_F(EtcdClientTest, CompactionsGoOneAtATimeAndWaitAtEachMemberInTurn) {
   for (size_t turn = 0; turn < members_.size(); ++turn) {
     FakeMember& member = members_[turn];
     ASSERT_TRUE(Eventually([&] { return !member.held.empty(); }));
-    EXPECT_EQ(member.asked["/v3/kv/compaction"].at(0),
+    EXPECT_EQ(json::parse(member.asked["/v3/kv/compaction"].at(0)),
               (json{{"revision", std::to_string(wanted)}, {"physical", true}}));
     for (int sweep = 0; sweep < 5; ++sweep) {
       store.Compact(wanted += 10);
@@ -229,15 +185,15 @@ class FaultyEtcdTest : public EtcdClientTest {
   }
 
   void AnswerWritesWith(store::Revision revision) {
-    member_.script[kEmptyWritePath] = [=, this](const auto& caller) {
-      member_.Reply(caller, json{{"header", {{"revision", revision}}}}.dump());
+    member_.script[EmptyWriteCall().target] = [=, this](const auto& caller) {
+      member_.AnswerAt(caller, revision);
     };
   }
 
   // Of a guard whose member is full. The member has this metric once it has defragmented.
   absl::Status ClearSpaceAlarm(const std::string& metric) {
     const auto always = [this](const char* path, const std::string& body) {
-      member_.script[path] = [=, this](const auto& caller) { member_.Reply(caller, body); };
+      member_.script[path] = [=](const auto& caller) { caller->ReplyJson(body); };
     };
     always("/v3/maintenance/status", R"({"errors": ["NOSPACE"], "header": {"revision": "9"}})");
     always("/v3/kv/compaction", "{}");
@@ -257,8 +213,8 @@ class FaultyEtcdTest : public EtcdClientTest {
 };
 
 TEST_F(FaultyEtcdTest, AWatchTakesNothingFromPastAGap) {
-  member_.script["/v3/kv/range"] = [this](const auto& caller) {
-    member_.Reply(caller, R"({"code": 11, "message": "compacted"})", 400);
+  member_.script[HistoryCall("k", 1).target] = [](const auto& caller) {
+    caller->EndCall(absl::StatusCode::kOutOfRange);
   };
   Follow(1);
   const FakeMember::Caller stream = Stream(1);
@@ -268,8 +224,8 @@ TEST_F(FaultyEtcdTest, AWatchTakesNothingFromPastAGap) {
   FakeMember::Announce(stream, 1'000);
   ASSERT_TRUE(Eventually([&] { return seen_ == 1'000 || member_.held.size() == 2; }));
   ASSERT_EQ(seen_, 1 + kQueue);
-  EXPECT_EQ(member_.asked["/v3/watch"][1]["create_request"]["start_revision"],
-            std::to_string(seen_ + 1));
+  const net::HttpRequest again = WatchCall({"k"}, seen_);
+  EXPECT_EQ(member_.asked[again.target].at(1), again.body);
 }
 
 TEST_F(FaultyEtcdTest, AWatchThatKeepsUpKeepsItsStream) {
@@ -281,7 +237,8 @@ TEST_F(FaultyEtcdTest, AWatchThatKeepsUpKeepsItsStream) {
     ASSERT_TRUE(Eventually([&] { return seen_ == put && member_.probes.size() >= checks; }));
   }
   EXPECT_EQ(member_.held.size(), 1);
-  EXPECT_EQ(member_.asked["/v3/kv/range"].at(0)["revision"], std::to_string(1 + kQueue / 4));
+  const net::HttpRequest check = HistoryCall("k", 1 + kQueue / 4);
+  EXPECT_EQ(member_.asked[check.target].at(0), check.body);
 }
 
 TEST_F(FaultyEtcdTest, AReadOfAnOldStateFailsAndIsNoRestore) {
@@ -311,9 +268,8 @@ TEST_F(FaultyEtcdTest, AReadThatIsOlderThanAWatchedPutFails) {
 
 // Another planner has made revision 10 and told its client, who now comes to this one.
 TEST_F(FaultyEtcdTest, AClientsReadIsNeverOlderThanAnotherNodesWrite) {
-  member_.script["/v3/kv/txn"] = [this](const auto& caller) {
-    const std::string txn = member_.asked["/v3/kv/txn"].back().dump();
-    member_.revision = txn.find("request_delete_range") == std::string::npos ? 7 : 10;
+  member_.script[TxnCall({}).target] = [this](const auto& caller) {
+    member_.revision = Deletes(member_.asked[TxnCall({}).target].back()) ? 10 : 7;
     member_.Answer(caller);
   };
   const auto read = loop_.Await<absl::StatusOr<store::TxnResult>>(

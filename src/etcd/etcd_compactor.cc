@@ -29,6 +29,12 @@ bool HasCompacted(const absl::Status& answer) {
          answer.message() == "etcdserver: mvcc: required revision has been compacted";
 }
 
+EtcdCompactor::EtcdCompactor(runtime::EventLoop& loop, const EtcdEndpoints& endpoints,
+                             const EtcdClient& client)
+    : loop_(loop),
+      client_(client),
+      gateways_(Gateways(loop.io(), endpoints.members, endpoints.tls)) {}
+
 void EtcdCompactor::Want(store::Revision revision) {
   wanted_ = std::max(wanted_, revision);
   if (!busy_) Begin();
@@ -38,7 +44,7 @@ void EtcdCompactor::Want(store::Revision revision) {
 void EtcdCompactor::Begin() {
   busy_ = wanted_ > done_;
   if (!busy_) return;
-  net::HttpClient& member = client_.member(turns_++ % client_.size());
+  net::HttpClient& member = gateways_[turns_++ % gateways_.size()];
   member.Send(QuorumProbe(), client_.patience(), [this, &member](const auto& response) {
     const absl::StatusOr<nlohmann::json> answer = GatewayAnswer(response);
     if (!answer.ok() || SafeToCompact(wanted_, RevisionOf(*answer)) <= done_) {

@@ -21,7 +21,7 @@ bool HasCompacted(const absl::Status& answer);
 // It must outlive the running of its loop.
 class EtcdCompactor {
  public:
-  EtcdCompactor(runtime::EventLoop& loop, EtcdClient& client) : loop_(loop), client_(client) {}
+  EtcdCompactor(runtime::EventLoop& loop, const EtcdEndpoints& endpoints, const EtcdClient& client);
 
   void Want(store::Revision revision);
 
@@ -31,7 +31,8 @@ class EtcdCompactor {
   void Rest(Nanos time);
 
   runtime::EventLoop& loop_;
-  EtcdClient& client_;
+  const EtcdClient& client_;
+  std::vector<net::HttpClient> gateways_;
   store::Revision wanted_ = 0;
   store::Revision done_ = 0;
   bool busy_ = false;  // Or resting.

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/wire.h"
-#include "etcd/etcd_client.h"
+#include "etcd/etcd_json.h"
 
 namespace needlepoint::etcd {
 namespace {

@@ -1,88 +1,78 @@
 #include "etcd/etcd_json.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include "etcd/etcd_grpc.h"
 
 namespace needlepoint::etcd {
 namespace {
 
 using nlohmann::json;
 
-json ToJson(const store::Condition& condition) {
-  json compare = RangeJson(condition.range);
-  if (condition.kind == store::Condition::Kind::kModifiedBefore)
-    compare["result"] = "LESS";  // Or EQUAL.
-  if (condition.kind == store::Condition::Kind::kValueEquals) {
-    compare.update({{"target", "VALUE"}, {"value", absl::Base64Escape(condition.value)}});
-  } else {
-    compare.update({{"target", "MOD"}, {"mod_revision", std::to_string(condition.revision)}});
-  }
-  return compare;
-}
-
-json ToJson(const store::Operation& operation) {
-  if (operation.kind == store::Operation::Kind::kPut) {
-    return {{"request_put",
-             {{"key", absl::Base64Escape(operation.range.first)},
-              {"value", absl::Base64Escape(operation.value)}}}};
-  }
-  json range = RangeJson(operation.range);
-  if (operation.kind == store::Operation::Kind::kDelete) return {{"request_delete_range", range}};
-  if (operation.limit != 0) range["limit"] = std::to_string(operation.limit);
-  if (operation.as_of > 0) range["revision"] = std::to_string(operation.as_of);
-  if (operation.keys_only) range["keys_only"] = true;
-  // Any explicit order makes etcd read the whole range before it applies the limit.
-  if (operation.descending) range["sort_order"] = "DESCEND";
-  if (operation.modified_after > 0) {
-    range["min_mod_revision"] = std::to_string(operation.modified_after + 1);
-  }
-  return {{"request_range", range}};
-}
-
-template <typename T>
-json ToJson(const std::vector<T>& list) {
-  json array = json::array();
-  for (const T& element : list) array.push_back(ToJson(element));
-  return array;
+std::string TextField(const json& object, const char* key) {
+  const json& field = Child(object, key);
+  return field.is_string() ? field.get<std::string>() : "";
 }
 
 }  // namespace
 
-// Fields at their defaults are left out, as parsing requests is a quarter of etcd's work.
+const json& Child(const json& object, const char* key) {
+  static const json absent;
+  const auto found = object.find(key);
+  return found == object.end() ? absent : *found;
+}
+
+std::string BytesField(const json& object, const char* key) {
+  std::string bytes;
+  absl::Base64Unescape(TextField(object, key), &bytes);
+  return bytes;
+}
+
+uint64_t NumberField(const json& object, const char* key) {
+  if (const json& field = Child(object, key); field.is_number()) return field.get<uint64_t>();
+  uint64_t number = 0;
+  return absl::SimpleAtoi(TextField(object, key), &number) ? number : 0;
+}
+
+std::vector<net::HttpClient> Gateways(net::asio::io_context& io,
+                                      const std::vector<net::Address>& members,
+                                      const net::Tls& tls) {
+  std::vector<net::HttpClient> gateways;
+  for (const net::Address& member : members) gateways.emplace_back(io, member, tls);
+  return gateways;
+}
+
+net::HttpRequest GatewayRequest(std::string path, const json& body) {
+  return {.target = std::move(path),
+          .headers = {{"Grpc-Metadata-Hasleader", "true"}},
+          .body = body.dump()};
+}
+
+net::HttpRequest QuorumProbe() { return GatewayRequest("/v3/kv/range", {{"key", "AA=="}}); }
+
+bool IsOfLeader(const json& status) {
+  return status.contains("leader") &&
+         status["leader"] == Child(Child(status, "header"), "member_id");
+}
+
+absl::StatusOr<json> GatewayAnswer(const absl::StatusOr<net::HttpResponse>& response) {
+  NP_RETURN_IF_ERROR(response.status());
+  json body = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (response->status == 200 && body.is_object()) return body;
+  if (const uint64_t code = NumberField(body, "code"); code != 0)
+    return StatusOfMember(code, TextField(body, "message"));
+  return absl::AbortedError(fmt::format("etcd answered with HTTP status {}", response->status));
+}
+
 json RangeJson(const store::KeyRange& range) {
   json fields = {{"key", absl::Base64Escape(range.first)}};
   if (!range.end.empty()) fields["range_end"] = absl::Base64Escape(range.end);
   return fields;
 }
 
-json TxnJson(const store::Txn& txn) {
-  return {{"compare", ToJson(txn.conditions)},
-          {"success", ToJson(txn.then)},
-          {"failure", ToJson(txn.otherwise)}};
-}
-
 store::Revision RevisionOf(const json& response) {
   return static_cast<store::Revision>(NumberField(Child(response, "header"), "revision"));
-}
-
-store::Revision ModifiedAt(const json& pair) {
-  return static_cast<store::Revision>(NumberField(pair, "mod_revision"));
-}
-
-store::Entry ToEntry(const json& pair) {
-  return {BytesField(pair, "key"), BytesField(pair, "value"), ModifiedAt(pair)};
-}
-
-store::TxnResult ToResult(const EtcdClient::Answer& answer) {
-  store::TxnResult result{.succeeded = Child(answer.body, "succeeded") == true,
-                          .revision = RevisionOf(answer.body),
-                          .repeated = answer.repeated};
-  for (const json& response : Child(answer.body, "responses")) {
-    std::vector<store::Entry>& entries = result.entries.emplace_back();
-    for (const json& pair : Child(Child(response, "response_range"), "kvs")) {
-      entries.push_back(ToEntry(pair));
-    }
-  }
-  return result;
 }
 
 }  // namespace needlepoint::etcd

@@ -2,8 +2,8 @@
 // a link that loses large packets. Raft would keep such a leader, and commit nothing.
 #pragma once
 
-#include "etcd/etcd_client.h"
 #include "etcd/etcd_health.h"
+#include "etcd/etcd_json.h"
 
 namespace needlepoint::etcd {
 

@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "etcd/etcd_json.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
 namespace needlepoint::etcd {
 namespace {
-
-using nlohmann::json;
 
 // After events, a member leaves out one progress notice.
 constexpr Nanos kWatchSilenceLimit = 3 * kWatchProgressPeriod;
@@ -92,7 +89,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   struct Stream {
     size_t member = 0;
     net::HttpClient::Cancel cancel;  // Null while it is closed.
-    std::string partial_line;
+    std::string received;            // The start of a message.
     net::Backoff backoff;
     bool created_before = false;
     store::Revision through = 0;  // Of its own messages.
@@ -109,15 +106,11 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 
   void Open(Stream& stream) {
     if (stream.cancel || !failure_.ok()) return;
-    json create = RangeJson(range_);
-    create.update({{"start_revision", std::to_string(held_.through + 1)},
-                   {"progress_notify", true},
-                   {"filters", {"NODELETE"}}});
-    stream.partial_line.clear();
+    stream.received.clear();
     stream.through = held_.through;
     stream.messages = 0;
     stream.sound_messages = kWatchQueueMessages;
-    net::HttpRequest request = GatewayRequest("/v3/watch", {{"create_request", create}});
+    net::HttpRequest request = WatchCall(range_, held_.through);
     request.patience_if_slow = kSlowWatchSilenceLimit;
     stream.cancel = client_.member(stream.member)
                         .Send(
@@ -156,60 +149,53 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   // A gap that opens from now on lies behind a whole queue of messages that are still to come. One
   // that has opened already shows as a compaction past the stream's revision.
   void CheckForGap(Stream& stream) {
-    json read = RangeJson({range_.first});
-    read.update({{"revision", std::to_string(stream.through)},
-                 {"serializable", true},
-                 {"count_only", true}});
     const auto answered = [&stream,
                            sound = stream.messages + kWatchQueueMessages](const auto& response) {
       stream.cancel_check = nullptr;
-      if (GatewayAnswer(response).ok()) stream.sound_messages = sound;
+      if (ReadReply(response).ok()) stream.sound_messages = sound;
     };
     stream.cancel_check =
         client_.member(stream.member)
-            .Send(GatewayRequest("/v3/kv/range", read), kWatchSilenceLimit, answered);
+            .Send(HistoryCall(range_.first, stream.through), kWatchSilenceLimit, answered);
   }
 
   void Receive(Stream& stream, std::string_view bytes) {
     const std::shared_ptr<Watch> alive = shared_from_this();
-    for (size_t end = 0; stream.cancel && (end = bytes.find('\n')) != std::string_view::npos;) {
-      stream.partial_line += bytes.substr(0, end);
-      bytes.remove_prefix(end + 1);
-      const json line = json::parse(std::exchange(stream.partial_line, {}), nullptr, false);
-      // The member ends the answer after an error, and the connection is then free.
-      if (!line.contains("error")) Note(stream, Child(line, "result"));
+    std::string_view unread = stream.received += bytes;
+    while (stream.cancel) {
+      std::optional<absl::StatusOr<WatchNews>> news = TakeWatchNews(unread);
+      if (!news) break;
+      news->ok() ? Note(stream, **news) : Move(stream);
     }
-    stream.partial_line += bytes;
+    stream.received.erase(0, stream.received.size() - unread.size());
     if (!held_.puts.empty() || !failure_.ok()) HandOver();
     if (held_bytes_ > kMaxWatchBufferBytes) CloseAll();
   }
 
-  void Note(Stream& stream, const json& result) {
+  void Note(Stream& stream, WatchNews& news) {
     // A stream that lags may have lost only what the other has given.
-    if (static_cast<store::Revision>(NumberField(result, "compact_revision")) > held_.through + 1) {
+    if (news.compacted > held_.through + 1) {
       failure_ = absl::OutOfRangeError("that revision has been compacted away");
       return CloseAll();
     }
-    if (!result.is_object() || result.contains("canceled")) return Move(stream);
-    if (result.contains("created")) {
+    if (news.canceled) return Move(stream);
+    if (news.created) {
       if (std::exchange(stream.created_before, true)) on_reopened_();
       return;
     }
     stream.backoff.Reset();
     // A new stream is told if what it asks for is gone.
     if (++stream.messages > stream.sound_messages) return Reopen(stream, 0);
-    Take(stream, result);
+    Take(stream, news);
     if (stream.messages % kMessagesBetweenChecks == 0 && !stream.cancel_check) CheckForGap(stream);
   }
 
-  void Take(Stream& stream, const json& message) {
+  void Take(Stream& stream, WatchNews& news) {
     // The header's revision says how far the watch has come only in a progress notice.
-    if (!message.contains("events")) stream.through = std::max(stream.through, RevisionOf(message));
-    for (const json& event : Child(message, "events")) {
-      const store::Revision modified = ModifiedAt(Child(event, "kv"));
-      stream.through = std::max(stream.through, modified);
-      if (modified <= held_.through) continue;
-      store::Entry entry = ToEntry(Child(event, "kv"));
+    if (news.puts.empty()) stream.through = std::max(stream.through, news.header.revision);
+    for (store::Entry& entry : news.puts) {
+      stream.through = std::max(stream.through, entry.modified);
+      if (entry.modified <= held_.through) continue;
       held_bytes_ += sizeof entry + entry.key.size() + entry.value.size();
       held_.puts.push_back(std::move(entry));
     }
@@ -243,7 +229,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
 };
 
 EtcdStore::EtcdStore(runtime::EventLoop& loop, const EtcdEndpoints& endpoints)
-    : loop_(loop), client_(loop, endpoints) {
+    : loop_(loop), client_(loop, endpoints), compactor_(loop, endpoints, client_) {
   loop_.Every(kWatchIdleLimit, [this] {
     watches_.remove_if([](const std::shared_ptr<Watch>& watch) { return watch->IsAbandoned(); });
   });
@@ -268,26 +254,27 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
   txn.otherwise.push_back(store::Get({store::kEpochKey}));
   // A write in either branch sends all of it through the log, where no state is old.
   if (txn.for_client) txn.otherwise.push_back(store::Delete({std::string(1, '\0')}));
-  client_.Call("/v3/kv/txn", TxnJson(txn),
-               [this, fenced, needs_room, for_client = txn.for_client, seen = latest_,
-                done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
-                 NoteOutcome(answer.status());
-                 if (!answer.ok()) return done(answer.status());
-                 store::TxnResult result = ToResult(*answer);
-                 if (result.revision < seen) return ExplainStepBack(seen, done);
-                 latest_ = std::max(latest_, result.revision);
-                 if (for_client && !result.succeeded && !result.entries.empty())
-                   result.entries.pop_back();
-                 if (!fenced || !result.succeeded) {
-                   if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
-                 }
-                 if (needs_room && !result.succeeded && !result.entries.empty()) {
-                   crowded_ = !result.entries.back().empty();
-                   if (crowded_) return done(absl::ResourceExhaustedError(kNoRoom));
-                   result.entries.pop_back();
-                 }
-                 done(std::move(result));
-               });
+  client_.Call(TxnCall(txn), [this, fenced, needs_room, for_client = txn.for_client, seen = latest_,
+                              done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
+    NoteOutcome(answer.status());
+    if (!answer.ok()) return done(answer.status());
+    absl::StatusOr<store::TxnResult> read = ReadTxnResult(answer->reply);
+    if (!read.ok()) return done(read.status());
+    store::TxnResult& result = *read;
+    result.repeated = answer->repeated;
+    if (result.revision < seen) return ExplainStepBack(seen, done);
+    latest_ = std::max(latest_, result.revision);
+    if (for_client && !result.succeeded && !result.entries.empty()) result.entries.pop_back();
+    if (!fenced || !result.succeeded) {
+      if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
+    }
+    if (needs_room && !result.succeeded && !result.entries.empty()) {
+      crowded_ = !result.entries.back().empty();
+      if (crowded_) return done(absl::ResourceExhaustedError(kNoRoom));
+      result.entries.pop_back();
+    }
+    done(std::move(result));
+  });
 }
 
 // etcd logs a transaction whole even if its conditions fail, so results wait for room by reading.
@@ -305,12 +292,11 @@ void EtcdStore::RunIfRoomy(store::Txn txn,
 // A store that was founded anew has no epoch to show it. But etcd before 3.4.42 may also answer a
 // read from an old state, after its leader was paused. A write's revision is never old.
 void EtcdStore::ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done) {
-  client_.Call(
-      kEmptyWritePath, EmptyWrite(),
-      [this, seen, done = std::move(done)](const absl::StatusOr<EtcdClient::Answer>& answer) {
-        if (answer.ok() && RevisionOf(answer->body) < seen) return done(StartAgain());
-        done(absl::UnavailableError("etcd answered from an old state"));
-      });
+  client_.Call(EmptyWriteCall(), [this, seen, done = std::move(done)](
+                                     const absl::StatusOr<EtcdClient::Answer>& answer) {
+    if (answer.ok() && answer->reply.header.revision < seen) return done(StartAgain());
+    done(absl::UnavailableError("etcd answered from an old state"));
+  });
 }
 
 absl::Status EtcdStore::TakeEpoch(store::TxnResult& result) {

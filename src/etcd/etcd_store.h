@@ -51,7 +51,7 @@ class EtcdStore : public store::Store {
 
   runtime::EventLoop& loop_;
   EtcdClient client_;
-  EtcdCompactor compactor_{loop_, client_};
+  EtcdCompactor compactor_;
   std::list<std::shared_ptr<Watch>> watches_;
   std::optional<std::string> epoch_;
   store::Revision latest_ = 0;  // Of the answers and puts so far.

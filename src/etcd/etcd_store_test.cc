@@ -169,11 +169,11 @@ TEST_F(EtcdStoreTest, TheNewestRevisionIsCompactedOnlyOnceThereIsANewer) {
 // A new leader, or the guard of a full store, may ask for what another has had compacted.
 TEST_F(EtcdStoreTest, CompactingARevisionAgainIsNoFailure) {
   ASSERT_NO_FATAL_FAILURE(StartCluster(1));
-  EtcdClient client(loop_, etcd_.endpoints);
+  net::HttpClient gateway(loop_.io(), etcd_.endpoints.members[0], etcd_.endpoints.tls);
   const store::Revision newest = Create("a");
   const auto compact = [&](store::Revision revision) {
     const auto response = loop_.Await<absl::StatusOr<net::HttpResponse>>([&](auto done) {
-      client.member(0).Send(CompactionRequest(revision, revision + 1), kPatience, done);
+      gateway.Send(CompactionRequest(revision, revision + 1), kPatience, done);
     });
     return GatewayAnswer(response).status();
   };
@@ -190,6 +190,24 @@ TEST_F(EtcdStoreTest, AWatchGivesEveryPutOfALongRun) {
     Create(key);
     ASSERT_EQ(Follow(store::PrefixRange("a/"), through, 1), Keys{key});
   }
+}
+
+// The client's checks for a gap in a watch, and for an old state, rest on these.
+TEST_F(EtcdStoreTest, AMemberTellsWhetherItHasARevisionAndAnswersAnEmptyWrite) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1));
+  const store::Revision first = Create("a");
+  const store::Revision second = Create("b");
+  const store::Revision newest = Create("c");
+  CompactAndWait(second);
+  EtcdClient client(loop_, etcd_.endpoints);
+  const auto ask = [&](const net::HttpRequest& call) {
+    return ReadReply(loop_.Await<absl::StatusOr<net::HttpResponse>>(
+        [&](auto done) { client.member(0).Send(call, kPatience, done); }));
+  };
+  EXPECT_TRUE(absl::IsOutOfRange(ask(HistoryCall("a", first)).status()));
+  EXPECT_EQ(ask(HistoryCall("a", second)).status(), absl::OkStatus());
+  EXPECT_EQ(ask(EmptyWriteCall()).value().header.revision, newest);
+  EXPECT_GT(ask(QuorumCall()).value().header.term, 0);
 }
 
 TEST_F(EtcdStoreTest, TakesABurstOfTransactions) {

@@ -1,4 +1,4 @@
-// HTTP/1.1 requests to one server, over a pool of kept-alive connections.
+// HTTP requests to one server, over a pool of kept-alive connections.
 #pragma once
 
 #include <map>
@@ -9,6 +9,11 @@
 
 namespace needlepoint::net {
 
+class HttpPool;
+
+// HTTP/2 is only for a server that is known to speak it.
+enum class HttpVersion : uint8_t { k1, k2 };
+
 struct HttpRequest {
   std::string method = "POST";
   std::string target;
@@ -18,14 +23,15 @@ struct HttpRequest {
   // request and can be reached. Sending it again would only give a slow server more to do.
   Nanos patience_if_slow = 0;
   // A whole header is then an answer, even a sloppy one, and nothing less counts as breaking the
-  // silence. Its body is dropped, and gets a second, so that the connection can be kept.
+  // silence. Its body is dropped, and gets a second, so that the connection can be kept. HTTP/1.1
+  // only.
   bool needs_only_status = false;
 };
 
 struct HttpResponse {
   int status = 0;
   std::string body;
-  std::map<std::string, std::string> headers;  // Names are in small letters.
+  std::map<std::string, std::string> headers;  // And HTTP/2's trailers. Names are in small letters.
 };
 
 // An error is kUnavailable only if the request was never sent. After any other, the server may
@@ -46,7 +52,8 @@ class HttpClient {
   using Cancel = std::function<void()>;
 
   // With an `owner`, a plain server on loopback must be that user's or root's.
-  HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner = {});
+  HttpClient(asio::io_context& io, Address address, Tls tls, std::optional<uid_t> owner = {},
+             HttpVersion version = HttpVersion::k1);
 
   // Gives up with kDeadlineExceeded once the server has been silent for `patience`.
   // If there is an `on_body`, a 200 response's body goes to it as it arrives, and not to `done`.
@@ -56,9 +63,7 @@ class HttpClient {
   const Address& address() const;
 
  private:
-  class Pool;
-  class Exchange;
-  std::shared_ptr<Pool> pool_;
+  std::shared_ptr<HttpPool> pool_;
 };
 
 }  // namespace needlepoint::net

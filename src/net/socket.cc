@@ -77,14 +77,16 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   using Done = std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)>;
 
-  Dialer(asio::io_context& io, Address address, Tls tls, Done done, std::function<bool()> is_needed)
+  Dialer(asio::io_context& io, Address address, Tls tls, Done done, std::function<bool()> is_needed,
+         std::string_view protocol)
       : address_(std::move(address)),
         tls_(std::move(tls)),
         socket_(std::make_shared<Socket>(tcp::socket(io), nullptr)),
         names_(asio::use_service<Names>(io)),
         timer_(io),
         done_(std::move(done)),
-        is_needed_(std::move(is_needed)) {}
+        is_needed_(std::move(is_needed)),
+        protocol_(protocol) {}
 
   void Start(Nanos timeout) {
     connect_timeout_ = timeout;
@@ -145,6 +147,11 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     const std::string host = WithoutFinalDot(address_.host);
     // A server with many names picks its certificate by this, which may not be an address.
     if (is_name_) SSL_set_tlsext_host_name(secure->native_handle(), host.c_str());
+    if (!protocol_.empty()) {
+      const std::string list = static_cast<char>(protocol_.size()) + protocol_;
+      SSL_set_alpn_protos(secure->native_handle(), reinterpret_cast<const uint8_t*>(list.data()),
+                          list.size());
+    }
     secure->set_verify_callback(asio::ssl::host_name_verification(host));
     secure->async_handshake(asio::ssl::stream_base::client,
                             [self = shared_from_this()](ErrorCode error) { self->Finish(error); });
@@ -173,6 +180,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   bool handshaking_ = false;
   Done done_;
   const std::function<bool()> is_needed_;
+  const std::string protocol_;
 };
 
 // A planner has two listeners, and strangers must leave it some descriptors.
@@ -344,8 +352,9 @@ std::optional<SwitchKey> Socket::PeerSwitchKey() {
 
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done,
-          std::function<bool()> is_needed) {
-  std::make_shared<Dialer>(io, address, tls, std::move(done), std::move(is_needed))->Start(timeout);
+          std::function<bool()> is_needed, std::string_view protocol) {
+  std::make_shared<Dialer>(io, address, tls, std::move(done), std::move(is_needed), protocol)
+      ->Start(timeout);
 }
 
 bool IsRefused(const absl::Status& status) {

@@ -109,9 +109,10 @@ class Socket {
 // `timeout` is for each TCP connection; the name's lookup has its own. A handshake is given up only
 // if the host is lost, or after a minute: starting over would cost a slow server the same again.
 // `is_needed` is asked once the host has answered. If it says no, the dial fails with no handshake.
+// The handshake offers `protocol`, by ALPN.
 void Dial(asio::io_context& io, const Address& address, const Tls& tls, Nanos timeout,
           std::function<void(absl::StatusOr<std::shared_ptr<Socket>>)> done,
-          std::function<bool()> is_needed = nullptr);
+          std::function<bool()> is_needed = nullptr, std::string_view protocol = "");
 
 // Whether a Dial failed because the host said that nothing listens there.
 bool IsRefused(const absl::Status& status);

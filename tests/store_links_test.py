@@ -17,6 +17,7 @@ from faults import network
 from known_bug import known_bug
 from local_cluster import DEMO, ClusterTestCase, command, eventually, needlepoint
 from schedule import needs
+from slow_ports import SlowPorts
 
 MEMBERS = range(3)
 ELECTION_SECONDS = 0.1
@@ -168,6 +169,21 @@ class ThreeMembersTest(ClusterTestCase):
         self.network.block([leader], others, over_bytes=1_450)
         value = base64.b64encode(bytes(20_000)).decode()
         eventually(lambda: self.ask(others[0], "kv/put", key=KEY, value=value), seconds=30)
+
+    def test_a_leader_behind_slow_links_gives_way(self):
+        self.stop(*MEMBERS)
+        ports = [[entry["address"], entry["peer"]] for entry in self.entries]
+        links = SlowPorts([address for ours in ports for address in ours])
+        for member in MEMBERS:
+            self.start(member)
+        self.await_serving(*MEMBERS)
+        leader, *others = self.leader_first()
+        for step in range(1, 21):  # As a queue builds up, so that no heartbeat is missed.
+            links.delays.update(dict.fromkeys(ports[leader], step * 0.01))
+            time.sleep(ELECTION_SECONDS)
+        eventually(lambda: self.leader_first()[0] in others, seconds=30)
+        self.await_serving(*MEMBERS)
+        self.assertNotIn("is lost", self.log())
 
     def test_a_member_that_hangs_is_removed_so_that_another_may_restart(self):
         guard = self.guards[0].pid

@@ -69,7 +69,9 @@ Absences::Step Absences::Decide(
   std::vector<Verdict> theirs = verdicts_of(step.third);
   theirs.resize(members_.size());
   const Verdict own = VerdictOn(absence);
-  if (own != Verdict::kNone && theirs[step.absent] == Verdict::kNone) {
+  const bool third_has_it =
+      theirs[step.absent] == Verdict::kNone || theirs[step.absent] == Verdict::kFar;
+  if (own != Verdict::kNone && third_has_it) {
     if (!absence.disputed_since) absence.disputed_since = absence.length;
     if (absence.length - *absence.disputed_since < kElectionsToAgree * election_) return step;
     step.kind = Step::Kind::kHandOver;

@@ -368,6 +368,7 @@ class Guard {
     }
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > 1) lookout_.Tend(states);
+    if (lookout_.FindsLeaderFar()) stall_watch_.Pause("its links are slow");
     if (!swelling_.IsHeldByAReader()) return absl::OkStatus();
     return absl::AbortedError("this member cannot free space, as if a backup had stalled");
   }

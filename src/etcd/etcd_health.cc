@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kElectionsPerProbe = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
+constexpr Nanos kLongestRoundTrip = 10 * kSecond;
 constexpr Nanos kNotesTimeout = 50 * kMillisecond;  // They are written together with the state.
 constexpr size_t kMaxStateBytes = 16'384;
 constexpr int kRefusalsOfAFirewall = 3;  // The first may overtake the news that a line has closed.
@@ -86,6 +87,14 @@ void EtcdHealth::CheckMember(size_t member, std::function<void(MemberHealth)> do
                : guard->serving ? MemberHealth::kUnresponsive
                                 : MemberHealth::kNoQuorum);
         });
+      });
+}
+
+void EtcdHealth::TimeRoundTrip(size_t member, std::function<void(std::optional<Nanos>)> done) {
+  members_[member].http.Send(
+      {.method = "GET", .target = "/version"}, kLongestRoundTrip,
+      [done = std::move(done), sent = net::SteadyNow()](const auto& response) {
+        done(response.ok() ? std::optional(net::SteadyNow() - sent) : std::nullopt);
       });
 }
 

@@ -31,11 +31,12 @@ struct GuardState {
 
 using GuardStates = std::vector<std::optional<GuardState>>;  // None for a guard that is silent.
 
-// What a guard makes of a member that does not serve.
+// What a guard makes of another member.
 enum class Verdict : uint8_t {
   kNone,
   kOutOfReach,  // It would not follow this guard's member.
   kLost,        // Nor has it served for long, or it has to rejoin anyway.
+  kFar,         // It serves, but behind slow links: see etcd_distances.h.
 };
 
 // What a guard has heard itself, in its last two rounds.
@@ -74,6 +75,9 @@ class EtcdHealth {
   void Check(std::function<void(std::vector<MemberHealth>)> done);
   // Does not wait for a guard that was silent the last time, but asks it for the next.
   void AskGuards(std::function<void(GuardStates)> done);
+
+  // Times a request that the member answers by itself. None if it gives no answer.
+  void TimeRoundTrip(size_t member, std::function<void(std::optional<Nanos>)> done);
 
   // Whether no guard ran on the member's host when it was last asked.
   bool HasEnded(size_t member) const;

@@ -9,6 +9,7 @@ namespace needlepoint::etcd {
 namespace {
 
 constexpr Nanos kLookPeriod = 500 * kMillisecond;
+constexpr Nanos kGapBetweenFarLeads = 60 * kSecond;
 constexpr size_t kMembersOfQuorum = 2;
 
 }  // namespace
@@ -19,6 +20,7 @@ Lookout::Lookout(runtime::EventLoop& loop, const EtcdOptions& options, EtcdAdmin
       admin_(admin),
       state_(state),
       absences_(options),
+      distances_(options),
       states_(options.members.size()) {
   if (options.members.size() > kMembersOfQuorum) loop.Every(kLookPeriod, [this] { Look(); });
 }
@@ -26,7 +28,9 @@ Lookout::Lookout(runtime::EventLoop& loop, const EtcdOptions& options, EtcdAdmin
 // Apart from the guard's rounds, as a silent member takes seconds.
 void Lookout::Look() {
   if (!state_.serving) absences_ = Absences(options_);
-  if (!state_.serving || std::exchange(looking_, true)) return;
+  if (!state_.serving) return;
+  for (size_t member = 0; member < options_.members.size(); ++member) Measure(member);
+  if (std::exchange(looking_, true)) return;
   admin_.health().Check([this](const std::vector<MemberHealth>& health) {
     looking_ = false;
     std::vector<Absences::Sighting> sightings;
@@ -37,6 +41,36 @@ void Lookout::Look() {
     }
     absences_.Observe(sightings, leads_, net::SteadyNow());
   });
+}
+
+void Lookout::Measure(size_t member) {
+  if (member == options_.self || !measuring_.insert(member).second) return;
+  admin_.health().TimeRoundTrip(member, [this, member](std::optional<Nanos> round_trip) {
+    measuring_.erase(member);
+    distances_.Note(member, round_trip);
+  });
+}
+
+std::vector<Verdict> Lookout::Verdicts() const {
+  std::vector<Verdict> verdicts = absences_.Verdicts();
+  for (size_t member = 0; member < verdicts.size(); ++member) {
+    if (state_.serving && verdicts[member] == Verdict::kNone && distances_.IsFar(member))
+      verdicts[member] = Verdict::kFar;
+  }
+  return verdicts;
+}
+
+bool Lookout::FindsLeaderFar() {
+  const Nanos now = net::SteadyNow();
+  if (!leads_ || (found_far_ && now - *found_far_ < kGapBetweenFarLeads)) return false;
+  for (size_t guard = 0; guard < states_.size(); ++guard) {
+    if (guard == options_.self) continue;
+    const std::vector<Verdict>& theirs = admin_.health().NotesOf(guard).verdicts;
+    if (!states_[guard] || theirs.size() <= options_.self || theirs[options_.self] != Verdict::kFar)
+      return false;
+  }
+  found_far_ = now;
+  return true;
 }
 
 // Only the leader acts, or two members that cannot see each other would remove each other.

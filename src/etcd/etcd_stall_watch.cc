@@ -56,22 +56,23 @@ void StallWatch::TryWrite() {
   });
   Send(GatewayRequest(kEmptyWritePath, EmptyWrite()), [this, trial](const Answer& written) {
     trial->is_over = true;
-    written.ok() || !trial->has_read ? Rest() : AskIfStill([this] { Pause(); });
+    if (written.ok() || !trial->has_read) return Rest();
+    AskIfStill([this] {
+      Pause("commits nothing");
+      loop_.AfterWall(kElectionsOfPause * options_.election_timeout, [this] { Rest(); });
+    });
   });
 }
 
 // etcd hands over only to a member that has its whole log, and a restart would cost it its vote.
-void StallWatch::Pause() {
+void StallWatch::Pause(std::string_view reason) {
   const auto send = [this](int signal) {
     if (const std::optional<pid_t> etcd = LockHolder(EtcdLock(options_.folder)))
       kill(*etcd, signal);
   };
-  spdlog::warn("this member leads, but commits nothing: pausing it, so that another is elected");
+  spdlog::warn("this member leads, but {}: pausing it, so that another is elected", reason);
   send(SIGSTOP);
-  loop_.AfterWall(kElectionsOfPause * options_.election_timeout, [this, send] {
-    send(SIGCONT);
-    Rest();
-  });
+  loop_.AfterWall(kElectionsOfPause * options_.election_timeout, [send] { send(SIGCONT); });
 }
 
 }  // namespace needlepoint::etcd

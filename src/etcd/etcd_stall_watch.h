@@ -13,6 +13,9 @@ class StallWatch {
   StallWatch(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
              const GuardState& state);
 
+  // Stops the member until the others have elected one of themselves.
+  void Pause(std::string_view reason);
+
  private:
   using Answer = absl::StatusOr<nlohmann::json>;
 
@@ -20,7 +23,6 @@ class StallWatch {
   // Whether the member leads, and has committed nothing since this was last asked.
   void AskIfStill(std::function<void()> if_so);
   void TryWrite();
-  void Pause();
   void Rest();
 
   runtime::EventLoop& loop_;

@@ -68,7 +68,7 @@ bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
 void Committer::Flush() {
   DropSpent();
   while (in_flight_ < kMaxTxnsInFlight && operations_in_flight_ <= kMostOperationsInFlight &&
-         context_.clock.Awake() >= retry_at_) {
+         context_.clock.Awake() >= std::max(retry_at_, in_flight_ > 0 ? overtake_at_ : 0)) {
     Batch batch =
         crowded_ ? Gather(std::max(OldestStored(), swept_) + kWindowsThatMakeRoom) : Batch{};
     batch.txn.makes_room = !batch.moves.empty();
@@ -191,6 +191,7 @@ void Committer::Send(Batch batch) {
   batch.txn.conditions.push_back(results_.plans().Guard(batch.latest));
   batch.txn.otherwise = store::CursorReadsOf(NamesOf(batch.moves));
   ++in_flight_;
+  overtake_at_ = context_.clock.Awake() + context_.timing.store_retry;
   const size_t operations = batch.txn.then.size();
   operations_in_flight_ += operations;
   const bool needs_room = !batch.txn.makes_room;

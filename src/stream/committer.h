@@ -12,7 +12,8 @@
 
 namespace needlepoint::stream {
 
-// Results that are ready together share a transaction, but none waits for company.
+// Results that become ready during a transaction share the next, as the store's work goes by
+// transactions. That one leaves sooner only if the first is held up.
 class Committer {
  public:
   Committer(const Context& context, PendingResults& results)
@@ -88,8 +89,9 @@ class Committer {
   size_t held_bytes_ = 0;
   int in_flight_ = 0;
   size_t operations_in_flight_ = 0;
-  Nanos retry_at_ = 0;    // In awake time.
-  bool crowded_ = false;  // The store has refused results for lack of room.
+  Nanos retry_at_ = 0;     // In awake time.
+  Nanos overtake_at_ = 0;  // Likewise.
+  bool crowded_ = false;   // The store has refused results for lack of room.
   Window swept_ = 0;
   bool reading_swept_ = false;
   std::map<Window, News> news_;

@@ -96,8 +96,9 @@ absl::StatusOr<json> EtcdAdmin::Find(size_t member) {
   return json();
 }
 
-bool EtcdAdmin::IsLeader() {
-  return IsOfLeader(Call(options_.self, "/v3/maintenance/status").value_or(json()));
+bool EtcdAdmin::IsLeader(Nanos patience) {
+  return IsOfLeader(
+      Call(options_.self, "/v3/maintenance/status", json::object(), patience).value_or(json()));
 }
 
 absl::Status EtcdAdmin::HandLeadershipTo(size_t member) {

@@ -25,7 +25,7 @@ class EtcdAdmin {
   std::vector<MemberHealth> Health();
   EtcdHealth& health() { return health_; }
 
-  bool IsLeader();
+  bool IsLeader(Nanos patience = 0);
   absl::Status HandLeadershipTo(size_t member);
   absl::StatusOr<std::string> ValueOf(const std::string& key);  // Empty if there is none.
   // Whether this member would list that one to a peer that joins. It needs no quorum.

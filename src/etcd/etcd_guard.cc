@@ -297,6 +297,8 @@ class Guard {
         spdlog::warn("another member was restored or started alone: stopping, to copy its store");
         return absl::OkStatus();
       }
+      // Behind such links, the member may not even show its quorum in time.
+      if (lookout_.FindsLeaderFar(states)) stall_watch_.Pause("its links are slow");
       if (term) {
         if (const absl::Status fit = TendInQuorum(states); !fit.ok()) {
           spdlog::warn("{}: starting over", std::string(fit.message()));
@@ -368,7 +370,6 @@ class Guard {
     }
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > 1) lookout_.Tend(states);
-    if (lookout_.FindsLeaderFar()) stall_watch_.Pause("its links are slow");
     if (!swelling_.IsHeldByAReader()) return absl::OkStatus();
     return absl::AbortedError("this member cannot free space, as if a backup had stalled");
   }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr int kElectionsPerProbe = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
-constexpr Nanos kLongestRoundTrip = 10 * kSecond;
 constexpr Nanos kNotesTimeout = 50 * kMillisecond;  // They are written together with the state.
 constexpr size_t kMaxStateBytes = 16'384;
 constexpr int kRefusalsOfAFirewall = 3;  // The first may overtake the news that a line has closed.

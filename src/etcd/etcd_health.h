@@ -13,6 +13,8 @@
 
 namespace needlepoint::etcd {
 
+inline constexpr Nanos kLongestRoundTrip = 5 * kSecond;  // That a guard measures.
+
 // What a guard tells the others.
 struct GuardState {
   std::string cluster_id;

@@ -60,15 +60,17 @@ std::vector<Verdict> Lookout::Verdicts() const {
   return verdicts;
 }
 
-bool Lookout::FindsLeaderFar() {
+bool Lookout::FindsLeaderFar(const GuardStates& states) {
   const Nanos now = net::SteadyNow();
-  if (!leads_ || (found_far_ && now - *found_far_ < kGapBetweenFarLeads)) return false;
-  for (size_t guard = 0; guard < states_.size(); ++guard) {
+  if (states.size() <= kMembersOfQuorum || (found_far_ && now - *found_far_ < kGapBetweenFarLeads))
+    return false;
+  for (size_t guard = 0; guard < states.size(); ++guard) {
     if (guard == options_.self) continue;
     const std::vector<Verdict>& theirs = admin_.health().NotesOf(guard).verdicts;
-    if (!states_[guard] || theirs.size() <= options_.self || theirs[options_.self] != Verdict::kFar)
+    if (!states[guard] || theirs.size() <= options_.self || theirs[options_.self] != Verdict::kFar)
       return false;
   }
+  if (!admin_.IsLeader(kLongestRoundTrip)) return false;
   found_far_ = now;
   return true;
 }

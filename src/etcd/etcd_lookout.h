@@ -24,7 +24,7 @@ class Lookout {
 
   // Whether this member leads, and should not. After that it says no for a minute, as the others
   // may fail to elect one of themselves.
-  bool FindsLeaderFar();
+  bool FindsLeaderFar(const GuardStates& states);
 
  private:
   void Look();

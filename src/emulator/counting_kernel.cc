@@ -15,7 +15,11 @@ constexpr uint32_t kFewestToTally = 128;
 CountingKernel::CountingKernel(TableState& state, UpdateQueue& queue, int worker,
                                KernelScratch& scratch)
     : state_(state), layout_(state.layout), queue_(queue), worker_(worker), scratch_(scratch) {
-  if (Tallies::Suit(layout_)) tallies_.emplace(state);
+  if (RegionTallies::Suit(layout_)) {
+    region_tallies_.emplace(state);
+  } else if (Tallies::Suit(layout_)) {
+    tallies_.emplace(state);
+  }
 }
 
 void CountingKernel::Begin() {
@@ -51,6 +55,7 @@ void CountingKernel::Apply(bool may_hold) {
   reader_.Finish(state_.sample_seed, updates);
   if (!skip_hits_.empty()) DropSkipped(updates);
   if (layout_.prefix_row != nullptr && updates.count > 0) state_.prefixes.Add(updates, worker_);
+  if (region_tallies_) region_tallies_->Take(updates);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
   PlaceUpdates(layout_, *state_.refinement, Places(), updates, queue_.Next(worker_));
@@ -64,6 +69,7 @@ void CountingKernel::Flush() {
   ApplyWaiting();
   queue_.Finish(worker_, scratch_.counting);
   if (tallies_) tallies_->Flush();
+  if (region_tallies_) region_tallies_->Flush();
   std::ranges::transform(skip_hits_, state_.skip_hits, state_.skip_hits.begin(), std::plus());
   std::ranges::fill(skip_hits_, 0);
 }

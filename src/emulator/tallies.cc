@@ -8,12 +8,15 @@ namespace {
 // Each key costs a pass over the updates that are left.
 constexpr uint32_t kMostPins = 64;
 
+bool CountsAndSums(const TableLayout& layout) {
+  return layout.measures <= 2 && program::Adds(layout.table.measures.back());
+}
+
 }  // namespace
 
 bool Tallies::Suit(const TableLayout& layout) {
   return layout.table.kind == program::TableKind::kReduce && layout.regions.size() == 1 &&
-         layout.key_words <= 1 && layout.pins <= kMostPins && layout.measures <= 2 &&
-         program::Adds(layout.table.measures.back());
+         layout.key_words <= 1 && layout.pins <= kMostPins && CountsAndSums(layout);
 }
 
 Tallies::Tally* Tallies::Find(uint32_t key_word) {
@@ -45,6 +48,36 @@ void Tallies::Flush() {
     state_.steps.Look(0, tally.slot);
   }
   by_key_.clear();
+}
+
+bool RegionTallies::Suit(const TableLayout& layout) {
+  return !layout.table.region_keys.empty() && CountsAndSums(layout);
+}
+
+void RegionTallies::Take(Updates& updates) {
+  const TableLayout& layout = state_.layout;
+  sums_.resize(layout.places_by_class ? layout.route_of_class.size() : layout.regions.size());
+  const Column& places = updates.words[kUpdateRegion];
+  const Column& values = updates.words[UpdateWords(layout) - 1];  // Or zeros, with no sum.
+  for (uint32_t i = 0, count = std::exchange(updates.count, 0); i < count; ++i) {
+    Sums& sums = sums_[places[i]];
+    if (sums[0]++ == 0) [[unlikely]]
+      used_.push_back(places[i]);
+    sums[1] += values[i];
+  }
+}
+
+void RegionTallies::Flush() {
+  const TableLayout& layout = state_.layout;
+  const program::Key blank(layout.key_words);
+  for (const uint32_t place : used_) {
+    const uint32_t region = layout.places_by_class ? layout.RegionOfClass(place) : place;
+    const uint32_t slot = state_.refinement->regions()[region].first_slot;
+    if (state_.touched.Admits(1)) state_.touched.Add(slot);
+    state_.rows.AddToOwnSlot(slot, blank, kLowestTag, std::exchange(sums_[place], {}));
+    state_.steps.Look(region, slot);
+  }
+  used_.clear();
 }
 
 }  // namespace needlepoint::emulator

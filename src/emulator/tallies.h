@@ -40,4 +40,22 @@ class Tallies {
   absl::flat_hash_map<uint32_t, Tally> by_key_;
 };
 
+// The same for a table with region_keys, in which every slot has one key.
+class RegionTallies {
+ public:
+  static bool Suit(const TableLayout& layout);
+
+  explicit RegionTallies(TableState& state) : state_(state) {}
+
+  void Take(Updates& updates);  // All of them.
+
+  // Adds them to the registers. No worker may be running.
+  void Flush();
+
+ private:
+  TableState& state_;
+  std::vector<Sums> sums_;  // By class or by region, as the layout places.
+  std::vector<uint32_t> used_;
+};
+
 }  // namespace needlepoint::emulator

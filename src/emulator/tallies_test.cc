@@ -86,5 +86,26 @@ TEST(TalliesTest, TablesWithFewKeysCountEveryPacket) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+// With a route for all addresses, the table places by class.
+TEST(TalliesTest, SoDoTablesWithAKeyForEachRegion) {
+  for (const bool routes_all : {false, true}) {
+    program::Table table = WithSum(CountBy({{Field::kIpDst}}));
+    table.route_field = Field::kIpDst;
+    table.regions.assign(kHosts, {});
+    for (uint32_t host = 1; host <= kHosts; ++host) {
+      table.region_keys.push_back({host});
+      table.routes.push_back({Prefix::V4(host), host - 1});
+    }
+    if (routes_all) table.routes.back().prefix = Prefix::All(false);
+    const auto plane = DataPlane::Create({}, kTestWindow, kTestTopology, 0, 3);
+    ASSERT_EQ(plane->Install(Placed(ProgramOf({table}))), absl::OkStatus());
+    for (Window window = 0; window < 2; ++window) {
+      plane->Begin(window);
+      const Truth truth = Send(*plane, 3, Mix(window));
+      EXPECT_EQ(Listed(*plane->Seal(), 0), truth.by_host);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::emulator

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace needlepoint::traffic {
 
 inline constexpr size_t kMostLanes = 8;  // Of a vector. Lists have room for that many more.
@@ -26,6 +28,14 @@ struct Flows {
     ends[to] = others.ends[from];
     owns[to] = others.owns[from];
     patterns[to] = others.patterns[from];
+  }
+
+  // Past the end, it does nothing.
+  void Prefetch(size_t flow) const {
+    if (flow >= ends.size()) return;
+    PrefetchAt(&ends[flow]);
+    PrefetchAt(&owns[flow]);
+    PrefetchAt(&patterns[flow]);
   }
 
   std::vector<Ends> ends;

@@ -1,6 +1,7 @@
 // Settling one key or one cell: choosing a remedy, and asking for lower cutoffs or full readings.
 #include <algorithm>
 #include <bit>
+#include <climits>
 #include <cmath>
 
 #include "base/saturating.h"
@@ -27,6 +28,9 @@ constexpr double kChanceOfAnswerInTriage = 1.0 / 16;
 
 // A follower of fewer keys reads them at once, as a round trip costs more than their readings.
 constexpr int64_t kFewestKeysToTighten = 64;
+
+// By then the switches that see most of a key have sent the elements that the others would repeat.
+constexpr int kNarrowFetches = 2;
 
 // Spills that cannot make a key exact are still fetched if they are as few as this.
 constexpr int64_t kFewSpills = 1'000;
@@ -318,7 +322,8 @@ KeyedReader::KeyPlan KeyedReader::PlanFor(const KeyRecord& key) const {
   if (!unread && PacketsMayClear(key)) return {Act::kCountPackets};
   // A surge overruns the meters, so the spills of a sum would add little to it.
   if (triage_ && !ledger_.IsDistinct()) return {unread ? Act::kRead : Act::kNone};
-  const FetchGoal goal{BoundToPass(key), unread, !style_.scans, AreMany(open_keys_, *setup_.run)};
+  FetchGoal goal{BoundToPass(key), unread, !style_.scans};
+  if (AreMany(open_keys_, *setup_.run)) goal.narrow_fetches = triage_ ? INT_MAX : kNarrowFetches;
   if (std::optional<FetchStep> step = fetcher_.Next(key, goal)) {
     // A count can seem high only for its repeats, which a draw leaves out.
     if (draw > 0 && step->Expected() > kFewSpills) return {Act::kDraw};

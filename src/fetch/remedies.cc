@@ -18,12 +18,16 @@ auto Precedence(const Proposal& proposal) {
 }
 
 // Where tuples are short, a row's other doubts wait for those that keep it from being named. In
-// triage they wait even if nothing can be done about those.
+// triage they wait even if nothing can be done about those. Otherwise lower cutoffs need not wait:
+// they take next to nothing, and mostly rule the row out.
 void KeepDecisive(bool triage, std::vector<const Proposal*>& options) {
   const auto blocks = [&](const Proposal* option) {
     return option->decisive && (triage || option->remedy != Remedy::kNone);
   };
-  if (std::ranges::any_of(options, blocks)) std::erase_if(options, std::not_fn(blocks));
+  const auto waits = [&](const Proposal* option) {
+    return !blocks(option) && (triage || option->remedy != Remedy::kTighten);
+  };
+  if (std::ranges::any_of(options, blocks)) std::erase_if(options, waits);
 }
 
 // Each row's cheapest. Nothing if a reader began to follow a key.

@@ -177,13 +177,14 @@ std::optional<FetchStep> SpillFetcher::FromLargest(const KeyRecord& key, int64_t
 // Asks every switch for the elements that are not known yet. Few have any, and their silence bounds
 // the count from above, so nothing needs to be read.
 std::optional<FetchStep> SpillFetcher::NewElements(const KeyRecord& key, int64_t bound,
-                                                   bool gradually) const {
+                                                   int narrow_fetches) const {
   if (askable_.empty()) return std::nullopt;
   const int64_t lacking = bound + 1 - std::ssize(key.elements);
   const int64_t share = std::max(kFewNewElements, kFewNewElements * lacking / std::ssize(askable_));
   const int64_t few = std::min(lacking, share << std::min(2 * key.fetches, 16));
-  const int64_t at_once =
-      gradually ? int64_t{1} << std::min(kWideningBits * key.fetches, 16) : std::ssize(askable_);
+  const int64_t at_once = key.fetches < narrow_fetches
+                              ? int64_t{1} << std::min(kWideningBits * key.fetches, 16)
+                              : std::ssize(askable_);
   std::vector<uint32_t> in_turn = Holders(key);
   std::ranges::copy_if(askable_, std::back_inserter(in_turn), [&](uint32_t s) {
     const KeyRecord::AtSwitch* at = key.at.Find(s);
@@ -299,7 +300,7 @@ std::optional<FetchStep> SpillFetcher::Next(const KeyRecord& key, const FetchGoa
   const bool passed = key.fewest > goal.bound;
   const int64_t bound = passed ? 2 * key.fewest : goal.bound;
   if (goal.follows && !passed && key.shift == 0 && bound < kMaxKnownElements) {
-    return NewElements(key, bound, goal.among_many);
+    return NewElements(key, bound, goal.narrow_fetches);
   }
   // Where denser samples were capped, those are no better than the one that was begun.
   const bool capped = !passed && !goal.unread && HasLoss(key);

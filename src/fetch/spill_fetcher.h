@@ -18,7 +18,8 @@ struct FetchGoal {
   int64_t bound = -1;   // That a distinct count is to be proved over. Below 0: there is none.
   bool unread = false;  // Some switches have not said how many spills they hold.
   bool follows = false;
-  bool among_many = false;  // So many keys are in doubt that tuples matter more than round trips.
+  // So many fetches of its elements go to few switches, as tuples matter more than round trips.
+  int narrow_fetches = 0;
 };
 
 struct FetchStep {
@@ -83,7 +84,8 @@ class SpillFetcher {
   std::optional<int> CheapestLikelyShift(const KeyRecord& key, int64_t bound,
                                          double share = 1) const;
   std::optional<FetchStep> FromLargest(const KeyRecord& key, int64_t bound, bool afresh) const;
-  std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound, bool gradually) const;
+  std::optional<FetchStep> NewElements(const KeyRecord& key, int64_t bound,
+                                       int narrow_fetches) const;
 
   std::optional<FetchStep> WholeSample(const KeyRecord& key, int64_t bound) const;
   bool MayDecide(const KeyRecord& key, int64_t bound, const FetchStep& rest) const;

@@ -1,8 +1,7 @@
 #include "stream/credits.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace needlepoint::stream {
@@ -13,63 +12,49 @@ constexpr int64_t kMostSharersOfSpare = 4;
 
 }  // namespace
 
-int64_t SwitchRequest::Cost() const {
-  int64_t cost = 0;
-  for (const program::Ask& ask : asks) cost += int64_t{ask.limit} + spare + 1;
-  return cost;
-}
-
-void SwitchRequest::CutDown(int64_t cost) {
-  if (Cost() > cost) spare = 0;
-  if (Cost() <= cost) return;
-  asks.resize(std::min<int64_t>(std::ssize(asks), cost));
-  for (program::Ask& ask : asks)
-    ask.limit = std::min<int64_t>(ask.limit, cost / std::ssize(asks) - 1);
-  expected = std::min(expected, static_cast<double>(Cost()));
-}
-
-double SwitchRequest::AtLeastALook(double tuples) const {
-  constexpr double kLeastForAnAsk = 8;
-  return std::max(tuples, kLeastForAnAsk * static_cast<double>(asks.size()));
-}
-
 class Credits::Division {
  public:
-  explicit Division(const Terms& terms) : terms_(terms) {}
+  explicit Division(const Terms& terms) : terms_(terms), places_(terms.switches) {}
 
-  // Sets room aside for the line's requests, as far as it goes.
-  void Fund(Line& line) {
-    std::vector<std::weak_ptr<SwitchRequest>> early;
-    for (; !line.requests.empty(); line.requests.pop_front()) {
-      const auto request = line.requests.front().lock();
-      if (!request) continue;
-      if (!request->Waits() || terms_.most(request->switch_index) == 0) {
-        request->in_line = false;
-      } else if (request->sweep > terms_.sweep) {
-        if (Room(*line.account) <= 0) break;
-        taken_ += std::min(RoundUp(request->expected) + 1, Room(*line.account));
-        early.push_back(request);
-      } else if (!Fund(request)) {
-        line.account->waited = true;
-        taken_ += std::max<int64_t>(Room(*line.account), 0);  // Or smaller ones could pass it.
-        break;
+  // Sets room aside for the requests in the round's line, as far as it goes.
+  void Fund(Round& round) {
+    Account& account = *round.account;
+    if (round.sweep > terms_.sweep) {
+      for (const SwitchRequest* request : round.line) {
+        if (Room(account) <= 0) return;
+        if (request->state == kWaiting && terms_.most(request->switch_index) > 0)
+          taken_ += std::min(RoundUp(request->expected) + 1, Room(account));
       }
+      return;
     }
-    line.requests.insert(line.requests.end(), early.begin(), early.end());
+    for (; !round.line.empty(); round.line.pop_front()) {
+      SwitchRequest& request = *round.line.front();
+      const int64_t most = request.state == kWaiting ? terms_.most(request.switch_index) : 0;
+      if (most > 0 && !Fund(request, static_cast<double>(most))) {
+        account.waited = true;
+        taken_ += std::max<int64_t>(Room(account), 0);  // Or smaller ones could pass it.
+        return;
+      }
+      request.in_line = false;
+    }
   }
 
   std::vector<Draft> Finish() && {
     std::vector<Draft> drafts;
     drafts.reserve(pulls_.size());
-    for (const auto& [key, place] : places_) AddOthers(pulls_[place]);
+    double expected = 1;
+    for (const Funded& pull : pulls_) expected += pull.expected;
     for (Funded& pull : pulls_) {
-      Stretch(pull);
+      if (&pull == LastPull(pull.draft.switch_index, pull.waits_for_close)) AddOthers(pull);
+      Stretch(pull, expected);
       drafts.push_back(std::move(pull.draft));
     }
     return drafts;
   }
 
  private:
+  static constexpr auto kWaiting = SwitchRequest::State::kWaiting;
+
   struct Funded {
     Draft draft;
     bool waits_for_close = false;
@@ -82,28 +67,35 @@ class Credits::Division {
     return terms_.available - std::max<int64_t>(account.leave_free, 0) - taken_;
   }
 
-  bool WaitsForClose(const SwitchRequest& request) const { return request.window >= terms_.open; }
+  bool WaitsForClose(const SwitchRequest& request) const {
+    return request.round->window >= terms_.open;
+  }
 
-  bool Fund(const std::shared_ptr<SwitchRequest>& request) {
-    const std::pair key(request->switch_index, WaitsForClose(*request));
-    const auto place = places_.find(key);
-    const auto most = static_cast<double>(terms_.most(key.first));
-    const bool is_new =
-        place == places_.end() || pulls_[place->second].expected + request->expected > most;
-    const double before = is_new ? 0 : pulls_[place->second].expected;
-    const int64_t room = Room(*request->account) - (is_new ? 1 : 0);
-    double after = std::min(before + request->expected, most);
+  Funded* LastPull(uint32_t switch_index, bool waits_for_close) {
+    const uint32_t place = places_[switch_index][waits_for_close ? 1 : 0];
+    return place > 0 ? &pulls_[place - 1] : nullptr;
+  }
+
+  bool Fund(SwitchRequest& request, double most) {
+    const uint32_t index = request.switch_index;
+    const bool waits = WaitsForClose(request);
+    Funded* pull = LastPull(index, waits);
+    const bool is_new = pull == nullptr || pull->expected + request.expected > most;
+    const double before = is_new ? 0 : pull->expected;
+    const int64_t room = Room(*request.round->account) - (is_new ? 1 : 0);
+    double after = std::min(before + request.expected, most);
     if (RoundUp(after) - RoundUp(before) > room) {
       if (room < terms_.least_piece) return false;
       after = static_cast<double>(RoundUp(before) + room);
     }
     taken_ += RoundUp(after) - RoundUp(before) + (is_new ? 1 : 0);
-    Funded& pull =
-        is_new ? pulls_.emplace_back(Funded{{key.first}, key.second}) : pulls_[place->second];
-    if (is_new) places_[key] = pulls_.size() - 1;
-    pull.expected = after;
-    pull.draft.turns.push_back({request, RoundUp(after)});
-    request->in_line = false;
+    if (is_new) {
+      pull = &pulls_.emplace_back(Funded{{index}, waits});
+      pull->draft.turns.reserve(terms_.requests_of(index).size());
+      places_[index][waits ? 1 : 0] = pulls_.size();
+    }
+    pull->expected = after;
+    pull->draft.turns.push_back({&request, RoundUp(after)});
     return true;
   }
 
@@ -111,33 +103,37 @@ class Credits::Division {
   void AddOthers(Funded& pull) const {
     std::vector<Draft::Turn>& turns = pull.draft.turns;
     const size_t funded = turns.size();
-    for (const auto& weak : terms_.requests_of(pull.draft.switch_index)) {
-      auto request = weak.lock();
-      if (request && request->in_line && request->Waits() &&
+    for (const auto& request : terms_.requests_of(pull.draft.switch_index)) {
+      if (request->in_line && request->state == kWaiting &&
           WaitsForClose(*request) == pull.waits_for_close) {
-        turns.push_back({std::move(request)});
+        turns.push_back({request.get()});
       }
     }
     if (turns.size() == funded) return;
-    std::ranges::stable_sort(turns, {}, [](auto& turn) { return turn.request->account->rank; });
+    std::ranges::stable_sort(turns, {},
+                             [](auto& turn) { return turn.request->round->account->rank; });
   }
 
-  // A turn may use what earlier ones leave of their credit, and a part of the room that nobody
-  // was given. One whose account is short of room gets that much less.
-  void Stretch(Funded& pull) const {
+  // A turn may use what earlier ones leave of their credit, and a part of the room that nobody was
+  // given: an even one, or one in proportion to its pull, as large answers vary most. One whose
+  // account is short of room gets that much less.
+  void Stretch(Funded& pull, double all_expected) const {
     int64_t most = 0;
     int64_t funded = 0;
     const int64_t cut = std::ranges::count_if(
-        pull.draft.turns, [](const auto& turn) { return turn.request->may_cut; });
+        pull.draft.turns, [](const auto& turn) { return turn.request->round->may_cut; });
     for (auto& [request, credit] : pull.draft.turns) {
-      const int64_t room = Room(*request->account);
+      const int64_t room = Room(*request->round->account);
       const int64_t pulls = std::ssize(pulls_);
-      const int64_t spare =
-          std::clamp<int64_t>(terms_.available - request->account->leave_from_surprises - taken_, 0,
-                              std::max<int64_t>(room, 0));
-      const int64_t more = room > 0 ? spare / 2 / pulls : (room - pulls + 1) / pulls;
+      const int64_t spare = std::clamp<int64_t>(
+          terms_.available - request->round->account->leave_from_surprises - taken_, 0,
+          std::max<int64_t>(room, 0));
+      const auto by_size =
+          static_cast<int64_t>(static_cast<double>(spare) * pull.expected / all_expected);
+      const int64_t more =
+          room > 0 ? std::max(spare / pulls, by_size) / 2 : (room - pulls + 1) / pulls;
       // Or it could take all that is meant for the requests after it.
-      if (request->may_cut && request->ticket == 0)
+      if (request->round->may_cut && request->ticket == 0)
         request->CutDown(RoundUp(request->AtLeastALook(2 * request->expected)) +
                          std::max<int64_t>(more, 0) / std::min(cut, kMostSharersOfSpare));
       most = std::min(most + request->Cost(), terms_.most(pull.draft.switch_index));
@@ -151,22 +147,23 @@ class Credits::Division {
   const Terms& terms_;
   int64_t taken_ = 0;
   std::vector<Funded> pulls_;
-  absl::flat_hash_map<std::pair<uint32_t, bool>, size_t> places_;  // Of the last pulls.
+  // By switch, and by whether it waits for the close: one past the place of the last pull, or 0.
+  std::vector<std::array<uint32_t, 2>> places_;
 };
 
-void Credits::LineUp(const std::shared_ptr<SwitchRequest>& request) {
-  if (std::exchange(request->in_line, true)) return;
-  const auto line =
-      std::ranges::find(lines_.rbegin(), lines_.rend(), request->account, &Line::account);
-  (line != lines_.rend() ? *line : lines_.emplace_back(Line{request->account}))
-      .requests.push_back(request);
+void Credits::LineUp(SwitchRequest& request) {
+  if (std::exchange(request.in_line, true)) return;
+  Round& round = *request.round;
+  if (round.line.empty()) rounds_.push_back(round.shared_from_this());
+  round.line.push_back(&request);
 }
 
 std::vector<Draft> Credits::Divide(const Terms& terms) {
-  std::ranges::stable_sort(lines_, {}, [](const Line& line) { return line.account->rank; });
+  if (rounds_.empty()) return {};
+  std::ranges::stable_sort(rounds_, {}, [](const auto& round) { return round->account->rank; });
   Division division(terms);
-  for (Line& line : lines_) division.Fund(line);
-  std::erase_if(lines_, [](const Line& line) { return line.requests.empty(); });
+  for (const std::shared_ptr<Round>& round : rounds_) division.Fund(*round);
+  std::erase_if(rounds_, [](const auto& round) { return round->line.empty(); });
   return std::move(division).Finish();
 }
 

@@ -27,6 +27,17 @@ bool IsSubset(std::vector<T> some, std::vector<T> all) {
   return std::ranges::includes(all, some);
 }
 
+// Small enough to take no allocation of its own.
+template <auto kTake>
+struct Answer {
+  void operator()(fetch::QueryRun& run) const {
+    (run.*kTake)(request->switch_index, std::exchange(request->asks, {}),
+                 std::exchange(request->pieces, {}));
+  }
+
+  std::shared_ptr<SwitchRequest> request;
+};
+
 // Focus takes a message to every switch, and makes each build its tables again.
 void DropRepeats(const std::vector<program::Focus>& sent, std::vector<program::Focus>& focus) {
   std::erase_if(focus, [&](const program::Focus& one) {
@@ -70,12 +81,13 @@ void Job::Overhear() {
     const SharedReads::Answer& answer = shared_->answers()[overheard_];
     if (answer.member == member_) continue;
     for (const program::Section& section : answer.sections) spent_ += section.Tuples();
-    worker_.Apply([this, &answer](fetch::QueryRun& run) {
+    const uint64_t view = shared_->ViewOf(member_).view->id;
+    worker_.Tell([owner = shared_, &answer, view](fetch::QueryRun& run) {
       std::vector asks(1, answer.ask);
-      asks[0].view = shared_->ViewOf(member_).view->id;
+      asks[0].view = view;
       run.Overhear(answer.switch_index, asks, answer.sections);
-      priced_ = false;
     });
+    priced_ = false;
   }
 }
 
@@ -116,7 +128,7 @@ void Job::Advance() {
         shown_ = Estimate(demand);
         spent_when_priced_ = spent_;
         held_back_ = CatchingUp();
-        priced_ = true;
+        priced_ = worker_.untold() == 0;
         parked_at_.reset();
       });
 }
@@ -126,14 +138,14 @@ void Job::NoteRecounts() {
   const Window oldest = pending_.window - bounds::Lookback(query) * query.period.windows;
   for (const uint32_t index : puller_.FindRecounts(query.period.FirstOf(oldest))) {
     if (index < questions_.size())
-      worker_.Apply([index](fetch::QueryRun& run) { run.NoteRecounts(index); });
+      worker_.Tell([index](fetch::QueryRun& run) { run.NoteRecounts(index); });
   }
 }
 
 void Job::DropStragglers() {
   const bool time_is_short = PlannedEnd() - SinceClose() < context_.timing.least_run;
   for (const uint32_t index : questions_.DropStragglers(time_is_short)) {
-    worker_.Apply([index](fetch::QueryRun& run) { run.GiveUp(index); });
+    worker_.Tell([index](fetch::QueryRun& run) { run.GiveUp(index); });
     priced_ = false;
   }
 }
@@ -147,18 +159,11 @@ int64_t Job::LimitFor(int64_t grant) const {
                   demand_.held > grant ? demand_.round * grant / demand_.held : demand_.round);
 }
 
-// It has little time to catch up in, and the next window's first sweep would take a third of that.
-bool Job::IsUrgent() const {
-  const Timing& timing = context_.timing;
-  return questions_.went_on() && finishes_ && !BeganLate() &&
-         SinceClose() > timing.window - timing.least_run;
-}
-
 bool Job::IsReady() const {
   // Only their first answers show that a surge has hit the other queries.
   const Nanos start = pending_.query->late ? 2 * context_.timing.round_trip : -context_.PullLead();
   return questions_.awaited() == 0 && !worker_.busy() && priced_ && !parked_at_ && !AwaitsTurn() &&
-         (puller_.BetweenRounds() || IsUrgent()) && context_.SinceClose(pending_.window) >= start;
+         puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
 }
 
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
@@ -225,50 +230,45 @@ void Job::AskFollowers(int64_t budget, int64_t limit, int64_t expected) {
   });
 }
 
-void Job::Ask(fetch::Round round, int64_t expected) {
+void Job::Ask(fetch::Round built, int64_t expected) {
   timer_.BeginRound(SinceClose());
   const bool is_short = expected < Booking();
   const double fill =
-      static_cast<double>(expected) / static_cast<double>(std::max(round.granted, expected));
-  for (uint32_t index = 0; index < std::min(round.asks.size(), questions_.size()); ++index) {
-    if (round.asks[index].empty()) continue;
-    auto request = std::make_shared<SwitchRequest>(
-        SwitchRequest{.asks = std::move(round.asks[index]),
-                      .window = pending_.window,
-                      .on_answer = std::bind_front(&Job::Absorb, this, index),
-                      .account = account_});
-    request->expected = fill * static_cast<double>(request->Cost());
+      static_cast<double>(expected) / static_cast<double>(std::max(built.granted, expected));
+  built.asks.resize(std::min(built.asks.size(), questions_.size()));
+  const auto round = std::make_shared<Round>(pending_.window, std::move(built.asks));
+  round->may_cut = !TakesWholeAnswers();
+  const int64_t spare = round->may_cut ? 0 : PartSize(context_) / context_.switches();
+  for (SwitchRequest& request : round->requests) {
+    request.expected = fill * static_cast<double>(request.Cost());
     // Credits are whole tuples. Rounded up, they would leave nothing for the last switches.
-    if (is_short && request->expected > 1) request->expected = std::floor(request->expected);
-    request->urgent = IsUrgent();
-    request->may_cut = !TakesWholeAnswers();
+    if (is_short && request.expected > 1) request.expected = std::floor(request.expected);
     // A run that has grown far beyond its history must find that out soon.
-    if (rounds_ == 0 && !request->may_cut)
-      request->CutDown(std::lround(request->AtLeastALook(2 * request->expected)));
-    if (!request->may_cut) request->spare = PartSize(context_) / context_.switches();
-    puller_.Add(index, request);
-    if (shared_) shared_->NoteRequest(request);
-    questions_.Open(index, std::move(request));
-    timer_.Asked(index);
+    if (rounds_ == 0 && !round->may_cut)
+      request.CutDown(std::lround(request.AtLeastALook(2 * request.expected)));
+    request.spare = spare;
+    timer_.Asked(request.switch_index);
   }
+  questions_.Open(round, std::bind_front(&Job::Absorb, this));
+  puller_.Add(*round);
+  if (shared_) shared_->NoteRound(*round);
   if (questions_.awaited() > 0) ++rounds_;
 }
 
-void Job::Absorb(uint32_t switch_index, std::vector<program::Section> sections) {
-  std::shared_ptr<SwitchRequest> request = questions_.Close(switch_index);
-  timer_.Heard(SinceClose(), switch_index);
+void Job::Absorb(SwitchRequest& request) {
+  timer_.Heard(SinceClose(), request.switch_index);
   if (shared_) {
     // Its own answer may rest on those before it.
     Overhear();
-    shared_->Record(member_, switch_index, request->asks, sections);
+    shared_->Record(member_, request.switch_index, request.asks, request.pieces);
   }
   // A round that is being built may ask this switch anew, and must not take this for its answer.
-  const auto take = being_built_ > 0 ? &fetch::QueryRun::Overhear : &fetch::QueryRun::Absorb;
-  worker_.Apply([this, take, switch_index, request = std::move(request),
-                 sections = std::move(sections)](fetch::QueryRun& run) {
-    (run.*take)(switch_index, request->asks, sections);
-    priced_ = false;
-  });
+  if (being_built_ > 0) {
+    worker_.Tell(Answer<&fetch::QueryRun::Overhear>{request.Share()});
+  } else {
+    worker_.Tell(Answer<&fetch::QueryRun::Absorb>{request.Share()});
+  }
+  priced_ = false;
   if (questions_.awaited() == 0) context_.wake();
 }
 
@@ -279,7 +279,7 @@ bool Job::CheckCutOff() {
 }
 
 bool Job::LacksOnlyTime() const {
-  return WantsNothing() ? questions_.ExpectsAnswers() : !throttled();
+  return WantsNothing() ? questions_.Expected().has_value() : !throttled();
 }
 
 std::optional<query::Reason> Job::WhyStopped() const {
@@ -312,11 +312,12 @@ void Job::Finish(std::function<void(fetch::Conclusion)> done) {
   // For the questions that are not sent yet, which then wait for a slow link or for the next step.
   const bool has_room = questions_.Survey().unsent <
                         static_cast<double>(context_.budget.Available() - account_->leave_free);
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (!questions_.IsExcused(index)) continue;
-    worker_.Apply([index](fetch::QueryRun& run) { run.Withdraw(index); });
+  for (const SwitchRequest* request : questions_.open()) {
+    if (!questions_.IsExcused(*request)) continue;
+    const uint32_t index = request->switch_index;
+    worker_.Tell([index](fetch::QueryRun& run) { run.Withdraw(index); });
     // Questions wait here for a slow link, as they do for the budget.
-    const bool out_of_time = !waited && (questions_.RequestOf(index)->first_sent || has_room ||
+    const bool out_of_time = !waited && (request->first_sent != kNever || has_room ||
                                          puller_.links().StateOf(index) != Links::State::kPrompt);
     if (stopped != query::Reason::kThrottled) {
       stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;

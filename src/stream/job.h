@@ -112,7 +112,6 @@ class Job {
   bool Names() const { return rows_ > 0 || (shared_ && shared_->bears_fruit()); }
   int64_t Booking() const;
   int64_t CatchingUp() const;
-  bool IsUrgent() const;
   bool IsReady() const;
   bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
   void SetCapacities(Claim& claim, int64_t next_load) const;
@@ -126,10 +125,9 @@ class Job {
   void DropStragglers();
   void NoteRecounts();
   void AskFollowers(int64_t budget, int64_t limit, int64_t expected);
-  void Ask(fetch::Round round, int64_t expected);
-  void Absorb(uint32_t switch_index, std::vector<program::Section> sections);
+  void Ask(fetch::Round built, int64_t expected);
+  void Absorb(SwitchRequest& request);
   std::optional<query::Reason> WhyStopped() const;
-  bool BlameStraggler();  // False if there is none.
   void NoteEnding();
 
   const Context& context_;

@@ -15,27 +15,18 @@ void Job::NoteWait() {
     return timer_.WaitForRound(now);
   }
   if (worker_.busy()) return timer_.WaitFor(now, Wait::kComputing);
-  if (WantsNothing())
-    return timer_.WaitFor(now, BlameStraggler() ? Wait::kSlowSwitches : Wait::kComputing);
+  if (WantsNothing()) {
+    const std::optional<uint32_t> straggler = questions_.Expected();
+    if (straggler) timer_.Blame(now, *straggler);
+    return timer_.WaitFor(now, straggler ? Wait::kSlowSwitches : Wait::kComputing);
+  }
   if (AwaitsTurn() || (!throttled() && !puller_.BetweenRounds()))
     return timer_.WaitFor(now, Wait::kTurn);
   timer_.WaitFor(now, priced_ ? Wait::kBudget : Wait::kComputing);
 }
 
-// Nobody waits for a silent switch, so it must not hide one that is slow.
-bool Job::BlameStraggler() {
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (questions_.RequestOf(index) == nullptr ||
-        puller_.links().StateOf(index) == Links::State::kSilent)
-      continue;
-    timer_.Blame(SinceClose(), index);
-    return true;
-  }
-  return false;
-}
-
 void Job::NoteEnding() {
-  BlameStraggler();
+  if (const auto straggler = questions_.Expected()) timer_.Blame(SinceClose(), *straggler);
   timer_.WaitFor(SinceClose(), Wait::kComputing);
 }
 

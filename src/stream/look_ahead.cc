@@ -34,12 +34,12 @@ void LookAhead::Advance() {
   if (open != window_) Conclude();
   if (open != window_ && has_time && to_close <= timing.look_lead) Begin(open);
   if (!lookout_) return;
-  const bool answered = std::ranges::all_of(requests_, &SwitchRequest::answered);
+  const bool answered = !questions_ || questions_->awaited() == 0;
   if (!has_time) {
     if (answered || to_close <= timing.last_look_lead - timing.round_trip / 2) Conclude();
   } else if (answered || context_.clock.Awake() >= round_due_) {
     Ask();
-    if (requests_.empty()) Conclude();
+    if (questions_->awaited() == 0) Conclude();
   }
 }
 
@@ -47,7 +47,7 @@ void LookAhead::Conclude() {
   if (!lookout_) return;
   const std::vector<program::Focus> focus = lookout_->Focus();
   if (!focus.empty()) committer_.TellSwitches(*window_ + 1, focus);
-  requests_.clear();
+  questions_.reset();
   lookout_.reset();
 }
 
@@ -88,18 +88,22 @@ void LookAhead::Ask() {
   const int64_t share = context_.budget.share();
   const int64_t room = std::clamp(context_.budget.Available(), share / kLeastRoundFraction,
                                   share / kMostRoundFraction);
-  requests_.clear();
-  const auto account = std::make_shared<Account>();
+  std::vector<std::vector<program::Ask>> asks;
   for (auto& [s, ask] : lookout_->Next(room)) {
-    const auto absorb = [this, s = s](const std::vector<program::Section>& sections) {
-      for (const program::Section& section : sections) lookout_->Absorb(s, section);
-      context_.wake();
-    };
-    // The pull must not wait for the open window's seal.
-    const double expected = ask.limit + 1;
-    puller_.Add(s, requests_.emplace_back(std::make_shared<SwitchRequest>(
-                       SwitchRequest{{std::move(ask)}, *window_ - 1, absorb, account, expected})));
+    asks.resize(std::max<size_t>(asks.size(), s + 1));
+    asks[s].push_back(std::move(ask));
   }
+  questions_.emplace(context_, puller_.links(), asks.size());
+  // The pull must not wait for the open window's seal.
+  const auto round = std::make_shared<Round>(*window_ - 1, std::move(asks));
+  for (SwitchRequest& request : round->requests)
+    request.expected = static_cast<double>(request.Cost());
+  questions_->Open(round, [this](const SwitchRequest& request) {
+    for (const program::Section& section : request.pieces)
+      lookout_->Absorb(request.switch_index, section);
+    if (questions_->awaited() == 0) context_.wake();
+  });
+  puller_.Add(*round);
   round_due_ = context_.clock.Awake() + context_.timing.round_trip * 3 / 4;
 }
 

@@ -9,6 +9,7 @@
 #include "fetch/lookout.h"
 #include "stream/committer.h"
 #include "stream/puller.h"
+#include "stream/questions.h"
 
 namespace needlepoint::stream {
 
@@ -32,8 +33,8 @@ class LookAhead {
   std::shared_ptr<const plan::Plan> plan_;
   Nanos read_time_ = 0;  // Of its program.
   std::optional<fetch::Lookout> lookout_;
-  std::vector<std::shared_ptr<SwitchRequest>> requests_;
-  Nanos round_due_ = 0;  // In awake time.
+  std::optional<Questions> questions_;  // Of the latest round.
+  Nanos round_due_ = 0;                 // In awake time.
 };
 
 }  // namespace needlepoint::stream

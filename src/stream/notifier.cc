@@ -65,7 +65,7 @@ bool Notifier::IsWorthALook(const Job& job, const Looks& looks) const {
     return false;
   const Timing& timing = context_.timing;
   const Nanos since_close = job.SinceClose();
-  const bool lags = job.questions().Survey().given_up && job.questions().ExpectsAnswers();
+  const bool lags = job.questions().Survey().given_up && job.questions().Expected();
   return (lags || since_close >= looks.last + 2 * timing.round_trip) &&
          since_close < timing.deadline && MayAlertEarly(context_, job.pending()) &&
          !alerted_.IsFull(job.pending());

@@ -214,8 +214,8 @@ bool PartRunner::NoSuccessorHelps(Job& job) {
   const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
                              job.questions().HasHeardAny();
   if (help == Standby::Help::kNone || waits_in_vain) {
-    return due || (job.WantsNothing() && !job.questions().ExpectsAnswers() &&
-                   since_close >= timing.PinsDue());
+    return due ||
+           (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.PinsDue());
   }
   if (!due || since_close < timing.last_resort) return false;
   // They answer a peer, or the run asked them too late for want of budget.
@@ -226,7 +226,7 @@ bool PartRunner::NoSuccessorHelps(Job& job) {
 bool PartRunner::IsOver(const Job& job) const {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
-  if (job.WantsNothing() && !job.questions().ExpectsAnswers()) {
+  if (job.WantsNothing() && !job.questions().Expected()) {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
            since_close >= timing.patience;
   }
@@ -234,12 +234,12 @@ bool PartRunner::IsOver(const Job& job) const {
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
   if (since_close < job.Deadline() &&
-      (job.questions().AwaitsMostSwitches() || job.questions().ExpectsFirstAnswers() ||
-       job.LacksOnlyTime())) {
+      (job.LacksOnlyTime() || job.questions().ExpectsFirstAnswers() ||
+       job.questions().MostOweSince(context_.clock.Awake()))) {
     return false;
   }
   if (since_close >= job.PlannedEnd()) return true;
-  if (job.Futile() && !job.finishes() && !job.questions().ExpectsAnswers()) return true;
+  if (job.Futile() && !job.finishes() && !job.questions().Expected()) return true;
   // Only the runs that can finish may yet leave it more.
   return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
 }

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <span>
 
+#include "base/prefetch.h"
 #include "packet/timeline.h"
 #include "protocol/codec.h"
 #include "protocol/pieces.h"
 
 namespace needlepoint::stream {
 namespace {
+
+using enum SwitchRequest::State;
 
 // A pull is remembered for this many lives, so that a late answer can still be used.
 constexpr int kRememberedLives = 4;
@@ -34,9 +37,14 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
     const double part = static_cast<double>(tuples) * (request->expected + 1) / all;
     const auto cost = static_cast<double>(request->Cost());
     request->expected = std::max(
-        std::min({part, cost, request->may_cut ? request->AtLeastALook(request->expected) : cost}),
+        std::min({part, cost,
+                  request->round->may_cut ? request->AtLeastALook(request->expected) : cost}),
         1.0);
   }
+}
+
+void DropClosed(std::vector<std::shared_ptr<SwitchRequest>>& requests) {
+  std::erase_if(requests, [](const auto& request) { return request->state == kClosed; });
 }
 
 }  // namespace
@@ -48,14 +56,16 @@ Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
       first_id_(context.environment.Random() / 4 + 1),
       first_to_probe_(Mix(context.index) >> 40) {}
 
-void Puller::Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request) {
-  MakeRoomFor(switch_index);
-  request->CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
-  request->switch_index = switch_index;
-  request->sweep = request->urgent ? sweep_ : sweep_ + 1;
-  outboxes_[switch_index].requests.push_back(request);
-  credits_.LineUp(request);
-  has_new_ |= !request->urgent;
+void Puller::Add(Round& round) {
+  if (round.requests.empty()) return;
+  MakeRoomFor(round.requests.back().switch_index);
+  round.sweep = sweep_ + 1;
+  has_new_ = true;
+  for (SwitchRequest& request : round.requests) {
+    request.CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
+    outboxes_[request.switch_index].requests.push_back(request.Share());
+    credits_.LineUp(request);
+  }
 }
 
 void Puller::MakeRoomFor(uint32_t switch_index) {
@@ -67,13 +77,14 @@ void Puller::MakeRoomFor(uint32_t switch_index) {
 int64_t Puller::MostTuples(uint32_t switch_index) const {
   if (!links_.TakesPulls(switch_index)) return 0;
   const Outbox& outbox = outboxes_[switch_index];
-  const bool recent = context_.clock.Awake() - outbox.limited < context_.timing.window;
-  return outbox.most_tuples > 0 && recent ? outbox.most_tuples : kMaxPullTuples;
+  const bool limited =
+      outbox.most_tuples > 0 && context_.clock.Awake() - outbox.limited < context_.timing.window;
+  return limited ? outbox.most_tuples : kMaxPullTuples;
 }
 
 // After a second loss, the answer may have been too large to send.
 void Puller::NoteLoss(Outbox& outbox, SwitchRequest& request) {
-  if (++request.losses < 2 || request.last_credit <= kSafePullTuples) return;
+  if (!std::exchange(request.was_lost, true) || request.last_credit <= kSafePullTuples) return;
   outbox.most_tuples = std::max(request.last_credit / 4, kSafePullTuples);
   outbox.limited = context_.clock.Awake();
 }
@@ -99,8 +110,8 @@ void Puller::SendProbes() {
     const uint32_t index = (first + turn) % outboxes_.size();
     const Links::Link& link = links_[index];
     Outbox& outbox = outboxes_[index];
-    std::erase_if(outbox.requests, [](const auto& weak) { return weak.expired(); });
     if (link.last_sent && awake - *link.last_sent < links_.ProbeGap(index)) continue;
+    DropClosed(outbox.requests);
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse ? link.last_sent <= lapse && !link.unanswered_since
                                : !link.last_sent && !time_.Agreed();
@@ -118,6 +129,13 @@ void Puller::SendProbes() {
   }
 }
 
+// Each sweep costs a tuple from every switch, so they go further apart as the share fills.
+Nanos Puller::SweepGap() const {
+  const int64_t share = std::max<int64_t>(context_.budget.share(), 1);
+  const int64_t used = share - std::min(context_.budget.Capacity(0), share);
+  return std::max(context_.timing.tick, 2 * context_.timing.one_way * used / share);
+}
+
 void Puller::SendRequests() {
   const bool begins_sweep = has_new_ && BetweenRounds();
   if (begins_sweep) {
@@ -125,11 +143,16 @@ void Puller::SendRequests() {
     sweep_pulls_ = 0;
     has_new_ = false;
   }
-  const auto most = [this](uint32_t index) { return MostTuples(index); };
+  std::vector<int64_t> limits;
+  const auto most = [&](uint32_t index) {
+    limits.resize(outboxes_.size(), -1);
+    return limits[index] >= 0 ? limits[index] : limits[index] = MostTuples(index);
+  };
   const auto requests_of = [this](uint32_t index) -> const auto& {
     return outboxes_[index].requests;
   };
   const Credits::Terms terms{
+      outboxes_.size(),
       context_.budget.Available(),
       std::clamp<int64_t>(context_.budget.share() / kLeastPieceFraction, 1, kLeastPiece),
       sweep_,
@@ -137,6 +160,7 @@ void Puller::SendRequests() {
       most,
       requests_of};
   for (const Draft& draft : credits_.Divide(terms)) Send(draft, begins_sweep);
+  if (begins_sweep) sweep_due_ = context_.clock.Awake() + SweepGap();
 }
 
 void Puller::Send(const Draft& draft, bool begins_sweep) {
@@ -144,24 +168,29 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
   protocol::Pull pull;
   sent.parts.reserve(draft.turns.size());
   pull.turns.reserve(draft.turns.size());
-  absl::InlinedVector<const program::Ask*, 16> new_asks;
+  absl::InlinedVector<const program::Ask*, 64> new_asks;
   for (const auto& [request, credit] : draft.turns) {
-    const auto asks = static_cast<uint32_t>(request->asks.size());
-    sent.window = std::max(sent.window, request->window);
+    if (request->ticket == 0) Prefetch(request->asks.front());
+    sent.window = std::max(sent.window, request->round->window);
+  }
+  const Nanos answerable = context_.AnswerableAt(sent.window);
+  for (const auto& [request, credit] : draft.turns) {
+    const uint32_t asks = request->ask_count;
     sent.credit = std::max(sent.credit, credit + 1);
-    sent.parts.push_back({request, asks, request->ticket == 0});
-    pull.turns.push_back(
-        {asks, static_cast<uint32_t>(credit), request->spare, request->ticket, request->may_cut});
+    sent.parts.push_back({request->Share(), asks, request->ticket == 0});
+    pull.turns.push_back({asks, static_cast<uint32_t>(credit), request->spare, request->ticket,
+                          request->round->may_cut});
     for (const program::Ask& ask :
          std::span(request->asks).first(request->ticket == 0 ? asks : 0)) {
       new_asks.push_back(&ask);
       context_.budget.NoteRequest(ask.Items(), 0);
     }
-    request->account->changed = true;
+    request->round->account->changed = true;
+    request->state = kSent;
     request->pull = next_id_;
     request->last_credit = credit;
-    request->last_sent = context_.AnswerableAt(request->window);
-    if (!request->first_sent) request->first_sent = request->last_sent;
+    request->last_sent = answerable;
+    request->first_sent = std::min(request->first_sent, answerable);
   }
   pull.packed_asks = context_.keys->Pack(draft.switch_index, new_asks);
   std::vector<Recounts::Span> sampled = recounts_.LongSamplesOf(draft.switch_index);
@@ -172,7 +201,6 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
   if (begins_sweep) {
     sent.sweep = sweep_;
     ++sweep_pulls_;
-    sweep_due_ = context_.AnswerableAt(sent.window) + context_.timing.round_trip;
   }
   Send(std::move(sent), std::move(pull));
 }
@@ -181,7 +209,7 @@ bool Puller::NeedsProbe(uint32_t switch_index) const {
   const Links::Link& link = links_[switch_index];
   const Outbox& outbox = outboxes_[switch_index];
   return link.unanswered_since || link.doubted || time_.NeedsAnswers() ||
-         std::ranges::any_of(outbox.requests, [](const auto& e) { return e.lock()->pull != 0; });
+         std::ranges::any_of(outbox.requests, [](const auto& one) { return one->state == kSent; });
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
@@ -192,11 +220,11 @@ void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
   const Window closed = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
   Window earliest = kNever;
-  for (const auto& weak : outboxes_[switch_index].requests) {
-    const auto request = weak.lock();
-    if (probe.window == 0 || request->window <= closed)
-      probe.window = std::max(probe.window, request->window);
-    if (request->pull != 0) earliest = std::min(earliest, request->window);
+  DropClosed(outboxes_[switch_index].requests);
+  for (const auto& request : outboxes_[switch_index].requests) {
+    const Window window = request->round->window;
+    if (probe.window == 0 || window <= closed) probe.window = std::max(probe.window, window);
+    if (request->state == kSent) earliest = std::min(earliest, window);
   }
   probe.window = std::min(probe.window, std::max(earliest, closed - 1));
   if (probe.window == 0 && links_[switch_index].doubted && time_.Agreed()) {
@@ -302,10 +330,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   }
   Sent sent = std::move(sent_.extract(found).mapped());
   Release(sent);
-  if (sent.sweep == sweep_ && !sent.parts.empty()) {
-    sweep_due_ = context_.clock.Awake() + context_.timing.answer_gap;
-    if (--sweep_pulls_ == 0) context_.wake();
-  }
+  if (sent.sweep == sweep_ && !sent.parts.empty() && --sweep_pulls_ == 0) context_.wake();
   time_.Hear(switch_index, sent.steady, report);
   if (!context_.clock.Compare(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
@@ -325,10 +350,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   recounts_.Hear(switch_index, report.recounted, WindowOf(sent.clock, context_.timing.window));
   // A switch that answers only probes that name no window is still of no use.
   Outbox& outbox = outboxes_[switch_index];
-  const auto is_of_a_later_window = [](const auto& weak) {
-    const auto request = weak.lock();
-    return !request || request->window > 0;
-  };
+  const auto is_of_a_later_window = [](const auto& request) { return request->round->window > 0; };
   const bool names_window = sent.window > 0 || !sent.parts.empty();
   const bool settles = names_window || std::ranges::none_of(outbox.requests, is_of_a_later_window);
   // The probe has ended a silence, and others may too.
@@ -340,34 +362,31 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   links_.NoteAnswer(switch_index, report, settles);
   const uint64_t id = report.id;
   Deliver(sent, std::move(report));
-  std::erase_if(outbox.requests, [](const auto& weak) {
-    const auto request = weak.lock();
-    return !request || request->answered;
-  });
-  for (const auto& weak : outbox.requests) {
-    const auto request = weak.lock();
-    if (request->Waits()) {
-      credits_.LineUp(request);
-    } else if (request->pull < id && request->window <= sent.window &&
+  DropClosed(outbox.requests);
+  for (const auto& request : outbox.requests) {
+    if (request->state == kWaiting) {
+      credits_.LineUp(*request);
+    } else if (request->pull < id && request->round->window <= sent.window &&
                (sent.parts.empty() ||
                 sent.awake - request->last_sent > context_.timing.probe_interval)) {
       NoteLoss(outbox, *request);
       context_.keys->Forget(switch_index);
-      SendAgain(request);
+      SendAgain(*request);
       context_.wake();
     }
   }
 }
 
 // Without a ticket it begins anew, as the switch's next answer may differ from its last.
-void Puller::SendAgain(const std::shared_ptr<SwitchRequest>& request, uint64_t ticket) {
+void Puller::SendAgain(SwitchRequest& request, uint64_t ticket) {
   if (ticket == 0) {
-    for (const program::Section& piece : std::exchange(request->pieces, {}))
-      request->expected += static_cast<double>(piece.Tuples());
+    for (const program::Section& piece : std::exchange(request.pieces, {}))
+      request.expected += static_cast<double>(piece.Tuples());
   }
-  request->account->changed = true;
-  request->ticket = ticket;
-  request->pull = 0;
+  request.round->account->changed = true;
+  request.ticket = ticket;
+  request.state = kWaiting;
+  request.pull = 0;
   credits_.LineUp(request);
 }
 
@@ -381,6 +400,7 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
   uint32_t end_ask = 0;
   uint64_t next_ticket = report.first_ticket;
   std::vector<SwitchRequest*> queued;
+  for (const Sent::Part& part : sent.parts) Prefetch(*part.request);
   for (size_t turn = 0; turn < sent.parts.size(); ++turn) {
     const Sent::Part& part = sent.parts[turn];
     const uint32_t first_ask = std::exchange(end_ask, end_ask + part.asks);
@@ -388,26 +408,25 @@ void Puller::Deliver(const Sent& sent, protocol::Report report) {
     while (section != sections.end() && section->ask < end_ask) ++section;
     const uint64_t ticket = report.turns[turn] == kQueued ? next_ticket++ : 0;
     const bool finished = report.turns[turn] == kFinished;
-    const auto request = part.request.lock();
+    SwitchRequest* request = part.request.get();
     // Of a pull that was taken for lost, only a whole answer is of use.
-    if (!request || request->answered || (request->pull != report.id && !(finished && part.begins)))
+    if (request->state == kClosed || (request->pull != report.id && !(finished && part.begins)))
       continue;
     if (part.begins) request->pieces.clear();
     request->pieces.reserve(section - first);
     for (program::Section& piece : std::span(first, section)) {
       piece.ask -= first_ask;
-      request->account->spent += piece.Tuples();
+      request->round->account->spent += piece.Tuples();
       request->expected = std::max(request->expected - static_cast<double>(piece.Tuples()), 1.0);
       protocol::AddPiece(request->pieces, std::move(piece));
     }
     if (finished) {
-      request->answered = true;
-      request->on_answer(std::move(request->pieces));
+      request->round->on_answer(*request);
       continue;
     }
-    request->first_sent.reset();
-    SendAgain(request, ticket);
-    if (ticket != 0) queued.push_back(request.get());
+    request->first_sent = kNever;
+    SendAgain(*request, ticket);
+    if (ticket != 0) queued.push_back(request);
   }
   ShareOut(report.queued_tuples, queued);
   if (!queued.empty() && sent_.empty()) context_.wake();

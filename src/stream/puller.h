@@ -24,7 +24,7 @@ class Puller {
  public:
   Puller(const Context& context, timekeeping::ClusterClock& time);
 
-  void Add(uint32_t switch_index, const std::shared_ptr<SwitchRequest>& request);
+  void Add(Round& round);
 
   // Sends one pull to each switch that needs one, as far as the budget allows.
   void Flush();
@@ -51,14 +51,14 @@ class Puller {
  private:
   // What is to go to one switch.
   struct Outbox {
-    std::vector<std::weak_ptr<SwitchRequest>> requests;
+    std::vector<std::shared_ptr<SwitchRequest>> requests;  // Some may have been closed.
     int64_t most_tuples = 0;  // In a report, since a larger one did not arrive; 0 if no such limit.
     Nanos limited = 0;        // When that was set, in awake time.
     std::optional<Window> recounted;  // In the last pull.
   };
   struct Sent {
     struct Part {
-      std::weak_ptr<SwitchRequest> request;
+      std::shared_ptr<SwitchRequest> request;
       uint32_t asks = 0;
       bool begins = false;  // The pull carried them, and no ticket.
     };
@@ -80,13 +80,14 @@ class Puller {
   void NoteLoss(Outbox& outbox, SwitchRequest& request);
   int64_t EarlierCredit(int64_t tuples);
   void Release(Sent& sent);
+  Nanos SweepGap() const;
   void SendRequests();
   void Send(const Draft& draft, bool begins_sweep);
   void SendProbes();
   bool NeedsProbe(uint32_t switch_index) const;
   void Probe(uint32_t switch_index);
   void Send(Sent sent, protocol::Pull pull);
-  void SendAgain(const std::shared_ptr<SwitchRequest>& request, uint64_t ticket = 0);
+  void SendAgain(SwitchRequest& request, uint64_t ticket = 0);
   void Deliver(const Sent& sent, protocol::Report report);
 
   const Context& context_;
@@ -104,8 +105,8 @@ class Puller {
   Nanos last_report_ = 0;  // In awake time.
   int64_t slow_credit_ = 0;
   int64_t earlier_credit_used_ = 0;
-  // New requests wait until the last ones' pulls are answered, or their answers have stopped
-  // coming. They then go together, in a sweep, and share their reports.
+  // New rounds wait until the last ones' pulls are answered, or for SweepGap. They then go
+  // together, in a sweep, and share their reports.
   uint64_t sweep_ = 0;
   int64_t sweep_pulls_ = 0;  // That are not answered.
   Nanos sweep_due_ = 0;      // In awake time.

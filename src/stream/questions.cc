@@ -1,144 +1,160 @@
 #include "stream/questions.h"
 
+#include <ranges>
+
 namespace needlepoint::stream {
+namespace {
 
-void Questions::Open(uint32_t switch_index, std::shared_ptr<SwitchRequest> request) {
-  if (awaited_ == 0) due_ = context_.AnswerableAt(request->window) + context_.timing.round_trip;
-  questions_[switch_index].request = std::move(request);
-  questions_[switch_index].given_up = false;
-  ++awaited_;
+// `previous` and old windows also ask switches that are now removed or drained, and may be off.
+bool AreMostWitnesses(const Roster& roster, auto&& requests) {
+  const auto is_witness = [&](const SwitchRequest* one) {
+    return roster.IsWitness(one->switch_index);
+  };
+  return 2 * std::ranges::count_if(requests, is_witness) > std::ssize(roster.witnesses);
+}
+
+}  // namespace
+
+std::span<SwitchRequest* const> Questions::open() const {
+  if (std::exchange(closed_, 0) > 0) {
+    std::erase_if(open_, [](auto* one) { return one->state == SwitchRequest::State::kClosed; });
+  }
+  return open_;
+}
+
+void Questions::Open(const std::shared_ptr<Round>& round,
+                     std::function<void(SwitchRequest&)> on_answer) {
+  for (SwitchRequest* old : open()) {
+    if (std::ranges::binary_search(round->requests, old->switch_index, {},
+                                   &SwitchRequest::switch_index))
+      Close(*old);
+  }
+  const std::span still_open = open();
+  std::erase_if(rounds_, [&](const std::shared_ptr<Round>& old) {
+    return std::ranges::find(still_open, old.get(), &SwitchRequest::round) == still_open.end();
+  });
+  if (awaited_ == 0) due_ = context_.AnswerableAt(round->window) + context_.timing.round_trip;
+  rounds_.push_back(round);
+  for (SwitchRequest& request : round->requests) open_.push_back(&request);
+  awaited_ += round->requests.size();
+  account_->changed = true;
+  round->account = account_;
+  round->on_answer = [this, on_answer = std::move(on_answer)](SwitchRequest& request) {
+    heard_[request.switch_index] = true;
+    due_ = std::max(due_, context_.clock.Awake() + context_.timing.answer_gap);
+    Close(request);
+    on_answer(request);
+  };
+}
+
+void Questions::Close(SwitchRequest& request) {
+  request.state = SwitchRequest::State::kClosed;
+  ++closed_;
+  if (!request.given_up) --awaited_;
   account_->changed = true;
 }
 
-std::shared_ptr<SwitchRequest> Questions::Close(uint32_t switch_index) {
-  Question& question = questions_[switch_index];
-  question.heard = true;
-  if (!question.given_up) --awaited_;
-  due_ = std::max(due_, context_.clock.Awake() + context_.timing.answer_gap);
-  account_->changed = true;
-  return std::move(question.request);
-}
-
+// The run still counts as having waited for them.
 void Questions::DropAll() {
-  for (Question& question : questions_) question.request.reset();
+  for (SwitchRequest* request : open()) request->state = SwitchRequest::State::kClosed;
+  open_.clear();
+  rounds_.clear();
   account_->changed = true;
 }
 
 std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
-  std::vector<uint32_t> dropped;
-  std::vector<uint32_t> stragglers;
+  std::vector<SwitchRequest*> dropped;
+  std::vector<SwitchRequest*> stragglers;
   const bool is_due = context_.clock.Awake() >= due_;
   bool ends_round = true;
-  for (uint32_t index = 0; index < questions_.size() && ends_round; ++index) {
-    const Question& question = questions_[index];
-    if (!question.request || question.given_up) continue;
-    const Links::State state = links_.StateOf(index);
-    if (state == Links::State::kSilent) {
-      dropped.push_back(index);
-    } else if (is_due && state != Links::State::kPrompt) {
-      stragglers.push_back(index);
-    } else {
-      ends_round = false;
-    }
+  for (SwitchRequest* request : open()) {
+    if (request->given_up) continue;
+    const Links::State state = links_.StateOf(request->switch_index);
+    ends_round = state == Links::State::kSilent || (is_due && state != Links::State::kPrompt);
+    if (!ends_round) break;
+    (state == Links::State::kSilent ? dropped : stragglers).push_back(request);
   }
   // Going on without most switches would waste tuples, so that waits until time is short.
-  const auto straggles = [&](uint32_t index) {
-    return std::ranges::binary_search(stragglers, index);
-  };
-  if (ends_round && (time_is_short || !context_.roster.HoldsForMost(straggles))) {
+  if (ends_round && (time_is_short || !AreMostWitnesses(context_.roster, stragglers))) {
     dropped.insert(dropped.end(), stragglers.begin(), stragglers.end());
     went_on_ |= !stragglers.empty();
   }
-  for (const uint32_t index : dropped) questions_[index].given_up = true;
+  std::vector<uint32_t> switches;
+  for (SwitchRequest* request : dropped) {
+    request->given_up = true;
+    switches.push_back(request->switch_index);
+  }
   awaited_ -= dropped.size();
   account_->changed |= !dropped.empty();
-  return dropped;
+  return switches;
 }
 
 // The node asks for these several times in each step, and most steps change no request.
 const Questions::Outstanding& Questions::Survey() const {
   if (!std::exchange(account_->changed, false)) return outstanding_;
   outstanding_ = {};
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const auto& [request, given_up, heard] = questions_[index];
-    if (!request) continue;
-    outstanding_.first_answers |= !heard && (request->first_sent || given_up);
-    outstanding_.sent += request->first_sent ? 1 : 0;
-    outstanding_.given_up |= given_up;
-    outstanding_.since = std::min(outstanding_.since, request->first_sent.value_or(kNever));
-    if (given_up && Expects(index)) {
+  for (const SwitchRequest* request : open()) {
+    const bool sent = request->first_sent != kNever;
+    outstanding_.first_answers |= !heard_[request->switch_index] && (sent || request->given_up);
+    outstanding_.sent += sent ? 1 : 0;
+    outstanding_.given_up |= request->given_up;
+    outstanding_.since = std::min(outstanding_.since, request->first_sent);
+    if (request->given_up && links_.StateOf(request->switch_index) != Links::State::kSilent) {
       ++outstanding_.stragglers;
       outstanding_.held_up += request->expected;
     }
-    if (given_up) continue;
+    if (request->given_up) continue;
     outstanding_.tuples += request->expected;
     if (request->ticket != 0) outstanding_.queued += request->expected;
-    if (request->Waits()) outstanding_.unsent += request->expected;
+    if (request->state == SwitchRequest::State::kWaiting) outstanding_.unsent += request->expected;
   }
   return outstanding_;
 }
 
-bool Questions::Expects(uint32_t switch_index) const {
-  return questions_[switch_index].request && links_.StateOf(switch_index) != Links::State::kSilent;
-}
-
-bool Questions::ExpectsAnswers() const {
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    if (Expects(index)) return true;
+std::optional<uint32_t> Questions::Expected() const {
+  for (const SwitchRequest* request : open()) {
+    if (links_.StateOf(request->switch_index) != Links::State::kSilent)
+      return request->switch_index;
   }
-  return false;
+  return std::nullopt;
 }
 
 // However late the run asked or ends, a switch is to blame only if it has stopped answering.
-bool Questions::IsExcused(uint32_t switch_index) const {
-  return questions_[switch_index].request &&
-         (excused_ || links_.StateOf(switch_index) < Links::State::kOverdue);
+bool Questions::IsExcused(const SwitchRequest& request) const {
+  return excused_ || links_.StateOf(request.switch_index) < Links::State::kOverdue;
 }
 
 bool Questions::ExpectsFirstAnswers() const {
-  if (!Survey().first_answers) return false;
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (!question.heard && Expects(index) && (question.request->first_sent || question.given_up))
-      return true;
-  }
-  return false;
+  return Survey().first_answers && std::ranges::any_of(open(), [&](const SwitchRequest* request) {
+           return !heard_[request->switch_index] &&
+                  (request->first_sent != kNever || request->given_up) &&
+                  links_.StateOf(request->switch_index) != Links::State::kSilent;
+         });
 }
 
-// `previous` and old windows also ask switches that are now removed or drained, and may be off.
-bool Questions::HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const {
-  return context_.roster.HoldsForMost(
-      [&](uint32_t index) { return index < questions_.size() && test(questions_[index]); });
-}
-
-bool Questions::AwaitsMostSwitches() const {
-  if (2 * Survey().sent <= context_.roster.witnesses.size()) return false;
-  return HoldsForMost(
-      [](const Question& question) { return question.request && question.request->first_sent; });
+bool Questions::MostOweSince(Nanos time) const {
+  if (Survey().since > time || 2 * Survey().sent <= context_.roster.witnesses.size()) return false;
+  const auto owes = [&](const SwitchRequest* request) { return request->first_sent <= time; };
+  return AreMostWitnesses(context_.roster, open() | std::views::filter(owes));
 }
 
 bool Questions::LacksMostSwitches() const {
   const Nanos long_ago = context_.clock.Awake() - links_.Patience();
-  const auto lacks = [&](const Question& question) {
-    return question.request && question.request->first_sent.value_or(kNever) <= long_ago;
-  };
-  if (links_.ReachesSwitches()) return Survey().since <= long_ago && HoldsForMost(lacks);
+  if (links_.ReachesSwitches()) return MostOweSince(long_ago);
   // However lately this run has asked, it would blame a switch that owes another run an answer.
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (lacks(question) || (question.request && links_.StateOf(index) >= Links::State::kOverdue))
-      return true;
-  }
-  return false;
+  return std::ranges::any_of(open(), [&](const SwitchRequest* request) {
+    return request->first_sent <= long_ago ||
+           links_.StateOf(request->switch_index) >= Links::State::kOverdue;
+  });
 }
 
 std::vector<uint32_t> Questions::Unheard() const {
   std::vector<uint32_t> unheard;
-  for (uint32_t index = 0; index < questions_.size(); ++index) {
-    const Question& question = questions_[index];
-    if (question.request && !IsExcused(index) && (!question.heard || question.given_up))
-      unheard.push_back(index);
+  for (const SwitchRequest* request : open()) {
+    if (!IsExcused(*request) && (!heard_[request->switch_index] || request->given_up))
+      unheard.push_back(request->switch_index);
   }
+  std::ranges::sort(unheard);
   return unheard;
 }
 

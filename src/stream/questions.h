@@ -1,18 +1,18 @@
 // What one run has asked of each switch, and which of the answers it waits for.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <vector>
 
-#include "stream/credits.h"
 #include "stream/links.h"
+#include "stream/round.h"
 
 namespace needlepoint::stream {
 
 // A switch has one open question at most. One that is given up stays open, and is still answered.
+// Only the open ones are ever looked at, so a run that waits for one switch costs little.
 class Questions {
  public:
   // Of the open questions.
@@ -29,52 +29,49 @@ class Questions {
   };
 
   Questions(const Context& context, const Links& links, size_t switches)
-      : context_(context), links_(links), questions_(switches) {}
+      : context_(context), links_(links), heard_(switches) {}
+  ~Questions() { DropAll(); }
+  Questions(const Questions&) = delete;
+  Questions& operator=(const Questions&) = delete;
 
-  size_t size() const { return questions_.size(); }
+  size_t size() const { return heard_.size(); }
   size_t awaited() const { return awaited_; }  // Open, and not given up.
   bool went_on() const { return went_on_; }    // Without a switch that was only late.
   const std::shared_ptr<Account>& account() const { return account_; }
-  // Null unless the question is open.
-  const SwitchRequest* RequestOf(uint32_t switch_index) const {
-    return questions_[switch_index].request.get();
-  }
+  std::span<SwitchRequest* const> open() const;
 
-  void Open(uint32_t switch_index, std::shared_ptr<SwitchRequest> request);
-  std::shared_ptr<SwitchRequest> Close(uint32_t switch_index);  // It is answered.
+  // Gives the round its account. `on_answer` gets each request that is answered, and must not drop
+  // any other.
+  void Open(const std::shared_ptr<Round>& round, std::function<void(SwitchRequest&)> on_answer);
   void DropAll();
 
   // Gives up on silent switches, and on late ones if that ends the round. Returns them.
   std::vector<uint32_t> DropStragglers(bool time_is_short);
 
   const Outstanding& Survey() const;
-  // A switch has yet to answer that is not known to be silent.
-  bool ExpectsAnswers() const;
+  // A switch that has yet to answer, and is not known to be silent.
+  std::optional<uint32_t> Expected() const;
   // One of those has been asked, and has told this run nothing yet, so the result would name it.
   bool ExpectsFirstAnswers() const;
-  bool AwaitsMostSwitches() const;
+  bool MostOweSince(Nanos time) const;  // In awake time.
   bool LacksMostSwitches() const;
-  bool HasHeardAny() const { return std::ranges::any_of(questions_, &Question::heard); }
+  bool HasHeardAny() const { return std::ranges::count(heard_, true) > 0; }
 
   // This node has lost the switches, so their silence says nothing about them.
   void Excuse() { excused_ = true; }
-  bool IsExcused(uint32_t switch_index) const;
+  bool IsExcused(const SwitchRequest& request) const;
   // Switches that were asked in vain.
   std::vector<uint32_t> Unheard() const;
 
  private:
-  struct Question {
-    std::shared_ptr<SwitchRequest> request;  // The latest, until it is answered.
-    bool given_up = false;
-    bool heard = false;  // The switch has answered an earlier one.
-  };
-
-  bool Expects(uint32_t switch_index) const;
-  bool HoldsForMost(absl::FunctionRef<bool(const Question&)> test) const;
+  void Close(SwitchRequest& request);
 
   const Context& context_;
   const Links& links_;
-  std::vector<Question> questions_;  // By switch.
+  std::vector<bool> heard_;  // By switch: it has answered a question.
+  std::vector<std::shared_ptr<Round>> rounds_;
+  mutable std::vector<SwitchRequest*> open_;  // With so many closed ones:
+  mutable size_t closed_ = 0;
   size_t awaited_ = 0;
   const std::shared_ptr<Account> account_ = std::make_shared<Account>();
   mutable Outstanding outstanding_;  // Out of date if the account has changed.

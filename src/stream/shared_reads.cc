@@ -32,9 +32,8 @@ uint32_t SharedReads::Join(LeadingView view) {
 bool SharedReads::MustWait(uint32_t member) const {
   if (member == turn_) return false;
   const Nanos overdue = context_.clock.Awake() - context_.timing.round_trip;
-  return !building_.expired() || std::ranges::any_of(requests_, [&](const auto& weak) {
-    const auto request = weak.lock();
-    return request && !request->answered && request->first_sent.value_or(kNever) > overdue;
+  return !building_.expired() || std::ranges::any_of(requests_, [&](const auto& request) {
+    return request->state != SwitchRequest::State::kClosed && request->first_sent > overdue;
   });
 }
 
@@ -46,10 +45,11 @@ std::shared_ptr<void> SharedReads::BeginTurn(uint32_t member) {
   return building;
 }
 
-void SharedReads::NoteRequest(const std::shared_ptr<SwitchRequest>& request) {
-  if (std::ranges::any_of(request->asks,
-                          std::bind_front(&LeadingView::IsAskedBy, &members_[turn_])))
-    requests_.push_back(request);
+void SharedReads::NoteRound(Round& round) {
+  const auto reads_view = std::bind_front(&LeadingView::IsAskedBy, &members_[turn_]);
+  for (SwitchRequest& request : round.requests) {
+    if (std::ranges::any_of(request.asks, reads_view)) requests_.push_back(request.Share());
+  }
 }
 
 void SharedReads::Record(uint32_t member, uint32_t switch_index,

@@ -58,7 +58,7 @@ class SharedReads {
   bool MustWait(uint32_t member) const;
   // The round is being built for as long as the result is held.
   std::shared_ptr<void> BeginTurn(uint32_t member);
-  void NoteRequest(const std::shared_ptr<SwitchRequest>& request);
+  void NoteRound(Round& round);
 
   void Record(uint32_t member, uint32_t switch_index, const std::vector<program::Ask>& asks,
               const std::vector<program::Section>& sections);
@@ -72,7 +72,7 @@ class SharedReads {
   bool bears_fruit_ = false;
   uint32_t turn_ = 0;  // Whose it is or was.
   std::weak_ptr<void> building_;
-  std::vector<std::weak_ptr<SwitchRequest>> requests_;
+  std::vector<std::shared_ptr<SwitchRequest>> requests_;
 };
 
 }  // namespace needlepoint::stream

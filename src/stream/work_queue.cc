@@ -19,7 +19,10 @@ std::shared_ptr<WorkQueue::Step> WorkQueue::Add(const Pending& pending, Effort e
       std::make_shared<Step>(Step{std::move(work), std::move(done), {}, pending.window, now, now});
   Place place{pending.Seniority(), pending.query->first_window, pending.query->name};
   if (effort == Effort::kOrdinary) {
-    Offload(LaneOf(effort, 0), {{std::move(place), step}}, [](const Held&) {});
+    const size_t thread = std::ranges::min_element(ordinary_) - ordinary_.begin();
+    ++ordinary_[thread];
+    Offload(LaneOf(effort, thread), {{std::move(place), step}},
+            [this, thread](const Held&) { --ordinary_[thread]; });
   } else {
     (effort == Effort::kCostly ? costly_ : unknown_).held.emplace(std::move(place), step);
     context_.wake();

@@ -18,14 +18,15 @@ namespace needlepoint::stream {
 enum class Effort : uint8_t { kOrdinary, kUnknown, kCostly };
 
 inline constexpr size_t kThreadsPerEffort = 4;
+inline constexpr size_t kOrdinaryThreads = 3;
 // For runtime::Environment::OffloadApart.
 constexpr size_t LaneOf(Effort effort, size_t thread) {
   return static_cast<size_t>(effort) * kThreadsPerEffort + thread;
 }
 
-// A step cannot be interrupted, so each effort has a thread of its own. Ordinary steps run in the
-// order in which they come. The others are held, and the oldest query's go first, whichever node
-// owns it: taking turns, all would miss their deadlines. A step that finds only newer queries'
+// A step cannot be interrupted, so each effort has threads of its own. An ordinary step goes at
+// once to the one that has fewest. The others are held, and the oldest query's go first, whichever
+// node owns it: taking turns, all would miss their deadlines. A step that finds only newer queries'
 // steps running does not wait for them, and gets a further thread. Trials go in batches, as the
 // node looks at all its runs between two turns.
 class WorkQueue {
@@ -81,6 +82,7 @@ class WorkQueue {
   void Offload(size_t lane, Held batch, std::function<void(Held)> then);
 
   const Context& context_;
+  std::array<int, kOrdinaryThreads> ordinary_{};  // The steps that each thread has.
   Lane unknown_{Effort::kUnknown};
   Lane costly_{Effort::kCostly};
   std::deque<Nanos> stalls_;  // The last few, in awake time.

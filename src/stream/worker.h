@@ -1,6 +1,8 @@
 // Holds a run, and computes on it without holding up the node's other runs.
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <algorithm>
 #include <functional>
 #include <memory>
@@ -42,6 +44,7 @@ class Worker {
     const Effort effort = proved_costly_ ? Effort::kCostly : expected_;
     const bool may_try = effort == Effort::kUnknown && !queue_.Stalls() && !IsNewJoin();
     if (!heavy && (effort == Effort::kOrdinary || may_try)) {
+      Take(std::exchange(news_, {}), *run_);
       auto value = work(*run_);
       proved_costly_ = run_->IsCostly();
       if (proved_costly_) queue_.NoteStall();
@@ -50,21 +53,26 @@ class Worker {
     auto value = std::make_shared<std::optional<decltype(work(*run_))>>();
     step_ = queue_.Add(
         pending_, effort,
-        [run = run_, value, work = std::move(work)] { value->emplace(work(*run)); },
+        [run = run_, news = std::make_shared<News>(std::exchange(news_, {})), value,
+         work = std::move(work)] {
+          Take(std::move(*news), *run);
+          value->emplace(work(*run));
+        },
         [this, value, done = std::move(done)] {
           slowest_step_ = std::max(slowest_step_, context_.clock.Awake() - step_->joined);
           step_.reset();
           proved_costly_ = run_->IsCostly();
           done(std::move(**value));
-          for (const auto& step : std::exchange(waiting_, {})) step(*run_);
           context_.wake();
         });
     if (!heavy && effort == Effort::kUnknown)
       step_->proved_costly = [run = run_] { return run->IsCostly(); };
   }
 
-  // Runs a short step on this thread, as soon as the run is free.
-  void Apply(auto step) { busy() ? waiting_.push_back(std::move(step)) : step(*run_); }
+  // The run is told at the start of its next step, on that step's thread, so `news` must own all
+  // that it uses. Taken in together, a round's answers find the run's records in the cache.
+  void Tell(auto news) { news_.emplace_back(std::move(news)); }
+  size_t untold() const { return news_.size(); }
 
   // Drops the step that is under way, which may still use the run. Nothing more may be computed.
   void Abandon() {
@@ -73,6 +81,12 @@ class Worker {
   }
 
  private:
+  using News = std::vector<absl::AnyInvocable<void(fetch::QueryRun&)>>;
+
+  static void Take(News news, fetch::QueryRun& run) {
+    for (auto& one : news) one(run);
+  }
+
   // Trying it on the node's own thread would hold up every older query.
   bool IsNewJoin() const {
     const auto joins = [](const query::Step& step) { return step.inputs.size() > 1; };
@@ -88,7 +102,7 @@ class Worker {
   bool proved_costly_ = false;
   std::shared_ptr<WorkQueue::Step> step_;
   Nanos slowest_step_ = 0;
-  std::vector<std::function<void(fetch::QueryRun&)>> waiting_;  // One for each switch at most.
+  News news_;
 };
 
 }  // namespace needlepoint::stream

@@ -1,5 +1,4 @@
 // A result that takes no more than its reservation is never throttled.
-#include "base/known_bug.h"
 #include "plan/intake.h"
 #include "stream/test_rig.h"
 
@@ -78,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(Moments, WhenAZoneIsLost,
                                           testing::Values(400, 900, 1'280, 1'800)));
 
 // The reservations fit in what the two other nodes can take in.
-TEST_F(ReservedResults, KnownBugALightOneIsExactWhenAFullClusterLosesAZone) {
+TEST_F(ReservedResults, ALightOneIsExactWhenAFullClusterLosesAZone) {
   cluster_.config.budget = 6'000;
   std::vector queries = {Taking(700, 816, "bystander")};
   for (uint32_t i = 0; i < 9; ++i) {
@@ -95,8 +94,7 @@ TEST_F(ReservedResults, KnownBugALightOneIsExactWhenAFullClusterLosesAZone) {
   time_.RunUntil(Close(kFirst + 5) + 900 * kMillisecond);
   ASSERT_TRUE(std::ranges::all_of(Results("bystander"), &Delivery::exact));
   hosts_[0].process.reset();
-  const int64_t degraded = Degraded("bystander", 10);
-  KNOWN_BUG(EXPECT_EQ(degraded, 0));
+  EXPECT_EQ(Degraded("bystander", 10), 0);
 }
 
 // The switches, and each result's tuples at one.

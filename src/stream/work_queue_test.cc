@@ -243,8 +243,10 @@ TEST_F(CatchingUp, ANodeWithCpuToSpareIsSoonOnTime) {
   EXPECT_LE(DelayAfterAPause(kMillisecond), 2 * kWindow);
 }
 
+TEST_F(CatchingUp, SoIsOneWithLess) { EXPECT_LE(DelayAfterAPause(60 * kMillisecond), 2 * kWindow); }
+
 TEST_F(CatchingUp, KnownBugSoIsOneWithLittle) {
-  const Nanos delay = DelayAfterAPause(60 * kMillisecond);
+  const Nanos delay = DelayAfterAPause(80 * kMillisecond);
   KNOWN_BUG(EXPECT_LE(delay, 2 * kWindow));
 }
 

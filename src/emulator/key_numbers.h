@@ -27,7 +27,7 @@ class KeyNumbers {
     words_ = words;
     size_ = 0;
     keys_.resize((words + 1) * most);
-    numbers_.assign(std::bit_ceil(2 * most + 1), kNone);
+    numbers_.assign(std::bit_ceil(3 * most + 16), kNone);
   }
 
   uint32_t size() const { return size_; }

@@ -25,13 +25,47 @@ struct Queue {
   bool lossy = false;
 };
 
+// One table's, by second and region.
+class TableQueues {
+ public:
+  explicit TableQueues(const TableState& table) : table_(table) {}
+
+  Queue& Of(SpillOrigin origin) {
+    if (last_ == nullptr || origin.second != last_second_) {
+      last_second_ = origin.second;
+      last_ =
+          by_second_.try_emplace(last_second_, table_.layout.regions.size()).first->second.data();
+    }
+    return last_[origin.region];
+  }
+
+  void ListBusy(std::map<uint32_t, std::vector<Queue*>>& busy) {
+    for (auto& [second, queues] : by_second_) {
+      for (uint32_t region = 0; region < queues.size(); ++region) {
+        if (queues[region].offered == 0) continue;
+        queues[region].lossy = table_.meters.HasRefused(region, second);
+        busy[second].push_back(&queues[region]);
+      }
+    }
+  }
+
+  bool LosesAny() const {
+    return std::ranges::any_of(by_second_, [](const auto& second) {
+      return std::ranges::any_of(second.second, [](auto& one) { return one.passed < one.offered; });
+    });
+  }
+
+ private:
+  const TableState& table_;
+  std::map<uint32_t, std::vector<Queue>> by_second_;
+  uint32_t last_second_ = 0;  // Spills are nearly in the order of their times.
+  Queue* last_ = nullptr;
+};
+
 // Gives each of that kind an equal share, and what a short one leaves to the others. Returns the
 // rest.
-int64_t ShareOut(int64_t room, bool lossy, std::vector<Queue>& queues) {
-  std::vector<Queue*> busy;
-  for (Queue& queue : queues) {
-    if (queue.offered > 0 && queue.lossy == lossy) busy.push_back(&queue);
-  }
+int64_t ShareOut(int64_t room, bool lossy, std::vector<Queue*> busy) {
+  std::erase_if(busy, [&](const Queue* queue) { return queue->lossy != lossy; });
   std::ranges::stable_sort(busy, {}, &Queue::offered);
   int64_t left = std::ssize(busy);
   for (Queue* queue : busy) {
@@ -39,18 +73,6 @@ int64_t ShareOut(int64_t room, bool lossy, std::vector<Queue>& queues) {
     room -= queue->passed;
   }
   return room;
-}
-
-// False if all fit.
-bool Serve(int64_t room, uint32_t second, const std::deque<TableState>& tables,
-           std::vector<Queue>& queues) {
-  auto queue = queues.begin();
-  for (const TableState& table : tables) {
-    for (uint32_t region = 0; region < table.layout.regions.size(); ++region)
-      queue++->lossy = table.meters.HasRefused(region, second);
-  }
-  ShareOut(ShareOut(room, /*lossy=*/false, queues), /*lossy=*/true, queues);
-  return std::ranges::any_of(queues, [](const Queue& one) { return one.passed < one.offered; });
 }
 
 template <typename Keep>
@@ -77,42 +99,27 @@ int64_t MirrorRate::RoomIn(uint32_t second) const {
          program::PerWindow(per_second_, start);
 }
 
-void MirrorRate::DropExcess(std::deque<TableState>& tables) const {
-  // Calls visit(table, words of a spill, the number of the table's first queue).
-  const auto for_each_table = [&](auto visit) {
-    size_t first = 0;
-    for (TableState& table : tables) {
-      visit(table, SpillWords(table.layout), first);
-      first += table.layout.regions.size();
-    }
-    return first;
-  };
+void MirrorRate::DropExcess(std::deque<TableState>& tables, Helpers& helpers) const {
   int64_t spills = 0;
-  const size_t regions = for_each_table(
-      [&](const TableState& table, size_t, size_t) { spills += std::ssize(table.origins); });
+  for (const TableState& table : tables) spills += std::ssize(table.origins);
   if (spills <= RoomIn((window_length_ - 1) / kSecond)) return;
 
-  std::map<uint32_t, std::vector<Queue>> by_second;
-  uint32_t last_second = 0;  // Spills are nearly in the order of their times.
-  Queue* last_queues = nullptr;
-  const auto queue_of = [&](SpillOrigin origin, size_t first) -> Queue& {
-    if (last_queues == nullptr || origin.second != last_second) {
-      last_second = origin.second;
-      last_queues = by_second.try_emplace(last_second, regions).first->second.data();
-    }
-    return last_queues[first + origin.region];
-  };
-  for_each_table([&](const TableState& table, size_t, size_t first) {
-    for (const SpillOrigin origin : table.origins) {
-      if (origin.IsMirrored()) ++queue_of(origin, first).offered;
+  std::deque<TableQueues> queues(tables.begin(), tables.end());
+  helpers.Share(tables.size(), [&](size_t t) {
+    TableQueues& own = queues[t];
+    for (const SpillOrigin origin : tables[t].origins) {
+      if (origin.IsMirrored()) ++own.Of(origin).offered;
     }
   });
-  bool drops = false;
-  for (auto& [second, queues] : by_second) drops |= Serve(RoomIn(second), second, tables, queues);
-  if (!drops) return;
-  for_each_table([&](TableState& table, size_t words, size_t first) {
-    KeepSpills(table, words, [&](SpillOrigin origin) {
-      return !origin.IsMirrored() || queue_of(origin, first).PassesNext();
+  std::map<uint32_t, std::vector<Queue*>> by_second;
+  for (TableQueues& own : queues) own.ListBusy(by_second);
+  for (const auto& [second, busy] : by_second)
+    ShareOut(ShareOut(RoomIn(second), /*lossy=*/false, busy), /*lossy=*/true, busy);
+  helpers.Share(tables.size(), [&](size_t t) {
+    TableQueues& own = queues[t];
+    if (!own.LosesAny()) return;
+    KeepSpills(tables[t], SpillWords(tables[t].layout), [&](SpillOrigin origin) {
+      return !origin.IsMirrored() || own.Of(origin).PassesNext();
     });
   });
 }

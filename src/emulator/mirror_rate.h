@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "emulator/helpers.h"
 #include "emulator/table_state.h"
 
 namespace needlepoint::emulator {
@@ -24,7 +25,7 @@ class MirrorRate {
   }
 
   // No worker may be running.
-  void DropExcess(std::deque<TableState>& tables) const;
+  void DropExcess(std::deque<TableState>& tables, Helpers& helpers) const;
 
  private:
   // A window's last second may be a short one.

@@ -33,7 +33,7 @@ bool Promote(const std::vector<T>& asked, size_t words, int64_t now, size_t quot
   size_t same = 0;
   for (; same < std::min(most, wishes.size()) && asked[same] == wishes[same].what; ++same)
     wishes[same].asked_at = now;
-  if (same == most || std::ranges::none_of(asked, fits)) return false;
+  if (same == asked.size() || same == quota || std::ranges::none_of(asked, fits)) return false;
   std::vector<Wish> merged;
   merged.reserve(std::min(quota, asked.size() + wishes.size()));
   places.Reset(words, most);
@@ -126,17 +126,28 @@ void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
   has_unwritten_ = true;
 }
 
-void Taps::Apply(const program::Focus& focus) {
-  const auto tap = taps_.find(focus.tap);
-  if (tap == taps_.end()) return;
-  Wishes(tap->second, focus.pins, focus.zooms);
-  if (!focus.skips) return;
-  std::vector<program::Key> skips = *focus.skips;
-  if (focus.adds_skips) {
-    std::ranges::copy(tap->second.unwritten_skips.value_or(tap->second.skips),
-                      std::back_inserter(skips));
+// Each promotion goes through all of a tap's wishes, so its foci are joined first.
+void Taps::Apply(std::deque<program::Focus> foci) {
+  std::map<uint64_t, std::vector<program::Focus*>> by_tap;
+  for (program::Focus& focus : foci) by_tap[focus.tap].push_back(&focus);
+  for (const auto& [id, own] : by_tap) {
+    const auto found = taps_.find(id);
+    if (found == taps_.end()) continue;
+    Tap& tap = found->second;
+    program::Focus& all = *own.back();
+    for (size_t i = own.size() - 1; i-- > 0;) {
+      std::ranges::move(own[i]->pins, std::back_inserter(all.pins));
+      std::ranges::move(own[i]->zooms, std::back_inserter(all.zooms));
+    }
+    Wishes(tap, all.pins, all.zooms);
+    for (program::Focus* focus : own) {
+      if (!focus->skips) continue;
+      if (focus->adds_skips)
+        std::ranges::copy(tap.unwritten_skips.value_or(tap.skips),
+                          std::back_inserter(*focus->skips));
+      WantSkips(tap, *std::move(focus->skips));
+    }
   }
-  WantSkips(tap->second, std::move(skips));
 }
 
 std::vector<program::Focus> Taps::Wanted() const {

@@ -1,6 +1,7 @@
 // The agent's record of what each tap wants pinned, zoomed into or skipped.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -35,8 +36,8 @@ class Taps {
   // Keeps the wishes of the taps that the new program still has, and starts its new ones.
   void Adopt(std::shared_ptr<const ProgramLayout> layout);
 
-  // Needs a program. Ignores unknown taps, and keys of the wrong width.
-  void Apply(const program::Focus& focus);
+  // Takes them in order. Needs a program. Ignores unknown taps, and keys of the wrong width.
+  void Apply(std::deque<program::Focus> foci);
   std::vector<program::Focus> Wanted() const;  // All that is left of those.
 
   // Writes up to `writes` new table entries, each tap's most wanted first. The rest wait.

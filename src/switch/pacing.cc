@@ -129,7 +129,8 @@ void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
   const Nanos end = StartOf(window_ + 1);
   const Nanos prepare_at = end - std::clamp(2 * preparing_took_, length / kPreparingFraction,
                                             2 * length / kPreparingFraction);
-  if (now >= prepare_at && !std::exchange(open_->next_prepared, true) && now < end) {
+  if (now >= prepare_at && !std::exchange(open_->next_prepared, true) &&
+      (now < end || end - next_packet > length / kPreparingFraction)) {
     Prepare(window_ + 1, plans_.At(window_ + 1), std::nullopt);
   }
   // A switch that is behind sends them less often, and the seal waits for none.

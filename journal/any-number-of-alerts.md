@@ -44,6 +44,7 @@ It does not check the flooded queries' events; the unit tests do.
 |---|---|---|
 | One planner | At most 0.21 s while the million started, and 0.01 to 0.02 s after that. | Up to five windows behind, and level four windows after the last had started. |
 | Two planners, with about half of the cores' time | At most 0.64 s. When the leader stopped, one took 4.3 s, of which 3 s are the wait for its beats. | They fell 27 windows behind, and did not catch up. |
+| The same with [fewer copies for the ledger](trials/ledger-rest.patch), at a load average of 110 on 32 cores | Over a second in 3 of 20 windows, and 2.1 s at most. Around the leader's stop, 6.2 and 3.1 s. | 23 windows behind. The load hid any gain, so the patch is not in. |
 
 After the first takeovers, the other query's alerts stayed over 1.8 s late. One window's results were more than the 32 MB that a planner kept in memory, so a reader that had gone to the store could not get back.
 A planner now keeps five windows of small results, up to 256 MB.

@@ -1,6 +1,7 @@
 #include "delivery/judgement.h"
 
 #include "delivery/steady_rows.h"
+#include "store/keys.h"
 
 namespace needlepoint::delivery {
 namespace {

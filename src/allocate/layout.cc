@@ -314,6 +314,13 @@ void GiveDirectRoutes(const std::vector<SharedTable>& shared, const SwitchLimits
   for (const size_t t : order) program::OfferDirectRoutes(t, limits, program);
 }
 
+// A flow's packets come close together. Opens, and a flood on a few hosts, repeat at any time.
+bool CachesFlows(const Table& table) {
+  const auto thins = [](const Region& region) { return region.thinning > 1; };
+  return std::ranges::any_of(table.regions, &Region::cache_slots) && !split::OnlyOpens(table) &&
+         std::ranges::none_of(table.regions, thins);
+}
+
 }  // namespace
 
 int64_t UsableRegisterBits(const SwitchLimits& limits) {
@@ -355,6 +362,8 @@ Program BuildTables(const std::vector<SharedTable>& shared, const Network& netwo
       if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
     }
     if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, network);
+    if (network.level >= program::kPairCacheLevel && CachesFlows(table))
+      table.keeps_latest_pairs = true;
   }
   if (network.HasDirectRoutes()) GiveDirectRoutes(shared, network.config.limits, program);
   return program;

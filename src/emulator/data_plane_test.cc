@@ -280,6 +280,19 @@ TEST_F(DataPlaneTest, ACellsFetchLeavesOutKnownKeys) {
   EXPECT_THAT(Hosts(Answer({.limit = 9, .fetches = {fetch}}).spills), ElementsAre(3));
 }
 
+TEST_F(DataPlaneTest, TheCacheCanKeepItsTwoLatestPairs) {
+  program::Table table =
+      DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 9, .cache_slots = 2});
+  table.keeps_latest_pairs = true;
+  Install(table);
+  std::vector<Packet> packets;
+  for (const uint32_t source : {0, 2, 3, 2, 2, 3, 2, 3, 0}) packets.push_back(TcpTo(0, source));
+  for (int window = 0; window < 2; ++window) {
+    Run(packets);
+    EXPECT_THAT(Probe(0).counted, ElementsAre(4));
+  }
+}
+
 TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
   Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 9, .cache_slots = 2}));
   std::vector<Packet> packets;

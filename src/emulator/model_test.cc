@@ -109,6 +109,13 @@ class Dice {
     table.pin_bitmaps = program::BitmapMask(table) != 0;
     table.spill_pool = Of({0, 0, 30});
     AddRegions(table, v6);
+    const auto thins = [](const program::Region& region) { return region.thinning > 1; };
+    if (table.kind == program::TableKind::kDistinct && table.regions[0].cells % 2 == 0 &&
+        std::ranges::none_of(table.regions, thins))
+      table.keeps_latest_pairs = true;
+    if (table.kind == program::TableKind::kDistinct && table.regions[0].pins > 0 &&
+        program::BitsOf(table.keys) + program::BitsOf(table.elements) > program::kPairHashBits)
+      table.hashes_pairs = true;
     if (program::BitsOf(table.keys) > 0 &&
         (table.kind == program::TableKind::kReduce || OneIn(2))) {
       for (program::Region& region : table.regions) region.own_slots = Of({0, 1, 5});

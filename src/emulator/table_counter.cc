@@ -131,24 +131,44 @@ class DistinctCounter final : public TableCounter {
     }
   }
 
-  // The first way keeps the first pair that it gets, and the second the latest other one.
-  bool IsRepeat(Cursor update, uint32_t* set, uint32_t* discarded) const {
-    const size_t pair_words = PairWords();
-    const uint32_t* second = set + 1 + pair_words;
+  // The first way keeps the first pair that it gets, and the second the latest other one. With
+  // `keeps_latest_`, the first takes every pair, and hands the one that it had to the second.
+  bool IsRepeat(const auto& word_at, size_t words, uint32_t* set, uint32_t* discarded) const {
+    uint32_t* const second = set + 1 + words;
     uint32_t first_differs = set[0] ^ 1;
     uint32_t second_differs = second[0] ^ 1;
 #pragma GCC unroll 10
-    for (size_t w = 0; w < pair_words; ++w) {
-      first_differs |= set[1 + w] ^ update[kUpdateKey + w];
-      second_differs |= second[1 + w] ^ update[kUpdateKey + w];
+    for (size_t w = 0; w < words; ++w) {
+      first_differs |= set[1 + w] ^ word_at(w);
+      second_differs |= second[1 + w] ^ word_at(w);
     }
     const bool repeats = std::min(first_differs, second_differs) == 0;
-    const std::array<uint32_t*, 2> places = {set + (1 + pair_words) * set[0], discarded};
-    uint32_t* way = places[repeats];
+    uint32_t* way = set;
+    if (keeps_latest_) {
+      uint32_t* const next = std::array{second, discarded}[first_differs == 0];
+#pragma GCC unroll 10
+      for (size_t w = 0; w <= words; ++w) next[w] = set[w];
+    } else {
+      way = std::array{set + (1 + words) * set[0], discarded}[repeats];
+    }
     way[0] = 1;
 #pragma GCC unroll 10
-    for (size_t w = 0; w < pair_words; ++w) way[1 + w] = update[kUpdateKey + w];
+    for (size_t w = 0; w < words; ++w) way[1 + w] = word_at(w);
     return repeats;
+  }
+
+  bool IsRepeat(Cursor update, uint32_t* set, uint32_t* discarded) const {
+    const auto word_at = [&](size_t w) { return update[kUpdateKey + w]; };
+    if (!hashes_) return IsRepeat(word_at, PairWords(), set, discarded);
+    std::array<uint32_t, program::kMaxKeyWords> words;
+    for (size_t w = 0; w < PairWords(); ++w) words[w] = word_at(w);
+    const Words pair = Words(words).first(PairWords());
+    const uint64_t low = HashWords(pair, Mix(state_.sample_seed + 1));
+    const uint64_t high = HashWords(pair, Mix(state_.sample_seed + 2));
+    const std::array<uint64_t, kPairHashWords> hash = {low, low >> 32,
+                                                       high >> (128 - program::kPairHashBits)};
+    return IsRepeat([&](size_t w) { return static_cast<uint32_t>(hash[w]); }, kPairHashWords, set,
+                    discarded);
   }
 
   // Pairs that keep evicting each other would drain the region's reserve.
@@ -162,7 +182,7 @@ class DistinctCounter final : public TableCounter {
   void DropRepeats(Words cached, Updates& updates, CountingScratch& scratch, PacketMask& kept) {
     const Cursor first(updates, 0);
     const Column& sets = updates.words[SetColumn(layout_)];
-    const size_t set_words = SetWords(PairWords());
+    const size_t set_words = SetWords(CachedWords(layout_));
     uint32_t* const cache = state_.cache;
     for (const uint32_t i : cached) {  // A set can lie across two lines.
       __builtin_prefetch(cache + sets[i] * set_words);
@@ -172,7 +192,7 @@ class DistinctCounter final : public TableCounter {
     for (const uint32_t i : cached) {
       if (logs) state_.touched_sets.Add(sets[i]);
       uint32_t* const set = cache + sets[i] * set_words;
-      const bool was_full = set[1 + PairWords()] != 0;
+      const bool was_full = set[set_words / 2] != 0;
       const bool repeats = IsRepeat(first + i, set, scratch.discarded.data());
       kept.Flip(i, repeats);
       if (layout_.thins && was_full && !repeats) MeterEviction((first + i)[kUpdateRegion]);
@@ -209,6 +229,8 @@ class DistinctCounter final : public TableCounter {
   TableState& state_;
   const TableLayout& layout_;
   const Shape<kKeyWords, 1> shape_{layout_};
+  const bool keeps_latest_ = layout_.table.keeps_latest_pairs.value_or(false);
+  const bool hashes_ = layout_.table.hashes_pairs.value_or(false);
   const bool reserves_samples_ =
       std::ranges::any_of(layout_.regions, &RegionLayout::ReservesSamples);
 };

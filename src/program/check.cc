@@ -30,6 +30,9 @@ int64_t MetadataBits(const Table& table, const std::vector<Array>& arrays) {
   if (const int64_t key_slots = SlotsOf(table); key_slots > 0)
     bits += IndexBits(key_slots) + kFingerprintBits + kSlotFlagBits;
   if (RanksSpills(table)) bits += kRankBits;
+  if (table.hashes_pairs.value_or(false)) bits += kPairHashBits;
+  // The pair that leaves the cache's first way rides with the packet to the second.
+  if (table.keeps_latest_pairs.value_or(false)) bits += CachedBits(table);
   const auto keyed = [](const Array& array) { return array.holds == Array::Holds::kKey; };
   if (std::ranges::none_of(arrays, keyed)) return bits;
   bits += kFingerprintBits;

@@ -114,6 +114,16 @@ absl::Status CheckRegions(const Table& table) {
   return absl::OkStatus();
 }
 
+absl::Status CheckCache(const Table& table) {
+  const auto thins = [](const Region& region) { return region.thinning > 1; };
+  if (table.keeps_latest_pairs &&
+      (table.kind != TableKind::kDistinct || std::ranges::any_of(table.regions, thins)))
+    return BadInput("only a distinct table that does not thin keeps its latest pairs");
+  if (table.hashes_pairs && BitsOf(table.keys) + BitsOf(table.elements) <= kPairHashBits)
+    return BadInput("its pairs are no wider than their hashes");
+  return absl::OkStatus();
+}
+
 absl::Status CheckSlots(const Table& table) {
   const int64_t slots = SlotsOf(table);
   if (slots == 0) return absl::OkStatus();
@@ -182,7 +192,7 @@ absl::Status CheckZoom(const Table& table) {
 absl::Status CheckTable(const Table& table) {
   if (table.kind > TableKind::kMirror) return BadInput("it is of an unknown kind");
   NP_RETURN_IF_ERROR(CheckMatch(table.match));
-  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckSlots, CheckRoutes,
+  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckCache, CheckSlots, CheckRoutes,
                            CheckRegionKeys, CheckZoom}) {
     NP_RETURN_IF_ERROR(check(table));
   }

@@ -179,7 +179,18 @@ struct Table {
   // Set only if so, and from protocol level 3: its routes are in the one lookup that all such
   // tables have for their address, whose entries name its regions. See direct_routes.h.
   std::optional<bool> direct_routes;
+
+  // These two are of a kDistinct table's cache. Each is set only if so, and from kPairCacheLevel.
+  // Where no region thins: a set holds its two latest pairs, which suits flows. Otherwise it holds
+  // its first and its latest.
+  std::optional<bool> keeps_latest_pairs;
+  // It holds a secret hash of each pair, of kPairHashBits. A new pair meets two of those, so among
+  // 2^40 packets any is dropped with probability 2^-54. Only for counts that may be sampled.
+  std::optional<bool> hashes_pairs;
 };
+
+inline constexpr uint32_t kPairCacheLevel = 3;  // Of the protocol.
+inline constexpr int64_t kPairHashBits = 95;
 
 // The part of a table that one query reads.
 struct View {

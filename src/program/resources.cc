@@ -143,7 +143,7 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   ArrayList list(limits);
   const int64_t key_bits = BitsOf(table.keys);
   ArrayList::Group is_new;
-  if (cache_slots > 0) is_new = list.AddCache(key_bits + BitsOf(table.elements), cache_slots);
+  if (cache_slots > 0) is_new = list.AddCache(CachedBits(table), cache_slots);
   if (table.pin_bitmaps && pins > 0) {
     const uint32_t mask = BitmapMask(table);
     const int64_t bits = std::bit_ceil(1 + (mask >> std::countr_zero(mask)));
@@ -313,6 +313,11 @@ int64_t BitsOf(const std::vector<Operand>& operands) {
     }
   }
   return bits;
+}
+
+int64_t CachedBits(const Table& table) {
+  return table.hashes_pairs.value_or(false) ? kPairHashBits
+                                            : BitsOf(table.keys) + BitsOf(table.elements);
 }
 
 uint32_t VotingMeasure(const Table& table) {

@@ -66,4 +66,6 @@ Nanos TimeToRead(int64_t bits, const SwitchLimits& limits);
 // How much of something that is limited by the second fits in one window.
 int64_t PerWindow(int64_t per_second, Nanos window_length);
 
+int64_t CachedBits(const Table& table);  // Of a pair, in the cache of a kDistinct table.
+
 }  // namespace needlepoint::program

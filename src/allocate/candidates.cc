@@ -15,6 +15,7 @@
 #include "base/proto.h"
 #include "base/wire.h"
 #include "program/key.h"
+#include "program/resources.h"
 #include "program/zoom_rows.h"
 #include "query/rates.h"
 #include "split/bands.h"
@@ -63,6 +64,8 @@ struct Method {
   split::Depth depth = split::Depth::kAggregates;
   int zoom_step_bits = 0;  // 0 counts whole keys.
   bool routes = false;     // If it looks up its threshold or its groups.
+  // That costs CPU time, and pays where thousands of thresholds call for a large cache.
+  bool hashes_pairs = false;
 };
 
 std::vector<Method> MethodsOf(Strategy strategy) {
@@ -188,13 +191,17 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
 }
 
 // Where a query only asks whether a distinct count passes, the table may count less.
-void TrimForVerdicts(Tap& tap, const Training& training, const Network& network) {
+void TrimForVerdicts(Tap& tap, Method method, const Training& training, const Network& network) {
   if (tap.source.shape.kind != TableKind::kDistinct || tap.role != Role::kLeader ||
       tap.exact_counts || network.IsBaseline())
     return;
   if (network.config.levers.sampled_distinct) tap.source.shape.measures[0].bits = kSampledCountBits;
   if (IsSmallFor(tap, training, network)) return;
   program::Table& shape = tap.source.shape;
+  if (method.hashes_pairs && network.config.levers.sampled_distinct &&
+      network.level >= program::kPairCacheLevel &&
+      program::CachedBits(shape) > program::kPairHashBits)
+    shape.hashes_pairs = true;
   if (tap.threshold >= kThresholdPerCommonElement * int64_t{kCommonElements}) {
     shape.common_elements = training.CommonElements(shape, kCommonElements);
   }
@@ -286,7 +293,7 @@ AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method m
     planned.taps[tap_of[i]].origins = CountOrigins(split.query.leaves[i], network.topology);
   }
   for (Tap& tap : planned.taps) {
-    TrimForVerdicts(tap, training, network);
+    TrimForVerdicts(tap, method, training, network);
     tap.load = LoadOf(tap, training, network);
     SizeAsInspection(planned, tap);
     const auto has_leaders_keys = [&] {
@@ -318,8 +325,8 @@ AllocatedQuery ProposeBands(AllocatedQuery planned, split::Split split, const Tr
   planned.taps.clear();
   for (split::Source& source : split.sources) planned.taps.push_back({.source = std::move(source)});
   ChangeEachBand(planned, [&](AllocatedQuery& band) {
-    band = ProposeSplit({.name = planned.name}, {band.split, {band.taps[0].source}}, {}, training,
-                        network);
+    band = ProposeSplit({.name = planned.name}, {band.split, {band.taps[0].source}},
+                        {.hashes_pairs = true}, training, network);
   });
   PriceTuples(planned, network);
   return planned;

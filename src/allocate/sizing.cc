@@ -27,6 +27,7 @@ constexpr double kWantedHotCellsPerThreshold = 8;  // Larger hot tables fall out
 constexpr double kAnonymousCellsPerThreshold = 8;
 constexpr double kTightCutoff = 3;
 constexpr double kNeededAnonymousCacheShare = 0.25;  // Of the mean switch's packets.
+constexpr double kPairsPerNeededSlot = 8;  // Of the cache, at the busiest switch.
 constexpr double kCellsPerKey = 3;
 constexpr double kIsolatingCellsPerKey = 8;
 constexpr int64_t kIsolatingStages = 2;  // The most registers that one tap may want for that.
@@ -42,6 +43,8 @@ constexpr int64_t kCellsPerPart = 96;
 constexpr uint32_t kFewestWideParts = 8;
 constexpr uint32_t kMostParts = 64;
 constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
+
+constexpr size_t kMostPrefixesOfOneNetwork = 64;
 
 constexpr int64_t kFewestPins = 8;
 constexpr int64_t kFewestWantedPins = 24;
@@ -85,6 +88,12 @@ double Thresholds(const Tap& tap) {
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
 }
 
+// As a band's is. Spare room is spread over all of its prefixes, so little of that is where an
+// attack falls.
+bool HasScatteredScope(const Tap& tap) {
+  return !tap.load.small && tap.source.scope.size() > kMostPrefixesOfOneNetwork;
+}
+
 // Whether keys that share a cell would stay in doubt: the threshold leaves the switches no slack,
 // or most keys are near it, and there are too many spills to tell them apart by.
 bool NeedsSparseCells(const Tap& tap, const Network& network) {
@@ -115,12 +124,19 @@ void SizeLeader(Tap& tap, const Network& network) {
     tap.need.pins = tap.want.pins = kFewestPins;
     return;
   }
-  if (NeedsSparseCells(tap, network)) tap.need.cells = cells(kIsolatingCellsPerKey);
+  if (NeedsSparseCells(tap, network) && !HasScatteredScope(tap))
+    tap.need.cells = cells(kIsolatingCellsPerKey);
   const double near =
       std::min(load.heavy_keys, split::IsNetworkWide(tap.source) ? kNeededWidePins : kNeededPins);
   tap.need.pins =
       std::clamp(Whole(std::max(2 * load.rows, load.rows > 0 ? near : 0)), kFewestPins, kMostPins);
   tap.want.pins = std::clamp(Whole(load.heavy_keys), kFewestWantedPins, kMostPins);
+  if (!HasScatteredScope(tap)) return;
+  // Keys share a cell only where they enter at one switch.
+  const int64_t keys = Whole(load.busiest_keys) + kFewestWantedCells;
+  tap.need.cells = std::min(tap.need.cells, keys);
+  tap.want.cells = std::min(tap.want.cells, Whole(load.crowding * kCellsPerKey) * keys);
+  tap.want.pins = std::min(tap.want.pins, std::max(keys, tap.need.pins));
 }
 
 // A follower is often compared with its leader, so its cells should be as quiet where that is
@@ -235,7 +251,7 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
   }
   if (!cached) return;
   tap.need.cache_slots =
-      kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / 16);
+      kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / kPairsPerNeededSlot);
   tap.want.cache_slots = Whole(load.crowding * ((repeats ? 3 : 1) * pairs + attack));
 }
 

@@ -24,9 +24,13 @@ constexpr size_t kMaxHeavyKeys = 4'096;
 constexpr size_t kMaxSightings = 8'192;
 constexpr double kLeastFractionForSightings = 0.1;
 constexpr size_t kPacketsForMean = 256;
-// A thin sample shows nearly every pair once, however often it repeats. So the mean flow is taken
-// to have at least this many packets, and a filter to pass fewer of each flow's the rarer it is.
-constexpr double kPacketsPerFlow = 12;
+// A thin sample shows nearly every pair once, however often it repeats. But it does show how many
+// connections open, and a window is taken to have as many flows again that began earlier or never
+// open. Floods and one-sided taps upset that measure, so it is believed only within these limits.
+constexpr double kFlowsPerOpen = 2;
+constexpr double kFewestPacketsPerFlow = 12;
+constexpr double kMostPacketsPerFlow = 32;
+// A filter passes fewer of each flow's packets the rarer it is.
 constexpr double kRepeatsByRarity = 0.25;  // An exponent.
 constexpr double kHeavyNetShare = 1.0 / 16;
 constexpr double kCommonRestShare = 0.1;
@@ -122,6 +126,23 @@ std::vector<float> Largest(const absl::flat_hash_map<uint64_t, double>& sums, do
   return largest;
 }
 
+double PacketsPerFlow(const TrafficSample& sample) {
+  constexpr uint32_t kSyn = 0x02;
+  constexpr uint32_t kAck = 0x10;
+  double segments = 0;
+  double opens = 0;
+  for (const auto& batch : sample.batches) {
+    for (uint32_t i = 0; i < batch->size; ++i) {
+      const Packet& packet = batch->packets[i];
+      if (!packet.Has(Field::kTcpFlags)) continue;
+      ++segments;
+      opens += (packet.Bits(Field::kTcpFlags) & (kSyn | kAck)) == kSyn ? 1 : 0;
+    }
+  }
+  if (opens == 0) return kFewestPacketsPerFlow;
+  return std::clamp(segments / opens / kFlowsPerOpen, kFewestPacketsPerFlow, kMostPacketsPerFlow);
+}
+
 }  // namespace
 
 std::optional<double> Profile::SightingsOver(double cutoff) const {
@@ -162,6 +183,7 @@ Training::Training(TrafficSample sample, Nanos window_length)
   windows_ = std::max(1.0, static_cast<double>(windows.size()));
   if (held > 0) fraction_ = std::min(1.0, held / windows_);
   busiest_switch_packets_ *= scale();
+  packets_per_flow_ = PacketsPerFlow(index_.sample());
 }
 
 std::shared_ptr<const Profile> Training::ProfileOf(const split::Source& source,
@@ -255,7 +277,7 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
   if (shape.kind == TableKind::kDistinct) {
     const double repeats = split::OnlyOpens(shape)
                                ? 1
-                               : kPacketsPerFlow * std::pow(profile.table_share, kRepeatsByRarity);
+                               : packets_per_flow_ * std::pow(profile.table_share, kRepeatsByRarity);
     const double flows =
         fraction < kThinFraction
             ? std::max(profile.packets / std::max(repeats, 1.0), tally.pairs.Seen() / windows_)

@@ -82,6 +82,7 @@ class Training {
   double windows_ = 1;   // That the sample is drawn from; one, if it holds less than a window.
   double fraction_ = 1;  // Of their packets.
   double busiest_switch_packets_ = 0;
+  double packets_per_flow_ = 1;  // In a window.
   mutable Memo<Profile> profiles_{kMaxProfiles};
 };
 

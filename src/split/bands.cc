@@ -17,10 +17,11 @@ using query::Op;
 
 constexpr size_t kMostBandsOfIpVersion = 16;
 static_assert(2 * kMostBandsOfIpVersion <= program::kSlices, "each band takes a slice");
-constexpr double kLeastBandRatio = 2;  // Of one band's bound to that of the one below.
+constexpr double kLeastBandRatio = 1.4;  // Of one band's bound to that of the one below.
 // A band costs about as much as this share of the rows. A row costs in proportion to its own bound
 // over its band's, as thresholds are set by the usual traffic.
-constexpr double kRowsWorthABand = 1.0 / 16;
+constexpr double kRowsWorthABand = 1.0 / 48;
+constexpr double kWorthStep = 1.25;  // By which that is raised while the bands are too many.
 
 // A key's bound is at least that of the longest of these prefixes that holds it.
 using BoundRoutes = std::vector<std::pair<int64_t, Prefix>>;
@@ -97,19 +98,21 @@ void AddBands(BoundRoutes routes, bool v6, std::vector<Band>& bands) {
   const auto ratio = [](int64_t high, int64_t low) {
     return static_cast<double>(high) / static_cast<double>(std::max<int64_t>(low, 1));
   };
-  const double least_ratio = std::max(
-      kLeastBandRatio,
-      std::pow(ratio(routes.back().first, routes[0].first), 1.0 / (kMostBandsOfIpVersion - 1)));
-  bands.push_back({routes[0].first});
-  double waste = 0;
-  for (const auto& [bound, prefix] : routes) {
-    const double over = ratio(bound, bands.back().bound);
-    waste += std::max(over - 1, 0.0);
-    if (over >= least_ratio && waste >= kRowsWorthABand * static_cast<double>(routes.size())) {
-      bands.push_back({bound});
-      waste = 0;
+  const size_t others = bands.size();
+  for (double worth = kRowsWorthABand * static_cast<double>(routes.size());; worth *= kWorthStep) {
+    bands.resize(others);
+    bands.push_back({routes[0].first});
+    double waste = 0;
+    for (const auto& [bound, prefix] : routes) {
+      const double over = ratio(bound, bands.back().bound);
+      waste += std::max(over - 1, 0.0);
+      if (over >= kLeastBandRatio && waste >= worth) {
+        bands.push_back({bound});
+        waste = 0;
+      }
+      bands.back().routes.push_back(prefix);
     }
-    bands.back().routes.push_back(prefix);
+    if (bands.size() - others <= kMostBandsOfIpVersion) return;
   }
 }
 

@@ -16,6 +16,7 @@ namespace {
 // of what the nodes serve.
 constexpr int64_t kFallbackFraction = 8;
 constexpr int64_t kFallbacksServed = 1'024;
+constexpr int64_t kFewestWindowsToLend = 10;  // In a long query's period.
 
 int64_t MostForFallback(const AllocatedQuery& query, const Network& network) {
   const int64_t most =
@@ -64,8 +65,18 @@ std::map<std::string, std::string> ReserveFirst(std::vector<AllocatedQuery>& que
     ledger.Hold(query.name, std::min(even, MostForFallback(query, network)));
   std::map<std::string, std::string> whys;
   std::vector<AllocatedQuery*> unreserved;
+  int64_t mostly_idle = 0;
   for (AllocatedQuery* query : InTurn(queries)) {
+    const Period period = query->split.period;
+    // It is then short only in the windows in which long results are due, as those go first.
+    const int64_t lack = query->reservation - std::max<int64_t>(ledger.left() - capacity.margin, 0);
+    if (!period.IsLong() && !query->coarse && lack > 0 && lack <= mostly_idle &&
+        query->reservation - lack >= MostForFallback(*query, network)) {
+      mostly_idle -= lack;
+      query->reservation -= lack;
+    }
     const absl::Status taken = ledger.Take(query->name, query->reservation);
+    if (taken.ok() && period.windows >= kFewestWindowsToLend) mostly_idle += query->reservation;
     if (taken.ok()) continue;
     unreserved.push_back(query);
     whys[query->name] = std::string(taken.message());

@@ -1,6 +1,10 @@
 #include "stream/placer.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/hash.h"
 
 namespace needlepoint::stream {
 namespace {
@@ -111,6 +115,16 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
   SuspectZones(pending);
   if (tried.empty() && piece.fixed && MayOffer(*piece.node))
     return Make(*piece.node, piece, kAnyLoad);
+
+  // Owners know nothing of each other's offers, so a query that is planned to need most nodes gives
+  // each its own slices. Several such queries then load all nodes alike.
+  if (tried.empty() && !pending.query->fallback && piece.slices != program::kAllSlices &&
+      2 * pending.query->expected_tuples >= std::ssize(nodes) * size &&
+      std::cmp_greater_equal(nodes.size(), program::kSlices / 2)) {
+    const uint64_t place = HashBytes(pending.query->name) % nodes.size();
+    const uint32_t home = nodes[(place + std::countr_zero(piece.slices)) % nodes.size()];
+    if (MayOffer(home)) return Make(home, piece, kAnyLoad);
+  }
 
   // A node that can take all its parts in the first second is never too busy.
   const int64_t mean = MeanLoad(pending.window, light) + std::min(piece.tuples / 2, size);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <future>
 #include <iostream>
 
 #include "api/limits.h"
@@ -13,6 +14,7 @@
 #include "control/conflict.h"
 #include "net/credentials.h"
 #include "net/trace_clock.h"
+#include "query/csv_rows.h"
 #include "split/warnings.h"
 
 namespace needlepoint::cli {
@@ -177,6 +179,24 @@ absl::StatusOr<LoadedQueries> CompileSources(std::vector<query::SourceFile> sour
   return loaded;
 }
 
+// Large tables take the command as long to read as the planner, which refuses the same mistakes. But
+// it would not see text that JSON has altered.
+bool CanCompileMeanwhile(const std::vector<query::SourceFile>& sources) {
+  constexpr size_t kLargeTableBytes = 4 << 20;
+  const auto has_large_table = [](const query::SourceFile& file) {
+    return file.tables && std::ranges::any_of(*file.tables, [](const auto& table) {
+             return table.second->size() > kLargeTableBytes;
+           });
+  };
+  const auto survives = [](const query::SourceFile& file) {
+    return query::IsUtf8(file.text) &&
+           (!file.tables || std::ranges::all_of(*file.tables, [](const auto& table) {
+             return query::IsUtf8(*table.second);
+           }));
+  };
+  return std::ranges::any_of(sources, has_large_table) && std::ranges::all_of(sources, survives);
+}
+
 }  // namespace
 
 absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths) {
@@ -187,17 +207,24 @@ absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& pat
 absl::Status ChangeQueries(const ChangeOptions& options) {
   api::ChangeRequest request = options.request;
   NP_ASSIGN_OR_RETURN(request.sources, ReadAll(options.paths));
-  if (!options.paths.empty() && !query::NeedStoredTables(request.sources)) {
-    NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, CompileSources(request.sources, options.paths));
+  const auto check = [&options, sources = request.sources]() -> absl::Status {
+    if (options.paths.empty() || query::NeedStoredTables(sources)) return absl::OkStatus();
+    NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, CompileSources(sources, options.paths));
     for (const query::Query& query : loaded.queries) PrintWarnings(query);
-  }
-  NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
-  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+    return absl::OkStatus();
+  };
   const bool is_by_person = IsTerminal(stdin) && IsTerminal(stdout) && IsTerminal(stderr) &&
                             !options.remote.json && request.id.empty();
+  const bool meanwhile = !is_by_person && CanCompileMeanwhile(request.sources);
+  if (!meanwhile) NP_RETURN_IF_ERROR(check());
+  std::future<absl::Status> checked;
+  if (meanwhile) checked = std::async(std::launch::async, check);
+  NP_ASSIGN_OR_RETURN(request.replaces, ParseVersions(options.replaces));
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   if (is_by_person && !request.overwrite && !options.dry_run && !request.sources.empty())
     NP_RETURN_IF_ERROR(ConfirmOverwrites(*client, request));
   const auto answer = options.dry_run ? client->DryRun(request) : client->Change(request);
+  if (meanwhile && (!answer.ok() || answer->verdicts.empty())) NP_RETURN_IF_ERROR(checked.get());
   if (api::IsConflict(answer.status()))
     return OverLimit("{}", std::string(answer.status().message()));
   NP_RETURN_IF_ERROR(answer.status());

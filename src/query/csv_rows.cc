@@ -16,6 +16,8 @@ namespace needlepoint::query {
 namespace {
 
 std::string_view Trimmed(std::string_view cell) {
+  if (cell.empty() || (absl::ascii_isgraph(cell.front()) && absl::ascii_isgraph(cell.back())))
+    return cell;
   for (size_t before = 0; std::exchange(before, cell.size()) != cell.size();) {
     for (const std::string_view space : {" ", "\t", "\r", "\n", "\u00a0"}) {
       if (cell.starts_with(space)) cell.remove_prefix(space.size());
@@ -23,15 +25,6 @@ std::string_view Trimmed(std::string_view cell) {
     }
   }
   return cell;
-}
-
-bool IsUtf8(std::string_view text) {
-  namespace utf = boost::locale::utf;
-  for (const auto* at = text.begin(); at != text.end();) {
-    const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
-    if (point == 0 || point == utf::illegal || point == utf::incomplete) return false;
-  }
-  return true;
 }
 
 // Takes the first line off the text, with its ending.
@@ -129,6 +122,16 @@ class CsvParser {
 };
 
 }  // namespace
+
+bool IsUtf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  if (std::ranges::all_of(text, [](char c) { return static_cast<signed char>(c) > 0; })) return true;
+  for (const auto* at = text.begin(); at != text.end();) {
+    const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
+    if (point == 0 || point == utf::illegal || point == utf::incomplete) return false;
+  }
+  return true;
+}
 
 absl::StatusOr<std::string> AsUtf8(const std::string& path, std::string_view bytes) {
   const bool little = bytes.starts_with("\xff\xfe");

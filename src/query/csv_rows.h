@@ -10,6 +10,8 @@
 
 namespace needlepoint::query {
 
+bool IsUtf8(std::string_view text);  // And has no zero byte.
+
 // A file's text without its byte order mark. One that is marked as UTF-16 is converted.
 absl::StatusOr<std::string> AsUtf8(const std::string& path, std::string_view bytes);
 

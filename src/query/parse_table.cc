@@ -8,8 +8,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <numeric>
+#include <ranges>
 
+#include "base/parallel.h"
 #include "query/bare_networks.h"
 #include "query/csv_rows.h"
 #include "query/limits.h"
@@ -20,6 +23,8 @@ namespace needlepoint::query {
 namespace {
 
 constexpr double kExactInDouble = 1e15;
+constexpr size_t kRowsWorthAThread = 20'000;
+constexpr size_t kMostColumnThreads = 4;
 
 // Also `12000.0` and `1.2E+04`, but not `12.000`, which some write for twelve thousand. Nor
 // `0420` or `+4930`, which are names: of accounts, say, or telephones.
@@ -92,13 +97,17 @@ class ColumnReader {
       column_.codes.push_back(0);
       return 0;
     }
-    const auto [known, is_new] = codes_.try_emplace(cells[position_], texts_.size());
-    if (is_new) texts_.push_back({cells[position_], line});
+    const std::string& text = cells[position_];
+    const auto known = codes_.lazy_emplace(std::string_view(text), [&](const auto& make) {
+      texts_.push_back({text, line});
+      make(texts_.back().text, texts_.size() - 1);
+    });
     column_.codes.push_back(known->second);
-    return cells[position_].size();
+    return text.size();
   }
 
-  absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, ParsedTable& parsed) && {
+  // `note` gets what the user should know of the column's type, if anything.
+  absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, std::string& note) && {
     codes_ = {};
     const size_t all = texts_.size() - 1;
     // A key with a mistyped address must not pass for text.
@@ -116,14 +125,19 @@ class ColumnReader {
       column_.type = std::ranges::any_of(values_, IsNetwork) ? Type::kPrefix : Type::kAddress;
     } else if (const size_t numbers = Convert(AsWholeNumber); numbers < all) {
       if (const Text* bad = FirstUnconverted(); numbers > 0 || absl::ascii_isdigit(bad->text[0])) {
-        parsed.notes[name()] =
+        note =
             fmt::format("{}:{}: `{}` is text, as `{}` is not a whole number in plain digits", path,
                         bad->line, name(), EscapeText(bad->text));
       }
       column_.type = Type::kText;
-      Convert([](const std::string& text) { return Value(text); });
+      for (size_t i = 1; i < texts_.size(); ++i) values_[i] = std::move(texts_[i].text);
     }
-    SortValues();
+    texts_ = {};
+    if (column_.type == Type::kText) {
+      SortValues<std::string, std::string_view>();
+    } else {
+      column_.type == Type::kNumber ? SortValues<int64_t>() : SortValues<Prefix>();
+    }
     return std::move(column_);
   }
 
@@ -145,16 +159,20 @@ class ColumnReader {
     return found == values_.end() ? nullptr : &texts_[found - values_.begin()];
   }
 
+  // All but the first are of that type.
+  template <typename T, typename Key = T>
   void SortValues() {
-    texts_ = {};
-    std::vector<uint32_t> order(values_.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::stable_sort(order, {}, [&](uint32_t code) -> Value& { return values_[code]; });
-    std::vector<uint32_t> sorted_code(order.size());
-    for (const uint32_t code : order) {
-      if (column_.values.empty() || column_.values.back() != values_[code]) {
-        column_.values.push_back(std::move(values_[code]));
-      }
+    std::vector<std::pair<Key, uint32_t>> order;
+    order.reserve(values_.size());
+    for (uint32_t code = 1; code < values_.size(); ++code)
+      order.emplace_back(std::get<T>(values_[code]), code);
+    std::ranges::stable_sort(order, {}, &std::pair<Key, uint32_t>::first);
+    std::vector<uint32_t> sorted_code(values_.size());
+    column_.values.reserve(values_.size());
+    column_.values.emplace_back();
+    for (size_t i = 0; i < order.size(); ++i) {
+      const auto& [key, code] = order[i];
+      if (i == 0 || order[i - 1].first != key) column_.values.emplace_back(T(key));
       sorted_code[code] = column_.values.size() - 1;
     }
     for (uint32_t& code : column_.codes) code = sorted_code[code];
@@ -163,10 +181,18 @@ class ColumnReader {
 
   size_t position_;
   TableColumn column_;
-  absl::flat_hash_map<std::string, uint32_t> codes_;
-  std::vector<Text> texts_ = {{}};  // By code, as they first came, like the next.
+  absl::flat_hash_map<std::string_view, uint32_t> codes_;  // Of `texts_`, which never move.
+  std::deque<Text> texts_ = std::deque<Text>(1);  // By code, as they first came, like the next.
   std::vector<Value> values_;
 };
+
+// A stable counting sort.
+void SortByCode(const TableColumn& column, std::vector<uint32_t>& rows) {
+  std::vector<uint32_t> next(column.values.size());
+  for (const uint32_t code : column.codes) ++next[code];
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
+  for (const uint32_t row : std::vector(rows)) rows[next[column.codes[row]]++] = row;
+}
 
 // `lines` is by row. Of rows that are equal in every column, one is kept.
 absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& lines,
@@ -181,7 +207,7 @@ absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& line
   };
   std::vector<uint32_t> rows(lines.size());
   std::iota(rows.begin(), rows.end(), 0);
-  std::ranges::stable_sort(rows, before);
+  for (const uint32_t key : keys | std::views::reverse) SortByCode(columns[key], rows);
   const auto is_repeat = [&](uint32_t a, uint32_t b) {
     return std::ranges::all_of(columns,
                                [&](const auto& one) { return one.codes[a] == one.codes[b]; });
@@ -277,6 +303,29 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
   return lines;
 }
 
+struct FinishedColumn {
+  absl::StatusOr<TableColumn> column;
+  std::string note;
+  std::optional<uint32_t> bare_network;  // These two are only of a key.
+  bool has_lengths = false;
+};
+
+std::vector<FinishedColumn> FinishColumns(const std::string& path, size_t key_count, size_t rows,
+                                          std::vector<ColumnReader> readers) {
+  std::vector<FinishedColumn> all(readers.size());
+  const auto finish = [&](size_t i, size_t /*thread*/) {
+    if (i < key_count) {
+      all[i].bare_network = readers[i].FindBareNetwork();
+      all[i].has_lengths = readers[i].HasLengths();
+    }
+    all[i].column = std::move(readers[i]).Finish(path, i < key_count, all[i].note);
+    return absl::OkStatus();
+  };
+  const size_t threads = std::min(1 + rows / kRowsWorthAThread, kMostColumnThreads);
+  ParallelFor(readers.size(), threads, finish).IgnoreError();
+  return all;
+}
+
 }  // namespace
 
 absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view text,
@@ -301,11 +350,10 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
         "host; write a network as 192.0.2.0/24, or such a host as 192.0.2.0/32",
         path, line, key);
   };
-  for (ColumnReader& reader : readers) {
-    const bool is_key = columns.size() < keys.size();
-    const std::optional<uint32_t> network = is_key ? reader.FindBareNetwork() : std::nullopt;
-    const bool has_lengths = is_key && reader.HasLengths();
-    NP_ASSIGN_OR_RETURN(columns.emplace_back(), std::move(reader).Finish(path, is_key, parsed));
+  for (auto& [column, note, network, has_lengths] :
+       FinishColumns(path, keys.size(), lines.size(), std::move(readers))) {
+    NP_ASSIGN_OR_RETURN(columns.emplace_back(), std::move(column));
+    if (!note.empty()) parsed.notes[columns.back().name] = std::move(note);
     if (network && columns.back().type != Type::kText)
       return refuse_networks(*network, columns.back().name);
     if (columns.back().type == Type::kAddress && !has_lengths) bare.push_back(columns.size() - 1);

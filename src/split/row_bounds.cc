@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "bounds/expression.h"
 #include "split/chain.h"
@@ -69,7 +70,15 @@ class RowProber {
                         : bounds::Bound::Between(1, 1);
     });
     const bounds::Bound any = cells[measure_column];
-    known->second = LargestThatFails(cells[measure_column]);
+    // As a rule, bounds are in proportion to one of the row's numbers.
+    const auto number = std::ranges::find_if(uses_, [&](const Use& use) {
+      return row && use.column && std::holds_alternative<int64_t>(table_.At(*use.column, *row));
+    });
+    const auto unit = static_cast<double>(
+        number != uses_.end() ? std::get<int64_t>(table_.At(*number->column, *row)) : 0);
+    known->second = LargestThatFails(cells[measure_column], unit * bound_per_unit_);
+    if (unit > 0 && known->second > 0 && known->second != kNeverPasses)
+      bound_per_unit_ = static_cast<double>(known->second) / unit;
     cells[measure_column] = any;
     return known->second;
   }
@@ -94,7 +103,7 @@ class RowProber {
     expr = ColumnExpr(leaf_.columns.back().name, expr.type);
   }
 
-  int64_t LargestThatFails(bounds::Bound& measure) {
+  int64_t LargestThatFails(bounds::Bound& measure, double guess) {
     const int64_t least = measure.low();
     const auto fails = [&](int64_t most) {
       measure = bounds::Bound::Between(least, most);
@@ -104,6 +113,9 @@ class RowProber {
       });
     };
     int64_t high = measure.high();
+    if (guess >= 1 && guess < static_cast<double>(high) / 2) {
+      if (const int64_t near = std::llround(guess); fails(near) && !fails(near + 1)) return near;
+    }
     if (fails(high)) return kNeverPasses;
     int64_t low = 1;
     if (!fails(low)) return -1;
@@ -120,6 +132,7 @@ class RowProber {
   std::vector<Use> uses_;
   bounds::Work work_;
   std::vector<bounds::Expression> expressions_;
+  double bound_per_unit_ = 0;  // In the last row.
   std::vector<uint32_t> codes_;
   absl::flat_hash_map<std::vector<uint32_t>, int64_t> by_codes_;
 };

@@ -57,6 +57,8 @@ class KeyedReader : public Reader {
 
   // keyed_triage.cc
   int64_t ScanPrice() const;  // Of the entries that switches have said they still hold.
+  // Switches list their largest entries first, so those would be a flood's.
+  bool ListsFewVictims() const;
   void SetTriage(bool triage);
   void PlanSweep();  // Once it is confined.
   void AskForSweep(RoundBuilder& round);

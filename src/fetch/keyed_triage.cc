@@ -18,6 +18,9 @@ constexpr uint64_t kStandingOut = 4;
 constexpr uint64_t kFloodDivisor = 16;
 constexpr uint64_t kSmallKeyPackets = 16;
 
+// Victims are few while they have less than this part of the readings.
+constexpr int64_t kVictimsDivisor = 3;
+
 // Switches hold less of a key than their bounds allow, so a reading asks this many times more of
 // them than those suggest, and at least this part.
 constexpr double kReadingMargin = 2;
@@ -31,6 +34,17 @@ int64_t KeyedReader::ScanPrice() const {
     if (allowance_ > 0 && NeedsScan(s)) price += ledger_.sources()[s].more_entries;
   }
   return price > 0 && IsScanDue() && !PlanViewDraw() ? price : 0;
+}
+
+bool KeyedReader::ListsFewVictims() const {
+  int64_t readings = 0;
+  int64_t of_victims = 0;
+  for (const KeyRecord& key : ledger_.keys()) {
+    const int64_t own = std::ranges::distance(key.at);
+    readings += own;
+    if (std::cmp_greater(key.weight, QuietIn(key))) of_victims += own;
+  }
+  return kVictimsDivisor * of_victims < readings;
 }
 
 void KeyedReader::SetTriage(bool triage) {

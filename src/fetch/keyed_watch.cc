@@ -75,6 +75,8 @@ std::vector<program::Key> KeyedReader::WarmKeys(ReaderHints& hints) const {
   const auto spare = static_cast<double>(SpareAllowance());
   for (const KeyRecord& key : ledger_.keys()) {
     if (key.cell == nullptr || !Sees(key.cell)) continue;
+    // A band has thousands of such keys, most of which are far under their own thresholds.
+    if (setup_.run->scattered && !key.has_row) continue;
     const auto could_matter = [&](int64_t count) {
       return kDrift * static_cast<double>(count << key.shift) > spare;
     };

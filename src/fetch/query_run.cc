@@ -363,8 +363,11 @@ class Run : public QueryRun {
   }
 
   // Needs a leader. A band has thousands of thresholds' worth of traffic, so a long list is no sign
-  // of a flood. A distinct count must still leave most of its budget for proofs.
-  bool HasLongLists() const { return setup_.scattered && !readers_.leader()->IsDistinct(); }
+  // of a flood. But if that of a distinct count is full of victims, most tuples must go to proofs.
+  bool HasLongLists() const {
+    const KeyedReader& leader = *readers_.leader();
+    return setup_.scattered && (!leader.IsDistinct() || leader.ListsFewVictims());
+  }
 
   bool IsPart() const { return setup_.slices != program::kAllSlices; }
 

@@ -119,7 +119,7 @@ Placer::Offer Placer::Choose(const Pending& pending, const Piece& piece, bool li
   // Owners know nothing of each other's offers, so a query that is planned to need most nodes gives
   // each its own slices. Several such queries then load all nodes alike.
   if (tried.empty() && !pending.query->fallback && piece.slices != program::kAllSlices &&
-      2 * pending.query->expected_tuples >= std::ssize(nodes) * size &&
+      kLeastMovedFraction * pending.query->expected_tuples >= std::ssize(nodes) * size &&
       std::cmp_greater_equal(nodes.size(), program::kSlices / 2)) {
     const uint64_t place = HashBytes(pending.query->name) % nodes.size();
     const uint32_t home = nodes[(place + std::countr_zero(piece.slices)) % nodes.size()];

@@ -275,9 +275,10 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
   const double unseen = tally.total.packets == 0 ? profile.packets : 0;
   profile.volume = profile.packets * mean;
   if (shape.kind == TableKind::kDistinct) {
-    const double repeats = split::OnlyOpens(shape)
-                               ? 1
-                               : packets_per_flow_ * std::pow(profile.table_share, kRepeatsByRarity);
+    const double repeats =
+        split::OnlyOpens(shape)
+            ? 1
+            : packets_per_flow_ * std::pow(profile.table_share, kRepeatsByRarity);
     const double flows =
         fraction < kThinFraction
             ? std::max(profile.packets / std::max(repeats, 1.0), tally.pairs.Seen() / windows_)

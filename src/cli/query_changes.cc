@@ -179,8 +179,8 @@ absl::StatusOr<LoadedQueries> CompileSources(std::vector<query::SourceFile> sour
   return loaded;
 }
 
-// Large tables take the command as long to read as the planner, which refuses the same mistakes. But
-// it would not see text that JSON has altered.
+// Large tables take the command as long to read as the planner, which refuses the same mistakes.
+// But it would not see text that JSON has altered.
 bool CanCompileMeanwhile(const std::vector<query::SourceFile>& sources) {
   constexpr size_t kLargeTableBytes = 4 << 20;
   const auto has_large_table = [](const query::SourceFile& file) {

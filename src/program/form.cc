@@ -192,8 +192,8 @@ absl::Status CheckZoom(const Table& table) {
 absl::Status CheckTable(const Table& table) {
   if (table.kind > TableKind::kMirror) return BadInput("it is of an unknown kind");
   NP_RETURN_IF_ERROR(CheckMatch(table.match));
-  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckCache, CheckSlots, CheckRoutes,
-                           CheckRegionKeys, CheckZoom}) {
+  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckCache, CheckSlots,
+                           CheckRoutes, CheckRegionKeys, CheckZoom}) {
     NP_RETURN_IF_ERROR(check(table));
   }
   return absl::OkStatus();

@@ -125,7 +125,8 @@ class CsvParser {
 
 bool IsUtf8(std::string_view text) {
   namespace utf = boost::locale::utf;
-  if (std::ranges::all_of(text, [](char c) { return static_cast<signed char>(c) > 0; })) return true;
+  if (std::ranges::all_of(text, [](char c) { return static_cast<signed char>(c) > 0; }))
+    return true;
   for (const auto* at = text.begin(); at != text.end();) {
     const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
     if (point == 0 || point == utf::illegal || point == utf::incomplete) return false;

@@ -125,9 +125,8 @@ class ColumnReader {
       column_.type = std::ranges::any_of(values_, IsNetwork) ? Type::kPrefix : Type::kAddress;
     } else if (const size_t numbers = Convert(AsWholeNumber); numbers < all) {
       if (const Text* bad = FirstUnconverted(); numbers > 0 || absl::ascii_isdigit(bad->text[0])) {
-        note =
-            fmt::format("{}:{}: `{}` is text, as `{}` is not a whole number in plain digits", path,
-                        bad->line, name(), EscapeText(bad->text));
+        note = fmt::format("{}:{}: `{}` is text, as `{}` is not a whole number in plain digits",
+                           path, bad->line, name(), EscapeText(bad->text));
       }
       column_.type = Type::kText;
       for (size_t i = 1; i < texts_.size(); ++i) values_[i] = std::move(texts_[i].text);

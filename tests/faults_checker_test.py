@@ -140,9 +140,26 @@ class AlertsTest(unittest.TestCase):
         self.assertIn(
             "has more than", self.faults_of((*start[:2], EARLY | {"values": {"syns": 51}}))
         )
-        self.assertIn("not a certain key", self.faults_of(("start", 1, EARLY | SUSPECTED)))
+        self.assertIn("not a certain key", self.faults_of(("update", 1, EARLY | SUSPECTED)))
         self.results[2] = self.results[1]
         self.assertIn("was certain", self.faults_of(("start", 1), ("update", 2, EARLY)))
+
+    def test_an_early_suspicion_names_the_window_before_its_own(self):
+        suspicion = ("start", 0, EARLY | SUSPECTED | {"since_window": 1})
+        self.assertEqual(self.faults_of(suspicion, ("update", 1), ("end", 3)), "")
+        self.assertIn("has no alert that is certain", self.faults_of(suspicion))
+        self.assertIn("misdated", self.faults_of(("start", 1, EARLY | SUSPECTED)))
+        self.results = dict.fromkeys((0, 1, 2, 3), self.results[2])
+        self.assertEqual(self.faults_of(suspicion, ("end", 2, GIVEN_UP)), "")
+        self.assertIn("lacks its end in 2", self.faults_of(suspicion))
+
+    def test_only_a_start_that_says_so_stands_for_the_rows_of_earlier_windows(self):
+        self.results[2] = self.results[3] = self.results[4] = self.results[1]
+        passing = EARLY | {"awaited_window": 1}
+        self.assertEqual(self.faults_of(("start", 2, passing)), "")
+        self.assertIn("of 1, and has no alert", self.faults_of(("start", 2, EARLY)))
+        self.assertIn("passes results", self.faults_of(("start", 4, passing)))
+        self.assertIn("out of window order", self.faults_of(("start", 2, passing), ("update", 1)))
 
     def test_an_early_event_stands_for_a_row_that_its_result_leaves_in_doubt(self):
         self.results[1] = self.results[2] | {"affected": [missing("a")]}

@@ -73,7 +73,7 @@ class HistoryTest(ClusterTestCase):
         self.assertIn("203.0.113.80", "".join(events))
         own = [event for event in events if VICTIM in event]
         self.assertEqual(self.history("--events", "--key", VICTIM), own)
-        window = json.loads(self.events[0])["window"]
+        window = json.loads(self.events[0])["since_window"]
         why = self.succeed("query", "why", "syn_flood", VICTIM, "--window", window, "--json")
         self.assertEqual(json.loads(why)["answer"], "present")
 

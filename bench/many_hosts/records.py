@@ -56,21 +56,10 @@ class Records:
         for time, window in ARRIVAL.findall((client / "arrivals.txt").read_text(errors="replace")):
             delay = float(time) - self.close_of(int(window))
             self.arrivals_ms.setdefault(int(window), []).append(1_000 * delay)
-        self.alerts_ms = self._read_alerts(client / "events.txt")
         self.score = self._check(folder, client, sorted(unpacked.glob("*/truth-*.jsonl")))
 
     def close_of(self, window: int) -> float:
         return (window + 1) * self.run.window_seconds
-
-    def _read_alerts(self, path: Path) -> list[float]:
-        """From the close of the window in which each certain alert began, to its `start`."""
-        delays = []
-        for line in path.read_text().splitlines():
-            time, _, text = line.partition(" ")
-            event = json.loads(text)
-            if event.get("event") == "start" and event["certainty"] == "certain":
-                delays.append(1_000 * (float(time) - self.close_of(event["since_window"])))
-        return delays
 
     def _check(self, folder: Path, client: Path, truths: list[Path]) -> Json:
         if not truths:
@@ -78,7 +67,7 @@ class Records:
         program = ["env", f"LD_LIBRARY_PATH={folder / 'lib'}", folder / "bin" / "needlepoint"]
         check = ["check", client / "results.jsonl", "--scenario", folder / "scenario.toml"]
         place = ["--first-window", self.stats["first_window"], "--windows", self.run.windows]
-        given = [f"--truth={truth}" for truth in truths]
+        given = [f"--truth={truth}" for truth in truths] + [f"--events={client / 'events.txt'}"]
         done = execute([*program, *check, *place, *given, "--json"], statuses=(0, 1, 3))
         score: Json = json.loads(done.output)
         return score

@@ -1,5 +1,6 @@
 """Where a run's time went."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from statistics import mean, median
@@ -61,7 +62,6 @@ def summary(records: Records) -> Table:
         ["a result at the client, typical, ms", whole(quantile(arrivals, 0.5)), whole(typical)],
         ["the slowest 1%", whole(quantile(arrivals, 0.99)), whole(slowest)],
         ["the slowest", whole(quantile(arrivals, 1)), ""],
-        [f"{len(records.alerts_ms)} alerts, median", whole(quantile(records.alerts_ms, 0.5)), ""],
         ["exact, of all results", share(score["exact"]["all"]), ""],
         ["of those with rows", share(score["exact"]["not_empty"]), ""],
         ["complete, while a switch is down", share(score["complete"]["all"]), ""],
@@ -74,7 +74,8 @@ def summary(records: Records) -> Table:
         ],
         ["million packets a second", f"{rate / 1e6:,.1f}", ""],
         ["tuples a second, mean", whole(stats["tuples_per_second_mean"]), ""],
-        ["in the busiest second", whole(stats["tuples_per_second_peak"]), ""],
+        ["of them, digests", whole(stats["digests_per_second_mean"]), ""],
+        ["tuples in the busiest second", whole(stats["tuples_per_second_peak"]), ""],
         [
             "cores that the switches use",
             f"{a_second('switches', 'cpu_ms') / 1_000:,.1f}",
@@ -83,6 +84,38 @@ def summary(records: Records) -> Table:
         ["cores that the stream nodes use", f"{a_second('nodes', 'cpu_ms') / 1_000:,.1f}", ""],
     ]
     return Table("The run", run.description, ["", "measured", "limit"], rows)
+
+
+def alerts(records: Records) -> Table:
+    everyone = records.score["alerts"]["victims"]
+    counts = [victim for victim in everyone if victim["count_or_sum"]]
+    groups = {
+        "all": everyone,
+        "of counts and sums": counts,
+        "of those, at 5 times the threshold or more": [v for v in counts if v["multiple"] >= 5],
+        "of other queries": [victim for victim in everyone if not victim["count_or_sum"]],
+    }
+
+    def seconds(victims: list[Json], key: str) -> list[str]:
+        values = [math.inf if victim[key] is None else victim[key] for victim in victims]
+        return [f"{f(values):.2f}" if values else NOTHING for f in (median, max)]
+
+    rows = [
+        [
+            label,
+            whole(len(victims)),
+            whole(len(known(victims, "seconds_to_detect"))),
+            *seconds(victims, "seconds_to_detect"),
+            *seconds(victims, "seconds_to_alert"),
+        ]
+        for label, victims in groups.items()
+    ]
+    header = ["victims", "how many", "with an alert", "to detect, median", "worst"]
+    note = (
+        "Seconds until a certain alert reached the client: from the attack's first packet, and "
+        "from the close of the first window that has the victim. One with none counts as infinite."
+    )
+    return Table("Alerts", note, [*header, "to alert, median", "worst"], rows)
 
 
 def phases(records: Records) -> Table:
@@ -179,4 +212,4 @@ def last_switches(records: Records) -> Table:
 
 
 def make_tables(records: Records) -> list[Table]:
-    return [table(records) for table in (summary, phases, waits, hosts, last_switches)]
+    return [table(records) for table in (summary, alerts, phases, waits, hosts, last_switches)]

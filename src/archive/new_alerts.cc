@@ -11,7 +11,9 @@ void AddStarted(const std::string& start, const delivery::LongLabels& long_label
                 delivery::OpenAlerts& copy) {
   delivery::Json event = delivery::Json::parse(start, nullptr, /*allow_exceptions=*/false);
   if (!event.is_object()) return;
-  const Window window = event.value("window", Window{0});
+  // An early suspicion names the window before its own.
+  const Window window =
+      std::max(event.value("window", Window{0}), event.value("since_window", Window{0}));
   event["event"] = "end";  // An `end` with the same members would describe the alert.
   event["last_window"] = window;
   delivery::QueryAlerts begun;

@@ -9,7 +9,7 @@
 #include "cli/terminal.h"
 #include "cli/truth.h"
 #include "reference/complete.h"
-#include "scoring/alert_score.h"
+#include "scoring/victim_times.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -27,6 +27,7 @@ struct CheckOptions {
   std::vector<std::string> down;
   std::string stats;
   std::string baseline;
+  std::string events;
   // Tells whether each degraded result without rows is truly empty. Off, as it reads the packets
   // again. Turn it on if the truth is partial and many results are degraded. See
   // journal/counting-rules.md.
@@ -206,6 +207,11 @@ absl::Status Check(const CheckOptions& options) {
   scoring::ScoreAlerts({workload.config, owed_results, workload.attacks,
                         baseline ? &*baseline : nullptr, deliveries},
                        report);
+  if (!options.events.empty()) {
+    NP_ASSIGN_OR_RETURN(const Lines events, ReadLines(options.events));
+    NP_ASSIGN_OR_RETURN(report.alerts->victims,
+                        scoring::TimeVictims(owed_results, workload.attacks, events));
+  }
   report.delayed_changes = delayed;
   if (report.results > 0 && report.results_checked.count == 0) {
     return BadInput(
@@ -258,6 +264,11 @@ void AddCheckCommand(CLI::App& program) {
       .add_option("--baseline", options->baseline,
                   "The results of a run without the outages; by default, alerts are timed against "
                   "the truth")
+      ->type_name("FILE");
+  command
+      .add_option("--events", options->events,
+                  "Alert events, each after the Unix time of its arrival; with --json, lists when "
+                  "each victim's alert came")
       ->type_name("FILE");
   command.add_flag("--decide", options->decide,
                    "With --truth, also evaluate the degraded results without rows that it lacks");

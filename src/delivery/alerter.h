@@ -73,7 +73,7 @@ class Alerter {
   void TakePending(Batch& batch);
   void TakeNotices(Batch& batch);
   // False if they must wait.
-  bool TakeNoticesOf(const std::string& query, Window window, const std::vector<std::string>& lines,
+  bool TakeNoticesOf(const std::string& query, Window window, NoticeReader::Held& held,
                      Batch& batch);
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;

@@ -119,20 +119,23 @@ class Step {
 
   // It displaces no alert, and leaves the keys that do not fit to the result.
   void TakeNotice(const ResultView& notice) {
-    FollowNames(notice.Drained(), window_, alerts_.drained_since);
+    const bool passes = awaited < window_;
+    if (!passes) FollowNames(notice.Drained(), window_, alerts_.drained_since);
     CountBytes();
     Load load;
     for (const auto& [key, alert] : alerts_.by_key) load.Add(key, alert.values);
     std::map<std::string, Sighting> proved;
-    for (const Json& row : notice.rows()) {
+    const bool suspects = notice.rows().empty() && config_.suspected_alerts && !passes;
+    for (const Json& row : suspects ? notice.AlarmingSuspects() : notice.rows()) {
       if (notice.IsOfDrainedSwitch(row) || notice.IsCutShort(row)) continue;
-      const Sighting alone{.values = notice.ValuesOf(row), .early = true};
+      const Sighting alone{.values = notice.ValuesOf(row), .suspected = suspects, .early = true};
       Json& values = proved.emplace(notice.KeyOf(row).dump(), alone).first->second.values;
       values = LargerOfEach(std::move(values), row);
     }
     for (const auto& [key, sighting] : proved) {
       const auto open = alerts_.by_key.find(key);
       const bool is_new = open == alerts_.by_key.end();
+      if (!is_new && (passes || suspects)) continue;
       const Alert fresh{.since = window_};
       const Alert& alert = is_new ? fresh : open->second;
       const Transition transition = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
@@ -199,11 +202,18 @@ class Step {
   }
 
   std::vector<std::string> events;
+  Window awaited = kNever;  // For a notice: see AlertEarly.
 
  private:
   // For a result that may lack a key which its notice had, as when another node has made it.
-  static void LeaveEarlyPhase(Alert& alert) {
-    if (alert.phase == Phase::kEarly) alert.phase = Phase::kCertain;
+  void LeaveEarlyPhase(Alert& alert) const {
+    if (alert.phase == Phase::kEarly && !IsAhead(alert)) alert.phase = Phase::kCertain;
+  }
+
+  // Whether a later window's notice has started it. This window then has no say in it.
+  bool IsAhead(const Alert& alert) const {
+    return alert.phase == Phase::kEarly && alert.announced > window_ &&
+           alert.announced <= window_ + kMostResultsPassed;
   }
 
   void TakeSteadyRows(const ResultView& result, const CoveredKeys& covered) {
@@ -387,10 +397,13 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
     Alert& alert = entry->second;
-    if (alert.phase == Phase::kEnded || (alert.phase == Phase::kEarly && sighting.suspected))
+    if (alert.phase == Phase::kEnded || IsAhead(alert) ||
+        (alert.phase == Phase::kEarly && sighting.suspected))
       return;
     // Its notice was all that had put it in doubt.
     if (alert.phase == Phase::kEarly && alert.since == window_) alert.course.peak_exact = true;
+    if (alert.phase == Phase::kSuspected && alert.since == window_ && !sighting.suspected)
+      course_bytes_ -= std::exchange(alert.course, {.peak_exact = true}).Bytes();
     const auto [next, announcement] = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
     const bool is_back = NoteSeen(alert, exact);
     const bool has_new_labels = std::exchange(alert.has_new_labels, false);
@@ -430,8 +443,15 @@ class Step {
     }
     if (!due) return;
     sighting.ListKeysIn(alert);
+    // The event that makes an early suspicion certain must not look like its repeat.
     Emit(starts ? "start" : "update", key, alert, {},
-         (sighting.early ? R"(,"early":true)" : new_keys) + ListPrefixes(prefixes, alert));
+         (sighting.early ? EarlyMembers() : new_keys) + ListPrefixes(prefixes, alert),
+         sighting.early && sighting.suspected ? window_ - 1 : window_);
+  }
+
+  std::string EarlyMembers() const {
+    return awaited < window_ ? fmt::format(R"(,"early":true,"awaited_window":{})", awaited)
+                             : R"(,"early":true)";
   }
 
   // Empty unless the key is a group's, and it has rows.
@@ -455,7 +475,7 @@ class Step {
   Evidence EvidenceOf(const Sighting& sighting, const Alert& alert) const {
     if (alert.IsHolding() && Span(alert.since) < StartHold(sighting))
       return sighting.suspected ? Evidence::kSuspectInHold : Evidence::kRowInHold;
-    if (sighting.early) return Evidence::kProof;
+    if (sighting.early && !sighting.suspected) return Evidence::kProof;
     return sighting.suspected ? Evidence::kSuspect : Evidence::kRow;
   }
 
@@ -588,13 +608,14 @@ class Step {
   }
 
   void Emit(std::string_view type, const std::string& key, Alert& alert,
-            std::string_view reason = {}, std::string_view members = {}) {
+            std::string_view reason = {}, std::string_view members = {},
+            std::optional<Window> window = std::nullopt) {
     alert.announced = window_;
     if (type == "end") alert.TakeLastValues();
     std::string labels = long_labels_ ? long_labels_->Shorten(alerts_.labels) : alerts_.labels;
     alerts_.labels.swap(labels);
     std::string& event = events.emplace_back(
-        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window_,
+        fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window.value_or(window_),
                     FormatInstant(Start()), DescribeAlert(config_, query_, alerts_, key, alert)));
     alerts_.labels.swap(labels);
     event += members;
@@ -663,7 +684,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
 
 std::vector<std::string> AlertEarly(const Config& config, const std::string& query, Window window,
                                     const ResultView& notice, QueryAlerts& alerts,
-                                    LongLabels* long_labels) {
+                                    LongLabels* long_labels, Window awaited) {
   if (!RaisesAlerts(notice)) return {};
   if (alerts.by_key.empty()) {
     alerts = {.version = notice.Version(),
@@ -672,6 +693,7 @@ std::vector<std::string> AlertEarly(const Config& config, const std::string& que
               .period_since = notice.Length() > 0 ? window : 0};
   }
   Step step(config, query, window, alerts, long_labels);
+  step.awaited = awaited;
   step.TakeGrouped(&Step::TakeNotice, notice);
   if (alerts.by_key.empty()) alerts = {};
   return std::move(step.events);

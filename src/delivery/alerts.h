@@ -72,11 +72,15 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        LongLabels* long_labels = nullptr,
                                        std::span<const SteadyRow> steady = {});
 
-// Takes a notice of the query's next result, and returns the events of the keys that it makes
-// certain. That result then has no event for them. Any open alerts are of the notice's version.
+inline constexpr Window kMostResultsPassed = 2;
+
+// Takes a notice, and returns the events of the keys that it makes certain, or of new suspects.
+// Its window's result then has no event for the former. Any open alerts are of its version.
+// `awaited` is the window of an earlier result that is still to come, of the same version. The
+// notice then only starts certain alerts, which such results leave alone.
 std::vector<std::string> AlertEarly(const Config& config, const std::string& query, Window window,
                                     const ResultView& notice, QueryAlerts& alerts,
-                                    LongLabels* long_labels = nullptr);
+                                    LongLabels* long_labels = nullptr, Window awaited = kNever);
 
 // Ends every alert of a query that no longer runs.
 std::vector<std::string> EndAlerts(const Config& config, const std::string& query, Window window,

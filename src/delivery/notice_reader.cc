@@ -69,7 +69,7 @@ void NoticeReader::TakeCursors(const std::vector<std::string>& queries,
     const auto cursor = cursors->by_query.find(query);
     for (store::Notice& notice : of_query.mapped()) {
       if (cursor != cursors->by_query.end() && cursor->second.last >= notice.window) continue;
-      held_[{notice.window, query}].push_back(std::move(notice.line));
+      held_[{notice.window, query}].lines.push_back(std::move(notice.line));
       has_news = true;
     }
   }

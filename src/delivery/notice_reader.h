@@ -14,7 +14,11 @@ namespace needlepoint::delivery {
 // no earlier alerter has judged that result. Nothing is read once it is destroyed.
 class NoticeReader : public std::enable_shared_from_this<NoticeReader> {
  public:
-  using Lines = std::map<std::pair<Window, std::string>, std::vector<std::string>>;
+  struct Held {
+    std::vector<std::string> lines;
+    size_t passed = 0;  // So many were taken ahead of an earlier result.
+  };
+  using Lines = std::map<std::pair<Window, std::string>, Held>;
 
   NoticeReader(const control::Context& context, store::Revision loaded_at,
                std::function<void()> on_news)

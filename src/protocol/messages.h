@@ -124,9 +124,11 @@ struct WatchCounts {
   Nanos sent = 0;
   Nanos expires = 0;
   std::vector<Item> items;
-  // The node's credit, in digests: so many at once, and one more after each gap.
-  uint32_t burst = 0;
-  Nanos gap = 0;
+  // The switch may send so many digests in all, counting those that it has sent since `heard` by
+  // its own clock.
+  uint32_t credit = 0;
+  Nanos gap = 0;  // It spreads them out by so much each, but for a burst of the credit.
+  Nanos heard = 0;
 };
 
 // Each digest is a tuple. There is no mark besides, as silence proves nothing.

@@ -61,12 +61,23 @@ Json ToJson(const Detection& detection) {
 }
 
 Json ToJson(const AlertScore& score) {
+  Json victims = Json::array();
+  for (const VictimTimes& one : score.victims) {
+    victims.push_back({{"query", one.query},
+                       {"key", Json::parse(one.key.empty() ? "null" : one.key)},
+                       {"attack", one.attack},
+                       {"multiple", one.multiple},
+                       {"count_or_sum", one.count_or_sum},
+                       {"seconds_to_detect", one.to_detect ? Json(*one.to_detect) : Json()},
+                       {"seconds_to_alert", one.to_alert ? Json(*one.to_alert) : Json()}});
+  }
   return {{"victims_alerted", ToJson(score.victims_alerted)},
           {"victims_at_twice_in_time", ToJson(score.victims_at_twice_in_time)},
           {"windows_to_alert", Quantiles(score.windows_to_alert)},
           {"seconds_to_alert", Quantiles(score.seconds_to_alert)},
           {"false_suspected", ToJson(score.false_suspected)},
-          {"suspected_unchecked", score.suspected_unchecked}};
+          {"suspected_unchecked", score.suspected_unchecked},
+          {"victims", std::move(victims)}};
 }
 
 Json ToJson(const KindScore& score) {

@@ -53,6 +53,18 @@ struct Detection {
 };
 
 // A victim is a key of an attack row, in a query that raises alerts.
+struct VictimTimes {
+  std::string query;
+  std::string key;  // As JSON. Empty if no result names it.
+  std::string attack;
+  double multiple = 0;  // Of the query's threshold, over a whole window. 0 if it is not known.
+  bool count_or_sum = false;
+  // Seconds until its first certain event: from the attack's start, and from the close of the first
+  // window that has it.
+  std::optional<double> to_detect;
+  std::optional<double> to_alert;
+};
+
 struct AlertScore {
   Share victims_alerted;
   Share victims_at_twice_in_time;  // At most a window after the baseline's alert, if it has one.
@@ -60,8 +72,9 @@ struct AlertScore {
   // alert's, and on to that result's delivery where that is known.
   std::vector<double> windows_to_alert;
   std::vector<double> seconds_to_alert;
-  Share false_suspected;            // Of the suspected alerts whose first window has a truth.
-  int64_t suspected_unchecked = 0;  // The others.
+  Share false_suspected;             // Of the suspected alerts whose first window has a truth.
+  int64_t suspected_unchecked = 0;   // The others.
+  std::vector<VictimTimes> victims;  // Only if the events are known.
 };
 
 // How many cases missed, by query name and by window, counted from the run's first.

@@ -51,6 +51,7 @@ void Statistics::NoteResult(const store::StoredResult& result, Nanos delay) {
 void Statistics::NoteUsage(uint32_t stream_node, const protocol::UsageReport& usage) {
   tuples_ += usage.tuples;
   tuple_bytes_ += usage.tuple_bytes;
+  digests_ += usage.digests.value_or(0);
   request_items_ += usage.request_items;
   request_bytes_ += usage.request_bytes;
   tuples_by_node_[stream_node] += usage.tuples;
@@ -197,6 +198,7 @@ ordered_json Statistics::ToJson(Nanos wall_duration) const {
           {"tuples", tuples_},
           {"tuple_bytes", tuple_bytes_},
           {"tuples_per_second_mean", rate(tuples_)},
+          {"digests_per_second_mean", rate(digests_)},
           {"tuples_per_second_peak", PeakTuplesPerSecond()},
           {"node_tuples_per_second_peak", node_peak_},
           {"windows_throttled", throttled_windows_.size()},

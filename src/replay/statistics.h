@@ -59,6 +59,7 @@ class Statistics {
 
   int64_t tuples_ = 0;
   int64_t tuple_bytes_ = 0;
+  int64_t digests_ = 0;
   int64_t request_items_ = 0;
   int64_t request_bytes_ = 0;
   int64_t node_peak_ = 0;

@@ -40,14 +40,6 @@ ResultView ViewOf(query::Result result) {
   return view;
 }
 
-// The keys of those rows of the result, as alert events give them.
-std::set<std::string> KeyTexts(const query::Result& of, std::vector<query::Row> rows) {
-  const ResultView view = ViewOf({.columns = of.columns, .rows = std::move(rows)});
-  std::set<std::string> keys;
-  for (const Json& row : view.rows()) keys.insert(view.KeyOf(row).dump());
-  return keys;
-}
-
 void NoteEvents(const std::vector<std::string>& events, Firings& firings) {
   for (const std::string& line : events) {
     const Json event = Json::parse(line);
@@ -197,6 +189,13 @@ class AlertScorer {
 };
 
 }  // namespace
+
+std::set<std::string> KeyTexts(const query::Result& of, std::vector<query::Row> rows) {
+  const ResultView view = ViewOf({.columns = of.columns, .rows = std::move(rows)});
+  std::set<std::string> keys;
+  for (const Json& row : view.rows()) keys.insert(view.KeyOf(row).dump());
+  return keys;
+}
 
 void ScoreAlerts(const AlertInputs& inputs, reference::Report& report) {
   AlertScorer scorer(inputs, report);

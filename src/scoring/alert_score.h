@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,6 +23,9 @@ struct AlertInputs {
   const reference::OwedResults* baseline = nullptr;
   DeliverySeconds deliveries;
 };
+
+// The keys of those rows of the result, as alert events give them.
+std::set<std::string> KeyTexts(const query::Result& of, std::vector<query::Row> rows);
 
 // Sets the `alerts` of a report that reference::Score has made, and adds to its `misses`.
 void ScoreAlerts(const AlertInputs& inputs, reference::Report& report);

@@ -5,6 +5,7 @@
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
+#include "scoring/victim_times.h"
 
 namespace needlepoint::scoring {
 namespace {
@@ -74,6 +75,30 @@ TEST_F(AlertScoreTest, TheTruthAlertsAtOnce) {
   EXPECT_EQ(Show(score.victims_at_twice_in_time), "1/1");
   EXPECT_THAT(score.windows_to_alert, ElementsAre(0));
   EXPECT_THAT(score.seconds_to_alert, IsEmpty());
+}
+
+TEST_F(AlertScoreTest, TimesAVictimByItsFirstCertainEvent) {
+  const auto event = [](const char* time, const char* host, const char* certainty) {
+    return fmt::format(R"({} {{"event":"start","query":"flood","window":1,"key":{{"ip.dst":"{}"}},)"
+                       R"("certainty":"{}"}})",
+                       time, host, certainty);
+  };
+  std::vector<std::string> events = {event("1.6", "10.0.0.1", "suspected"),
+                                     event("1.7", "10.0.0.2", "certain")};
+  EXPECT_EQ(TimeVictims(Owed(results_), attacks_, events)->at(0).to_detect, std::nullopt);
+  events.push_back(event("1.75", "10.0.0.1", "certain"));
+  EXPECT_THAT(*TimeVictims(Owed(results_), attacks_, events),
+              ElementsAre(testing::FieldsAre("flood", R"({"ip.dst":"10.0.0.1"})", "syn_flood", 3,
+                                             true, 0.25, -0.25)));
+  EXPECT_FALSE(TimeVictims(Owed(results_), attacks_, {"{}"}).ok());
+}
+
+TEST_F(AlertScoreTest, AVictimThatNoResultNamesHasNoTime) {
+  LoseSwitch(results_, {1, 5});
+  truth_.clear();
+  EXPECT_THAT(*TimeVictims(Owed(results_), attacks_, {}),
+              ElementsAre(testing::FieldsAre("flood", "", "syn_flood", 3, true, std::nullopt,
+                                             std::nullopt)));
 }
 
 TEST_F(AlertScoreTest, OneWindowLateIsInTimeAndTwoAreNot) {

@@ -56,6 +56,7 @@ std::vector<Violation> CheckEarlyAlerts(const History& history,
       fail(Promise::kExactOrMarked, slot, "a notice is untrue: " + *fault);
   }
   std::map<std::string, Window> latest;  // By query.
+  std::map<std::pair<std::string, json>, Window> latest_of_key;
   std::set<std::pair<std::string, Window>> sent;
   std::set<std::pair<std::string, json>> firing;
   for (const History::Event& stored : history.events) {
@@ -63,15 +64,22 @@ std::vector<Violation> CheckEarlyAlerts(const History& history,
     const Slot slot{event.at("query").get<std::string>(), event.at("window").get<Window>()};
     if (!sent.emplace(event.at("id"), slot.second).second)
       fail(Promise::kOneResultPerWindow, slot, "an event looks like a repeat: " + stored.line);
-    if (std::exchange(latest[slot.first], slot.second) > slot.second)
-      fail(Promise::kOneResultPerWindow, slot, "an event is out of window order");
     const std::pair alert(slot.first, event.at("key"));
+    // An early suspicion names the window before its own, and one that says so may come sooner.
+    const bool suspects = event.contains("early") && event.at("certainty") == "suspected";
+    const Window turn = slot.second + (suspects ? 1 : 0);
+    const bool passes = event.contains("awaited_window");
+    if (latest[slot.first] > turn || std::exchange(latest_of_key[alert], slot.second) > slot.second)
+      fail(Promise::kOneResultPerWindow, slot, "an event is out of window order");
+    if (!passes) latest[slot.first] = turn;
     if (event.at("event") == "end") firing.erase(alert);
     if (event.at("event") == "start" && !firing.insert(alert).second)
       fail(Promise::kOneResultPerWindow, slot, "an alert starts twice: " + stored.line);
-    const query::Result* truth = event.contains("early") ? truth_of(slot) : nullptr;
+    const query::Result* truth = event.contains("early") && !suspects ? truth_of(slot) : nullptr;
     if (truth == nullptr) continue;
     ++counters["early alerts compared"];
+    if (stored.time < CloseOf(slot.second)) ++counters["early alerts: before the close"];
+    if (passes) ++counters["early alerts: ahead of an earlier result"];
     if (!IsTrue(event, *truth))
       fail(Promise::kExactOrMarked, slot, "an early alert is untrue: " + stored.line);
   }

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "packet/make_packet.h"
+#include "packet/transit_sample.h"
 #include "query/compile.h"
 #include "sim/alert_checker.h"
 #include "sim/clients.h"
@@ -84,7 +85,12 @@ void MakeSlow(World& world, NodeId node, Window first, Window last) {
 class EarlyAlerts : public testing::Test {
  protected:
   void Run(bool slow, const Tamper& tamper = nullptr) {
-    world_.emplace(workload_, Dice(1), tamper);
+    world_.emplace(
+        workload_, Dice(1), [=, this](const History& past, Nanos now, protocol::Message& message) {
+          if (auto* request = std::get_if<protocol::WatchCounts>(&message); request && !digests_)
+            request->items.clear();
+          if (tamper) tamper(past, now, message);
+        });
     if (slow) MakeSlow(*world_, kSlowSwitch, kFirstWindow + 2, kHealWindow - 1);
     Watcher watcher(*world_, Dice(2));
     world_->time().RunUntil(CloseOf(kLastWindow + 2));
@@ -107,12 +113,14 @@ class EarlyAlerts : public testing::Test {
                                   event["event"].get<std::string>(),
                                   event["key"]["ip.dst"].get<std::string>()));
       if (event.contains("early")) story.back() += " early";
+      if (stored.time < CloseOf(window)) story.back() += " open";
       if (stored.time > CloseOf(window) + kSecond) story.back() += " slowly";
     }
     return story;
   }
 
   Workload workload_ = FloodWorkload();
+  bool digests_ = false;
   std::optional<World> world_;
   Counters counters_;
   std::vector<std::string> violations_;
@@ -185,6 +193,152 @@ TEST_F(EarlyAlerts, TheCheckerCatchesAFalseOne) {
   });
   EXPECT_THAT(violations_, testing::IsSupersetOf({HasSubstr("a notice is untrue"),
                                                   HasSubstr("an early alert is untrue")}));
+}
+
+class AlertsBeforeTheClose : public EarlyAlerts {
+ protected:
+  AlertsBeforeTheClose() { digests_ = true; }
+
+  std::vector<json> EventsOf(const std::string& query, const std::string& host) {
+    std::vector<json> events;
+    for (const History::Event& stored : history().events) {
+      json event = json::parse(stored.line);
+      event["time"] = stored.time;
+      if (event["query"] == query && event["key"]["ip.dst"] == host) events.push_back(event);
+    }
+    return events;
+  }
+
+  static Tamper OnDigests(const std::function<void(protocol::Digests&)>& change) {
+    return [=](const History&, Nanos, protocol::Message& message) {
+      if (auto* digests = std::get_if<protocol::Digests>(&message)) change(*digests);
+    };
+  }
+};
+
+TEST_F(AlertsBeforeTheClose, StartAsSoonAsTheSwitchesTogetherProveThem) {
+  Run(false);
+  EXPECT_THAT(violations_, IsEmpty());
+  for (const char* query : {"counts", "sums"}) {
+    EXPECT_THAT(Story(query), ElementsAre("3 start 10.0.0.1 early open", "7 end 10.0.0.1",
+                                          "8 start 10.0.0.2 early open"));
+    EXPECT_LT(EventsOf(query, "10.0.0.1").at(0)["time"],
+              StartOf(kFirstWindow + 3) + 1'300 * kMillisecond);
+  }
+  EXPECT_EQ(Story("sources").at(0), "3 start 10.0.0.1");
+}
+
+TEST_F(AlertsBeforeTheClose, DoNotWaitForTheLastWindowsResult) {
+  for (Window window = kFirstWindow; window <= kLastWindow; ++window)
+    workload_.seal_delays[{kSlowSwitch.index, window}] = kSlowness;
+  Run(false);
+  EXPECT_THAT(violations_, IsEmpty());
+  const std::vector<json> events = EventsOf("counts", "10.0.0.1");
+  EXPECT_EQ(events.at(0).value("awaited_window", Window{0}), kFirstWindow + 2);
+  EXPECT_LT(events.at(0)["time"], StartOf(kFirstWindow + 3) + 1'300 * kMillisecond);
+  EXPECT_THAT(Story("counts"), ElementsAre("3 start 10.0.0.1 early open",
+                                           "8 start 10.0.0.2 early open", "7 end 10.0.0.1 slowly"));
+}
+
+TEST_F(AlertsBeforeTheClose, AreOnlySuspectedIfLaterPacketsCouldRefuteThem) {
+  Run(false);
+  const std::vector<json> events = EventsOf("refutable", "10.0.0.1");
+  EXPECT_EQ(events.at(0)["certainty"], "suspected");
+  EXPECT_LT(events.at(0)["time"], CloseOf(kFirstWindow + 3));
+  EXPECT_EQ(events.at(0)["since_window"], kFirstWindow + 3);
+  EXPECT_EQ(events.at(1)["certainty"], "certain");
+  EXPECT_EQ(events.at(1)["id"], events.at(0)["id"]);
+  EXPECT_EQ(events.at(1)["window"], kFirstWindow + 3);
+  EXPECT_NE(events.at(1)["window"], events.at(0)["window"]);
+  EXPECT_EQ(events.at(1)["peak_exact"], true);
+  // Its SYNs go on in every window, and are no row.
+  EXPECT_LE(EventsOf("refutable", "10.0.0.9").size(), 2);
+}
+
+TEST_F(AlertsBeforeTheClose, KeepTheSettings) {
+  workload_.cluster.config.alert_start_hold = 2 * kWindowLength;
+  workload_.cluster.config.suspected_alerts = false;
+  Run(false);
+  EXPECT_THAT(Story("counts").at(0), testing::StartsWith("4 start 10.0.0.1"));
+  EXPECT_EQ(EventsOf("refutable", "10.0.0.1").at(0)["window"], kFirstWindow + 4);
+  EXPECT_EQ(EventsOf("refutable", "10.0.0.1").at(0)["certainty"], "certain");
+}
+
+// 10.0.0.9 has 220 packets in each window, at two switches.
+TEST_F(AlertsBeforeTheClose, CountASwitchOnceHoweverOftenItTells) {
+  Run(false, OnDigests([](protocol::Digests& message) {
+        message.digests.insert(message.digests.end(), 2, message.digests.at(0));
+      }));
+  EXPECT_THAT(violations_, IsEmpty());
+  EXPECT_THAT(EventsOf("counts", "10.0.0.9"), IsEmpty());
+  EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 early open");
+}
+
+TEST_F(AlertsBeforeTheClose, IgnoreAWrongClockAndAnotherView) {
+  Run(false, OnDigests([](protocol::Digests& message) { message.clock -= kSecond / 2; }));
+  EXPECT_THAT(history().notices, IsEmpty());
+  Run(false, OnDigests([](protocol::Digests& message) {
+        for (program::Digest& digest : message.digests) ++digest.view;
+      }));
+  EXPECT_THAT(history().notices, IsEmpty());
+}
+
+// Each switch has 200 of the victim's packets, and the threshold is 300.
+TEST_F(AlertsBeforeTheClose, DoNotAddSwitchesThatHaveSeenTheSamePackets) {
+  const auto sampled = [](bool same) {
+    return OnDigests([same, next = std::make_shared<uint64_t>()](protocol::Digests& message) {
+      message.sample.emplace();
+      for (uint64_t i = 1; i <= 50; ++i)
+        message.sample->push_back(PacketMark{same ? i : ++*next, 60, 100}.Pack());
+    });
+  };
+  Run(false, sampled(false));
+  EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 early open");
+  EXPECT_EQ(Story("sums").at(0), "3 start 10.0.0.1");
+  Run(false, sampled(true));
+  EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1");
+}
+
+TEST_F(AlertsBeforeTheClose, TheCheckerCatchesAFalseOne) {
+  Run(false, OnDigests([](protocol::Digests& message) {
+        if (message.window != kFirstWindow + 2) return;
+        for (program::Digest& digest : message.digests) digest.counted[0] *= 2;
+      }));
+  EXPECT_THAT(violations_, testing::IsSupersetOf({HasSubstr("a notice is untrue"),
+                                                  HasSubstr("an early alert is untrue")}));
+}
+
+// Five times the threshold in a window, evenly over 200 switches. It begins with window 3.
+TEST_F(AlertsBeforeTheClose, CatchAThinAttackWithinASecondAndATwentiethOfTheBudget) {
+  constexpr uint32_t kSwitches = 200;
+  constexpr int64_t kShare = 31'250;  // A node's, at full size.
+  Config& config = workload_.cluster.config;
+  config.stream_nodes = 1;
+  config.budget = kShare;
+  std::vector<std::string> names;
+  for (uint32_t at = 0; at < kSwitches; ++at) names.push_back(fmt::format("s{}", at));
+  workload_.cluster.topology = MakeTopology(config, names);
+  const char* text = "query counts { packets | reduce n = count() by ip.dst | filter n > 3_000 }";
+  workload_.first_queries = query::Compile({{"-", text}}).value();
+  workload_.packets.clear();
+  const Nanos start = StartOf(kFirstWindow + 3);
+  for (uint32_t i = 0; i < 15'000; ++i) {
+    const Flow flow{Prefix::V4(i), Prefix::V4(0x0a000001), 40'000, 80};
+    workload_.packets.push_back({static_cast<uint32_t>(Mix(i) % kSwitches),
+                                 start + i * kWindowLength / 15'000, MakeTcp(flow, 0x02)});
+  }
+  std::map<Nanos, int64_t> by_second;
+  world_.emplace(workload_, Dice(1), [&](const History&, Nanos now, protocol::Message& message) {
+    if (const auto* sent = std::get_if<protocol::Digests>(&message))
+      by_second[now / kSecond] += std::ssize(sent->digests);
+  });
+  world_->conditions().one_way = 40 * kMillisecond;
+  world_->time().RunUntil(start + 2 * kSecond);
+  const std::vector<json> events = EventsOf("counts", "10.0.0.1");
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["certainty"], "certain");
+  EXPECT_LT(events[0]["time"], start + kSecond);
+  EXPECT_THAT(by_second, testing::Each(testing::Pair(testing::_, testing::Le(kShare / 20))));
 }
 
 // Queries are edited and switches drained meanwhile, and nodes crash, pause and are cut off.

@@ -197,6 +197,8 @@ void World::NoteIntake(NodeId to, const protocol::Message& message) {
   if (const auto* report = std::get_if<protocol::Report>(&message)) {
     for (const program::Section& section : report->sections) tuples += section.Tuples();
   }
+  if (const auto* open = std::get_if<protocol::Digests>(&message))
+    tuples = std::ssize(open->digests);
   if (const auto* part = PeerSays<protocol::PartReport>(message)) tuples = part->Tuples();
   history_.intake[to.index].push_back({time_.Now(), tuples});
 }
@@ -208,6 +210,8 @@ void World::Count(NodeId from, const protocol::Message& message) {
       history_.tuples[{entry.query, usage->window}] = entry.usage.tuples;
     }
   }
+  if (const auto* open = std::get_if<protocol::Digests>(&message))
+    counters["digests sent"] += std::ssize(open->digests);
   if (const auto* assign = PeerSays<protocol::Assign>(message)) {
     ++counters[time_.Now() < CloseOf(assign->window) ? "parts: offered before the close"
                                                      : "parts: offered after the close"];

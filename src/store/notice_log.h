@@ -4,8 +4,8 @@
 //
 // A notice is a result in which every key is in doubt. It may be written at any time, by any node,
 // and any number of times for one window. It promises only that the window's true answer has its
-// rows, with those values as lower bounds. So one that is lost or repeated changes nothing but the
-// time of an alert.
+// rows, with those values as lower bounds. One without rows has suspects, which later packets may
+// refute. So one that is lost or repeated changes nothing but the time of a certain alert.
 //
 // Like a result, it needs its window's plan guard, and no plan can start at or before its window.
 #pragma once

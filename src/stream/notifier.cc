@@ -38,8 +38,8 @@ bool ReadsPlace(const program::Table& table) {
          std::ranges::any_of(table.carried, ChangesOnTheWay);
 }
 
-// A packet that has entered at a switch which is yet to answer may be counted at one that has. It
-// still counts once, unless it matters where.
+}  // namespace
+
 bool DependsOnPlace(const fetch::RunSetup& setup) {
   const fetch::Layout& layout = setup.layouts[0];
   if (!layout.program) return false;
@@ -56,8 +56,6 @@ bool MayAlertEarly(const Context& context, const Pending& pending) {
   return pending.plan->members.level >= store::kNoticeLevel && !context.cluster.unpaced &&
          (label == labels.end() || label->second != "off");
 }
-
-}  // namespace
 
 bool Notifier::IsWorthALook(const Job& job, const Looks& looks) const {
   if (job.certain_rows() <= looks.proved || !job.BetweenRounds() || job.spent() == looks.spent ||
@@ -97,22 +95,30 @@ void Notifier::Add(const Pending& pending, query::Result proved) {
   for (const size_t i : alerted_.Note(pending, HashKeys(proved))) {
     if (rows.size() < kMostRowsInNotice) rows.push_back(std::move(proved.rows[i]));
   }
-  if (rows.empty() || waiting_.size() == kMostNoticesWaiting) return;
   proved.rows = std::move(rows);
-  proved.affected = {{.reason = query::Reason::kRefining}};
   proved.suspects.reset();
-  NameResult(pending, context_.timing.window, proved);
-  std::string line = query::FormatResult(proved);
-  while (line.size() > kMostNoticeBytes) {
-    proved.rows.resize(proved.rows.size() / 2);
-    if (proved.rows.empty()) return;
-    line = query::FormatResult(proved);
+  Store(pending, std::move(proved));
+}
+
+void Notifier::AddSuspects(const Pending& pending, query::Result likely) {
+  likely.suspects = std::exchange(likely.rows, {});
+  likely.suspects_over_threshold = true;
+  Store(pending, std::move(likely));
+}
+
+void Notifier::Store(const Pending& pending, query::Result notice) {
+  if (waiting_.size() == kMostNoticesWaiting) return;
+  notice.affected = {{.reason = query::Reason::kRefining}};
+  NameResult(pending, context_.timing.window, notice);
+  for (auto& rows = notice.suspects ? *notice.suspects : notice.rows; !rows.empty();
+       rows.resize(rows.size() / 2)) {
+    const store::Notice stored{pending.window, pending.query->name, query::FormatResult(notice)};
+    if (stored.line.size() > kMostNoticeBytes) continue;
+    spdlog::debug("{} in window {}, after {} ms: a notice of {} rows", pending.query->name,
+                  pending.window, context_.SinceClose(pending.window) / kMillisecond, rows.size());
+    waiting_.push_back({pending, store::PutNotice(stored, context_.environment.Random()).value()});
+    return;
   }
-  spdlog::debug("{} in window {}, after {} ms: a notice of {} rows", pending.query->name,
-                pending.window, context_.SinceClose(pending.window) / kMillisecond,
-                proved.rows.size());
-  const store::Notice notice{pending.window, pending.query->name, std::move(line)};
-  waiting_.push_back({pending, store::PutNotice(notice, context_.environment.Random()).value()});
 }
 
 // One that fails is not sent again, as a store in trouble needs its strength for the results.
@@ -129,7 +135,10 @@ void Notifier::Flush() {
   if (txn.then.empty()) return;
   txn.conditions = {results_.plans().Guard(latest), store::NoKeyIn({store::kCrowdedKey})};
   sending_ = true;
-  results_.Run(std::move(txn), [this](const auto& /*outcome*/) { sending_ = false; });
+  results_.Run(std::move(txn), [this](const auto& /*outcome*/) {
+    sending_ = false;
+    Flush();
+  });
 }
 
 }  // namespace needlepoint::stream

@@ -10,6 +10,12 @@
 
 namespace needlepoint::stream {
 
+bool MayAlertEarly(const Context& context, const Pending& pending);
+
+// A packet that has entered at a switch which is yet to answer may be counted at one that has. It
+// still counts once, unless it matters where.
+bool DependsOnPlace(const fetch::RunSetup& setup);
+
 // A run that every switch answers promptly ends before it is looked at, and so costs nothing. The
 // node that runs a part stores that part's notices: see store/notice_log.h.
 class Notifier {
@@ -28,6 +34,12 @@ class Notifier {
   // Call in each step, for a run that goes on. `looks` lives as long as the job.
   void Watch(Job& job, bool fallback, Looks& looks);
 
+  // Its rows are certain. Those whose keys seem to have no alert get a notice.
+  void Add(const Pending& pending, query::Result proved);
+
+  // Its rows would be the answer if the window had no more packets.
+  void AddSuspects(const Pending& pending, query::Result likely);
+
   void NoteResult(const Finished& finished) { alerted_.Note(finished.pending, finished.keys); }
 
   // Sends the notices that wait, unless others are on their way.
@@ -39,8 +51,8 @@ class Notifier {
     store::Operation put;
   };
 
+  void Store(const Pending& pending, query::Result notice);
   bool IsWorthALook(const Job& job, const Looks& looks) const;
-  void Add(const Pending& pending, query::Result proved);
 
   const Context& context_;
   PendingResults& results_;

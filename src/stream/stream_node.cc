@@ -56,6 +56,7 @@ void StreamNode::HoldForEarlierProcess() {
   const int64_t probes = (timing_.grant_life / timing_.probe_interval + 1) * context_.switches();
   held_for_earlier_process_ = early ? std::min(probes, budget_.share()) : budget_.share();
   budget_.Grant(held_for_earlier_process_);
+  if (!early) digests_.HoldForEarlierProcess();
   held_for_slow_links_ = early ? 0 : puller_.MostSlowCredit();
   held_for_earlier_process_ -= held_for_slow_links_;
 }
@@ -96,6 +97,8 @@ void StreamNode::Receive(protocol::NodeId from, protocol::Message message, size_
   if (auto* report = std::get_if<protocol::Report>(&message)) {
     if (from.role == protocol::Role::kSwitch)
       puller_.Receive(from.index, std::move(*report), bytes);
+  } else if (const auto* digests = std::get_if<protocol::Digests>(&message)) {
+    if (from.role == protocol::Role::kSwitch) digests_.Receive(from.index, *digests, bytes);
   } else if (auto* peer = std::get_if<protocol::PeerMessage>(&message)) {
     if (from.role != protocol::Role::kStream) return;
     const auto* part = std::get_if<protocol::PartReport>(peer);
@@ -182,8 +185,9 @@ void StreamNode::FollowMembers(Window closing) {
   // Without planners, each switch watches and fetches plans at one of the nodes.
   const int64_t relayed =
       clock_.Awake() < relays_until_ ? 2 * (context_.switches() / nodes + 1) : 0;
-  budget_.SetHeadroom(relayed + peers_.MessagesPerSecond() +
-                      Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount());
+  const int64_t needed = relayed + peers_.MessagesPerSecond() +
+                         Placer::OffersPerSecond(budget_.limit(), nodes) + results_.NearCount();
+  budget_.SetHeadroom(needed, digests_.Headroom());
 }
 
 void StreamNode::Step() {
@@ -195,11 +199,13 @@ void StreamNode::Step() {
   FollowMembers(closing);
   if (time_.NotAhead()) {
     look_ahead_.Advance();
+    digests_.Advance();
     const bool reaches = puller_.links().ReachesSwitches();
     runner_.Begin(closing, IsAble());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();
+    digests_.Forget();
   }
   puller_.Flush();
   std::ranges::for_each(runner_.parts().Jobs(), &Job::NoteWait);

@@ -3,6 +3,7 @@
 
 #include "runtime/environment.h"
 #include "store/store.h"
+#include "stream/digest_watcher.h"
 #include "stream/look_ahead.h"
 #include "stream/runner.h"
 
@@ -53,6 +54,7 @@ class StreamNode : public runtime::Node {
   Committer committer_;
   LookAhead look_ahead_;
   Runner runner_;
+  DigestWatcher digests_{context_, results_, puller_, runner_.parts().notifier()};
 
   RosterSource roster_of_;
   RosterSource witnesses_of_;                 // Of the time.

@@ -36,8 +36,8 @@ int64_t SlidingSum::Outlasting(Nanos time) const {
 TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit)
     : clock_(clock), timing_(timing), limit_(limit), share_(limit), span_(kSecond) {}
 
-void TupleBudget::SetHeadroom(int64_t tuples) {
-  share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction);
+void TupleBudget::SetHeadroom(int64_t tuples, int64_t for_digests) {
+  share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction) - for_digests;
 }
 
 int64_t TupleBudget::Available() {
@@ -79,6 +79,11 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes, int64_t granted) {
   }
   last_second_.Add(tuples, now + kSecond);
   usage_.peak_tuples_per_second = std::max(usage_.peak_tuples_per_second, last_second_.At(now));
+}
+
+void TupleBudget::ReceiveDigests(int64_t tuples, size_t bytes) {
+  Receive(tuples, bytes, 0);
+  usage_.digests = usage_.digests.value_or(0) + tuples;
 }
 
 protocol::UsageReport TupleBudget::TakeUsage() { return std::exchange(usage_, {}); }

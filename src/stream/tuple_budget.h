@@ -34,7 +34,8 @@ class TupleBudget {
   void SetLimit(int64_t limit) { limit_ = limit; }  // From the next SetHeadroom on.
 
   // Keeps so much free, up to a quarter, for the next second's messages that nobody granted.
-  void SetHeadroom(int64_t tuples);
+  // What is for digests comes on top.
+  void SetHeadroom(int64_t tuples, int64_t for_digests = 0);
 
   int64_t limit() const { return limit_; }  // The node's whole share.
   int64_t share() const { return share_; }  // Less the headroom.
@@ -53,6 +54,9 @@ class TupleBudget {
   void LetLapse(int64_t tuples);
   // All are counted as used, but only `granted` of them hold back further credit.
   void Receive(int64_t tuples, size_t bytes, int64_t granted = INT64_MAX);
+
+  // They hold back no credit, as the headroom has room for them.
+  void ReceiveDigests(int64_t tuples, size_t bytes);
 
   // Counts a message to a switch, for the statistics.
   void NoteRequest(int64_t items, size_t bytes);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
+
 namespace needlepoint::switches {
 namespace {
 
@@ -26,10 +28,12 @@ void DigestAgent::Take(uint32_t node, protocol::WatchCounts request, Nanos now, 
   Watcher& watcher = by_node_[node];
   // The sender's time may have been set back, so an older request is refused only for a while.
   if (request.sent < watcher.request.sent && watcher.request.sent <= now + kSecond) return;
-  request.burst = std::min(request.burst, kMostDigestsAtOnce);
-  watcher.until = steady + (request.expires - now);
+  request.credit = std::min(request.credit, kMostDigestsAtOnce);
+  // Any of a later time are from before the clock was set back.
+  std::erase_if(watcher.sent, [&](Nanos sent) { return sent <= request.heard || sent > now; });
+  watcher.until = steady + (request.expires - std::clamp(request.sent, now, request.expires));
+  changed_ |= wire::Encode(request.items) != wire::Encode(watcher.request.items);
   watcher.request = std::move(request);
-  changed_ = true;
 }
 
 DigestAgent::Asks DigestAgent::NextAsks(Nanos steady) {
@@ -70,7 +74,7 @@ std::optional<DigestAgent::Offer> DigestAgent::OfferOf(size_t index, program::Di
                 : count - sent >= sent && (count >= threshold / kLargePartDivisor || has_leapt()));
   if (!is_news) return {};
   const uint64_t news = std::min(count, threshold + 1) - std::min(sent, threshold + 1);
-  if (news == 0) return {};
+  if (news == 0 && !followed) return {};
   return Offer{followed, static_cast<double>(news) / static_cast<double>(threshold), count,
                &digest};
 }
@@ -92,15 +96,17 @@ std::map<uint32_t, std::vector<program::Digest>> DigestAgent::Choose(
   for (auto& [node, own] : offers) {
     Watcher& watcher = by_node_.at(node);
     const Nanos gap = watcher.request.gap;
-    const Nanos burst = watcher.request.burst * gap;
+    const int64_t credit = watcher.request.credit;
     watcher.paid_off = std::max(watcher.paid_off, moment.steady);
     std::ranges::stable_sort(own, std::greater(),
                              [](const Offer& one) { return std::pair(one.followed, one.news); });
     for (const Offer& offer : own) {
-      // Half of the burst is kept for the keys that are followed.
-      const Nanos room = offer.followed ? burst : std::min(burst, std::max(burst / 2, gap));
-      if (watcher.paid_off + gap > moment.steady + room) break;
+      // Half of the credit is kept for the keys that are followed.
+      const int64_t room = offer.followed ? credit : credit - credit / 2;
+      if (std::ssize(watcher.sent) >= room || watcher.paid_off + gap > moment.steady + room * gap)
+        break;
       watcher.paid_off += gap;
+      watcher.sent.push_back(moment.clock);
       open_[{node, offer.digest->tap, offer.digest->key}].sent = offer.count;
       chosen[node].push_back(std::move(*offer.digest));
     }

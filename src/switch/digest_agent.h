@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -18,6 +19,7 @@ class DigestAgent {
   struct Moment {
     Window window = 0;
     double progress = 0;  // The part of it that has been counted.
+    Nanos clock = 0;
     Nanos steady = 0;
   };
 
@@ -39,8 +41,9 @@ class DigestAgent {
  private:
   struct Watcher {
     protocol::WatchCounts request;
-    Nanos until = 0;     // In steady time, like the next.
-    Nanos paid_off = 0;  // When it will have all of its burst again.
+    Nanos until = 0;         // In steady time, like the next.
+    Nanos paid_off = 0;      // When it will have all of its burst again.
+    std::deque<Nanos> sent;  // The clock at each of the latest digests.
   };
   struct Source {  // Of an ask.
     uint32_t node = 0;

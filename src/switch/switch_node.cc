@@ -272,7 +272,7 @@ void SwitchNode::SendDigests() {
                             static_cast<double>(cluster_.config.window_length);
     protocol::Digests message{window_, clock_};
     for (auto& [node, digests] :
-         digests_.Choose(std::move(by_ask), {window_, progress, environment_.Steady()})) {
+         digests_.Choose(std::move(by_ask), {window_, progress, clock_, environment_.Steady()})) {
       if (!message.sample) message.sample = pump_.SampledPackets().Marks();
       if (message.sample->empty()) message.sample.reset();
       message.digests = std::move(digests);

@@ -9,6 +9,7 @@ from .rules import Cover
 END_HOLD_WINDOWS = 2  # The default. By default there is no start hold.
 UPDATE_GAP_WINDOWS = 100  # Five minutes.
 LONGEST_TURN_WINDOWS = 100
+MOST_PASSED = 2
 UNCOUNTED = ("", "missing")
 ABSENCES = {"cleared", "query_changed", "switch_drained"}
 MAX_ALERTS = 1_000  # Keys and values are short here, so their bytes do not reach the limit first.
@@ -30,6 +31,8 @@ class _Rows:
             for key, row in self.by_key.items()
             if back and dict(key).get("switch", back[0]) in back
         }
+        self.early_suspects = set()  # Those of the next window.
+        self.passed = set()  # The keys whose alerts a later window has started ahead of it.
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
         self.cut_short = result.get("suspects_cut_short", False)
@@ -152,9 +155,34 @@ class _SharedKeys:
         return bool(suspects) and is_sound
 
 
+def is_early_suspicion(event):
+    return bool(event.get("early")) and _is_suspected(event) and event["event"] == "start"
+
+
+def _turn_of(event):
+    """The window that caused it. An early suspicion names the one before."""
+    return event["window"] + is_early_suspicion(event)
+
+
+def passed_windows(event):
+    """Those whose results were still to come, and so leave its alert alone."""
+    return range(event.get("awaited_window", event["window"]), event["window"])
+
+
+def _is_in_order(events):
+    """Only an event that says so may come before those of an earlier window, and of other keys."""
+    latest, by_key = 0, {}
+    for event in events:
+        turn = _turn_of(event)
+        if turn < max(latest, by_key.get(_key_of(event), 0)):
+            return False
+        by_key[_key_of(event)] = turn
+        latest = latest if passed_windows(event) else turn
+    return True
+
+
 def find_disorder(events):
-    windows = [event["window"] for event in events]
-    if windows != sorted(windows):
+    if not _is_in_order(events):
         yield "its events are out of window order"
     if len({(event["id"], event["window"], event["event"]) for event in events}) < len(events):
         yield "an event came twice"
@@ -176,12 +204,24 @@ def find_faults(events, results):
         rows[after].follow(rows[before])
     by_window = defaultdict(list)
     for event in events:
-        by_window[event["window"]].append(event)
+        by_window[_turn_of(event)].append(event)
         own = rows.get(event["window"])
-        if event.get("early") and own and (why := own.take_early(event)):
+        if is_early_suspicion(event):
+            if event["since_window"] != _turn_of(event) or event["exact"] or passed_windows(event):
+                yield f"the early suspicion of {event['key']} in {event['window']} is misdated"
+            if own:
+                own.early_suspects.add(_key_of(event))
+        elif event.get("early") and own and (why := own.take_early(event)):
             yield f"the {event['event']} of {event['key']} in {event['window']} {why}"
+        passed = passed_windows(event)
+        if passed and (
+            len(passed) > MOST_PASSED or event["event"] != "start" or not event.get("early")
+        ):
+            yield f"the {event['event']} of {event['key']} in {event['window']} passes results"
+        for window in rows.keys() & passed:
+            rows[window].passed.add(_key_of(event))
     yield from _find_hidden(events)
-    if events != [event for window in sorted(by_window) for event in by_window[window]]:
+    if not _is_in_order(events):
         yield "its events are out of window order"
     firing = {}  # The latest events, by key. Rows past the limit share the key None.
     told = {}  # The same, with the suspected updates of certain alerts.
@@ -205,15 +245,18 @@ def find_faults(events, results):
         if len(firing) < MAX_ALERTS and "displaced" in (e.get("reason") for e in by_window[window]):
             yield f"an alert is displaced in {window}, though there is room"
         alerting = window in rows and rows[window].raises_alerts
-        if alerting and rows[window].unseen(firing.keys() | map(_key_of, by_window[window])):
+        ahead = rows[window].passed if alerting else set()
+        if alerting and rows[window].unseen(
+            firing.keys() | ahead | set(map(_key_of, by_window[window]))
+        ):
             blind.add((window, results[window]["version"]))
             if (window - 1, results[window]["version"]) in blind and None not in firing:
                 yield f"keys stay unseen in {window}, and no alert says so"
         if alerting and "rows_without_alert" not in firing.get(None, {}).get("values", {}):
-            certain = {key for key, event in firing.items() if not _is_suspected(event)}
+            certain = {key for key, event in firing.items() if not _is_suspected(event)} | ahead
             for key in rows[window].keys - certain - (rows[window].after_drain.keys() & firing):
                 yield f"{dict(key)} is in the rows of {window}, and has no alert that is certain"
-            for key in rows[window].suspected.keys() - firing.keys():
+            for key in rows[window].suspected.keys() - firing.keys() - ahead:
                 yield f"{dict(key)} is suspected in {window}, and has no alert"
         for key, event in firing.items():
             if key is None or window not in rows:
@@ -231,7 +274,8 @@ def _trusts_undrain(event, firing, rows):
 def _overdue(latest, told, window, rows):
     """The kind of event that should have followed `latest` by this window, if any."""
     held = range(window - END_HOLD_WINDOWS + 1, window + 1)
-    if all(w in rows and not _keeps_alive(latest, w, rows) for w in held):
+    is_over = all(w in rows and not _keeps_alive(latest, w, rows) for w in held)
+    if is_over and held[0] >= latest["since_window"]:
         return "end"
     if not _is_suspected(latest) and _has_left(latest, window, rows):
         return "end"
@@ -311,7 +355,10 @@ def _keeps_alive(event, window, rows):
         return rows[window].may_hold(event["key"])
     key = _key_of(event)
     sightings = (
-        w for w in rows if w <= window and (key in rows[w].suspected or key in rows[w].keys)
+        w
+        for w in rows
+        if w <= window
+        and (key in rows[w].suspected or key in rows[w].keys or key in rows[w].early_suspects)
     )
     seen = max(sightings, default=None)
     return seen is not None and (
@@ -348,7 +395,7 @@ def _advance(firing, told, event, rows, names_more):
 
 def _lacks_cause(event, rows):
     key, window = _key_of(event), event["window"]
-    if window not in rows:
+    if window not in rows or is_early_suspicion(event):
         return None
     if key is None:
         is_needless = event["event"] != "end" and "unseen" in event and not rows[window].unseen(())

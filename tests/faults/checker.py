@@ -190,6 +190,8 @@ class Checker:
             for why in faults:
                 self._fail("wrong_alert", f"{name}: {why}")
         early = [event for own in events.values() for event in own if event.get("early")]
+        self._figures["early_suspicions"] = sum(map(alerts.is_early_suspicion, early))
+        early = [event for event in early if not alerts.is_early_suspicion(event)]
         self._figures["early_alert_events"] = len(early)
         for event in early if self._truth is not None else ():
             self._check_early_event(event)

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+from .alerts import passed_windows
+
 
 def of_suspects(result, probe, counts, left_out):
     """Yields what is wrong with a probe's suspects."""
@@ -30,8 +32,11 @@ def of_alerts(events, pairs):
     `pairs` has each window's result, and the true one or None.
     """
     by_window = defaultdict(list)
+    ahead = defaultdict(list)
     for event in events:
         by_window[event["window"]].append(event)
+        for window in passed_windows(event):
+            ahead[window].append(event["key"])
     firing = {}
     for window in sorted(by_window.keys() | pairs.keys()):
         result, true = pairs.get(window, (None, None))
@@ -44,7 +49,10 @@ def of_alerts(events, pairs):
         must_alert = true and result["status"] == "exact" and true["labels"].get("alerts") != "off"
         if must_alert and None not in firing.values():
             for row in true["rows"]:
-                if (key := {c: row[c] for c in true["keys"]}) not in firing.values():
+                if (key := {c: row[c] for c in true["keys"]}) not in [
+                    *firing.values(),
+                    *ahead[window],
+                ]:
                     yield f"{key} is a true row in {window}, and has no alert"
 
 

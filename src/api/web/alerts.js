@@ -66,6 +66,9 @@ export function valuesText(known) {
 }
 const VALUES = { title: "Values", cell: valuesText };
 
+// An early suspicion names the window before its own.
+const causeOf = ({ window, early, certainty }) => window + (early && certainty === "suspected" ? 1 : 0);
+
 // An event has the values of its own window, but a firing alert should show the latest.
 function latestValues(alert, status) {
   const { latest } = alert;
@@ -157,7 +160,7 @@ export class EventLog {
     const columns = [
       { title: "Window", cell: (event) => timeOfDay(event.start) },
       { title: "Event", cell: kind },
-      { title: "Query", cell: ({ query, window }) => queryLink(query, { window }) },
+      { title: "Query", cell: (event) => queryLink(event.query, { window: causeOf(event) }) },
       KEY,
       VALUES,
     ];

@@ -1,0 +1,135 @@
+#include "stream/open_counts.h"
+
+#include <algorithm>
+
+#include "bounds/operators.h"
+#include "program/key.h"
+
+namespace needlepoint::stream {
+namespace {
+
+constexpr size_t kMostOpenKeys = 4'096;
+
+// One key's digests say nothing of these steps' rows.
+bool ReadsMoreThanAKey(const query::Step& step) {
+  using enum query::StepKind;
+  return step.kind == kTop || step.kind == kEarlier || step.kind == kRows;
+}
+
+// Null unless each of its rows is one key's counts in this window, at all switches.
+const program::Table* PlainTableOf(const bounds::Leaf& leaf, const program::Program& program) {
+  const auto view = std::ranges::find(program.views, leaf.view, &program::View::id);
+  const bool is_plain = leaf.kind == program::TableKind::kReduce && !leaf.bag && leaf.lag == 0 &&
+                        leaf.origins.empty() && view != program.views.end();
+  return is_plain ? &program.tables[view->table] : nullptr;
+}
+
+}  // namespace
+
+OpenCounts::OpenCounts(bounds::SplitQuery query, std::vector<const program::Table*> tables,
+                       uint32_t lead)
+    : query_(std::move(query)), tables_(std::move(tables)), lead_(lead) {}
+
+std::vector<OpenCounts> OpenCounts::Of(const bounds::SplitQuery& query,
+                                       const program::Program& program) {
+  std::vector<OpenCounts> all;
+  for (uint32_t band = 0; band < query.bands.size(); ++band)
+    std::ranges::move(Of(bounds::BandOf(query, band), program), std::back_inserter(all));
+  const bounds::Leaf* lead = bounds::LeafWithThreshold(query);
+  if (!query.bands.empty() || lead == nullptr || lead->threshold->value < 0 ||
+      query.period.IsLong() || std::ranges::any_of(query.steps, ReadsMoreThanAKey))
+    return all;
+  std::vector<const program::Table*> tables;
+  for (const bounds::Leaf& leaf : query.leaves) {
+    const program::Table* table = tables.emplace_back(PlainTableOf(leaf, program));
+    if (table == nullptr || table->keys != tables[0]->keys) return all;
+  }
+  const auto index = static_cast<uint32_t>(lead - query.leaves.data());
+  if (program::Adds(tables[index]->measures[lead->threshold->measure]))
+    all.push_back({query, std::move(tables), index});
+  return all;
+}
+
+protocol::WatchCounts::Item OpenCounts::Request() const {
+  const bounds::Leaf& lead = query_.leaves[lead_];
+  protocol::WatchCounts::Item item{{.tap = lead.tap, .measure = lead.threshold->measure},
+                                   static_cast<uint64_t>(lead.threshold->value)};
+  for (const bounds::Leaf& leaf : query_.leaves) {
+    if (&leaf != &lead) item.ask.joined.push_back(leaf.tap);
+  }
+  return item;
+}
+
+bool OpenCounts::Reads(const program::Digest& digest) const {
+  const bounds::Leaf& lead = query_.leaves[lead_];
+  const program::Table& table = *tables_[lead_];
+  return digest.tap == lead.tap && digest.view == lead.view &&
+         digest.key.size() == program::WordsOf(table.keys) &&
+         digest.counted.size() == table.measures.size() &&
+         digest.joined.size() + 1 == query_.leaves.size() && TallyOf(lead_).IsPlain(digest.counted);
+}
+
+// A switch's digests count the same packets again, even those of two of its processes. So only its
+// largest is kept.
+double OpenCounts::Add(uint32_t switch_index, const program::Digest& digest) {
+  if (by_key_.size() >= kMostOpenKeys && !by_key_.contains(digest.key)) return 0;
+  const bounds::Threshold threshold = *query_.leaves[lead_].threshold;
+  auto& [by_switch, sum] = by_key_[digest.key];
+  const auto [held, is_first] = by_switch.try_emplace(switch_index, digest);
+  const uint64_t before = is_first ? 0 : held->second.counted[threshold.measure];
+  if (const uint64_t count = digest.counted[threshold.measure]; count > before) {
+    held->second = digest;
+    sum += static_cast<double>(count - before);
+  }
+  return sum / (static_cast<double>(threshold.value) + 1);
+}
+
+fetch::Tally OpenCounts::TallyOf(uint32_t leaf) const {
+  return {tables_[leaf]->measures, 0, query_.ceilings};
+}
+
+std::optional<bounds::Row> OpenCounts::RowOf(uint32_t leaf, const program::Key& key,
+                                             const Topology& topology, Counted counted,
+                                             bool is_all) const {
+  const fetch::Tally tally = TallyOf(leaf);
+  fetch::Estimate estimate{tally.none(), is_all ? tally.none() : tally.unknown()};
+  for (const auto& [index, digest] : by_key_.at(key).by_switch) {
+    const program::Counts& counts =
+        leaf == lead_ ? digest.counted : digest.joined[leaf < lead_ ? leaf : leaf - 1];
+    if (counted(index)) tally.Add(estimate.seen, tally.Read(counts));
+  }
+  if (estimate.seen[0] == 0) return std::nullopt;
+  bounds::Row row;
+  for (const Value& value : program::UnpackKey(tables_[leaf]->keys, key, topology))
+    row.cells.push_back(bounds::Bound::Of(value));
+  for (size_t m = 0; m < estimate.seen.size(); ++m) row.cells.push_back(tally.BoundOf(estimate, m));
+  return row;
+}
+
+// The other leaves stay unknown, as the digests do not say under which views they were counted.
+bounds::Relation OpenCounts::Proved(const program::Key& key, const Topology& topology,
+                                    Counted counted) const {
+  std::vector<bounds::Relation> leaves = bounds::UnknownLeaves(query_);
+  std::optional<bounds::Row> row = RowOf(lead_, key, topology, counted, /*is_all=*/false);
+  if (!row) return {};
+  if (key.empty()) leaves[lead_].rows.clear();
+  leaves[lead_].rows.push_back(*std::move(row));
+  return bounds::Evaluate(query_.steps, std::move(leaves));
+}
+
+bounds::Relation OpenCounts::Likely(const program::Key& key, const Topology& topology,
+                                    Counted counted) const {
+  const auto lacks_a_leaf = [](const auto& one) {
+    return std::ranges::any_of(one.second.joined, &program::Counts::empty);
+  };
+  if (std::ranges::any_of(by_key_.at(key).by_switch, lacks_a_leaf)) return {};
+  std::vector<bounds::Relation> leaves = bounds::UnknownLeaves(query_);
+  for (uint32_t leaf = 0; leaf < leaves.size(); ++leaf) {
+    leaves[leaf].rows.clear();
+    if (std::optional<bounds::Row> row = RowOf(leaf, key, topology, counted, /*is_all=*/true))
+      leaves[leaf].rows.push_back(*std::move(row));
+  }
+  return bounds::Evaluate(query_.steps, std::move(leaves));
+}
+
+}  // namespace needlepoint::stream

@@ -199,6 +199,9 @@ Json AnswerJson(const control::Answer& answer) {
   for (size_t i = 0; i < answer.verdicts.size(); ++i) {
     Json& verdict = verdicts.emplace_back(nlohmann::json(answer.verdicts[i]));
     if (i < answer.explanations.size()) verdict["explanation"] = answer.explanations[i];
+    if (const auto advice = answer.sampling_advice.find(answer.verdicts[i].name);
+        advice != answer.sampling_advice.end())
+      verdict["sampling_advice"] = advice->second;
   }
   Json json = {{"from", answer.from}, {"verdicts", std::move(verdicts)}};
   if (!answer.overwritten.empty()) json["overwritten"] = nlohmann::json(answer.overwritten);
@@ -213,6 +216,8 @@ absl::StatusOr<control::Answer> ParseAnswer(const Json& json) {
     control::Answer answer{json.at("from")};
     for (const Json& verdict : json.at("verdicts")) {
       answer.verdicts.push_back(nlohmann::json(verdict));
+      if (verdict.contains("sampling_advice"))
+        answer.sampling_advice[answer.verdicts.back().name] = verdict["sampling_advice"];
       if (verdict.contains("explanation")) answer.explanations.push_back(verdict["explanation"]);
     }
     nlohmann::json(json.value("overwritten", Json::array())).get_to(answer.overwritten);

@@ -58,14 +58,22 @@ std::optional<ResultBoard::Digest> ResultBoard::Read(const delivery::SharedRecor
                 .largest = LargestValues(*result)};
   for (const Json& entry : result->json()["affected"])
     digest.reasons.insert(entry.value("reason", ""));
+  if (result->json().contains("sampled")) {
+    digest.reasons.insert("sampled");
+    const Json one_in = result->json()["sampled"].is_object()
+                            ? result->json()["sampled"].value("one_in", Json())
+                            : Json();
+    if (one_in.is_number_unsigned())
+      digest.one_in = std::min(one_in.get<int64_t>(), kSparsestSampling);
+  }
   if (record->IsLarge() && delivery::RaisesAlerts(*result))
     digest.answers = KeyAnswers::ForAlerts(*result);
   Window window = record->FirstWindow();
   for (const std::string& line : record->repeats.lines) {
     const auto earlier = delivery::ResultView::Parse(line);
     if (!earlier.ok()) return std::nullopt;
-    digest.bundled.push_back({window++, earlier->json()["affected"].empty(), earlier->rows().size(),
-                              0, HashOfLabels(*earlier)});
+    digest.bundled.push_back(
+        {window++, earlier->exact(), earlier->rows().size(), 0, HashOfLabels(*earlier)});
   }
   return digest;
 }
@@ -92,7 +100,7 @@ ResultBoard::Summary ResultBoard::NoteEarlier(Digest digest, Nanos window_length
       return next < window - planner::kUsageHistoryWindows;
     });
   }
-  const Summary summary{record.window, digest.affected == 0, digest.rows,
+  const Summary summary{record.window, digest.reasons.empty(), digest.rows,
                         record.committed - (record.window + 1) * window_length, digest.labels_hash};
   Query& query = queries[record.query];
   const bool newest = query.recent.empty() || query.recent.back().window < summary.window;

@@ -37,6 +37,7 @@ struct ResultBoard {
     std::vector<Value> largest;     // Of each column, the largest first.
     // Only of a result that raises alerts, and is too large to parse for each list of them.
     std::shared_ptr<const KeyAnswers> answers;
+    int64_t one_in = 0;  // If it rests on samples.
   };
   struct Query {
     std::deque<Summary> recent;  // Never empty.

@@ -11,6 +11,7 @@
 #include "api/limits.h"
 #include "api/metrics.h"
 #include "api/request_compiler.h"
+#include "api/sampled_queries.h"
 #include "api/token_routes.h"
 #include "api/views.h"
 #include "api/web_files.h"
@@ -411,11 +412,13 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     request.dry_run = dry_run;
     request.client_left = left;
     if (request.id.empty()) request.id = fmt::format("{:x}", node_.context().environment.Random());
-    node_.Submit(std::move(request),
-                 OrFail<control::Answer>(respond, [respond](const control::Answer& answer) {
-                   const absl::Status made = ConflictOf(answer);
-                   respond(made.ok() ? Reply::Of(AnswerJson(answer)) : Reply::Error(made));
-                 }));
+    const auto reply = [respond](const control::Answer& answer) {
+      const absl::Status made = ConflictOf(answer);
+      respond(made.ok() ? Reply::Of(AnswerJson(answer)) : Reply::Error(made));
+    };
+    auto done =
+        OrFail<control::Answer>(respond, WithSamplingAdvice(node_, results_, request, reply));
+    node_.Submit(std::move(request), std::move(done));
   };
   CompileBody(node_.context(), node_.latest(), call.body,
               OrFail<control::Request>(respond, submit));

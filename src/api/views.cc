@@ -5,6 +5,7 @@
 #include "base/time_format.h"
 #include "program/limits.h"
 #include "program/zoom_rows.h"
+#include "split/sampling_advice.h"
 
 namespace needlepoint::api {
 namespace {
@@ -245,6 +246,7 @@ Json Views::Summary(const AllocatedQuery& query) const {
                {"seconds", ToSeconds(query.split.period.windows * config().window_length)},
                {"lookback", bounds::Lookback(query.split)},
                {"coarse", query.IsCoarse()},
+               {"needs_every_packet", split::NeedsEveryPacket(query.split)},
                {"owner", query.owner},
                {"reserved_tuples", query.reservation},
                {"expected_tuples", query.expected_tuples},

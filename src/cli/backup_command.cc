@@ -206,6 +206,9 @@ absl::Status RestoreSwitches(const fs::path& path, deploy::ClusterFile cluster,
       *earlier = entry;
     } else {
       fmt::print("Switch {} has its entry of the backup again.\n", entry.name);
+      cluster.config.sampled_one_in.erase(entry.name);
+      if (saved->config.sampled_one_in.contains(entry.name))
+        cluster.config.sampled_one_in[entry.name] = saved->config.sampled_one_in.at(entry.name);
       cluster.config.core_ports.erase(entry.name);
       if (const auto ports = saved->config.core_ports.find(entry.name);
           ports != saved->config.core_ports.end())

@@ -25,8 +25,9 @@ struct InitOptions {
   ClusterOptions cluster{.speed = 1, .threads = 1};
   std::string out;
   deploy::Hosts hosts;
-  std::vector<std::string> live;  // NAME=HOST/INTERFACE
-  double packets_per_thread = 0;  // A second. Given only to pack switches by load.
+  std::vector<std::string> live;     // NAME=HOST/INTERFACE
+  std::vector<std::string> routers;  // NAME=HOST:PORT/EXPORTER
+  double packets_per_thread = 0;     // A second. Given only to pack switches by load.
   uint16_t base_port = 7'400;
   std::optional<int64_t> election_milliseconds;
   std::vector<std::string> zones;  // NAME=HOST,...
@@ -44,6 +45,16 @@ absl::StatusOr<deploy::ClusterFile> DescribeLiveCluster(InitOptions& options) {
     switches.push_back(
         {.name = text.substr(0, equals), .source = deploy::FromInterfaces{std::move(interfaces)}});
     options.hosts.switches.push_back(text.substr(equals + 1, slash - equals - 1));
+  }
+  for (const std::string& text : options.routers) {
+    const size_t equals = text.find('=');
+    const size_t slash = text.find('/', equals);
+    if (slash == std::string::npos) return BadInput("'{}' is not NAME=HOST:PORT/EXPORTER", text);
+    NP_ASSIGN_OR_RETURN(const auto listen,
+                        net::Address::Parse(text.substr(equals + 1, slash - equals - 1)));
+    switches.push_back({.name = text.substr(0, equals),
+                        .source = deploy::FromSflow{listen, text.substr(slash + 1)}});
+    options.hosts.switches.push_back(listen.host);
   }
   return PrepareLiveCluster(options.cluster, std::move(switches));
 }
@@ -127,12 +138,14 @@ absl::Status WriteFileForSwitches(deploy::ClusterFile cluster, fs::path path) {
 
 absl::Status Init(InitOptions options) {
   if (fs::exists(options.out)) return BadInput("{} already exists", options.out);
-  if (options.live.empty() == options.hosts.switches.empty()) {
-    return BadInput("give either --switch-hosts, with a scenario or captures, or --switch");
+  const bool is_live = !options.live.empty() || !options.routers.empty();
+  if (is_live != options.hosts.switches.empty()) {
+    return BadInput(
+        "give either --switch-hosts, with a scenario or captures, or --switch and --router");
   }
-  NP_ASSIGN_OR_RETURN(deploy::ClusterFile cluster,
-                      options.live.empty() ? PrepareCluster(options.cluster, /*standing=*/true)
-                                           : DescribeLiveCluster(options));
+  NP_ASSIGN_OR_RETURN(
+      deploy::ClusterFile cluster,
+      is_live ? DescribeLiveCluster(options) : PrepareCluster(options.cluster, /*standing=*/true));
   NP_ASSIGN_OR_RETURN(const auto queries, deploy::LoadQueries(options.cluster.inputs, nullptr));
   for (const query::Query& query : queries)
     NP_RETURN_IF_ERROR(query::CheckWindows(query, cluster.config.window_length));
@@ -198,6 +211,10 @@ void AddInitCommand(CLI::App& program) {
   auto* live = command.add_option("--switch", options->live, "A switch that reads live interfaces")
                    ->type_name("NAME=HOST/INTERFACE[:IN_PORT],...")
                    ->excludes("--traces", "--scenario", "--speed");
+  command
+      .add_option("--router", options->routers, "A switch that takes a router's sFlow on that port")
+      ->type_name("NAME=HOST:PORT/EXPORTER")
+      ->excludes("--traces", "--scenario", "--speed");
   AddXdpFlag(command, options->cluster)->needs(live);
   command
       .add_option("--pack", options->packets_per_thread,

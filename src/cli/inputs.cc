@@ -111,6 +111,36 @@ CLI::Option* AddTunnelOption(CLI::App& command, std::optional<MirrorTunnel>& tun
       ->type_name("KIND");
 }
 
+std::vector<deploy::SwitchEntry> SflowOptions::Switches(const std::string& loopback_name) const {
+  if (!listen) return {};
+  if (exporters.empty()) return {{.name = loopback_name, .source = deploy::FromSflow{*listen}}};
+  std::vector<deploy::SwitchEntry> switches;
+  for (const std::string& text : exporters) {
+    const size_t equals = text.find('=');
+    switches.push_back({.name = text.substr(0, equals),
+                        .source = deploy::FromSflow{*listen, text.substr(equals + 1)}});
+  }
+  return switches;
+}
+
+CLI::Option* AddSflowOptions(CLI::App& command, SflowOptions& options) {
+  const auto parse = [&options](const std::string& text) {
+    const auto parsed = net::Address::Parse(text);
+    if (!parsed.ok()) throw CLI::ValidationError("--sflow", std::string(parsed.status().message()));
+    options.listen = *parsed;
+  };
+  auto* sflow =
+      command.add_option_function<std::string>("--sflow", parse, "Where to take routers' sFlow")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--exporter", options.exporters,
+                  "The address that a router sends from, unless it is on loopback")
+      ->type_name("[NAME=]ADDRESS")
+      ->allow_extra_args(false)
+      ->needs(sflow);
+  return sflow;
+}
+
 std::filesystem::path ClusterChoice::Path() const {
   return file.empty() ? std::filesystem::path(dir) / deploy::kClusterFileName
                       : std::filesystem::path(file);

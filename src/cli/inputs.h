@@ -20,6 +20,16 @@ absl::StatusOr<std::vector<LiveInterface>> ParseInterfaces(const std::string& li
 CLI::Option* AddInterfaceOption(CLI::App& command, std::vector<LiveInterface>& interfaces);
 CLI::Option* AddTunnelOption(CLI::App& command, std::optional<MirrorTunnel>& tunnel);
 
+// --sflow and --exporter. Gives the first.
+struct SflowOptions {
+  std::optional<net::Address> listen;
+  std::vector<std::string> exporters;  // Each is [NAME=]ADDRESS.
+
+  // One for each exporter, named by its address if it has no name; or one for loopback.
+  std::vector<deploy::SwitchEntry> Switches(const std::string& loopback_name) const;
+};
+CLI::Option* AddSflowOptions(CLI::App& command, SflowOptions& options);
+
 inline constexpr char kDirVariable[] = "NEEDLEPOINT_DIR";
 inline constexpr char kClusterVariable[] = "NEEDLEPOINT_CLUSTER";
 

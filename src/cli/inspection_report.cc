@@ -199,13 +199,12 @@ bool Inspection::IsSampleWhole() const {
 }
 
 api::Json InspectionJson(const Inspection& inspection) {
-  api::Json report = {
-      {"victim", query::FormatValue(inspection.victim, Type::kAddress)},
-      {"window", inspection.counts.window},
-      {"start", FormatInstant(inspection.counts.start)},
-      {"exact", inspection.counts.affected.empty() && inspection.counts.drained.empty()},
-      {"packets", inspection.Packets()},
-      {"bytes", inspection.Bytes()}};
+  api::Json report = {{"victim", query::FormatValue(inspection.victim, Type::kAddress)},
+                      {"window", inspection.counts.window},
+                      {"start", FormatInstant(inspection.counts.start)},
+                      {"exact", inspection.counts.IsExact() && inspection.counts.drained.empty()},
+                      {"packets", inspection.Packets()},
+                      {"bytes", inspection.Bytes()}};
   for (const Prefix& victim : inspection.more_victims)
     report["more_victims"].push_back(FormatPrefix(victim));
   AddRates(report, inspection.Packets(), inspection.Bytes(), inspection.window_length);

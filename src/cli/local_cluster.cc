@@ -131,11 +131,12 @@ absl::StatusOr<deploy::ClusterFile> PrepareLiveCluster(const ClusterOptions& opt
   for (deploy::SwitchEntry& node : switches) {
     NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, node.name, node.Interfaces()));
     node.threads = options.threads != 0 ? options.threads : 1;
+    names.push_back(node.name);
+    if (!node.Reads<deploy::FromInterfaces>()) continue;
     for (LiveInterface& interface : std::get<deploy::FromInterfaces>(node.source).interfaces) {
       interface.xdp = options.xdp;
       interface.tunnel = options.inputs.captures.tunnel;
     }
-    names.push_back(node.name);
   }
   NP_RETURN_IF_ERROR(deploy::CheckNamesOfSwitches(cluster.config, names));
   cluster.switches = std::move(switches);

@@ -54,6 +54,8 @@ absl::StatusOr<SwitchEntry> List(ClusterFile& file, const SwitchEntry& entry,
   } else if (entry.Reads<deploy::FromInterfaces>()) {
     listed->source =
         deploy::FromInterfaces{WithSettingsOf(listed->Interfaces(), entry.Interfaces())};
+  } else if (entry.Sflow() != nullptr) {
+    listed->source = entry.source;
   }
   NP_RETURN_IF_ERROR(file.Validate());
   return *listed;

@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include "cli/local_nodes.h"
 #include "cli/remote.h"
 
@@ -17,6 +19,8 @@ struct NodeOptions {
   std::string capture;
   std::vector<LiveInterface> interfaces;
   std::optional<MirrorTunnel> tunnel;
+  SflowOptions sflow;
+  bool force = false;
   std::string replaces;
   int64_t count = 1;
 };
@@ -27,6 +31,7 @@ Role RoleOf(const NodeOptions& options) {
 
 deploy::SwitchSource SourceOf(const NodeOptions& options) {
   if (!options.capture.empty()) return deploy::FromCapture{options.capture};
+  if (options.sflow.listen) return options.sflow.Switches("")[0].source;
   if (options.interfaces.empty()) return deploy::FromScenario{};
   deploy::FromInterfaces live{options.interfaces};
   for (LiveInterface& interface : live.interfaces) interface.tunnel = options.tunnel;
@@ -67,6 +72,28 @@ absl::StatusOr<control::Answer> AddHere(const NodeOptions& options, const Submit
       *dir, {.name = options.words[0], .source = SourceOf(options), .site = options.site}, submit);
 }
 
+bool IsSampled(const NodeOptions& options) {
+  const absl::StatusOr<deploy::ClusterFile> file = options.remote.ReadClusterFile();
+  if (options.sflow.listen || !file.ok()) return options.sflow.listen.has_value();
+  const auto listed =
+      std::ranges::find(file->switches, options.words[0], &deploy::SwitchEntry::name);
+  return file->IsSampled(listed != file->switches.end() ? *listed
+                                                        : deploy::SwitchEntry{options.words[0]});
+}
+
+absl::Status CheckBlindsNoQuery(api::Client& client, const std::string& name) {
+  NP_ASSIGN_OR_RETURN(const api::Json list, client.Get({"queries"}));
+  std::vector<std::string> blinded;
+  for (const api::Json& query : list.at("queries")) {
+    if (query.value("needs_every_packet", false)) blinded.push_back(query.at("name"));
+  }
+  if (blinded.empty()) return absl::OkStatus();
+  return OverLimit(
+      "switch {} sees only samples, which would leave these queries of distinct counts or single "
+      "packets without upper bounds: {}. Remove them, or give --force",
+      name, absl::StrJoin(blinded, ", "));
+}
+
 absl::Status Add(const NodeOptions& options) {
   const bool is_switch = RoleOf(options) == Role::kSwitch;
   const std::vector<std::string>& words = options.words;
@@ -77,6 +104,8 @@ absl::Status Add(const NodeOptions& options) {
   if (!(is_switch && here) && (!options.capture.empty() || !options.interfaces.empty())) {
     return BadInput("--capture and --interface are for a switch that starts here, with no address");
   }
+  if (options.sflow.listen && (!is_switch || !here || options.sflow.exporters.size() > 1))
+    return BadInput("--sflow is for a switch that starts here, with no address and one --exporter");
   if (!is_switch && !options.site.empty()) return BadInput("--site is for a switch");
   if ((!is_switch || here) && !options.replaces.empty()) {
     return BadInput("--replaces is for a switch, and needs its new name and its address");
@@ -85,6 +114,8 @@ absl::Status Add(const NodeOptions& options) {
     return BadInput("--count is for stream nodes that start here, with no address");
   }
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
+  if (is_switch && !options.force && IsSampled(options))
+    NP_RETURN_IF_ERROR(CheckBlindsNoQuery(*client, words[0]));
   const SubmitNodes submit = [&client](std::vector<control::NodeChange> nodes) {
     return client->Change({.nodes = std::move(nodes)});
   };
@@ -141,6 +172,9 @@ void AddNodeCommand(CLI::App& program) {
       add.add_option("--capture", options->capture, "The switch's packets")->type_name("FILE");
   auto* live = AddInterfaceOption(add, options->interfaces)->excludes(capture);
   AddTunnelOption(add, options->tunnel)->needs(live);
+  AddSflowOptions(add, options->sflow)->excludes(capture, live);
+  add.add_flag("--force", options->force,
+               "Add a sampled switch, though some queries need every packet");
   add.add_option("--count", options->count, "How many stream nodes to start")
       ->type_name("N")
       ->check(CLI::Range(int64_t{1}, kMaxCount).description(""));

@@ -97,6 +97,8 @@ std::string AnswerText(const control::Answer& answer, const ChangeOptions& optio
       continue;
     }
     text += Printable(verdict.name + ": " + OutcomeText(verdict)) + '\n';
+    if (answer.sampling_advice.contains(verdict.name))
+      text += Printable("  warning: " + answer.sampling_advice.at(verdict.name)) + '\n';
     if (options.explain && i < answer.explanations.size()) text += answer.explanations[i] + '\n';
   }
   if (hidden > 0) text += fmt::format("{} unchanged\n", hidden);

@@ -32,6 +32,12 @@ Remote WithEnvironment(Remote remote) {
   return remote;
 }
 
+ClusterChoice ChoiceOf(const Remote& remote) {
+  ClusterChoice choice{.file = remote.file};
+  if (!remote.dir.empty()) choice.dir = remote.dir;
+  return choice;
+}
+
 std::optional<uid_t> OwnerOf(const std::filesystem::path& path) {
   struct stat file = {};
   return stat(path.c_str(), &file) == 0 ? std::optional(file.st_uid) : std::nullopt;
@@ -40,8 +46,7 @@ std::optional<uid_t> OwnerOf(const std::filesystem::path& path) {
 absl::StatusOr<api::Endpoint> FindEndpoint(const Remote& remote) {
   api::Endpoint endpoint{.credentials = Variable("NEEDLEPOINT_CREDENTIALS")};
   if (remote.addresses.empty()) {
-    ClusterChoice choice{.file = remote.file};
-    if (!remote.dir.empty()) choice.dir = remote.dir;
+    const ClusterChoice choice = ChoiceOf(remote);
     NP_ASSIGN_OR_RETURN(const deploy::ClusterFile cluster, choice.Read());
     endpoint.addresses = cluster.ApiAddresses();
     const bool local = remote.file.empty();
@@ -81,6 +86,12 @@ void AddRemoteOptions(CLI::App& command, Remote& remote) {
       ->check(CLI::Range(0.1, kMaxTimeoutSeconds).description(""))
       ->capture_default_str();
   command.add_flag("--json", remote.json, "Print JSON");
+}
+
+absl::StatusOr<deploy::ClusterFile> Remote::ReadClusterFile() const {
+  const Remote named = WithEnvironment(*this);
+  if (!named.addresses.empty()) return absl::NotFoundError("only its planners are named");
+  return ChoiceOf(named).Read();
 }
 
 std::optional<std::string> Remote::LocalDir() const {

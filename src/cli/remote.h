@@ -23,6 +23,8 @@ struct Remote {
 
   absl::StatusOr<std::unique_ptr<api::Client>> Connect() const;
 
+  absl::StatusOr<deploy::ClusterFile> ReadClusterFile() const;
+
   // The folder, if this names a local cluster.
   std::optional<std::string> LocalDir() const;
 

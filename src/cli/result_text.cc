@@ -60,6 +60,16 @@ std::string SuspectsText(const Json& parent) {
   return "  on the switches that reported:\n" + RowsText(parent["suspects"]);
 }
 
+std::string SampledText(const Json& result) {
+  if (!result.contains("sampled")) return "";
+  const Json& sampled = result["sampled"];
+  const Json& estimate = sampled.at("estimate");
+  return fmt::format("  sampled at 1 in {}, {}; the estimate{}\n", Plain(sampled.at("one_in")),
+                     sampled.at("unchecked") == 0 ? "checked" : "unchecked",
+                     estimate.empty() ? " has no rows" : ":") +
+         RowsText(LargestFirst(estimate, result.at("keys")));
+}
+
 // Empty if no switch is drained.
 std::string DrainedText(const Json& parent, std::string_view before, std::string_view after) {
   const auto names = parent.value("drained", std::vector<std::string>());
@@ -98,7 +108,8 @@ std::string ResultText(const Json& result) {
   for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {
     text += AffectedText(affected[i]);
   }
-  return text + More(affected) + SuspectsText(result) + DrainedText(result, "  ", "\n");
+  return text + More(affected) + SuspectsText(result) + SampledText(result) +
+         DrainedText(result, "  ", "\n");
 }
 
 std::string EventText(const Json& event) {

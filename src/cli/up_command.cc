@@ -2,6 +2,7 @@
 #include "cli/standing_cluster.h"
 #include "deploy/layout.h"
 #include "live/live_source.h"
+#include "node/sampled_input.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kLiveSwitchName[] = "local";
+constexpr char kLoopbackRouterName[] = "router";
 // So that a live cluster shows something at once.
 constexpr char kFirstLiveQuery[] =
     "query traffic [alerts = \"off\"] { packets | reduce frames = count(), bytes = sum(frame.len) "
@@ -18,14 +20,20 @@ struct UpOptions {
   ClusterOptions wanted{.speed = 1};
   ClusterChoice cluster;
   std::vector<LiveInterface> interfaces;
+  SflowOptions sflow;
   bool speed_given = false;
+
+  bool IsLive() const { return !interfaces.empty() || sflow.listen; }
 };
 
 absl::StatusOr<deploy::ClusterFile> DescribeWanted(const UpOptions& options) {
-  if (options.interfaces.empty()) return PrepareCluster(options.wanted, /*standing=*/true);
-  return PrepareLiveCluster(
-      options.wanted,
-      {{.name = kLiveSwitchName, .source = deploy::FromInterfaces{options.interfaces}}});
+  if (!options.IsLive()) return PrepareCluster(options.wanted, /*standing=*/true);
+  std::vector<deploy::SwitchEntry> switches = options.sflow.Switches(kLoopbackRouterName);
+  if (!options.interfaces.empty()) {
+    switches.insert(switches.begin(), {.name = kLiveSwitchName,
+                                       .source = deploy::FromInterfaces{options.interfaces}});
+  }
+  return PrepareLiveCluster(options.wanted, std::move(switches));
 }
 
 // What cannot change during a cluster's life.
@@ -34,6 +42,7 @@ std::vector<std::string> FixedInputs(const deploy::ClusterFile& cluster) {
                                      std::to_string(cluster.inputs.seed.value_or(0))};
   for (const deploy::SwitchEntry& node : cluster.switches) {
     std::string& source = inputs.emplace_back(node.Capture() ? node.Capture()->path : "");
+    if (const auto* sflow = node.Sflow()) source = sflow->listen.ToString() + sflow->exporter;
     for (const LiveInterface& interface : node.Interfaces()) {
       source += fmt::format("{}:{}:{}:{},", interface.name, interface.in_port, interface.xdp,
                             interface.tunnel ? NameOf(*interface.tunnel) : "");
@@ -51,7 +60,7 @@ absl::Status CheckSameInputs(const UpOptions& options, const deploy::ClusterFile
     fmt::print(stderr, "The cluster keeps its speed of {}.\n", existing.speed);
   }
   if (inputs.traces.empty() && inputs.scenario.empty() && inputs.config.empty() &&
-      options.interfaces.empty()) {
+      !options.IsLive()) {
     if (inputs.strategy.empty() || inputs.strategy == StrategyName(existing.config.strategy)) {
       return absl::OkStatus();
     }
@@ -91,7 +100,10 @@ absl::Status Up(const UpOptions& options) {
   std::optional<deploy::ClusterFile> fresh;
   const auto prepare = [&]() -> absl::Status {
     NP_ASSIGN_OR_RETURN(fresh, DescribeWanted(options));
-    return OpenInterfaces(options.interfaces).status();  // So that no node starts in vain.
+    // So that no node starts in vain.
+    for (const deploy::SwitchEntry& entry : fresh->switches)
+      NP_RETURN_IF_ERROR(node::SampledInput::Open(*fresh, entry).status());
+    return OpenInterfaces(options.interfaces).status();
   };
   if (!fs::exists(options.cluster.Path())) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(MakeFolder(folder.path));
@@ -112,7 +124,7 @@ absl::Status Up(const UpOptions& options) {
   }
   if (!fresh) NP_RETURN_IF_ERROR(prepare());
   NP_RETURN_IF_ERROR(ClaimFolder(folder));
-  if (!options.interfaces.empty() && fresh->inputs.queries.empty()) {
+  if (options.IsLive() && fresh->inputs.queries.empty()) {
     fresh->inputs.queries = fs::absolute(folder.FirstQueries());
     NP_RETURN_IF_ERROR(ReplaceFile(folder.FirstQueries(), kFirstLiveQuery));
   }
@@ -145,15 +157,17 @@ absl::Status Down(const ClusterChoice& cluster, bool purge) {
 
 void AddUpCommand(CLI::App& program) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App& command =
-      AddCommand(program, "up", "Start a standing local cluster, or restart whatever is down",
-                 "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --interface "
-                 "eth0\nneedlepoint up --dir lab",
-                 [options] { return Up(*options); });
+  CLI::App& command = AddCommand(
+      program, "up", "Start a standing local cluster, or restart whatever is down",
+      "needlepoint up --scenario scenarios/demo.toml\nneedlepoint up --interface "
+      "eth0\nneedlepoint up --sflow 192.0.2.10:6343 --exporter 192.0.2.1\nneedlepoint up --dir lab",
+      [options] { return Up(*options); });
   AddClusterInputs(command, options->wanted);
   auto* live = AddInterfaceOption(command, options->interfaces)
                    ->group("Inputs")
                    ->excludes("--traces", "--scenario", "--speed", "--windows");
+  AddSflowOptions(command, options->sflow)
+      ->excludes("--traces", "--scenario", "--speed", "--windows");
   AddXdpFlag(command, options->wanted)->needs(live);
   command.get_option("--speed")->each(
       [options](const std::string&) { options->speed_given = true; });

@@ -180,6 +180,22 @@ absl::Status ReadCorePorts(const toml::table& table, Config& config) {
   return absl::OkStatus();
 }
 
+absl::Status ReadSampling(const toml::table& table, Config& config) {
+  for (const auto& [key, node] : table) {
+    if (key == "chance") {
+      NP_RETURN_IF_ERROR(ReadValue(node, key, Ranged<double>{&config.sampling_chance, 1e-30, 0.5}));
+      continue;
+    }
+    if (key != "one_in") return UnknownNameAt(key.source(), "key", key, {"chance", "one_in"});
+    NP_ASSIGN_OR_RETURN(const toml::table* rates, AsTable(node, "sampling.one_in"));
+    for (const auto& [name, rate] : *rates) {
+      int64_t& one_in = config.sampled_one_in[std::string(name.str())];
+      NP_RETURN_IF_ERROR(ReadValue(rate, name, Count{&one_in, 2, kSparsestSampling}));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ReadProfile(const toml::node& node, SwitchLimits& limits) {
   const std::string_view name = node.value_or("");
   if (const auto profile = Profiles().find(name); profile != Profiles().end()) {
@@ -214,6 +230,7 @@ absl::Status ReadTable(std::string_view name, const toml::node& node, Config& co
   NP_ASSIGN_OR_RETURN(const toml::table* table, AsTable(node, name));
   if (name == "sites") return ReadSites(*table, config);
   if (name == "core_ports") return ReadCorePorts(*table, config);
+  if (name == "sampling") return ReadSampling(*table, config);
   if (name == "captures") return ReadCaptureTables(*table, config.captures);
   std::vector<std::string> special;
   if (name == "switch") {
@@ -250,7 +267,7 @@ absl::StatusOr<Config> ParseConfig(std::string_view text, const std::string& pat
   } catch (const toml::parse_error& error) {
     return ErrorAt(error.source(), error.description());
   }
-  std::set<std::string> tables = {"sites", "core_ports", "captures"};
+  std::set<std::string> tables = {"sites", "core_ports", "captures", "sampling"};
   for (const Setting& setting : Settings(base)) {
     if (!setting.table.empty()) tables.emplace(setting.table);
   }
@@ -284,6 +301,10 @@ std::string FormatConfig(const Config& config) {
   for (const auto& [name, ports] : config.core_ports) {
     table("core_ports").insert(name, ToToml(ports));
   }
+  if (config.sampling_chance != kSamplingChance)
+    table("sampling").insert("chance", config.sampling_chance);
+  for (const auto& [name, one_in] : config.sampled_one_in)
+    table("sampling").emplace<toml::table>("one_in").first->second.as_table()->insert(name, one_in);
   if (!config.captures.empty()) table("captures") = FormatCaptureTables(config.captures);
   return FormatTable(root);
 }

@@ -58,6 +58,9 @@ struct Levers {
   bool replan = true;
 };
 
+inline constexpr double kSamplingChance = 1e-9;
+inline constexpr int64_t kSparsestSampling = 1 << 24;
+
 struct Config {
   Nanos window_length = 3 * kSecond;
   SwitchLimits limits;
@@ -93,6 +96,9 @@ struct Config {
   Nanos switch_wait = 0;
   // The CPU time that admission allows for a result, at each member of etcd and at each planner.
   int64_t result_microseconds = 150;
+  // That any bound of a result fails, where it rests on sampled switches.
+  double sampling_chance = kSamplingChance;
+  std::map<std::string, int64_t> sampled_one_in;  // By switch.
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

@@ -90,6 +90,7 @@ struct Answer {
   // a slower copy of the request cannot be made after all.
   std::string conflict;
   std::vector<Overwritten> overwritten;
+  std::map<std::string, std::string> sampling_advice;  // By query. The API adds it.
 };
 
 absl::Status Validate(const Request& request);

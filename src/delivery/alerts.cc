@@ -163,6 +163,10 @@ class Step {
     const bool lacks_only_switches = result.SuspectsAreComplete() &&
                                      !result.MissingSwitches().empty() &&
                                      !result.json().contains("missing_earlier");
+    // A group's keys are not told apart here, so any key that is only estimated keeps it open.
+    const Json* estimate = result.SoleEstimate();
+    const bool is_estimated =
+        estimate != nullptr && (groups_ == nullptr || estimate->size() == result.rows().size());
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
       if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;
@@ -171,7 +175,8 @@ class Step {
       alert.absent_since = kNever;
       alert.course.peak_exact = false;
       const bool lost_link = result.LinkFailedIn(alert.since + 1, window_);
-      if (!lingering.contains(key)) return Doubt(key, alert, lacks_only_switches && !lost_link);
+      if (!lingering.contains(key))
+        return Doubt(key, alert, (lacks_only_switches || is_estimated) && !lost_link);
       alert.unseen_since = alert.quiet_since = kNever;
       return false;
     });
@@ -283,10 +288,11 @@ class Step {
     return open == alerts_.by_key.end() || open->second.IsSuspected();
   }
 
-  // Even a suspect that could raise no alert keeps one open.
+  // Even a suspect that could raise no alert keeps one open, and so does an estimate.
   std::set<std::string> AlertsAmongSuspects(const ResultView& result) const {
     std::set<std::string> keys;
-    for (const Json& row : result.Suspects()) {
+    const Json* estimate = result.SoleEstimate();
+    for (const Json& row : estimate != nullptr ? *estimate : result.Suspects()) {
       std::string key = result.KeyOf(row).dump();
       if (alerts_.by_key.contains(key)) keys.insert(std::move(key));
     }

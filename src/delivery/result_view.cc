@@ -217,6 +217,17 @@ const Json& ResultView::Suspects() const {
   return json_.contains("suspects") ? json_["suspects"] : kNoRows;
 }
 
+const Json* ResultView::SoleEstimate() const {
+  if (!json_.contains("sampled") || !json_["sampled"].contains("estimate")) return nullptr;
+  const Json& estimate = json_["sampled"]["estimate"];
+  const auto is_sampled = [](const Json& entry) {
+    return entry.value("reason", Json()) == "sampled";
+  };
+  const bool is_sole = estimate.is_array() && std::ranges::all_of(estimate, &Json::is_object) &&
+                       std::ranges::all_of(json_["affected"], is_sampled);
+  return is_sole ? &estimate : nullptr;
+}
+
 Nanos ResultView::Length() const {
   const Json seconds = json_.value("seconds", Json());
   const double length = seconds.is_number() ? seconds.get<double>() * kSecond : 0;
@@ -349,7 +360,9 @@ Json ResultView::NarrowedTo(std::vector<Json> readings) const {
                      : name == "affected" ? Json::array()
                                           : value;
   }
-  narrowed["status"] = entries.empty() ? "exact" : "degraded";
+  const bool sampled = json_.contains("sampled") && json_["sampled"].contains("estimate");
+  if (sampled) narrowed["sampled"]["estimate"] = RowsWith(json_["sampled"]["estimate"], readings);
+  narrowed["status"] = entries.empty() && !sampled ? "exact" : "degraded";
   for (const Json* entry : entries) narrowed["affected"].push_back(*entry);
   return narrowed;
 }

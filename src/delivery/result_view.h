@@ -41,6 +41,8 @@ class ResultView {
   const Json& Suspects() const;
   bool SuspectsAreComplete() const { return json_.value("suspects_complete", Json()) == true; }
   bool SuspectsAreCutShort() const { return json_.value("suspects_cut_short", Json()) == true; }
+  // The rows by the samples' estimates, if only their sampling leaves a doubt. Otherwise null.
+  const Json* SoleEstimate() const;
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
   const std::set<std::string>& PartlyDrained() const { return partly_drained_; }
@@ -56,7 +58,7 @@ class ResultView {
   int64_t Version() const { return json_.value("version", int64_t{0}); }
   Json Labels() const { return json_.value("labels", Json::object()); }
   Nanos Length() const;  // Of a window of the query's own, or else 0.
-  bool exact() const { return json_["affected"].empty(); }
+  bool exact() const { return json_["affected"].empty() && !json_.contains("sampled"); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;
   }

@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int64_t kMaxThreadsPerSwitch = 256;
+// With a shorter one, the wait for late samples would leave stream nodes too little time.
+constexpr Nanos kShortestSflowWindow = 2 * kSecond;
 constexpr size_t kMaxZoneNameBytes = 64;
 constexpr Nanos kMinElectionTimeout = 10 * kMillisecond;
 constexpr Nanos kMaxElectionTimeout = 50 * kSecond;        // etcd's own limit.
@@ -51,6 +53,8 @@ struct SwitchTable {
   SwitchEntry entry;
   FromCapture capture;
   std::vector<LiveInterface> interfaces;
+  std::optional<net::Address> sflow;
+  std::string exporter;
 };
 
 // Each table's keys, for both reading and writing.
@@ -78,6 +82,8 @@ void Fields(auto& field, SwitchTable& node) {
   field("lower_links", only.lower_links);
   field("tunnel", only.tunnel);
   if (only != LiveInterface{}) node.interfaces.push_back(only);
+  field("sflow", node.sflow);
+  field("exporter", node.exporter);
   field("site", node.entry.site);
   field("captured", node.capture.extent);
 }
@@ -138,6 +144,10 @@ struct Writer {
   static std::string ToToml(MirrorTunnel tunnel) { return std::string(NameOf(tunnel)); }
   static toml::table ToToml(SwitchEntry& node) {
     SwitchTable table{node, node.Capture() ? *node.Capture() : FromCapture{}, node.Interfaces()};
+    if (const FromSflow* sflow = node.Sflow()) {
+      table.sflow = sflow->listen;
+      table.exporter = sflow->exporter;
+    }
     return ToToml(table);
   }
   template <typename T>
@@ -183,7 +193,7 @@ struct Writer {
 };
 
 std::string NeedsOneSource(const SwitchEntry& node) {
-  return fmt::format("switch {} needs one source: a capture, an interface or the scenario",
+  return fmt::format("switch {} needs one source: a capture, an interface, sFlow or the scenario",
                      node.name);
 }
 
@@ -240,6 +250,12 @@ class Reader {
     Read(node, table);
     entry = std::move(table.entry);
     if (!table.capture.path.empty()) entry.source = std::move(table.capture);
+    Expect(table.sflow || table.exporter.empty(), node,
+           "`exporter` needs `sflow`, the address that it sends to");
+    if (table.sflow) {
+      Expect(entry.Reads<FromScenario>(), node, NeedsOneSource(entry));
+      entry.source = FromSflow{*table.sflow, table.exporter};
+    }
     if (table.interfaces.empty()) return;
     // Validate has a better message for settings without a name.
     Expect(entry.Reads<FromScenario>() || table.interfaces[0].name.empty(), node,
@@ -298,6 +314,39 @@ absl::Status ValidateInterfaces(const SwitchEntry& node) {
   return absl::OkStatus();
 }
 
+absl::Status ValidateSflow(const ClusterFile& cluster, const SwitchEntry& node) {
+  const FromSflow& own = *node.Sflow();
+  const auto is_any = [](const std::string& host) { return host == "0.0.0.0" || host == "::"; };
+  const std::optional<Prefix> exporter = ParsePrefix(own.exporter);
+  if (!own.exporter.empty() && (!exporter || own.exporter.find('/') != std::string::npos))
+    return BadInput("the exporter of switch {} must be an IP address, not '{}'", node.name,
+                    own.exporter);
+  if (!exporter && !own.listen.IsLoopback() && !is_any(own.listen.host)) {
+    return BadInput("switch {} takes sFlow on {}, so it needs its router's address as `exporter`",
+                    node.name, own.listen.ToString());
+  }
+  if (cluster.speed != 1 || !cluster.timeline.stretches.empty() ||
+      cluster.config.window_length < kShortestSflowWindow) {
+    return BadInput(
+        "switch {} takes sFlow, so it needs speed 1, no timeline and a window of at least {}",
+        node.name, FormatDuration(kShortestSflowWindow));
+  }
+  for (const SwitchEntry& other : cluster.switches) {
+    const FromSflow* theirs = other.Sflow();
+    if (&other == &node || theirs == nullptr || other.address.host != node.address.host) continue;
+    if (theirs->listen.port != own.listen.port ||
+        (theirs->listen != own.listen && !is_any(own.listen.host)))
+      continue;
+    if (!exporter || is_any(own.listen.host) || exporter == ParsePrefix(theirs->exporter)) {
+      return BadInput(
+          "switches {} and {} share port {}, so each needs an exporter of its own, and the port "
+          "needs one of the host's addresses in place of 0.0.0.0 or ::",
+          node.name, other.name, own.listen.port);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ValidateSwitches(const ClusterFile& cluster) {
   std::set<std::string> names;
   for (const SwitchEntry& node : cluster.switches) {
@@ -308,6 +357,10 @@ absl::Status ValidateSwitches(const ClusterFile& cluster) {
       return BadInput("switch {} must have 1 to {} threads", node.name, kMaxThreadsPerSwitch);
     }
     NP_RETURN_IF_ERROR(ValidateInterfaces(node));
+    if (node.Sflow() != nullptr) NP_RETURN_IF_ERROR(ValidateSflow(cluster, node));
+    if (cluster.IsSampled(node) && cluster.config.strategy == Strategy::kSampling)
+      return BadInput("switch {} is sampled, which the `sampling` strategy does not allow for",
+                      node.name);
     if (node.Reads<FromScenario>() && cluster.inputs.scenario.empty()) {
       return BadInput("{}", NeedsOneSource(node));
     }

@@ -39,7 +39,13 @@ struct FromInterfaces {
 
   bool operator==(const FromInterfaces&) const = default;
 };
-using SwitchSource = std::variant<FromScenario, FromCapture, FromInterfaces>;
+struct FromSflow {
+  net::Address listen;
+  std::string exporter;  // The IP address that its router sends from. If empty, any on loopback.
+
+  bool operator==(const FromSflow&) const = default;
+};
+using SwitchSource = std::variant<FromScenario, FromCapture, FromInterfaces, FromSflow>;
 
 struct SwitchEntry {
   std::string name;
@@ -54,6 +60,7 @@ struct SwitchEntry {
   }
   // Null, or none, if it has another kind of source.
   const FromCapture* Capture() const { return std::get_if<FromCapture>(&source); }
+  const FromSflow* Sflow() const { return std::get_if<FromSflow>(&source); }
   std::vector<LiveInterface> Interfaces() const;
 
   bool operator==(const SwitchEntry&) const = default;
@@ -112,6 +119,9 @@ struct ClusterFile {
   void Follow(const plan::Members& members, Window present, Moves moves = Moves::kPending);
 
   absl::Status Validate() const;
+  bool IsSampled(const SwitchEntry& node) const {
+    return node.Sflow() != nullptr || config.sampled_one_in.contains(node.name);
+  }
   std::string SiteOf(const SwitchEntry& node) const;  // Empty if the file gives none.
   std::string ZoneOf(const std::string& host) const;  // Likewise.
   std::filesystem::path IndexFileOf(const SwitchEntry& node) const;  // Only in a local cluster.

@@ -100,6 +100,8 @@ absl::Status CheckNamesOfSwitches(const Config& config, const std::vector<std::s
   for (const auto& [name, settings] : config.captures) {
     if (name != kEveryCapture) NP_RETURN_IF_ERROR(check("captures", name));
   }
+  for (const auto& [name, one_in] : config.sampled_one_in)
+    NP_RETURN_IF_ERROR(check("sampling.one_in", name));
   for (const auto& [site, members] : config.sites) {
     for (const std::string& name : members) NP_RETURN_IF_ERROR(check("sites", name));
   }

@@ -119,22 +119,27 @@ class Assembly {
     for (const Findings* part : parts_) {
       missing_.insert(part->missing.begin(), part->missing.end());
       if (!stopped_) stopped_ = part->stopped;
+      if (part->sampled) (sampled_ ? *sampled_ : sampled_.emplace()).Add(*part->sampled);
     }
   }
 
   Outcome Conclude(size_t max_rows) const {
-    bounds::Relation seen = Answer(false);
+    bounds::Relation seen = Answer(Assume::kOnlyPresent);
     std::optional<bounds::Relation> bounded;
-    if (std::ranges::any_of(parts_, &Findings::HasBounded)) bounded = Answer(true);
+    if (std::ranges::any_of(parts_, &Findings::HasBounded)) bounded = Answer(Assume::kNothing);
+    std::optional<bounds::Relation> estimate;
+    if (sampled_) estimate = Answer(Assume::kEstimates);
     Outcome outcome{.usage = MergeUsage(parts_, !query_.bands.empty())};
     if (const auto& program = setup_.layouts[0].program) {
       outcome.focus = MergeFocus(parts_, *program);
     }
-    outcome.usage.exact = std::ranges::all_of(seen.rows, &bounds::Row::IsExact);
+    outcome.usage.exact =
+        std::ranges::all_of((estimate ? *estimate : seen).rows, &bounds::Row::IsExact);
     outcome.usage.throttled = !outcome.usage.exact && stopped_ == Reason::kThrottled;
     outcome.kept = TakeKept(seen, bounded);
     outcome.result = Describe(seen, bounded, max_rows);
     outcome.result.window = setup_.window;
+    if (estimate) outcome.result.sampled = DescribeSampling(*estimate, max_rows);
     NameDrained(outcome.result);
     NameCutShort(outcome.result);
     NameDrainedEarlier(outcome.result);
@@ -196,13 +201,22 @@ class Assembly {
       result.back_from_drain.assign(names.begin(), names.end());
   }
 
-  // `bounded`: whatever the missing switches saw. Otherwise as if they had no traffic.
-  bounds::Relation Answer(bool bounded) const {
+  query::Sampling DescribeSampling(bounds::Relation& estimate, size_t max_rows) const {
+    bounds::TakeKept(query_.steps, estimate);
+    const SampledFindings sampled = sampled_.value_or(SampledFindings{});
+    const auto why = [](const bounds::Row&) { return Reason::kSampled; };
+    return {sampled.switches, sampled.unchecked, sampled.one_in, setup_.sampling_chance,
+            bounds::Render(estimate, why, max_rows).rows};
+  }
+
+  bounds::Relation Answer(Assume assume) const {
     bounds::Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,
                          .key = parts_[0]->key};
     for (const Findings* part : parts_) {
       const std::vector<bounds::Row>& rows =
-          bounded && part->HasBounded() ? part->bounded : part->seen;
+          assume == Assume::kNothing && part->HasBounded() ? part->bounded
+          : assume == Assume::kEstimates && part->sampled  ? part->sampled->estimate
+                                                           : part->seen;
       all.rows.insert(all.rows.end(), rows.begin(), rows.end());
       if (all.key != part->key) all.key.reset();
     }
@@ -220,6 +234,7 @@ class Assembly {
     if (stopped_) return *stopped_;
     if (setup_.coarse) return Reason::kCoarse;
     if (std::ranges::any_of(setup_.layouts, &Layout::unknown)) return kLostPast;
+    if (sampled_ && !too_costly) return Reason::kSampled;
     if (too_costly || ReaderSet::HasOverflow(row)) return Reason::kOverflow;
     return Reason::kRefining;
   }
@@ -227,7 +242,9 @@ class Assembly {
   KeptWindow TakeKept(bounds::Relation& seen, std::optional<bounds::Relation>& bounded) const {
     KeptWindow kept{bounds::TakeKept(query_.steps, seen), {missing_.begin(), missing_.end()}};
     if (!std::ranges::all_of(kept.rows | std::views::join, &bounds::Row::IsExact))
-      kept.reason = stopped_.value_or(setup_.coarse ? Reason::kCoarse : Reason::kRefining);
+      kept.reason = stopped_.value_or(setup_.coarse ? Reason::kCoarse
+                                      : sampled_    ? Reason::kSampled
+                                                    : Reason::kRefining);
     if (!bounded) return kept;
     kept.reported = std::exchange(kept.rows, bounds::TakeKept(query_.steps, *bounded));
     if (missing_.empty() && wire::Encode(kept.reported) == wire::Encode(kept.rows))
@@ -276,7 +293,7 @@ class Assembly {
       return !part->stopped || !part->partial.empty();
     };
     const auto lasts = [](const query::Affected& entry) {
-      return entry.reason != Reason::kRefining;
+      return entry.reason != Reason::kRefining && entry.reason != Reason::kSampled;
     };
     result.suspects_cut_short =
         std::ranges::any_of(parts_, has_heard) && std::ranges::any_of(seen.affected, lasts);
@@ -310,6 +327,7 @@ class Assembly {
   std::optional<Division> division_;
   std::set<uint32_t> missing_;
   std::optional<Reason> stopped_;
+  std::optional<SampledFindings> sampled_;  // Without rows.
 };
 
 }  // namespace
@@ -356,13 +374,19 @@ bool Findings::HasSomeOf(uint32_t switch_index) const {
 }
 
 int64_t Findings::Tuples() const {
-  size_t tuples = 1 + seen.size() + bounded.size();
+  size_t tuples = 1 + seen.size() + bounded.size() + (sampled ? sampled->estimate.size() : 0);
   for (const program::Focus& one : focus) tuples += one.Items();
   return static_cast<int64_t>(tuples);
 }
 
 void Abridge(Findings& part, int64_t max_tuples) {
-  const int64_t room = max_tuples - 1;
+  int64_t room = max_tuples - 1;
+  if (part.sampled) {
+    std::vector<bounds::Row>& estimate = part.sampled->estimate;
+    const int64_t spare = room - std::ssize(part.seen) - std::ssize(part.bounded);
+    estimate.resize(std::clamp<int64_t>(spare, 0, std::ssize(estimate)));
+    room -= std::ssize(estimate);
+  }
   // Each list of rows has half of the room, and what the other leaves.
   const auto cut = [&](std::vector<bounds::Row>& rows, const std::vector<bounds::Row>& other) {
     const int64_t most = std::max({int64_t{1}, room / 2, room - std::ssize(other)});
@@ -401,6 +425,7 @@ bool Fits(const Findings& part, const RunSetup& setup) {
   const auto under = [](size_t count) { return [count](uint32_t index) { return index < count; }; };
   return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
          std::ranges::all_of(part.bounded, fits) &&
+         (!part.sampled || std::ranges::all_of(part.sampled->estimate, fits)) &&
          std::ranges::all_of(part.key.value_or(bounds::ColumnSet{}), under(columns)) &&
          std::ranges::all_of(part.missing_earlier, under(setup.topology->switches.size())) &&
          std::ranges::all_of(part.missing, under(setup.topology->switches.size()));

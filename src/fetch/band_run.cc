@@ -221,6 +221,9 @@ class BandRun : public QueryRun {
 
   static void Merge(Findings one, Findings& all) {
     if (!all.missing.empty()) MoveAll(one.missing.empty() ? one.seen : one.bounded, all.bounded);
+    if (one.sampled && !all.sampled) all.sampled = {.estimate = all.seen};
+    if (one.sampled) all.sampled->Add(*one.sampled);
+    if (all.sampled) MoveAll(one.sampled ? one.sampled->estimate : one.seen, all.sampled->estimate);
     MoveAll(std::move(one.seen), all.seen);
     MoveAll(std::move(one.focus), all.focus);
     if (all.key != one.key) all.key.reset();

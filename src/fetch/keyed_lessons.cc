@@ -229,6 +229,7 @@ ReaderHints KeyedReader::Lessons() const {
         kTopThresholdShare *
         static_cast<double>(std::min(KthWeight(), quiet_.value_or(bounds::kHighest))));
   hints.enough = enough_;
+  hints.sampled_quiet = sampled_quiet_;
   hints.window = window();
   const bool read_again = setup_.run->LagOf(window()) + 1 < std::ssize(setup_.run->layouts);
   for (const KeyRecord& key : ledger_.keys()) {

@@ -264,6 +264,10 @@ class KeyedReader : public Reader {
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
                                            const std::function<uint64_t(uint32_t)>& most_at);
 
+  // keyed_samples.cc
+  void AllowForSampling();
+  Counts EstimatedOf(const KeyRecord& key) const;  // What sampled switches add to its `seen`.
+
   // keyed_prefixes.cc
   std::vector<Prefix> ZoomsForDoubts() const;
 
@@ -292,6 +296,9 @@ class KeyedReader : public Reader {
   Shares shares_{switches()};
   double cutoff_share_ = 0;
   std::optional<int64_t> quiet_;
+  // The query's own bound. `style_` has a lower one if estimates within that prove this.
+  std::optional<int64_t> own_quiet_ = style_.quiet;
+  std::optional<int64_t> sampled_quiet_;  // The highest such, if it is worth asking for.
   std::map<int, int64_t> quiet_by_shift_;
   uint64_t allowance_ = 0;                   // The quiet bound in the units of cutoffs.
   std::optional<uint64_t> cell_draw_limit_;  // See DrawLimitFor; like the next.

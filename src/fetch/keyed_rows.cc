@@ -26,7 +26,7 @@ bool KeyedReader::IsCrowded(const CellRecord& cell) const {
 
 class KeyedReader::RowMaker {
  public:
-  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, uint64_t missed)
+  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, Assume assume, uint64_t missed)
       : reader_(reader),
         ledger_(reader.ledger_),
         tally_(ledger_.tally()),
@@ -34,7 +34,9 @@ class KeyedReader::RowMaker {
         bag_(leaf.bag),
         blind_(missed == program::kUnbounded),
         missed_(tally_.AnyOf(missed)),
-        keyless_(map_.table().keys.empty()) {
+        keyless_(map_.table().keys.empty()),
+        steers_(assume == Assume::kEstimates),
+        widens_(reader.sampled_.HasEstimates() && (!steers_ || reader.sampled_quiet_)) {
     if (!bag_) relation_.key = bounds::FirstColumns(map_.table().keys.size());
   }
 
@@ -85,7 +87,22 @@ class KeyedReader::RowMaker {
 
   int64_t MissedElements() const { return blind_ ? 0 : static_cast<int64_t>(missed_[0]); }
 
-  bounds::Cells Values(Estimate estimate, int shift) const {
+  // To steer by, only an open estimate is widened: it is then narrowed until it proves the bound.
+  Estimate WithSamplingError(const Estimate& estimate, const KeyRecord* key) const {
+    if (steers_ && estimate.unseen[0] == 0) return estimate;
+    const Counts estimated = key != nullptr ? reader_.EstimatedOf(*key) : tally_.none();
+    if (!steers_) return reader_.sampled_.Widen(estimate, estimated, tally_);
+    Estimate wide = reader_.sampled_.Widen(estimate, estimated, tally_);
+    const size_t measure = ledger_.measure();
+    Estimate steering = estimate;
+    steering.unseen[measure] =
+        std::max(wide.seen[measure] + wide.unseen[measure], estimate.seen[measure]) -
+        estimate.seen[measure];
+    return steering;
+  }
+
+  bounds::Cells Values(Estimate estimate, int shift, const KeyRecord* key = nullptr) const {
+    if (widens_) estimate = WithSamplingError(estimate, key);
     // A distinct count is in samples, and missed packets are not.
     if (blind_ || (missed_[0] > 0 && !ledger_.IsDistinct())) tally_.Add(estimate.unseen, missed_);
     bounds::Cells values;
@@ -120,7 +137,7 @@ class KeyedReader::RowMaker {
 
   void AddKey(const KeyRecord& key) {
     if (Fold(key)) return;
-    bounds::Cells values = Values(key.estimate, key.shift);
+    bounds::Cells values = Values(key.estimate, key.shift, &key);
     const int64_t fewest = std::max(key.fewest, reader_.ProvedBefore(key.key));
     if (fewest > 0) {
       values[0] = bounds::Bound::Between(std::clamp(fewest, values[0].low(), values[0].high()),
@@ -202,6 +219,8 @@ class KeyedReader::RowMaker {
   const bool blind_;     // A switch is missing, so there are no upper bounds.
   const Counts missed_;  // The most that any key can have in packets that no switch counted.
   const bool keyless_;
+  const bool steers_;
+  const bool widens_;
   std::map<uint32_t, Crowd> crowds_;
   bounds::Relation relation_;
 };
@@ -210,7 +229,7 @@ bounds::Relation KeyedReader::Rows(const bounds::Leaf& leaf, Assume assume) {
   Refresh();
   crowds_.clear();
   crowd_remedies_.clear();
-  return RowMaker(*this, leaf, MostMissed(assume)).Run(crowds_);
+  return RowMaker(*this, leaf, assume, MostMissed(assume)).Run(crowds_);
 }
 
 }  // namespace needlepoint::fetch

@@ -56,7 +56,9 @@ KeyedReader::KeyedReader(const ReaderSetup& setup, const ReadingStyle& style)
   if (hints != nullptr)
     shares_.Weigh([&](uint32_t s) { return hints->At(s).summary.value_or(Summary{}).cell_volume; });
   cutoff_share_ = hints != nullptr && hints->cutoff_share > 0 ? hints->cutoff_share : kCutoffShare;
-  SetQuiet(KnewTop() ? NotUnderOwnBound(hints->top_threshold) : style.quiet);
+  if (hints != nullptr && hints->sampled_quiet)
+    style_.quiet = std::min(style.quiet, hints->sampled_quiet);
+  SetQuiet(KnewTop() ? NotUnderOwnBound(hints->top_threshold) : style_.quiet);
   seeks_top_ = style.top > 0;
   lists_all_ = hints != nullptr && hints->lists_all;
   surveys_ = hints == nullptr && setup.summarize && (allowance_ > 0 || !style.scans) &&
@@ -132,6 +134,7 @@ std::optional<int64_t> KeyedReader::Negligible() const {
 }
 
 void KeyedReader::Refresh() {
+  if (sampled_.HasEstimates()) AllowForSampling();
   draws_.Settle(absent_, BoundForDraws());
   ledger_.Settle(absent_, Negligible());
   fetcher_.CountSamples();

@@ -139,14 +139,15 @@ void Ledger::Absorb(uint32_t switch_index, const program::Ask& ask,
   AbsorbFetches(switch_index, ask, section);
 }
 
-// Whether it is part of a long list of the whole view, in which no entry can be a repeat.
+// Whether it is part of a long list of the whole view, in which no entry can be a repeat. Sums hold
+// no estimates.
 bool Ledger::IsBulk(uint32_t s, const program::Ask& ask, const program::Section& section) const {
   const Source& source = sources_[s];
   const auto is_excepted = [&](const Listed& entry) { return entry.value <= ask.listed_over; };
   return section.entries.size() + source.deferred.size() >= kFewestBulkEntries && ask.cutoff == 0 &&
          ask.cell_cutoffs.empty() && ask.probes.empty() && ask.fetches.empty() &&
          std::ranges::count_if(source.listed, is_excepted) == std::ssize(ask.except) &&
-         !source.summed && !IsDistinct() && !map_.Zooms();
+         !source.summed && !IsDistinct() && !map_.Zooms() && !section.sampled;
 }
 
 void Ledger::AbsorbBulk(uint32_t s, const program::Section& section) {

@@ -187,7 +187,7 @@ class Run : public QueryRun {
 
   Findings Proved() override {
     Deliberate();
-    const bool lacks_some = !readers_.Missing().empty() || PastIsInDoubt();
+    const bool lacks_some = !readers_.Missing().empty() || PastIsInDoubt() || readers_.Sampled();
     const int64_t work = extra_work_;
     bounds::Relation proved = lacks_some ? Answer(Assume::kNothing) : *answer_;
     extra_work_ = work;
@@ -202,7 +202,7 @@ class Run : public QueryRun {
 
   std::vector<program::Focus> Focus() override {
     SetReach();
-    return readers_.Focus(answer_ ? *answer_ : Answer(Assume::kOnlyPresent));
+    return readers_.Focus(answer_ ? *answer_ : Answer(Assume::kEstimates));
   }
 
   size_t SliceCount() const override { return readers_.SliceCount(); }
@@ -246,6 +246,12 @@ class Run : public QueryRun {
     if (setup_.earlier)
       std::ranges::copy(setup_.earlier->missing, std::back_inserter(findings.missing_earlier));
     readers_.MarkFullPins(setup_.slices, findings.seen);
+    findings.sampled = readers_.Sampled();
+    if (findings.sampled) {
+      bounds::Relation present = Answer(Assume::kOnlyPresent);
+      if (present.key != findings.key) findings.key.reset();
+      findings.sampled->estimate = std::exchange(findings.seen, std::move(present.rows));
+    }
     if (setup_.strategy == Strategy::kSampling) {
       findings.seen = bounds::Evaluate(query_.steps, readers_.Extrapolated()).rows;
       findings.key.reset();
@@ -278,7 +284,7 @@ class Run : public QueryRun {
     bounds::Work work;
     std::span<const bounds::Relation> earlier;
     if (setup_.earlier) earlier = setup_.earlier->rows;
-    if (PastIsInDoubt() && assume == Assume::kOnlyPresent) earlier = setup_.earlier->known;
+    if (PastIsInDoubt() && assume != Assume::kNothing) earlier = setup_.earlier->known;
     bounds::Relation answer =
         bounds::Evaluate(query_.steps, readers_.Leaves(assume), work, earlier);
     extra_work_ += work.extra();
@@ -395,7 +401,7 @@ class Run : public QueryRun {
     SetReach();
     std::optional<std::vector<Proposal>> chosen;
     while (!chosen) {
-      answer_ = Answer(Assume::kOnlyPresent);
+      answer_ = Answer(Assume::kEstimates);
       chosen =
           IsWorkedOut() ? std::vector<Proposal>{} : ChooseRemedies(*answer_, readers_, triage_);
     }

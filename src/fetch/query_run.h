@@ -1,6 +1,7 @@
 // Answers one query for one window, by asking switches round after round until the bounds decide.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -54,6 +55,7 @@ struct RunSetup {
   bool scattered = false;  // Of a band: its prefixes may be too many to name.
   std::shared_ptr<const Earlier> earlier;      // Without it, `earlier` may give any rows.
   std::map<uint32_t, Window> link_down_since;  // By switch. Only Assemble reads it.
+  double sampling_chance = kSamplingChance;
 
   // The query's window that lies so many of its own back, and the reverse.
   Window WindowAt(int lag) const { return window - lag * layouts[0].query->period.windows; }
@@ -76,6 +78,21 @@ struct Outcome {
   KeptWindow kept;
 };
 
+// Of a run that read sampled switches.
+struct SampledFindings {
+  // Takes in those of another part or band.
+  void Add(const SampledFindings& other) {
+    switches = std::max(switches, other.switches);
+    unchecked = std::max(unchecked, other.unchecked);
+    one_in = std::max(one_in, other.one_in);
+  }
+
+  uint32_t switches = 0;  // See query::Sampling.
+  uint32_t unchecked = 0;
+  uint32_t one_in = 1;
+  std::vector<bounds::Row> estimate;  // As `seen` would be if the estimates were the truth.
+};
+
 // What a run found: the rows of its last step, within bounds. See assemble.h.
 struct Findings {
   program::Slices slices = program::kAllSlices;
@@ -90,7 +107,8 @@ struct Findings {
   std::optional<query::Reason> stopped;
   std::vector<program::Focus> focus;
   Usage usage;
-  std::vector<uint32_t> missing_earlier;  // From the windows that `earlier` reads.
+  std::vector<uint32_t> missing_earlier;   // From the windows that `earlier` reads.
+  std::optional<SampledFindings> sampled;  // From level 3 on.
 
   bool HasBounded() const {
     return !missing.empty() || !missing_earlier.empty() || !bounded.empty();

@@ -46,6 +46,7 @@ void Reader::Absorb(uint32_t switch_index, const program::Ask& ask,
     uint64_t& dropped = dropped_[switch_index];
     dropped = std::max(dropped, answer.dropped.value_or(program::kUnbounded));
   }
+  if (answer.sampled) sampled_.Absorb(switch_index, *answer.sampled);
   if (ask.summary || answer.summary)
     summaries_[switch_index] = answer.summary.value_or(ask.usual.value_or(Summary{}));
   Take(switch_index, ask, answer);
@@ -81,6 +82,8 @@ std::vector<uint32_t> Reader::Missing() const {
 }
 
 uint64_t Reader::MostMissed(Assume assume) const {
+  if (assume != Assume::kEstimates && !sampled_.IsEmpty() && !sampled_.HasEstimates())
+    return program::kUnbounded;
   uint64_t most = 0;
   for (uint32_t s = 0; s < switches() && assume == Assume::kNothing; ++s) {
     if (IsLeftOut(s)) continue;

@@ -7,6 +7,7 @@
 #include "bounds/relation.h"
 #include "fetch/query_run.h"
 #include "fetch/round_builder.h"
+#include "fetch/sampled_part.h"
 #include "fetch/skipper.h"
 #include "fetch/spill_fetcher.h"
 #include "fetch/view_map.h"
@@ -95,6 +96,7 @@ struct ReaderHints {
   int64_t enough = 0;              // See Aim.
   std::vector<Watched> watched;
   Skipper::Lessons skipping;
+  std::optional<int64_t> sampled_quiet;  // The quiet bound, where samples made it lower.
   // The only facts among these: so many elements each key was proved to have in that window.
   Window window = 0;
   absl::flat_hash_map<program::Key, int64_t> fewest;
@@ -119,6 +121,7 @@ class Hints {
 
 // Which rows to give.
 enum class Assume : uint8_t {
+  kEstimates,    // As the next, and as if sampled switches' estimates were true. Only to steer by.
   kOnlyPresent,  // As if the switches that are absent had no traffic.
   kNothing,
 };
@@ -173,6 +176,7 @@ class Reader {
   uint32_t index() const { return setup_.index; }
   Window window() const { return setup_.window; }
   const ViewMap& map() const { return map_; }
+  const SampledPart& sampled() const { return sampled_; }
   const std::vector<uint32_t>& switch_ids() const { return setup_.switches; }
 
  protected:
@@ -185,7 +189,7 @@ class Reader {
   bool IsAskable(uint32_t s) const { return s < is_askable_.size() && is_askable_[s]; }
   Doubt About(Doubt::About about, uint32_t index = 0) const { return {setup_.index, about, index}; }
 
-  // Packets of the missing switches that no counter has. It may be kUnbounded.
+  // Packets that no counter has, and that no estimate allows for. It may be kUnbounded.
   uint64_t MostMissed(Assume assume) const;
 
   using Summary = program::Summary;
@@ -193,6 +197,7 @@ class Reader {
   const ReaderSetup setup_;
   const ViewMap map_;
   program::Ask blank_;
+  SampledPart sampled_{*setup_.run, map_.table()};
   std::vector<bool> absent_;
   std::vector<uint32_t> askable_;
   std::vector<std::optional<Summary>> summaries_;

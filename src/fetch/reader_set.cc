@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <set>
 
 #include "bounds/totals.h"
@@ -249,6 +250,23 @@ std::vector<uint32_t> ReaderSet::Heard() const {
     }
   }
   return {heard.begin(), heard.end()};
+}
+
+std::optional<SampledFindings> ReaderSet::Sampled() const {
+  SampledFindings all;
+  std::map<uint32_t, bool> checked;  // By switch.
+  for (const auto& reader : readers_) {
+    for (uint32_t s = 0; const auto& one : reader->sampled().by_switch()) {
+      const uint32_t id = reader->switch_ids()[s++];
+      if (!one) continue;
+      checked.try_emplace(id, true).first->second &= one->checked;
+      all.one_in = std::max(all.one_in, one->one_in);
+    }
+  }
+  if (checked.empty()) return std::nullopt;
+  all.switches = checked.size();
+  all.unchecked = std::ranges::count(checked | std::views::values, false);
+  return all;
 }
 
 std::set<uint32_t> ReaderSet::UnevenSwitches() const {

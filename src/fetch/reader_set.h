@@ -28,6 +28,9 @@ class ReaderSet {
   // Those that have answered one reader, though they lack another's view or some of another window.
   std::set<uint32_t> UnevenSwitches() const;
 
+  // Without its rows. None if no sampled switch has answered.
+  std::optional<SampledFindings> Sampled() const;
+
   // estimated_past.cc
   // Whether those lack only earlier windows, whose leaves have the leader's keys.
   bool CanEstimate() const;

@@ -111,6 +111,7 @@ class TwoPassRun : public QueryRun {
     if (!uneven_.empty() || !findings.HasBounded()) findings.seen = std::move(even.seen);
     if (Estimates()) AddCertainRows(first_->EstimatedAnswer(), findings.seen);
     if (findings.key != even.key) findings.key.reset();
+    if (!findings.sampled) findings.sampled = std::move(even.sampled);
     if (!findings.stopped) findings.stopped = even.stopped;
     findings.usage.rounds += even.usage.rounds;
     return conclusion;

@@ -1,1 +1,1 @@
-needlepoint_module(node USES live switch stream api deploy)
+needlepoint_module(node USES live switch sampled stream api deploy)

@@ -19,6 +19,7 @@
 #include "node/node_watch.h"
 #include "node/own_packets.h"
 #include "node/participant.h"
+#include "node/sampled_input.h"
 #include "node/seat.h"
 #include "packet/timeline.h"
 #include "stream/replay_host.h"
@@ -153,8 +154,11 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;
   CaptureExtent known;
-  const auto open = [&, reads = plane == nullptr] {
-    return reads ? OpenSource(self->cluster(), entry, timeline, known) : Lanes();
+  NP_ASSIGN_OR_RETURN(const SampledInput samples,
+                      SampledInput::Open(self->cluster(), entry, follows));
+  const auto open = [&, reads = plane == nullptr]() -> absl::StatusOr<Lanes> {
+    if (!reads) return Lanes();
+    return samples.OpenLanes([&] { return OpenSource(self->cluster(), entry, timeline, known); });
   };
   // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
   // timeline, and is read before the switch is ready, so that the clock does not start without it.
@@ -177,12 +181,14 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (follows) NP_RETURN_IF_ERROR(CheckKeysStay(plans.At(kNever)->members, seat.id));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
-  switches::DelayByWindow delay;
+  NP_RETURN_IF_ERROR(samples.Admit(plans.At(kNever)->members, cluster, seat.id, plane));
+  switches::DelayByWindow delay = samples.Delay();
   if (entry.Reads<deploy::FromScenario>()) {
     NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(self->cluster().inputs, timeline));
     if (scenario) delay = scenario->DelaysOf(entry.name);
     if (scenario && scenario->HasOutages()) {
-      if (plane) return BadInput("a scenario's outages need switches that count their own packets");
+      if (plane)
+        return BadInput("a scenario's outages need switches that count all their own packets");
       if (follows) return BadInput("its scenario has outages");
       FailingSwitch node(cluster, seat.id, self->loop(), plans, *scenario,
                          static_cast<int>(threads));
@@ -198,7 +204,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), reopen, std::move(plane));
   node.SlowDown(std::move(delay));
-  if (is_live) node.WatchClock(switches::RawNow);
+  if (is_live || entry.Sflow() != nullptr) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {
     self->loop().Every(kHealthPeriod, [&] {
@@ -208,7 +214,10 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
     restarts->as_old.Serve(*self, index, seat.id, node);
   }
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.Follow(*self, seat.id, node));
-  return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
+  return Serve(*self, node, [&](protocol::Vitals& vitals) {
+    vitals.packets = node.packets();
+    vitals.problems = samples.Problems();
+  });
 }
 
 absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index,

@@ -248,6 +248,9 @@ absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::Swi
     if (!file.config.captures.contains(entry.name) && name != kEveryCapture)
       others.emplace_back("captures", name);
   }
+  for (const auto& [name, one_in] : file.config.sampled_one_in) {
+    if (!file.IsSampled(entry)) others.emplace_back("sampling.one_in", name);
+  }
   const bool has_site = !file.SiteOf(entry).empty();
   for (const auto& [site, names] : file.config.sites) {
     for (const std::string& name : names) {

@@ -220,6 +220,21 @@ struct Withheld {
   uint32_t prefixes = 0;   // How many they were, if they were widened or had no room at all.
 };
 
+// How a switch that sees only a random sample of its packets has counted a view. Its counts and
+// sums in a kReduce table are estimates, and so are the cutoffs that it is given. Other tables hold
+// just what was sampled. Numbers of packets here are estimates too.
+struct Sampled {
+  uint32_t one_in = 1;   // No sample stands for more packets.
+  uint64_t packets = 0;  // In the window, of any view.
+  uint64_t lost = 0;     // That the samples which never came stand for.
+  // By measure: the most that one key has in samples that may be of this window or of a neighbour.
+  // Neither counts them.
+  Counts undated;
+  uint32_t longest = 0;  // Of any sample's lengths.
+  bool checked = false;  // The ports' counters agree with the samples of the whole window.
+  bool operator==(const Sampled&) const = default;
+};
+
 // The answer to one Ask: its records, and a header only if there is more to say than that the ask
 // was answered in full. With neither it is left out, so silence means that everything is within its
 // cutoff.
@@ -249,7 +264,12 @@ struct Section {
   std::vector<Drawn> drawn;
   std::vector<PrefixCount> prefixes;
 
-  bool HasHeader() const { return state != State::kComplete || withheld || summary || skipped; }
+  // In the header of every answer of a sampled switch, which is thus never silent. From level 3 on.
+  std::optional<Sampled> sampled;
+
+  bool HasHeader() const {
+    return state != State::kComplete || withheld || summary || skipped || sampled;
+  }
 
   // Each record is a tuple, and so is a header.
   int64_t Tuples() const {

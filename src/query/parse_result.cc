@@ -138,7 +138,13 @@ Result ReadResult(const Json& json, const Columns& columns) {
   for (const Json& entry : ReadList(json.at("affected"))) {
     result.affected.push_back(ReadAffected(entry, columns));
   }
-  Require(json.at("status") == (result.affected.empty() ? "exact" : "degraded"),
+  if (json.contains("sampled")) {
+    const Json& sampled = json["sampled"];
+    result.sampled = {NumberOf(sampled.at("switches")), NumberOf(sampled.at("unchecked")),
+                      NumberOf(sampled.at("one_in")), sampled.at("chance").get<double>(),
+                      ReadRows(sampled.at("estimate"), columns)};
+  }
+  Require(json.at("status") == (result.IsExact() ? "exact" : "degraded"),
           "`status` disagrees with `affected`");
   if (json.contains("suspects")) result.suspects = ReadRows(json["suspects"], columns);
   result.suspects_over_threshold = json.value("suspects_over_threshold", false);

@@ -110,7 +110,7 @@ std::string FormatResult(const Result& result) {
   } else if (result.length > 0) {
     json["seconds"] = result.length / kSecond;
   }
-  json["status"] = result.affected.empty() ? "exact" : "degraded";
+  json["status"] = result.IsExact() ? "exact" : "degraded";
   json["labels"] = Json::object();
   for (const auto& [name, text] : result.labels) json["labels"][name] = EscapeText(text);
   json["keys"] = Json::array();
@@ -121,6 +121,13 @@ std::string FormatResult(const Result& result) {
   json["affected"] = Json::array();
   for (const Affected& entry : result.affected) {
     json["affected"].push_back(AffectedJson(entry, result.columns));
+  }
+  if (const std::optional<Sampling>& sampled = result.sampled) {
+    json["sampled"] = {{"switches", sampled->switches},
+                       {"unchecked", sampled->unchecked},
+                       {"one_in", sampled->one_in},
+                       {"chance", sampled->chance},
+                       {"estimate", RowsJson(sampled->estimate, result.columns)}};
   }
   if (result.suspects) json["suspects"] = RowsJson(*result.suspects, result.columns);
   if (result.suspects_over_threshold) json["suspects_over_threshold"] = true;

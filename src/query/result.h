@@ -29,12 +29,13 @@ enum class Reason : uint8_t {
   kThrottled,
   kCoarse,
   kDeadline,
-  kSwitchMissing
+  kSwitchMissing,
+  kSampled
 };
 
 // In the order of Reason.
-inline constexpr std::array<std::string_view, 6> kReasonNames = {
-    "refining", "overflow", "throttled", "coarse", "deadline", "switch_missing"};
+inline constexpr std::array<std::string_view, 7> kReasonNames = {
+    "refining", "overflow", "throttled", "coarse", "deadline", "switch_missing", "sampled"};
 
 struct Affected {
   // By column name. A Prefix matches all that it contains.
@@ -44,7 +45,18 @@ struct Affected {
   std::vector<std::string> switches;  // With kSwitchMissing.
 };
 
+// Of a result that rests on switches which see only a sample of their packets.
+struct Sampling {
+  int64_t switches = 0;
+  int64_t unchecked = 0;  // Those of them whose samples no counters have confirmed.
+  int64_t one_in = 1;     // The sparsest.
+  double chance = 0;      // That any bound fails.
+  std::vector<Row> estimate;
+};
+
 struct Result {
+  bool IsExact() const { return affected.empty() && !sampled; }
+
   std::string query;
   int64_t version = 1;
   Window window = 0;
@@ -52,7 +64,7 @@ struct Result {
   std::map<std::string, std::string> labels;
   std::vector<Column> columns;
   std::vector<Row> rows;
-  std::vector<Affected> affected;            // Empty means exact.
+  std::vector<Affected> affected;
   std::optional<std::vector<Row>> suspects;  // With a switch missing: the answer on the others.
   bool suspects_over_threshold = false;  // Each has certainly passed one: see bounds/threshold.h.
   bool suspects_complete = false;        // Nothing is in doubt on those switches.
@@ -68,6 +80,7 @@ struct Result {
   std::vector<std::string> drained_earlier;  // In the windows that `previous` or `earlier` reads.
   std::vector<std::string> back_from_drain;  // Those of them whose return may be why it has rows.
   std::map<std::string, Window> link_down_since;  // By partial switch: its latest link to fail.
+  std::optional<Sampling> sampled;
 };
 
 std::string_view ReasonName(Reason reason);

@@ -40,7 +40,7 @@ class OwedResults {
     bool wrong = false;
     bool compared_on_others = false;  // See complete.h.
 
-    bool Exact() const { return result && !wrong && result->affected.empty(); }
+    bool Exact() const { return result && !wrong && result->IsExact(); }
     // Only the truth could tell whether its answer is empty.
     bool Undecided() const { return !truth && result && !Exact() && result->rows.empty(); }
   };

@@ -86,8 +86,9 @@ store::PackedLine CutToFit(absl::FunctionRef<query::Result&(size_t max_rows)> ma
     }
     if (line.ok()) return *std::move(line);
     // A cut that removes nothing would fail in the same way.
-    const size_t longest = std::max({result.rows.size(), result.affected.size(),
-                                     result.suspects ? result.suspects->size() : 0, size_t{2}});
+    const size_t longest = std::max(
+        {result.rows.size(), result.affected.size(), result.suspects ? result.suspects->size() : 0,
+         result.sampled ? result.sampled->estimate.size() : 0, size_t{2}});
     while (NextCut(max_rows) >= longest) max_rows = NextCut(max_rows);
   }
 }
@@ -113,7 +114,7 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
   };
   store::PackedLine line = CutToFit(make, query::FormatResult);
   const size_t rows = result.rows.size();
-  const bool exact = result.affected.empty();
+  const bool exact = result.IsExact();
   const auto lacks_switch = [&](const query::Affected& entry) {
     return entry.switches.size() > result.missing_earlier.size();
   };

@@ -14,6 +14,8 @@
 #include "query/compile.h"
 #include "reference/evaluator.h"
 #include "reference/judge.h"
+#include "sampled/sampled_plane.h"
+#include "sampled/thinned_lanes.h"
 
 namespace needlepoint::property {
 namespace {
@@ -93,6 +95,9 @@ class Runner {
     for (uint32_t i = 0; i < trial.topology.switches.size() - trial.idle_copies; ++i) {
       planes_.push_back(emulator::DataPlane::Create(trial.config.limits, trial.config.window_length,
                                                     trial.topology, i, trial.workers));
+      if (!trial.one_in.contains(i)) continue;
+      planes_[i] = sampled::CountSamples(std::move(planes_[i]), trial.topology, i,
+                                         sampled::AtFixedRate(trial.one_in.at(i)));
     }
   }
 
@@ -225,7 +230,11 @@ class Runner {
     const bool failed = outage != trial_.outages.end();
     const Nanos length = trial_.config.window_length;
     const Traffic traffic = MemoryTraffic(trial_.topology, length, trial_.packets);
-    NP_ASSIGN_OR_RETURN(const Lanes lanes, traffic.open(index));
+    NP_ASSIGN_OR_RETURN(Lanes lanes, traffic.open(index));
+    if (trial_.one_in.contains(index)) {
+      lanes = sampled::Thin(std::move(lanes), trial_.one_in.at(index),
+                            Mix(Mix(trial_.seed, window), index));
+    }
     plane.Begin(window);
     const auto batch = std::make_unique<PacketBatch>();
     const bool drops = failed && outage->second == Outage::kDropped;
@@ -305,7 +314,9 @@ class Runner {
     const int64_t budget = trial_.budget.value_or(planned.reservation);
     int64_t reads = 0;
     WatchedSnapshot watched(planned.split, window, tally_);
+    bool read_samples = false;
     const auto snapshot_at = [&](uint32_t index, Window w) {
+      read_samples |= trial_.one_in.contains(index);
       index = std::min<uint32_t>(index, planes_.size() - 1);
       return ++reads > max_reads_ ? nullptr : watched.Before(snapshots_[{index, w}].get());
     };
@@ -328,7 +339,8 @@ class Runner {
     tally_["parts"] += static_cast<int64_t>(local.parts);
     if (reads > max_reads_) return Broken("{} never ends in window {}", planned.name, window);
     NoteShapes(planned);
-    if (std::min(budget, trial_.grant) >= kAmpleTuples && trial_.outages.empty()) {
+    if (std::min(budget, trial_.grant) >= kAmpleTuples && trial_.outages.empty() &&
+        trial_.one_in.empty()) {
       const int64_t fair = FairPrice(SetUp(planned, window), snapshot_at);
       if (outcome.usage.tuples > fair) {
         return Broken("{} took {} tuples in {} parts, not {}\n{}", planned.name,
@@ -350,7 +362,10 @@ class Runner {
     absl::Status verdict = outcome.usage.tuples > budget
                                ? Broken("it took {} tuples", outcome.usage.tuples)
                                : Judge(outcome.result, truth);
-    if (verdict.ok() && planned.split.every == 0) verdict = JudgeSuspects(planned, outcome.result);
+    if (verdict.ok() && read_samples && trial_.outages.empty() && outcome.result.IsExact())
+      verdict = Broken("it is exact, though it read a sampled switch");
+    if (verdict.ok() && planned.split.every == 0 && trial_.one_in.empty())
+      verdict = JudgeSuspects(planned, outcome.result);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
@@ -392,6 +407,7 @@ class Runner {
     if (trial_.must_be_exact && !result.affected.empty()) return Broken("it is not exact");
     ++tally_[fmt::format("{}, {}", result.affected.empty() ? "exact" : "degraded",
                          truth.rows.empty() ? "empty" : "with rows")];
+    if (result.sampled && !result.rows.empty()) ++tally_["sampled, with rows"];
     if (!result.affected.empty()) ++tally_[std::string(ReasonName(result.affected[0].reason))];
     return absl::OkStatus();
   }

@@ -115,6 +115,12 @@ TEST(Results, HoldTheTruthWhenSwitchesCountTheirDrops) {
   RunSeeds(DroppingTrial, 180, {"exact, with rows", "switch_missing", "parts", "overheard"});
 }
 
+TEST(Results, HoldTheTruthWhenSomeSwitchesSample) {
+  RunSeeds(SampledTrial, 180,
+           {"sampled", "sampled, with rows", "switch_missing", "parts", "overheard", "bands",
+            "long window", "by route"});
+}
+
 TEST(Results, HoldTheTruthOn1100Switches) {
   RunSeeds([](uint64_t seed) { return WideTrial(seed, 1'100); }, 16,
            {"exact, with rows", "switch_missing"});

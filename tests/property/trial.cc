@@ -377,6 +377,21 @@ Trial DroppingTrial(uint64_t seed) {
   return trial;
 }
 
+Trial SampledTrial(uint64_t seed) {
+  constexpr std::array kKinds = {AmpleTrial,   HarshTrial,      CrowdedTrial, DividedTrial,
+                                 MergedTrial,  SkippingTrial,   SharedTrial,  OutageTrial,
+                                 BandedTrial,  DroppingTrial,   EarlierTrial, RoutedTrial,
+                                 ZoomingTrial, LongWindowTrial, LateTrial};
+  Trial trial = kKinds[seed % kKinds.size()](seed);
+  Dice dice(Mix(seed, 17));
+  trial.must_be_exact = trial.must_suspect = false;
+  trial.thresholds.clear();
+  if (trial.config.strategy == Strategy::kSampling) trial.config.strategy = Strategy::kNeedlepoint;
+  for (int64_t n = dice.Between(1, 3); n > 0; --n)
+    trial.one_in[dice.Below(trial.topology.switches.size())] = dice.Pick({2, 2, 3, 10});
+  return trial;
+}
+
 Trial LongWindowTrial(uint64_t seed) {
   constexpr std::array kKinds = {AmpleTrial,  HarshTrial,   CrowdedTrial, DividedTrial,
                                  BandedTrial, DrawingTrial, DroppingTrial};

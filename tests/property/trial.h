@@ -53,6 +53,7 @@ struct Trial {
   // The last so many switches answer from the data plane of the one before them, to save memory.
   // Like it they have no packets, and they share its outages.
   uint32_t idle_copies = 0;
+  std::map<uint32_t, uint32_t> one_in;  // By switch, for those that see only a sample.
   bool must_be_exact = false;
 
   // Where it is known, by query: the body of one for the keys that pass its threshold, or none.
@@ -109,6 +110,9 @@ Trial OutageTrial(uint64_t seed);
 
 // One of the other kinds, with switches that drop a few packets. So the bounds have little slack.
 Trial DroppingTrial(uint64_t seed);
+
+// One of the other kinds, in which some switches see only a sample of their packets.
+Trial SampledTrial(uint64_t seed);
 
 // One of the other kinds, in which most queries have windows of their own.
 Trial LongWindowTrial(uint64_t seed);

@@ -8,6 +8,7 @@ export const REASONS = {
   throttled: "The stream nodes had no budget left to ask about these keys.",
   coarse: "The query was admitted in a cheaper form, which names only the larger keys.",
   switch_missing: "A switch did not report all of this window, so its traffic is unknown.",
+  sampled: "Some switches see only a sample of their packets, so these are the bounds of an estimate.",
   deadline: "Time ran out before the switches had answered.",
 };
 

@@ -1,0 +1,1 @@
+needlepoint_module(sampled USES emulator bounds net)

@@ -1,0 +1,93 @@
+// One router's sFlow, as samples that are sorted into windows, and as what each window lacks.
+//
+// A sample has no time of its own. It was taken after its sub-agent's previous batch of datagrams
+// began, and at most kLongestSampleDelay before its own. If a boundary lies between those, it is
+// undated. No I/O, no clock, and not thread-safe. See journal/sflow.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "sampled/port_checks.h"
+#include "sampled/reports.h"
+
+namespace needlepoint::sampled {
+
+class Exporter {
+ public:
+  Exporter(std::string name, Nanos window_length, std::vector<uint32_t> core_ports);
+
+  void Receive(Nanos now, std::string_view bytes);
+
+  // As a PacketSource's. A window is read and described kLongestSampleDelay behind the clock.
+  void SkipTo(Nanos time);
+  void Read(Nanos until, PacketBatch& batch);
+  WindowSamples Describe(Window window);
+
+  const Reports& reports() const { return reports_; }
+
+ private:
+  struct Source {
+    uint32_t sequence = 0;
+    uint32_t drops = 0;
+    uint32_t one_in = 0;
+    Nanos heard = 0;
+  };
+  struct SubAgent {
+    bool IsBusy() const;
+
+    uint32_t sequence = 0;
+    uint32_t uptime_milliseconds = 0;
+    Nanos heard = 0;
+    int prompt_datagrams = 0;  // The last so many each followed closely on another.
+    size_t most_samples = 1;   // In one datagram.
+    // Of the samples that its lost datagrams were taken to hold, those that no source has missed
+    // yet.
+    uint64_t presumed_lost = 0;
+    Nanos presumed_at = 0;
+    Nanos backlog_from = 0;  // Until `backlog_until`, its samples may be as old as this.
+    Nanos backlog_until = 0;
+    absl::flat_hash_map<uint64_t, Source> sources;
+  };
+  struct Waiting {
+    Nanos time = 0;
+    std::string bytes;
+    std::vector<FlowSample> samples;
+  };
+
+  // The time from which its samples may be. None if it came out of turn.
+  std::optional<Nanos> Follow(Nanos now, SubAgent& agent, bool is_new);
+  void Follow(Nanos now, const FlowSample& sample, SubAgent& agent, PortChecks& ports);
+  bool Counts(const FlowSample& sample) const;
+  void Place(Nanos from, Nanos now, std::string_view bytes);
+  void NoteLoss(Nanos from, Nanos now, uint64_t packets);
+  void NoteRate(Nanos from, Nanos now, uint32_t one_in);
+  void CheckPorts(Nanos now, PortChecks& ports);
+  void ChooseUnit();
+  uint32_t CopiesOf(const FlowSample& sample, Nanos time);
+
+  std::string name_;
+  std::vector<uint32_t> core_ports_;
+  OpenWindows open_;
+  Reports reports_;
+  std::map<std::pair<Prefix, uint32_t>, SubAgent> sub_agents_;
+  std::map<Prefix, PortChecks> ports_;  // By agent.
+  size_t sources_ = 0;
+  std::optional<Nanos> first_heard_;
+  Nanos heard_ = 0;
+  uint32_t sparsest_ = 1;  // Of all its sources' rates.
+  bool samples_ingress_ = false;
+  SflowDatagram datagram_;  // The latest.
+
+  std::deque<Waiting> waiting_;
+  size_t waiting_bytes_ = 0;
+  size_t next_sample_ = 0;    // Of the first that waits.
+  uint32_t copies_left_ = 0;  // Of that sample, if it is begun.
+  Nanos read_until_ = 0;
+  uint32_t unit_ = 1;
+  uint64_t draws_ = 0;
+};
+
+}  // namespace needlepoint::sampled

@@ -1,0 +1,153 @@
+#include "sampled/sflow_datagram.h"
+
+#include "config/config.h"
+
+namespace needlepoint::sampled {
+namespace {
+
+constexpr uint32_t kSflowVersion = 5;
+enum AddressType : uint8_t { kNoAddress, kIpv4Address, kIpv6Address };
+enum SampleType : uint8_t { kFlow = 1, kCounters, kExpandedFlow, kExpandedCounters };
+constexpr uint32_t kRawHeaderRecord = 1;
+constexpr uint32_t kInterfaceCountersRecord = 1;
+constexpr size_t kBytesBeforePacketCounters = 28;  // After the port's index.
+
+// Past the end it gives zeros, and stays failed.
+class WordReader {
+ public:
+  explicit WordReader(std::string_view bytes) : rest_(bytes) {}
+
+  bool ok() const { return ok_; }
+
+  std::string_view Bytes(size_t count) {
+    ok_ &= count <= rest_.size();
+    const std::string_view taken = rest_.substr(0, ok_ ? count : 0);
+    rest_ = After(rest_, count);
+    return taken;
+  }
+  uint32_t Word() {
+    const std::string_view word = Bytes(4);
+    return ok_ ? Load32(word, 0) : 0;
+  }
+  uint64_t TwoWords() {
+    const uint64_t high = Word();
+    return high << 32 | Word();
+  }
+
+  // Calls `read` with the type and the content of each entry of a list, until it fails.
+  bool ForEachEntry(const auto& read) {
+    for (uint32_t left = Word(); left > 0 && ok_; --left) {
+      const uint32_t type = Word();
+      WordReader entry(Bytes(Word()));
+      if (ok_) read(type, entry);
+      ok_ &= entry.ok();
+    }
+    return ok_;
+  }
+
+ private:
+  std::string_view rest_;
+  bool ok_ = true;
+};
+
+Link LinkOfHeader(uint32_t protocol) {
+  switch (protocol) {
+    case 1:
+      return Link::kEthernet;
+    case 7:
+    case 14:
+      return Link::kSerial;
+    case 11:
+    case 12:
+      return Link::kRawIp;
+    case 13:
+      return Link::kMpls;
+    default:
+      return Link::kUnknown;
+  }
+}
+
+uint32_t ReadPort(WordReader& words, bool expanded) {
+  const uint32_t first = words.Word();
+  const uint32_t format = expanded ? first : first >> 30;
+  const uint32_t port = expanded ? words.Word() : first;
+  return format == 0 && port <= kHighestPort ? port : kNoSinglePort;
+}
+
+void ReadFlowSample(WordReader& words, bool expanded, const char* datagram, FlowSample& sample) {
+  sample.sequence = words.Word();
+  const uint32_t source = words.Word();
+  sample.source_class = expanded ? source : source >> 24;
+  sample.source_index = expanded ? words.Word() : source & 0xffffff;
+  sample.one_in = words.Word();
+  words.Word();  // The pool, which some agents only compute from the samples.
+  sample.drops = words.Word();
+  sample.input = ReadPort(words, expanded);
+  sample.output = ReadPort(words, expanded);
+  words.ForEachEntry([&](uint32_t type, WordReader& record) {
+    if (type != kRawHeaderRecord || sample.link != Link::kUnknown) return;
+    const Link link = LinkOfHeader(record.Word());
+    const uint32_t length = record.Word();
+    const uint32_t stripped = record.Word();
+    const std::string_view header = record.Bytes(record.Word());
+    if (!record.ok() || length <= stripped) return;
+    sample.link = link;
+    sample.wire_length = length - stripped;
+    sample.header_at = header.data() - datagram;
+    sample.header_bytes = std::min<size_t>(header.size(), sample.wire_length);
+  });
+}
+
+void ReadCounters(WordReader& words, bool expanded, std::vector<PortCounters>& counters) {
+  words.Bytes(expanded ? 12 : 8);
+  words.ForEachEntry([&](uint32_t type, WordReader& record) {
+    if (type != kInterfaceCountersRecord) return;
+    PortCounters& port = counters.emplace_back(PortCounters{record.Word()});
+    record.Bytes(kBytesBeforePacketCounters);
+    for (uint32_t& packets : port.packets_in) packets = record.Word();
+  });
+}
+
+absl::Status WrongVersion(uint32_t first_word) {
+  const uint32_t flow_version = first_word >> 16;
+  if (flow_version == 10) return BadInput("IPFIX, which is not read: have the router send sFlow");
+  if (flow_version == 5 || flow_version == 9)
+    return BadInput("NetFlow v{}, which is not read: have the router send sFlow", flow_version);
+  if (first_word == 2 || first_word == 4)
+    return BadInput("sFlow version {}, but only version 5 is read", first_word);
+  return BadInput("not sFlow");
+}
+
+}  // namespace
+
+absl::Status ParseSflow(std::string_view bytes, SflowDatagram& datagram) {
+  datagram.samples.clear();
+  datagram.counters.clear();
+  WordReader words(bytes);
+  if (const uint32_t version = words.Word(); version != kSflowVersion) return WrongVersion(version);
+  const uint32_t address_type = words.Word();
+  if (address_type > kIpv6Address) return BadInput("from an agent with an unknown kind of address");
+  datagram.agent = Prefix::V4(address_type == kIpv4Address ? words.Word() : 0);
+  if (address_type == kIpv6Address) {
+    const uint64_t high = words.TwoWords();
+    datagram.agent = Prefix::V6(high, words.TwoWords());
+  }
+  datagram.sub_agent = words.Word();
+  datagram.sequence = words.Word();
+  datagram.uptime_milliseconds = words.Word();
+  const bool whole = words.ForEachEntry([&](uint32_t type, WordReader& sample) {
+    if (type == kFlow || type == kExpandedFlow)
+      ReadFlowSample(sample, type == kExpandedFlow, bytes.data(), datagram.samples.emplace_back());
+    if (type == kCounters || type == kExpandedCounters)
+      ReadCounters(sample, type == kExpandedCounters, datagram.counters);
+  });
+  if (!whole) return BadInput("shorter than its lengths say");
+  for (const FlowSample& sample : datagram.samples) {
+    if (sample.one_in == 0 || sample.one_in > kSparsestSampling)
+      return BadInput("sampled at 1 in {}, which is not from 1 to {}", sample.one_in,
+                      kSparsestSampling);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace needlepoint::sampled

@@ -1,0 +1,33 @@
+// What a source of samples knows of one window, besides the packets that it yields.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "packet/packet.h"
+
+namespace needlepoint::sampled {
+
+// The standard lets an sFlow agent hold a sample for a second.
+inline constexpr Nanos kLongestSampleDelay = 1'100 * kMillisecond;
+
+// A sample that may have been taken in either of two windows.
+struct UndatedSample {
+  Packet packet;
+  uint32_t one_in = 1;
+};
+
+// Numbers of packets are estimates: samples times their rates.
+struct WindowSamples {
+  // Each packet that is yielded stands for so many. A sample of another rate is yielded as often as
+  // makes up for that on average.
+  uint32_t unit = 1;
+  uint32_t one_in = 1;  // The most that one sample stands for, with its copies.
+  uint64_t lost = 0;    // In samples that never came.
+  std::vector<UndatedSample> undated;
+  uint64_t missed = 0;   // The most real packets that the exporter has left out of its sampling.
+  bool partial = false;  // It lacks an unknown number of samples.
+  bool checked = false;  // See program::Sampled.
+};
+
+}  // namespace needlepoint::sampled

@@ -24,7 +24,7 @@ constexpr Nanos kPromptDatagram = 100 * kMillisecond;
 constexpr Nanos kLongestCounterPeriod = 65 * kSecond;
 
 // After a silence, an agent that works in batches sends all that has piled up in this part of it.
-constexpr int64_t kBacklogDivisor = 4;
+constexpr int64_t kBacklogDivisor = 8;
 
 // A number that is further out has started anew, as has an uptime.
 constexpr int32_t kMostOvertaken = 64;

@@ -16,43 +16,6 @@ namespace needlepoint::emulator::HWY_NAMESPACE {
 // Addresses that have not reached a leaf. They go down a level together, as no predictor could
 // foresee where each one stops.
 struct TrieWalk {
-  // Takes the first `size` items from their entries, which they have reached at that bit, to their
-  // leaves. While many are at nodes, it is quicker to leave all in their places than to list those.
-  HWY_INLINE void WalkAll(const uint32_t* trie, uint32_t bit, uint32_t size,
-                          const uint32_t* first_words, auto word_of, Column& entries) {
-    const Vector node = Broadcast(kTrieNode);
-    for (; bit < 32 && ManyAreAtNodes(entries, size); bit += kTrieNodeBits) {
-      for (uint32_t i = 0; i < size; i += kLanes) {
-        const Vector entry = Load(&entries[i]);
-        const Vector next = hn::Add(hn::Xor(entry, node), Branch(Load(first_words + i), bit));
-        Store(hn::IfThenElseZero(hn::TestBit(entry, node), next), &nodes[i]);
-      }
-      EndIndexes(&nodes[size]);
-      LookUp(trie, nodes.data(), size, nodes.data());
-      for (uint32_t i = 0; i < size; i += kLanes) {
-        const Vector entry = Load(&entries[i]);
-        Store(hn::IfThenElse(hn::TestBit(entry, node), Load(&nodes[i]), entry), &entries[i]);
-      }
-    }
-    KeepAtNodes(size, entries.data(), first_words, [](uint32_t i) HWY_ATTR { return Numbered(i); });
-    Finish(trie, bit, word_of, entries);
-  }
-
-  // A third, by the first few.
-  static HWY_INLINE bool ManyAreAtNodes(const Column& entries, uint32_t size) {
-    constexpr uint32_t kSample = 128;
-    if (size < kSample) return false;
-    uint32_t at_nodes = 0;
-    for (uint32_t i = 0; i < kSample; i += kLanes)
-      at_nodes += hn::CountTrue(Tag(), hn::TestBit(Load(&entries[i]), Broadcast(kTrieNode)));
-    return at_nodes > kSample / 3;
-  }
-
-  static HWY_INLINE Vector Branch(Vector words, uint32_t bit) {
-    return hn::And(hn::ShiftRightSame(words, 32 - kTrieNodeBits - bit % 32),
-                   Broadcast((1U << kTrieNodeBits) - 1));
-  }
-
   // Appends those of the first `end` items whose entry is a node. It can work in place.
   HWY_INLINE void KeepAtNodes(uint32_t end, const uint32_t* entries, const uint32_t* words_now,
                               auto number_of) {
@@ -74,8 +37,12 @@ struct TrieWalk {
     for (; count > 0; bit += kTrieNodeBits) {
       const uint32_t end = count;
       for (uint32_t i = 0; bit % 32 == 0 && i < end; ++i) words[i] = word_of(numbers[i], bit / 32);
-      for (uint32_t i = 0; i < end; i += kLanes)
-        Store(hn::Add(Load(&nodes[i]), Branch(Load(&words[i]), bit)), &nodes[i]);
+      const int shift = 32 - kTrieNodeBits - bit % 32;
+      for (uint32_t i = 0; i < end; i += kLanes) {
+        const Vector branch = hn::And(hn::ShiftRightSame(Load(&words[i]), shift),
+                                      Broadcast((1U << kTrieNodeBits) - 1));
+        Store(hn::Add(Load(&nodes[i]), branch), &nodes[i]);
+      }
       Step(trie, leaves);
     }
   }

@@ -117,6 +117,7 @@ class FrameChecks {
     }
     index.doubled = repeats_.Finish();
     index.sample = repeats_.sample();
+    index.likeness = repeats_.likeness();
     for (const Window window : index.doubled) index.lacking.add(window);
     if (!index.doubled.empty()) {
       index.warnings.push_back(fmt::format(

@@ -8,9 +8,9 @@
 #include "capture/capture_files.h"
 #include "capture/capture_reader.h"
 #include "capture/loss_finder.h"
-#include "capture/packet_sample.h"
 #include "capture/ports.h"
 #include "capture/record_set.h"
+#include "capture/repeat_check.h"
 #include "capture/unpacked_copies.h"
 #include "packet/tunnel_tally.h"
 
@@ -50,6 +50,7 @@ struct CaptureIndex {
   std::vector<Run> runs;
   WindowSet lacking;            // The windows that are known to lack packets.
   std::set<Window> doubled;     // Those of them whose packets may count twice.
+  Likeness likeness;            // Of those copies. It is not saved.
   RecordSet doubtful;           // Frames of lacking windows that may not be one packet each.
   bool counts_nothing = false;  // Any frame may be one that another switch has counted.
   PacketSample sample;          // To compare it with other captures. It is not saved.

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMostEntries = 1 << 14;
 constexpr int64_t kFewestShared = 8;
-constexpr Nanos kLongestTransit = 500 * kMillisecond;  // With the error between two clocks.
 
 struct Sighting {
   PacketSample::Entry entry;
@@ -138,74 +137,6 @@ class SharingPoll {
   absl::flat_hash_map<std::pair<size_t, uint64_t>, int64_t> flow_sizes_;  // By sample and flow.
 };
 
-// Packets in transit take about equally long from one capture to the next, however far its clock is
-// off. Those that are equal by chance do not.
-class DelayPoll {
- public:
-  void Add(Sightings every) {
-    const Sightings all = every.first(std::min(every.size(), kMostSightings));
-    std::set<Pair> ways;
-    for (const Sighting& from : all) {
-      for (const Sighting& to : all) {
-        if (from.sample == to.sample || from.entry.hops_left <= to.entry.hops_left ||
-            !HaveSameBytes(from.entry, to.entry))
-          continue;
-        const Pair way = *ways.emplace(from.sample, to.sample).first;
-        ways_[way].delays.push_back(to.entry.time - from.entry.time);
-      }
-    }
-    for (const Pair& way : ways) {
-      ++ways_[way].different;
-      ways_[way].passages += MostPassages(every, way);
-      ways_[way].possible += MostPassages(all, way);
-    }
-  }
-
-  // TCP resends a few packets after a steady delay too, and those may take another way.
-  std::optional<Pair> Finish(std::span<const PacketSample> samples) {
-    for (auto& [pair, way] : ways_) {
-      const auto fewer = std::min(std::ssize(samples[pair.first].entries()),
-                                  std::ssize(samples[pair.second].entries()));
-      if (way.different >= kFewestShared && way.passages * kMostResentFraction > fewer &&
-          2 * HighestPeak(way.delays) > way.possible)
-        return std::minmax(pair.first, pair.second);
-    }
-    return std::nullopt;
-  }
-
- private:
-  static constexpr size_t kMostSightings = 16;
-  static constexpr int64_t kMostResentFraction = 20;
-  static constexpr Nanos kJitter = 20 * kMillisecond;
-
-  struct Way {
-    int64_t different = 0;  // Packets.
-    int64_t passages = 0;   // At most.
-    int64_t possible = 0;   // Those among the sightings that gave delays.
-    std::vector<Nanos> delays;
-  };
-
-  static int64_t MostPassages(Sightings all, Pair way) {
-    return std::min(std::ranges::count(all, way.first, &Sighting::sample),
-                    std::ranges::count(all, way.second, &Sighting::sample));
-  }
-
-  // The most by which those within kJitter outnumber those of the spans on either side.
-  static int64_t HighestPeak(std::vector<Nanos>& delays) {
-    std::ranges::sort(delays);
-    const auto from = [&](Nanos low) {
-      return std::ranges::lower_bound(delays, low + kJitter) -
-             std::ranges::lower_bound(delays, low);
-    };
-    int64_t highest = 0;
-    for (const Nanos low : delays)
-      highest = std::max(highest, from(low) - std::max(from(low - kJitter), from(low + kJitter)));
-    return highest;
-  }
-
-  std::map<Pair, Way> ways_;  // By the samples before and after a router.
-};
-
 }  // namespace
 
 void PacketSample::Add(const Entry& entry) {
@@ -233,17 +164,9 @@ std::optional<std::pair<size_t, size_t>> PacketSample::FindSharing(
   SharingPoll poll;
   ForEachPacket(gathered, [&](Sightings all) { poll.Add(all); });
   if (const auto pair = poll.Finish()) return pair;
-  DelayPoll routed;
-  ForEachPacket(gathered, [&](Sightings all) { routed.Add(all); });
-  if (const auto pair = routed.Finish(samples)) return pair;
-  // Without their ends, only TCP's packets have enough to be told apart.
-  DelayPoll translated;
-  const auto differ = [](const auto& a, const auto& b) { return a.key != b.key; };
-  ForEachStretch(gathered, differ, [&](Sightings all) {
-    if (all.size() > 1 && all[0].entry.has_sequence_number && !RecursInASample(all))
-      translated.Add(all);
-  });
-  return translated.Finish(samples);
+  std::vector<const ContentSample*> contents;
+  for (const PacketSample& sample : samples) contents.push_back(&sample.contents);
+  return ContentSample::FindBetween(contents);
 }
 
 }  // namespace needlepoint

@@ -1,19 +1,15 @@
 // A sample of a capture's packets that a hash chooses, so that two captures choose the same ones.
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
+#include "capture/passages.h"
 
 namespace needlepoint {
-
-// Whether a sample that has been halved so often still takes the key.
-constexpr bool IsSampled(uint64_t key, int halvings) { return std::countl_zero(key) >= halvings; }
 
 class PacketSample {
  public:
@@ -26,12 +22,13 @@ class PacketSample {
     uint8_t hops_left = 0;
     bool has_identification = false;
     bool is_tcp = false;
-    bool has_sequence_number = false;
 
     auto operator<=>(const Entry&) const = default;
   };
 
   void Add(const Entry& entry);
+
+  ContentSample contents;
 
   std::span<const Entry> entries() const { return entries_; }
 

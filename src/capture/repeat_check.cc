@@ -10,9 +10,7 @@ namespace {
 constexpr size_t kMostKeysInWindow = 1'024;
 constexpr size_t kMostOpenKeys = 1 << 15;
 constexpr size_t kMostSightings = 12;
-// A flood repeats a packet more often, and a retransmission comes later.
-constexpr size_t kMostFramesOfTwin = 4;
-constexpr Nanos kLongestQuickTwin = kMillisecond;
+constexpr size_t kMostFramesOfTwin = 4;  // A flood repeats a packet more often.
 // Further apart, a flood's packets from different sources have one identification by chance.
 constexpr uint64_t kMostFramesInTranslation = 1'000;
 // A generator that sends a few of one packet in every window makes twins too, but all alike.
@@ -66,8 +64,7 @@ void RepeatCheck::Take(const IpView& ip, const Fingerprint& print, uint32_t port
   if (sightings.size() == kMostSightings) return;
   if (sightings.empty()) ++open_keys_;
   sightings.push_back({time, open.frames, ip.Flow(), port, ip.hops_left, print.HasIdentification(),
-                       ip.protocol == kProtoTcp, print.HasSequenceNumber(),
-                       std::string(print.FurtherBytes())});
+                       ip.protocol == kProtoTcp, std::string(print.FurtherBytes())});
   while (open.by_key.size() > kMostKeysInWindow) {
     ++open.halvings;
     open_keys_ -= absl::erase_if(
@@ -101,7 +98,7 @@ void RepeatCheck::AddToSample(uint64_t key, Sightings all, Nanos copies_within) 
     if (std::ranges::any_of(all.first(i), is_original)) continue;
     sample_.Add({key, one.flow, one.time, static_cast<uint32_t>(HashBytes(one.further)),
                  static_cast<uint8_t>(one.further.size()), static_cast<uint8_t>(one.hops_left),
-                 one.has_identification, one.is_tcp, one.has_sequence_number});
+                 one.has_identification, one.is_tcp});
   }
 }
 
@@ -165,6 +162,23 @@ bool RepeatCheck::ShowsMirror() const {
 
 std::set<Window> RepeatCheck::Finish() {
   while (!open_.empty()) Judge(open_.begin());
+  std::set<Window> doubled = WindowsWithTwins();
+  std::vector<ContentSample::Passage> passages = sample_.contents.FindWithin();
+  if (passages.empty()) return doubled;
+  const auto delay = [](const auto& passage) { return passage.to.time - passage.from.time; };
+  const auto late =
+      passages.end() - static_cast<ptrdiff_t>(std::min(passages.size(), kFewestToTell));
+  std::ranges::nth_element(passages, late, {}, delay);
+  likeness_ = {KeptBy(passages), delay(*late) > kLongestTransit ? delay(*late) : 0};
+  // That sample is too thin to clear any one window.
+  const auto unseen = std::ranges::count_if(
+      passages, [&](const auto& passage) { return !doubled.contains(passage.to.window); });
+  if (std::cmp_less(unseen, kFewestToTell)) return doubled;
+  for (const auto& [window, tally] : tallies_) doubled.insert(window);
+  return doubled;
+}
+
+std::set<Window> RepeatCheck::WindowsWithTwins() const {
   const bool parts_repeat =
       sample_.CountRepeats(kLongestQuickTwin) >= kFewestToTell &&
       std::ranges::any_of(tallies_, [](const auto& entry) { return entry.second.parts > 1; });

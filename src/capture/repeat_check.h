@@ -15,6 +15,12 @@
 
 namespace needlepoint {
 
+// How a capture's copies differ from their originals.
+struct Likeness {
+  Fingerprint::Kept kept;
+  Nanos delay = 0;  // If it is steady and long.
+};
+
 class RepeatCheck {
  public:
   RepeatCheck() = default;
@@ -27,6 +33,7 @@ class RepeatCheck {
       Enter(window);
     }
     ++open_here_->frames;
+    sample_.contents.Add(ip, time, window);
     const Fingerprint print(ip);
     if (print.IsNumbered() && IsSampled(print.Key(), open_here_->halvings))
       Take(ip, print, port, time);
@@ -36,7 +43,8 @@ class RepeatCheck {
   // Otherwise each window whose sample does not show that it is free of them.
   std::set<Window> Finish();
 
-  // It has a twin once. Complete after Finish.
+  // These are complete after Finish. The sample has a twin once.
+  const Likeness& likeness() const { return likeness_; }
   const PacketSample& sample() const { return sample_; }
 
  private:
@@ -48,7 +56,6 @@ class RepeatCheck {
     uint32_t hops_left = 0;
     bool has_identification = false;
     bool is_tcp = false;
-    bool has_sequence_number = false;
     std::string further;
   };
   using Sightings = std::span<const Sighting>;  // Of one key, in the order of time.
@@ -86,6 +93,7 @@ class RepeatCheck {
   void AddToSample(uint64_t key, Sightings all, Nanos copies_within);
   void Judge(std::map<Window, OpenWindow>::iterator open);
   bool ShowsMirror() const;
+  std::set<Window> WindowsWithTwins() const;
 
   Window window_ = kNever;
   std::map<Window, OpenWindow> open_;
@@ -98,6 +106,7 @@ class RepeatCheck {
   HopChanges quick_;     // Of quick twins.
   HopChanges numbered_;  // Of packets with an identification or a sequence number.
   PacketSample sample_;
+  Likeness likeness_;
 };
 
 }  // namespace needlepoint

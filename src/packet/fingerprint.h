@@ -7,6 +7,13 @@ namespace needlepoint {
 
 class Fingerprint {
  public:
+  // What a copy has in common with its original, besides its length, protocol and flags.
+  struct Kept {
+    bool identification = true;
+    bool numbers = true;  // TCP's. A firewall may shift them.
+    bool ends = false;
+  };
+
   explicit Fingerprint(const IpView& ip) : ip_(ip) {}
 
   // Some senders give all their packets the identification 0 or 1.
@@ -15,15 +22,39 @@ class Fingerprint {
   // Whether it has an identification, a sequence number or a payload. Other packets are equal by
   // chance, as in generated traffic.
   bool IsNumbered() const { return HasIdentification() || HasNumbers(); }
+  bool HasNumbers() const { return Numbers().find_first_not_of('\0') != std::string_view::npos; }
   bool HasSequenceNumber() const { return ip_.protocol == kProtoTcp && HasNumbers(); }
 
-  uint64_t Key() const {
+  uint64_t Key() const { return Key(Kept{}); }
+  uint64_t Key(const Kept& kept) const {
+    const bool is_tcp = ip_.protocol == kProtoTcp;
     // TCP's flags and window, or a type and code.
-    const std::string_view kind =
-        ip_.protocol == kProtoTcp ? Part(12, 4) : Part(0, ip_.protocol == kProtoUdp ? 0 : 2);
+    const std::string_view kind = is_tcp ? Part(12, 4) : Part(0, ip_.protocol == kProtoUdp ? 0 : 2);
     const uint64_t header = (ip_.payload_length << 8 | ip_.protocol) << 32 |
-                            ip_.identification << 16 | ip_.fragment_field;
-    return HashBytes(kind, HashBytes(Numbers(), Mix(header)));
+                            (kept.identification ? ip_.identification : 0) << 16 |
+                            ip_.fragment_field;
+    const uint64_t seed = kept.ends ? Mix(header, ip_.Flow()) : Mix(header);
+    // IPv6 has a fragment's place and identification in a header of its own.
+    const std::string_view place = ip_.protocol == kProtoFragment ? Part(2, 6) : kind;
+    return HashBytes(place, HashBytes(kept.numbers || !is_tcp ? Numbers() : "", seed));
+  }
+
+  // Of a TCP segment, whatever its sequence numbers. None if nothing else tells it from others.
+  std::optional<uint64_t> DataKey() const {
+    if (ip_.protocol != kProtoTcp) return std::nullopt;
+    if (const std::string_view data = TcpData(); !data.empty())
+      return HashBytes(data.substr(0, kDataBytes), Key({false, false}));
+    return HasIdentification() ? std::optional(Key({.numbers = false, .ends = true}))
+                               : std::nullopt;
+  }
+
+  bool HasTcpData() const {
+    return ip_.protocol == kProtoTcp && ip_.payload_length > TcpHeaderBytes();
+  }
+  // The start of that. Empty if too little of it was captured.
+  std::string_view TcpData() const {
+    const std::string_view data = HasTcpData() ? Part(TcpHeaderBytes(), 64) : "";
+    return data.size() < kDataBytes ? "" : data;
   }
 
   // Enough to reach the numbers inside a tunnel. They are not in the key, as a snap length may cut
@@ -31,7 +62,11 @@ class Fingerprint {
   std::string_view FurtherBytes() const { return Part(20, ip_.IsSyn() ? 0 : 64); }
 
  private:
-  bool HasNumbers() const { return Numbers().find_first_not_of('\0') != std::string_view::npos; }
+  static constexpr size_t kDataBytes = 12;
+
+  size_t TcpHeaderBytes() const {
+    return ip_.payload.size() > 12 ? (Load8(ip_.payload, 12) >> 4) * 4 : SIZE_MAX;
+  }
   std::string_view Part(size_t at, size_t count) const {
     return After(ip_.payload, at).substr(0, count);
   }

@@ -24,3 +24,24 @@ In a doubled capture, a window stays exact only if its sample has no twin, has e
 - A mirror that doubles a few packets unchanged, and a link that duplicates as few.
 
 [A steady delay](bugs/steady-delay-shows-transit.md) was added later as evidence, for wrong clocks and translation.
+
+## One rule for late, many and rewritten copies
+
+**Problem.** Testers found that copies counted in exact results if they came over 1 ms late with no router between, or if a firewall had shifted their sequence numbers or renamed them. Each earlier fix had added a case to one of two checks, and the steady delay served only two captures.
+
+**Choice.** `ContentSample` matches packets by content, in one capture or between two, and asks one question of a match: does it have a mark that a packet which was only sent again lacks?
+The marks are the same identification, lost hops, and TCP data within 1 ms. The last two count only if most matches have one delay. It samples three contents, as no one survives every device: all that routing leaves, that without the identification, and TCP's data.
+It replaces `DelayPoll` and its separate case for translation. The passages also say what the device kept, and the lower bounds of a doubled window then keep one frame for each such key, as far away as the delay leads.
+
+| option | why not |
+|---|---|
+| One key that every device leaves alone | Only TCP's data is that. It misses segments without data, short snap lengths and all other protocols. |
+| Run the check for quick twins with a key that lacks the sequence numbers | A flood with random identifications then has twins by chance, in 1.5% of its packets by estimate, against a threshold of 5%. |
+| Take the same identification and content as a copy at any delay | A capture that is replayed in a loop has just those bytes, and the third tester's own script is one. So without a router the delay is at most 0.5 s. |
+| Delete the check for quick twins and `SharingPoll` too | They find eight copies among thousands, and clear single windows. The new rule needs a twentieth. **So two older rules remain,** where the aim was one. |
+
+**A wrong guess** was that an equal identification needs no test against chance. `AFloodWithVariedHopsIsNoMirror`, whose identifications follow from its sequence numbers, was taken for a mirror. Matches that are too late or have gained hops now vote against.
+
+**Fragments** were all left out of a doubled window, as a router might have cut them from a packet that the capture has too. Now a frame is left out only if an earlier one has the same bytes of its datagram, cut another way.
+
+**Clean input.** The 22 public captures give the same results as before, and one window or more of `demo`, `shapes`, `paper`, `small-hostile` and `small-mixed` stays exact.

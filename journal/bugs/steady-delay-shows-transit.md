@@ -13,3 +13,5 @@
 **Still open.** Translated datagrams are not matched (`KnownBugTranslatedDatagramsAreFoundInTransit`): two senders of one flood that count their identifications at one pace give the same bytes. Nor are packets with equal hops under a wrong clock, which look like SYNs that are resent after a second.
 
 **The first form refused valid captures,** as a new tester showed: ten of 4,000 SYNs that were resent by another way after a second, and two bots with the sequence number 0. A steady delay now needs a twentieth of a sample, and translation needs a sequence number (`AFewSynsThatAreResentByAnotherWayAreNoTransit`).
+
+[One rule](../capture-copies.md#one-rule-for-late-many-and-rewritten-copies) has since replaced `DelayPoll`. It finds translated datagrams that have identifications.

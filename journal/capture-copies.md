@@ -45,3 +45,5 @@ It replaces `DelayPoll` and its separate case for translation. The passages also
 **Fragments** were all left out of a doubled window, as a router might have cut them from a packet that the capture has too. Now a frame is left out only if an earlier one has the same bytes of its datagram, cut another way.
 
 **Clean input.** The 22 public captures give the same results as before, and one window or more of `demo`, `shapes`, `paper`, `small-hostile` and `small-mixed` stays exact.
+
+**Cost.** `reference` took 0.51 to 0.55 CPU-seconds for a capture of 3 million packets, and 0.43 to 0.52 before, in three alternate runs.

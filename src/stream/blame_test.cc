@@ -53,6 +53,22 @@ TEST_F(BlameTest, AResultThatASlowSwitchLeavesUnfinishedNamesIt) {
   for (const Delivery& result : Results("a")) EXPECT_EQ(result.missing, 1) << result.window;
 }
 
+// After each pause it answers the latest probe promptly. The windows meet the pauses at every
+// phase.
+TEST_F(BlameTest, SoDoesOneThatASwitchLeavesUnfinishedByPausingAgainAndAgain) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst) - kSecond);
+  while (time_.Now() < Close(kFirst + 22)) {
+    switches_[2].held_until = time_.Now() + 1'850 * kMillisecond;
+    time_.RunFor(1'900 * kMillisecond);
+  }
+  ASSERT_GE(Results("a").size(), 20);
+  ASSERT_FALSE(std::ranges::all_of(Results("a"), &Delivery::exact));
+  for (const Delivery& result : Results("a"))
+    EXPECT_EQ(result.missing, result.exact ? 0 : 1) << result.window;
+}
+
 TEST_F(BlameTest, NoSwitchIsNamedWhenAllAreAsSlow) {
   Publish(kFirst, {Query("a", 0)});
   Launch(1, 5);

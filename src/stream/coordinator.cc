@@ -483,7 +483,7 @@ void Coordinator::BlameSlowLinks(fetch::Findings& findings) const {
   if (findings.stopped != query::Reason::kDeadline) return;
   const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
   for (uint32_t index = 0; index < outsiders.size(); ++index) {
-    if (outsiders[index] || tools_.links.StateOf(index) != Links::State::kSlow) continue;
+    if (outsiders[index] || !tools_.links.HasStalled(index, pending_.window)) continue;
     if (!findings.HasBounded()) findings.bounded = findings.seen;
     const auto place = std::ranges::lower_bound(findings.missing, index);
     if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);

@@ -40,11 +40,7 @@ class Job {
   int64_t Price() const;
   // What the switches' answers have shown that it still needs.
   int64_t Shown() const;
-  // The switches have counted nothing of what it needs.
-  bool NeedIsGuessed() const { return demand_.withheld == 0 && demand_.held == 0; }
-  bool has_named_its_keys() const { return demand_.named; }
-  bool has_own_questions() const { return demand_.follows; }
-  bool divisible() const { return demand_.divisible; }
+  const fetch::Demand& demand() const { return demand_; }  // When it was last priced.
 
   // Goes on without late switches if that ends the round, and prices the next one. When such a
   // switch answers, further rounds ask it what it has missed, and the others what it has raised.
@@ -67,10 +63,7 @@ class Job {
   // Gives the run, once, the time that it would get if it began now.
   void MakeUpForPause();
 
-  bool Computing() const { return worker_.busy(); }
-  // It has computed, or waited to, for so long that it must be abandoned.
-  bool Overdue() const { return worker_.Overdue(); }
-  bool proved_costly() const { return worker_.proved_costly(); }
+  const Worker& worker() const { return worker_; }
   bool WantsNothing() const { return questions_.awaited() == 0 && priced_ && demand_.round == 0; }
   bool BetweenRounds() const { return questions_.awaited() == 0 && priced_ && !worker_.busy(); }
   int64_t certain_rows() const { return demand_.certain; }  // When it was last priced.
@@ -78,8 +71,6 @@ class Job {
   void Look(auto work, auto done) { worker_.Compute(IsHeavy(), std::move(work), std::move(done)); }
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return questions_.awaited() == 0 && parked_at_; }
-  // Its cells are full of small keys, which no budget would clear.
-  bool Futile() const { return demand_.futile; }
   // It has never waited for the budget, or waits for nothing but a straggler.
   bool LacksOnlyTime() const;
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
@@ -89,7 +80,7 @@ class Job {
   // run at once. Finish then repeats only those of a table for which there are others.
   void PinEarly(std::function<void(std::vector<program::Focus>)> done);
 
-  // Needs !Computing(). `done` may run at once, and must not destroy the job.
+  // Needs a worker that is not busy. `done` may run at once, and must not destroy the job.
   void Finish(std::function<void(fetch::Conclusion)> done);
   // Ends it at once, with nothing to show. A Finish that is under way never ends.
   void Abandon();

@@ -172,7 +172,7 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
               static_cast<double>(std::max({price_, expected_, int64_t{1}})),
       .worth = Sharers() * (grown ? plan::kWorthWithRows : std::max<int64_t>(priority_.worth, 1)),
       .rows = Sharers() * std::max<int64_t>(rows_, grown || Names() ? 1 : 0),
-      .may_name = !priority_.all_or_nothing && !Futile(),
+      .may_name = !priority_.all_or_nothing && !demand_.futile,
       .is_extra = priority_.all_or_nothing || BeganLate(),
       .late = pending_.query->late,
       .inspects = pending_.query->labels.contains(program::kInspectionLabel),

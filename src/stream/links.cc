@@ -15,13 +15,23 @@ Links::State Links::StateOf(uint32_t switch_index) const {
   if (switch_index >= links_.size()) return State::kPrompt;
   const Timing& timing = context_.timing;
   const Link& link = links_[switch_index];
-  const Nanos awake = context_.clock.Awake();
+  // Most links are idle most of the time, and each tick asks about them all.
+  const bool is_idle = !link.unanswered_since && link.rests_until == 0;
+  const Nanos awake = is_idle ? 0 : context_.clock.Awake();
   const Nanos owed = awake - link.unanswered_since.value_or(awake);
   if (owed > timing.switch_wait + 2 * usual_lag()) return State::kSilent;
   if (link.last_lags[1] + timing.round_trip > Patience()) return State::kSlow;
   if (owed > Patience()) return State::kOverdue;
   const bool late = owed >= timing.round_trip + usual_lag() || awake < link.rests_until;
   return late ? State::kLate : State::kPrompt;
+}
+
+bool Links::HasStalled(uint32_t switch_index, Window window) const {
+  if (switch_index >= links_.size()) return false;
+  const Link& link = links_[switch_index];
+  const bool stalls = link.sealed >= window && ReachesSwitches() &&
+                      link.owes_sealed_since < context_.clock.Awake() - Patience();
+  return stalls || link.stalled_in >= window || StateOf(switch_index) == State::kSlow;
 }
 
 bool Links::IsCongested(uint32_t switch_index) const {
@@ -36,11 +46,12 @@ bool Links::TakesPulls(uint32_t switch_index) const {
   return !is_busy && awake >= link.rests_until && StateOf(switch_index) != State::kSilent;
 }
 
-void Links::NoteSent(uint32_t switch_index, Nanos answerable, bool is_probe) {
+void Links::NoteSent(uint32_t switch_index, Window window, Nanos answerable, bool is_probe) {
   Link& link = links_[switch_index];
   // Further pulls do not put off the probe for one that is not answered.
   if (!link.unanswered_since || is_probe) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
+  if (window == link.sealed) link.owes_sealed_since = std::min(link.owes_sealed_since, answerable);
 }
 
 void Links::RecentLag::Note(Nanos latest, Nanos now, Nanos memory) {
@@ -67,6 +78,10 @@ void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bo
   link.doubted = false;
   link.holds_from = report.holds_from;
   link.down_since = report.link_down_since;
+  if (std::exchange(link.owes_sealed_since, kNever) < *link.heard - Patience() &&
+      ReachesMostSwitches())
+    link.stalled_in = link.sealed;
+  link.sealed = std::max(link.sealed, report.window);
   if (!settles) return;
   // When most switches were silent and one comes back, the fault was probably this node's.
   if (StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ForgiveSilence();
@@ -120,12 +135,16 @@ bool Links::HasHeardAll() const {
 void Links::Tick() {
   const Nanos awake = context_.clock.Awake();
   FindUsualLag();
-  none_owes_before_ = awake;
+  Nanos earliest = awake;
+  int64_t owing = 0;
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const std::optional<Nanos>& since = links_[index].unanswered_since;
-    none_owes_before_ = std::min(none_owes_before_, since.value_or(kNever));
-    if (since && StateOf(index) >= State::kOverdue) lapse_ = std::max(lapse_, since);
+    if (!since) continue;
+    earliest = std::min(earliest, *since);
+    owing += *since < awake ? 1 : 0;
+    if (StateOf(index) >= State::kOverdue) lapse_ = std::max(lapse_, since);
   }
+  most_owe_from_ = 2 * owing > std::ssize(context_.roster.witnesses) ? earliest : awake;
   CompareWithPeers();
 }
 
@@ -167,6 +186,7 @@ void Links::ForgiveSilence(uint32_t switch_index) {
   if (switch_index >= links_.size()) return;
   Link& link = links_[switch_index];
   if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
+  link.owes_sealed_since = kNever;
 }
 
 std::optional<bool> Links::Answers(uint32_t switch_index) {
@@ -180,7 +200,7 @@ std::optional<bool> Links::Answers(uint32_t switch_index) {
 }
 
 bool Links::MostOweSince(Nanos time) const {
-  return none_owes_before_ <= time && context_.roster.HoldsForMost([&](uint32_t index) {
+  return most_owe_from_ <= time && context_.roster.HoldsForMost([&](uint32_t index) {
     return index < links_.size() && links_[index].unanswered_since.value_or(kNever) <= time;
   });
 }
@@ -192,7 +212,7 @@ bool Links::MayBeCutOff() const {
 
 bool Links::ReachesMostSwitches() const {
   const Timing& timing = context_.timing;
-  if (context_.clock.Awake() - none_owes_before_ <= std::min(timing.patience, timing.switch_wait))
+  if (context_.clock.Awake() - most_owe_from_ <= std::min(timing.patience, timing.switch_wait))
     return true;
   return !context_.roster.HoldsForMost(
       [&](uint32_t index) { return StateOf(index) >= State::kOverdue; });

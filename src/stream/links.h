@@ -26,6 +26,10 @@ class Links {
 
   State StateOf(uint32_t switch_index) const;
 
+  // Whether its answers take longer than the patience, or one has after it had sealed the window. A
+  // late seal alone is no reason to name a switch.
+  bool HasStalled(uint32_t switch_index, Window window) const;
+
   // By how much most links' answers have lately exceeded a round trip.
   Nanos usual_lag() const { return usual_lag_.lag; }
   Nanos Patience() const { return context_.timing.patience + 2 * usual_lag(); }
@@ -65,7 +69,10 @@ class Links {
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> last_sent;
     std::optional<Nanos> heard;
-    bool doubted = false;  // It is to be probed, though it owes no answer.
+    Window sealed = 0;                 // The latest window about which it has answered,
+    Nanos owes_sealed_since = kNever;  // and since when it has owed a further answer about that.
+    std::optional<Window> stalled_in;  // The latest in which one took longer than the patience.
+    bool doubted = false;              // It is to be probed, though it owes no answer.
     // By how much its last two answers exceeded a round trip, expired ones too. After a pause or a
     // late seal the newest pull has waited least, so only a slow link makes the last one long.
     std::array<Nanos, 2> last_lags{};
@@ -83,7 +90,7 @@ class Links {
   void Tick();
 
   // The switch can answer the pull from `answerable` on.
-  void NoteSent(uint32_t switch_index, Nanos answerable, bool is_probe);
+  void NoteSent(uint32_t switch_index, Window window, Nanos answerable, bool is_probe);
   // Of any report, even one that is of no use.
   void NoteLag(uint32_t switch_index, Nanos lag);
   // `settles`: it shows that the switch can answer what it owes.
@@ -106,7 +113,8 @@ class Links {
   const Context& context_;
   std::vector<Link> links_;
   std::optional<Nanos> lapse_;
-  Nanos none_owes_before_ = 0;  // It spares most walks over the links.
+  // Most witnesses owe nothing from before this. It spares walks over the links between ticks.
+  Nanos most_owe_from_ = 0;
   std::vector<uint32_t> unheard_;
   RecentLag usual_lag_;  // Of the links' median.
   bool peers_reach_more_ = false;

@@ -145,7 +145,7 @@ void PartRunner::Tend(Part& part) {
                                  context_.SinceClose(part.terms.window) - timing.round_trip);
   if (!results_.Stands(part.job->pending())) return Drop(part);
   if (!IsOwn(part) && unasked > timing.pong_wait + 2 * timing.ping_interval) return Drop(part);
-  if (part.job->Overdue()) {
+  if (part.job->worker().Overdue()) {
     EndWithNothing(part);
   } else if (!part.ending) {
     part.job->Advance();
@@ -163,12 +163,12 @@ void PartRunner::Tend(Part& part) {
 // A node that is cut off would blame the switches, so it ends a part only as the last resort.
 void PartRunner::LeaveToOthers(Part& part) {
   if (!IsOwn(part)) return Return(part, false);
-  if (!part.job->Computing() && NoSuccessorHelps(*part.job)) End(part);
+  if (!part.job->worker().busy() && NoSuccessorHelps(*part.job)) End(part);
 }
 
 void PartRunner::EndIfOver(Part& part) {
   const Job& job = *part.job;
-  if (job.Computing()) return;
+  if (job.worker().busy()) return;
   if (ShouldReturn(part)) return Return(part, true);
   // While it waited for a slow switch, this node may have been cut off without asking any other.
   const bool may_blame_wrongly = job.questions().went_on() &&
@@ -188,14 +188,15 @@ bool PartRunner::ShouldReturn(const Part& part) const {
     return false;
   }
   // In a flood, new parts might not get the tuples to name its keys again.
-  if (job.has_named_its_keys() &&
+  if (job.demand().named &&
       LoadIn(part.terms.window).all - part.load.all > kMostLoadSeconds * context_.budget.share()) {
     return false;
   }
   const int64_t need = job.Need();
   // Beginning again loses what it has spent, and a guess is often several times too high.
-  const bool may_be_light = job.NeedIsGuessed() && IsLight(context_, part.terms.priority, need);
-  if (part.terms.may_divide && part.slices > 1 && !may_be_light && job.divisible() &&
+  const bool is_guessed = job.demand().withheld == 0 && job.demand().held == 0;
+  const bool may_be_light = is_guessed && IsLight(context_, part.terms.priority, need);
+  if (part.terms.may_divide && part.slices > 1 && !may_be_light && job.demand().divisible &&
       need > kOutgrownParts * PartSize(context_) &&
       need > kPartOutgrowth * std::max(job.spent(), part.terms.expected)) {
     return true;
@@ -239,7 +240,7 @@ bool PartRunner::IsOver(const Job& job) const {
     return false;
   }
   if (since_close >= job.PlannedEnd()) return true;
-  if (job.Futile() && !job.finishes() && !job.questions().Expected()) return true;
+  if (job.demand().futile && !job.finishes() && !job.questions().Expected()) return true;
   // Only the runs that can finish may yet leave it more.
   return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
 }
@@ -255,7 +256,7 @@ void PartRunner::End(Part& part) {
     // After a first round that ran out of time, the next run's questions would only be longer.
     const int vain_rounds = conclusion.findings.stopped == query::Reason::kDeadline ? 1 : 0;
     if (pending.window >= memory.window && conclusion.findings.usage.rounds > vain_rounds) {
-      memory = {pending.window, std::move(conclusion.hints), part.job->proved_costly()};
+      memory = {pending.window, std::move(conclusion.hints), part.job->worker().proved_costly()};
     }
     committer_.AddFocus(pending.window, std::exchange(conclusion.findings.focus, {}));
     KeepFindings(part, report, std::move(conclusion.findings));
@@ -305,7 +306,7 @@ protocol::PartReport PartRunner::Describe(const Part& part, State state) const {
     report.spent = job.spent();
     // Once it has asked, the switches know better than its history.
     report.unmet = job.spent() > 0 ? job.Shown() : part.terms.expected;
-    report.divisible = job.divisible() || job.WantsNothing();
+    report.divisible = job.demand().divisible || job.WantsNothing();
   }
   return report;
 }
@@ -328,7 +329,7 @@ void PartRunner::Drop(Part& part) {
   if (!part.job) return;
   // A costly run that never ends must still be known as such in the next window.
   const MemoryKey key = MemoryKeyOf(part.job->pending(), part.terms);
-  if (part.job->proved_costly()) memories_[key].costly = true;
+  if (part.job->worker().proved_costly()) memories_[key].costly = true;
   if (const auto memory = memories_.find(key); memory != memories_.end() && memory->second.costly)
     memory->second.window = std::max(memory->second.window, part.terms.window);
   spent_[part.terms.window].Add(part.job->spent() / part.job->Sharers(),

@@ -238,7 +238,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
   sent.answerable = context_.AnswerableAt(sent.window);
-  links_.NoteSent(sent.switch_index, sent.answerable, sent.parts.empty());
+  links_.NoteSent(sent.switch_index, sent.window, sent.answerable, sent.parts.empty());
   context_.budget.Grant(sent.credit);
   // A pull that outlives its credit in a queue has to be followed by another, through the same
   // queue.

@@ -335,7 +335,7 @@ void Runner::Grant(Window closed) {
     if (jobs[i]->shared() == nullptr) continue;
     // Those with nothing else to ask wait for the one whose turn it is.
     const Account*& first_sharer = first_sharers[jobs[i]->shared()];
-    if (first_sharer == nullptr && !jobs[i]->has_own_questions()) first_sharer = &account;
+    if (first_sharer == nullptr && !jobs[i]->demand().follows) first_sharer = &account;
     if (first_sharer == nullptr) continue;
     const Account& best = *first_sharer;
     account.rank = best.rank;

@@ -101,6 +101,9 @@ class ScriptedRun : public fetch::QueryRun {
                          {.cells = bounds::Cells(columns_.size(), bounds::Bound::Between(1, 1))});
     if (!exact) {
       findings.seen = {bounds::AnyRow(columns_)};
+      for (size_t i = 0; i < heard_.size() && !stopped; ++i) {
+        if (heard_[i] && away_[i]) stopped = query::Reason::kDeadline;
+      }
       findings.stopped = stopped.value_or(query::Reason::kSwitchMissing);
       findings.usage.throttled = stopped == query::Reason::kThrottled;
     }

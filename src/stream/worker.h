@@ -31,6 +31,7 @@ class Worker {
         expected_(setup.expected) {}
 
   bool busy() const { return step_ != nullptr; }
+  // It has computed, or waited to, for so long that it must be abandoned.
   bool Overdue() const { return busy() && queue_.IsOverdue(*step_); }
   bool proved_costly() const { return proved_costly_; }
 

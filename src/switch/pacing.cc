@@ -17,7 +17,10 @@ constexpr int64_t kMostSlicesAtOnce = 10;
 // A slice starts with waking up and refilling the caches, so traffic that can wait is read less
 // often.
 constexpr int64_t kPacketsWorthWaking = 200'000;
-// The seal waits for the window's last slice, so the slices halve towards the close, down to this.
+// The seal waits for the window's last slice, so a slice takes at most this part of what is left,
+// down to the next two. A switch that is four fifths busy then just ends each before the next is
+// due.
+constexpr int64_t kSlicesInRest = 5;
 constexpr int64_t kPacketsInLastSlice = 20'000;
 constexpr Nanos kShortestLastSlice = kMillisecond;
 constexpr int64_t kSlicesInDigestGap = 2;  // At most.
@@ -142,7 +145,7 @@ void SwitchNode::StepInWindow(Nanos now, Nanos slice) {
                                       digests_.Watches() ? kSlicesInDigestGap * slice : kNever);
   const Nanos last_slice = std::max(open_->packet_gap * kPacketsInLastSlice, kShortestLastSlice);
   const Nanos stride = std::min(std::clamp(worth_waking, slice, kMostSlicesAtOnce * slice),
-                                std::max((end - next_packet) / 2, last_slice));
+                                std::max((end - next_packet) / kSlicesInRest, last_slice));
   const Nanos stop = !open_->previewed ? PreviewTime() : open_->next_prepared ? end : prepare_at;
   const Nanos due = std::min(next_packet + stride, stop);
   const bool runs_ahead = now < due && now >= next_packet && awaits_packets_;

@@ -157,6 +157,10 @@ void Pump::Offload(int worker, std::function<void()> work, std::function<void()>
   environment_.After(0, std::move(done));
 }
 
+int Pump::FreeWorker() const {
+  return static_cast<int>(std::ranges::find(offloaded_, false) - offloaded_.begin()) % workers();
+}
+
 void Pump::OffloadToAll(const std::function<void()>& work, const std::function<void()>& done) {
   ++helpers_round_;
   for (int worker = 0; worker < (light_ ? 1 : workers()); ++worker) {
@@ -190,7 +194,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
     shared->plane->Begin(opening->window);
   };
   auto then = [installed, done = std::move(done)] { done(*installed); };
-  opening ? Offload(0, std::move(work), std::move(then))
+  opening ? Offload(FreeWorker(), std::move(work), std::move(then))
           : environment_.Offload(std::move(work), std::move(then));
 }
 
@@ -205,7 +209,10 @@ void Pump::Run(Nanos until, Nanos shed_until, int crew, std::function<void(Slice
   if (shared_->status.ok()) shared_->sharer.emplace(shared_->lanes, until, shared_->batches.size());
   shared_->slice_until = until;
   slice_done_ = std::move(done);
-  crew_ = std::clamp(crew, 1, workers());
+  // Those that have not come back from an earlier slice may still be without a core.
+  crew_ = 0;
+  for (int free = 0; free < std::max(crew, 1) && crew_ < workers(); ++crew_)
+    free += offloaded_[crew_] ? 0 : 1;
   CallCrew();
 }
 
@@ -265,7 +272,7 @@ void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> as
                        std::function<void(std::vector<std::vector<program::Digest>>)> done) {
   auto digests = std::make_shared<std::vector<std::vector<program::Digest>>>();
   Offload(
-      0,
+      FreeWorker(),
       [shared = shared_, asks = std::move(asks), digests] {
         *digests = shared->plane->ReadDigests(*asks);
       },

@@ -80,6 +80,7 @@ class Pump {
 
   // Each worker has its own thread, so that its caches stay warm from one slice to the next.
   void Offload(int worker, std::function<void()> work, std::function<void()> done);
+  int FreeWorker() const;  // The first that has come back from its slices.
   // The first thread that is free does the work, and the data plane may have the others help.
   void OffloadToAll(const std::function<void()>& work, const std::function<void()>& done);
   void CallCrew();

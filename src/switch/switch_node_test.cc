@@ -734,9 +734,10 @@ TEST_F(SwitchNodeTest, AWorkerWithoutACoreHoldsUpNoOtherForATenthOfAWindow) {
 }
 
 TEST_F(SwitchNodeTest, AWorkerThatNeverGotACoreHoldsUpNeitherASliceNorTheSeal) {
-  environment_.wakes_after[1] = kLength * 7 / 5;
   Publish(0);
   Start(/*workers=*/2);
+  RunTo(0.1);
+  environment_.wakes_after[0] = 5 * kLength;
   for (Window window = 0; window < 4; ++window) {
     RunTo(window + 1.001);
     EXPECT_EQ(States(window, window), "C");

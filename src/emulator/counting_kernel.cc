@@ -58,7 +58,7 @@ void CountingKernel::Apply(bool may_hold) {
   if (region_tallies_) region_tallies_->Take(updates);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
-  PlaceUpdates(layout_, *state_.refinement, Places(), updates, queue_.Next(worker_));
+  PlaceUpdates(layout_, *state_.refinement, Places(), updates);
   Sift(layout_, sets_, scratch_.draws, updates);
   updates.second = scratch_.second;
   updates.may_hold = has_let_hold_ = may_hold;

@@ -26,15 +26,13 @@ struct PinSearch {
 };
 
 HWY_INLINE void FindCells(const TableLayout& layout, size_t key_words, const CellPlace* places,
-                          int bucket_shift, Cursor first, uint32_t count, PinSearch& search,
-                          auto meanwhile) {
+                          int bucket_shift, Cursor first, uint32_t count, PinSearch& search) {
   const Halves seed = HalvesOf(layout.secret);
   for (uint32_t i = 0; i < count; i += kLanes)
     Store(hn::ShiftLeft<4>(Load(&(first + i)[kUpdateRegion])), &search.places[i]);
   static_assert(sizeof(CellPlace) == 1 << 4);
   for (uint32_t i = 0; i < count; i += kLanes) {
     const Cursor update = first + i;
-    meanwhile(i);
     const auto [first_slot, cells, pin_count, region] =
         LoadWords(reinterpret_cast<const std::byte*>(places), &search.places[i]);
     const Halves hash =
@@ -85,7 +83,7 @@ HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, u
 // With 0 for any number of words.
 template <size_t kKeyWords>
 void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
-              PlacedUpdates& updates, std::span<const Column> next) {
+              PlacedUpdates& updates) {
   const size_t key_words = kKeyWords == 0 ? layout.key_words : kKeyWords;
   const uint32_t count = updates.count;
   const Cursor first(updates, 0);
@@ -94,11 +92,7 @@ void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* 
   MaskWriter pinned(updates.pinned);
   for (uint32_t done = 0; done < count; done += kRun) {
     const uint32_t size = std::min(kRun, count - done);
-    FindCells(layout, key_words, places, pins.bucket_shift(), first + done, size, search,
-              [&](uint32_t i) HWY_ATTR {
-                if (i % kMostLanes != 0) return;
-                for (const Column& column : next) PrefetchToWrite(&column[done + i]);
-              });
+    FindCells(layout, key_words, places, pins.bucket_shift(), first + done, size, search);
     if (pins.size() > 0) FindPins(pins, key_words, first + done, size, search, pinned);
   }
   pinned.EndAt(count);
@@ -107,8 +101,8 @@ void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* 
 }  // namespace
 
 void PlaceByHash(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
-                 PlacedUpdates& updates, std::span<const Column> next) {
-  (layout.key_words == 1 ? PlaceAll<1> : PlaceAll<0>)(layout, pins, places, updates, next);
+                 PlacedUpdates& updates) {
+  (layout.key_words == 1 ? PlaceAll<1> : PlaceAll<0>)(layout, pins, places, updates);
 }
 
 void SiftAll(const SetPlace* regions, uint64_t seed, Column* sets, PlacedUpdates& updates) {
@@ -145,10 +139,9 @@ HWY_EXPORT(PlaceByHash);
 HWY_EXPORT(SiftAll);
 
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
-                  std::span<const CellPlace> places, PlacedUpdates& updates, const Updates* next) {
+                  std::span<const CellPlace> places, PlacedUpdates& updates) {
   const PinIndex& pins = refinement.pin_index();
-  HWY_DYNAMIC_DISPATCH(PlaceByHash)
-  (layout, pins, places.data(), updates, next == nullptr ? std::span<const Column>() : next->words);
+  HWY_DYNAMIC_DISPATCH(PlaceByHash)(layout, pins, places.data(), updates);
   if (!refinement.Zooms() && !pins.overflows()) return;
   std::array<uint32_t, program::kMaxKeyWords> buffer;
   const std::span key(buffer.data(), layout.key_words);

@@ -21,22 +21,20 @@ struct alignas(16) SetPlace {
   uint32_t own_slots = 0;
 };
 
-// Updates that have their slots, and all that the registers need to know of them.
-struct PlacedUpdates : Updates {
+// All that the registers need to know of some updates, besides their words.
+struct Placement {
   PacketMask pinned;
   PacketMask cached;   // They go through the cache, in the set that their last column has.
   PacketMask slotted;  // Their regions have key slots.
   uint32_t second = 0;
   bool may_hold = false;  // Their records may wait for those of later updates.
 };
+struct PlacedUpdates : Updates, Placement {};
 
 // Gives each update its key's tag, its pin or else its cell, and its marked region. `places` are
 // by class or by region, as the layout says.
-//
-// `next` is null, or the list that will be filled after this one. Another core has read it, and
-// each write would wait for its line, so those are fetched meanwhile.
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
-                  std::span<const CellPlace> places, PlacedUpdates& updates, const Updates* next);
+                  std::span<const CellPlace> places, PlacedUpdates& updates);
 
 // Then mutes those that are thinned out. For a kDistinct table it also sets `cached` and `slotted`.
 void Sift(const TableLayout& layout, std::span<const SetPlace> regions, uint64_t& draws,

@@ -88,15 +88,6 @@ HWY_INLINE void PrefetchAll(const auto* table, const uint32_t* indexes, uint32_t
   }
 }
 
-// Also takes the line from other cores, which GCC's own does not unless it knows the CPU.
-HWY_INLINE void PrefetchToWrite(const void* address) {
-#if HWY_ARCH_X86_64
-  asm volatile("prefetchw %a0" : : "p"(address));
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
-
 HWY_INLINE uint64_t BitsOf(Mask mask) {
   uint64_t bits = 0;
   hn::StoreMaskBits(Tag(), mask, reinterpret_cast<uint8_t*>(&bits));

@@ -1,16 +1,27 @@
 #include "emulator/update_queue.h"
 
+#include <algorithm>
+
 namespace needlepoint::emulator {
 namespace {
 
 constexpr size_t kUsuallyQueued = 3;  // If the owner keeps up.
 constexpr size_t kQueuedToTakeOver = 8;
 
+// Lists are filled in a place of their own and then copied, as each small write to a line that
+// another core has read would wait for it; see journal/switch-on-one-shared-host.md.
+void CopyList(const PlacedUpdates& from, PlacedUpdates& to) {
+  for (size_t w = 0; w < from.words.size(); ++w)
+    std::copy_n(from.words[w].begin(), from.count, to.words[w].begin());
+  to.count = from.count;
+  static_cast<Placement&>(to) = from;
+}
+
 }  // namespace
 
 UpdateQueue::UpdateQueue(std::unique_ptr<TableCounter> counter, size_t words, int workers)
     : counter_(std::move(counter)), words_(words), workers_(workers) {
-  for (Worker& worker : workers_) worker.waiting = EmptyList(worker);
+  for (Worker& worker : workers_) worker.waiting.words.resize(words);
 }
 
 std::unique_ptr<UpdateQueue::List> UpdateQueue::EmptyList(Worker& worker) const {
@@ -22,7 +33,6 @@ std::unique_ptr<UpdateQueue::List> UpdateQueue::EmptyList(Worker& worker) const 
     list = std::move(worker.spare.back());
     worker.spare.pop_back();
   }
-  list->count = 0;
   list->counted.store(false, std::memory_order_relaxed);
   return list;
 }
@@ -37,8 +47,8 @@ void UpdateQueue::Recycle(Worker& worker) {
 void UpdateQueue::Submit(int worker, CountingScratch& scratch) {
   Worker& own = workers_[worker];
   const auto count_now = [&] {
-    counter_->Count(*own.waiting, scratch);
-    own.waiting->count = 0;
+    counter_->Count(own.waiting, scratch);
+    own.waiting.count = 0;
   };
   // A lone worker takes no lock, as a locked instruction waits for all its cache misses.
   if (workers_.size() == 1) return count_now();
@@ -48,15 +58,14 @@ void UpdateQueue::Submit(int worker, CountingScratch& scratch) {
   std::unique_lock lock(mutex_, std::defer_lock);
   if (own.queued.size() >= kMostQueued) lock.lock();
   const bool wants = owner == worker || owner == kNoOwner || own.queued.size() >= kQueuedToTakeOver;
-  own.queues = !lock && !(wants && lock.try_lock());
-  if (!own.queues) {
+  if (lock || (wants && lock.try_lock())) {
     if (owner != worker) owner_.store(worker, std::memory_order_relaxed);
     CountQueued(scratch);
     return count_now();
   }
-  List* const list = own.queued.emplace_back(std::move(own.waiting)).get();
-  own.waiting = own.next ? std::move(own.next) : EmptyList(own);
-  own.next = EmptyList(own);
+  List* const list = own.queued.emplace_back(EmptyList(own)).get();
+  CopyList(own.waiting, *list);
+  own.waiting.count = 0;
   list->next = newest_.load(std::memory_order_relaxed);
   while (!newest_.compare_exchange_weak(list->next, list, std::memory_order_release,
                                         std::memory_order_relaxed)) {

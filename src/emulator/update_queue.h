@@ -30,14 +30,9 @@ class UpdateQueue {
   UpdateQueue(std::unique_ptr<TableCounter> counter, size_t words, int workers);
 
   // The list that the worker is filling.
-  PlacedUpdates& Waiting(int worker) { return *workers_[worker].waiting; }
+  PlacedUpdates& Waiting(int worker) { return workers_[worker].waiting; }
 
-  // The one after it, if the worker's last list was queued. Otherwise null.
-  const Updates* Next(int worker) const {
-    return workers_[worker].queues ? workers_[worker].next.get() : nullptr;
-  }
-
-  // Counts that list or queues it, and starts an empty one. A worker's lists keep their order.
+  // Counts that list or queues a copy, and empties it. A worker's lists keep their order.
   void Submit(int worker, CountingScratch& scratch);
 
   // Counts what is queued, unless another worker is at the table.
@@ -55,9 +50,7 @@ class UpdateQueue {
     std::atomic<bool> counted = false;
   };
   struct alignas(kLineBytes) Worker {
-    std::unique_ptr<List> waiting;
-    std::unique_ptr<List> next;
-    bool queues = false;
+    PlacedUpdates waiting;
     std::deque<std::unique_ptr<List>> queued;  // Oldest first.
     std::vector<std::unique_ptr<List>> spare;
   };

@@ -15,6 +15,8 @@ A worker takes a table over when 16 of its lists are queued, so busy tables spre
 The others then queue up to 4,096 lists each before they wait. Mirrors and the leases of net claims try their locks, and keep copies of the packets that found them taken.
 The copies and their merge are gone, so a cell's election is the same rule on any number of threads.
 
+[A later entry](switch-on-one-shared-host.md#handing-a-list-over) changed these numbers, and the rule of ticks below.
+
 ## The rate
 
 `switch_bench scenarios/kestrel-surge.toml 8 1 96 7` runs the surge's hottest switch for a window without pins. These are three alternate runs on an otherwise idle EPYC with AVX2 only.

@@ -120,6 +120,33 @@ Allocation Play(Planner& planner, Allocation plan, const Requests& requests) {
   return plan;
 }
 
+// Appends a 0 to the first row of each table, and adds all the queries again.
+absl::Status EditOneRow(query::SourceFile file, const Allocation& plan, Planner& planner) {
+  if (!file.tables || file.tables->empty()) return absl::OkStatus();
+  query::TableTexts tables = *file.tables;
+  for (auto& [path, text] : tables) {
+    const size_t end = text->find('\n', text->find('\n') + 1);
+    text = std::make_shared<std::string>(std::string(*text).insert(std::min(end, text->size()), "0"));
+  }
+  file.tables = std::make_shared<query::TableTexts>(std::move(tables));
+  NP_ASSIGN_OR_RETURN(const auto queries,
+                      Timed("read an edited table", [&] { return query::Compile({file}); }));
+  std::vector<Change> changes;
+  changes.reserve(queries.size());
+  for (const query::Query& query : queries) changes.push_back({query.name, query});
+  const Decision edited = Timed("admit it", [&] { return planner.Admit(plan, changes, 2); });
+  for (const Verdict& verdict : edited.verdicts) {
+    if (!verdict.why.empty()) fmt::print("{}: {}\n", verdict.name, verdict.why);
+  }
+  const auto is_new = [&](const program::View& view) {
+    return std::ranges::count(plan.program.views, view.tap, &program::View::tap) == 0;
+  };
+  fmt::print("{} of {} views start without their pins\n",
+             std::ranges::count_if(edited.plan.program.views, is_new),
+             edited.plan.program.views.size());
+  return absl::OkStatus();
+}
+
 absl::Status Run(const std::vector<std::string>& args) {
   if (args.empty()) return BadInput("usage: planner_bench SCENARIO [CONFIG_TEXT [QUERY]]");
   NP_ASSIGN_OR_RETURN(const auto scenario,
@@ -138,6 +165,7 @@ absl::Status Run(const std::vector<std::string>& args) {
   query::Query another = queries.back();
   another.name += "_again";
   Timed("admit", [&] { return planner->Admit(decision.plan, {{another.name, another}}, 2); });
+  NP_RETURN_IF_ERROR(EditOneRow(scenario->Queries(), decision.plan, *planner));
   PrintTables(decision.plan, config.limits);
   PrintTotals(decision, config.limits);
   const Requests changes = ScenarioChanges(*scenario);

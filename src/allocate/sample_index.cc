@@ -11,7 +11,7 @@
 namespace needlepoint::allocate {
 
 constexpr uint32_t kBatch = PacketBatch::kCapacity;
-constexpr size_t kMaxRanges = 1 << 14;  // Remembered for one selection.
+constexpr size_t kMaxRanges = 1 << 17;  // Remembered for one selection: twice the most routes.
 
 SampleIndex::Range SampleIndex::Selection::Search(const Prefix& prefix) const {
   const uint32_t version = prefix.v6 ? kHasIpv6 : kHasIpv4;

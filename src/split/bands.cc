@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "program/key.h"
 #include "program/readout.h"
@@ -21,6 +22,9 @@ constexpr double kLeastBandRatio = 1.4;  // Of one band's bound to that of the o
 // A band costs about as much as this share of the rows. A row costs in proportion to its own bound
 // over its band's, as thresholds are set by the usual traffic.
 constexpr double kRowsWorthABand = 1.0 / 48;
+// Bands begin only at fixed steps, so that the edit of one row leaves the other bands as they are,
+// with their pins.
+constexpr double kStepsPerDoubling = 8;
 constexpr double kWorthStep = 1.25;  // By which that is raised while the bands are too many.
 
 // A key's bound is at least that of the longest of these prefixes that holds it.
@@ -103,10 +107,13 @@ void AddBands(BoundRoutes routes, bool v6, std::vector<Band>& bands) {
     bands.resize(others);
     bands.push_back({routes[0].first});
     double waste = 0;
+    int last_step = 0;
     for (const auto& [bound, prefix] : routes) {
+      const auto step = static_cast<int>(kStepsPerDoubling * std::log2(ratio(std::max<int64_t>(bound, 1), 1)));
+      const bool may_begin = std::exchange(last_step, step) != step;
       const double over = ratio(bound, bands.back().bound);
       waste += std::max(over - 1, 0.0);
-      if (over >= kLeastBandRatio && waste >= worth) {
+      if (may_begin && over >= kLeastBandRatio && waste >= worth) {
         bands.push_back({bound});
         waste = 0;
       }

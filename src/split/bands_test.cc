@@ -58,6 +58,26 @@ TEST(Bands, FewRoutesGoToPairsOrElseToTheLowestAndHighest) {
   EXPECT_EQ(DescribeBands(body, rows, 2), "5: 8.0.0.0/8; 100: 0.0.0.0/0; 9000: 32.0.0.0/8; ");
 }
 
+TEST(Bands, EditingARowLeavesTheOtherBandsAsTheyAre) {
+  Dice dice(2);
+  std::string rows;
+  for (int i = 0; i < 2'000; ++i)
+    rows += fmt::format("10.{}.{}.0/24,{}\n", i / 256, i % 256, 100 + dice.Magnitude(999'999));
+  const auto scopes = [&](int64_t edited) {
+    std::set<std::vector<Prefix>> all;
+    const std::string csv = rows + fmt::format("11.0.0.0/24,{}\n", edited);
+    const Split split = BandsFor(kOverOwnLimit, csv, 4'096).value();
+    for (const Source& band : split.sources) all.insert(band.scope);
+    return all;
+  };
+  const auto before = scopes(140);
+  EXPECT_GT(before.size(), 10);
+  EXPECT_LE(before.size(), 16);
+  const auto is_new = [&](const std::vector<Prefix>& scope) { return !before.contains(scope); };
+  for (const int64_t edited : {100, 900, 7'000, 300'000})
+    EXPECT_LE(std::ranges::count_if(scopes(edited), is_new), 2) << edited;
+}
+
 TEST(Bands, AKeyOverItsThresholdIsARowOfJustOneBand) {
   Dice dice(1);
   const auto address = [&] { return Prefix::V4(dice.Next() >> 35); };

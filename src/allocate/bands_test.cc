@@ -24,14 +24,17 @@ class BandsTest : public testing::Test {
          .layouts = {{{plan, &plan->program}, {plan, &plan->queries[0].split}}}});
   }
 
-  // Every switch withholds so many entries of every band. Returns their number.
-  static int64_t Withhold(uint32_t entries, fetch::QueryRun& run) {
+  // Every switch withholds so many entries of every band. Returns their number. It lists one host of
+  // each prefix, if that is to have a count.
+  static int64_t Withhold(uint32_t entries, fetch::QueryRun& run, uint64_t count = 0) {
     int64_t all = 0;
     const fetch::Round round = run.Next(run.Wanted(fetch::kAmpleBudget));
     for (uint32_t s = 0; s < round.asks.size(); ++s) {
       std::vector<program::Section> sections;
       for (uint32_t i = 0; i < round.asks[s].size(); ++i) {
         sections.push_back({.ask = i, .withheld = {{entries, 1'000'000}}});
+        for (uint32_t net = 0; count > 0 && net < 64; ++net)
+          sections.back().entries.push_back({{10U << 24 | net << 16}, {count}, {0}});
         all += entries;
       }
       run.Absorb(s, round.asks[s], sections);
@@ -65,6 +68,14 @@ TEST_F(BandsTest, ALongListOfADistinctCountLeavesRoomForItsProofs) {
   const int64_t entries = Withhold(800, *run);
   run->Wanted(3 * entries / 2);
   EXPECT_TRUE(run->FallsShort());
+}
+
+TEST_F(BandsTest, ADistinctCountIsFloodedOnlyIfItsLargestKeysPass) {
+  for (const uint64_t count : {2, 600'000}) {
+    const auto run = RunOf("distinct ip.dst, ip.src | reduce n = count() by ip.dst");
+    const int64_t entries = Withhold(800, *run, count);
+    EXPECT_EQ(run->Outlook().withheld, count == 2 ? entries + entries / 8 : 8 * entries);
+  }
 }
 
 }  // namespace

@@ -209,8 +209,10 @@ SpillClaim ClaimFor(const SharedTable& shared, const Atom& atom, bool has_slots,
       claim.steady = std::max<int64_t>(
           claim.steady, part(std::min(tap.want.spills, kMostSteadySpills), reader.share));
     }
-    if (!claim.late)
-      claim.reserve = std::max(claim.reserve, SurgeReserve(tap, atom.net_share, network));
+    if (!claim.late) {
+      claim.reserve = std::max<int64_t>({claim.reserve, SurgeReserve(tap, atom.net_share, network),
+                                         part(PinnedReserve(tap), reader.share)});
+    }
     // Narrower readers pay for some of a wide count's regions.
     claim.worth += std::min(1.0, 2 * reader.share) * WorthOfSpills(tap);
   });

@@ -8,6 +8,7 @@
 #include "allocate/budget.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/inspection.h"
+#include "allocate/surge_room.h"
 #include "allocate/tuple_prices.h"
 #include "program/direct_routes.h"
 #include "program/limits.h"
@@ -43,8 +44,6 @@ constexpr int64_t kCellsPerPart = 96;
 constexpr uint32_t kFewestWideParts = 8;
 constexpr uint32_t kMostParts = 64;
 constexpr uint32_t kMostSpillingParts = 8;  // Each part needs a burst of spills of its own.
-
-constexpr size_t kMostPrefixesOfOneNetwork = 64;
 
 constexpr int64_t kFewestPins = 8;
 constexpr int64_t kFewestWantedPins = 24;
@@ -86,12 +85,6 @@ double Thresholds(const Tap& tap) {
   const double busiest_origin = std::min(1.0, tap.load.busiest_share + 1 / tap.origins);
   return tap.load.volume * tap.load.cell_share * busiest_origin /
          static_cast<double>(std::max<int64_t>(tap.threshold, 1));
-}
-
-// As a band's is. Spare room is spread over all of its prefixes, so little of that is where an
-// attack falls.
-bool HasScatteredScope(const Tap& tap) {
-  return !tap.load.small && tap.source.scope.size() > kMostPrefixesOfOneNetwork;
 }
 
 // Whether keys that share a cell would stay in doubt: the threshold leaves the switches no slack,

@@ -30,6 +30,9 @@ constexpr double kHostsPerVictim = 2;
 constexpr int64_t kSampleReserve = 96;
 constexpr double kLeastHostReserve = 64;
 
+constexpr size_t kMostPrefixesOfOneNetwork = 64;
+constexpr int64_t kPinnedReserveDivisor = 6;  // Of the spills that the busiest switch wants.
+
 double Victims(const Network& network) {
   const auto bits = static_cast<double>(UsableRegisterBits(network.config.limits));
   return std::min(bits / kRegisterBitsPerVictim, kMostVictims);
@@ -118,6 +121,19 @@ int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network) {
   const program::Table& shape = tap.source.shape;
   const bool exposed = tap.sample_shift > 0 && shape.keys.size() == 1 && !split::OnlyOpens(shape);
   return exposed ? kSampleReserve : 0;
+}
+
+bool HasScatteredScope(const Tap& tap) {
+  return !tap.load.small && tap.source.scope.size() > kMostPrefixesOfOneNetwork;
+}
+
+// Among thousands of thresholds some keys are always close, and one lost spill leaves such a key in
+// doubt.
+int64_t PinnedReserve(const Tap& tap) {
+  const program::Table& shape = tap.source.shape;
+  const bool suits = shape.kind == TableKind::kDistinct && tap.role == Role::kLeader &&
+                     !shape.anonymous && tap.sample_shift == 0 && HasScatteredScope(tap);
+  return suits ? tap.want.spills / kPinnedReserveDivisor : 0;
 }
 
 }  // namespace needlepoint::allocate

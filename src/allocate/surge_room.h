@@ -27,4 +27,11 @@ double SurgeSkips(const Tap& tap, const Network& network);
 // The spills that one region keeps in reserve, if it has that share of the live networks.
 int64_t SurgeReserve(const Tap& tap, double net_share, const Network& network);
 
+// As a band's is. Spare room is spread over all of its prefixes, so little of that is where an
+// attack falls.
+bool HasScatteredScope(const Tap& tap);
+
+// Spills for the whole scope, that only its pinned keys may take.
+int64_t PinnedReserve(const Tap& tap);
+
 }  // namespace needlepoint::allocate

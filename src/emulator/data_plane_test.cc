@@ -293,6 +293,20 @@ TEST_F(DataPlaneTest, TheCacheCanKeepItsTwoLatestPairs) {
   }
 }
 
+TEST_F(DataPlaneTest, ACacheOfHashesTellsApartPairsThatDifferInAnyBit) {
+  program::Table table = DistinctBy({{Field::kTcpDstPort}}, {{Field::kIpv6Src}}, {.cache_slots = 2});
+  table.keeps_latest_pairs = table.hashes_pairs = true;
+  Install(table);
+  std::vector<Packet> packets;
+  for (int bit = 0; bit < 128; ++bit) {
+    const uint64_t one = uint64_t{1} << bit % 64;
+    const Prefix source = bit < 64 ? Prefix::V6(one, 0) : Prefix::V6(0, one);
+    packets.insert(packets.end(), 3, MakeTcp({source, Prefix::V6(1, 1), 1234, 80}, 0x10, 0));
+  }
+  Run(packets);
+  EXPECT_THAT(Probe(80).counted, ElementsAre(128));
+}
+
 TEST_F(DataPlaneTest, TheCacheKeepsItsFirstPairAndItsLatest) {
   Install(DistinctBy({{Field::kIpDst}}, {{Field::kIpSrc}}, {.spill_quota = 9, .cache_slots = 2}));
   std::vector<Packet> packets;

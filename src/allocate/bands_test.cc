@@ -24,8 +24,8 @@ class BandsTest : public testing::Test {
          .layouts = {{{plan, &plan->program}, {plan, &plan->queries[0].split}}}});
   }
 
-  // Every switch withholds so many entries of every band. Returns their number. It lists one host of
-  // each prefix, if that is to have a count.
+  // Every switch withholds so many entries of every band. Returns their number. It lists one host
+  // of each prefix, if that is to have a count.
   static int64_t Withhold(uint32_t entries, fetch::QueryRun& run, uint64_t count = 0) {
     int64_t all = 0;
     const fetch::Round round = run.Next(run.Wanted(fetch::kAmpleBudget));

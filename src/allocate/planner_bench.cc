@@ -126,7 +126,8 @@ absl::Status EditOneRow(query::SourceFile file, const Allocation& plan, Planner&
   query::TableTexts tables = *file.tables;
   for (auto& [path, text] : tables) {
     const size_t end = text->find('\n', text->find('\n') + 1);
-    text = std::make_shared<std::string>(std::string(*text).insert(std::min(end, text->size()), "0"));
+    text =
+        std::make_shared<std::string>(std::string(*text).insert(std::min(end, text->size()), "0"));
   }
   file.tables = std::make_shared<query::TableTexts>(std::move(tables));
   NP_ASSIGN_OR_RETURN(const auto queries,

@@ -25,15 +25,17 @@ TEST(ReserveFirst, AShortQueryMayUseWhatALongOneLeavesIdle) {
   network.topology = MakeTopology(network.config, {"ams-1", "fra-1"});
   const int64_t served = ServedTuples(network);
   const auto reserve = [&](const std::string& every) {
-    const std::string text = "query sums " + every +
-                             " { packets | reduce n = count() by ip.proto }"
-                             "query hosts { packets | reduce n = count() by ip.dst | filter n > 9 }";
+    const std::string text =
+        "query sums " + every +
+        " { packets | reduce n = count() by ip.proto }"
+        "query hosts { packets | reduce n = count() by ip.dst | filter n > 9 }";
     std::vector<AllocatedQuery> queries = Planner::Create(network.config, network.topology, {})
                                               ->Start(Must(query::Compile({{"t", text}})), 0, 1)
                                               .plan.queries;
     std::ranges::sort(queries, {}, &AllocatedQuery::name);
     for (AllocatedQuery& query : queries)
-      query.expected_tuples = query.reservation = query.name == "sums" ? served / 2 : served * 3 / 4;
+      query.expected_tuples = query.reservation =
+          query.name == "sums" ? served / 2 : served * 3 / 4;
     ReserveFirst(queries, network);
     EXPECT_EQ(queries[1].reservation, served / 2);
     EXPECT_LE(Reserved(queries), served);

@@ -294,7 +294,8 @@ TEST_F(DataPlaneTest, TheCacheCanKeepItsTwoLatestPairs) {
 }
 
 TEST_F(DataPlaneTest, ACacheOfHashesTellsApartPairsThatDifferInAnyBit) {
-  program::Table table = DistinctBy({{Field::kTcpDstPort}}, {{Field::kIpv6Src}}, {.cache_slots = 2});
+  program::Table table =
+      DistinctBy({{Field::kTcpDstPort}}, {{Field::kIpv6Src}}, {.cache_slots = 2});
   table.keeps_latest_pairs = table.hashes_pairs = true;
   Install(table);
   std::vector<Packet> packets;

@@ -109,7 +109,8 @@ void AddBands(BoundRoutes routes, bool v6, std::vector<Band>& bands) {
     double waste = 0;
     int last_step = 0;
     for (const auto& [bound, prefix] : routes) {
-      const auto step = static_cast<int>(kStepsPerDoubling * std::log2(ratio(std::max<int64_t>(bound, 1), 1)));
+      const auto step =
+          static_cast<int>(kStepsPerDoubling * std::log2(ratio(std::max<int64_t>(bound, 1), 1)));
       const bool may_begin = std::exchange(last_step, step) != step;
       const double over = ratio(bound, bands.back().bound);
       waste += std::max(over - 1, 0.0);

@@ -278,6 +278,7 @@ class RealExportersTest(SflowTestCase):
 
         printed = self.succeed("history", "flood", "--events", "--from", "10m", "--json")
         start, *_, end = (event for event in map(json.loads, printed.splitlines()) if event["key"])
+        self.assertLess(end["window"], first + 15)
         self.assertEqual((start["event"], start["window"]), ("start", first + 2))
         self.assertEqual((start["key"], start["certainty"]), ({"ip.dst": VICTIM}, "certain"))
         self.assertEqual((end["event"], end["id"]), ("end", start["id"]), end)

@@ -176,7 +176,7 @@ class Step {
       alert.course.peak_exact = false;
       const bool lost_link = result.LinkFailedIn(alert.since + 1, window_);
       if (!lingering.contains(key))
-        return Doubt(key, alert, (lacks_only_switches || is_estimated) && !lost_link);
+        return Doubt(key, alert, (lacks_only_switches && !lost_link) || is_estimated, is_estimated);
       alert.unseen_since = alert.quiet_since = kNever;
       return false;
     });
@@ -557,17 +557,17 @@ class Step {
 
   // For a certain alert whose key is in doubt, and no suspect. True if it is over: the switches
   // that report lack the key, and none of the others went missing while it disappeared.
-  bool Doubt(const std::string& key, Alert& alert, bool others_lack_it) {
+  bool Doubt(const std::string& key, Alert& alert, bool others_lack_it, bool all_report) {
     alert.unseen_since = std::min(alert.unseen_since, window_);
-    if (!others_lack_it || !config_.suspected_alerts) {
+    if (!others_lack_it || !(all_report || config_.suspected_alerts)) {
       alert.quiet_since = kNever;
       return false;
     }
     alert.quiet_since = std::min(alert.quiet_since, window_);
     const Window held = alert.quiet_since + hold_ - 1;
-    if (window_ < held || alerts_.outages.BeganIn(alert.unseen_since, held) ||
-        alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1))
-      return false;
+    const bool may_hide = alerts_.outages.BeganIn(alert.unseen_since, held) ||
+                          alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1);
+    if (window_ < held || (may_hide && !all_report)) return false;
     return End(key, alert, "no_longer_seen");
   }
 

@@ -65,7 +65,8 @@ class AlertRulesTest : public testing::Test {
   // One window a letter: Present, Doubled, absent (.), covered by `affected` (?), Suspected, or
   // suspected at twice the value (2). Switch a, b or c is missing, and the others lack the key; in
   // capitals they have it. Switch a Loses packets, and the key is there (L) or not (l). With N
-  // and n, it knows their Number.
+  // and n, it knows their Number. Samples leave the key in doubt, with (E) or without (e) an
+  // Estimate.
   std::vector<std::string> Play(std::string_view script, Window link_fails = kNever,
                                 Window link_returns = kNever) {
     std::vector<std::string> story;
@@ -75,6 +76,13 @@ class AlertRulesTest : public testing::Test {
       if (script[window] == 'D') result = control::TestResult("q", window, {{"192.0.2.7", 2'000}});
       if (script[window] == '?') result = control::TestResult("q", window, {}, {"192.0.2.0/24"});
       if (script[window] == '.') result = control::TestResult("q", window, {}, {"198.51.100.0/24"});
+      if (absl::ascii_tolower(script[window]) == 'e') {
+        result = control::TestResult("q", window, {}, {"192.0.2.7"});
+        result.affected[0].reason = query::Reason::kSampled;
+        result.sampled.emplace();
+        if (script[window] == 'E')
+          result.sampled->estimate = control::TestResult("q", window, kFlood).rows;
+      }
       if (script[window] == 'S') result = WithSuspects(window, kFlood);
       if (script[window] == '2') result = WithSuspects(window, {{"192.0.2.7", 2'000}});
       if (const char name = absl::ascii_tolower(script[window]); absl::StrContains("abcln", name)) {
@@ -282,6 +290,15 @@ TEST_F(AlertRulesTest, AnAttackThatOutlastedASwitchEndsButIsNotCleared) {
   EXPECT_THAT(Play("PAaa"), ElementsAre("start 0", "end 3"));
   EXPECT_EQ(last_event_["reason"], "no_longer_seen");
   EXPECT_EQ(alerts_, QueryAlerts{});
+}
+
+TEST_F(AlertRulesTest, AnEstimateStartsNoAlertButKeepsOneOpenWhereSamplesCannotClearIt) {
+  for (const auto& [script, end] : {std::pair("PEEEeEee", "end 7"), {"Paaaaee", "end 5"}}) {
+    alerts_ = {};
+    EXPECT_THAT(Play(script), ElementsAre("start 0", end)) << script;
+    EXPECT_EQ(last_event_["reason"], "no_longer_seen");
+  }
+  EXPECT_THAT(Play("E"), IsEmpty());
 }
 
 TEST_F(AlertRulesTest, AKeyThatMayHaveGoneWithASwitchKeepsItsAlert) {

@@ -178,11 +178,10 @@ void Exporter::CheckPorts(Nanos now, PortChecks& ports) {
 }
 
 void Exporter::Place(Nanos from, Nanos now, std::string_view bytes) {
-  std::vector<FlowSample>& samples = datagram_.samples;
-  const bool has_room = now >= read_until_ && waiting_bytes_ < kMostWaitingBytes;
+  const bool has_room = now >= read_until_ && waiting_.Bytes() < kMostWaitingBytes;
   const bool is_dated = open_.At(from) == open_.At(now);
-  std::erase_if(samples, [&](const FlowSample& sample) {
-    if (!Counts(sample)) return true;
+  for (const FlowSample& sample : datagram_.samples) {
+    if (!Counts(sample)) continue;
     if (sample.link == Link::kUnknown) {
       reports_.Add(now, "headerless", [name = name_](int64_t times) {
         return fmt::format(
@@ -192,31 +191,29 @@ void Exporter::Place(Nanos from, Nanos now, std::string_view bytes) {
     }
     if (sample.link == Link::kUnknown || !has_room) {
       open_.NoteLoss(from, now, sample.one_in);
-      return true;
+    } else if (is_dated) {
+      waiting_.Push({now, sample.one_in, FrameOf(sample, bytes)});
+    } else {
+      NoteUndated(from, now, sample.one_in, FrameOf(sample, bytes));
     }
-    if (is_dated) return false;
-    UndatedSample undated{.one_in = sample.one_in};
-    ParseFrame(FrameOf(sample, bytes), undated.packet);
-    // What was cut off could make it count anywhere.
-    const bool is_readable =
-        (undated.packet.words[kPresentWord] & kCutAnything & ~kCutPayload) == 0;
-    open_.Note(from, now, [&](WindowSamples& window) {
-      if (is_readable && window.undated.size() < kMostUndated)
-        return window.undated.push_back(undated);
-      window.lost += sample.one_in;
-    });
-    return true;
+  }
+}
+
+void Exporter::NoteUndated(Nanos from, Nanos now, uint32_t one_in, const Frame& frame) {
+  UndatedSample undated{.one_in = one_in};
+  ParseFrame(frame, undated.packet);
+  // What was cut off could make it count anywhere.
+  const bool is_readable = (undated.packet.words[kPresentWord] & kCutAnything & ~kCutPayload) == 0;
+  open_.Note(from, now, [&](WindowSamples& window) {
+    if (is_readable && window.undated.size() < kMostUndated)
+      return window.undated.push_back(undated);
+    window.lost += one_in;
   });
-  if (samples.empty()) return;
-  waiting_.push_back({now, std::string(bytes), samples});
-  waiting_bytes_ += bytes.size();
 }
 
 void Exporter::SkipTo(Nanos time) {
-  for (; !waiting_.empty() && waiting_.front().time < time; waiting_.pop_front()) {
-    waiting_bytes_ -= waiting_.front().bytes.size();
-    next_sample_ = copies_left_ = 0;
-  }
+  for (; !waiting_.IsEmpty() && waiting_.Front().time < time; copies_left_ = 0)
+    waiting_.Pop(waiting_.Front());
   read_until_ = time;
   ChooseUnit();
 }
@@ -246,8 +243,9 @@ void Exporter::ChooseUnit() {
   if (sparsest > 0) unit_ = std::max(densest, sparsest / kUsualMostCopies);
 }
 
-uint32_t Exporter::CopiesOf(const FlowSample& sample, Nanos time) {
+uint32_t Exporter::CopiesOf(const SampleQueue::Sample& sample) {
   if (sample.one_in == unit_) return 1;
+  const Nanos time = sample.time;
   NoteRate(time, time, sample.one_in);
   if (sample.one_in / unit_ > kMostCopies) {
     open_.NoteLoss(time, time, sample.one_in);
@@ -259,16 +257,13 @@ uint32_t Exporter::CopiesOf(const FlowSample& sample, Nanos time) {
 void Exporter::Read(Nanos until, PacketBatch& batch) {
   batch.Clear();
   read_until_ = std::max(read_until_, until);
-  while (!batch.Full() && !waiting_.empty() && waiting_.front().time < until) {
-    const Waiting& first = waiting_.front();
-    const FlowSample& sample = first.samples[next_sample_];
-    if (copies_left_ == 0) copies_left_ = CopiesOf(sample, first.time);
+  while (!batch.Full() && !waiting_.IsEmpty()) {
+    const SampleQueue::Sample sample = waiting_.Front();
+    if (sample.time >= until) break;
+    if (copies_left_ == 0) copies_left_ = CopiesOf(sample);
     for (; copies_left_ > 0 && !batch.Full(); --copies_left_)
-      AddFrame(first.time, FrameOf(sample, first.bytes), batch);
-    if (copies_left_ > 0 || ++next_sample_ < first.samples.size()) continue;
-    next_sample_ = 0;
-    waiting_bytes_ -= first.bytes.size();
-    waiting_.pop_front();
+      AddFrame(sample.time, sample.frame, batch);
+    if (copies_left_ == 0) waiting_.Pop(sample);
   }
 }
 

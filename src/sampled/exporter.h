@@ -7,11 +7,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 
 #include "sampled/port_checks.h"
 #include "sampled/reports.h"
+#include "sampled/sample_queue.h"
 
 namespace needlepoint::sampled {
 
@@ -51,22 +51,18 @@ class Exporter {
     Nanos backlog_until = 0;
     absl::flat_hash_map<uint64_t, Source> sources;
   };
-  struct Waiting {
-    Nanos time = 0;
-    std::string bytes;
-    std::vector<FlowSample> samples;
-  };
 
   // The time from which its samples may be. None if it came out of turn.
   std::optional<Nanos> Follow(Nanos now, SubAgent& agent, bool is_new);
   void Follow(Nanos now, const FlowSample& sample, SubAgent& agent, PortChecks& ports);
   bool Counts(const FlowSample& sample) const;
   void Place(Nanos from, Nanos now, std::string_view bytes);
+  void NoteUndated(Nanos from, Nanos now, uint32_t one_in, const Frame& frame);
   void NoteLoss(Nanos from, Nanos now, uint64_t packets);
   void NoteRate(Nanos from, Nanos now, uint32_t one_in);
   void CheckPorts(Nanos now, PortChecks& ports);
   void ChooseUnit();
-  uint32_t CopiesOf(const FlowSample& sample, Nanos time);
+  uint32_t CopiesOf(const SampleQueue::Sample& sample);
 
   std::string name_;
   std::vector<uint32_t> core_ports_;
@@ -81,10 +77,8 @@ class Exporter {
   bool samples_ingress_ = false;
   SflowDatagram datagram_;  // The latest.
 
-  std::deque<Waiting> waiting_;
-  size_t waiting_bytes_ = 0;
-  size_t next_sample_ = 0;    // Of the first that waits.
-  uint32_t copies_left_ = 0;  // Of that sample, if it is begun.
+  SampleQueue waiting_;
+  uint32_t copies_left_ = 0;  // Of the first that waits, if it is begun.
   Nanos read_until_ = 0;
   uint32_t unit_ = 1;
   uint64_t draws_ = 0;

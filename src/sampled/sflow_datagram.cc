@@ -8,6 +8,7 @@ namespace {
 constexpr uint32_t kSflowVersion = 5;
 enum AddressType : uint8_t { kNoAddress, kIpv4Address, kIpv6Address };
 enum SampleType : uint8_t { kFlow = 1, kCounters, kExpandedFlow, kExpandedCounters };
+constexpr size_t kLongestHeader = 65'535;
 constexpr uint32_t kRawHeaderRecord = 1;
 constexpr uint32_t kInterfaceCountersRecord = 1;
 constexpr size_t kBytesBeforePacketCounters = 28;  // After the port's index.
@@ -19,15 +20,18 @@ class WordReader {
 
   bool ok() const { return ok_; }
 
-  std::string_view Bytes(size_t count) {
-    ok_ &= count <= rest_.size();
-    const std::string_view taken = rest_.substr(0, ok_ ? count : 0);
-    rest_ = After(rest_, count);
+  [[gnu::always_inline]] std::string_view Bytes(size_t count) {
+    if (count > rest_.size()) [[unlikely]] {
+      ok_ = false;
+      return rest_ = {};
+    }
+    const std::string_view taken(rest_.data(), count);
+    rest_.remove_prefix(count);
     return taken;
   }
-  uint32_t Word() {
+  [[gnu::always_inline]] uint32_t Word() {
     const std::string_view word = Bytes(4);
-    return ok_ ? Load32(word, 0) : 0;
+    return word.empty() ? 0 : Load32(word, 0);
   }
   uint64_t TwoWords() {
     const uint64_t high = Word();
@@ -94,7 +98,7 @@ void ReadFlowSample(WordReader& words, bool expanded, const char* datagram, Flow
     sample.link = link;
     sample.wire_length = length - stripped;
     sample.header_at = header.data() - datagram;
-    sample.header_bytes = std::min<size_t>(header.size(), sample.wire_length);
+    sample.header_bytes = std::min<size_t>({header.size(), sample.wire_length, kLongestHeader});
   });
 }
 

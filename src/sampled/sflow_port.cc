@@ -24,8 +24,10 @@ constexpr int kDatagramsAtOnce = 64;
 constexpr size_t kLongestDatagram = 16'384;  // More than a jumbo frame holds.
 constexpr int kMostReadsInTurn = 1'024;
 constexpr int kStopCheckMilliseconds = 100;
-// Waking up costs more than a datagram does, so a few are left to gather.
-constexpr std::chrono::microseconds kGatheringTime{500};
+// Waking up costs more than a datagram does, so they are left to gather: for as long as this many
+// bytes a second take to fill the socket's buffer, at most.
+constexpr int64_t kMostBytesPerSecond = 1'000'000'000;
+constexpr Nanos kLongestGathering = 8 * kMillisecond;
 
 ip::address Unmapped(const ip::address& address) {
   const bool mapped = address.is_v6() && address.to_v6().is_v4_mapped();
@@ -164,9 +166,14 @@ class UdpSflowPort final : public SflowPort, public std::enable_shared_from_this
   void Run(const std::stop_token& stop) {
     std::vector<pollfd> polled;
     for (const Descriptor& socket : sockets_) polled.push_back({socket.number(), POLLIN});
+    int buffer_bytes = 0;
+    socklen_t size = sizeof(buffer_bytes);
+    getsockopt(sockets_[0].number(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
+    const std::chrono::nanoseconds gathering(
+        std::min(buffer_bytes * kSecond / kMostBytesPerSecond, kLongestGathering));
     while (!stop.stop_requested()) {
       if (poll(polled.data(), polled.size(), kStopCheckMilliseconds) > 0 && Drain())
-        std::this_thread::sleep_for(kGatheringTime);
+        std::this_thread::sleep_for(gathering);
     }
   }
 

@@ -1,4 +1,4 @@
-needlepoint_module(sim USES reference switch stream planner EXCLUDE simulate_main.cc)
+needlepoint_module(sim USES reference switch sampled stream planner EXCLUDE simulate_main.cc)
 
 target_link_libraries(sim_test np_node)
 target_link_libraries(twins_bench np_traffic)

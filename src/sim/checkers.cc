@@ -80,8 +80,9 @@ class Checker {
     for (const auto& [slot, truth] : truths_) {
       const std::optional<query::Result> result = ResultFor(slot);
       if (!result) continue;
-      ++counters[result->affected.empty()
-                     ? "results: exact"
+      ++counters[result->IsExact() ? "results: exact"
+                 : result->affected.empty()
+                     ? "results: ruled out by samples"
                      : fmt::format("results: {}", ReasonName(result->affected[0].reason))];
       if (const auto fault = reference::FindFault(*result, truth)) {
         Fail(Promise::kExactOrMarked, slot, *fault);
@@ -98,6 +99,7 @@ class Checker {
         const bool blames_a_fault = entry.reason == query::Reason::kSwitchMissing ||
                                     entry.reason == query::Reason::kDeadline;
         if (workload_.tight && !blames_a_fault) continue;
+        if (entry.reason == query::Reason::kSampled && result->sampled) continue;
         if (AllCameOrWent(entry.switches, {first + 1, slot.second})) continue;
         Fail(Promise::kExactOrMarked, slot,
              fmt::format("{} for no cause", ReasonName(entry.reason)));
@@ -142,9 +144,12 @@ class Checker {
         break;
       }
     }
+    const auto is_needless = [&](const query::Affected& entry) {
+      return entry.reason != query::Reason::kSampled || config.sampled_one_in.empty();
+    };
     for (Window window = kFirstWindow; window <= kLastWindow; ++window) {
       const std::optional<query::Result> result = ResultFor({kCanary, window});
-      if (result && Undisturbed(window) && !result->affected.empty()) {
+      if (result && Undisturbed(window) && std::ranges::any_of(result->affected, is_needless)) {
         Fail(Promise::kBudget, {kCanary, window}, "starved");
       }
     }

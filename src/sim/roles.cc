@@ -1,6 +1,8 @@
 #include "sim/roles.h"
 
 #include "control/allocation_log.h"
+#include "sampled/sampled_plane.h"
+#include "sampled/thinned_lanes.h"
 #include "stream/stream_node.h"
 #include "switch/switch_node.h"
 
@@ -54,6 +56,20 @@ void Roles::StartSwitch(const runtime::Cluster& cluster, uint32_t index,
                         std::unique_ptr<emulator::DataPlane> plane, switches::DelayByWindow delay) {
   plans = std::make_unique<switches::PlanSubscriber>(environment, cluster.config, index);
   plans->Start();
+  const auto rate = cluster.config.sampled_one_in.find(cluster.topology.switches[index].name);
+  if (rate != cluster.config.sampled_one_in.end()) {
+    const auto one_in = static_cast<uint32_t>(rate->second);
+    lanes = sampled::Thin(std::move(lanes), one_in, environment.Random());
+    reopen = [all = std::move(reopen), one_in,
+              seed = environment.Random()]() -> absl::StatusOr<Lanes> {
+      NP_ASSIGN_OR_RETURN(Lanes whole, all());
+      return sampled::Thin(std::move(whole), one_in, seed);
+    };
+    const Config& config = cluster.config;
+    plane = sampled::CountSamples(
+        emulator::DataPlane::Create(config.limits, config.window_length, cluster.topology, index),
+        cluster.topology, index, sampled::AtFixedRate(one_in));
+  }
   auto role =
       std::make_unique<switches::SwitchNode>(cluster, index, environment, *plans, std::move(lanes),
                                              1, std::move(reopen), std::move(plane));

@@ -71,10 +71,15 @@ std::vector<std::string> Tell(const Workload& workload, const Schedule& schedule
 Run Simulate(uint64_t seed, const Tamper& tamper, const Doctor& doctor,
              std::optional<uint32_t> mixed_level) {
   Dice dice(seed);
-  const bool mixed = seed >= kFirstMixedSeed;
+  const bool sampled = seed >= kFirstSampledSeed;
+  const bool mixed = seed >= kFirstMixedSeed && !sampled;
   Workload workload = MakeWorkload(dice.Fork(), seed >= kFirstSeedToSpanTime);
   if (mixed) Mix(workload, mixed_level.value_or(protocol::BuildLevel()));
   if (seed >= kFirstSlowSeed) SlowDownSwitches(workload, dice.Fork());
+  for (size_t i = 0; sampled && i < workload.cluster.topology.switches.size(); i += 2) {
+    workload.level = protocol::BuildLevel();
+    workload.cluster.config.sampled_one_in[workload.cluster.topology.switches[i].name] = 2 + i;
+  }
   World world(workload, dice.Fork(), tamper);
   const Schedule schedule = ScheduleFaults(world, dice.Fork());
   Operator first(world, "north", dice.Fork());

@@ -23,6 +23,9 @@ inline constexpr uint64_t kFirstMixedSeed = 2'000'000;
 // From this one on, switches also seal up to 2.5 s late. That excuses no result from being exact.
 inline constexpr uint64_t kFirstSlowSeed = 3'000'000;
 
+// From this one on, every other switch sees only a sample. The checks are those of the first seeds.
+inline constexpr uint64_t kFirstSampledSeed = 4'000'000;
+
 // Falsifies what the clients saw, to test a check.
 using Doctor = std::function<void(History&)>;
 

@@ -27,7 +27,7 @@ constexpr size_t kFirstSampleAt = 28;
 
 // To a million hosts, a few of which get most.
 std::vector<std::string> MakeDatagrams() {
-  std::mt19937 random(60);
+  std::mt19937 random(60);  // NOLINT(bugprone-random-generator-seed)
   std::vector<std::string> datagrams;
   while (datagrams.size() < kDifferentDatagrams) {
     std::vector<std::string> samples;

@@ -51,7 +51,7 @@ TEST(SampledBounds, KeepATinyChanceToo) {
     while (bounds.Fewest((most + 1) * kOneIn) <= packets) ++most;
     const double chance =
         (fewest > 0 ? cdf(samples, fewest - 1) : 0) + cdf(complement(samples, most));
-    EXPECT_LE(chance * static_cast<double>(kAll / packets), 1e-9) << packets;
+    EXPECT_LE(chance * kAll / static_cast<double>(packets), 1e-9) << packets;
   }
 }
 

@@ -108,7 +108,7 @@ class SampledRunTest : public testing::Test {
   std::array<std::unique_ptr<emulator::Snapshot>, 4> snapshots_;
   const std::unique_ptr<PacketBatch> batch_ = std::make_unique<PacketBatch>();
   std::optional<uint32_t> silent_;
-  std::mt19937_64 random_{60};
+  std::mt19937_64 random_{60};  // NOLINT(bugprone-random-generator-seed)
   Usage usage_;
 };
 
@@ -181,6 +181,19 @@ TEST_F(SampledRunTest, LostAndUndatedSamplesRaiseOnlyUpperBounds) {
   told_.undated.clear();
   told_.missed = 30'000;
   EXPECT_EQ(FaultIn(Answer({{0, 50'000}, {}}), {{0, 80'000}, {}}), std::nullopt);
+}
+
+TEST_F(SampledRunTest, OnlyAnExactSwitchTellsOfKeysBeforeTheClose) {
+  Install(100);
+  const std::array<program::DigestAsk, 1> asks = {{{.tap = 1, .step = 10}}};
+  batch_->packets.fill(PacketTo(0));
+  batch_->size = PacketBatch::kCapacity;
+  for (const uint32_t s : {0, 2}) {
+    planes_[s]->Begin(1);
+    planes_[s]->ReadDigests(asks);
+    planes_[s]->Process(*batch_);
+    EXPECT_EQ(planes_[s]->ReadDigests(asks).at(0).size(), s == 0 ? 1 : 0);
+  }
 }
 
 TEST_F(SampledRunTest, ANoticeHasOnlyTheRowsThatTheBoundsProve) {

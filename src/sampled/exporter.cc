@@ -15,7 +15,7 @@ constexpr Nanos kSourceMemory = 300 * kSecond;
 // The unit follows the densest rate, unless the sparsest would then take more copies than the first
 // of these. A sample that comes to take more than the second counts as lost.
 constexpr uint32_t kUsualMostCopies = 64;
-constexpr uint32_t kMostCopies = 1'024;
+constexpr uint32_t kMostCopies = 128;
 
 // A sub-agent that has sent so many datagrams, each so soon after the last, does not fall silent by
 // chance. One that has only run out of traffic sends counters within the last of these.
@@ -215,6 +215,7 @@ void Exporter::SkipTo(Nanos time) {
   for (; !waiting_.IsEmpty() && waiting_.Front().time < time; copies_left_ = 0)
     waiting_.Pop(waiting_.Front());
   read_until_ = time;
+  has_yielded_ = false;
   ChooseUnit();
 }
 
@@ -260,6 +261,7 @@ void Exporter::Read(Nanos until, PacketBatch& batch) {
   while (!batch.Full() && !waiting_.IsEmpty()) {
     const SampleQueue::Sample sample = waiting_.Front();
     if (sample.time >= until) break;
+    if (!std::exchange(has_yielded_, true)) ChooseUnit();
     if (copies_left_ == 0) copies_left_ = CopiesOf(sample);
     for (; copies_left_ > 0 && !batch.Full(); --copies_left_)
       AddFrame(sample.time, sample.frame, batch);

@@ -80,6 +80,7 @@ class Exporter {
   SampleQueue waiting_;
   uint32_t copies_left_ = 0;  // Of the first that waits, if it is begun.
   Nanos read_until_ = 0;
+  bool has_yielded_ = false;  // In the open window, whose unit is then fixed.
   uint32_t unit_ = 1;
   uint64_t draws_ = 0;
 };

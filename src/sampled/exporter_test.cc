@@ -161,6 +161,11 @@ TEST_F(ExporterTest, FollowsAChangeOfRateEitherWay) {
   }
 }
 
+TEST_F(ExporterTest, TakesItsUnitFromAWindowsFirstSample) {
+  exporter_ = Exporter("r1", kLength, {});
+  EXPECT_EQ(SealNext().unit, 100);
+}
+
 TEST_F(ExporterTest, GivesSamplesOfAnotherRateTheirWeight) {
   const FlowSample other{.source_index = 5, .one_in = 5'000, .input = 5};
   exporter_.Receive(now_, Datagram(1, 1, 0, {CountersEntry(5, 0)}));

@@ -25,7 +25,7 @@ class WordReader {
       ok_ = false;
       return rest_ = {};
     }
-    const std::string_view taken(rest_.data(), count);
+    const std::string_view taken = rest_.substr(0, count);
     rest_.remove_prefix(count);
     return taken;
   }
@@ -78,7 +78,8 @@ uint32_t ReadPort(WordReader& words, bool expanded) {
   return format == 0 && port <= kHighestPort ? port : kNoSinglePort;
 }
 
-void ReadFlowSample(WordReader& words, bool expanded, const char* datagram, FlowSample& sample) {
+void ReadFlowSample(WordReader& words, bool expanded, std::string_view datagram,
+                    FlowSample& sample) {
   sample.sequence = words.Word();
   const uint32_t source = words.Word();
   sample.source_class = expanded ? source : source >> 24;
@@ -97,7 +98,7 @@ void ReadFlowSample(WordReader& words, bool expanded, const char* datagram, Flow
     if (!record.ok() || length <= stripped) return;
     sample.link = link;
     sample.wire_length = length - stripped;
-    sample.header_at = header.data() - datagram;
+    sample.header_at = header.begin() - datagram.begin();
     sample.header_bytes = std::min<size_t>({header.size(), sample.wire_length, kLongestHeader});
   });
 }
@@ -141,7 +142,7 @@ absl::Status ParseSflow(std::string_view bytes, SflowDatagram& datagram) {
   datagram.uptime_milliseconds = words.Word();
   const bool whole = words.ForEachEntry([&](uint32_t type, WordReader& sample) {
     if (type == kFlow || type == kExpandedFlow)
-      ReadFlowSample(sample, type == kExpandedFlow, bytes.data(), datagram.samples.emplace_back());
+      ReadFlowSample(sample, type == kExpandedFlow, bytes, datagram.samples.emplace_back());
     if (type == kCounters || type == kExpandedCounters)
       ReadCounters(sample, type == kExpandedCounters, datagram.counters);
   });

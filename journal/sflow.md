@@ -25,6 +25,8 @@ The switch reads 1.1 s behind the clock, by the mechanism for slow switches. Sea
 ## What a window lacks
 
 A lost datagram is taken to be as full as its sub-agent's fullest. The sources' own numbers then correct that upwards, but a quiet source may show its gap only much later.
+A datagram whose number is behind was first taken for a new start if over 64 had come since. A path that repeated each datagram 0.6 s later then had its samples counted twice, with lower bounds over the truth.
+Now only the uptime tells a new start: it must fit the silence before it. Any other datagram that is out of turn counts for nothing, until none has come in turn for 10 s.
 A window is whole only if a datagram comes after its close, since nothing else shows that its last ones arrived.
 
 A port falls short if its counters exceed the samples' bound at a chance of 10⁻⁶, both over its last period and over its last two. The second test is for routers whose counters are some seconds old.
@@ -37,6 +39,11 @@ A port falls short if its counters exceed the samples' bound at a chance of 10�
 | A socket for each switch, connected to its router's address with port 0, and `SO_REUSEADDR`. | It works, but any user of the host could take the datagrams. |
 | The same with `SO_REUSEPORT`, and an unconnected socket beside it for strangers. | The unconnected socket took the routers' datagrams too, depending on the order of the binds. |
 | The same, with the socket for strangers on the wildcard address and a filter. | Chosen. |
+
+## Speed
+
+The first reader took 1.13 million samples in a second of CPU time, counting included, beside sfcapd's 1.05 million. Waking every 0.5 ms was a sixth of that, and a string and a vector for each datagram a tenth.
+A window's unit was also 1 until a sample had come, so a router's first window counted each sample a thousand times, and the switch fell behind.
 
 ## Real datagrams
 

@@ -26,8 +26,9 @@ constexpr Nanos kLongestCounterPeriod = 65 * kSecond;
 // After a silence, an agent that works in batches sends all that has piled up in this part of it.
 constexpr int64_t kBacklogDivisor = 8;
 
-// A number that is further out has started anew, as has an uptime.
-constexpr int32_t kMostOvertaken = 64;
+// A datagram may come again, or late, after so long. An agent whose numbers stay out of turn for
+// longer has started anew.
+constexpr Nanos kLongestRepeat = 10 * kSecond;
 constexpr int32_t kLongestGap = 1 << 20;
 constexpr int64_t kUptimeSlackMilliseconds = 2'000;
 
@@ -53,27 +54,36 @@ void Exporter::Receive(Nanos now, std::string_view bytes) {
   const bool is_new = !sub_agents_.contains(id);
   if (is_new && sub_agents_.size() == kMostSubAgents)
     return open_.NoteUnknownLoss(now - kLongestSampleDelay, now);
-  heard_ = now;
-  if (!first_heard_) first_heard_ = now;
   SubAgent& agent = sub_agents_[id];
-  PortChecks& ports = ports_[datagram_.agent];
-  const std::optional<Nanos> from = Follow(now, agent, is_new);
-  if (!from) {
-    for (const FlowSample& sample : datagram_.samples)
-      NoteLoss(now - kLongestSampleDelay, now, sample.one_in);
+  if (!is_new && IsOutOfTurn(now, agent)) {
+    // While others come in turn, it is a repeat, or a gap has allowed for it.
+    for (size_t i = 0; i < datagram_.samples.size() && now - agent.heard > kPromptDatagram; ++i)
+      NoteLoss(now - kLongestSampleDelay, now, datagram_.samples[i].one_in);
     return;
   }
+  heard_ = now;
+  if (!first_heard_) first_heard_ = now;
+  PortChecks& ports = ports_[datagram_.agent];
+  const Nanos from = Follow(now, agent, is_new);
   for (const FlowSample& sample : datagram_.samples) Follow(now, sample, agent, ports);
   CheckPorts(now, ports);
-  Place(*from, now, bytes);
+  Place(from, now, bytes);
 }
 
-std::optional<Nanos> Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
+// Its uptime tells a repeat from a new start. Where it cannot, the samples are not counted.
+bool Exporter::IsOutOfTurn(Nanos now, const SubAgent& agent) const {
+  const int32_t skipped = Skipped(agent.sequence, datagram_.sequence);
+  if (skipped == 0 || now - agent.heard > kLongestRepeat) return false;
+  const auto ran = static_cast<int32_t>(datagram_.uptime_milliseconds - agent.uptime_milliseconds);
+  const int64_t longest_run = (now - agent.heard) / kMillisecond + kUptimeSlackMilliseconds;
+  if (datagram_.uptime_milliseconds <= longest_run && ran < -kLongestRepeat / kMillisecond)
+    return false;
+  return ran < 0 || (ran == 0 && skipped < 0) || ran > longest_run;
+}
+
+Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
   const int32_t skipped = Skipped(agent.sequence, datagram_.sequence);
   const auto ran = static_cast<int32_t>(datagram_.uptime_milliseconds - agent.uptime_milliseconds);
-  if (!is_new && skipped < 0 && skipped >= -kMostOvertaken && ran <= 0 &&
-      ran >= -kUptimeSlackMilliseconds && now - agent.heard < kLongestSampleDelay)
-    return std::nullopt;
   const Nanos before = std::exchange(agent.heard, now);
   const int64_t least_run =
       (skipped > 0 ? (now - before) / kMillisecond : 0) - kUptimeSlackMilliseconds;

@@ -52,8 +52,9 @@ class Exporter {
     absl::flat_hash_map<uint64_t, Source> sources;
   };
 
-  // The time from which its samples may be. None if it came out of turn.
-  std::optional<Nanos> Follow(Nanos now, SubAgent& agent, bool is_new);
+  bool IsOutOfTurn(Nanos now, const SubAgent& agent) const;
+  // Gives the time from which the datagram's samples may be.
+  Nanos Follow(Nanos now, SubAgent& agent, bool is_new);
   void Follow(Nanos now, const FlowSample& sample, SubAgent& agent, PortChecks& ports);
   bool Counts(const FlowSample& sample) const;
   void Place(Nanos from, Nanos now, std::string_view bytes);

@@ -55,6 +55,9 @@ class ExporterTest : public testing::Test {
     const std::string bytes = Datagram(sub_agent_, ++sequence_, (now_ - booted_) / kMillisecond,
                                        std::exchange(held_, {}));
     for (int i = 0; i < copies_; ++i) exporter_.Receive(now_, bytes);
+    sent_.push_back(bytes);
+    if (repeats_after_ > 0 && std::ssize(sent_) > repeats_after_)
+      exporter_.Receive(now_, sent_.end()[-1 - repeats_after_]);
   }
 
   // As a switch does.
@@ -106,6 +109,8 @@ class ExporterTest : public testing::Test {
   int64_t owed_ = 0;
   std::vector<std::string> held_;
   int copies_ = 1;  // Of each datagram that arrive.
+  std::vector<std::string> sent_;
+  ptrdiff_t repeats_after_ = 0;  // Each comes again so many datagrams later.
   bool stalled_ = false;
   bool silent_ = false;
 };
@@ -147,6 +152,24 @@ TEST_F(ExporterTest, AllowsForSamplesThatTheRouterSaysItLost) {
 TEST_F(ExporterTest, CountsNoDatagramTwice) {
   copies_ = 2;
   ExpectHolds(SealNext());
+}
+
+TEST_F(ExporterTest, TakesALateRepeatForNoNewStartEvenAcrossOne) {
+  for (const ptrdiff_t later : {3, 100, 250}) {
+    repeats_after_ = later;
+    ExpectFlawless(SealNext());
+  }
+  booted_ = now_;
+  sequence_ = sample_.sequence = counted_ = 0;
+  for (int window = 0; window < 4; ++window) EXPECT_LE(SealNext().estimate, kPacketsInWindow);
+  ExpectFlawless(SealNext());
+}
+
+TEST_F(ExporterTest, FollowsAnAgentThatStartsAnewWithAnotherUptime) {
+  booted_ += 50 * kSecond;
+  sequence_ = sample_.sequence = 0;
+  for (int window = 0; window < 4; ++window) EXPECT_TRUE(SealNext().partial);
+  ExpectFlawless(SealNext());
 }
 
 TEST_F(ExporterTest, FollowsAChangeOfRateEitherWay) {

@@ -71,8 +71,9 @@ absl::Status CpuLedger::Take(const AllocatedQuery& query) {
     for (const auto& [name, needed, cores] : PartsFor(all)) {
       if (needed <= kBusiestCpu * cores) continue;
       return OverLimit(
-          "with it, {} would be {:.0f}% busy on {:.2g} cores, and the limit is {:.0f}%", name,
-          std::ceil(100 * needed / cores), cores, 100 * kBusiestCpu);
+          "with it, {} would be {:.0f}% busy on {:.0f} core{}, and the limit is {:.0f}%", name,
+          std::ceil(100 * needed / cores), cores, std::round(cores) == 1 ? "" : "s",
+          100 * kBusiestCpu);
     }
   }
   held = larger;

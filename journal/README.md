@@ -54,6 +54,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [From the close to the result](delivery-time.md)
 - [One deadline](one-deadline.md)
 - [Going on without a slow switch](slow-switches.md)
+- [A clean first second](first-second.md)
 
 ## Planning and admission
 
@@ -68,6 +69,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Recovering when traffic moves](recovery.md)
 - [Planning a large request](planning-speed.md)
 - [Admission in any order](admission-order.md)
+- [Pricing CPU time](cpu-prices.md)
 - [Routes and runs for 10,000 customers](direct-routes.md)
 
 ## The language

@@ -7,6 +7,9 @@
 | 3000747 | Two stream nodes fail, and a successor begins after the next window's close. One pull carries its questions about both windows, and so waits for the later seal. The result names a switch that had long sealed its window. |
 | 3000265 | The owner is cut off from the switches and the store while it waits for a slow switch. It regains the store, begins again with no room, and commits a `throttled` result before its successor's exact one. |
 
+**Seed 3000265 is fixed.** A run judged whether its node was cut off by its own open questions, and one that had no room to ask had none. It now also goes by the node's links, and so leaves the result to the successor.
+`Mixed.SlowSwitchesCostNoPromise` has the seed.
+
 **Tried.** A pull of its own for each window that the switch is not known to have sealed. Its extra reports cost a crowded node one exact result in six, and kept clogged links from draining.
 A probe now asks about the earlier window first, which mends the first case unless most links have lately been slow, as probes are then rare.
 

@@ -8,4 +8,6 @@
 
 **Tests.** `WorkQueueTest.ARunThatIsTooSlowForItsNextRoundDoesNotBlameTheBudget` failed on a first fix, which excused only questions that waited for a slow link. `CongestionTest.CloggedLinksDrainAndStayClear` checks the reasons too.
 
+**A second case.** One short wait for the budget marked a run for good, whatever held it up afterwards. [The blame now goes by time](../first-second.md#what-throttled-means).
+
 **Left open.** A query that cannot be divided is throttled by its node's share while other nodes are idle (`BlameTest.KnownBugNoResultIsThrottledWhileMostOfTheBudgetIsIdle`). Lending shares would break the promise that no node takes in more than its own, so it was not tried.

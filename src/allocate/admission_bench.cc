@@ -28,7 +28,8 @@ class Requester {
 
   void Add(std::span<const query::Query> queries) {
     std::vector<Change> changes;
-    for (const query::Query& query : queries) changes.push_back({query.name, query});
+    for (const query::Query& query : queries)
+      changes.push_back({.name = query.name, .query = query, .cpu = CpuUse{}});
     const auto start = std::chrono::steady_clock::now();
     Decision decision = planner_.Admit(plan_, changes, plan_.from + 1);
     const std::chrono::duration<double> took = std::chrono::steady_clock::now() - start;

@@ -71,10 +71,10 @@ TEST_F(Mixed, SoTheyDoAtTheLevelOfTheLastRelease) {
     ADD_FAILURE() << "seed " << seed << ": " << violations[0].what;
 }
 
-// In the last three, a node is cut off while it waits for a switch, or wakes up to a slow one.
+// In the last four, a node is cut off while it waits for a switch, or wakes up to a slow one.
 TEST_F(Mixed, SlowSwitchesCostNoPromise) {
   Counters counters;
-  const std::array<uint64_t, 10> seeds = {0, 1, 2, 3, 5, 6, 8, 4, 69, 278};
+  const std::array<uint64_t, 11> seeds = {0, 1, 2, 3, 5, 6, 8, 4, 265, 69, 278};
   for (const uint64_t seed : std::span(seeds).last(seeds.size() / kSanitizerSlowdown)) {
     sim::Run run = Simulate(kFirstSlowSeed + seed);
     for (const Violation& violation : run.violations)

@@ -94,7 +94,7 @@ void Job::Overhear() {
 Nanos Job::NamingEnd() const {
   const Timing& timing = context_.timing;
   if (BeganLate()) return Deadline();
-  return std::max(timing.PinsDue(), began_ + timing.Grace(began_) / 2);
+  return std::max(timing.naming_end, began_ + timing.Grace(began_) / 2);
 }
 
 bool Job::TooSlowToGoOn() const {
@@ -166,24 +166,24 @@ bool Job::IsReady() const {
          puller_.BetweenRounds() && context_.SinceClose(pending_.window) >= start;
 }
 
+bool Job::throttled() const {
+  const Timing& timing = context_.timing;
+  return !finishes_ || account_->waited ||
+         (lacked_at_ && SinceClose() - *lacked_at_ < timing.window - timing.least_run);
+}
+
 void Job::Serve(const Ration& ration, bool claimed_a_round) {
+  const bool is_short = claimed_a_round && ration.grant < Booking();
+  if (std::exchange(account_->waited, false) || is_short || !finishes_) lacked_at_ = SinceClose();
   // It has had all the tuples that it can use in good time, so only catching up could lack any.
-  if (WantsNothing() && SinceClose() < context_.timing.PinsDue())
-    throttled_ = account_->waited = false;
+  if (WantsNothing() && SinceClose() < context_.timing.PinsDue()) lacked_at_.reset();
   finishes_ = ration.finishes || WantsNothing();
-  throttled_ |= !finishes_;
   if (parked_at_ &&
       (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {
     parked_at_.reset();
     context_.wake();
   }
-  if (ration.grant == 0) {
-    throttled_ |= claimed_a_round;
-    return;
-  }
-  if (AwaitsTurn()) return;
-  const bool whole = ration.grant >= Booking();
-  throttled_ |= !whole;
+  if (ration.grant == 0 || AwaitsTurn()) return;
   const int64_t expected = TakesWholeAnswers() ? std::max(Booking(), ration.grant) : ration.grant;
   const int64_t limit = LimitFor(expected);
   // A run that cannot finish plans for what it has.
@@ -273,7 +273,10 @@ void Job::Absorb(SwitchRequest& request) {
 }
 
 bool Job::CheckCutOff() {
-  const bool was_cut_off = std::exchange(cut_off_, questions_.LacksMostSwitches());
+  // A run that has had no room to ask would not notice by itself.
+  const bool lacks =
+      questions_.LacksMostSwitches() || (!WantsNothing() && !puller_.links().ReachesSwitches());
+  const bool was_cut_off = std::exchange(cut_off_, lacks);
   if (was_cut_off && !cut_off_) began_ = SinceClose();
   return cut_off_;
 }

@@ -46,13 +46,14 @@ class Job {
   // switch answers, further rounds ask it what it has missed, and the others what it has raised.
   void Advance();
 
-  // `next_load` is what the next window's runs are expected to take at this node. It is `crowded`
-  // if one of this window's has lacked tuples.
-  Claim MakeClaim(int64_t next_load, bool crowded) const;
+  Claim MakeClaim() const;
   void Serve(const Ration& ration, bool claimed_a_round);
-  bool throttled() const { return throttled_ || account_->waited; }
-  void NoteThrottledPart() { throttled_ = true; }  // Another of its result, for which it stops.
-  bool finishes() const { return finishes_; }      // When it was last served.
+  // It has lately lacked tuples. One that has long had all that it asked for lacks only time.
+  bool throttled() const;
+  void NoteThrottledPart() {
+    lacked_at_ = SinceClose();
+  }                                            // Another of its result, for which it stops.
+  bool finishes() const { return finishes_; }  // When it was last served.
 
   // All three are after the close. A run that cannot be exact ends early, in time for its pins.
   Nanos SinceClose() const { return context_.SinceClose(pending_.window); }
@@ -104,10 +105,8 @@ class Job {
   int64_t Booking() const;
   int64_t CatchingUp() const;
   bool IsReady() const;
-  bool IsOnItsWay() const { return finishes_ && (rounds_ > 0 || being_built_ > 0); }
-  void SetCapacities(Claim& claim, int64_t next_load) const;
+  void SetCapacities(Claim& claim) const;
   void SetStanding(Claim& claim) const;
-  void SetEnding(Claim& claim, bool crowded) const;
   bool HasJustGrown() const;
   bool ExceedsPlan() const;  // Its price was far over what the plan expects when it began.
   int64_t LimitFor(int64_t grant) const;
@@ -145,7 +144,9 @@ class Job {
   bool priced_ = false;  // No answer has come since `demand_` was found.
   bool finishes_ = true;
   const std::shared_ptr<Account> account_ = questions_.account();
-  bool throttled_ = false;  // A round had to wait for the budget, or got less than it wanted.
+  // When it last could not finish, or a round had to wait for the budget or got less than it
+  // wanted.
+  std::optional<Nanos> lacked_at_;
   int rounds_ = 0;
   int64_t spent_ = 0;
   int64_t accounted_ = 0;  // Of that, what its account has shown.

@@ -1,7 +1,6 @@
 // What a run is expected to take, and what it claims of the scheduler.
 #include <algorithm>
 
-#include "plan/intake.h"
 #include "program/packet_sample.h"
 #include "stream/job.h"
 #include "stream/run_setup.h"
@@ -19,7 +18,7 @@ constexpr int64_t kSmallestGrant = 2;
 constexpr int64_t kFilledFraction = 4;
 
 constexpr int64_t kMostGrowth = 2;          // Of what a run has shown that it needs.
-constexpr int64_t kNearlyDoneFraction = 8;  // Of what it has spent, so much is left.
+constexpr int64_t kNearlyDoneFraction = 4;  // Of what it has spent, so much is left.
 
 // A light run that has only to fetch what the switches have counted will be exact for its price.
 // The prices of flooded runs are guesses that mostly prove far too low.
@@ -97,24 +96,25 @@ int64_t Job::CatchingUp() const {
          others / kFilledFraction;
 }
 
-// A run is planned to end within a window. Only near that end may it count on the time up to the
-// deadline. It passes the time for its pins only if it then fits beside the next window's runs.
-void Job::SetCapacities(Claim& claim, int64_t next_load) const {
+// A run is planned to end within a window, as more time would be taken from the next. Near that
+// end, one that has little left to take may count on the time up to its deadline.
+void Job::SetCapacities(Claim& claim) const {
   const Timing& timing = context_.timing;
   const auto capacity_by = [&](Nanos after_close) {
-    return plan::LessReports(context_.budget.Capacity(after_close - SinceClose()),
-                             context_.budget.share(), context_.switches());
+    return CapacityForRuns(context_, after_close - SinceClose());
   };
   const Nanos last_round = Deadline() - timing.round_trip / 2;
-  const Nanos usual_end = std::max<Nanos>(began_, 0) + timing.window;
+  const Nanos usual_end = std::max<Nanos>(began_, 0) + timing.window - timing.round_trip;
+  const bool on_its_way = finishes_ && (rounds_ > 0 || being_built_ > 0);
+  const bool goes_on =
+      SinceClose() > timing.window - timing.least_run &&
+      (claim.need <= claim.reserved || IsLight(context_, priority_, claim.price) ||
+       (on_its_way && (questions_.went_on() || claim.need <= claim.spent / kNearlyDoneFraction)));
   claim.naming_capacity = capacity_by(NamingEnd() - timing.round_trip);
-  claim.capacity = capacity_by(std::min(usual_end - timing.round_trip, last_round));
-  if (context_.SinceClose(pending_.window) <= timing.window - timing.least_run) return;
-  if (priority_.all_or_nothing && !IsOnItsWay()) return;
-  const int64_t needed_next = context_.SinceClose(pending_.window) > timing.PinsDue()
-                                  ? 0
-                                  : std::min(next_load, context_.budget.share() / 2);
-  claim.capacity = std::max(claim.capacity, capacity_by(last_round) - needed_next);
+  claim.capacity = capacity_by(goes_on ? last_round : std::min(usual_end, last_round));
+  // The next window's runs do not displace it.
+  if (goes_on && on_its_way && !BeganLate() && SinceClose() > timing.naming_end)
+    claim.usual = claim.need;
 }
 
 bool Job::HasJustGrown() const { return HasGrown(context_, expected_, spent_ + Shown()); }
@@ -143,25 +143,7 @@ void Job::SetStanding(Claim& claim) const {
   }
 }
 
-void Job::SetEnding(Claim& claim, bool crowded) const {
-  const Timing& timing = context_.timing;
-  const int64_t share = context_.budget.share();
-  // The next window's runs do not displace one that is small or half done.
-  if (IsOnItsWay() && !BeganLate() && (claim.need <= claim.spent || claim.price <= share) &&
-      context_.SinceClose(pending_.window) > timing.PinsDue() - timing.round_trip) {
-    claim.usual = claim.need;
-    claim.capacity = std::max(claim.capacity, share / 2);
-  }
-  // While a flood overruns the node, more time for its runs would only be taken from the next.
-  const bool flooded =
-      (ExceedsPlan() || HasJustGrown()) && claim.need > claim.reserved && claim.price > share;
-  if (crowded && flooded && claim.need > claim.spent / kNearlyDoneFraction) {
-    const Nanos left = NamingEnd() - SinceClose();
-    claim.capacity = left > timing.round_trip / 2 ? claim.naming_capacity : 0;
-  }
-}
-
-Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
+Claim Job::MakeClaim() const {
   const bool grown = HasJustGrown();
   const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
   Claim claim{
@@ -182,9 +164,8 @@ Claim Job::MakeClaim(int64_t next_load, bool crowded) const {
       .queues = TakesWholeAnswers() && Sharers() == 1,
       .in_flight = static_cast<int64_t>(questions_.Survey().tuples - questions_.Survey().unsent),
       .waiting = being_built_ + static_cast<int64_t>(questions_.Survey().unsent)};
-  SetCapacities(claim, next_load);
   if (!claim.is_extra) SetStanding(claim);
-  SetEnding(claim, crowded);
+  SetCapacities(claim);
   if (!IsReady()) return claim;
   claim.round = Booking();
   claim.least =

@@ -232,17 +232,15 @@ bool PartRunner::IsOver(const Job& job) const {
            since_close >= timing.patience;
   }
   if (job.TooSlowToGoOn()) return true;
+  const bool gives_up = since_close >= job.PlannedEnd() ||
+                        (job.demand().futile && !job.finishes() && !job.questions().Expected()) ||
+                        // Only the runs that can finish may yet leave it more.
+                        (job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes));
   // A round that has just gone out either comes back soon or shows that this node is cut off. And a
   // live switch is not blamed for a lost packet.
-  if (since_close < job.Deadline() &&
-      (job.LacksOnlyTime() || job.questions().ExpectsFirstAnswers() ||
-       job.questions().MostOweSince(context_.clock.Awake()))) {
-    return false;
-  }
-  if (since_close >= job.PlannedEnd()) return true;
-  if (job.demand().futile && !job.finishes() && !job.questions().Expected()) return true;
-  // Only the runs that can finish may yet leave it more.
-  return job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes);
+  return gives_up && (since_close >= job.Deadline() ||
+                      !(job.LacksOnlyTime() || job.questions().ExpectsFirstAnswers() ||
+                        job.questions().MostOweSince(context_.clock.Awake())));
 }
 
 void PartRunner::End(Part& part) {

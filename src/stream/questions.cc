@@ -125,11 +125,11 @@ bool Questions::IsExcused(const SwitchRequest& request) const {
 }
 
 bool Questions::ExpectsFirstAnswers() const {
-  return Survey().first_answers && std::ranges::any_of(open(), [&](const SwitchRequest* request) {
-           return !heard_[request->switch_index] &&
-                  (request->first_sent != kNever || request->given_up) &&
-                  links_.StateOf(request->switch_index) != Links::State::kSilent;
-         });
+  return std::ranges::any_of(open(), [&](const SwitchRequest* request) {
+    return !heard_[request->switch_index] &&
+           (request->first_sent != kNever || request->given_up || !IsExcused(*request)) &&
+           links_.StateOf(request->switch_index) != Links::State::kSilent;
+  });
 }
 
 bool Questions::MostOweSince(Nanos time) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/intake.h"
 #include "program/periods.h"
 
 namespace needlepoint::stream {
@@ -136,6 +137,11 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
 int64_t PartSize(const Context& context) {
   const int64_t share = std::max<int64_t>(context.budget.share(), kPartsPerShare);
   return std::clamp(kPartTuplesPerSwitch * context.switches(), share / kPartsPerShare, share / 2);
+}
+
+int64_t CapacityForRuns(const Context& context, Nanos duration) {
+  return plan::LessReports(context.budget.Capacity(duration), context.budget.share(),
+                           context.switches());
 }
 
 bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price) {

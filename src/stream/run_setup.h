@@ -25,6 +25,9 @@ Window LastSetUpAlike(const Context& context, const store::PlanFollower& plans,
 // A run of more tuples than this is worth dividing. Each part costs some at every switch.
 int64_t PartSize(const Context& context);
 
+// The most that the node's runs can take in within that time.
+int64_t CapacityForRuns(const Context& context, Nanos duration);
+
 // Whether a result of that price stays near its owner, and goes before dear ones.
 bool IsLight(const Context& context, const protocol::Priority& priority, int64_t price);
 

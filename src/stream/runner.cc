@@ -24,7 +24,10 @@ constexpr Window kShortWindows = 2;  // For so long after a shortage, the next i
 constexpr int64_t kPartsToPlace = 96;
 constexpr int64_t kPlacingFraction = 8;
 
-constexpr int64_t kSmallRound = 3;    // In tuples a switch.
+constexpr int64_t kSmallRound = 3;  // In tuples a switch.
+// Of the share. It serves the first rounds of a window's light results, and more room comes free
+// for their others. See journal/first-second.md.
+constexpr int64_t kFirstSecondFraction = 4;
 constexpr int64_t kLateFraction = 3;  // Of the share; see Supply::for_surge.
 
 }  // namespace
@@ -249,51 +252,37 @@ void Runner::Commit(Finished finished) {
   context_.wake();
 }
 
-// What arrives now stays in the way for a second, and the next window may close in that time.
-int64_t Runner::Kept(Window closed) const {
+// The next window's light results claim their first second before they begin. What arrives stays in
+// the way for a second, so from then on their room is held, as far as it will not come free.
+Claim Runner::ClaimOfNextWindow(Window closed) const {
   const Timing& timing = context_.timing;
-  const Nanos reach = context_.SinceClose(closed) + context_.budget.span() + timing.round_trip;
-  const int64_t closes = std::max<Nanos>(reach, 0) / timing.window;
-  const int64_t light = std::max(parts_.LoadIn(closed).light, parts_.LoadIn(closed - 1).light);
-  const int64_t wanted = std::min(closes * (light + light / 4), context_.budget.share() / 3);
+  const TupleBudget& budget = context_.budget;
   const Nanos since_close = context_.SinceClose(closed);
-  const int64_t freed_anyway = context_.budget.FreedBetween(
-      timing.PinsDue() - since_close - 1, timing.window - context_.PullLead() - since_close);
-  return std::max<int64_t>(wanted - freed_anyway, 0);
-}
-
-// Its price may be from before a surge, and the flooded runs have a head start. So they leave it
-// the most that a light result takes, or it would wait a second or two for room.
-bool Runner::TakesOverALightResult() const {
-  return std::ranges::any_of(slots_, [&](const auto& entry) {
-    const Pending& pending = entry.second.coordinator->pending();
-    if (pending.rank == 0 || pending.query->late ||
-        partitions_.Price(*pending.query) > PartSize(context_) ||
-        context_.SinceClose(pending.window) > context_.timing.window)
-      return false;
-    const auto state = results_.queries().find(pending.query->name);
-    return state != results_.queries().end() && !state->second.last_was_ours;
-  });
+  const Nanos until_asked = timing.window - context_.PullLead() - since_close;
+  const int64_t closes =
+      std::max<Nanos>(since_close + budget.span() + timing.round_trip, 0) / timing.window;
+  const int64_t light = std::max(parts_.LoadIn(closed).light, parts_.LoadIn(closed - 1).light);
+  const int64_t need =
+      std::min(std::max<int64_t>(closes, 1) * light, budget.share() / kFirstSecondFraction);
+  return {.need = need,
+          .usual = need,
+          .capacity = CapacityForRuns(context_, until_asked),
+          .price = 0,
+          .in_flight = closes > 0 ? budget.FreedBetween(0, until_asked) : budget.share()};
 }
 
 void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
-  for (const Job* job : jobs)
-    claims.push_back(job->MakeClaim(parts_.LoadIn(job->pending().window - 1).light,
-                                    short_in_ >= job->pending().window));
+  for (const Job* job : jobs) claims.push_back(job->MakeClaim());
   std::vector<size_t> firsts;
   for (const auto& [key, slot] : slots_) {
     firsts.push_back(claims.size());
     std::ranges::copy(slot.coordinator->MakeClaims(), std::back_inserter(claims));
   }
   claims.insert(claims.end(), looming_.begin(), looming_.end());
-  if (TakesOverALightResult()) {
-    const int64_t size = PartSize(context_);
-    claims.push_back(
-        {.need = size, .capacity = context_.budget.Capacity(context_.timing.least_run)});
-  }
+  claims.push_back(ClaimOfNextWindow(closed));
   // Each switch's report is a tuple, whatever it holds.
   const int64_t reports = jobs.empty() ? 0 : context_.switches();
   const int64_t placing =
@@ -305,8 +294,8 @@ void Runner::Grant(Window closed) {
   const Nanos since_close = context_.SinceClose(closed);
   const bool closing = since_close < 0 || since_close + reach >= context_.timing.window;
   std::vector<Ration> rations =
-      Schedule(claims, {context_.budget.Available() - reports, placing, Kept(closed),
-                        PartSize(context_), kSmallRound * reports, for_surge, closing});
+      Schedule(claims, {context_.budget.Available() - reports, placing, PartSize(context_),
+                        kSmallRound * reports, for_surge, closing});
   for (size_t i = 0; i < claims.size(); ++i) {
     const Claim& claim = claims[i];
     if (!claim.late && claim.spent > context_.switches() && !rations[i].finishes)

@@ -55,9 +55,8 @@ class Runner {
   void Open(const Pending& pending);
   void Conclude(const SlotKey& key, Finished finished);
   void Commit(Finished finished);
-  bool TakesOverALightResult() const;
   void Grant(Window closed);
-  int64_t Kept(Window closed) const;
+  Claim ClaimOfNextWindow(Window closed) const;
 
   const Context& context_;
   const RunFactory make_run_;

@@ -217,7 +217,6 @@ class Pacer {
 
   int64_t ToLeaveFree(const Claim& claim, const Bid& step, const Ration& ration) const {
     int64_t tuples = supply_.placing / (IsAssured(step) ? 2 : 1);
-    if (!ration.finishes) tuples += supply_.kept;
     // A small run or round is soon over, and waiting for others would leave the room idle.
     if (!ration.finishes || claim.price > supply_.part_size) {
       const bool small = std::max(claim.round, claim.waiting) <= supply_.small_round &&
@@ -226,8 +225,7 @@ class Pacer {
     }
     if (!FinishesReserved(claim, step)) tuples = std::max(tuples, held_for_reserved_);
     if (!claim.late) return tuples;
-    const int64_t kept =
-        std::max(supply_.placing + supply_.kept, supply_.closing ? supply_.for_surge : 0);
+    const int64_t kept = std::max(supply_.placing, supply_.closing ? supply_.for_surge : 0);
     return std::max(tuples, kept + before_late_ - (supply_.available - free_));
   }
 

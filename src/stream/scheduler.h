@@ -40,7 +40,6 @@ struct Claim {
 struct Supply {
   int64_t available = 0;
   int64_t placing = 0;  // Of that, for placing parts. Light and assured runs may take half of it.
-  int64_t kept = 0;     // And for the next window, from runs that do not finish.
   int64_t part_size = 1;
   int64_t small_round = 0;  // One of this size takes even room that is held for others.
   // Of the last second before a close. Late runs leave it for a surge in the next window.

@@ -13,7 +13,7 @@ using testing::ElementsAre;
 constexpr int64_t kCapacity = 3'000;
 constexpr int64_t kVictims = 8;
 constexpr int64_t kNoRows = 0;
-constexpr Supply kSupply{.available = 1'000, .kept = 100, .part_size = 250};
+constexpr Supply kSupply{.available = 1'000, .part_size = 250};
 
 // A whole result that is of use only if it finishes.
 Claim Ready(int64_t need, int64_t reserved = 0) {
@@ -24,6 +24,9 @@ Claim BetweenRounds(Claim claim) {
   claim.round = claim.least = 0;
   return claim;
 }
+
+// With its margin, it holds 100 tuples.
+constexpr Claim kNextWindow{.need = 80, .usual = 80, .capacity = kCapacity, .price = 0};
 
 Claim Flooded(int64_t rows = kVictims, int64_t reserved = 0) {
   Claim claim = Ready(90'000, reserved);
@@ -114,7 +117,8 @@ TEST(Schedule, NamingGoesAfterALightResultAndBeforeADearOne) {
 
 TEST(Schedule, ARunThatNamesLittleGetsOnlyWhatIsLeft) {
   EXPECT_THAT(Each(&Ration::allowance, {Flooded(kNoRows), Ready(2'500)}), ElementsAre(500, 2'500));
-  EXPECT_THAT(Each(&Ration::grant, {Flooded(kNoRows), Ready(300)}), ElementsAre(600, 300));
+  EXPECT_THAT(Each(&Ration::grant, {Flooded(kNoRows), Ready(300), kNextWindow}),
+              ElementsAre(600, 300, 0));
 }
 
 TEST(Schedule, FloodedRunsGetWholeStepsInTheirTurns) {
@@ -145,8 +149,9 @@ TEST(Schedule, TheNextWindowsRunsLeaveAnEarlierOneItsLastTuples) {
 }
 
 TEST(Schedule, AnExtraRunGetsOnlyWhatNamingLeaves) {
-  EXPECT_THAT(Each(&Ration::grant, {With(Ready(200), &Claim::is_extra, true), Flooded()}),
-              ElementsAre(0, 900));
+  EXPECT_THAT(
+      Each(&Ration::grant, {With(Ready(200), &Claim::is_extra, true), Flooded(), kNextWindow}),
+      ElementsAre(0, 900, 0));
 }
 
 TEST(Schedule, ALateRunGetsOnlyWhatTheOthersWouldLeaveDespiteItsReservation) {
@@ -176,8 +181,9 @@ TEST(Schedule, OtherRunsLeaveAllThatAnAssuredOneStillNeeds) {
 TEST(Schedule, SmallRoundsDoNotPassASampleThatWaitsForRoom) {
   const Claim sampling = With(Flooded(), &Claim::least, 400);
   const Claim light = With(Ready(600), &Claim::worth, 8);
-  EXPECT_THAT(Each(&Ration::grant, {light, sampling, With(Flooded(), &Claim::turn, 1)}),
-              ElementsAre(600, 0, 0));
+  EXPECT_THAT(
+      Each(&Ration::grant, {light, sampling, With(Flooded(), &Claim::turn, 1), kNextWindow}),
+      ElementsAre(600, 0, 0, 0));
 }
 
 TEST(Schedule, TuplesForNamingGoWhereMostRowsAreExpected) {
@@ -284,6 +290,23 @@ TEST_F(ScheduledNode, AThrottledQueryLeavesLittleOfTheBudgetIdle) {
   for (const auto& [time, tuples] : hosts_[0].intake) taken += tuples;
   EXPECT_GE(taken, cluster_.config.budget * kWindows * kWindow / kSecond * 85 / 100);
 }
+
+// The tuples at each switch of a result that takes nearly all of every other window.
+class BesideADearResult : public ScheduledNode, public testing::WithParamInterface<int> {};
+
+TEST_P(BesideADearResult, ALightOneHasItsFirstSecond) {
+  cluster_.config.budget = 2'000;
+  for (int i = 0; i < 8; ++i)
+    Publish(kFirst + i, {Query("light", 0, 45), Query("dear", 0, i % 2 == 1 ? GetParam() : 3)});
+  Launch(1, 10);
+  time_.RunUntil(Close(kFirst + 9));
+  for (int i = 1; i < 8; ++i) {
+    EXPECT_TRUE(Results("dear").at(i).exact || GetParam() > 485) << i;  // Or both do not fit.
+    EXPECT_LE(Results("light").at(i).delay, 300 * kMillisecond) << i;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Appetites, BesideADearResult, testing::Values(440, 485, 515, 530));
 
 TEST_F(ScheduledNode, LateResultsLeaveMostOfTheShareFreeAtEachClose) {
   constexpr int64_t kShare = 2'000;

@@ -49,6 +49,9 @@ struct Timing {
   Nanos deadline = promised - election - client_failover;
   // A run that begins by then ends by the deadline. Later on, only a failure makes one begin.
   Nanos last_start = promised - (promised - deadline) * 3 / 2;
+  // A run that cannot be exact ends then. What it took later would still be in the way of the next
+  // window's first answers, and its pins are in time.
+  Nanos naming_end = OfWindow(2'400);
   // A result with every key in doubt is put off until then, as another node may make a better one.
   Nanos last_resort = OfWindow(5'000);
   Nanos least_run = OfWindow(1'000);   // In less time, a run that begins again gains little.

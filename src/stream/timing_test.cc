@@ -148,6 +148,7 @@ TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote) {
   cluster_.config.budget = 1'000;
   Publish(kFirst, {Query("a", 0, 1'000)});
   Launch(1, 3);
+  switches_[0].seal_delay = 2'500 * kMillisecond;
   time_.RunUntil(Close(kFirst + 1) + 2'500 * kMillisecond);
   hosts_[0].store_down = true;
   time_.RunFor(3'500 * kMillisecond);

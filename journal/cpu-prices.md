@@ -3,7 +3,7 @@
 ## The problem
 
 Admission counted tuples and the switches' room. A query on an empty prefix takes next to none of either, so a cluster on two cores admitted 4,000 of them, and [its older queries got no results](bugs/newcomers-starve-older.md).
-The same cluster has since become faster twice, and hosts differ by a factor of three, so any table of constants would soon be wrong.
+Hosts differ by a factor of three, and the nodes get faster from release to release, so any table of constants would soon be wrong.
 
 ## The design
 

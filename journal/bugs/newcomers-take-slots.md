@@ -90,3 +90,8 @@ That explains about half of the loss. The rest was not traced. One guess is that
 The test is noisy, but it is not wrong, so it is unchanged. On real processes it failed before the fix, with 88 of 201 rows of `many_source_ddos_39`, and after it, with 189 of 624 of `many_source_ddos_7`.
 Those runs had five shared cores, and left out the reference's check.
 A second run after the fix, at a load of 50 on 32 cores, failed four checks, and 212 fewer of its results were exact.
+
+## Since admission lets queries yield
+
+One simulated pair, with 200 greedy queries offered, failed one check: `suddenly_popular_19` named 9 of its 22 rows, all in the surge's first window. Six results were exact only alone, and three only beside the newcomers. All queries together named 99% of the twin's rows.
+That query took **more** tuples beside the newcomers, 7,126 against 4,788, so the stream nodes do not starve it. Its spare room was cut twice as far, and its draw on the pool of spills was a sixth smaller. The next attempt should begin with the switches' room.

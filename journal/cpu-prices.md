@@ -34,6 +34,8 @@ Real processes on two cores of a busy Zen 4 host: three members, three planners,
 
 The first guess for the store was 400 µs, from the slower host of an earlier study, where a result took 0.6 to 1.5 ms of all three members together. It refused 2,531 of the 4,000 with half the CPU idle. The default is now 150 µs.
 
+**A bug.** The mean at first stood for whatever time had been reported. A node that reports on two windows in one step is busy for all the microseconds between them, so a new planner refused queries for a window. The mean now begins at 0, with its full weight.
+
 ## What it leaves out
 
 - A cluster's first queries come before any measurement, and starve no running one.

@@ -22,3 +22,5 @@ The simulator now checks every seed for results that are throttled within their 
 A sweep of 216 cases varied the moment of the loss, the bystander's size, the number of nodes and the other reservations. In one, a bystander of 700 tuples was throttled in the window after the loss.
 Reservations there took 85% of what the remaining nodes can serve. The cause was not traced. `ReservedResults.ALightOneIsExactWhenAFullClusterLosesAZone` showed it until sweeps began to overlap. It now passes with the zone lost at any of 17 moments, but the larger run was not repeated.
 As it rests on one moment, a change of timing may make it pass without a fix.
+
+That test has passed since sweeps overlap. With [the next window's claim](../first-second.md) too, a sweep of 30 moments and 7 sizes in the same full cluster had no throttled result, so the manual no longer lists this. The cause was never traced.

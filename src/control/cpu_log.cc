@@ -18,16 +18,23 @@ void CpuLog::Note(const protocol::UsageReport& report) {
   const double seconds = real(elapsed) / kSecond;
   const double memory = kWindowsOfCpu * real(context_.WindowLength()) / kSecond / mean_.speed *
                         real(context_.cluster.config.stream_nodes);
-  seconds_ = std::max(std::min(seconds_ + seconds, memory), seconds);
-  const auto add = [&](double& mean, double value) { mean += (value - mean) * seconds / seconds_; };
+  // The use begins at 0, so a moment's report says little: the rest is left to the list prices.
+  const double weight = std::min(seconds / memory, 1.0);
+  const auto add = [&](double& mean, double value) { mean += (value - mean) * weight; };
   int64_t tuples = 0;
   for (const protocol::UsageReport::Entry& entry : report.entries) tuples += entry.usage.tuples;
   add(mean_.done.results, real(report.entries.size()) / seconds);
   add(mean_.done.tuples, real(tuples) / seconds);
   add(mean_.thread_cores, real(thread) / real(elapsed));
   add(mean_.process_cores, real(process) / real(elapsed));
-  add(mean_.host_cores, real(host.cores) / real(host.stream_nodes));
-  add(mean_.store_nodes, real(host.store_nodes) / real(host.stream_nodes));
+  const double cores = real(host.cores) / real(host.stream_nodes);
+  const double store_nodes = real(host.store_nodes) / real(host.stream_nodes);
+  if (mean_.host_cores == 0) {
+    mean_.host_cores = cores;
+    mean_.store_nodes = store_nodes;
+  }
+  add(mean_.host_cores, cores);
+  add(mean_.store_nodes, store_nodes);
   spdlog::debug("a stream node makes {:.1f} results of {:.0f} tuples a second, on {:.3f} cores",
                 mean_.done.results, mean_.done.tuples, mean_.process_cores);
 }

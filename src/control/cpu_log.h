@@ -20,7 +20,6 @@ class CpuLog {
  private:
   const Context& context_;
   allocate::CpuUse mean_{.speed = context_.cluster.speed};
-  double seconds_ = 0;  // That the mean stands for, of all nodes together.
 };
 
 }  // namespace needlepoint::control

@@ -26,7 +26,7 @@ class CpuAdmission : public planner::PlannersTest {
   }
 
   // For so many windows, each of the four nodes makes two results with that much of a core.
-  void Measure(double thread, double process, protocol::Host host = {1, 1}, int windows = 10) {
+  void Measure(double thread, double process, protocol::Host host = {1, 1}, int windows = 60) {
     protocol::UsageReport report{.entries = {{"old0", 1}, {"old1", 1}}};
     report.cpu = {kLength, std::llround(thread * kLength), std::llround(process * kLength), host};
     for (int i = 0; i < 4 * windows; ++i)
@@ -44,7 +44,7 @@ TEST_F(CpuAdmission, BusyStreamNodesTakeNoNewQueryButTheirQueriesCanBeEdited) {
   Measure(0.8, 0.8, {8, 1});
   const allocate::Verdict verdict = AddMany("new", 1).at(0);
   EXPECT_EQ(verdict.kind, Kind::kRefused);
-  EXPECT_THAT(verdict.why, HasSubstr("the stream nodes would be 81% busy on 4 cores"));
+  EXPECT_THAT(verdict.why, HasSubstr("the stream nodes would be 80% busy on 4 cores"));
   EXPECT_EQ(Taken(AddMany("old", kRunning, 1)), kRunning);
   Measure(0.1, 0.1, {8, 1});
   EXPECT_EQ(Taken(AddMany("new", 1)), 1);
@@ -63,7 +63,7 @@ TEST_F(CpuAdmission, NewcomersArePricedAtTheMeasuredRate) {
 TEST_F(CpuAdmission, NodesThatShareAHostShareItsCores) {
   StartWithQueries();
   Measure(0.1, 0.4, {.cores = 2, .stream_nodes = 4});
-  EXPECT_THAT(AddMany("new", 1).at(0).why, HasSubstr("hosts would be 81% busy on 2 cores"));
+  EXPECT_THAT(AddMany("new", 1).at(0).why, HasSubstr("hosts would be 80% busy on 2 cores"));
 }
 
 TEST_F(CpuAdmission, TheStoreIsPricedByTheResultsOfASecond) {
@@ -80,6 +80,15 @@ TEST_F(CpuAdmission, OneBusyWindowRefusesNothing) {
   StartWithQueries();
   Measure(0.1, 0.1);
   Measure(1, 1, {1, 1}, 1);
+  EXPECT_EQ(Taken(AddMany("new", 20)), 20);
+}
+
+// A node that reports on two windows in one step was busy for all the time between them.
+TEST_F(CpuAdmission, NorDoesAPlannersFirstReportIfItIsOfAMoment) {
+  StartWithQueries();
+  protocol::UsageReport report;
+  report.cpu = {1'000, 1'000, 1'000, {1, 1}};
+  Node().Receive({protocol::Role::kStream, 0}, report, 0);
   EXPECT_EQ(Taken(AddMany("new", 20)), 20);
 }
 

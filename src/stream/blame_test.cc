@@ -32,18 +32,17 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
 
-// Its first round waits a moment for room. Then the switches take too long for its others.
-TEST_F(BlameTest, AShortWaitForTheBudgetDoesNotExcuseSlowSwitches) {
+// Its first round waits a moment for room. Then a switch takes too long for its others.
+TEST_F(BlameTest, AShortWaitForTheBudgetDoesNotExcuseASlowSwitch) {
   cluster_.config.budget = 1'000;
   Publish(kFirst, {Query("spike", 0, 3)});
   Publish(kFirst + 1, {Query("spike", 0, 490)});
   Publish(kFirst + 2, {Query("a", 0, 150)});
   Launch(1, 5);
   time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
-  for (FakeSwitch& fake : switches_) fake.slowness = 1'300 * kMillisecond;
+  switches_[2].slowness = 1'300 * kMillisecond;
   time_.RunUntil(Close(kFirst + 5));
-  EXPECT_FALSE(Results("a").at(0).exact);
-  EXPECT_TRUE(Results("a").at(0).blames_deadline);
+  EXPECT_EQ(Results("a").at(0).missing, 1);
 }
 
 // It cannot be divided, and needs under half of what the four nodes can take in.

@@ -13,7 +13,7 @@ namespace needlepoint::stream {
 namespace {
 
 // So the counts that no switch tells of come to under this part of the threshold.
-constexpr uint64_t kUntoldDivisor = 4;
+constexpr uint64_t kUntoldDivisor = 2;
 // A key is read at every switch once its digests come to this part of the threshold.
 constexpr double kNearPart = 1.0 / 8;
 constexpr size_t kMostFollowedOfTap = 32;
@@ -95,7 +95,7 @@ void DigestWatcher::RequestIfDue() {
   const Nanos awake = context_.clock.Awake();
   const Nanos gap = kRequestGapPerSwitch * context_.switches();
   const Nanos lead = change_ == Change::kUrgent ? (kRequestBurst - 1) * gap : 0;
-  if (change_ != Change::kNone && requests_paid_off_ <= awake + lead && credits_.TryToHold()) {
+  if (change_ != Change::kNone && requests_paid_off_ <= awake + lead && credits_.AreAffordable()) {
     requests_paid_off_ = std::max(requests_paid_off_, awake) + gap;
     change_ = Change::kNone;
     Compose(windows_.rbegin()->second);
@@ -103,10 +103,7 @@ void DigestWatcher::RequestIfDue() {
       if (puller_.links().StateOf(index) != Links::State::kSilent) Request(index);
     }
   }
-  while (const std::optional<uint32_t> index = credits_.NextToRenew()) {
-    if (!credits_.TryToHold()) break;
-    Request(*index);
-  }
+  while (const std::optional<uint32_t> index = credits_.NextToRenew()) Request(*index);
 }
 
 void DigestWatcher::Compose(const OpenWindow& open) {
@@ -131,8 +128,7 @@ void DigestWatcher::Request(uint32_t switch_index) {
 
 void DigestWatcher::Receive(uint32_t switch_index, const protocol::Digests& message, size_t bytes) {
   const int64_t tuples = std::max<int64_t>(std::ssize(message.digests), 1);
-  context_.budget.ReceiveDigests(tuples, bytes);
-  credits_.Use(switch_index, tuples, message.clock);
+  context_.budget.ReceiveDigests(tuples, bytes, credits_.Use(switch_index, tuples, message.clock));
   const Timing& timing = context_.timing;
   const Nanos now = context_.environment.Now();
   const auto found = windows_.find(message.window);

@@ -24,8 +24,8 @@ class DigestWatcher {
 
   void Receive(uint32_t switch_index, const protocol::Digests& message, size_t bytes);
 
-  int64_t Headroom() const { return credits_.Headroom(); }
-  void HoldForEarlierProcess() { credits_.Hold(); }
+  int64_t Headroom() { return credits_.Headroom(); }
+  void HoldForEarlierProcess() { credits_.HoldForEarlierProcess(); }
 
  private:
   using KeyOfTap = std::pair<uint64_t, program::Key>;

@@ -196,16 +196,15 @@ void StreamNode::Step() {
   const Window closing = Closing();
   results_.Advance(time_.NotAhead() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
-  FollowMembers(closing);
+  time_.NotAhead() ? digests_.Advance() : digests_.Forget();
+  FollowMembers(closing);  // The headroom then allows for all their credits.
   if (time_.NotAhead()) {
     look_ahead_.Advance();
-    digests_.Advance();
     const bool reaches = puller_.links().ReachesSwitches();
     runner_.Begin(closing, IsAble());
     runner_.Advance(closing, reaches && held_for_earlier_process_ == 0);
   } else {
     runner_.AbandonAll();
-    digests_.Forget();
   }
   puller_.Flush();
   std::ranges::for_each(runner_.parts().Jobs(), &Job::NoteWait);

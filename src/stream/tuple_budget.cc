@@ -81,8 +81,8 @@ void TupleBudget::Receive(int64_t tuples, size_t bytes, int64_t granted) {
   usage_.peak_tuples_per_second = std::max(usage_.peak_tuples_per_second, last_second_.At(now));
 }
 
-void TupleBudget::ReceiveDigests(int64_t tuples, size_t bytes) {
-  Receive(tuples, bytes, 0);
+void TupleBudget::ReceiveDigests(int64_t tuples, size_t bytes, int64_t granted) {
+  Receive(tuples, bytes, granted);
   usage_.digests = usage_.digests.value_or(0) + tuples;
 }
 

@@ -55,8 +55,7 @@ class TupleBudget {
   // All are counted as used, but only `granted` of them hold back further credit.
   void Receive(int64_t tuples, size_t bytes, int64_t granted = INT64_MAX);
 
-  // They hold back no credit, as the headroom has room for them.
-  void ReceiveDigests(int64_t tuples, size_t bytes);
+  void ReceiveDigests(int64_t tuples, size_t bytes, int64_t granted);
 
   // Counts a message to a switch, for the statistics.
   void NoteRequest(int64_t items, size_t bytes);

@@ -15,7 +15,9 @@ constexpr size_t kMostKeysRemembered = 1 << 16;
 // ahead of its pace in the last window, or has this part of the threshold at one switch.
 constexpr double kLeapOfPace = 2;
 constexpr uint64_t kLargePartDivisor = 4;
-constexpr uint64_t kFollowedStepsInStep = 4;
+constexpr uint64_t kFollowedStepsInStep = 8;
+// Ordinary traffic hardly ever brings this part of a threshold as news.
+constexpr uint64_t kUrgentPartDivisor = 32;
 
 }  // namespace
 
@@ -75,8 +77,8 @@ std::optional<DigestAgent::Offer> DigestAgent::OfferOf(size_t index, program::Di
   if (!is_news) return {};
   const uint64_t news = std::min(count, threshold + 1) - std::min(sent, threshold + 1);
   if (news == 0 && !followed) return {};
-  return Offer{followed, static_cast<double>(news) / static_cast<double>(threshold), count,
-               &digest};
+  return Offer{followed || news > threshold / kUrgentPartDivisor,
+               static_cast<double>(news) / static_cast<double>(threshold), count, &digest};
 }
 
 std::map<uint32_t, std::vector<program::Digest>> DigestAgent::Choose(
@@ -99,10 +101,10 @@ std::map<uint32_t, std::vector<program::Digest>> DigestAgent::Choose(
     const int64_t credit = watcher.request.credit;
     watcher.paid_off = std::max(watcher.paid_off, moment.steady);
     std::ranges::stable_sort(own, std::greater(),
-                             [](const Offer& one) { return std::pair(one.followed, one.news); });
+                             [](const Offer& one) { return std::pair(one.urgent, one.news); });
     for (const Offer& offer : own) {
-      // Half of the credit is kept for the keys that are followed.
-      const int64_t room = offer.followed ? credit : credit - credit / 2;
+      // Half of the credit is kept for urgent ones.
+      const int64_t room = offer.urgent ? credit : credit - credit / 2;
       if (std::ssize(watcher.sent) >= room || watcher.paid_off + gap > moment.steady + room * gap)
         break;
       watcher.paid_off += gap;

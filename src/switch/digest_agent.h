@@ -54,8 +54,8 @@ class DigestAgent {
     uint64_t sent = 0;
   };
   struct Offer {
-    bool followed = false;
-    double news = 0;  // As a part of the threshold.
+    bool urgent = false;  // Its key is followed, or it has much news.
+    double news = 0;      // As a part of the threshold.
     uint64_t count = 0;
     program::Digest* digest = nullptr;
   };

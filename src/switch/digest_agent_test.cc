@@ -75,7 +75,7 @@ TEST_F(DigestAgentTest, SpreadsOutItsDigestsWithFollowedKeysFirst) {
   for (uint64_t beat = 1; beat <= 100; ++beat) {
     request_.heard = now_;
     Watch();
-    const std::vector<uint32_t> hosts = Tell(10 * beat, {{100 + beat, 500}, {9, 3 * beat}});
+    const std::vector<uint32_t> hosts = Tell(10 * beat, {{100 + beat, 200}, {9, 3 * beat}});
     EXPECT_THAT(hosts, testing::Each(9));
     sent += hosts.size();
   }

@@ -119,6 +119,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Any number of alerts](any-number-of-alerts.md)
 - [One mitigation for a carpet attack](carpet-mitigation.md)
 - [Alerts that do not wait for their results](early-alerts.md)
+- [Alerts before the close](digests.md)
 
 ## Captures and live interfaces
 

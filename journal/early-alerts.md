@@ -50,5 +50,4 @@ In a flood of 800 victims that 150 queries each report, on two starved cores, th
 
 - The target of 0.25 s is missed by 0.01 to 0.03 s, and would be by about 0.1 s more with switches 80 ms away. Nearly all of the time is the 0.2 s for which the first round waits.
   A look as soon as the answers pause would save about 0.1 s where the first round proves the row. It needs a cheap test for which runs to look at, as the count of certain rows is known only between rounds.
-- Notices from before the close can use the same record. But with a switch 2.4 s slow, they would wait for the previous result for most of their window, so the alerter must then let them pass it.
-  An early suspicion also needs another `id` or `window` than the certain event that follows it.
+- [Alerts before the close](digests.md) has since shortened that wait, and lets a notice pass earlier results.

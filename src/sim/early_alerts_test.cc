@@ -145,6 +145,17 @@ TEST_F(EarlyAlerts, StartWithoutTheSlowSwitchIfItCannotRefuteThem) {
               IsEmpty());
 }
 
+TEST_F(EarlyAlerts, DoNotWaitForASwitchThatWasSlowInTheLastWindow) {
+  for (Window window = kFirstWindow; window <= kLastWindow; ++window)
+    workload_.seal_delays[{kSlowSwitch.index, window}] = kSlowness;
+  workload_.first_queries.resize(3);
+  world_.emplace(workload_, Dice(1), nullptr);
+  // A round would otherwise wait for 200 ms.
+  world_->time().RunUntil(CloseOf(kFirstWindow + 3) + 199 * kMillisecond);
+  EXPECT_THAT(history().notices,
+              testing::Contains(testing::Field(&store::Notice::query, "sources")));
+}
+
 TEST_F(EarlyAlerts, CostNothingWhileNoSwitchIsSlow) {
   Run(false);
   EXPECT_THAT(history().notices, IsEmpty());

@@ -34,6 +34,10 @@ bool Links::HasStalled(uint32_t switch_index, Window window) const {
   return stalls || link.stalled_in >= window || StateOf(switch_index) == State::kSlow;
 }
 
+bool Links::HasBeenLate(uint32_t switch_index) const {
+  return switch_index < links_.size() && context_.clock.Awake() < links_[switch_index].late_until;
+}
+
 bool Links::IsCongested(uint32_t switch_index) const {
   return LagOf(links_[switch_index]) > context_.timing.pull_life / kCongestedFraction;
 }
@@ -85,6 +89,8 @@ void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bo
   if (!settles) return;
   // When most switches were silent and one comes back, the fault was probably this node's.
   if (StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ForgiveSilence();
+  if (StateOf(switch_index) >= State::kSlow)
+    link.late_until = context_.clock.Awake() + context_.timing.window;
   link.unanswered_since.reset();
 }
 

@@ -29,6 +29,8 @@ class Links {
   // Whether its answers take longer than the patience, or one has after it had sealed the window. A
   // late seal alone is no reason to name a switch.
   bool HasStalled(uint32_t switch_index, Window window) const;
+  // It was slow or overdue in the last window, so it will probably seal the next one late too.
+  bool HasBeenLate(uint32_t switch_index) const;
 
   // By how much most links' answers have lately exceeded a round trip.
   Nanos usual_lag() const { return usual_lag_.lag; }
@@ -79,6 +81,7 @@ class Links {
     bool has_news = false;  // Since the last tick.
     RecentLag recent;
     Nanos rests_until = 0;
+    Nanos late_until = 0;
     Window holds_from = protocol::Report{}.holds_from;
     std::optional<Window> down_since;
     // The first and last times that a peer has heard it while it was overdue here.

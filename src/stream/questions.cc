@@ -70,7 +70,11 @@ std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
   for (SwitchRequest* request : open()) {
     if (request->given_up) continue;
     const Links::State state = links_.StateOf(request->switch_index);
-    ends_round = state == Links::State::kSilent || (is_due && state != Links::State::kPrompt);
+    // Alerts need the next rounds, so a run does not wait to see one be late again.
+    const bool is_late_again = !time_is_short && !heard_[request->switch_index] &&
+                               links_.HasBeenLate(request->switch_index) && HasHeardAny();
+    ends_round = state == Links::State::kSilent || is_late_again ||
+                 (is_due && state != Links::State::kPrompt);
     if (!ends_round) break;
     (state == Links::State::kSilent ? dropped : stragglers).push_back(request);
   }

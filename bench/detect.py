@@ -207,9 +207,11 @@ def measure(program: Path, setup: str, number: int, each: int, seed: int) -> Ite
         heard = dict(notices())
     for host, ((name, _), line) in enumerate(zip(attacks, sent, strict=True), 1):
         first, lag = map(float, line.split())
-        at = heard.pop(f"198.18.0.{host}", None)
+        alerted = heard.pop(f"198.18.0.{host}", None)
         least = floor(first, *ATTACKS[name], seconds) if tool == "needlepoint" else None
-        yield Trial(setup, number, name, first, lag, least, None if at is None else at - first)
+        yield Trial(
+            setup, number, name, first, lag, least, None if alerted is None else alerted - first
+        )
     if heard:
         raise SystemExit(f"{setup} raised false alarms: {sorted(heard)}")
 

@@ -98,7 +98,7 @@ def alerts(records: Records) -> Table:
 
     def seconds(victims: list[Json], key: str) -> list[str]:
         values = [math.inf if victim[key] is None else victim[key] for victim in victims]
-        return [f"{f(values):.2f}" if values else NOTHING for f in (median, max)]
+        return [f"{median(values):.2f}", f"{max(values):.2f}"] if values else [NOTHING] * 2
 
     rows = [
         [

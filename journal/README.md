@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One deadline](one-deadline.md)
 - [Going on without a slow switch](slow-switches.md)
 - [A clean first second](first-second.md)
+- [A round as one object, and fewer rounds](rounds-in-one-object.md)
 
 ## Planning and admission
 

@@ -45,7 +45,7 @@ Times are seconds from the close.
 Only the rows that say so have the rule on sweeps. The next window's first pulls leave at 2.85 s and wait for its close, and every other round used to wait behind them.
 
 **The short wait is the roll call,** which names a switch that has not answered by 0.4 s. It delivers six times sooner, but no result is exact while any switch is slow, and early alerts are as prompt without it.
-So waiting is the default, and the roll call is `[stream] switch_wait = "400ms"`. Neither was measured on `kestrel-slow` or `tier1-2000`.
+So waiting is the default, and the roll call is `[stream] switch_wait = "400ms"`. Both were later measured on [a part of `tier1-2000`](rounds-in-one-object.md#2000-and-5000-switches).
 
 On real processes, one of 20 switches was stopped from 0.1 s before each close until 2.4 s after it. All results were exact, against 80% before, and the median alert came after 0.27 s.
 

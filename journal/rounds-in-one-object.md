@@ -6,7 +6,7 @@ With 1,000 switches, the stream nodes took 246 CPU-seconds a window on many host
 
 ## Method
 
-All figures are from [the rig](rig.md), on virtual time, with recorded plans, on a machine that had two runnable threads for each core. **Their answers were not checked,** and the changes were tuned on the same recordings. The simulator and the property tests check answers.
+All figures are from [the rig](rig.md), on virtual time, with recorded plans, on a machine that had two runnable threads for each core. **Their answers were not checked,** and the changes were tuned on the same recordings. The simulator and the property tests check answers. So did one run of the final code on real processes, with 100 switches, 64 queries, 10 million packets a second and seed 8301: all 382 results were exact and right.
 
 | name | switches | queries | stream nodes | million tuples a second | billion packets a second | seed |
 |---|---|---|---|---|---|---|

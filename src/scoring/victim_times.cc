@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/time_format.h"
 #include "delivery/result_view.h"
 #include "packet/timeline.h"
 #include "query/alert_grouping.h"

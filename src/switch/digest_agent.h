@@ -61,7 +61,7 @@ class DigestAgent {
   };
   using ByKey = absl::flat_hash_map<std::tuple<uint32_t, uint64_t, program::Key>, Progress>;
 
-  std::optional<Offer> OfferOf(size_t ask, program::Digest& digest, double progress);
+  std::optional<Offer> OfferOf(size_t index, program::Digest& digest, double progress);
 
   std::map<uint32_t, Watcher> by_node_;
   bool changed_ = false;

@@ -33,12 +33,35 @@ Queries with `group_alerts_by` wait for the close. An alert has one event in a w
 
 ## Measured
 
-MEASURED
+All on a Zen 5 host with a load of 40 to 75 on 32 cores, with no delay on the links. Nothing was tuned on these seeds.
+
+**One host.** [The manual](../docs/reference/performance.md#time-to-detect) has the run of `bench/detect.py`. Its medians were 0.03 to 0.05 s over their floors. An earlier run of six floods each, on the first version, had 2.41, 0.63 and 0.09 s, over floors of 2.34, 0.60 and 0.06.
+
+**Twenty switches.** `bench/hosts.py rehearse`, on four cores, with 24 windows and 40 attacks a minute. One run each, in which 172, 91 and 91 results were compared with the truth, and none was wrong.
+
+| | storm, seed 311 | slow, seed 312 | the same, with the later changes |
+|---|---|---|---|
+| to detect counts and sums at 5 times or more: median, worst | 0.43, 1.07 (8) | 0.50, 1.17 (10) | 0.51, 1.07 (10) |
+| to alert, all victims: median | 0.21 (94, one without) | 0.32 (96) | 0.26 (96) |
+| the early ones of other queries: fastest, median | | 0.25, 0.32 | 0.12, 0.24 |
+| digests a second, of a budget of 40,000 | 661 | 574 | 344 |
+| early suspicions; never certain | 14; 0 | 17; 2 | 18; 2 |
+
+The later changes are the larger step, which accounts for the digests, and a first round that does not wait for a switch that was slow in the last window, which accounts for the third row.
+
+**Where the time after the close goes.** In the simulator, with switches 80 ms away, a count's notice left 200 ms after the close, and a distinct count's after 266 ms. All of the 200 ms was the wait for the slow switch.
+On loopback, the alerts that took 1.05 s were mostly of one network-wide distinct count, and probably waited for the next second's budget.
+
+**One switch at full size,** in virtual time, with 99 million packets a window and the first step: 142 of the 500 queries are watched. The agent read 290 slots each time, which took 46 to 52 ms a window, beside 2 s for the packets.
+The cost of the test in the pipeline was lost in the noise: 23.3 ns a packet without, and 19.9 to 23.8 with. The switch offered 248 digests in a calm window, and at most 24 to one node. For 200 such switches that is 16,500 tuples a second, or 0.8% of the budget.
+
+**A thin attack** of five times its threshold over 200 switches, 80 ms away and with a full-size node's share, has its alert within 1 s in the simulator. It has no other traffic beside it.
 
 ## What stands in the way
 
 - A thin attack of a few hundred packets in all is noticed late, as the emulator tests one update in 32. At one full-size switch, two of six thin victims were never noted, with 70 packets and 4. The other four were noted before half of their time to the threshold, and had their whole share under their names.
 - With more switches than a twentieth of a node's share, no switch gets a credit. At 31,250 tuples a second that is 1,562 switches.
 - Distinct counts, `every`, and keys by `switch` or `site` have no digests. The last two need only more code. A distinct count needs its pairs, and each look at a sample adds to its chance of error.
-- While a switch is slow, 4 of the 16 stock kinds cannot be certain before it answers, as it could refute them.
+- While a switch is slow, 4 of the 16 stock kinds cannot be certain before it answers, as it could refute them. So the median victim is one of a distinct count, which needs two rounds or more. With 80 ms a round, 0.25 s is probably still missed.
+- Of 49 early suspicions, four never became certain, all in one query. They were not looked into.
 - Live switches compare their samples as of their last digests, which can be 0.2 s apart. That finds transit a little less surely than whole windows do, and it is tested only with planted samples.

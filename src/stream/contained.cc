@@ -95,6 +95,10 @@ fetch::Findings ContainedNothingFound(const fetch::RunSetup& setup) {
       [&] { return FailedFindings(setup); });
 }
 
+void Contain(Window window, absl::FunctionRef<void()> work) {
+  TryOrElse(window, work, [] {});
+}
+
 query::Result ContainedProof(const fetch::RunSetup& setup, const fetch::Findings& proved,
                              size_t max_rows) {
   if (proved.seen.empty()) return {};

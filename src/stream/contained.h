@@ -18,6 +18,9 @@ fetch::Findings ContainedNothingFound(const fetch::RunSetup& setup);
 Finished ContainedResult(const fetch::RunSetup& setup, std::span<const fetch::Findings> parts,
                          const Pending& pending, Nanos window_length);
 
+// For work that only hastens an alert.
+void Contain(Window window, absl::FunctionRef<void()> work);
+
 // A result whose rows are those of the whole query that QueryRun::Proved shows to be certain.
 query::Result ContainedProof(const fetch::RunSetup& setup, const fetch::Findings& proved,
                              size_t max_rows);

@@ -181,9 +181,9 @@ void DigestWatcher::ProveSoon() {
   if (std::exchange(proving_, true)) return;
   context_.environment.After(0, [this] {
     proving_ = false;
-    for (auto& [window, open] : windows_) {
-      for (Watch& watch : open.watches) {
-        if (!watch.due.empty()) Prove(open, watch);
+    for (auto& one : windows_) {
+      for (Watch& watch : one.second.watches) {
+        if (!watch.due.empty()) Contain(one.first, [&] { Prove(one.second, watch); });
       }
     }
     notifier_.Flush();

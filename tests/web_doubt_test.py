@@ -67,6 +67,79 @@ class DoubtTest(OnCallTestCase):
         link = "return [...document.links].find((a) => a.textContent == '‹ Earlier').hash"
         self.assertIn("window=59", self.browser.execute_script(link))
 
+    def test_a_long_querys_attack_is_graphed_and_timed_by_its_own_windows(self):
+        self.start_quiet()
+        ended = alert("h", 0, since_window=1199, last_window=1199, seconds=600, event="end")
+        ended.update(reason="cleared", duration_seconds=600)
+        self.assertIn("1 window of 10 min", self.attacks(ended))
+        link = """dom.html("p", {}, m.attacksTable(data, {}, status, {limit: 9}).view)
+            .querySelector("a[href*=graph]").getAttribute("href")"""
+        self.assertIn("graph_from=1&graph_to=1798", self.drawn("attacks", link, [ended]))
+        graph = """await import("./series.js").then(({ Series }) => {
+            const series = new Series({key: {}}, {first: 0, last: 99}, 1);
+            series.add(data);
+            return m.graphView(series, "q", status) })"""
+        result = {"window": 59, "seconds": 60, "keys": [], "rows": [{"n": 5}], "affected": []}
+        self.assertIn("whole window of 1 min", self.drawn("graph", graph, result))
+
+    def test_history_asks_for_the_long_windows_around_a_chosen_time(self):
+        self.start_quiet()
+        asked = """await import("./past.js").then(({ Reading }) => new Promise((resolve) => {
+            window.fetch = (url) => new Promise(() => url.includes("history/") && resolve(url));
+            const range = {first: 10, last: 20};
+            new Reading("events", {}, range, new m.Attacks(range, 1), () => {}) }))"""
+        self.assertIn("to=1970-01-01T00%3A00%3A20", self.drawn("attacks", asked, None))
+
+    def test_a_label_finds_no_other_customer_and_is_shown(self):
+        self.start_quiet()
+        both = [alert(name, 1, labels={"customer": name}) for name in ("acme_1", "acme_10")]
+        for words, count in ("customer=acme_1", "1"), ("customer=", "2"), ("acme_1", "2"):
+            found = f"`${{m.filterAttacks(data, '{words}').length}}`"
+            self.assertEqual(self.drawn("attacks", found, both), count)
+        self.assertIn("customer=acme_10", self.attacks(*both))
+
+    def test_a_query_with_many_victims_shows_its_largest(self):
+        self.start_quiet()
+        firing = [alert(f"h{n}", 50 - n, values={"n": n}) for n in range(1, 6)]
+        self.assertIn("host h5", self.drawn("alerts", "m.alertsView(data, status)", firing))
+
+    def test_no_digit_of_a_firing_alert_is_cut_off_on_a_laptop(self):
+        self.start_quiet()
+        self.browser.set_window_size(1280, 800)
+        self.add(
+            "query heavy_hitters_bytes_of_customer_123 "
+            "{ packets | reduce bytes = sum(ip.len * 1000) by ip.dst | top 1 by bytes }"
+        )
+        self.see("#alerts", "bytes")
+        script = "const box = arguments[0]; return box.scrollWidth - box.clientWidth"
+        self.assertEqual(self.browser.execute_script(script, self.find("#alerts")), 0)
+
+    def test_a_mistyped_query_is_not_said_to_have_been_calm(self):
+        self.start_quiet()
+        self.browser.execute_script("location.hash = 'view=history&query=syn_flo'")
+        self.see("#attacks", 'No query named "syn_flo"')
+
+    def test_an_attack_that_was_certain_stays_so_with_a_lower_bound(self):
+        self.start_quiet()
+        start = alert("h", 1, event="start", window=1, certainty="certain", peak={"n": 7})
+        start["peak_exact"] = True
+        later = {**start, "event": "update", "window": 30, "certainty": "suspected"}
+        table = """(() => {
+            const attacks = new m.Attacks({first: 0, last: 20}, 1);
+            data.forEach((event) => attacks.add(event));
+            return m.attacksTable(attacks.list([]), {}, status, {limit: 9}).view })()"""
+        for events in [start], [start, later]:
+            text = self.drawn("attacks", table, events)
+            self.assertIn("n ≥ 7", text)
+            self.assertNotIn("suspected", text)
+
+    def test_the_bounds_of_a_wide_entry_are_not_shown_as_an_attack(self):
+        self.start_quiet()
+        entry = {"keys": {}, "reason": "switch_missing", "bounds": {"syns": [3001, None]}}
+        result = {"version": 1, "window": 1, "start": "1970-01-01T00:00:01Z", "keys": ["ip.dst"]}
+        shown = self.show_result({**result, "status": "degraded", "rows": [], "affected": [entry]})
+        self.assertIn("only if it is a row", " ".join(shown))
+
     def test_history_follows_a_filter_in_the_url(self):
         self.start_quiet()
         self.add_query("total")

@@ -3,7 +3,7 @@
 import { stream } from "./api.js";
 import { html } from "./dom.js";
 import {
-  atLeastText, keyText, pairsText, timeOfDay, valueText, whole, windowStart,
+  atLeastText, counted, isNumber, keyText, pairsText, timeOfDay, valueText, whole, windowStart,
 } from "./format.js";
 import { linkTo } from "./place.js";
 import {
@@ -49,13 +49,13 @@ export function keyView({ key, unseen, shared_by: shared }) {
   if (shared) return html("span", {}, "many keys in ", code(unseenText(shared)), unseen && [", and ", keyView({ unseen })]);
   return unseen ? html("span", {}, "cannot see ", code(unseenText(unseen))) : "too many keys to list";
 }
-export const moreLink = ({ query, more }, parts = { view: "history" }) =>
-  more > 0 && [" ", html("a", { class: "more", href: linkTo({ ...parts, query }) }, `and ${whole(more)} more`)];
+export const moreLink = ({ query, more }, parts = { view: "history" }, count = (n) => `${whole(n)} more`) =>
+  more > 0 && [" ", html("a", { class: "more", href: linkTo({ ...parts, query }) }, `and ${count(more)}`)];
 
-const KEY = {
+const keyColumn = (count) => ({
   title: "Key",
-  cell: (alert) => [graphLink(alert, keyView(alert)), moreLink(alert)],
-};
+  cell: (alert) => [graphLink(alert, keyView(alert)), moreLink(alert, undefined, count)],
+});
 export const isSuspected = ({ certainty }) => certainty === "suspected";
 export const suspectedMark = (alert) => isSuspected(alert) && [" ", badge("degraded", "suspected")];
 
@@ -88,19 +88,21 @@ export function alertsView(alerts, status) {
   const columns = [
     { title: "Since", cell: (alert) => [since(alert), suspectedMark(alert)] },
     { title: "Query", cell: (alert) => queryLink(alert.query) },
-    KEY,
+    keyColumn(),
     { title: "Latest values", cell: (alert) => latestValues(alert, status) },
   ];
   const isEnding = (alert) => alert.latest?.answer === "absent";
-  const sorted = alerts.toSorted((a, b) =>
-    isEnding(a) - isEnding(b) || isSuspected(a) - isSuspected(b) || b.since_window - a.since_window);
+  const byUrgency = (a, b) => isEnding(a) - isEnding(b) || isSuspected(a) - isSuspected(b);
+  const size = (alert) => Number(Object.values(alert.latest?.values ?? alert.values ?? {}).find(isNumber) ?? 0);
+  const lines = fewOfEach(alerts.toSorted((a, b) => byUrgency(a, b) || size(b) - size(a)), 1)
+    .sort((a, b) => byUrgency(a, b) || b.since_window - a.since_window);
   const { results_stopped, overdue_queries } = status.health;
   const isBlind = results_stopped || overdue_queries > 0 || !status.planner.store_reachable;
   return [
     isBlind && note("Results are missing, so alerts may neither start nor end."),
     status.switches?.drained.length > 0 &&
       note(`No alert covers the drained switches: ${status.switches.drained.join(", ")}.`),
-    table(columns, fewOfEach(sorted, 1), { limit: Infinity, empty: !isBlind && "No alert is firing." }),
+    table(columns, lines, { limit: Infinity, empty: !isBlind && "No alert is firing." }),
     alerts.some((alert) => alert.key && isSuspected(alert)) &&
       note("A switch is missing, so a suspected alert and its values rest on the others."),
   ];
@@ -161,7 +163,7 @@ export class EventLog {
       { title: "Window", cell: (event) => timeOfDay(event.start) },
       { title: "Event", cell: kind },
       { title: "Query", cell: (event) => queryLink(event.query, { window: causeOf(event) }) },
-      KEY,
+      keyColumn((more) => counted(more, "more event")),
       VALUES,
     ];
     return table(columns, this.lines(), { limit: Infinity, empty: "No recent events." });

@@ -1,7 +1,8 @@
 // Past attacks: one line for each alert, made from its events.
 
 import { graphLink, isSuspected, keyView, moreLink, reasonView, suspectedMark, valuesText } from "./alerts.js";
-import { dateAndTime, duration, keyText, pairsText } from "./format.js";
+import { counted, dateAndTime, duration, keyText, middleOf, pairsText } from "./format.js";
+import { hasWord, labelsView } from "./labels.js";
 import { bitsOf, overlap } from "./prefix.js";
 import { badge, fewOfEach, queryLink, table } from "./widgets.js";
 
@@ -12,14 +13,25 @@ const urgency = (one) => 2 * Boolean(one.isFiring) + !isSuspected(one);
 
 export class Attacks {
   latest = new Map(); // Each alert's latest event, by id.
+  certain = new Map(); // And its latest certain one.
 
-  constructor(range, windowSeconds) {
+  // Events are read up to the window `lastRead`.
+  constructor(range, windowSeconds, lastRead = range.last) {
     Object.assign(this, { range, windowSeconds });
+    this.endTime = middleOf(lastRead, windowSeconds);
   }
 
   add(event) {
-    const known = this.latest.get(event.id);
-    if (!known || event.window >= known.window) this.latest.set(event.id, event);
+    for (const events of isSuspected(event) ? [this.latest] : [this.latest, this.certain]) {
+      const known = events.get(event.id);
+      if (!known || event.window >= known.window) events.set(event.id, event);
+    }
+  }
+
+  // An attack that was once certain did happen, whatever has fallen into doubt since.
+  withProof(attack) {
+    const proof = isSuspected(attack) && this.certain.get(attack.id);
+    return proof ? { ...attack, certainty: proof.certainty, peak: proof.peak ?? proof.values, peak_exact: false } : attack;
   }
 
   isFull() {
@@ -38,6 +50,7 @@ export class Attacks {
     const end = 1000 * (last + 1) * this.windowSeconds;
     return [...all.values()]
       .filter((one) => Date.parse(one.since) < end && (one.event !== "end" || one.window >= first))
+      .map((one) => this.withProof(one))
       .sort(newestFirst);
   }
 }
@@ -48,24 +61,26 @@ function testOf(word) {
   return ({ query, labels, key, reason, certainty, isFiring, shared_by: shared = [] }) => {
     const meets = (cells) => Object.values(cells).some((value) => overlap(bits, bitsOf(value)));
     if (bits) return meets(key ?? {}) || shared.some((cells) => meets(cells) || Object.keys(cells).length === 0);
-    const parts = [query, pairsText(key, keyText), reason, certainty, isFiring ? "firing" : ""];
-    const text = [...parts, ...Object.entries(labels).map((label) => label.join("="))].join(" ");
-    return text.toLowerCase().includes(word);
+    return hasWord(word, labels, query, pairsText(key, keyText), reason, certainty, isFiring ? "firing" : "");
   };
 }
 
-// Events from before alerts had peaks, and alerts with no room for one, give a lower bound.
-const peakText = (one) =>
-  valuesText({ ...one, values: one.peak ?? one.values, exact: Boolean(one.peak && one.peak_exact) });
+// Events from before alerts had peaks, and alerts with no room for one, give a lower bound. So
+// does one that went on after the events that were read.
+function peakText(one) {
+  const isWhole = Boolean(one.peak && one.peak_exact && (one.isFiring || one.event === "end"));
+  return valuesText({ ...one, values: one.peak ?? one.values, exact: isWhole });
+}
 
 function stateView(attack) {
   if (attack.isFiring) return badge("alarm", "firing");
   return attack.event === "end" ? reasonView(attack) : badge("plain", "went on");
 }
 
-function lastedText({ duration_seconds: seconds, reason, peak_exact: wasSure }) {
-  const isWhole = reason === "cleared" && wasSure !== false;
-  return seconds === undefined ? "unknown" : `${isWhole ? "" : "≥ "}${duration(seconds)}`;
+function lastedText({ duration_seconds: seconds, reason, seconds: ownWindow, peak_exact: wasSure }) {
+  if (seconds === undefined) return "unknown";
+  const length = ownWindow ? `${counted(Math.round(seconds / ownWindow), "window")} of ${duration(ownWindow)}` : duration(seconds);
+  return `${reason === "cleared" && wasSure !== false ? "" : "≥ "}${length}`;
 }
 
 export function filterAttacks(attacks, filter) {
@@ -79,7 +94,7 @@ export function attacksTable(attacks, parts, status, options) {
   const columns = [
     { title: "Began", cell: (one) => dateAndTime(one.since) },
     { title: "Lasted", cell: lastedText },
-    { title: "Query", cell: (one) => queryLink(one.query, { window: one.since_window }) },
+    { title: "Query", cell: (one) => [queryLink(one.query, { window: one.since_window }), labelsView(one.labels)] },
     { title: "Key", cell: (one) => [graph(one), moreLink(one, parts)] },
     { title: "Peak", cell: peakText },
     { title: "End", cell: (one) => [stateView(one), suspectedMark(one)] },
@@ -90,7 +105,9 @@ export function attacksTable(attacks, parts, status, options) {
 }
 
 // The graph of an attack shows as much again before and after it.
-function timesAround({ since_window: first, last_window: last = first, event }, status) {
+function timesAround({ since_window: since, last_window: last = since, seconds, event }, status) {
+  // A long window has the number of its end.
+  const first = seconds ? since + 1 - Math.round(seconds / status.window_seconds) : since;
   const margin = Math.max(20, last - first);
   const end = event === "end" || !event ? last + margin : status.window;
   return { graph_from: Math.max(0, first - margin), graph_to: end };

@@ -26,6 +26,8 @@ export function duration(seconds) {
 
 export const dateAndTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 export const windowDate = (window, status) => dateAndTime(window * status.window_seconds * 1000);
+// As a time, which the API takes to include any long window around it.
+export const middleOf = (window, windowSeconds) => new Date((window + 0.5) * windowSeconds * 1000).toJSON();
 // Reads the value of a datetime-local field as UTC.
 export const windowAt = (text, status) =>
   Math.max(0, Math.floor(Date.parse(`${text}Z`) / (1000 * status.window_seconds)));

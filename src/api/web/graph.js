@@ -79,6 +79,8 @@ export function graphView(series, query, status) {
       [name && heading(series, name), html("div", { class: "chart-frame" }, chart(series, name, query, status))]),
     series.drained.size > 0 &&
       note(`Some of these results leave out drained switches: ${[...series.drained].join(", ")}.`),
+    [...series.longWindows].map((seconds) =>
+      note(`A value is that of a whole window of ${duration(seconds)}, and stands in each of its bars.`)),
     series.stepWindows > 1 &&
       note(`Each bar is the largest value in ${duration(series.stepWindows * status.window_seconds)}.`),
   ];

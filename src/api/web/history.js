@@ -8,7 +8,7 @@ import { graphView } from "./graph.js";
 import { Reading } from "./past.js";
 import { currentParts, linkTo, wholeNumberIn } from "./place.js";
 import { Series } from "./series.js";
-import { MAX_TABLE_ROWS, note, queryLink, warning } from "./widgets.js";
+import { DRAIN_ALERTS, MAX_TABLE_ROWS, note, queryLink, warning } from "./widgets.js";
 
 const DEFAULT_SECONDS = 3_600;
 const UPDATE_SECONDS = 300; // An alert that goes on has an event this often.
@@ -103,10 +103,14 @@ export class HistoryView {
     const range = rangeOf(parts, this.status);
     const margin = Math.ceil(UPDATE_SECONDS / this.status.window_seconds);
     const wider = { first: range.first, last: Math.min(range.last + margin, this.status.window) };
-    const attacks = new Attacks(range, this.status.window_seconds);
+    const attacks = new Attacks(range, this.status.window_seconds, wider.last);
     const reading = new Reading("events", query ? { query } : {}, wider, attacks, () => this.showList());
     const firing = alerts.filter((one) => !query || one.query === query);
-    this.list = { id, reading, attacks, firing, asOf: windowStart(this.status.window, this.status) };
+    const isUnknown = query && query !== DRAIN_ALERTS && !queries.some(({ name }) => name === query);
+    const none = isUnknown
+      ? `No query named "${query}" is running, and none had an alert in this time. Give its whole name.`
+      : "No alert fired in this time.";
+    this.list = { id, reading, attacks, firing, none, asOf: windowStart(this.status.window, this.status) };
     byId("time-from").value = windowDate(range.first, this.status);
     byId("time-to").value = windowDate(range.last, this.status);
     const last = parts.from ? null : (parts.last ?? `${DEFAULT_SECONDS}`);
@@ -118,13 +122,13 @@ export class HistoryView {
   showList(limit = this.limit) {
     this.limit = limit;
     if (!this.list) return;
-    const { reading, attacks, firing, asOf } = this.list;
+    const { reading, attacks, firing, none, asOf } = this.list;
     const parts = listParts(currentParts());
     this.filter = parts.filter;
     const all = attacks.list(firing);
     const listed = filterAttacks(all, parts.filter ?? "");
     const isAhead = wholeNumberIn(parts.from) > attacks.range.last;
-    const empty = reading.isWhole && (all.length > 0 ? "No attack matches." : "No alert fired in this time.");
+    const empty = reading.isWhole && (all.length > 0 ? "No attack matches." : none);
     const { view, hasMore } = attacksTable(listed, parts, this.status, { limit, empty });
     const earlier = linkTo({ ...parts, ...NO_TIMES, from: attacks.range.first, to: reading.stoppedAt - 1 });
     render(byId("attacks"),

@@ -5,7 +5,7 @@ import { change, get } from "./api.js";
 import { byId, html, render } from "./dom.js";
 import { doubtOf, REASONS, widestFirst } from "./doubt.js";
 import {
-  atLeastText, boundsText, counted, isNumber, keyText, pairsText, timeOfDay, valueText,
+  atLeastText, boundsText, counted, dateAndTime, duration, isNumber, keyText, pairsText, valueText,
 } from "./format.js";
 import { linkTo, queryPath } from "./place.js";
 import { badge, code, MAX_TABLE_ROWS, note, table } from "./widgets.js";
@@ -87,6 +87,8 @@ function resultView(result, query) {
       heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
       reasonsView(result.affected),
       affectedTable(result.affected, needed),
+      result.affected.some((entry) => entry.bounds) &&
+        note("Bounds hold for a key only if it is a row. They do not say that any key is."),
     ],
     result.suspects?.length > 0 && [
       heading("Suspects", "the answer on the switches that reported"),
@@ -103,7 +105,8 @@ function windowControls({ name, window, result }, windowSeconds) {
   return html("div", { class: "controls" },
     html("span", { class: "grow" }, result && [
       badge(result.status, result.status),
-      ` ${timeOfDay(result.start)} `,
+      ` ${dateAndTime(result.start)} `,
+      result.seconds && `for ${duration(result.seconds)} `,
       html("small", {}, `window ${result.window} · version ${result.version}`),
     ]),
     shown !== null && link("‹ Earlier", { window: shown - step }),

@@ -2,6 +2,7 @@
 
 import { byId, html, render } from "./dom.js";
 import { percent, short, whole } from "./format.js";
+import { hasWord, labelsView } from "./labels.js";
 import { badge, queryLink, table } from "./widgets.js";
 
 const PAGE_ROWS = 100;
@@ -20,12 +21,6 @@ const RANKS = {
   rows: (query) => -rowsOf(query),
   tuples: (query) => -query.tuples,
 };
-
-function matches(query, words) {
-  const labels = Object.entries(query.labels).map((label) => label.join("="));
-  const text = [query.name, ...labels].join(" ").toLowerCase();
-  return words.every((word) => text.includes(word));
-}
 
 export class QueryList {
   limit = PAGE_ROWS;
@@ -48,11 +43,12 @@ export class QueryList {
     const words = byId("query-filter").value.toLowerCase().split(/\s+/);
     const rank = RANKS[byId("query-order").value];
     const listed = queries
-      .filter((query) => matches(query, words))
+      .filter((query) => words.every((word) => hasWord(word, query.labels, query.name)))
       .map((query) => ({ ...query, ...timeline.tally(query.name) }))
       .filter(FILTERS[byId("query-show").value])
       .sort((a, b) => rank(a) - rank(b));
-    const name = (query) => [queryLink(query.name), query.coarse && [" ", badge("degraded", "coarse")]];
+    const name = (query) =>
+      [queryLink(query.name), query.coarse && [" ", badge("degraded", "coarse")], labelsView(query.labels)];
     const columns = [
       { title: "Query", cell: name },
       { title: `Last ${timeline.length} windows`, cell: (query) => timeline.strip(query.name) },

@@ -1,7 +1,7 @@
 // One key's values over time, or a group's sums, in as many steps as a graph has room for.
 
 import { testOfKey } from "./doubt.js";
-import { isNumber, keyText } from "./format.js";
+import { isNumber, keyText, middleOf } from "./format.js";
 
 const MAX_STEPS = 300;
 
@@ -15,6 +15,7 @@ export class Series {
   steps = [];
   columns = new Set();
   drained = new Set(); // The switches that any of its results left out.
+  longWindows = new Set(); // Their lengths in seconds.
 
   constructor({ key, isGroup }, range, windowSeconds) {
     Object.assign(this, { key, isGroup, range, windowSeconds });
@@ -32,7 +33,7 @@ export class Series {
   }
 
   get endTime() {
-    return new Date((this.range.last + 0.5) * this.windowSeconds * 1000).toJSON();
+    return middleOf(this.range.last, this.windowSeconds);
   }
 
   stepOf(window) {
@@ -65,6 +66,7 @@ export class Series {
     const entries = own.length > 0 ? own : covering;
     const bounds = this.boundsIn(result, rows, entries);
     const windows = Math.round((result.seconds ?? this.windowSeconds) / this.windowSeconds);
+    if (windows > 1) this.longWindows.add(result.seconds);
     const lastStep = this.stepOf(Math.min(window, this.range.last));
     for (let i = Math.max(0, this.stepOf(window - windows + 1)); i <= lastStep; ++i) {
       const step = (this.steps[i] ??= { results: 0, present: 0, inDoubt: 0, window, peaks: new Map() });

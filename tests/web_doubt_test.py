@@ -96,7 +96,10 @@ class DoubtTest(OnCallTestCase):
         for words, count in ("customer=acme_1", "1"), ("customer=", "2"), ("acme_1", "2"):
             found = f"`${{m.filterAttacks(data, '{words}').length}}`"
             self.assertEqual(self.drawn("attacks", found, both), count)
-        self.assertIn("customer=acme_10", self.attacks(*both))
+        self.add('query q [customer = "acme"] { packets | reduce n = count() }')
+        shown = """const cell = document.querySelector("#queries [data-labels]");
+                   return cell && getComputedStyle(cell, "::after").content"""
+        self.assertIn("customer=acme", eventually(lambda: self.browser.execute_script(shown)))
 
     def test_a_query_with_many_victims_shows_its_largest(self):
         self.start_quiet()

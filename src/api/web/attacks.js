@@ -2,7 +2,7 @@
 
 import { graphLink, isSuspected, keyView, moreLink, reasonView, suspectedMark, valuesText } from "./alerts.js";
 import { counted, dateAndTime, duration, keyText, middleOf, pairsText } from "./format.js";
-import { hasWord, labelsView } from "./labels.js";
+import { hasWord, withLabels } from "./labels.js";
 import { bitsOf, overlap } from "./prefix.js";
 import { badge, fewOfEach, queryLink, table } from "./widgets.js";
 
@@ -94,7 +94,7 @@ export function attacksTable(attacks, parts, status, options) {
   const columns = [
     { title: "Began", cell: (one) => dateAndTime(one.since) },
     { title: "Lasted", cell: lastedText },
-    { title: "Query", cell: (one) => [queryLink(one.query, { window: one.since_window }), labelsView(one.labels)] },
+    { title: "Query", cell: (one) => withLabels(queryLink(one.query, { window: one.since_window }), one.labels) },
     { title: "Key", cell: (one) => [graph(one), moreLink(one, parts)] },
     { title: "Peak", cell: peakText },
     { title: "End", cell: (one) => [stateView(one), suspectedMark(one)] },

@@ -108,7 +108,7 @@ export class HistoryView {
     const firing = alerts.filter((one) => !query || one.query === query);
     const isUnknown = query && query !== DRAIN_ALERTS && !queries.some(({ name }) => name === query);
     const none = isUnknown
-      ? `No query named "${query}" is running, and none had an alert in this time. Give its whole name.`
+      ? `No query named "${query}" is running: is that its whole name? No alert fired in this time under that name.`
       : "No alert fired in this time.";
     this.list = { id, reading, attacks, firing, none, asOf: windowStart(this.status.window, this.status) };
     byId("time-from").value = windowDate(range.first, this.status);

@@ -4,8 +4,8 @@ import { html } from "./dom.js";
 
 const pairsOf = (labels = {}) => Object.entries(labels).map((label) => label.join("="));
 
-export const labelsView = (labels) =>
-  pairsOf(labels).length > 0 && [" ", html("small", { class: "labels" }, pairsOf(labels).join(" "))];
+// The style sheet draws them, so that a selection of the name leaves them out.
+export const withLabels = (name, labels) => html("span", { "data-labels": pairsOf(labels).join(" ") }, name);
 
 // A word such as `customer=acme` must be a whole label, so that it finds no other customer. Any
 // other is looked for in the labels and the texts. It is in small letters.

@@ -2,7 +2,7 @@
 
 import { byId, html, render } from "./dom.js";
 import { percent, short, whole } from "./format.js";
-import { hasWord, labelsView } from "./labels.js";
+import { hasWord, withLabels } from "./labels.js";
 import { badge, queryLink, table } from "./widgets.js";
 
 const PAGE_ROWS = 100;
@@ -48,7 +48,7 @@ export class QueryList {
       .filter(FILTERS[byId("query-show").value])
       .sort((a, b) => rank(a) - rank(b));
     const name = (query) =>
-      [queryLink(query.name), query.coarse && [" ", badge("degraded", "coarse")], labelsView(query.labels)];
+      withLabels([queryLink(query.name), query.coarse && [" ", badge("degraded", "coarse")]], query.labels);
     const columns = [
       { title: "Query", cell: name },
       { title: `Last ${timeline.length} windows`, cell: (query) => timeline.strip(query.name) },

@@ -10,7 +10,9 @@ constexpr size_t kMostSampled = 4'096;
 constexpr uint32_t kMostOfOneContent = 16;  // More are a flood.
 constexpr int64_t kFewestDifferent = 8;
 constexpr int64_t kMostResentFraction = 20;
-constexpr int64_t kIdentifiedPerStray = 4;  // Chance makes about as many of each.
+constexpr int64_t kMatchesPerStray = 4;       // Chance makes about as many of each.
+constexpr uint32_t kLongestFlight = 1 << 24;  // Bytes. A firewall shifts numbers by far more.
+constexpr Fingerprint::Kept kOnlyNumbers = {.identification = false, .settings = false};
 constexpr Nanos kJitter = 20 * kMillisecond;
 constexpr int kMostContentsPerIdentification = 8;  // Some senders give all packets the same.
 
@@ -62,8 +64,9 @@ class ContentSample::Poll {
                                   std::ssize(PartOf(way.second).sightings));
       if (votes.different < kFewestDifferent || votes.possible * kMostResentFraction <= fewer)
         continue;
+      if (std::ssize(votes.matches) <= kMatchesPerStray * votes.rises) continue;
       const bool are_identified = 2 * votes.identified > std::ssize(votes.matches) &&
-                                  votes.identified > kIdentifiedPerStray * votes.strays;
+                                  votes.identified > kMatchesPerStray * votes.strays;
       int64_t surplus = 0;
       const std::span<const Passage> steady = SteadyOnes(votes.matches, surplus);
       if (are_identified || 2 * surplus > votes.possible)
@@ -79,7 +82,8 @@ class ContentSample::Poll {
   struct Votes {
     std::vector<Passage> matches;  // That have a mark.
     int64_t identified = 0;        // Of those.
-    int64_t strays = 0;            // With the same identification, but too late or with more hops.
+    int64_t strays = 0;            // With the same identification, but too late.
+    int64_t rises = 0;             // That would have a mark, had they not gained hops.
     int64_t different = 0;         // Contents.
     int64_t possible = 0;          // Passages, at most.
     std::optional<uint64_t> last_key;
@@ -127,18 +131,27 @@ class ContentSample::Poll {
 
   // Whether the second may be the first again.
   bool Vote(Way way, const Sighting& from, const Sighting& to, bool is_flood) {
+    const bool same_flow = from.flow == to.flow;
+    const uint32_t shift = to.sequence_number - from.sequence_number;
+    // A connection may carry the same data again, and the bots of one tool number their SYNs alike.
+    if (same_flow ? shift != 0 && std::min(shift, -shift) < kLongestFlight : within_ && from.is_syn)
+      return false;
+    const bool identified =
+        from.identification_is_mark && from.identification == to.identification &&
+        identifications_[way.first][from.identification] <= kMostContentsPerIdentification;
+    if (!identified && !same_flow && !from.has_sequence_number) return false;
+    // Between two captures, that is a passage the other way.
+    if (to.hops_left > from.hops_left) {
+      if (within_) ++ways_[way].rises;
+      return false;
+    }
     const Nanos apart = std::abs(to.time - from.time);
     const bool routed = to.hops_left < from.hops_left;
-    const bool bridged = to.hops_left == from.hops_left;
-    if (from.identification_is_mark && from.identification == to.identification &&
-        identifications_[way.first][from.identification] <= kMostContentsPerIdentification) {
-      const bool may_pass = routed || (bridged && apart <= kLongestTransit);
-      ++(may_pass ? ways_[way].identified : ways_[way].strays);
-      return may_pass;
-    }
-    const bool same_flow = from.flow == to.flow;
-    if (routed) return same_flow || from.has_sequence_number;
-    return bridged && same_flow && from.has_tcp_data && !is_flood && apart <= kLongestQuickTwin;
+    if (!identified)
+      return routed || (same_flow && from.has_tcp_data && !is_flood && apart <= kLongestQuickTwin);
+    const bool may_pass = routed || apart <= kLongestTransit;
+    ++(may_pass ? ways_[way].identified : ways_[way].strays);
+    return may_pass;
   }
 
   const std::span<const ContentSample* const> samples_;
@@ -154,7 +167,7 @@ void ContentSample::Add(const IpView& ip, Nanos time, Window window) {
     if (IsSampled(key, parts_[content].halvings)) Take(content, key, ip, time, window);
   };
   if (print.HasIdentification()) offer(kWhole, Mix(print.Key(), ip.Flow()));
-  if (print.HasNumbers()) offer(kNumbers, print.Key({.identification = false}));
+  if (print.HasNumbers()) offer(kNumbers, print.Key(kOnlyNumbers));
   if (const std::optional<uint64_t> key = print.DataKey()) offer(kData, *key);
 }
 
@@ -169,12 +182,13 @@ void ContentSample::Take(Content content, uint64_t key, const IpView& ip, Nanos 
   const std::string_view further = content == kData ? print.TcpData() : print.FurtherBytes();
   const bool key_has_identification = content == kWhole || (content == kData && further.empty());
   part.sightings.push_back(
-      {key, time, window, static_cast<uint32_t>(ip.Flow()),
-       static_cast<uint32_t>(print.Key({.identification = false})),
+      {key, time, window, print.SequenceNumber(), static_cast<uint32_t>(ip.Flow()),
+       static_cast<uint32_t>(print.Key(kOnlyNumbers)),
+       static_cast<uint32_t>(print.Key({.identification = false, .numbers = false})),
        static_cast<uint32_t>(HashBytes(further)), static_cast<uint8_t>(further.size()),
        static_cast<uint8_t>(ip.hops_left), static_cast<uint16_t>(ip.identification),
        print.HasIdentification() && !key_has_identification,
-       content != kData && print.HasSequenceNumber(), print.HasTcpData()});
+       content != kData && print.HasSequenceNumber(), print.HasTcpData(), ip.IsSyn()});
   while (part.sightings.size() > kMostSampled) {
     ++part.halvings;
     std::erase_if(part.sightings,
@@ -216,7 +230,8 @@ Fingerprint::Kept KeptBy(std::span<const ContentSample::Passage> passages) {
   const bool identification = keep(&Sighting::identification);
   const bool numbers = keep(&Sighting::numbers);
   // The ends make up for what is lost.
-  return {identification, numbers, !(identification && numbers) && keep(&Sighting::flow)};
+  return {identification, numbers, !(identification && numbers) && keep(&Sighting::flow),
+          keep(&Sighting::settings)};
 }
 
 }  // namespace needlepoint

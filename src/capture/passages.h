@@ -32,9 +32,11 @@ class ContentSample {
     uint64_t key = 0;
     Nanos time = 0;
     Window window = 0;
-    // These three are hashes.
+    uint32_t sequence_number = 0;
+    // These four are hashes.
     uint32_t flow = 0;
     uint32_t numbers = 0;
+    uint32_t settings = 0;
     uint32_t further = 0;
     uint8_t further_bytes = 0;
     uint8_t hops_left = 0;
@@ -42,6 +44,7 @@ class ContentSample {
     bool identification_is_mark = false;  // It has one, which the key leaves out.
     bool has_sequence_number = false;     // In the key.
     bool has_tcp_data = false;
+    bool is_syn = false;
   };
 
   struct Passage {

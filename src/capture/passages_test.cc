@@ -14,6 +14,7 @@ struct Middlebox {
   bool renames = false;  // Packets get new identifications.
   bool translates = false;
   int copies = 1;
+  bool scales_window = false;
 };
 
 class PassagesTest : public CaptureIndexTest {
@@ -34,11 +35,12 @@ class PassagesTest : public CaptureIndexTest {
           step < 3 ? "" : fmt::format("{:016x}{:016x}", Mix(packet), Mix(packet, 1));
       const uint64_t identification =
           box.renames ? Mix(packet, copy + 9) : Mix(connection, 2) + step;
-      frames.emplace(1'000'000 + packet * 3'000 + box.delay * (copy + 1),
-                     Packet(identification % 65'000 + 2, 0, box.routes ? 63 - copy : 64, 6,
-                            box.translates ? kOtherEnds : kEnds,
-                            fmt::format("{:04x} 0050 {:08x} 00000001 5010 2000 00000000 {}",
-                                        2'000 + connection, number, data)));
+      frames.emplace(
+          1'000'000 + packet * 3'000 + box.delay * (copy + 1),
+          Packet(identification % 65'000 + 2, 0, box.routes ? 63 - copy : 64, 6,
+                 box.translates ? kOtherEnds : kEnds,
+                 fmt::format("{:04x} 0050 {:08x} 00000001 5010 {} 00000000 {}", 2'000 + connection,
+                             number, box.scales_window ? "1000" : "2000", data)));
     }
     return frames;
   }
@@ -107,6 +109,7 @@ TEST_F(PassagesTest, CopiesAreFoundHoweverLateAndMany) {
                               {.delay = 5'300'000, .routes = true},
                               {.delay = 50'000, .routes = true, .renames = true},
                               {.delay = 20, .copies = 7},
+                              {.scales_window = true},
                               {.delay = 9'000, .copies = 15}}) {
     SCOPED_TRACE(fmt::format("{} copies after {} us", box.copies, box.delay));
     ExpectFound(box);
@@ -155,6 +158,30 @@ TEST_F(PassagesTest, FloodsAndScansAreNoCopies) {
                         return Packet(54'321, 0, 64, 6, kEnds, syn);
                       }),
               testing::IsEmpty());
+}
+
+TEST_F(PassagesTest, RepeatedDataBotsAndRetriesByAnotherWayAreNoCopies) {
+  const auto segment = [](uint64_t identification, int hops, const std::string& ends, uint64_t port,
+                          uint64_t number, const std::string& rest) {
+    return Packet(identification, 0, hops, 6, ends,
+                  fmt::format("{:04x} 0050 {:08x} {}", port, number, rest));
+  };
+  const std::string syn = "00000000 5002 2000 00000000";
+  std::array<Frames, 3> cases;
+  for (int i = 0; i < 300; ++i) {
+    const int64_t micros = 1'000'000 + i * 3'000;
+    const std::string data = fmt::format("00000007 5018 2000 00000000 {:032x}", Mix(i + 1));
+    for (const int second : {0, 1}) {
+      cases[0].emplace(micros + second * 50,
+                       segment(2 + 2 * i + second, 60, kEnds, i, 99 + 16 * second, data));
+      cases[1].emplace(
+          micros + second * 300'000,
+          segment(2 + i, 60 - 5 * second, second == 0 ? kEnds : kOtherEnds, 9, 99 + i, syn));
+      cases[2].emplace(micros + second * 1'000'000,
+                       segment(0, 60 + second * (i % 3 - 1), kEnds, i, Mix(i + 1) >> 32, syn));
+    }
+  }
+  for (const Frames& frames : cases) EXPECT_THAT(Index(Blocks(frames)).doubled, testing::IsEmpty());
 }
 
 TEST_F(PassagesTest, TranslatedDatagramsAreFoundByTheirIdentifications) {

@@ -12,6 +12,7 @@ class Fingerprint {
     bool identification = true;
     bool numbers = true;  // TCP's. A firewall may shift them.
     bool ends = false;
+    bool settings = true;  // TCP's window, and the bit that forbids fragments.
   };
 
   explicit Fingerprint(const IpView& ip) : ip_(ip) {}
@@ -29,10 +30,11 @@ class Fingerprint {
   uint64_t Key(const Kept& kept) const {
     const bool is_tcp = ip_.protocol == kProtoTcp;
     // TCP's flags and window, or a type and code.
-    const std::string_view kind = is_tcp ? Part(12, 4) : Part(0, ip_.protocol == kProtoUdp ? 0 : 2);
+    const std::string_view kind =
+        is_tcp ? Part(12, kept.settings ? 4 : 2) : Part(0, ip_.protocol == kProtoUdp ? 0 : 2);
     const uint64_t header = (ip_.payload_length << 8 | ip_.protocol) << 32 |
                             (kept.identification ? ip_.identification : 0) << 16 |
-                            ip_.fragment_field;
+                            (ip_.fragment_field & (kept.settings ? 0xffff : 0x3fff));
     const uint64_t seed = kept.ends ? Mix(header, ip_.Flow()) : Mix(header);
     // IPv6 has a fragment's place and identification in a header of its own.
     const std::string_view place = ip_.protocol == kProtoFragment ? Part(2, 6) : kind;
@@ -43,11 +45,15 @@ class Fingerprint {
   std::optional<uint64_t> DataKey() const {
     if (ip_.protocol != kProtoTcp) return std::nullopt;
     if (const std::string_view data = TcpData(); !data.empty())
-      return HashBytes(data.substr(0, kDataBytes), Key({false, false}));
-    return HasIdentification() ? std::optional(Key({.numbers = false, .ends = true}))
-                               : std::nullopt;
+      return HashBytes(data.substr(0, kDataBytes), Key({false, false, false, false}));
+    return HasIdentification()
+               ? std::optional(Key({.numbers = false, .ends = true, .settings = false}))
+               : std::nullopt;
   }
 
+  uint32_t SequenceNumber() const {
+    return ip_.protocol == kProtoTcp && ip_.payload.size() >= 8 ? Load32(ip_.payload, 4) : 0;
+  }
   bool HasTcpData() const {
     return ip_.protocol == kProtoTcp && ip_.payload_length > TcpHeaderBytes();
   }

@@ -116,6 +116,17 @@ TEST_F(PassagesTest, CopiesAreFoundHoweverLateAndMany) {
   }
 }
 
+TEST_F(PassagesTest, AWindowWithOnlyAFewLateCopiesIsInDoubt) {
+  Frames both = Downloads();
+  both.merge(Downloads(Middlebox{.delay = 206'000, .routes = true}));
+  const auto last = std::prev(both.end());
+  ASSERT_EQ(last->first, 3'003'000);
+  for (int i = 0; i < 20; ++i) {
+    both.emplace(3'100'000 + i, Packet(7 + i, 0, 64, 17, kEnds, "04d2 0009 000a 0000 5858"));
+  }
+  EXPECT_THAT(Index(Blocks(both)).doubled, testing::ElementsAre(1, 2, 3));
+}
+
 TEST_F(PassagesTest, WhatIsSentAgainIsNoCopy) {
   // Every segment is resent after a steady timeout; the capture is replayed in a loop; a proxy.
   for (const Middlebox& again : std::vector<Middlebox>{

@@ -170,6 +170,12 @@ std::set<Window> RepeatCheck::Finish() {
       passages.end() - static_cast<ptrdiff_t>(std::min(passages.size(), kFewestToTell));
   std::ranges::nth_element(passages, late, {}, delay);
   likeness_ = {KeptBy(passages), delay(*late) > kLongestTransit ? delay(*late) : 0};
+  // A window after a doubled one may hold a few late copies, whose originals it lacks.
+  if (delay(*late) > kLongestQuickTwin) {
+    for (const Window window : std::set(doubled)) {
+      if (tallies_.contains(window + 1)) doubled.insert(window + 1);
+    }
+  }
   // That sample is too thin to clear any one window.
   const auto unseen = std::ranges::count_if(
       passages, [&](const auto& passage) { return !doubled.contains(passage.to.window); });

@@ -153,6 +153,12 @@ class AlertsTest(unittest.TestCase):
         self.assertEqual(self.faults_of(suspicion, ("end", 2, GIVEN_UP)), "")
         self.assertIn("lacks its end in 2", self.faults_of(suspicion))
 
+    def test_an_early_suspicion_says_nothing_of_its_keys_earlier_alert(self):
+        self.suspect_in(1)
+        first, again = ("start", 1, SUSPECTED), EARLY | SUSPECTED | {"id": "b", "since_window": 4}
+        self.assertEqual(self.faults_of(first, ("end", 3, GIVEN_UP), ("start", 3, again)), "")
+        self.assertIn("lacks its end in 3", self.faults_of(first, ("start", 3, again)))
+
     def test_only_a_start_that_says_so_stands_for_the_rows_of_earlier_windows(self):
         self.results[2] = self.results[3] = self.results[4] = self.results[1]
         passing = EARLY | {"awaited_window": 1}

@@ -31,7 +31,7 @@ class _Rows:
             for key, row in self.by_key.items()
             if back and dict(key).get("switch", back[0]) in back
         }
-        self.early_suspects = set()  # Those of the next window.
+        self.early_suspects = set()  # Those of the next window, each with the id of its own alert.
         self.passed = set()  # The keys whose alerts a later window has started ahead of it.
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
@@ -210,7 +210,7 @@ def find_faults(events, results):
             if event["since_window"] != _turn_of(event) or event["exact"] or passed_windows(event):
                 yield f"the early suspicion of {event['key']} in {event['window']} is misdated"
             if own:
-                own.early_suspects.add(_key_of(event))
+                own.early_suspects.add((_key_of(event), event["id"]))
         elif event.get("early") and own and (why := own.take_early(event)):
             yield f"the {event['event']} of {event['key']} in {event['window']} {why}"
         passed = passed_windows(event)
@@ -358,7 +358,11 @@ def _keeps_alive(event, window, rows):
         w
         for w in rows
         if w <= window
-        and (key in rows[w].suspected or key in rows[w].keys or key in rows[w].early_suspects)
+        and (
+            key in rows[w].suspected
+            or key in rows[w].keys
+            or (key, event["id"]) in rows[w].early_suspects
+        )
     )
     seen = max(sightings, default=None)
     return seen is not None and (

@@ -49,6 +49,6 @@ A run that had once waited for the budget said `throttled`, whatever held it up 
 **Blaming the longest wait failed.** The timeline's timer has a run's waits by cause, so that was tried first. A run that waits 2.5 s for a seal and then a second for tuples blamed the deadline, in three of 240 slow seeds, though only the budget had kept it from being exact.
 The timer also books a queued answer's further round trips as waits for switches.
 
-Ending at 2.4 s showed an older bug, in four of those seeds. A run whose first question to a slow switch still waited for credit gave up, and named that switch. It had needed a seal later than 2.6 s before. Such a run now waits for the switch (`SlowSwitchTest.ThrottledResultsDoNotNameIt`).
+Ending at 2.4 s showed an older bug, in four of those seeds. A run whose first question to a slow switch still waited for credit gave up, and named that switch. It had needed a seal later than 2.6 s before. Such a run now waits for the switch, which `Mixed.SlowSwitchesCostNoPromise` checks.
 
 Since then, 850 seeds have kept every promise: 300 plain ones, 150 mixed and 400 with slow switches.

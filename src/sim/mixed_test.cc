@@ -71,10 +71,11 @@ TEST_F(Mixed, SoTheyDoAtTheLevelOfTheLastRelease) {
     ADD_FAILURE() << "seed " << seed << ": " << violations[0].what;
 }
 
+// In seed 75, a throttled run has had no room to ask a slow switch.
 // In the last four, a node is cut off while it waits for a switch, or wakes up to a slow one.
 TEST_F(Mixed, SlowSwitchesCostNoPromise) {
   Counters counters;
-  const std::array<uint64_t, 11> seeds = {0, 1, 2, 3, 5, 6, 8, 4, 265, 69, 278};
+  const std::array<uint64_t, 12> seeds = {0, 1, 2, 3, 5, 6, 8, 75, 4, 265, 69, 278};
   for (const uint64_t seed : std::span(seeds).last(seeds.size() / kSanitizerSlowdown)) {
     sim::Run run = Simulate(kFirstSlowSeed + seed);
     for (const Violation& violation : run.violations)

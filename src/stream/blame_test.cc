@@ -32,12 +32,12 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
 
-// Its first round waits a moment for room. Then a switch takes too long for its others.
-TEST_F(BlameTest, AShortWaitForTheBudgetDoesNotExcuseASlowSwitch) {
+// Its first round waits for room. Then a switch takes too long for its others.
+TEST_F(BlameTest, AnEarlyWaitForTheBudgetDoesNotExcuseASlowSwitch) {
   cluster_.config.budget = 1'000;
-  Publish(kFirst, {Query("spike", 0, 3)});
-  Publish(kFirst + 1, {Query("spike", 0, 490)});
-  Publish(kFirst + 2, {Query("a", 0, 150)});
+  plan::PlannedQuery reserved = Query("reserved", 0, 210);
+  reserved.reservation = reserved.expected_tuples = 1'050;
+  Publish(kFirst + 2, {reserved, Query("a", 0, 90)});
   Launch(1, 5);
   time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
   switches_[2].slowness = 1'300 * kMillisecond;

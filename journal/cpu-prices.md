@@ -32,7 +32,7 @@ Real processes on two cores of a busy Zen 4 host: three members, three planners,
 | with 1,469 more counts | 0.65 | 0.12 | 0.19 |
 | for each result and process, µs | 118 | 27 | 305 |
 
-The first guess for the store was 400 µs, from the slower host of an earlier study, where a result took 0.6 to 1.5 ms of all three members together. It refused 2,531 of the 4,000 with half the CPU idle. The default is now 150 µs.
+The first guess for the store was 400 µs, from the slower host of an earlier study, where a result took 0.6 to 1.5 ms of all three members together. It refused 2,531 of the 4,000 with half the CPU idle. The default is now 150 µs, which admits 3,309 of them. The older queries' 850 results were then all exact and on time.
 
 **A bug.** The mean at first stood for whatever time had been reported. A node that reports on two windows in one step is busy for all the microseconds between them, so a new planner refused queries for a window. The mean now begins at 0, with its full weight.
 

@@ -95,3 +95,6 @@ A second run after the fix, at a load of 50 on 32 cores, failed four checks, and
 
 One simulated pair, with 200 greedy queries offered, failed one check: `suddenly_popular_19` named 9 of its 22 rows, all in the surge's first window. Six results were exact only alone, and three only beside the newcomers. All queries together named 99% of the twin's rows.
 That query took **more** tuples beside the newcomers, 7,126 against 4,788, so the stream nodes do not starve it. Its spare room was cut twice as far, and its draw on the pool of spills was a sixth smaller. The next attempt should begin with the switches' room.
+
+On real processes it ran twice, on four cores with three and then five runnable processes to each, where it needs eight of its own. Both runs failed, also with late results and named switches, so they say little about starving.
+The first showed [a bug in the prices of CPU time](../cpu-prices.md#figures), and four queries named under half of their rows. In the second, one did: `many_source_ddos_87`, with 16 of 35.

@@ -32,17 +32,20 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
 
-// Its first round waits for room. Then a switch takes too long for its others.
-TEST_F(BlameTest, AnEarlyWaitForTheBudgetDoesNotExcuseASlowSwitch) {
+// An early round waits for room. Then it has all that it asks for, and computes too slowly.
+TEST_F(BlameTest, AnEarlyWaitForTheBudgetDoesNotExcuseSlowComputing) {
   cluster_.config.budget = 1'000;
-  plan::PlannedQuery reserved = Query("reserved", 0, 210);
-  reserved.reservation = reserved.expected_tuples = 1'050;
-  Publish(kFirst + 2, {reserved, Query("a", 0, 90)});
+  plan::PlannedQuery reserved = Query("reserved", 0, 140);
+  reserved.reservation = reserved.expected_tuples = 700;
+  plan::PlannedQuery costly = Query("costly", 0, 120);
+  costly.expected_tuples = 600;
+  costly.split.leaves[0].tap = kCostly;
+  Publish(kFirst + 2, {reserved, costly});
+  Publish(kFirst + 3, {});
   Launch(1, 5);
-  time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
-  switches_[2].slowness = 1'300 * kMillisecond;
+  hosts_[0].process->environment->SetLaneTime(LaneOf(Effort::kCostly, 0), 500 * kMillisecond);
   time_.RunUntil(Close(kFirst + 5));
-  EXPECT_EQ(Results("a").at(0).missing, 1);
+  EXPECT_TRUE(Results("costly").at(0).blames_deadline);
 }
 
 // It cannot be divided, and needs under half of what the four nodes can take in.

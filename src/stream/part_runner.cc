@@ -209,7 +209,9 @@ bool PartRunner::ShouldReturn(const Part& part) const {
 bool PartRunner::NoSuccessorHelps(Job& job) {
   const Timing& timing = context_.timing;
   const Nanos since_close = context_.SinceClose(job.pending().window);
-  const bool due = since_close >= job.PlannedEnd();
+  // Most switches may only be slow, and a run that ended early would name them.
+  const bool due =
+      since_close >= (job.questions().ExpectsFirstAnswers() ? job.Deadline() : job.PlannedEnd());
   const Standby::Help help = standby_.HelpFor(job.pending());
   // Waiting for a peer that does not answer would hold up every window of a backlog.
   const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&

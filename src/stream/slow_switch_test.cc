@@ -74,6 +74,16 @@ TEST_F(SlowSwitchTest, OneThatSealsWithinAWindowIsNeverNamed) {
   }
 }
 
+// The node cannot tell that from being cut off, and has no peer to leave the result to.
+TEST_F(SlowSwitchTest, NorAreMostSwitchesByARunThatCannotFinish) {
+  cluster_.config.budget = 2'000;
+  LaunchWith({Query("glutton", 0, 100'000)}, 1);
+  for (uint32_t s = 0; s < 6; ++s) switches_[s].seal_delay = 2'800 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 7));
+  ASSERT_GE(Results("glutton").size(), 6);
+  for (const Delivery& result : Results("glutton")) EXPECT_EQ(result.missing, 0) << result.window;
+}
+
 TEST_F(SlowSwitchTest, CatchingUpDoesNotWaitForTheNextWindowsFirstAnswers) {
   LaunchWith({Query("a", 0)});
   switches_[3].seal_delay = 2'750 * kMillisecond;

@@ -36,5 +36,20 @@ A result with no key in doubt has an empty `affected`, and is `degraded` all the
 
 ## Trials
 
-At a chance of 0.1, over 30 keys with counts and sums, at most 10 of 100 windows may fail. A rate that is wrong by a fifth, either way, fails at least 9 of 10. The property trials pass with one packet in 2 to 10.
+At a chance of 0.1, over 30 keys with counts and sums, at most 10 of 100 windows may fail. A rate that is wrong by a fifth, either way, fails at least 9 of 10. The property trials pass on 2,500 seeds with one packet in 2 to 10, and the simulator on 60 seeds with every other switch sampled.
+
+## The storm, half sampled
+
+`kestrel-storm` with every other switch sampled, on 16 stream nodes with the whole budget, unpaced, seed 901, 20 windows. The packet rate was a twentieth, 2×10⁸ a second.
+At 1 in 50 the switches then get as many samples as at full size and 1 in 1,000, and thresholds are as many samples. Distinct counts fare better than they would there. Of the results, 91% were checked, and none was wrong.
+
+| | 1 in 50 |
+|---|---|
+| tuples a second; at the peak | 146,000; 602,000 |
+| throttled results | 0 |
+| results with no key in doubt | 13% |
+| attacks found, and how soon after their first packet | 5 of 6, after 2.5 to 5.2 s |
+| the attack that was missed | slow connections |
+
+The exact half of the switches gives much of each lower bound. Most results have a wide entry, as most of the 480 customers' thresholds are under 100 samples, or are of distinct counts.
 

@@ -20,6 +20,9 @@ Counted as lost, those would add 3,000 samples to every key's upper bound with 1
 An exporter that works in batches widens the bounds, whatever reads it. At 1 in 10 and 5,000 packets a second, pmacct's batches of 130 samples made a total's bounds 1.43 to 1.64 times as wide as the sampling requires, by where the boundary fell.
 The test therefore gives it a long snap length, which fills its blocks sooner.
 
+An exporter that lags without falling silent still defeats this. With three of the tests on three crowded cores, one run in ten had a victim as a row in the window after its flood.
+Taking as many samples for undated as the silence would have had at the usual rate should cover that, and was not built.
+
 The switch reads 1.1 s behind the clock, by the mechanism for slow switches. Sealing as soon as every sub-agent has sent a datagram would give results a second sooner, but counters could then check no window.
 
 ## What a window lacks

@@ -60,6 +60,12 @@ def make_bursts(dice, attacked):
     return [dice.choices(usual + flood, k=PACKETS_IN_BURST) for _ in range(BURSTS)]
 
 
+def windows_taken(step):
+    first = int(time.time() // WINDOW_SECONDS)
+    step()
+    return range(first, int(time.time() // WINDOW_SECONDS) + 1)
+
+
 def covers(pattern, value):
     if isinstance(pattern, str) and "/" in pattern:
         return ipaddress.ip_address(value) in ipaddress.ip_network(pattern)
@@ -171,7 +177,7 @@ class RealExportersTest(SflowTestCase):
             for burst in range(BURSTS):
                 time.sleep(max(0, start + (end - start) * burst / BURSTS - time.time()))
                 if burst == BURSTS // 3 and step:
-                    self.steps.submit(step).add_done_callback(self.done_steps.append)
+                    self.windows_of[window - first] = self.steps.submit(windows_taken, step)
                 for name in LINKS:
                     for packet in (attacked if is_attacked else usual)[name][burst]:
                         if (now := time.time()) < end:
@@ -223,7 +229,7 @@ class RealExportersTest(SflowTestCase):
 
     def test_bounds_hold_the_truth_through_faults(self):
         self.steps = self.enterContext(ThreadPoolExecutor())
-        self.done_steps = []
+        self.windows_of = {}  # By step.
         self.start_exporters()
         self.succeed(
             *("up", "--interface", "local", "--sflow", PORT),
@@ -245,8 +251,7 @@ class RealExportersTest(SflowTestCase):
         first, sent = self.play([(2 <= i < 7, steps.get(i)) for i in range(22)])
         last = first + 20  # The exporters have nothing to send after the very last.
         self.steps.shutdown()
-        for step in self.done_steps:
-            step.result()
+        windows_of = {index: step.result() for index, step in self.windows_of.items()}
 
         got = {
             name: self.results(name, first, last) for name in ("total", "hosts", "each", "flood")
@@ -263,7 +268,8 @@ class RealExportersTest(SflowTestCase):
             self.assertEqual(missing(total[index]), set(), index)
         self.assertEqual([total[i]["sampled"]["one_in"] for i in (3, 10)], [ONE_IN, 4 * ONE_IN])
         for index in (8, 11, 15):
-            self.assertEqual(missing(total[index]), {"ovs"}, index)
+            named = [missing(total[window - first]) for window in windows_of[index]]
+            self.assertIn({"ovs"}, named, index)
 
         # A normal tail of 10^-9 lies 6.11 deviations out, on either side.
         for index in (3, 4):

@@ -95,7 +95,7 @@ Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
     return now - kLongestSampleDelay;
   }
   if (skipped < 0 || skipped > kLongestGap || ran < least_run) {
-    spdlog::info("the exporter of switch {} has started anew", name_);
+    spdlog::info("the exporter of switch " + name_ + " has started anew");
     open_.NoteUnknownLoss(before, now);
     ports_[datagram_.agent].Restart();
     sources_ -= std::exchange(agent.sources, {}).size();

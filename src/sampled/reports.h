@@ -25,7 +25,7 @@ class Reports {
     const bool is_new = now - std::exchange(report.last, now) > kMemory || report.times == 0;
     report.times = is_new ? 1 : report.times + 1;
     report.describe = describe;
-    if (is_new) spdlog::warn("{}", describe(1));
+    if (is_new) spdlog::warn(report.describe(1));
   }
 
   std::vector<std::string> Recent(Nanos now) const {

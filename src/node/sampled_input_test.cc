@@ -1,0 +1,25 @@
+#include "node/sampled_input.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace needlepoint::node {
+namespace {
+
+TEST(SampledInput, CountsNothingUntilEveryNodeCanReadItsAnswers) {
+  deploy::ClusterFile file{.switches = {{.name = "exact"}, {.name = "sampled"}}};
+  file.config.sampled_one_in["sampled"] = 100;
+  const runtime::Cluster cluster{.config = file.config, .topology = file.MakeTopology()};
+  std::unique_ptr<emulator::DataPlane> plane;
+  const auto admit = [&](uint32_t id, uint32_t level) {
+    return SampledInput::Open(file, file.switches[id])->Admit({.level = level}, cluster, id, plane);
+  };
+  EXPECT_EQ(admit(0, 2), absl::OkStatus());
+  EXPECT_THAT(std::string(admit(1, 2).message()), testing::HasSubstr("finish the upgrade first"));
+  EXPECT_EQ(plane, nullptr);
+  EXPECT_EQ(admit(1, 3), absl::OkStatus());
+  EXPECT_NE(plane, nullptr);
+}
+
+}  // namespace
+}  // namespace needlepoint::node

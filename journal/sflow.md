@@ -46,6 +46,8 @@ A port falls short if its counters exceed the samples' bound at a chance of 10‚Å
 ## Speed
 
 The first reader took 1.13 million samples in a second of CPU time, counting included, beside sfcapd's 1.05 million. Waking every 0.5 ms was a sixth of that, and a string and a vector for each datagram a tenth.
+With blocks that are used again, and waking every 8 ms, it takes 1.71 to 1.94 million, with the stock queries too. In the same alternate runs on a crowded host, at 400,000 samples a second, sfcapd took 1.00 to 1.12 million and sfacctd 0.55 to 0.66.
+That is 1.7 times sfcapd, where the aim was twice. In the first profile the kernel's receiving was a fifth of the time, and the counting a quarter.
 A window's unit was also 1 until a sample had come, so a router's first window counted each sample a thousand times, and the switch fell behind.
 
 ## Real datagrams

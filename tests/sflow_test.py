@@ -31,6 +31,9 @@ query total [alerts = "off"] { packets | reduce n = count() }
 query hosts [alerts = "off"] { packets | reduce n = count(), bytes = sum(frame.len) by ip.dst }
 query each [alerts = "off"] { packets | reduce n = count() by switch }
 query slow [alerts = "off"] every 9s { packets | reduce n = count() by ip.dst | filter n > 9000 }
+query nets [group_alerts_by = "ip.dst/24"] {
+  packets | filter ip.proto == 17 | reduce n = count() by ip.dst | filter n > 3000
+}
 query flood { packets | filter ip.proto == 17 | reduce n = count() by ip.dst | filter n > 2000 }
 """
 SPREAD = "query spread { packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst }"

@@ -114,6 +114,8 @@ api::Json WarningsJson(const Inspection& inspection) {
                                 query::ReasonName(entry.reason), entry.switches.empty() ? "" : " ",
                                 fmt::join(entry.switches, ", ")));
   }
+  if (inspection.counts.sampled)
+    warnings.insert("Sampled switches' packets have far less than their share in the sample.");
   if (!inspection.counts.drained.empty()) {
     warnings.insert(fmt::format("The counts may be too low: drained {}.",
                                 fmt::join(inspection.counts.drained, ", ")));

@@ -148,7 +148,8 @@ std::string WhyText(const Json& why) {
   if (why.contains("seconds"))
     text += fmt::format(", which ends a window of {}s", Plain(why["seconds"]));
   if (why.contains("affected")) text += "; the result is degraded here";
-  if (!why.contains("affected") && !why.contains("drained")) text += "; this is certain";
+  if (!why.contains("affected") && !why.contains("drained"))
+    text += why.value("exact", true) ? "; this is certain" : "; this rests on samples";
   text += DrainedText(why, "; this is ", "") + '\n';
   text += RowsText(why.at("rows"));
   if (why.contains("affected")) text += AffectedText(why["affected"]);

@@ -44,7 +44,7 @@ std::string PeakOf(const std::string& before, Json now) {
 }
 
 bool InDoubt(const ResultView& result, const CoveredKeys& covered, const std::string& key) {
-  if (key == kOverflowKey || result.exact()) return !result.exact();
+  if (key == kOverflowKey || !result.HasKeysInDoubt()) return result.HasKeysInDoubt();
   return covered.Contains(Json::parse(key));
 }
 
@@ -147,14 +147,14 @@ class Step {
   }
 
   void TakeResult(const ResultView& result) {
-    if (result.rows().empty() && result.exact() && alerts_.by_key.empty()) return;
+    if (result.rows().empty() && !result.HasKeysInDoubt() && alerts_.by_key.empty()) return;
     ReorderKeys(query_, result, alerts_);
     const CoveredKeys covered(result);
     TakeSteadyRows(result, covered);
     std::map<std::string, Sighting> present = Present(result, covered);
     FollowNames(result.Drained(), window_, alerts_.drained_since);
     // A run that has found nothing may not have read the past either.
-    if (result.exact() || !result.DrainedEarlier().empty())
+    if (!result.HasKeysInDoubt() || !result.DrainedEarlier().empty())
       FollowNames(result.DrainedEarlier(), window_, alerts_.drained_earlier_since);
     EndRegrouped(result, covered, present);
     alerts_.outages.Note(result, window_);
@@ -163,10 +163,7 @@ class Step {
     const bool lacks_only_switches = result.SuspectsAreComplete() &&
                                      !result.MissingSwitches().empty() &&
                                      !result.json().contains("missing_earlier");
-    // A group's keys are not told apart here, so any key that is only estimated keeps it open.
-    const Json* estimate = result.SoleEstimate();
-    const bool is_estimated =
-        estimate != nullptr && (groups_ == nullptr || estimate->size() == result.rows().size());
+    const bool is_estimated = result.SoleEstimate() != nullptr;
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
       if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;

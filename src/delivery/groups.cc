@@ -147,7 +147,11 @@ std::optional<Groups> GroupRows(const ResultView& result) {
     json["affected"].push_back({{"keys", GroupKeyOf(*grouping, entry["keys"])},
                                 {"reason", entry.value("reason", Json())}});
   }
-  if (!result.exact()) json["affected"][0]["switches"] = result.MissingSwitches();
+  if (const Json* estimate = result.SoleEstimate()) {
+    Json& groups = json["sampled"]["estimate"] = Json::array();
+    for (const Json& row : *estimate) groups.push_back(GroupKeyOf(*grouping, row));
+  }
+  if (result.HasKeysInDoubt()) json["affected"][0]["switches"] = result.MissingSwitches();
   for (const auto& [name, value] : result.json().items()) {
     if (!json.contains(name)) json[name] = value;
   }

@@ -48,6 +48,24 @@ TEST_F(GroupsTest, AnAttackThatMovesInsideAPrefixIsOneAlert) {
   EXPECT_EQ(event_["peak"].dump(), R"({"n":70,"rows_in_group":2})");
 }
 
+TEST_F(GroupsTest, SamplesClearAGroupOrKeepItOpenByTheirEstimate) {
+  const auto sampled = [](query::Result result, bool is_estimated = false) {
+    for (query::Affected& entry : result.affected) entry.reason = query::Reason::kSampled;
+    result.sampled.emplace();
+    if (is_estimated)
+      result.sampled->estimate = control::TestResult("q", 0, {{"192.0.2.9", 9}}).rows;
+    return result;
+  };
+  for (const std::vector<std::string>& doubted : {std::vector<std::string>(), {"192.0.2.0/24"}}) {
+    EXPECT_THAT(Take(sampled(Next({{"192.0.2.1", 10}}))), testing::StartsWith("start"));
+    for (size_t i = 0; i < 3 * doubted.size(); ++i)
+      EXPECT_EQ(Take(sampled(Next({}, doubted), true)), "");
+    EXPECT_EQ(Take(sampled(Next({}, doubted))), "");
+    EXPECT_THAT(Take(sampled(Next({}, doubted))),
+                testing::StartsWith(doubted.empty() ? "cleared" : "no_longer_seen"));
+  }
+}
+
 TEST_F(GroupsTest, ACarpetsAlertHasThePrefixesOfAllItsVictimsSoFar) {
   label_ = "";
   const auto carpet = [this](uint32_t first_net, uint32_t nets) {

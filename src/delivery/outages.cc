@@ -31,7 +31,7 @@ void FollowNames(const std::set<std::string>& names, Window window,
 void Outages::Note(const ResultView& result, Window window) {
   std::set<std::string> names = result.MissingSwitches();
   // Its run may have asked no switch.
-  if (names.empty() && !result.exact() && result.rows().empty()) return;
+  if (names.empty() && result.HasKeysInDoubt() && result.rows().empty()) return;
   std::set<std::string> silent = names;
   for (const Json& name : result.json().value("partial", Json::array())) {
     if (name.is_string()) silent.erase(name.get<std::string>());

@@ -336,7 +336,7 @@ Json ResultView::Why(const Json& key) const {
               {"answer", !rows.empty() ? "present"
                          : entry       ? "unknown"
                                        : "absent"},
-              {"exact", !entry},
+              {"exact", !entry && !json_.contains("sampled")},
               {"rows", std::move(rows)}};
   if (entry) why["affected"] = *entry;
   if (json_.contains("suspects")) why["suspects"] = RowsWith(json_["suspects"], {&key, 1});

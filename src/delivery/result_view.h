@@ -58,7 +58,8 @@ class ResultView {
   int64_t Version() const { return json_.value("version", int64_t{0}); }
   Json Labels() const { return json_.value("labels", Json::object()); }
   Nanos Length() const;  // Of a window of the query's own, or else 0.
-  bool exact() const { return json_["affected"].empty() && !json_.contains("sampled"); }
+  bool HasKeysInDoubt() const { return !json_["affected"].empty(); }
+  bool exact() const { return !HasKeysInDoubt() && !json_.contains("sampled"); }
   bool IsOf(const std::string& query, int64_t version) const {
     return json_.value("query", Json()) == query && json_.value("version", Json()) == version;
   }

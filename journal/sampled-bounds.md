@@ -41,15 +41,15 @@ At a chance of 0.1, over 30 keys with counts and sums, at most 10 of 100 windows
 ## The storm, half sampled
 
 `kestrel-storm` with every other switch sampled, on 16 stream nodes with the whole budget, unpaced, seed 901, 20 windows. The packet rate was a twentieth, 2×10⁸ a second.
-At 1 in 50 the switches then get as many samples as at full size and 1 in 1,000, and thresholds are as many samples. Distinct counts fare better than they would there. Of the results, 91% were checked, and none was wrong.
+At 1 in 50 the switches then get as many samples as at full size and 1 in 1,000, and thresholds are as many samples. Distinct counts fare better than they would there. Of the results, 91% and 89% were checked, and none was wrong.
 
-| | 1 in 50 |
-|---|---|
-| tuples a second; at the peak | 146,000; 602,000 |
-| throttled results | 0 |
-| results with no key in doubt | 13% |
-| attacks found, and how soon after their first packet | 5 of 6, after 2.5 to 5.2 s |
-| the attack that was missed | slow connections |
+| | 1 in 50 | 1 in 1,000 |
+|---|---|---|
+| tuples a second; at the peak | 146,000; 602,000 | 123,000; 482,000 |
+| attacks found, after their first packet | 5 of 6, in 2.5 to 5.2 s | 4 of 6, in 2.5 to 5.2 s |
+| attacks missed | slow connections | that, and new TCP connections at under twice their threshold |
+| attack rows named | 84% | 82% |
 
+At 1 in 50 no result was throttled, and 13% had no key in doubt. The 31 exact results of each run are those of a first window that `previous` rules out, which read no switch.
 The exact half of the switches gives much of each lower bound. Most results have a wide entry, as most of the 480 customers' thresholds are under 100 samples, or are of distinct counts.
 

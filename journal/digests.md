@@ -57,11 +57,14 @@ The cost of the test in the pipeline was lost in the noise: 23.3 ns a packet wit
 
 **A thin attack** of five times its threshold over 200 switches, 80 ms away and with a full-size node's share, has its alert within 1 s in the simulator. It has no other traffic beside it.
 
+**Against the truth.** 180 simulator seeds with faults passed. The 120 whose counts were kept compared 13,025 early alerts with the truth, of which 3,834 came before the close and 758 passed an earlier result.
+The fault tests `short`, `interfaces`, `interfaces --restarts` and `mixed` had 706, 326, 92 and 797, and none was false. The last first failed, as its checker took a new alert's early suspicion for a sighting of the key's earlier alert. The same record passes with that mended.
+
 ## What stands in the way
 
 - A thin attack of a few hundred packets in all is noticed late, as the emulator tests one update in 32. At one full-size switch, two of six thin victims were never noted, with 70 packets and 4. The other four were noted before half of their time to the threshold, and had their whole share under their names.
 - With more switches than a twentieth of a node's share, no switch gets a credit. At 31,250 tuples a second that is 1,562 switches.
 - Distinct counts, `every`, and keys by `switch` or `site` have no digests. The last two need only more code. A distinct count needs its pairs, and each look at a sample adds to its chance of error.
 - While a switch is slow, 4 of the 16 stock kinds cannot be certain before it answers, as it could refute them. So the median victim is one of a distinct count, which needs two rounds or more. With 80 ms a round, 0.25 s is probably still missed.
-- Of 49 early suspicions, four never became certain, all in one query. They were not looked into.
+- Of the rehearsals' 49 early suspicions, four never became certain, all in one query. Nor did 65 of the 500 in the fault test `mixed`, in which switches are often missing. They were not looked into, and may miss the target of under 2% false.
 - Live switches compare their samples as of their last digests, which can be 0.2 s apart. That finds transit a little less surely than whole windows do, and it is tested only with planted samples.

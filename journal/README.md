@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The generator in vectors](generator-in-vectors.md)
 - [Fewer steps for a packet](fewer-steps.md)
 - [A switch on one shared Zen 4 host](switch-on-one-shared-host.md)
+- [How many workers a slice wakes](crew.md)
 - [A switch that falls behind, or loses a core](falling-behind.md)
 - [From the close to a switch's first answers](close-to-first-answer.md)
 

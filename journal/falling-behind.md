@@ -48,4 +48,4 @@ took 100 ms at random times, a third of the time. The two builds ran side by sid
 | CPU a window | 3.6 s, with packets skipped | 3.3 s |
 
 The switch needs 3.3 of the 4 core-seconds that are left, so a run of bad luck takes many windows to work off. The next step is a cheaper packet, and then this run again on a quiet machine.
-The gain of extending slices was not measured alone on the wall clock.
+The gain of extending slices was not measured alone on the wall clock. [The run on quiet cores](crew.md#with-a-third-of-the-cpu-taken-away) came later.

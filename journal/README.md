@@ -73,6 +73,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Admission in any order](admission-order.md)
 - [Pricing CPU time](cpu-prices.md)
 - [Routes and runs for 10,000 customers](direct-routes.md)
+- [Four queries for 10,000 customers, all whole](customers-at-full-size.md)
 
 ## The language
 

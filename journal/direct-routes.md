@@ -52,7 +52,7 @@ The first two changes were kept. Neither changes what a switch counts.
 
 ## Left out
 
-The last two lines of that table are in [a trial](trials/customers-sizing.patch), with the prototype's sizes of caches.
+All of these but the prototype's hashes [were built later](customers-at-full-size.md), in other forms.
 "A tenth" is 1,000 customers on 200 switches, with a tenth of the traffic, registers and budget, for five windows of seed 1201. There `syn` and `amplification` were exact in every run, and `sources` in none.
 
 | change | gain | why it is out |

@@ -21,6 +21,8 @@ A window takes about 6 core-minutes, and as much again to count the sum by custo
 
 The factor of two flows for each open fits this generator, and was not tried on a real capture. No estimate is ever higher than it was.
 
+At first every cache of flows kept its latest pairs. That took the storm's plan from 2,984 to 4,071 bits of metadata, of 4,096, and cost it all 14 prefix rows. So tables with wide pairs keep the old cache and the old estimate.
+
 ### The bound for hashed pairs
 
 A new pair is dropped only if its hash equals one of the two in its set. The hash has 95 bits, from two seeds that are secret and new in each window. If it behaves as a random function, that has probability 2⁻⁹⁴ for each pair,
@@ -60,7 +62,7 @@ The switches count the same six tables as before, with more spills. Their CPU ti
 | `small-hostile`, seed 971, 12 windows: exact, of the results with rows | 84.9% | 85.2% |
 | `small-customers` with a budget of 24,000 and a flood on 3,200 hosts, seed 1201: rows named of `syn`; of `sources` | 88.5%; 2.0% | 99.9%; 2.3% |
 
-The second column there also has a faster pipeline, and lacks the reserve for pinned keys.
+The second column there also has a faster pipeline, lacks the reserve for pinned keys, and has the new cache for wide pairs too.
 
 ## The window in which the sum is due
 
@@ -78,7 +80,7 @@ Stored plans have a leaf for each band, so `BandRun` could not be deleted either
 ## Editing a table
 
 A band's pins belong to its list of prefixes. Bands now begin only at eight fixed steps in each doubling, so one edited row leaves the others alone: at full size 3 of 84 views started without pins, and all four queries stayed whole.
-That admission took 6.4 s on busy cores. The index of the training sample had remembered too few prefixes for it, and now keeps eight times more, which was not timed.
+That admission took 6.4 s on busy cores, and 4.4 s once the index of the training sample remembered eight times more prefixes.
 
 With 40,000 rows, ten real switches and four cores, an edit was answered in 4.1 s. It took effect three windows after the one in which it was sent, and every result was exact.
 

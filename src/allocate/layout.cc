@@ -364,7 +364,7 @@ Program BuildTables(const std::vector<SharedTable>& shared, const Network& netwo
       if (table.pin_bitmaps && region.thinning > 1) region.cache_slots = 0;
     }
     if (!table.regions.empty()) table.regions[0].pins += PooledPins(from, network);
-    if (network.level >= program::kPairCacheLevel && CachesFlows(table))
+    if (network.level >= program::kPairCacheLevel && CachesFlows(table) && HasNarrowPairs(table))
       table.keeps_latest_pairs = true;
   }
   if (network.HasDirectRoutes()) GiveDirectRoutes(shared, network.config.limits, program);

@@ -54,5 +54,18 @@ TEST_F(RoutesTest, SwitchesOfAnEarlierLevelGetNoDirectRoutesAndKeepTheirLongTabl
   EXPECT_EQ(CheckRunnable(after, {}), absl::OkStatus());
 }
 
+// Wide ones would take the metadata that the rows for zooming need.
+TEST_F(RoutesTest, OnlyCachesOfNarrowPairsKeepTheLatest) {
+  const auto keeps = [&](uint32_t level, const std::string& ip) {
+    const query::Query query = query::CompileBody(fmt::format(
+        "packets | distinct {0}.dst, {0}.src | reduce n = count() by {0}.dst | filter n > 500",
+        ip));
+    return Start(level, {query}).program.tables.at(0).keeps_latest_pairs.has_value();
+  };
+  EXPECT_TRUE(keeps(program::kPairCacheLevel, "ip"));
+  EXPECT_FALSE(keeps(program::kPairCacheLevel, "ipv6"));
+  EXPECT_FALSE(keeps(program::kPairCacheLevel - 1, "ip"));
+}
+
 }  // namespace
 }  // namespace needlepoint::allocate

@@ -9,6 +9,7 @@
 #include "allocate/coarse_forms.h"
 #include "allocate/inspection.h"
 #include "allocate/surge_room.h"
+#include "allocate/training.h"
 #include "allocate/tuple_prices.h"
 #include "program/direct_routes.h"
 #include "program/limits.h"
@@ -243,8 +244,9 @@ void SizeDistinct(Tap& tap, const Tap* leader, const Network& network) {
     return;
   }
   if (!cached) return;
+  const double per_slot = kPairsPerNeededSlot * (HasNarrowPairs(tap.source.shape) ? 1 : 2);
   tap.need.cache_slots =
-      kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / kPairsPerNeededSlot);
+      kFewestCells + Whole(all_read || network.IsBaseline() ? pairs : pairs / per_slot);
   tap.want.cache_slots = Whole(load.crowding * ((repeats ? 3 : 1) * pairs + attack));
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/wire.h"
 #include "program/key.h"
+#include "program/resources.h"
 #include "program/zoom_rows.h"
 #include "split/match.h"
 #include "split/pushdown.h"
@@ -145,6 +146,10 @@ double PacketsPerFlow(const TrafficSample& sample) {
 
 }  // namespace
 
+bool HasNarrowPairs(const program::Table& shape) {
+  return program::CachedBits(shape) <= program::kPairHashBits;
+}
+
 std::optional<double> Profile::SightingsOver(double cutoff) const {
   const auto over =
       std::ranges::partition_point(sightings, [&](float one) { return one > cutoff; });
@@ -275,10 +280,9 @@ Profile Training::Estimate(const split::Source& source, uint8_t measure) const {
   const double unseen = tally.total.packets == 0 ? profile.packets : 0;
   profile.volume = profile.packets * mean;
   if (shape.kind == TableKind::kDistinct) {
+    const double per_flow = HasNarrowPairs(shape) ? packets_per_flow_ : kFewestPacketsPerFlow;
     const double repeats =
-        split::OnlyOpens(shape)
-            ? 1
-            : packets_per_flow_ * std::pow(profile.table_share, kRepeatsByRarity);
+        split::OnlyOpens(shape) ? 1 : per_flow * std::pow(profile.table_share, kRepeatsByRarity);
     const double flows =
         fraction < kThinFraction
             ? std::max(profile.packets / std::max(repeats, 1.0), tally.pairs.Seen() / windows_)

@@ -45,6 +45,10 @@ struct Profile {
   HeavyNet elsewhere = {1, 1};
 };
 
+// Only then does its cache keep the latest pairs, as wide ones would take too much metadata. Other
+// caches let about twice the pairs through.
+bool HasNarrowPairs(const program::Table& shape);
+
 // Thread-safe.
 class Training {
  public:

@@ -49,4 +49,4 @@ It replaces `DelayPoll` and its separate case for translation. The passages also
 **Cost.** `reference` took 0.51 to 0.55 CPU-seconds for a capture of 3 million packets, and 0.43 to 0.52 before, in three alternate runs.
 
 **The first form took clean traffic for copies,** as a new tester showed with six of 15 clean captures: a connection that carries the same data twice, bots that number their SYNs alike, traceroutes, and SYNs that are resent by a longer way.
-Equal data that follows on in its stream is now no match, nor is a SYN of another flow in the same capture, and matches that gain hops vote against all others. The same tester found that a changed TCP window hid copies, so the contents now leave it out.
+Equal data that follows on in its stream is now no match, nor is a SYN of another flow, unless each of two captures has it once with one identification, and matches that gain hops vote against all others. The same tester found that a changed TCP window hid copies, so the contents now leave it out.

@@ -115,6 +115,10 @@ class ContentSample::Poll {
         if (from.one->further_bytes == to.one->further_bytes &&
             from.one->further != to.one->further)
           continue;
+        // The bots of one tool number their SYNs alike.
+        const bool may_be_bots =
+            within_ || same.size() > 2 || from.one->identification != to.one->identification;
+        if (from.one->is_syn && from.one->flow != to.one->flow && may_be_bots) continue;
         const Way way(from.sample, to.sample);
         if (!Vote(way, *from.one, *to.one, is_flood)) continue;
         Votes& votes = ways_[way];
@@ -133,9 +137,8 @@ class ContentSample::Poll {
   bool Vote(Way way, const Sighting& from, const Sighting& to, bool is_flood) {
     const bool same_flow = from.flow == to.flow;
     const uint32_t shift = to.sequence_number - from.sequence_number;
-    // A connection may carry the same data again, and the bots of one tool number their SYNs alike.
-    if (same_flow ? shift != 0 && std::min(shift, -shift) < kLongestFlight : within_ && from.is_syn)
-      return false;
+    // A connection may carry the same data again.
+    if (same_flow && shift != 0 && std::min(shift, -shift) < kLongestFlight) return false;
     const bool identified =
         from.identification_is_mark && from.identification == to.identification &&
         identifications_[way.first][from.identification] <= kMostContentsPerIdentification;

@@ -195,6 +195,16 @@ TEST_F(PassagesTest, RepeatedDataBotsAndRetriesByAnotherWayAreNoCopies) {
   for (const Frames& frames : cases) EXPECT_THAT(Index(Blocks(frames)).doubled, testing::IsEmpty());
 }
 
+TEST_F(PassagesTest, TwoBotsThatSweepOneNetAtTwoSwitchesAreNotInTransit) {
+  std::array<Frames, 2> bots;
+  for (int i = 0; i < 300; ++i) {
+    const std::string syn = fmt::format("04d2 0017 {:08x} 00000000 5002 2000 00000000", 99 + i);
+    bots[0].emplace(i * 3'000, Packet(Mix(i + 1) >> 48, 0, 52, 6, kEnds, syn));
+    bots[1].emplace(i * 3'000 + 700'000, Packet(Mix(i, 1) >> 48, 0, 47, 6, kOtherEnds, syn));
+  }
+  EXPECT_FALSE(AreRefused(bots[0], bots[1]));
+}
+
 TEST_F(PassagesTest, TranslatedDatagramsAreFoundByTheirIdentifications) {
   std::array<Frames, 2> sides;
   for (int i = 1; i <= 100; ++i) {

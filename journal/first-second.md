@@ -28,7 +28,7 @@ All are from the rig, on virtual time with no CPU charged, one run each, and **t
 | the claim, holding its room from 1.8 s on whatever comes free | 2,451 | 57,716 | 0.186 | 0.61 | 2.62 |
 | **the claim** | **2,455** | **57,910** | **0.185** | **0.61** | **2.53** |
 
-`small-surge` ran on seed 8102 for 12 windows, with the final code. Its windows were counted again, as the switches had changed meanwhile.
+`small-surge` ran on seed 8102 for 12 windows, before the last two fixes below. Its windows were counted again, as the switches had changed meanwhile.
 
 | | slow switches | exact, of 1,196 | rows | p99 | idle budget, % |
 |---|---|---|---|---|---|
@@ -40,7 +40,7 @@ All are from the rig, on virtual time with no CPU charged, one run each, and **t
 **The wrong guess** was that finishing runs took Kestrel's first second. They hardly do: a round takes a part of a burst, and the cheap results' first rounds fit in what is left. Making them leave more only pushed them past their window.
 The gain is a shorter tail and fewer rules, and the exact share is the same within the noise. Networks of 1,000 switches, where the problem was first seen, were not run. Their cheap results take over half of the share, so a quarter may be too little there.
 
-**What it costs.** A result that needs the last few percent of a node's three seconds is now throttled, where it was exact and delayed the next light one by up to 0.25 s (`BesideADearResult`). With a slow switch, flooded runs no longer get a round after its seal, and name 7% fewer rows.
+**What it costs.** A result that needs the last few percent of a node's three seconds is now throttled, where it was exact and delayed the next light one by up to 0.25 s (`BesideADearResult`).
 
 ## What `throttled` means
 
@@ -51,4 +51,11 @@ The timer also books a queued answer's further round trips as waits for switches
 
 Ending at 2.4 s showed an older bug, in four of those seeds. A run whose first question to a slow switch still waited for credit gave up, and named that switch. It had needed a seal later than 2.6 s before. Such a run now waits for the switch, which `Mixed.SlowSwitchesCostNoPromise` checks.
 
-Since then, 850 seeds have kept every promise: 300 plain ones, 150 mixed and 400 with slow switches.
+850 seeds then kept every promise: 300 plain ones, 150 mixed and 400 with slow switches.
+
+## Two more fixes
+
+Four of 300 further slow seeds named a switch that had sealed at 2.5 s. A run that could not finish ended on that switch's first answer, with no round to catch up in. That is probably also why the table has 7% fewer rows with a slow switch.
+A run that lacks a switch's answers now ends at 2.6 s, as before. The tables were not measured again.
+
+Seed 3000265 also came back with a change of timing elsewhere: the successor gave up on a reserved result at 2.5 s. A run within its reservation now goes on to its deadline.

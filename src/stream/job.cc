@@ -97,6 +97,14 @@ Nanos Job::NamingEnd() const {
   return std::max(timing.naming_end, began_ + timing.Grace(began_) / 2);
 }
 
+// One within its reservation may yet get room, or be overtaken by a successor that has more. One
+// that lacks a switch's answers gives it the time that a slow switch is promised.
+Nanos Job::PlannedEnd() const {
+  if (finishes_ || spent_ + Unmet() <= priority_.reserved) return Deadline();
+  const bool lacks_answers = questions_.went_on() || questions_.awaited() > 0;
+  return std::max(NamingEnd(), lacks_answers ? context_.timing.PinsDue() : 0);
+}
+
 bool Job::TooSlowToGoOn() const {
   return !BeganLate() && SinceClose() + kStepsToEnd * worker_.slowest_step() >
                              Deadline() + context_.timing.round_trip;

@@ -58,7 +58,7 @@ class Job {
   // All three are after the close. A run that cannot be exact ends early, in time for its pins.
   Nanos SinceClose() const { return context_.SinceClose(pending_.window); }
   Nanos Deadline() const { return context_.timing.DeadlineFor(began_); }
-  Nanos PlannedEnd() const { return finishes_ ? Deadline() : NamingEnd(); }
+  Nanos PlannedEnd() const;
   // It computes so slowly that another round would take it past its deadline.
   bool TooSlowToGoOn() const;
   // Gives the run, once, the time that it would get if it began now.

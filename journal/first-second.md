@@ -37,7 +37,7 @@ All are from the rig, on virtual time with no CPU charged, one run each, and **t
 | before | one, by 2.4 s | 1,112 | 10,377 | 3.52 | 57 |
 | now | one, by 2.4 s | 1,112 | 9,637 | 3.52 | 59 |
 
-**The wrong guess** was that finishing runs took Kestrel's first second. They hardly do: a round takes a part of a burst, and the cheap results' first rounds fit in what is left. Making them leave more only pushed them past their window.
+[A patch](trials/first-second-options.patch) has the options of the first table. **The wrong guess** was that finishing runs took Kestrel's first second. They hardly do: a round takes a part of a burst, and the cheap results' first rounds fit in what is left. Making them leave more only pushed them past their window.
 The gain is a shorter tail and fewer rules, and the exact share is the same within the noise. Networks of 1,000 switches, where the problem was first seen, were not run. Their cheap results take over half of the share, so a quarter may be too little there.
 
 **What it costs.** A result that needs the last few percent of a node's three seconds is now throttled, where it was exact and delayed the next light one by up to 0.25 s (`BesideADearResult`).

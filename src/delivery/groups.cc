@@ -89,7 +89,9 @@ std::map<std::string, Victims> VictimsOf(const ResultView& result, const query::
     };
     std::vector<Prefix> prefixes;
     for (const Json* row : rows) {
-      if (const auto prefix = PrefixIn(row, column); prefix && !is_in_key(prefix->v6))
+      // A wider row does not say which of its nets have a victim.
+      const std::optional<Prefix> prefix = PrefixIn(row, column);
+      if (prefix && prefix->length >= NetLength(prefix->v6) && !is_in_key(prefix->v6))
         prefixes.push_back(*prefix);
     }
     if (!prefixes.empty()) victims[key] = {column, FewestPrefixes(std::move(prefixes))};

@@ -87,6 +87,20 @@ TEST_F(GroupsTest, ACarpetsAlertHasThePrefixesOfAllItsVictimsSoFar) {
   EXPECT_EQ(event_["prefixes"].dump(), R"({"ip.dst":["100.70.0.0/18"]})");
 }
 
+// One flooded host makes such a row, so blocking its prefix would cut off nets without a victim.
+TEST_F(GroupsTest, ARowThatIsWiderThanANetGivesNoPrefix) {
+  for (const char* label : {"ip.dst/8/16", ""}) {
+    label_ = label;
+    for (const char* wide : {"100.70.0.0/16", "100.71.0.0/23", "2001:db8::/47"}) {
+      alerts_ = {};
+      EXPECT_THAT(Take(Next({{wide, 1}})), testing::StartsWith("start"));
+      EXPECT_FALSE(event_.contains("prefixes")) << wide;
+    }
+  }
+  Take(Next({{"100.70.0.0/16", 1}, {"100.70.9.0/24", 1}, {"2001:db8::/48", 1}}));
+  EXPECT_EQ(event_["prefixes"].dump(), R"({"ip.dst":["100.70.9.0/24","2001:db8::/48"]})");
+}
+
 TEST_F(GroupsTest, MoreRowsThanTheLimitOfAlertsAreOneAndTheirSumSaturates) {
   label_ = "";
   query::Result result = Next({});

@@ -38,6 +38,26 @@ TEST(PostgresRowsTest, AValueHasTheBoundsOfTheNarrowestEntryThatCoversIt) {
                            R"(["192.0.2.1",9223372036854775807,9223372036854775807,true])"));
 }
 
+TEST(PostgresRowsTest, ASampledResultSaysWhyItIsNotExact) {
+  query::Result result = control::TestResult("q", 1, {{"10.0.0.1", 5}});
+  result.sampled = {.switches = 3, .one_in = 1'000};
+  const std::string line = query::FormatResult(result);
+  const auto record =
+      std::make_shared<const delivery::Record>(delivery::Record{.query = "q", .lines = {line}});
+  Json row;
+  const auto insert = [&](const std::vector<std::string>& parameters, bool /*is_last*/) {
+    row = Json::parse(parameters.at(0)).at(0);
+    return absl::OkStatus();
+  };
+  EXPECT_EQ(InsertResults({&record, 1}, kSecond, insert), absl::OkStatus());
+  EXPECT_EQ(row["exact"], false);
+  ASSERT_EQ(row["affected"].size(), 1);
+  EXPECT_EQ(row["affected"][0]["keys"], Json::object());
+  EXPECT_EQ(row["affected"][0]["reason"], "sampled");
+  EXPECT_EQ(row["affected"][0]["sampled"], Json::parse(line)["sampled"]);
+  EXPECT_THAT(ValueRowsOf(result), testing::ElementsAre(R"(["10.0.0.1",5,5,false])"));
+}
+
 TEST(PostgresRowsTest, ARowWithoutValuesIsKept) {
   query::Result result = control::TestResult("q", 1, {{"10.0.0.1", 5}});
   result.columns.pop_back();

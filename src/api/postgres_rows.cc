@@ -107,12 +107,14 @@ absl::Status AddValueRows(const delivery::ResultView& result, const std::string&
                           std::string& out, const std::function<absl::Status()>& flush) {
   if (result.rows().empty()) return absl::OkStatus();
   const delivery::CoveredKeys covered(result);
+  const bool is_sampled = result.json().contains("sampled");
   for (const Json& row : result.rows()) {
     if (out.size() >= kStatementValueBytes) NP_RETURN_IF_ERROR(flush());
     const Json key = result.KeyOf(row);
     const std::optional<Json> doubt = covered.Covering(result, key);
-    const std::string start = fmt::format(R"({{{},"key":{},"exact":{},"drained":{})", shared,
-                                          key.dump(), !doubt, !result.Drained().empty());
+    const std::string start =
+        fmt::format(R"({{{},"key":{},"exact":{},"drained":{})", shared, key.dump(),
+                    !doubt && !is_sampled, !result.Drained().empty());
     const Json values = result.ValuesOf(row);
     if (values.empty()) out += start + "},";
     for (const auto& [name, value] : values.items()) {
@@ -123,6 +125,17 @@ absl::Status AddValueRows(const delivery::ResultView& result, const std::string&
     }
   }
   return absl::OkStatus();
+}
+
+// The tables have no column for `sampled`, and only their owner could add one.
+std::string AffectedOf(const Json& result) {
+  if (!result.contains("sampled")) return result["affected"].dump();
+  Json affected = result["affected"];
+  affected.push_back({{"keys", Json::object()},
+                      {"reason", "sampled"},
+                      {"bounds", Json::object()},
+                      {"sampled", result["sampled"]}});
+  return affected.dump();
 }
 
 }  // namespace
@@ -160,8 +173,8 @@ absl::Status InsertResults(std::span<const delivery::SharedRecord> results, Nano
         R"("revision":{},"drained":{},"suspects":{},"seconds":{}}},)",
         shared, windows, json.value("version", Json()).dump(),
         json.value("labels", Json::object()).dump(), result.exact(), result.rows().size(),
-        json["affected"].dump(), record->revision, Json(result.Drained()).dump(),
-        result.Suspects().dump(), json.value("seconds", Json()).dump());
+        AffectedOf(json), record->revision, Json(result.Drained()).dump(), result.Suspects().dump(),
+        json.value("seconds", Json()).dump());
     NP_RETURN_IF_ERROR(
         AddValueRows(result, shared, value_rows, [&] { return flush(record->window); }));
   }

@@ -398,7 +398,7 @@ class Step {
 
   void See(const std::string& key, const Sighting& sighting, bool exact) {
     const auto [entry, added] = alerts_.by_key.try_emplace(
-        key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start()});
+        key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start(window_)});
     Alert& alert = entry->second;
     if (alert.phase == Phase::kEnded || IsAhead(alert) ||
         (alert.phase == Phase::kEarly && sighting.suspected))
@@ -485,7 +485,7 @@ class Step {
   // True if the key is back after an end hold in which no result had it.
   bool NoteSeen(Alert& alert, bool exact) const {
     // After `set-time --discard`, it may have begun under a later date.
-    if (alert.since > window_) alert.began = std::min(alert.began, Start());
+    if (alert.since > window_) alert.began = std::min(alert.began, Start(window_));
     alert.course.window = window_;
     alert.course.peak_exact &= exact;
     const bool is_back = alert.unseen_since <= window_ - hold_;
@@ -599,9 +599,9 @@ class Step {
   }
 
   // Of the query's own window.
-  Nanos Start() const {
+  Nanos Start(Window window) const {
     const Nanos length = config_.window_length;
-    return Period::Of(alerts_.own_window, length).FirstOf(window_) * length;
+    return Period::Of(alerts_.own_window, length).FirstOf(window) * length;
   }
 
   // From the start of `first` to the close of this window.
@@ -619,7 +619,8 @@ class Step {
     alerts_.labels.swap(labels);
     std::string& event = events.emplace_back(
         fmt::format(R"({{"event":"{}","window":{},"start":"{}",{})", type, window.value_or(window_),
-                    FormatInstant(Start()), DescribeAlert(config_, query_, alerts_, key, alert)));
+                    FormatInstant(Start(window.value_or(window_))),
+                    DescribeAlert(config_, query_, alerts_, key, alert)));
     alerts_.labels.swap(labels);
     event += members;
     event += reason.empty() ? LargestOf(key) + '}' : fmt::format(R"(,"reason":"{}"}})", reason);

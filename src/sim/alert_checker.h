@@ -6,7 +6,7 @@
 
 namespace needlepoint::sim {
 
-std::vector<Violation> CheckEarlyAlerts(const History& history,
+std::vector<Violation> CheckEarlyAlerts(const Workload& workload, const History& history,
                                         const std::map<Slot, query::Result>& truths,
                                         Counters& counters);
 

@@ -93,13 +93,16 @@ class Checker {
       const bool spans_time = query.every > 0 || query::UsesEarlier(query.steps);
       const Window first =
           slot.second - (spans_time ? query::WindowsReached(query, kWindowLength) : 0);
+      if (result->sampled && !HasSampledSwitch())
+        Fail(Promise::kExactOrMarked, slot, "sampled, though no switch is");
       if (!Undisturbed(first)) continue;
       // A result that is needlessly degraded is honest, but hides an attack just as well.
       for (const query::Affected& entry : result->affected) {
         const bool blames_a_fault = entry.reason == query::Reason::kSwitchMissing ||
                                     entry.reason == query::Reason::kDeadline;
         if (workload_.tight && !blames_a_fault) continue;
-        if (entry.reason == query::Reason::kSampled && result->sampled) continue;
+        if (entry.reason == query::Reason::kSampled && result->sampled && HasSampledSwitch())
+          continue;
         if (AllCameOrWent(entry.switches, {first + 1, slot.second})) continue;
         Fail(Promise::kExactOrMarked, slot,
              fmt::format("{} for no cause", ReasonName(entry.reason)));
@@ -145,7 +148,7 @@ class Checker {
       }
     }
     const auto is_needless = [&](const query::Affected& entry) {
-      return entry.reason != query::Reason::kSampled || config.sampled_one_in.empty();
+      return entry.reason != query::Reason::kSampled || !HasSampledSwitch();
     };
     for (Window window = kFirstWindow; window <= kLastWindow; ++window) {
       const std::optional<query::Result> result = ResultFor({kCanary, window});
@@ -209,13 +212,15 @@ class Checker {
   }
 
   void EarlyAlerts(Counters& counters) {
-    std::ranges::move(CheckEarlyAlerts(history_, truths_, counters),
+    std::ranges::move(CheckEarlyAlerts(workload_, history_, truths_, counters),
                       std::back_inserter(violations_));
   }
 
   std::vector<Violation> violations() && { return std::move(violations_); }
 
  private:
+  bool HasSampledSwitch() const { return !workload_.cluster.config.sampled_one_in.empty(); }
+
   static void Count(std::string_view kind, const query::Result& result, Counters& counters) {
     const char* exact = result.rows.empty() ? "exact, empty" : "exact, with rows";
     ++counters[fmt::format(

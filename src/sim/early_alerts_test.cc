@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
+#include "base/time_format.h"
 #include "packet/make_packet.h"
 #include "packet/transit_sample.h"
 #include "query/compile.h"
@@ -164,8 +165,17 @@ TEST_F(EarlyAlerts, CostNothingWhileNoSwitchIsSlow) {
 }
 
 TEST_F(EarlyAlerts, WaitUntilEveryNodeIsUpgraded) {
+  digests_ = true;
+  int64_t messages = 0;  // That an earlier release would refuse.
+  const auto count = [&](const History&, Nanos, protocol::Message& message) {
+    messages += std::holds_alternative<protocol::WatchCounts>(message) ||
+                std::holds_alternative<protocol::Digests>(message);
+  };
+  Run(true, count);
+  EXPECT_GT(std::exchange(messages, 0), 0);
   workload_ = FloodWorkload(store::kNoticeLevel - 1);
-  Run(true);
+  Run(true, count);
+  EXPECT_EQ(messages, 0);
   EXPECT_THAT(history().notices, IsEmpty());
   EXPECT_EQ(Story("counts").at(0), "3 start 10.0.0.1 slowly");
 }
@@ -260,7 +270,9 @@ TEST_F(AlertsBeforeTheClose, AreOnlySuspectedIfLaterPacketsCouldRefuteThem) {
   EXPECT_EQ(events.at(1)["certainty"], "certain");
   EXPECT_EQ(events.at(1)["id"], events.at(0)["id"]);
   EXPECT_EQ(events.at(1)["window"], kFirstWindow + 3);
-  EXPECT_NE(events.at(1)["window"], events.at(0)["window"]);
+  EXPECT_EQ(events.at(0)["window"], kFirstWindow + 2);
+  EXPECT_EQ(events.at(0)["start"], FormatInstant(StartOf(kFirstWindow + 2)));
+  EXPECT_EQ(events.at(0)["since"], FormatInstant(StartOf(kFirstWindow + 3)));
   EXPECT_EQ(events.at(1)["peak_exact"], true);
   // Its SYNs go on in every window, and are no row.
   EXPECT_LE(EventsOf("refutable", "10.0.0.9").size(), 2);
@@ -319,6 +331,44 @@ TEST_F(AlertsBeforeTheClose, TheCheckerCatchesAFalseOne) {
                                                   HasSubstr("an early alert is untrue")}));
 }
 
+// 10.0.0.8 has 60 SYNs in a window, and the threshold is 100.
+TEST_F(AlertsBeforeTheClose, TheCheckerCatchesASuspicionUnderTheThreshold) {
+  for (uint32_t i = 0; i < 60; ++i) {
+    const Flow flow{Prefix::V4(i), Prefix::V4(0x0a000008), 40'000, 80};
+    workload_.packets.push_back({1, StartOf(kLastWindow) + 2 * kSecond, MakeTcp(flow, 0x02)});
+  }
+  Run(false, OnDigests([](protocol::Digests& message) {
+        if (message.window != kLastWindow) return;
+        for (program::Digest& digest : message.digests) digest.counted[0] *= 2;
+      }));
+  EXPECT_THAT(violations_,
+              testing::Contains(testing::ContainsRegex("passed no threshold.*10.0.0.8")));
+}
+
+TEST_F(AlertsBeforeTheClose, TheCheckerLetsOnlyAnEarlyCertainStartPassTwoResults) {
+  Run(false);
+  const auto faults_with = [&](const json& change) {
+    json event = EventsOf("counts", "10.0.0.1").at(0);
+    event.merge_patch({{"awaited_window", kFirstWindow + 1}});
+    event.merge_patch(change);
+    History changed = history();
+    changed.events.resize(1);
+    changed.events[0].line = event.dump();
+    std::string faults;
+    for (const Violation& one : CheckEarlyAlerts(
+             workload_, changed, TrueResults(workload_, changed, Promised(changed)), counters_))
+      faults += one.what;
+    return faults;
+  };
+  EXPECT_EQ(faults_with(json::object()), "");
+  for (const json& change : {json{{"awaited_window", kFirstWindow}},
+                             {{"awaited_window", kFirstWindow + 3}},
+                             {{"event", "update"}},
+                             {{"early", nullptr}},
+                             {{"certainty", "suspected"}}})
+    EXPECT_THAT(faults_with(change), HasSubstr("may not pass")) << change;
+}
+
 // Five times the threshold in a window, evenly over 200 switches. It begins with window 3.
 TEST_F(AlertsBeforeTheClose, CatchAThinAttackWithinASecondAndATwentiethOfTheBudget) {
   constexpr uint32_t kSwitches = 200;
@@ -367,8 +417,8 @@ Counters CheckWithSlowSwitches(uint64_t seed) {
   world.time().RunUntil(CloseOf(kLastWindow + 2));
   Counters counters;
   const History& history = world.history();
-  for (const Violation& violation :
-       CheckEarlyAlerts(history, TrueResults(workload, history, Promised(history)), counters))
+  for (const Violation& violation : CheckEarlyAlerts(
+           workload, history, TrueResults(workload, history, Promised(history)), counters))
     ADD_FAILURE() << "seed " << seed << ": " << violation.what;
   return counters;
 }

@@ -97,7 +97,7 @@ class StrictChecker {
         Fail(Promise::kExactOrMarked, slot, "blames the healthy " + name);
     }
     const bool has_room = !workload_.tight || slot.first == kCanary;
-    if (excused.empty() && has_room && !result.affected.empty())
+    if (excused.empty() && has_room && !result.IsExact())
       Fail(Promise::kChangesAtBoundaries, slot, "degraded between the switches' faults");
   }
 

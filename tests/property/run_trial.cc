@@ -404,8 +404,8 @@ class Runner {
     if (std::max(result.rows.size(), result.affected.size()) > trial_.max_rows) {
       return Broken("it is over the limit on rows");
     }
-    if (trial_.must_be_exact && !result.affected.empty()) return Broken("it is not exact");
-    ++tally_[fmt::format("{}, {}", result.affected.empty() ? "exact" : "degraded",
+    if (trial_.must_be_exact && !result.IsExact()) return Broken("it is not exact");
+    ++tally_[fmt::format("{}, {}", result.IsExact() ? "exact" : "degraded",
                          truth.rows.empty() ? "empty" : "with rows")];
     if (result.sampled && !result.rows.empty()) ++tally_["sampled, with rows"];
     if (!result.affected.empty()) ++tally_[std::string(ReasonName(result.affected[0].reason))];

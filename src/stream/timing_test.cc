@@ -144,6 +144,18 @@ TEST_F(TimingTest, KnownBugALateTakeoverLeavesAClientTimeToChangePlanners) {
   KNOWN_BUG(EXPECT_LE(delay + Timing(kWindow).client_failover, 2 * kWindow));
 }
 
+TEST_F(TimingTest, AThrottledResultIsOnTimeThoughFarMembersSplitTheirVote) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("a", 0, 1'000)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1) + 2'500 * kMillisecond);
+  hosts_[0].store_down = true;
+  time_.RunFor(3'500 * kMillisecond);
+  hosts_[0].store_down = false;
+  time_.RunUntil(Close(kFirst + 5));
+  EXPECT_LE(Results("a").at(1).delay, 2 * kWindow);
+}
+
 TEST_F(TimingTest, KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote) {
   cluster_.config.budget = 1'000;
   Publish(kFirst, {Query("a", 0, 1'000)});

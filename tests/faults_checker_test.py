@@ -351,6 +351,7 @@ class CheckerTest(unittest.TestCase):
         self.more_events = []
         self.greedy = False
         self.true_of_changed = dict(TRUE)
+        self.true_of_lead = dict(TRUE)
         self.tuples = 250
         self.memory = 1 << 20
 
@@ -389,6 +390,7 @@ class CheckerTest(unittest.TestCase):
     def expect(self, *kinds, faults=()):
         answers = dict.fromkeys([text_of("any"), queries.CANARIES[CANARY]], TRUE)
         answers[text_of("any", 9)] = self.true_of_changed
+        answers[queries.lead_of(text_of("any"))] = self.true_of_lead
         windows = range(FIRST, LAST + 1)
         true = {truth.name_of(t): dict.fromkeys(windows, answer) for t, answer in answers.items()}
         report = checker.check(list(self.events()), faults, true, self.control.values())
@@ -520,6 +522,15 @@ class CheckerTest(unittest.TestCase):
             {"event": "alerts", "events": [event | {"since_window": FIRST + 1}]}
         )
         self.expect("untrue_alert", "wrong_alert")
+
+    def test_an_early_suspicion_has_passed_the_threshold_though_it_is_no_row(self):
+        key = {"ip.dst": "203.0.113.9"}
+        event = EARLY | SUSPECTED | {"event": "start", "query": STEADY[0], "window": FIRST}
+        event |= {"id": "a", "key": key, "values": {"syns": 50}, "since_window": FIRST + 1}
+        self.more_events.append({"event": "alerts", "events": [event]})
+        self.expect("untrue_alert", "wrong_alert")
+        self.true_of_lead["rows"] = [*ROWS, key | {"syns": 50}]
+        self.expect("wrong_alert")  # The true rows have no alerts.
 
     def test_lost_query(self):
         self.still_listed = self.listed

@@ -190,7 +190,10 @@ class Checker:
             for why in faults:
                 self._fail("wrong_alert", f"{name}: {why}")
         early = [event for own in events.values() for event in own if event.get("early")]
-        self._figures["early_suspicions"] = sum(map(alerts.is_early_suspicion, early))
+        suspicions = list(filter(alerts.is_early_suspicion, early))
+        self._figures["early_suspicions"] = len(suspicions)
+        if self._truth is not None:
+            self._figures["early_suspicions_compared"] = sum(map(self._check_suspicion, suspicions))
         early = [event for event in early if not alerts.is_early_suspicion(event)]
         self._figures["early_alert_events"] = len(early)
         for event in early if self._truth is not None else ():
@@ -206,6 +209,20 @@ class Checker:
         by_window = self._truth.get(truth.name_of(self._history.owed(*key).text))
         if by_window and (why := truthfulness.of_early_event(event, by_window[key[1]])):
             self._fail("untrue_alert", f"{key}: the early event of {event['key']} {why}")
+
+    def _check_suspicion(self, event):
+        """Later packets may refute its row, but not its leading count. True if it was compared."""
+        key = event["query"], event["since_window"]
+        passed = self._over_threshold(*key) if key in self._results else None
+        if passed is not None and not any(event["key"].items() <= row.items() for row in passed):
+            self._fail("untrue_alert", f"{key}: the suspected {event['key']} passed no threshold")
+        return passed is not None
+
+    def _over_threshold(self, name, window):
+        """The true rows of the query's first threshold, or None if no truth is known."""
+        lead = queries.lead_of(self._history.owed(name, window).text)
+        by_window = self._truth.get(truth.name_of(lead))
+        return by_window[window]["rows"] if by_window else None
 
     def _check_blame(self):
         """A switch is named when it has failed, and nothing else is blamed on a fault."""

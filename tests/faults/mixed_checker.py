@@ -55,6 +55,12 @@ class MixedChecker(checker.Checker):
         probe = self._probe(name, window)
         return probe.reach(window) if probe else super()._windows_read(name, window)
 
+    def _over_threshold(self, name, window):
+        if not (probe := self._probe(name, window)):
+            return super()._over_threshold(name, window)
+        busy = probe.busy(self._counts, window, self._left_out)
+        return [{"net": net, "most": probe.limit_of(net)} for net in busy]
+
     def _timed_watchers(self):
         """When a planner fails beside another node, only a reader of two is sure to be on time."""
         return ["command"]

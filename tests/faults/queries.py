@@ -39,6 +39,15 @@ KINDS_THAT_LOOK_BACK = {"suddenly_popular", "telnet_payload_after_brute_force"}
 _COPIED_TEMPLATE = re.compile(r"^# The stock template\.\ntemplate (\w+).*?^}\n\n", re.M | re.S)
 
 
+# Later packets can refute the rows of these stock templates. Both begin by counting SYNs.
+_REFUTABLE = re.compile(r"= (?:syn_flood|incomplete_flows)(?=(?:_v6|_dual)?\([^)]*\bn = )")
+
+
+def lead_of(text):
+    """A query for the keys that pass its first threshold. Of most, that is the query itself."""
+    return _REFUTABLE.sub("= new_tcp_connections", text)
+
+
 def as_sent(stored_text):
     return definition(_COPIED_TEMPLATE.sub("", stored_text))
 

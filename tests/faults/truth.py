@@ -15,13 +15,16 @@ def name_of(text):
 
 
 def evaluate(program, deployment, threads, history, out, sample_percent=100):
-    """Evaluates each definition that ran once, whatever its names, over all the windows."""
+    """Evaluates each definition that ran, and its lead, once over all the windows."""
     texts = {name_of(text): text for text in history.texts() if not probes.is_probe(text)}
     canaries = {name_of(text) for text in queries.CANARIES.values()}
     with tempfile.TemporaryDirectory() as folder:
         for name, text in texts.items():
             if name in canaries or int(name[1:], 16) % 100 < sample_percent:
-                Path(folder, f"{name}.npq").write_text(queries.renamed(text, name))
+                for own in {text, queries.lead_of(text)}:
+                    Path(folder, f"{name_of(own)}.npq").write_text(
+                        queries.renamed(own, name_of(own))
+                    )
         first = history.begin["traffic_window"]
         command = [program, "reference", "--queries", folder, "--threads", str(threads)]
         command += ["--first-window", str(first)]

@@ -19,4 +19,4 @@ After a run that ends at 2.85 s, that is over 6 s. The test would pass if runs e
 **Since [the deadline is 3.5 s](../one-deadline.md),** an election may take 2.4 s. The independent model tester `deadlines` had seen 6.0 to 9.2 s (`election_among_far_nodes`).
 With its pause moved to 3.45 s, eight tries took 4.9 to 5.7 s. Two beside two other clusters took 5.99 and 6.56 s, for a reason that was not found. A split vote would still be too long.
 
-**Tests.** `ElectionTest`, and `TimingTest.KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote`, which is expected to fail.
+**Tests.** `ElectionTest`, and `TimingTest.KnownBugAResultIsOnTimeThoughFarMembersSplitTheirVote`, which is expected to fail. It needs a slow switch, since throttled runs end at 2.4 s. Without one it passes, as `AThrottledResultIsOnTimeThoughFarMembersSplitTheirVote`.

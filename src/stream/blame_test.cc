@@ -32,6 +32,48 @@ TEST_P(TightBudgetTest, ARunWhosePullsWaitedForTheBudgetIsThrottled) {
 
 INSTANTIATE_TEST_SUITE_P(Budgets, TightBudgetTest, testing::Range(700, 1'000, 20));
 
+// Its first round waits a moment for room. Then a switch takes too long for its others.
+TEST_F(BlameTest, AShortWaitForTheBudgetDoesNotExcuseASlowSwitch) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("spike", 0, 3)});
+  Publish(kFirst + 1, {Query("spike", 0, 490)});
+  Publish(kFirst + 2, {Query("a", 0, 150)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
+  switches_[2].slowness = 1'300 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 5));
+  EXPECT_EQ(Results("a").at(0).missing, 1);
+}
+
+// Its first round waits a moment for room. Then the switches take too long for its others.
+TEST_F(BlameTest, KnownBugNoSwitchIsNamedWhenAllAreAsSlowAfterAWaitForTheBudget) {
+  cluster_.config.budget = 1'000;
+  Publish(kFirst, {Query("spike", 0, 3)});
+  Publish(kFirst + 1, {Query("spike", 0, 490)});
+  Publish(kFirst + 2, {Query("a", 0, 150)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
+  for (FakeSwitch& fake : switches_) fake.slowness = 1'300 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 5));
+  const Delivery result = Results("a").at(0);
+  EXPECT_FALSE(result.exact);
+  EXPECT_TRUE(result.blames_deadline || result.missing > 0);
+  KNOWN_BUG(EXPECT_TRUE(result.blames_deadline && result.missing == 0));
+}
+
+// A reserved result makes its first round wait for longer.
+TEST_F(BlameTest, AnEarlyWaitForTheBudgetDoesNotExcuseASlowSwitch) {
+  cluster_.config.budget = 1'000;
+  plan::PlannedQuery reserved = Query("reserved", 0, 210);
+  reserved.reservation = reserved.expected_tuples = 1'050;
+  Publish(kFirst + 2, {reserved, Query("a", 0, 90)});
+  Launch(1, 5);
+  time_.RunUntil(Close(kFirst + 2) - 100 * kMillisecond);
+  switches_[2].slowness = 1'300 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 5));
+  EXPECT_EQ(Results("a").at(0).missing, 1);
+}
+
 // An early round waits for room. Then it has all that it asks for, and computes too slowly.
 TEST_F(BlameTest, AnEarlyWaitForTheBudgetDoesNotExcuseSlowComputing) {
   cluster_.config.budget = 1'000;

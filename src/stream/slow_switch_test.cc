@@ -139,6 +139,20 @@ TEST_F(SlowSwitchTest, GluttonsLeaveRoomForCatchingUp) {
   EXPECT_LE(PeakIntake(0), 2'000);
 }
 
+// Their questions to it still wait for the budget when they give up.
+TEST_F(SlowSwitchTest, ThrottledResultsDoNotNameIt) {
+  cluster_.config.budget = 400;
+  std::vector<plan::PlannedQuery> queries;
+  for (int i = 0; i < 12; ++i) queries.push_back(Query(fmt::format("q{}", i), 0, 20 + 5 * i));
+  LaunchWith(queries, 1);
+  switches_[9].seal_delay = 2'800 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 8));
+  for (const plan::PlannedQuery& query : queries) {
+    EXPECT_FALSE(Results(query.name).empty()) << query.name;
+    for (const Delivery& result : Results(query.name)) EXPECT_EQ(result.missing, 0) << query.name;
+  }
+}
+
 TEST_F(SlowSwitchTest, PinsDoNotWaitForItAndAreSentOnce) {
   plan::PlannedQuery query = Query("a", 0);
   query.split.leaves[0].tap = kPins;

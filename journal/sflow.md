@@ -23,6 +23,8 @@ The test therefore gives it a long snap length, which fills its blocks sooner.
 An exporter that lags without falling silent still defeats this. With three of the tests on three crowded cores, one run in ten had a victim as a row in the window after its flood.
 Taking as many samples for undated as the silence would have had at the usual rate should cover that, and was not built.
 
+The test's faults run beside its sender, and can begin late. It first required fixed windows to name the switch, and then any window that a fault touched, which a pause of 2 s made two in every run. It now requires the window of a pause's middle, or of a kill.
+
 The switch reads 1.1 s behind the clock, by the mechanism for slow switches. Sealing as soon as every sub-agent has sent a datagram would give results a second sooner, but counters could then check no window.
 
 ## What a window lacks

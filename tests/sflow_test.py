@@ -64,9 +64,11 @@ def make_bursts(dice, attacked):
 
 
 def windows_taken(step):
-    first = int(time.time() // WINDOW_SECONDS)
+    """Those of its start, its middle and its end."""
+    start = time.time()
     step()
-    return range(first, int(time.time() // WINDOW_SECONDS) + 1)
+    end = time.time()
+    return [int(when // WINDOW_SECONDS) for when in (start, (start + end) / 2, end)]
 
 
 def covers(pattern, value):
@@ -270,9 +272,11 @@ class RealExportersTest(SflowTestCase):
         for index in (3, 4, 6, 10, 13, 20):
             self.assertEqual(missing(total[index]), set(), index)
         self.assertEqual([total[i]["sampled"]["one_in"] for i in (3, 10)], [ONE_IN, 4 * ONE_IN])
-        for index in (8, 11, 15):
-            named = [missing(total[window - first]) for window in windows_of[index]]
-            self.assertIn({"ovs"}, named, index)
+        for index in (11, 15):
+            self.assertEqual(missing(total[windows_of[index][1] - first]), {"ovs"}, index)
+        # The rate changes at an unknown moment of the command.
+        began, _, ended = (window - first for window in windows_of[8])
+        self.assertIn({"ovs"}, map(missing, total[began : ended + 1]))
 
         # A normal tail of 10^-9 lies 6.11 deviations out, on either side.
         for index in (3, 4):

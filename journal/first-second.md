@@ -62,3 +62,5 @@ Four of 300 further slow seeds named a switch that had sealed at 2.5 s. A run th
 A run that lacks a switch's answers now ends at 2.6 s, as before. The tables were not measured again.
 
 Seed 3000265 also came back with a change of timing elsewhere: the successor gave up on a reserved result at 2.5 s. A run within its reservation now goes on to its deadline.
+
+The first of those fixes also let any run with a round still out go on to 2.6 s. Seeds 6853 and 9781, in which a node pauses at a close in a surge, then degraded a light result. Only a run that has gone on without a switch, or still expects one's first answer, now gets that time.

@@ -136,7 +136,7 @@ TEST_F(PassagesTest, WhatIsSentAgainIsNoCopy) {
     Frames both = Downloads();
     both.merge(Downloads(again));
     EXPECT_THAT(Index(Blocks(both)).doubled, testing::IsEmpty()) << again.delay;
-    if (again.renames) EXPECT_FALSE(AreRefused(Downloads(), Downloads(again))) << again.delay;
+    EXPECT_FALSE(again.renames && AreRefused(Downloads(), Downloads(again))) << again.delay;
   }
 }
 

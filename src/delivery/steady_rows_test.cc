@@ -22,7 +22,7 @@ query::Result RandomResult(Dice& dice, Window window, uint32_t victims) {
   if (!result.affected.empty()) result.suspects.emplace();
   result.suspects_over_threshold = result.suspects.has_value();
   for (uint32_t i = 0; i < victims; ++i) {
-    const auto n = static_cast<int64_t>(dice.Percent(2) ? dice.Below(900) : 90 + dice.Below(20));
+    const auto n = dice.Percent(2) ? dice.Below(900) : 90 + dice.Below(20);
     const query::Row row = {Prefix::V4(i), std::string(i % 7 == 0 ? R"(a\",}{:)" : "b"), n,
                             i % 5 == 0 ? -n : 0};
     if (dice.Percent(90)) result.rows.push_back(row);

@@ -98,10 +98,11 @@ Nanos Job::NamingEnd() const {
 }
 
 // One within its reservation may yet get room, or be overtaken by a successor that has more. One
-// that lacks a switch's answers gives it the time that a slow switch is promised.
+// that lacks a slow switch's answers gives it the time that it is promised. Any other would only
+// take tuples from the next window's first second.
 Nanos Job::PlannedEnd() const {
   if (finishes_ || spent_ + Unmet() <= priority_.reserved) return Deadline();
-  const bool lacks_answers = questions_.went_on() || questions_.awaited() > 0;
+  const bool lacks_answers = questions_.went_on() || questions_.ExpectsFirstAnswers();
   return std::max(NamingEnd(), lacks_answers ? context_.timing.PinsDue() : 0);
 }
 

@@ -240,7 +240,7 @@ def find_faults(events, results):
                 yield f"the {event['event']} of {event['key']} in {window} {why}"
             told[_key_of(event)] = event
         for key in firing.keys() - {None} - set(map(_key_of, by_window[window])):
-            if _is_back(key, window, rows):
+            if _is_back(firing[key], window, rows):
                 yield f"{dict(key)} is back in {window}, and has no event"
         if len(firing) < MAX_ALERTS and "displaced" in (e.get("reason") for e in by_window[window]):
             yield f"an alert is displaced in {window}, though there is room"
@@ -303,11 +303,17 @@ def _is_news(event, before, rows):
     return has_grown or event["window"] - before["window"] >= UPDATE_GAP_WINDOWS
 
 
-def _is_back(key, window, rows):
-    """Whether it is a row or suspected, after an end hold in which no result showed it."""
+def _is_back(alert, window, rows):
+    """Whether it is a row or suspected, after an end hold in which nothing showed it."""
+    key = _key_of(alert)
+
+    def shows(w):
+        was_suspected = w - 1 in rows and (key, alert["id"]) in rows[w - 1].early_suspects
+        return was_suspected or rows[w].shows(key)
+
     held = range(window - END_HOLD_WINDOWS, window)
     is_here = window in rows and (key in rows[window].keys or key in rows[window].suspected)
-    return is_here and all(w in rows and not rows[w].shows(key) for w in held)
+    return is_here and all(w in rows and not shows(w) for w in held)
 
 
 def _has_left(event, window, rows):
@@ -385,7 +391,7 @@ def _advance(firing, told, event, rows, names_more):
     elif _is_suspected(event) and not _is_suspected(firing[key]):
         window = event["window"]
         was_silent = window - firing[key]["window"] > END_HOLD_WINDOWS
-        is_back = _is_back(key, window, rows) if key is not None else was_silent
+        is_back = _is_back(firing[key], window, rows) if key is not None else was_silent
         is_news = _is_news(event, told[key], rows) or event.get("unseen") != told[key].get("unseen")
         has_more = names_more or event.get("labels") != told[key].get("labels")
         if event["event"] == "update" and (is_back or is_news or has_more):

@@ -25,6 +25,8 @@ Taking as many samples for undated as the silence would have had at the usual ra
 
 The test's faults run beside its sender, and can begin late. It first required fixed windows to name the switch, and then any window that a fault touched, which a pause of 2 s made two in every run. It now requires the window of a pause's middle, or of a kill.
 
+The test also failed in 7 of 20 runs, as "window 10" named the switch. We suspected the reader's rule for a new start. But the test had begun before the cluster's first window, so its list of results was shifted by one. It now waits for a first result, and checks the windows' numbers.
+
 The switch reads 1.1 s behind the clock, by the mechanism for slow switches. Sealing as soon as every sub-agent has sent a datagram would give results a second sooner, but counters could then check no window.
 
 ## What a window lacks

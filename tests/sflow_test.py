@@ -242,6 +242,7 @@ class RealExportersTest(SflowTestCase):
             *("--queries", self.write("queries.npq", QUERIES)),
             *("--config", self.write("config.toml", '[captures]\nrepeats = "count"\n')),
         )
+        self.succeed("watch", "total", "--count", 1)  # The first window may be two boundaries away.
         switch = next(p["pid"] for p in self.processes("switch") if p["id"] == "ovs")
         stream = self.processes("stream")[0]["pid"]
         steps = {
@@ -269,6 +270,7 @@ class RealExportersTest(SflowTestCase):
                 self.assert_holds(result, truths[name])
 
         total = got["total"]
+        self.assertEqual([result["window"] for result in total], list(range(first, last + 1)))
         for index in (3, 4, 6, 10, 13, 20):
             self.assertEqual(missing(total[index]), set(), index)
         self.assertEqual([total[i]["sampled"]["one_in"] for i in (3, 10)], [ONE_IN, 4 * ONE_IN])

@@ -262,6 +262,15 @@ class AlertsTest(unittest.TestCase):
         self.assertEqual(self.faults_of(("start", 1), ("update", 4, SUSPECTED)), "")
         self.assertIn("is back in 4", self.faults_of(("start", 1)))
 
+    def test_an_early_suspect_is_back_only_after_a_whole_hold_of_its_own(self):
+        suspicion = ("start", 0, EARLY | SUSPECTED | {"since_window": 1})
+        in_doubt = self.results[2] | {"affected": [missing("a")]}
+        self.suspect_in(2, 3)
+        self.results[0] = self.results[1] = in_doubt
+        self.assertNotIn("is back", self.faults_of(suspicion))
+        self.results[2] = in_doubt
+        self.assertIn("is back in 3", self.faults_of(suspicion))
+
     def test_a_certain_alert_follows_a_suspect_that_doubles(self):
         row = self.results[1]
         self.suspect_in(2, 3)

@@ -304,16 +304,12 @@ def _is_news(event, before, rows):
 
 
 def _is_back(alert, window, rows):
-    """Whether it is a row or suspected, after an end hold in which nothing showed it."""
+    """Whether it is a row or suspected, after an end hold in which no result showed the alert."""
     key = _key_of(alert)
-
-    def shows(w):
-        was_suspected = w - 1 in rows and (key, alert["id"]) in rows[w - 1].early_suspects
-        return was_suspected or rows[w].shows(key)
-
     held = range(window - END_HOLD_WINDOWS, window)
     is_here = window in rows and (key in rows[window].keys or key in rows[window].suspected)
-    return is_here and all(w in rows and not shows(w) for w in held)
+    was_away = all(w in rows and not rows[w].shows(key) for w in held)
+    return is_here and was_away and held[0] >= alert["since_window"]
 
 
 def _has_left(event, window, rows):

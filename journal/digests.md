@@ -68,3 +68,7 @@ The fault tests `short`, `interfaces`, `interfaces --restarts` and `mixed` had 7
 - While a switch is slow, 4 of the 16 stock kinds cannot be certain before it answers, as it could refute them. So the median victim is one of a distinct count, which needs two rounds or more. With 80 ms a round, 0.25 s is probably still missed.
 - Of the rehearsals' 49 early suspicions, four never became certain, all in one query. Nor did 65 of the 500 in the fault test `mixed`, in which switches are often missing. They were not looked into, and may miss the target of under 2% false.
 - Live switches compare their samples as of their last digests, which can be 0.2 s apart. That finds transit a little less surely than whole windows do, and it is tested only with planted samples.
+
+## A fault of the checker
+
+A fault test once reported that an alert lacked its end. The alert was an early suspicion in its query's first window, and throttled results then rightly kept it up. The checker filed such a sighting under the window before, of which that query had no result, and so lost it. It now takes the event itself as the sighting.

@@ -366,7 +366,8 @@ def _keeps_alive(event, window, rows):
             or (key, event["id"]) in rows[w].early_suspects
         )
     )
-    seen = max(sightings, default=None)
+    # An early suspicion in a query's first window follows no result that could hold it.
+    seen = max(sightings, default=event["window"] if is_early_suspicion(event) else None)
     return seen is not None and (
         seen == window
         or (rows[window].names_only_some and window - seen <= LONGEST_TURN_WINDOWS)

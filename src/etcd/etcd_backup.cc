@@ -43,6 +43,7 @@ constexpr size_t kDigestBytes = 32;
 constexpr size_t kSizeBytes = 8;
 constexpr size_t kMaxHeaderBytes = 8 << 20;
 constexpr size_t kBlockBytes = 1 << 20;
+constexpr Nanos kPortPollPeriod = 20 * kMillisecond;
 constexpr Nanos kPatience = 30 * kSecond;
 
 class Digest {
@@ -312,6 +313,14 @@ absl::Status RestoreBackup(runtime::EventLoop& loop, const EtcdOptions& options,
     return absl::FailedPreconditionError(
         fmt::format("etcd {} is running: stop every member before a restore", options.self));
   }
+  // A member that was just killed gives up its lock before its ports.
+  const auto has_peer_port = [&] {
+    return net::Listener::Open(loop.io(), options.members[options.self].peer, tls,
+                               [](const auto& /*socket*/) {})
+        .ok();
+  };
+  for (const Nanos end = net::SteadyNow() + kPatience; !has_peer_port() && net::SteadyNow() < end;)
+    NP_RETURN_IF_ERROR(loop.Sleep(kPortPollPeriod));
   absl::Status restored = ClaimEtcdFolder(options);
   if (restored.ok()) restored = ReplaceData(loop, options, tls, file);
   restored.Update(ReturnToOwner(options.folder));

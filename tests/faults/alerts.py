@@ -366,7 +366,7 @@ def _keeps_alive(event, window, rows):
             or (key, event["id"]) in rows[w].early_suspects
         )
     )
-    # An early suspicion in a query's first window follows no result that could hold it.
+    # An early suspicion may follow no result that could hold it, as in a query's first window.
     seen = max(sightings, default=event["window"] if is_early_suspicion(event) else None)
     return seen is not None and (
         seen == window

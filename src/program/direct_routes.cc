@@ -1,9 +1,12 @@
 #include "program/direct_routes.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <iterator>
+#include <ranges>
+
+#include "program/sorted_routes.h"
 
 namespace needlepoint::program {
 namespace {
@@ -14,50 +17,61 @@ constexpr int64_t kShortListDivisor = 6;
 constexpr int64_t kTablesLeftDivisor = 3;
 constexpr int64_t kTernaryLeftDivisor = 2;
 
-using RouteLength = std::pair<bool, uint8_t>;  // With the IP version.
-using Prefixes = absl::flat_hash_set<Prefix>;
+using Prefixes = std::shared_ptr<const std::vector<Prefix>>;  // In order.
 
-RouteLength RouteLengthOf(const Prefix& prefix) { return {prefix.v6, prefix.length}; }
+// By PlaceOfLength.
+constexpr size_t kLengthsOfIpVersion = 256;
+using ByLength = std::array<int64_t, 2 * kLengthsOfIpVersion>;
 
-// The commonest lengths with their prefixes' number, the longest first, and as few as will do.
-std::map<RouteLength, int64_t, std::greater<>> ExactLengths(const Prefixes& prefixes,
-                                                            const SwitchLimits& limits) {
-  std::map<RouteLength, int64_t> counts;
-  for (const Prefix& prefix : prefixes) ++counts[RouteLengthOf(prefix)];
-  std::vector<std::pair<RouteLength, int64_t>> by_count(counts.begin(), counts.end());
-  std::ranges::stable_sort(by_count, std::greater(), &std::pair<RouteLength, int64_t>::second);
+size_t PlaceOfLength(const Prefix& prefix) {
+  return (prefix.v6 ? kLengthsOfIpVersion : 0) + prefix.length;
+}
+
+// The number of prefixes of each of the commonest lengths, which are as few as will do.
+ByLength ExactLengths(const std::vector<Prefix>& prefixes, const SwitchLimits& limits) {
+  ByLength counts{};
+  for (const Prefix& prefix : prefixes) ++counts[PlaceOfLength(prefix)];
   const int64_t most = limits.tables_per_stage - limits.tables_per_stage / kTablesLeftDivisor - 1;
-  std::map<RouteLength, int64_t, std::greater<>> exact;
+  const int64_t most_ternary = limits.ternary_entries_per_stage / kTernaryLeftDivisor;
+  ByLength exact{};
   int64_t rest = std::ssize(prefixes);
-  for (const auto& [length, count] : by_count) {
-    if (rest <= limits.ternary_entries_per_stage / kTernaryLeftDivisor || std::ssize(exact) >= most)
-      break;
-    exact.emplace(length, count);
-    rest -= count;
+  for (int64_t tables = 0; tables < most && rest > most_ternary; ++tables) {
+    const size_t length = std::ranges::max_element(counts) - counts.begin();
+    rest -= exact[length] = std::exchange(counts[length], 0);
   }
   return exact;
 }
 
-std::vector<Lookup> LookupsFor(const Prefixes& prefixes, const SwitchLimits& limits) {
-  auto exact = ExactLengths(prefixes, limits);
+std::vector<Lookup> LookupsFor(const std::vector<Prefix>& prefixes, const SwitchLimits& limits) {
+  const ByLength common = ExactLengths(prefixes, limits);
+  ByLength exact = common;
+  int64_t ternary = 0;
   // The ternary lookup comes last, so a prefix that holds one of its entries must be in it too.
-  Prefixes ternary;
+  std::vector<const Prefix*> around;  // Those that are not yet.
   for (const Prefix& prefix : prefixes) {
-    if (exact.contains(RouteLengthOf(prefix))) continue;
-    ternary.insert(prefix);
-    for (auto& [length, count] : exact) {
-      const Prefix around = prefix.Truncated(length.second);
-      if (RouteLengthOf(around) == length && prefixes.contains(around) &&
-          ternary.insert(around).second)
-        --count;
+    while (!around.empty() && !around.back()->Contains(prefix)) around.pop_back();
+    if (common[PlaceOfLength(prefix)] > 0) {
+      around.push_back(&prefix);
+      continue;
     }
+    for (const Prefix* outer : around) --exact[PlaceOfLength(*outer)];
+    ternary += 1 + std::ssize(around);
+    around.clear();
   }
   std::vector<Lookup> lookups;
-  for (const auto& [length, count] : exact) {
+  for (const int64_t count : exact | std::views::reverse) {
     if (count > 0) lookups.push_back({.exact_entries = count});
   }
-  if (!ternary.empty()) lookups.push_back({.ternary_entries = std::ssize(ternary)});
+  if (ternary > 0) lookups.push_back({.ternary_entries = ternary});
   return lookups;
+}
+
+Prefixes UnionOfRoutes(const Prefixes& some, const Prefixes& more) {
+  if (!some || *some == *more) return more;
+  std::vector<Prefix> all;
+  all.reserve(std::max(some->size(), more->size()));
+  std::ranges::set_union(*some, *more, std::back_inserter(all));
+  return std::make_shared<const std::vector<Prefix>>(std::move(all));
 }
 
 // Of the widest entry. A table takes bits only in the entries of the IP versions that it routes.
@@ -84,12 +98,11 @@ std::map<Word, std::vector<Lookup>> DirectRouteLookups(const Program& program,
   for (const Table& table : program.tables) {
     if (!HasDirectRoutes(table)) continue;
     Prefixes& prefixes = by_address[AddressOfRoutes(table)];
-    prefixes.reserve(table.routes.size());
-    for (const Route& route : table.routes) prefixes.insert(route.prefix);
+    prefixes = UnionOfRoutes(prefixes, SortedRoutes(table));
   }
   std::map<Word, std::vector<Lookup>> lookups;
   for (const auto& [address, prefixes] : by_address)
-    lookups[address] = LookupsFor(prefixes, limits);
+    lookups[address] = LookupsFor(*prefixes, limits);
   return lookups;
 }
 

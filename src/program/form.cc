@@ -7,6 +7,7 @@
 #include "program/key.h"
 #include "program/match.h"
 #include "program/resources.h"
+#include "program/sorted_routes.h"
 
 namespace needlepoint::program {
 namespace {
@@ -144,16 +145,15 @@ absl::Status CheckRoutes(const Table& table) {
   }
   NP_RETURN_IF_ERROR(CheckReadable(*table.route_field));
   if (Info(*table.route_field).type != Type::kAddress) return BadInput("it routes on no address");
-  absl::flat_hash_set<Prefix> seen(table.routes.size());
   for (const Route& route : table.routes) {
     if (!IsCanonical(route.prefix)) return BadInput("a route's prefix is malformed");
-    if (!seen.insert(route.prefix).second) {
-      return BadInput("it has two routes for {}", FormatPrefix(route.prefix));
-    }
     if (route.region != kNoRegion && route.region >= table.regions.size()) {
       return BadInput("a route leads to a region that it lacks");
     }
   }
+  const auto prefixes = SortedRoutes(table);
+  if (const auto twice = std::ranges::adjacent_find(*prefixes); twice != prefixes->end())
+    return BadInput("it has two routes for {}", FormatPrefix(*twice));
   return absl::OkStatus();
 }
 

@@ -32,6 +32,7 @@ Relation UnknownLeaf(const Leaf& leaf, const std::vector<query::Column>& columns
 SplitQuery BandOf(const SplitQuery& query, uint32_t leaf) {
   SplitQuery band = query;
   band.bands.clear();
+  band.band_prices.reset();
   band.leaves = {query.leaves[leaf]};
   band.steps.insert(band.steps.begin() + 1,
                     {query::StepKind::kFilter, {}, query.steps[0].columns, query.bands[leaf]});

@@ -62,7 +62,12 @@ struct SplitQuery {
 
   Period period;
   Nanos every = 0;  // As in the query.
+
+  // By band: the tuples that training expects. Slices are shared by them. From kBandPricesLevel.
+  std::optional<std::vector<int64_t>> band_prices;
 };
+
+inline constexpr uint32_t kBandPricesLevel = 3;  // Of the protocol.
 
 // The query for the rows of one band, with only that leaf.
 SplitQuery BandOf(const SplitQuery& query, uint32_t leaf);

@@ -39,6 +39,12 @@ The last column adds two inspections of a /8 in every window, as standing querie
 
 No more of the scenarios' changes were refused than before.
 
+## Sampled switches
+
+A sampled switch's packets were thinned twice, by the router and for the inspection, so they had a thousandth of their share. Weights alone would not mend that: of 3 million packets, one in 1,000 and then one in 4,096 leaves none.
+So the switch divides the thinning by its own rate, down to one in two. The report weighs each of its packets by the switch's estimate over the number that it gave, which needs no rate.
+Repeating a sample until it stood for as many packets as any other would have needed no weights, but one packet could then have earned a rule.
+
 ## Left open
 
 - Frames are rebuilt from parsed fields, and have no times of their own. Real bytes would need the pipeline to carry each frame.

@@ -108,6 +108,35 @@ class InspectTest(ClusterTestCase):
         self.assertEqual(sample.total(), report["sample"]["packets"])
         self.assertGreater(sample.total(), 100)
 
+    def test_a_sampled_switchs_packets_have_their_share(self):
+        sampled = "switch-1"
+        self.start(f'[sampling.one_in]\n"{sampled}" = 4\n')
+
+        def attempt():
+            report = json.loads(self.succeed("inspect", "0.0.0.0/0", "--json", "--pcap", pcap))
+            return report["sample"]["whole"] and not report["warnings"] and report
+
+        pcap = self.folder / "sample.pcapng"
+        report = eventually(attempt)
+        self.assertGreater(report["estimate"]["packets"], report["packets"])
+        (own,) = (one for one in report["switches"] if one["switch"] == sampled)
+        taken = sum(p.startswith(f"{sampled}:") for p in packets_in(pcap, "frame.interface_name"))
+        expected = own["estimate"]["packets"] / report["sample"]["one_in"]
+        self.assertAlmostEqual(taken, expected, delta=6 * expected**0.5)
+        self.assertGreater(expected, 64)  # Or a fourth as many would pass.
+        self.assertIsNotNone(report["kinds"][0]["flowspec"])
+
+    def test_it_gives_up_when_the_cluster_stops(self):
+        self.start()
+        self.succeed("watch", "--count=1")
+        for process in self.processes("stream"):
+            os.kill(process["pid"], signal.SIGSTOP)
+        waiting = self.background("inspect", "198.51.100.7", "--timeout=3", "--dir", self.dir)
+        eventually(lambda: "run_" in self.succeed("query", "ls") or waiting.poll() is not None)
+        for process in self.processes("planner") + self.processes("stream"):
+            os.kill(process["pid"], signal.SIGKILL)
+        self.assertNotEqual(waiting.wait(timeout=40), 0)
+
     def test_the_manuals_blocker_hears_of_an_alert_that_is_already_open(self):
         self.start()
         self.add_query("steady")

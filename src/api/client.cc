@@ -119,13 +119,13 @@ absl::StatusOr<std::string> Client::CallForText(net::HttpRequest request) {
 absl::Status Client::Watch(const std::string& log, const QueryString& query,
                            const std::function<bool(const std::string&)>& take,
                            const std::function<void(const std::string&)>& notify,
-                           const std::function<absl::Status()>& check) {
+                           const std::function<absl::Status()>& check, bool gives_up) {
   const auto check_at = [&](size_t planner) {
     current_ = planner;  // The check may make calls, and this one has just been heard.
     return check ? check() : absl::OkStatus();
   };
   return Watcher(io_, planners_, WithToken({.method = "GET", .target = Target({log}, query)}),
-                 endpoint_.timeout, {take, notify, check_at})
+                 endpoint_.timeout, {take, notify, check_at, gives_up})
       .Run(current_);
 }
 

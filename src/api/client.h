@@ -40,11 +40,12 @@ class Client {
 
   // Gives each line of "results" or "events" to `take`, until that returns false. Once connected,
   // it waits out any outage and resumes with no gap or repeat. `notify` hears of outages.
-  // `check` is asked at each heartbeat, and an error from it ends the watch.
+  // `check` is asked at each heartbeat, and an error from it ends the watch. If it `gives_up`, so
+  // does an outage as long as the timeout.
   absl::Status Watch(const std::string& log, const QueryString& query,
                      const std::function<bool(const std::string& line)>& take,
                      const std::function<void(const std::string& notice)>& notify = nullptr,
-                     const std::function<absl::Status()>& check = nullptr);
+                     const std::function<absl::Status()>& check = nullptr, bool gives_up = false);
 
  private:
   absl::StatusOr<Json> Call(net::HttpRequest request);

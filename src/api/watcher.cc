@@ -172,7 +172,8 @@ std::optional<absl::Status> Watcher::Close(Stream& stream, const absl::Status& w
   if (!why.ok() && !WorthRetrying(why)) return why;
   if (absl::IsDeadlineExceeded(why)) ++timeouts_;
   const Nanos silence = net::SteadyNow() - heard_;
-  if (stream.place.last_id.empty() && silence >= timeout_) return NoPlanner(why);
+  if ((handlers_.gives_up || stream.place.last_id.empty()) && silence >= timeout_)
+    return NoPlanner(why);
   if (handlers_.notify && silence >= kOutageNotice && !std::exchange(noticed_, true)) {
     handlers_.notify("no planner answers; still trying");
   }

@@ -17,6 +17,7 @@ struct WatchHandlers {
   // Asked at a planner's heartbeat, once a second at most, and an error from it ends the watch.
   // It may run the event loop, and may be null.
   std::function<absl::Status(size_t planner)> check;
+  bool gives_up = false;  // An outage as long as the timeout ends the watch.
 };
 
 // Planners mix the queries differently, but from one position all give the same lines of each

@@ -99,9 +99,10 @@ absl::Status SaveSample(const Inspection& inspection, const std::string& path) {
   NP_RETURN_IF_ERROR(OpenOutput(path, file));
   file << FormatPcapng(
       inspection.sample, inspection.counts.start,
-      fmt::format("One in {} of the packets to {}. Headers are rebuilt from their fields, and each "
+      fmt::format("{} in {} of the packets to {}. Headers are rebuilt from their fields, and each "
                   "packet has the time at which its window began.",
-                  inspection.one_in, allocate::VictimText(inspection.Victims())));
+                  inspection.counts.sampled ? "At most one" : "One", inspection.one_in,
+                  allocate::VictimText(inspection.Victims())));
   return file.flush() ? absl::OkStatus() : SystemError("cannot write " + path);
 }
 

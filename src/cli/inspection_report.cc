@@ -32,26 +32,96 @@ int64_t NumberIn(const query::Row& row, CountColumn column) {
   return number == nullptr ? 0 : *number;
 }
 
-int64_t SumOfColumn(const query::Result& counts, CountColumn column) {
+int64_t SumOfColumn(std::span<const query::Row> rows, CountColumn column) {
   int64_t sum = 0;
-  for (const query::Row& row : counts.rows) sum += NumberIn(row, column);
+  for (const query::Row& row : rows) sum += NumberIn(row, column);
   return sum;
 }
 
-double ShareIn(int64_t part, int64_t whole) {
-  return std::round(1e3 * static_cast<double>(part) / std::max(1.0, static_cast<double>(whole))) /
-         1e3;
+std::string SwitchIn(const query::Row& row) {
+  return query::FormatValue(row[kSwitchColumn], Type::kText);
 }
 
-void AddRates(api::Json& json, int64_t packets, int64_t bytes, Nanos length) {
+const std::vector<query::Row>& EstimatesIn(const query::Result& counts) {
+  return counts.sampled ? counts.sampled->estimate : counts.rows;
+}
+
+// The lower bounds at the switch of that estimate: one row, or none.
+std::span<const query::Row> CertainOf(const query::Row& estimate, const query::Result& counts) {
+  const auto found = std::ranges::find_if(counts.rows, [&](const query::Row& row) {
+    return row[kSwitchColumn] == estimate[kSwitchColumn];
+  });
+  return {found, found == counts.rows.end() ? found : found + 1};
+}
+
+// Some switches' part in the traffic and in the sample.
+struct Stratum {
+  double packets = 0;
+  double bytes = 0;
+  double taken = 0;
+};
+
+std::map<std::string, Stratum> SampledSwitches(const Inspection& inspection) {
+  std::map<std::string, Stratum> switches;
+  if (!inspection.counts.sampled) return switches;
+  for (const query::Row& row : inspection.counts.sampled->estimate) {
+    const int64_t packets = NumberIn(row, kPacketsColumn);
+    if (SumOfColumn(CertainOf(row, inspection.counts), kPacketsColumn) == packets) continue;
+    switches[SwitchIn(row)] = {static_cast<double>(packets),
+                               static_cast<double>(NumberIn(row, kBytesColumn))};
+  }
+  for (const SampledPacket& packet : inspection.sample) {
+    if (switches.contains(packet.switch_name)) ++switches[packet.switch_name].taken;
+  }
+  return switches;
+}
+
+Stratum Together(const std::map<std::string, Stratum>& switches) {
+  Stratum all;
+  for (const auto& [name, one] : switches)
+    all = {all.packets + one.packets, all.bytes + one.bytes, all.taken + one.taken};
+  return all;
+}
+
+struct WeighedSample {
+  std::vector<SampledPacket> packets;
+  Stratum whole;  // What shares are of.
+};
+
+// A sampled switch's packets share its estimate, as its rate is its own. They also stand in for the
+// sampled switches that gave none. If none gave any, those switches' traffic is of no kind.
+WeighedSample Weigh(const Inspection& inspection) {
+  const std::map<std::string, Stratum> switches = SampledSwitches(inspection);
+  const Stratum all = Together(switches);
+  double shown = 0;
+  for (const auto& [name, one] : switches) shown += one.taken > 0 ? one.packets : 0;
+  WeighedSample sample{inspection.sample, shown > 0 ? Stratum{} : all};
+  for (SampledPacket& packet : sample.packets) {
+    const auto own = switches.find(packet.switch_name);
+    packet.weight = own == switches.end()
+                        ? inspection.one_in
+                        : own->second.packets / own->second.taken * all.packets / shown;
+    sample.whole.packets += packet.weight;
+    sample.whole.bytes += packet.weight * packet.headers.Bits(Field::kFrameLen);
+  }
+  return sample;
+}
+
+double ShareIn(double part, double whole) {
+  return std::round(1e3 * part / std::max(1.0, whole)) / 1e3;
+}
+
+void AddCounts(api::Json& json, std::span<const query::Row> rows, Nanos length) {
+  const int64_t packets = SumOfColumn(rows, kPacketsColumn);
+  const int64_t bytes = SumOfColumn(rows, kBytesColumn);
+  json["packets"] = packets;
+  json["bytes"] = bytes;
   json["packets_per_second"] = std::llround(static_cast<double>(packets) / ToSeconds(length));
   json["bits_per_second"] = std::llround(8 * static_cast<double>(bytes) / ToSeconds(length));
 }
 
-api::Json KindsJson(const Inspection& inspection) {
-  std::vector<KindOfSample> kinds = SortIntoKinds(inspection.sample);
-  int64_t bytes = 0;
-  for (const KindOfSample& kind : kinds) bytes += kind.bytes;
+api::Json KindsJson(const Inspection& inspection, const WeighedSample& sample) {
+  std::vector<KindOfSample> kinds = SortIntoKinds(sample.packets);
   kinds.resize(std::min(kinds.size(), kReportedLines));
   api::Json list = api::Json::array();
   for (const KindOfSample& kind : kinds) {
@@ -59,9 +129,9 @@ api::Json KindsJson(const Inspection& inspection) {
     list.push_back(
         {{"name", NameOf(kind.kind)},
          {"sampled", kind.packets},
-         {"share", ShareIn(kind.packets, std::ssize(inspection.sample))},
-         {"share_of_bytes", ShareIn(kind.bytes, bytes)},
-         {"mean_frame_bytes", kind.bytes / kind.packets},
+         {"share", ShareIn(kind.weight, sample.whole.packets)},
+         {"share_of_bytes", ShareIn(kind.bytes, sample.whole.bytes)},
+         {"mean_frame_bytes", std::llround(kind.bytes / kind.weight)},
          {"flowspec", has_rule ? api::Json(FlowspecMatch(inspection.victim, kind)) : api::Json()}});
   }
   return list;
@@ -71,38 +141,41 @@ api::Json EntrancesJson(const Inspection& inspection) {
   std::map<std::string, std::set<uint32_t>> ports;
   for (const SampledPacket& packet : inspection.sample)
     ports[packet.switch_name].insert(packet.headers.Bits(Field::kInPort));
-  std::vector<query::Row> rows = inspection.counts.rows;
+  std::vector<query::Row> rows = EstimatesIn(inspection.counts);
   std::ranges::stable_sort(rows, std::greater(),
                            [](const query::Row& row) { return NumberIn(row, kPacketsColumn); });
-  const int64_t all = inspection.Packets();
+  const auto all = static_cast<double>(inspection.Packets());
   api::Json list = api::Json::array();
   for (const query::Row& row : rows) {
-    const std::string name = query::FormatValue(row[kSwitchColumn], Type::kText);
-    const int64_t packets = NumberIn(row, kPacketsColumn);
+    const std::string name = SwitchIn(row);
+    const auto packets = static_cast<double>(NumberIn(row, kPacketsColumn));
     list.push_back({{"switch", name},
                     {"site", query::FormatValue(row[kSiteColumn], Type::kText)},
                     {"ports", ports[name]},
-                    {"packets", packets},
                     {"share", ShareIn(packets, all)}});
-    AddRates(list.back(), packets, NumberIn(row, kBytesColumn), inspection.window_length);
+    AddCounts(list.back(), CertainOf(row, inspection.counts), inspection.window_length);
+    if (inspection.counts.sampled)
+      AddCounts(list.back()["estimate"], {&row, 1}, inspection.window_length);
   }
   return list;
 }
 
-api::Json SourcesJson(const Inspection& inspection, Type type) {
-  std::map<Prefix, int64_t> counts;
-  for (const SampledPacket& packet : inspection.sample) {
+api::Json SourcesJson(const WeighedSample& sample, Type type) {
+  using Sent = std::pair<double, int64_t>;  // The packets, and how many of them were sampled.
+  std::map<Prefix, Sent> counts;
+  for (const SampledPacket& packet : sample.packets) {
     const Prefix source = packet.headers.Address(Field::kNetSrc);
-    ++counts[type == Type::kPrefix ? NetOf(source) : source];
+    Sent& sent = counts[type == Type::kPrefix ? NetOf(source) : source];
+    sent = {sent.first + packet.weight, sent.second + 1};
   }
-  std::vector<std::pair<Prefix, int64_t>> largest(counts.begin(), counts.end());
+  std::vector<std::pair<Prefix, Sent>> largest(counts.begin(), counts.end());
   std::ranges::stable_sort(largest, std::greater(), [](const auto& one) { return one.second; });
   largest.resize(std::min(largest.size(), kReportedLines));
   api::Json list = api::Json::array();
-  for (const auto& [source, packets] : largest) {
+  for (const auto& [source, sent] : largest) {
     list.push_back({{"source", query::FormatValue(source, type)},
-                    {"sampled", packets},
-                    {"share", ShareIn(packets, std::ssize(inspection.sample))}});
+                    {"sampled", sent.second},
+                    {"share", ShareIn(sent.first, sample.whole.packets)}});
   }
   return {{"different", counts.size()}, {"largest", list}};
 }
@@ -110,12 +183,11 @@ api::Json SourcesJson(const Inspection& inspection, Type type) {
 api::Json WarningsJson(const Inspection& inspection) {
   std::set<std::string> warnings;
   for (const query::Affected& entry : inspection.counts.affected) {
+    if (entry.reason == query::Reason::kSampled) continue;
     warnings.insert(fmt::format("The counts may be too low: {}{}{}.",
                                 query::ReasonName(entry.reason), entry.switches.empty() ? "" : " ",
                                 fmt::join(entry.switches, ", ")));
   }
-  if (inspection.counts.sampled)
-    warnings.insert("Sampled switches' packets have far less than their share in the sample.");
   if (!inspection.counts.drained.empty()) {
     warnings.insert(fmt::format("The counts may be too low: drained {}.",
                                 fmt::join(inspection.counts.drained, ", ")));
@@ -130,8 +202,10 @@ std::string PercentText(const api::Json& share) {
   return fmt::format("{:.1f}%", 100 * share.get<double>());
 }
 
+api::Json BestRates(const api::Json& rates) { return rates.value("estimate", rates); }
+
 std::string MegabitsText(const api::Json& rates) {
-  return fmt::format("{:.1f}", rates.at("bits_per_second").get<double>() / 1e6);
+  return fmt::format("{:.1f}", BestRates(rates).at("bits_per_second").get<double>() / 1e6);
 }
 
 using LineCells = std::vector<std::string>;
@@ -183,8 +257,8 @@ std::vector<Prefix> Inspection::Victims() const {
   return victims;
 }
 
-int64_t Inspection::Packets() const { return SumOfColumn(counts, kPacketsColumn); }
-int64_t Inspection::Bytes() const { return SumOfColumn(counts, kBytesColumn); }
+int64_t Inspection::Packets() const { return SumOfColumn(EstimatesIn(counts), kPacketsColumn); }
+int64_t Inspection::Bytes() const { return SumOfColumn(EstimatesIn(counts), kBytesColumn); }
 
 uint32_t Inspection::BestOneIn() const {
   // Samples of equal thinning share a table. A mirror that does not thin is no sample.
@@ -194,46 +268,60 @@ uint32_t Inspection::BestOneIn() const {
 }
 
 bool Inspection::IsSampleWhole() const {
-  const double expected = static_cast<double>(Packets()) / one_in;
+  const auto fits = [this](double packets, double taken, int64_t sparsest) {
+    const double fewest = packets / static_cast<double>(sparsest);
+    const double most = packets / one_in;
+    return taken >= fewest - kSampleDeviations * std::sqrt(fewest + 1) &&
+           taken <= most + kSampleDeviations * std::sqrt(most + 1);
+  };
+  // A sampled switch takes one in a whole number of its samples, and at most every other.
+  const Stratum sampled = Together(SampledSwitches(*this));
+  const int64_t rate = counts.sampled ? counts.sampled->one_in : 1;
   return std::ssize(sample) < program::kMostSampledPackets &&
-         std::abs(static_cast<double>(sample.size()) - expected) <=
-             kSampleDeviations * std::sqrt(expected + 1);
+         fits(sampled.packets, sampled.taken, std::max<int64_t>(one_in, rate) + rate) &&
+         fits(static_cast<double>(Packets()) - sampled.packets,
+              static_cast<double>(sample.size()) - sampled.taken, one_in);
 }
 
 api::Json InspectionJson(const Inspection& inspection) {
   api::Json report = {{"victim", query::FormatValue(inspection.victim, Type::kAddress)},
                       {"window", inspection.counts.window},
                       {"start", FormatInstant(inspection.counts.start)},
-                      {"exact", inspection.counts.IsExact() && inspection.counts.drained.empty()},
-                      {"packets", inspection.Packets()},
-                      {"bytes", inspection.Bytes()}};
+                      {"exact", inspection.counts.IsExact() && inspection.counts.drained.empty()}};
   for (const Prefix& victim : inspection.more_victims)
     report["more_victims"].push_back(FormatPrefix(victim));
-  AddRates(report, inspection.Packets(), inspection.Bytes(), inspection.window_length);
+  AddCounts(report, inspection.counts.rows, inspection.window_length);
+  if (inspection.counts.sampled)
+    AddCounts(report["estimate"], EstimatesIn(inspection.counts), inspection.window_length);
+  const WeighedSample sample = Weigh(inspection);
   report["sample"] = {{"packets", inspection.sample.size()},
                       {"one_in", inspection.one_in},
                       {"whole", inspection.IsSampleWhole()}};
-  report["kinds"] = KindsJson(inspection);
+  report["kinds"] = KindsJson(inspection, sample);
   report["flowspec_family"] = inspection.victim.v6 ? "ipv6-flowspec" : "ipv4-flowspec";
   report["switches"] = EntrancesJson(inspection);
-  report["source_nets"] = SourcesJson(inspection, Type::kPrefix);
-  report["source_addresses"] = SourcesJson(inspection, Type::kAddress);
+  report["source_nets"] = SourcesJson(sample, Type::kPrefix);
+  report["source_addresses"] = SourcesJson(sample, Type::kAddress);
   report["warnings"] = WarningsJson(inspection);
   return report;
 }
 
 std::string InspectionText(const api::Json& report) {
   const size_t more = report.value("more_victims", api::Json()).size();
-  std::string text = fmt::format(
-      "{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n", Plain(report.at("victim")),
-      more == 0 ? "" : fmt::format(" and {} more", more), report.at("exact") ? "" : "at least ",
-      GroupDigits(report.at("packets_per_second")), MegabitsText(report),
-      Plain(report.at("window")), Plain(report.at("start")));
+  const bool is_estimate = report.contains("estimate");
+  std::string text =
+      fmt::format("{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n",
+                  Plain(report.at("victim")), more == 0 ? "" : fmt::format(" and {} more", more),
+                  report.at("exact") ? ""
+                  : is_estimate      ? "about "
+                                     : "at least ",
+                  GroupDigits(BestRates(report).at("packets_per_second")), MegabitsText(report),
+                  Plain(report.at("window")), Plain(report.at("start")));
   for (const std::string warning : report.at("warnings")) text += Printable(warning) + '\n';
-  if (report.at("packets") == 0) return text;
+  if (BestRates(report).at("packets") == 0) return text;
 
-  text += fmt::format("\nWhat it is, from a random sample of {} packets, one in {}\n",
-                      GroupDigits(report.at("sample").at("packets")),
+  text += fmt::format("\nWhat it is, from a random sample of {} packets, {}one in {}\n",
+                      GroupDigits(report.at("sample").at("packets")), is_estimate ? "at most " : "",
                       GroupDigits(report.at("sample").at("one_in")));
   text += FirstLinesTable(report.at("kinds"), {"KIND", "PACKETS", "BYTES", "MEAN FRAME"},
                           [](const api::Json& kind) {

@@ -16,6 +16,7 @@ struct Inspection {
   bool has_fallen = false;  // A later window had far less traffic.
 
   std::vector<Prefix> Victims() const;
+  // These are estimates if any switch is sampled.
   int64_t Packets() const;
   int64_t Bytes() const;
   // The thinning that suits this window's traffic.

@@ -97,6 +97,34 @@ TEST_F(InspectionReportTest, AMissingSwitchMakesTheCountsLowerBounds) {
               testing::AllOf(testing::HasSubstr("at least 32,000"), testing::HasSubstr("fra-2")));
 }
 
+TEST_F(InspectionReportTest, WeighsASampledSwitchsPacketsByItsEstimate) {
+  Sample(100, [](Flow flow) { return MakeUdp({Prefix::V4(9), flow.destination, 123, 123}); });
+  for (SampledPacket& packet : inspection_.sample) packet.switch_name = "r1";
+  Sample(500, SynToWebPort);
+  SetCount(32'000);
+  const auto row = [](const char* name, int64_t packets) {
+    return query::Row{name, "ams", packets, packets * 60};
+  };
+  query::Result& counts = inspection_.counts;
+  counts.rows.push_back(row("r1", 110'000));
+  counts.affected = {{.reason = query::Reason::kSampled}};
+  counts.sampled = {.one_in = 1'000,
+                    .estimate = {counts.rows[0], row("r1", 222'000), row("r2", 2'000)}};
+  const api::Json report = InspectionJson(inspection_);
+  EXPECT_THAT(Kinds(), testing::ElementsAre(testing::HasSubstr("source-port ==123"),
+                                            testing::HasSubstr("destination-port ==80")));
+  EXPECT_EQ(report["kinds"][0]["share"], 0.875);
+  EXPECT_EQ(report["source_addresses"]["largest"][0]["share"], 0.875);
+  EXPECT_EQ(report["switches"][0]["share"], 0.867);
+  EXPECT_EQ(report["packets"], 142'000);
+  EXPECT_EQ(report["warnings"].size(), 0);
+  EXPECT_THAT(InspectionText(report), testing::HasSubstr("about 256,000"));
+
+  std::erase_if(inspection_.sample, [](const auto& packet) { return packet.switch_name == "r1"; });
+  EXPECT_FALSE(inspection_.IsSampleWhole());
+  EXPECT_EQ(InspectionJson(inspection_)["kinds"][0]["share"], 0.125);
+}
+
 TEST_F(InspectionReportTest, LargePacketsAreSampledThinlyEnoughToBeStored) {
   SetCount(1'000'000);
   EXPECT_EQ(inspection_.BestOneIn(), 1'024);

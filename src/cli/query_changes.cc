@@ -172,6 +172,16 @@ struct Owed {
   std::optional<Nanos> overdue_since;
 };
 
+// Fails once the cluster has been down, or has owed that window's result, for `timeout`.
+absl::Status CheckProgress(api::Client& client, Window window, Nanos timeout, Nanos& last_well) {
+  NP_ASSIGN_OR_RETURN(const api::Json status, client.Get({"status"}));
+  if (status.contains("plan") &&
+      status.at("window").get<Window>() <= window + 1 + api::kDeadlineWindows)
+    last_well = net::SteadyNow();
+  if (net::SteadyNow() - last_well < timeout) return absl::OkStatus();
+  return absl::UnavailableError("the cluster gave no result in time; see its `status`");
+}
+
 absl::StatusOr<LoadedQueries> CompileSources(std::vector<query::SourceFile> sources,
                                              const std::vector<std::string>& paths) {
   LoadedQueries loaded{std::move(sources)};
@@ -265,6 +275,11 @@ absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
     if (verdict->kind == Verdict::Kind::kRefused) continue;
     Owed owed{query.name, verdict->first_window, request.windows,
               static_cast<Nanos>(remote.timeout_seconds * kSecond)};
+    Nanos last_well = net::SteadyNow();
+    const auto check = [&]() -> absl::Status {
+      NP_RETURN_IF_ERROR(CheckProgress(*client, owed.first, owed.timeout, last_well));
+      return owed.Check(*client);
+    };
     absl::StatusOr<query::Result> result;
     const auto take = [&](const std::string& line) {
       result = query::ParseResult(line, query.steps.back().columns);
@@ -272,7 +287,7 @@ absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
     };
     NP_RETURN_IF_ERROR(client->Watch("results",
                                      {{"query", query.name}, {"from", std::to_string(owed.first)}},
-                                     take, nullptr, [&] { return owed.Check(*client); }));
+                                     take, nullptr, check, true));
     NP_RETURN_IF_ERROR(result.status());
     results.emplace_back(*std::move(result)).query = query.name;
   }

@@ -12,6 +12,7 @@ struct SampledPacket {
   Packet headers{};
   std::string payload;
   std::string switch_name;
+  double weight = 1;  // How many packets it stands for.
 };
 
 // Each of the result's columns is a field.

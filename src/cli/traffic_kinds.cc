@@ -29,16 +29,18 @@ TrafficKind KindWithoutPorts(const Packet& packet) {
 // `kinds` has one for each packet.
 void NameCommonPorts(std::span<const SampledPacket> packets, Field tcp, Field udp,
                      std::optional<uint32_t> TrafficKind::*port, std::vector<TrafficKind>& kinds) {
-  std::map<TrafficKind, int64_t> alike;
-  std::map<TrafficKind, int64_t> with_port;
+  std::map<TrafficKind, double> alike;
+  std::map<TrafficKind, KindOfSample> with_port;
   std::vector<TrafficKind> finer = kinds;
   for (size_t i = 0; i < kinds.size(); ++i) {
     finer[i].*port = EitherField(packets[i].headers, tcp, udp);
-    ++alike[kinds[i]];
-    ++with_port[finer[i]];
+    alike[kinds[i]] += packets[i].weight;
+    ++with_port[finer[i]].packets;
+    with_port[finer[i]].weight += packets[i].weight;
   }
   for (size_t i = 0; i < kinds.size(); ++i) {
-    if (with_port[finer[i]] >= std::max(kFewestPacketsOfPort, alike[kinds[i]] / kMostNamedPorts))
+    const KindOfSample& own = with_port[finer[i]];
+    if (own.packets >= kFewestPacketsOfPort && own.weight * kMostNamedPorts >= alike[kinds[i]])
       kinds[i] = finer[i];
   }
 }
@@ -100,11 +102,12 @@ std::vector<KindOfSample> SortIntoKinds(std::span<const SampledPacket> packets) 
     if (is_new) sorted.push_back({.kind = kinds[i], .sources = source});
     KindOfSample& sample = sorted[place->second];
     ++sample.packets;
-    sample.bytes += packets[i].headers.Bits(Field::kFrameLen);
+    sample.weight += packets[i].weight;
+    sample.bytes += packets[i].weight * packets[i].headers.Bits(Field::kFrameLen);
     while (sample.sources.length > 0 && !sample.sources.Contains(source))
       sample.sources = sample.sources.Truncated(sample.sources.length - 1);
   }
-  std::ranges::stable_sort(sorted, std::greater(), &KindOfSample::packets);
+  std::ranges::stable_sort(sorted, std::greater(), &KindOfSample::weight);
   return sorted;
 }
 

@@ -19,11 +19,12 @@ struct TrafficKind {
 struct KindOfSample {
   TrafficKind kind;
   int64_t packets = 0;
-  int64_t bytes = 0;
-  Prefix sources;  // The longest that holds them all.
+  double weight = 0;  // The packets that those stand for.
+  double bytes = 0;   // Of all of them.
+  Prefix sources;     // The longest that holds them all.
 };
 
-// Most packets first. A port makes a kind of its own if it has a good part of the like packets.
+// The heaviest first. A port makes a kind of its own if it has a good part of the like packets.
 std::vector<KindOfSample> SortIntoKinds(std::span<const SampledPacket> packets);
 
 std::string NameOf(const TrafficKind& kind);

@@ -1,8 +1,10 @@
 #include "sampled/sampled_plane.h"
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
+#include "program/packet_sample.h"
 #include "program/periods.h"
 #include "sampled/sampled_snapshot.h"
 
@@ -36,6 +38,20 @@ void AddWindow(Counted window, std::optional<Counted>& period) {
   period->longest = std::max(period->longest, window.longest);
 }
 
+// An inspection asks for one packet in so many, and the router has done part of that thinning. On
+// average no sample is taken more than once, however many copies it has.
+std::shared_ptr<const program::Program> ForSamples(std::shared_ptr<const program::Program> program,
+                                                   uint32_t unit, uint32_t one_in) {
+  if (std::ranges::none_of(program->tables, program::IsPacketSample)) return program;
+  auto own = std::make_shared<program::Program>(*program);
+  for (program::Table& table : own->tables) {
+    if (!program::IsPacketSample(table)) continue;
+    for (program::Region& region : table.regions)
+      region.thinning = std::max(2U, (std::max(region.thinning, one_in) - 1) / unit + 1);
+  }
+  return own;
+}
+
 class SampledPlane final : public emulator::DataPlane {
  public:
   SampledPlane(std::unique_ptr<DataPlane> plane, Running none, DescribeWindow describe)
@@ -44,7 +60,7 @@ class SampledPlane final : public emulator::DataPlane {
         staged_(std::make_shared<Running>(std::move(none))) {}
 
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
-    NP_RETURN_IF_ERROR(plane_->Install(program));
+    NP_RETURN_IF_ERROR(plane_->Install(ForSamples(program, unit_, one_in_)));
     Running next{std::move(program), {}, staged_->switch_index, staged_->self};
     for (const program::View& view : next.program->views) next.views[view.id] = &view;
     staged_ = std::make_shared<Running>(std::move(next));
@@ -94,7 +110,9 @@ class SampledPlane final : public emulator::DataPlane {
 
   std::unique_ptr<emulator::Snapshot> Seal() override {
     Counted counted{describe_(window_), 0, longest_};
-    counted.packets = packets_ * counted.samples.unit;
+    unit_ = counted.samples.unit;
+    one_in_ = counted.samples.one_in;
+    counted.packets = packets_ * unit_;
     for (const UndatedSample& sample : counted.samples.undated) {
       counted.packets += sample.one_in;
       counted.longest = std::max(counted.longest, LongestLengthIn(sample.packet));
@@ -119,6 +137,8 @@ class SampledPlane final : public emulator::DataPlane {
   const DescribeWindow describe_;
   std::shared_ptr<const Running> staged_;
   Serves serves_ = [](Window) { return true; };
+  std::atomic<uint32_t> unit_ = 1;  // Of the last window, like the next.
+  std::atomic<uint32_t> one_in_ = 1;
 
   // Of the open window.
   std::shared_ptr<const Running> running_;

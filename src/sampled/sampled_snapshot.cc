@@ -2,6 +2,7 @@
 
 #include "program/key.h"
 #include "program/match.h"
+#include "program/packet_sample.h"
 #include "program/sampled_measures.h"
 
 namespace needlepoint::sampled {
@@ -91,7 +92,8 @@ std::optional<Section> SampledSnapshot::Answer(const program::Ask& ask) {
   if (section.state == Section::State::kUnknown) return section;
   if (estimates) {
     ToEstimates(table, samples.unit, section);
-  } else if (table.kind == program::TableKind::kMirror && samples.one_in > samples.unit) {
+  } else if (table.kind == program::TableKind::kMirror && samples.one_in > samples.unit &&
+             !program::IsPacketSample(table)) {
     section = {};  // The copies of a sample would pass for so many packets.
   } else {
     section.state = Section::State::kComplete;  // Cut samples cost it no bound, as it has none.

@@ -25,7 +25,6 @@ std::string InIpv6(const std::string& protocol) {
 void ExpectMatches(const LinkState& link, const std::vector<std::string>& matching,
                    const std::vector<std::string>& others) {
   WithAPair([&] {
-    ASSERT_TRUE(Succeeds("echo 1 > /proc/sys/net/ipv6/conf/far/disable_ipv6"));
     const std::set<int> links = {static_cast<int>(if_nametoindex("near")), 999};
     FrameCounter counter = FrameCounter::Open(FramesMeantFor(link).value(), links).value();
     const auto count = [&](const char* sender, const std::string& hex) {

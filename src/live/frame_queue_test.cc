@@ -40,7 +40,6 @@ class FrameQueueTest : public testing::TestWithParam<Capturing> {
   // On "near", and on "second", whose other end is "feed".
   void Capture(const std::function<void()>& test) {
     WithAPair([&] {
-      ASSERT_TRUE(Succeeds("cd /proc/sys/net/ipv6/conf || exit 0; echo 1 >all/disable_ipv6"));
       RunIp("link add second numrxqueues 2 type veth peer name feed numtxqueues 2");
       for (const std::string link : {"near", "far", "second", "feed"}) {
         RunIp("link set " + link + " mtu 9216 up");

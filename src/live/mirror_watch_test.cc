@@ -56,15 +56,8 @@ TEST(MirrorWatch, ATunnelThatNeverComesIsInDoubt) {
   EXPECT_FALSE(watch.Report(3, PartOf(kSetting, {100, MirroredSyn()}))->is_in_doubt);
 }
 
-void WithQuietPair(const std::function<void()>& test) {
-  WithAPair([&] {
-    ASSERT_TRUE(Succeeds("cd /proc/sys/net/ipv6/conf || exit 0; echo 1 >all/disable_ipv6"));
-    test();
-  });
-}
-
 TEST(MirrorWatch, ALiveTunnelIsUnwrappedAndItsLossesCounted) {
-  WithQuietPair([] {
+  WithAPair([] {
     const auto named =
         std::move(OpenInterfaces({{.name = "near", .tunnel = MirrorTunnel::kErspan}})->front());
     const auto unnamed = std::move(OpenInterfaces({{.name = "near"}})->front());
@@ -82,7 +75,7 @@ TEST(MirrorWatch, ALiveTunnelIsUnwrappedAndItsLossesCounted) {
 }
 
 TEST(MirrorWatch, AMirrorThatIsSentOutIsInDoubtAndTheHostsOwnFramesAreNot) {
-  WithQuietPair([] {
+  WithAPair([] {
     RunIp("link set near address 02:00:00:00:00:02");
     const auto source = std::move(OpenInterfaces({{.name = "near"}})->front());
     std::string frame = Hex(MirroredSyn());
@@ -100,7 +93,7 @@ TEST(MirrorWatch, AMirrorThatIsSentOutIsInDoubtAndTheHostsOwnFramesAreNot) {
 
 // A tun device stands in for them, as not every kernel has these tunnels.
 TEST(LiveSource, ReadsTheLinkTypesOfGreAndOfTunnelsOverIpv6) {
-  WithQuietPair([] {
+  WithAPair([] {
     for (const int type : {778, 823, 769}) {
       const Descriptor tun(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
       ifreq request = {.ifr_ifrn = {"gre9"}, .ifr_ifru = {.ifru_flags = IFF_TUN | IFF_NO_PI}};

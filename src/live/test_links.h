@@ -95,10 +95,12 @@ inline bool LosesPackets(PacketSource& source) {
   return source.Lost() != before;
 }
 
-// Runs `test` where there is a pair of links, "near" and "far", and nothing else.
+// Runs `test` where there is a pair of links, "near" and "far", and nothing else. No link has IPv6,
+// with which the kernel would send frames of its own at random times.
 inline void WithAPair(const std::function<void()>& test) {
   std::thread([&] {
     if (geteuid() != 0 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs a network namespace";
+    ASSERT_TRUE(Succeeds("cd /proc/sys/net/ipv6/conf || exit 0; echo 1 >default/disable_ipv6"));
     if (!Succeeds("ip link add near type veth peer name far")) GTEST_SKIP() << "needs iproute2";
     for (const std::string link : {"lo", "near", "far"}) RunIp("link set " + link + " up");
     test();

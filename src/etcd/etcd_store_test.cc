@@ -532,5 +532,22 @@ TEST_F(EtcdStoreTest, TheBackupOfAFullStoreCanBeRestored) {
   EXPECT_EQ(RestoreBackup(loop, etcd_.options, etcd_.endpoints.tls, file), absl::OkStatus());
 }
 
+TEST_F(EtcdStoreTest, ARestoreWaitsForThePortOfAMemberThatIsStillDying) {
+  ASSERT_NO_FATAL_FAILURE(StartCluster(1, 4 << 20));
+  const std::filesystem::path file = etcd_.folder.path() / "backup";
+  ASSERT_TRUE(Eventually([&] { return Run({.then = {store::Put("key", "value")}}).ok(); }));
+  ASSERT_TRUE(SaveBackup(loop_, etcd_.options, etcd_.endpoints.tls, {}, file).ok());
+  etcd_.members.clear();
+  etcd_.options.folder = etcd_.folder.path() / "new";
+  etcd_.options.members[0].guard = etcd_.FreeAddress();
+  etcd_.options.members[0].peer = etcd_.FreeAddress();
+  runtime::EventLoop loop;
+  auto dying = net::Listener::Open(loop.io(), etcd_.options.members[0].peer, etcd_.endpoints.tls,
+                                   [](const auto& /*socket*/) {});
+  ASSERT_TRUE(dying.ok());
+  loop.AfterWall(2 * kSecond, [&] { dying = absl::CancelledError(); });
+  EXPECT_EQ(RestoreBackup(loop, etcd_.options, etcd_.endpoints.tls, file), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace needlepoint::etcd

@@ -16,6 +16,7 @@ constexpr Window kOpenEndedSpan = 1'000;
 constexpr size_t kScanBytes = 1 << 20;  // As stored.
 constexpr int64_t kFirstScanRecords = 16;
 constexpr int64_t kLeastScanRecords = 2;  // The first may be the last of the page before.
+constexpr int64_t kMostByKey = 32;        // Queries.
 // A page ends with the record that takes it past this, as it is made and sent on the event loop.
 constexpr size_t kPageBytes = 1 << 20;
 
@@ -26,6 +27,16 @@ int64_t ScanLimitAfter(const std::vector<store::Entry>& entries, int64_t limit) 
   if (bytes > kScanBytes) return std::max(limit / 2, kLeastScanRecords);
   const bool has_room = std::ssize(entries) == limit && 2 * bytes <= kScanBytes;
   return has_room ? std::min(2 * limit, kPassRecords) : limit;
+}
+
+// Puts all that follows the floor in one list.
+store::TxnResult JoinRecords(store::TxnResult read) {
+  std::vector<store::Entry> records;
+  for (std::vector<store::Entry>& found : std::span(read.entries).subspan(1))
+    std::ranges::move(found, std::back_inserter(records));
+  read.entries.resize(2);
+  read.entries[1] = std::move(records);
+  return read;
 }
 
 absl::Status CheckKept(Window needed, const std::vector<store::Entry>& floor_entry) {
@@ -192,20 +203,42 @@ void Subscription::BeginScan(const control::Callback<Page>& done) {
   });
 }
 
+// Gives the window before which they end. A range would visit every other query's results too, so
+// a reader of few asks key by key where there are many. Only a range can cross a gap, or end a
+// pass.
+Window Subscription::AddScanReads(store::Txn& txn) const {
+  const store::WindowKeys& keys = feed_.log_.keys;
+  const std::string first = keys.Key(at_.window, at_.query);
+  if (by_key_ && at_.window <= kNever - kOpenEndedSpan) {
+    const int64_t most = std::min<int64_t>(scan_limit_, store::kMaxTxnOperations - 1);
+    const Window end = at_.window + std::max<Window>(most / std::ssize(queries_), 1);
+    for (Window window = at_.window; window < end; ++window) {
+      for (const std::string& query : queries_) {
+        if (std::string key = keys.Key(window, query); key >= first)
+          txn.then.push_back(store::Get({std::move(key)}));
+      }
+    }
+    return end;
+  }
+  store::KeyRange range = keys.From(0);
+  range.first = first;
+  const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
+  const Window end = open ? kNever : at_.window + span_;
+  if (!open) range.end = keys.Key(end, "");
+  txn.then.push_back({.range = range, .limit = scan_limit_});
+  return end;
+}
+
 // Records are written once, so leaving out those committed after the pass began makes its pages
 // one snapshot.
 void Subscription::ContinueScan(const control::Callback<Page>& done) {
   if (older_ != nullptr && (batch_ || at_.window < floor_)) return ScanOlder(done);
   if (scan_limit_ == 0) scan_limit_ = kFirstScanRecords;
-  store::KeyRange range = feed_.log_.keys.From(0);
-  range.first = feed_.log_.keys.Key(at_.window, at_.query);
-  const bool open = span_ >= kOpenEndedSpan || at_.window > kNever - kOpenEndedSpan;
-  const Window end = open ? kNever : at_.window + span_;
-  if (!open) range.end = feed_.log_.keys.Key(end, "");
-  const store::Txn txn{.then = {store::kFloor.Read(), {.range = range, .limit = scan_limit_}}};
+  store::Txn txn{.then = {store::kFloor.Read()}};
+  const Window end = AddScanReads(txn);
   Read(txn, done, [=, this](const store::TxnResult& read) {
     const absl::Status kept = CheckKept(at_.window, read.entries[0]);
-    if (kept.ok()) return DecodeAndTake(read, end, done);
+    if (kept.ok()) return DecodeAndTake(JoinRecords(read), end, done);
     // A sweep has passed the reader, but the store remembers what it held for a few sweeps more.
     floor_ = store::WindowMark::Decode(read.entries[0]).value_or(0);
     store::Txn earlier = txn;
@@ -213,7 +246,7 @@ void Subscription::ContinueScan(const control::Callback<Page>& done) {
     feed_.Read(std::move(earlier), [=, weak = weak_from_this()](const auto& then) {
       const auto self = weak.lock();
       if (!self) return;
-      absl::StatusOr<Page> page = then.ok() ? self->TakeScanned(*then, end) : kept;
+      absl::StatusOr<Page> page = then.ok() ? self->TakeScanned(JoinRecords(*then), end) : kept;
       if (self->older_ != nullptr && absl::IsOutOfRange(page.status()))
         return self->ScanOlder(done);
       done(std::move(page));
@@ -292,6 +325,9 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
   Page page;
   size_t bytes = 0;
   const int64_t limit = std::exchange(scan_limit_, ScanLimitAfter(read.entries[1], scan_limit_));
+  const bool was_by_key = by_key_;
+  by_key_ = !feed_.log_.HoldsEvents() && !queries_.empty() && std::ssize(queries_) <= kMostByKey &&
+            std::ssize(read.entries[1]) >= (was_by_key ? 1 : limit);
   for (const store::Entry& entry : read.entries[1]) {
     NP_ASSIGN_OR_RETURN(Record record, feed_.log_.DecodeKey(entry));
     if (!InPass(record) || !Wants(record.query)) {
@@ -326,7 +362,8 @@ absl::StatusOr<Subscription::Page> Subscription::TakeScanned(const store::TxnRes
     EndPass();
   } else {
     at_.MoveTo(end);
-    if (std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth) span_ *= kSpanGrowth;
+    if (!was_by_key && std::ssize(read.entries[1]) < kPageRecords / kSpanGrowth)
+      span_ *= kSpanGrowth;
   }
   return page;
 }

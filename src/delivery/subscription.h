@@ -94,6 +94,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   bool InRecent() const;
   void FromRecent(const control::Callback<Page>& done);
   void BeginScan(const control::Callback<Page>& done);
+  Window AddScanReads(store::Txn& txn) const;
   void ContinueScan(const control::Callback<Page>& done);
   void DecodeAndTake(const store::TxnResult& read, Window end, const control::Callback<Page>& done);
   absl::StatusOr<Page> TakeScanned(const store::TxnResult& read, Window end);
@@ -123,6 +124,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   Window floor_ = 0;            // The store's, as a scan last found it.
   std::optional<Batch> batch_;  // Of older records, until all of them are delivered.
   Window span_ = 1;             // Windows that the next page of a scan covers.
+  bool by_key_ = false;         // From a range that was full, until that finds nothing.
   std::string last_scanned_;    // The key of the last record that a scan has delivered whole.
   std::map<std::string, absl::StatusOr<Record>> decoded_;  // For TakeScanned, by key.
   int64_t scan_limit_ = 0;                                 // And the most records in it.

@@ -55,6 +55,33 @@ TEST_F(SubscriptionTest, StartsAtAWindowOrAtWhatComesNext) {
   EXPECT_EQ(seen_from, (Seen{{"a", {kFirst + 1, kFirst + 2}}}));
 }
 
+TEST_F(SubscriptionTest, AReaderOfFewQueriesDoesNotReadTheOthersResults) {
+  constexpr Window kWindows = 200;
+  constexpr int kQueries = 60;
+  Start();
+  Seen stored;
+  for (Window i = 0; i < kWindows; ++i) {
+    const Window window = kFirst + i + (i < kWindows / 2 ? 0 : 50'000);
+    for (int number = 0; number < kQueries; ++number) {
+      const std::string query = fmt::format("q{}", number);
+      if (query == "q30" && i % 7 != 0) continue;
+      control::PutResults(database_, {control::TestResult(query, window)});
+      stored[query].push_back(window);
+    }
+  }
+  Restart(1);  // So it reads the store.
+  time_.RunFor(control::kBeat);
+  for (const std::set<std::string>& queries :
+       {std::set<std::string>{"q3"}, {"q30"}, {"q3", "q30", "q9"}}) {
+    const size_t before = planners_[1]->store.entries_read;
+    Seen seen;
+    ReadAll(*Open({.from = kFirst, .queries = queries}, 1).value(), seen);
+    EXPECT_EQ(seen.size(), queries.size());
+    for (const std::string& query : queries) EXPECT_EQ(seen[query], stored[query]) << query;
+    EXPECT_LT(planners_[1]->store.entries_read - before, kWindows * kQueries / 8);
+  }
+}
+
 TEST_F(SubscriptionTest, APlannerThatIsBackKnowsThatItWouldKeepAReaderWaiting) {
   Start();
   Play(kFirst, kFirst + 1);

@@ -21,7 +21,12 @@ class FaultyStore : public store::MemoryStore {
     const bool lose = !lose_reply_to.empty() && std::ranges::any_of(txn.then, [&](const auto& op) {
       return op.kind == store::Operation::Kind::kPut && op.range.first.starts_with(lose_reply_to);
     });
-    if (!lose) return MemoryStore::Run(std::move(txn), done);
+    const auto count = [this, done](absl::StatusOr<store::TxnResult> read) {
+      for (size_t i = 0; read.ok() && i < read->entries.size(); ++i)
+        entries_read += read->entries[i].size();
+      done(std::move(read));
+    };
+    if (!lose) return MemoryStore::Run(std::move(txn), count);
     lose_reply_to.clear();
     MemoryStore::Run(std::move(txn), [fail](const auto&) { fail(); });
   }
@@ -33,6 +38,7 @@ class FaultyStore : public store::MemoryStore {
     });
   }
 
+  size_t entries_read = 0;
   bool cut_off = false;
   bool waits_in_silence = false;  // As a watch does whose packets are dropped.
   Nanos waits_lag = 0;

@@ -67,6 +67,12 @@ class HistoryTest(ClusterTestCase):
         self.succeed("up")
         self.assert_whole()
 
+        syns = [sum(row["syns"] for row in json.loads(line)["rows"]) for line in self.results]
+        (ranked,) = map(json.loads, self.history("syn_flood", "--step=3s", "--percentile=100"))
+        self.assertEqual([row["syns"] for row in ranked["rows"]], [max(syns)])
+        self.assert_bad_input("no whole step", "syn_flood", *self.span, "--step=1h")
+        self.assert_bad_input("multiple of", "syn_flood", *self.span, "--step=4s")
+
         self.assertEqual(self.history("syn_flood", "--key", VICTIM), self.results)
         self.assertNotIn(VICTIM, "".join(self.history("syn_flood", "--key", "192.0.2.1")))
         events = self.history("--events")

@@ -2,10 +2,14 @@
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
+#include "base/time_format.h"
 #include "cli/remote.h"
+#include "cli/roll_up.h"
 
 namespace needlepoint::cli {
 namespace {
+
+constexpr Nanos kLongestStep = kSecond * 366 * 24 * 3'600;
 
 struct HistoryOptions {
   Remote remote;
@@ -13,11 +17,15 @@ struct HistoryOptions {
   std::string from;
   std::optional<std::string> to;
   std::optional<std::string> key;
+  std::optional<std::string> step;
+  std::optional<double> percentile;
   bool events = false;
 };
 
 struct HistoryOutcome {
+  bool found = false;
   bool printed = false;
+  std::optional<RollUp> roll_up;
   std::vector<std::string> lost;
 };
 
@@ -41,7 +49,14 @@ absl::StatusOr<api::Json> PrintPage(const HistoryOptions& options, const std::st
   const auto show = LineFormat(options.remote, options.events);
   std::string text;
   for (const absl::string_view item : std::span(lines).subspan(1, lines.size() - 2)) {
-    text += show(std::string(absl::StripSuffix(item, ",")));
+    const std::string line(absl::StripSuffix(item, ","));
+    outcome.found = true;
+    if (outcome.roll_up) {
+      NP_ASSIGN_OR_RETURN(const std::vector<api::Json> steps, outcome.roll_up->Add(line));
+      for (const api::Json& step : steps) text += show(step.dump());
+    } else {
+      text += show(line);
+    }
   }
   outcome.printed |= !text.empty();
   NP_RETURN_IF_ERROR(Print(text));
@@ -56,8 +71,16 @@ absl::Status PrintHistory(const HistoryOptions& options) {
   for (const std::string& name : options.names) query.emplace_back("query", name);
   if (options.to) query.emplace_back("to", *options.to);
   if (options.key) query.emplace_back("key", *options.key);
-  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   HistoryOutcome outcome;
+  if (options.step) {
+    const Nanos step = ParseDuration(*options.step).value_or(0);
+    if (step <= 0 || step > kLongestStep)
+      return BadInput("--step takes a length such as 5m, up to {}", FormatDuration(kLongestStep));
+    outcome.roll_up.emplace(step, options.percentile);
+  }
+  if (options.percentile && !(*options.percentile > 0 && *options.percentile <= 100))
+    return BadInput("--percentile takes a number over 0, and up to 100");
+  NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   while (true) {
     NP_ASSIGN_OR_RETURN(const std::string body,
                         client->GetText({"history", options.events ? "events" : "results"}, query));
@@ -67,11 +90,16 @@ absl::Status PrintHistory(const HistoryOptions& options) {
     if (!next->is_string()) break;
     query.front() = {"after", next->get<std::string>()};
   }
+  if (const auto ranked = outcome.roll_up ? outcome.roll_up->Finish() : std::nullopt) {
+    outcome.printed = true;
+    NP_RETURN_IF_ERROR(Print(LineFormat(options.remote, false)(ranked->dump())));
+  }
   if (!outcome.lost.empty()) {
     return absl::DataLossError(
         fmt::format("history is lost {}", fmt::join(outcome.lost, ", and ")));
   }
   if (outcome.printed) return absl::OkStatus();
+  if (outcome.found) return BadInput("those results fill no whole step of {}", *options.step);
   // A query that was removed keeps its history, so a name is in doubt only if nothing was found.
   const std::string unknown = DescribeUnknownQueries(options.remote, options.names, options.events);
   return unknown.empty() ? absl::OkStatus()
@@ -87,6 +115,7 @@ void AddHistoryCommand(CLI::App& program) {
       "needlepoint history acme_syn --from 2h\n"
       "needlepoint history acme_syn --from 2027-01-05T10:00:00Z --to 2027-01-05T11:00:00Z\n"
       "needlepoint history acme_syn --from 1d --key 198.51.100.7 --json\n"
+      "needlepoint history usage --from 30d --step 5m --percentile 95\n"
       "needlepoint history --events --from 7d",
       [options] { return PrintHistory(*options); });
   command.add_option("name", options->names, "The query. With --events: several, or none for all")
@@ -95,8 +124,16 @@ void AddHistoryCommand(CLI::App& program) {
       ->type_name("TIME")
       ->required();
   command.add_option("--to", options->to, "Likewise; by default now")->type_name("TIME");
-  command.add_flag("--events", options->events,
-                   "Alerts' start, update and end, in place of results");
+  CLI::Option* events = command.add_flag("--events", options->events,
+                                         "Alerts' start, update and end, in place of results");
+  CLI::Option* step =
+      command.add_option("--step", options->step, "Add up each key's values over steps this long")
+          ->type_name("LENGTH")
+          ->excludes(events);
+  command
+      .add_option("--percentile", options->percentile, "Print only this percentile of the steps")
+      ->type_name("PERCENT")
+      ->needs(step);
   command.add_option("--key", options->key, "Only this key, as for `query why`")->type_name("KEY");
   AddRemoteOptions(command, options->remote);
 }

@@ -63,6 +63,9 @@ std::string SuspectsText(const Json& parent) {
 std::string SampledText(const Json& result) {
   if (!result.contains("sampled")) return "";
   const Json& sampled = result["sampled"];
+  if (!sampled.contains("estimate"))
+    return fmt::format("  sampled; a bound fails with a chance of at most {:.2g}\n",
+                       sampled.at("chance").get<double>());
   const Json& estimate = sampled.at("estimate");
   return fmt::format("  sampled at 1 in {}, {}; the estimate{}\n", Plain(sampled.at("one_in")),
                      sampled.at("unchecked") == 0 ? "checked" : "unchecked",
@@ -103,6 +106,10 @@ std::string ResultText(const Json& result) {
       "{}{}  window {}  {} v{}  {}, {} row{}\n", Plain(result.at("start")), length,
       Plain(result.at("window")), Plain(result.at("query")), Plain(result.at("version")),
       Plain(result.at("status")), rows.size(), rows.size() == 1 ? "" : "s");
+  if (const Json of = result.value("percentile", Json()); !of.is_null()) {
+    text += fmt::format("  percentile {:g} of {} steps of {} s\n", of.at("percent").get<double>(),
+                        Plain(of.at("steps")), Plain(of.at("seconds")));
+  }
   text += RowsText(LargestFirst(rows, result.at("keys")));
   const Json& affected = result.at("affected");
   for (size_t i = 0; i < std::min(affected.size(), kMaxLinesShown); ++i) {

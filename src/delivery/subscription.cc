@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/keys.h"
 #include "store/result_log.h"
 
 namespace needlepoint::delivery {

@@ -18,6 +18,7 @@
 #include "query/limits.h"
 #include "query/result.h"
 #include "query/table_header.h"
+#include "query/table_ranges.h"
 
 namespace needlepoint::query {
 namespace {
@@ -271,7 +272,8 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
 
 // Gives each row's line.
 absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::string_view text,
-                                               const CsvHeader& header, size_t key_count,
+                                               const CsvHeader& header,
+                                               const std::vector<std::string>& keys,
                                                std::vector<ColumnReader>& readers) {
   std::vector<uint32_t> lines;
   uint32_t first_short = 0;
@@ -288,13 +290,14 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
       if (bytes > kMaxTextBytes) {
         return BadInput("{}:{}: a cell may have at most {} bytes", path, line, kMaxTextBytes);
       }
-      if (bytes > 0 || i >= key_count) continue;
+      if (bytes > 0 || i >= keys.size()) continue;
       return BadInput("{}:{}: this row has no `{}`, which is its key", path, line,
                       readers[i].name());
     }
     return CheckAlignment(path, line, cells, header, may_split_numbers);
   };
-  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U), add_row));
+  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U),
+                                   ExpandingRanges(path, header, keys, add_row)));
   if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {
     return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
                     path, first_short);
@@ -331,12 +334,12 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
                                        const std::vector<std::string>& keys) {
   NP_ASSIGN_OR_RETURN(CsvHeader header, FindHeader(path, text, keys));
   std::vector<ColumnReader> readers = ReadersFor(header.names, keys);
-  auto read = ReadRows(path, text, header, keys.size(), readers);
+  auto read = ReadRows(path, text, header, keys, readers);
   // Spreadsheets quote cells between tabs too, but most other programs write them as they are.
   if (IsQuotingFault(read.status()) && header.dialect.separator == '\t' && !header.has_quotes) {
     header.dialect.has_quoting = false;
     readers = ReadersFor(header.names, keys);
-    read = ReadRows(path, text, header, keys.size(), readers);
+    read = ReadRows(path, text, header, keys, readers);
   }
   NP_ASSIGN_OR_RETURN(const auto lines, std::move(read));
 

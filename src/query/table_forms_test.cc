@@ -28,6 +28,72 @@ TEST(TableForms, ASurplusSeparatorShiftsNoCell) {
   EXPECT_EQ(FaultOf("net,floor,room\n::/0,\"1\",\"000\"\n"), "");
 }
 
+std::vector<Prefix> PrefixesOf(const TableRef& table) {
+  std::vector<Prefix> prefixes;
+  prefixes.reserve(table->size());
+  for (size_t row = 0; row < table->size(); ++row)
+    prefixes.push_back(std::get<Prefix>(table->At(0, row)));
+  return prefixes;
+}
+
+TEST(TableForms, ARangeIsReadAsItsPrefixes) {
+  const TableRef plain = TableByNet(
+      "net,asn\n1.0.0.0/24,1\n1.0.1.0/32,1\n2001::/64,2\n2001:0:0:1::/128,2\n9.0.0.8/32,3\n");
+  for (const char* csv :
+       {"net,asn\n1.0.0.0-1.0.1.0,1\n2001:: - 2001:0:0:1::,2\n9.0.0.8/32,3",
+        "first,last,asn\n1.0.0.0,1.0.1.0,1\n2001::,2001:0:0:1::,2\n9.0.0.8,9.0.0.8,3",
+        "asn\tRange Start\tRange End\r\n1\t1.0.0.0\t1.0.1.0\r\n2\t2001::\t2001:0:0:1::\r\n"
+        "3\t9.0.0.8\t9.0.0.8\r\n"}) {
+    const TableRef table = TableByNet(csv);
+    ASSERT_EQ(PrefixesOf(table), PrefixesOf(plain)) << csv;
+    for (size_t row = 0; row < table->size(); ++row)
+      EXPECT_EQ(table->At(1, row), plain->At(1, row));
+  }
+  EXPECT_EQ(PrefixesOf(TableByNet("0.0.0.0-255.255.255.255\n")), std::vector{Prefix::All(false)});
+  EXPECT_EQ(TableByNet("::1-ffff:ffff:ffff:ffff:ffff:ffff:ffff:fffe\n")->size(), 254);
+  EXPECT_EQ(TableByNet("net,n\nams-1,1\n")->At(0, 0), Value("ams-1"));
+}
+
+TEST(TableForms, ARangeHoldsItsAddressesAndNoOthers) {
+  constexpr uint32_t kBase = 0x0a0000f0;
+  constexpr uint32_t kSpan = 24;
+  const auto text = [](uint32_t offset) { return FormatAddress(Prefix::V4(kBase + offset)); };
+  for (uint32_t first = 1; first < kSpan; ++first) {
+    for (uint32_t last = first; last < kSpan; ++last) {
+      const auto prefixes = PrefixesOf(TableByNet(text(first) + "-" + text(last) + "\n"));
+      for (uint32_t at = 0; at <= kSpan; ++at) {
+        const auto holds = [&](const Prefix& one) { return one.Contains(Prefix::V4(kBase + at)); };
+        EXPECT_EQ(std::ranges::count_if(prefixes, holds), first <= at && at <= last ? 1 : 0);
+      }
+    }
+  }
+}
+
+TEST(TableForms, OfRangesThatShareAPrefixTheNarrowerHasIt) {
+  const std::string wide = "1.0.1.0-1.0.4.255,wide\n";
+  const std::string narrow = "1.0.4.0-1.0.5.3,narrow\n";
+  for (const std::string& rows : {wide + narrow, narrow + wide}) {
+    const TableRef table = TableByNet("net,who\n" + rows);
+    const std::vector<Prefix> prefixes = PrefixesOf(table);
+    for (const auto& [address, who] :
+         {std::pair{0x010003ffU, "wide"}, {0x01000400U, "narrow"}, {0x010004ffU, "narrow"}}) {
+      Value longest;
+      for (size_t row = 0; row < prefixes.size(); ++row) {
+        if (prefixes[row].Contains(Prefix::V4(address))) longest = table->At(1, row);
+      }
+      EXPECT_EQ(longest, Value(who)) << rows;
+    }
+  }
+}
+
+TEST(TableForms, ABadRangeIsRefusedWithItsLine) {
+  for (const char* csv : {"net\n1.0.0.9-1.0.0.1\n", "net\n1.0.0.1-::9\n", "first,last\n1.0.0.1\n",
+                          "first,last\n16777216,16777471\n", "first,last\n1.0.0.0/24,1.0.1.0\n"})
+    EXPECT_THAT(FaultOf(csv), testing::ContainsRegex("t.csv:2: .* is not a range")) << csv;
+  EXPECT_THAT(FaultOf("net\n1.0.0.0/8\n2.0.0.0-9\n::/0\n"), HasSubstr("t.csv:3: "));
+  EXPECT_THAT(FaultOf("net,a\n1.0.0.0-1.0.0.4,1\n1.0.0.4-1.0.0.4,2\n"), HasSubstr("same key"));
+}
+
 TEST(TableForms, KnownBugHostsAreReadThoughTheirLimitsLookLikeLengths) {
   KNOWN_BUG(EXPECT_EQ(FaultOf("net,limit\n198.51.100.8,30\n198.51.100.20,30\n"), ""));
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -30,6 +31,20 @@ std::string ColumnNameFor(std::string_view heading, const std::vector<std::strin
   return key == keys.end() ? name : *key;
 }
 
+// Two headings such as `first` and `last` stand for a sole key that no column is named for.
+void NameRangeAsKey(const std::vector<std::string>& keys, CsvHeader& header) {
+  if (keys.size() != 1 || std::ranges::count(header.names, keys[0]) > 0) return;
+  for (size_t i = 1; i < header.names.size(); ++i) {
+    const std::string before = absl::AsciiStrToLower(header.names[i - 1]);
+    const std::string after = absl::StrReplaceAll(before, {{"first", "last"}, {"start", "end"}});
+    if (after == before || !absl::EqualsIgnoreCase(after, header.names[i])) continue;
+    header.names[i - 1] = keys[0];
+    header.names[i].clear();
+    header.range_end = i;
+    return;
+  }
+}
+
 // The first row from that line on. Its `line` is 0 if there is none.
 absl::StatusOr<CsvHeader> HeaderFrom(const std::string& path, std::string_view text, char separator,
                                      uint32_t line, const std::vector<std::string>& keys) {
@@ -46,6 +61,7 @@ absl::StatusOr<CsvHeader> HeaderFrom(const std::string& path, std::string_view t
         return absl::CancelledError();
       });
   if (!absl::IsCancelled(read)) NP_RETURN_IF_ERROR(read);
+  NameRangeAsKey(keys, header);
   return header;
 }
 
@@ -114,7 +130,7 @@ absl::Status SettleNames(const std::string& path, const std::vector<std::string>
 }
 
 bool IsAddress(std::string_view cell) {
-  return ParsePrefix(cell.substr(0, cell.find('/'))).has_value();
+  return ParsePrefix(cell.substr(0, cell.find_first_of("/- "))).has_value();
 }
 
 // A line that begins with `#` is a row only if it could be one.

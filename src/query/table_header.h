@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,7 @@ struct CsvHeader {
   std::vector<std::string> names;     // For each cell. Empty if no query could name its column.
   std::vector<std::string> headings;  // As the file has them.
   std::map<std::string, std::string> notes;  // By name, for those that several headings would have.
+  std::optional<size_t> range_end;  // The column of last addresses, if the key's has the first.
   bool has_quotes = false;
   size_t headed = 0;  // The cells up to the last one that is not empty.
 };

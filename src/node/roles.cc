@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/allocator.h"
 #include "api/server.h"
 #include "capture/captures.h"
 #include "deploy/history_folder.h"
@@ -144,6 +145,7 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
 
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
                        std::unique_ptr<emulator::DataPlane> plane, Restarts* restarts) {
+  if (plane == nullptr) KeepHeapInHugePages();
   const bool follows = restarts != nullptr && restarts->as_new.waits();
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.CheckPlace(file, index));
   const auto threads = static_cast<size_t>(file.switches[index].threads);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "emulator/hot_elements.h"
+#include "emulator/key_numbers.h"
 #include "emulator/sealed_table.h"
 #include "program/key.h"
 
@@ -37,6 +38,7 @@ class Search {
         refinement_(*table.refinement),
         table_(table.contents),
         spills_(table.spills),
+        frequent_(table.frequent),
         last_pins_(last_pins),
         found_(found) {}
 
@@ -133,18 +135,25 @@ class Search {
 
   // A key is taken to have as much of its cell's rest as it has of the cell's spills.
   void SearchSpills(uint32_t cell, Words incumbent, double rest) {
-    const std::span<uint32_t> spills = SpillsIn(cell, cell + 1);
-    const auto key_of = [this](uint32_t serial) { return KeyOfSpill(serial); };
-    const auto less = [](Words a, Words b) { return std::ranges::lexicographical_compare(a, b); };
-    if (!std::ranges::is_sorted(spills, less, key_of)) std::ranges::sort(spills, less, key_of);
-    const auto others = static_cast<double>(
-        spills.size() - std::ranges::equal_range(spills, incumbent, less, key_of).size());
-    for (size_t first = 0, end = 1; first < spills.size(); first = end++) {
-      const Words key = key_of(spills[first]);
-      while (end < spills.size() && !less(key, key_of(spills[end]))) ++end;
-      if (end - first >= kFewestSpillsOfKey && !std::ranges::equal(key, incumbent))
-        Offer(key, rest * static_cast<double>(end - first) / others);
+    const auto [known, is_new] = frequent_.try_emplace(cell);
+    if (is_new) known->second = FrequentKeys(SpillsIn(cell, cell + 1), incumbent);
+    for (const auto& [key, share] : known->second) Offer(key, rest * share);
+  }
+
+  std::vector<TablePreview::FrequentKey> FrequentKeys(Words spills, Words incumbent) const {
+    std::vector<TablePreview::FrequentKey> frequent;
+    if (spills.size() < kFewestSpillsOfKey) return frequent;
+    KeyNumbers keys(layout_.key_words, spills.size() + 1);
+    std::vector<uint32_t> counts(spills.size() + 1);  // By number.
+    keys.Add(incumbent);
+    for (const uint32_t serial : spills) ++counts[keys.Number(KeyOfSpill(serial))];
+    const auto others = static_cast<double>(spills.size() - counts[0]);
+    for (uint32_t number = 1; number < keys.size(); ++number) {
+      if (counts[number] < kFewestSpillsOfKey) continue;
+      const Words key = keys.KeyOf(number);
+      frequent.push_back({{key.begin(), key.end()}, counts[number] / others});
     }
+    return frequent;
   }
 
   void AddElements(uint32_t region, SpilledElements& spilled) {
@@ -176,6 +185,7 @@ class Search {
   const EntryRows& rows_ = table_.rows;
   const size_t spill_words_ = SpillWords(layout_);
   std::optional<BySlot>& spills_;
+  decltype(TablePreview::frequent)& frequent_;
   const PinnedPackets* const last_pins_;
   absl::flat_hash_set<program::Key> known_;  // Filled on demand, as most looks find nothing.
   std::vector<Candidate>& found_;

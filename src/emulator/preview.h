@@ -31,9 +31,15 @@ struct TablePreview {
     std::vector<uint32_t> spills;  // The latest; see SpillWords.
     std::vector<uint64_t> pairs;   // By region, if it has skip entries; see TableState::Pairs.
   };
+  struct FrequentKey {
+    program::Key key;
+    double share = 0;  // Of its cell's spills, less the incumbent's.
+  };
   std::shared_ptr<const Refinement> refinement;
   Contents contents;
-  std::optional<BySlot> spills;  // Made when a look first needs it.
+  // These are made when a look first needs them.
+  std::optional<BySlot> spills;
+  absl::flat_hash_map<uint32_t, std::vector<FrequentKey>> frequent;  // By cell.
 };
 
 // The packets in each view's cells in the last window. If it can skip elements, those count too.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <optional>
 #include <string>
@@ -64,10 +65,12 @@ std::optional<DnsName> FirstQuestion(std::string_view message) {
   return ReadQuestion(message, kDnsHeaderBytes);
 }
 
-std::string Printable(std::string_view name) {
+std::string Printable(std::string owned) {
+  const std::string_view name = owned;
   static constexpr std::string_view kNamedEscapes = "abtnvfr";  // For the bytes from '\a' on.
   if (name.empty()) return "<Root>";
   if (name.size() > kMaxNameBytes) return "<Name too long>";
+  if (std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; })) return owned;
   std::string text;
   for (const char* at = name.begin(); at != name.end();) {
     const char* const start = at;
@@ -99,8 +102,8 @@ void ParseDnsHeader(std::string_view payload, Packet& packet) {
 }
 
 Value DnsQueryName(std::string_view message) {
-  const std::optional<DnsName> question = FirstQuestion(message);
-  return question ? Value(Printable(question->text)) : Value();
+  std::optional<DnsName> question = FirstQuestion(message);
+  return question ? Value(Printable(std::move(question->text))) : Value();
 }
 
 Value DnsQueryType(std::string_view message) {

@@ -30,26 +30,27 @@ LentKeys::LentKeys(const TableLayout& layout, std::span<const Loan> loans)
   for (const Loan& loan : loans) (loan.is_net ? nets_ : hosts_).Add(loan.key);
 }
 
-bool LentKeys::Has(const Key& key) const {
+bool LentKeys::Has(Words key) const {
   return key.size() == layout_.key_words &&
-         (hosts_.Has(key) || (nets_.size() > 0 && nets_.Has(NetKeyOf(layout_, key))));
+         (hosts_.Has(key) ||
+          (nets_.size() > 0 && nets_.Has(NetKeyOf(layout_, {key.begin(), key.end()}))));
 }
 
-LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pins,
+LoanRequest RequestFor(const TableLayout& layout, std::span<const Words> pins,
                        std::span<const Prefix> zooms) {
   const bool has_nets = !program::HasIpv6Keys(layout.table);
   if (!has_nets && pins.size() <= layout.pins) return {};
   KeyNumbers seen(layout.key_words, pins.size());
   KeyNumbers nets(layout.key_words, pins.size() + zooms.size());
   std::vector<int64_t> hosts(pins.size() + zooms.size());  // By net.
-  std::vector<std::pair<const Key*, uint32_t>> wanted;     // With their nets.
+  std::vector<std::pair<Words, uint32_t>> wanted;          // With their nets.
   wanted.reserve(pins.size());
   std::array<uint32_t, program::kMaxKeyWords> net_key{};
-  for (const Key* key : pins) {
-    if (!seen.Add(*key)) continue;
+  for (const Words key : pins) {
+    if (!seen.Add(key)) continue;
     wanted.emplace_back(key, 0);
     if (!has_nets) continue;
-    for (size_t w = 0; w < layout.key_words; ++w) net_key[w] = key->data()[w];
+    for (size_t w = 0; w < layout.key_words; ++w) net_key[w] = key[w];
     net_key[layout.prefix_word] &= ~(kBlockCounters - 1);
     ++hosts[wanted.back().second = nets.Number({net_key.data(), layout.key_words})];
   }
@@ -70,7 +71,8 @@ LoanRequest RequestFor(const TableLayout& layout, std::span<const Key* const> pi
     lacking -= kBlockCounters;
   }
   std::erase_if(wanted, [&](const auto& host) { return hosts[host.second] >= kHostsOfFloodedNet; });
-  for (size_t i = layout.pins; i < wanted.size(); ++i) request.needed.push_back({*wanted[i].first});
+  for (size_t i = layout.pins; i < wanted.size(); ++i)
+    request.needed.push_back({Key(wanted[i].first.begin(), wanted[i].first.end())});
 
   // A zoom has no other operands, so it takes those of the keys that are wanted in it.
   absl::flat_hash_set<uint32_t> doubted;
@@ -98,7 +100,10 @@ class HostLender::Round {
         writes_(writes),
         free_(layout.program->zoom.hosts.seats.size(),
               layout.program->zoom.hosts.blocks * kBlockCounters),
-        loans_(layout.tables.size()) {}
+        loans_(layout.tables.size()) {
+    owners_.reserve(last_.size());
+    rows_.reserve(last_.size());
+  }
 
   // Leaves at least `spare` counters in the row.
   void Offer(uint32_t table, Loan loan, uint32_t spare) {

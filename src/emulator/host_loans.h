@@ -22,7 +22,7 @@ struct Loan {
 class LentKeys {
  public:
   LentKeys(const TableLayout& layout, std::span<const Loan> loans);
-  bool Has(const program::Key& key) const;
+  bool Has(Words key) const;
 
  private:
   const TableLayout& layout_;
@@ -37,7 +37,7 @@ struct LoanRequest {
 };
 
 // `pins` are all that the table's taps want, most wanted first, and may repeat.
-LoanRequest RequestFor(const TableLayout& layout, std::span<const program::Key* const> pins,
+LoanRequest RequestFor(const TableLayout& layout, std::span<const Words> pins,
                        std::span<const Prefix> zooms);
 
 class HostLender {

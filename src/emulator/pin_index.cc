@@ -2,6 +2,9 @@
 
 #include <bit>
 #include <numeric>
+#include <utility>
+
+#include "emulator/by_slot.h"
 
 namespace needlepoint::emulator {
 namespace {
@@ -26,46 +29,55 @@ PinIndex::PinIndex(std::span<const Pin> pins, size_t key_words) : entry_words_(1
   for (const Pin& pin : pins) ++starts[BucketOf(pin.region, pin.hash)];
   const uint32_t fullest = std::ranges::max(starts);
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  std::vector<const Pin*> sorted(pins.size());
-  for (const Pin& pin : pins) sorted[--starts[BucketOf(pin.region, pin.hash)]] = &pin;
-  std::vector<std::vector<uint32_t>> by_size(fullest + 1);
-  for (uint32_t b = 0; b < displacements_.size(); ++b)
-    by_size[starts[b + 1] - starts[b]].push_back(b);
+  std::vector<uint32_t> mixed(pins.size());  // Bucket after bucket.
+  for (const Pin& pin : pins)
+    mixed[--starts[BucketOf(pin.region, pin.hash)]] = Mixed(pin.region, pin.hash);
+  BySlot by_size(displacements_.size(), fullest + 1,  // Full buckets need the most room.
+                 [&](uint32_t b) { return fullest - (starts[b + 1] - starts[b]); });
+  std::vector<uint8_t> taken(size_);
+  std::vector<bool> seated(displacements_.size());
+  for (const uint32_t b : by_size.RowsIn(0, fullest)) {
+    const auto displacement =
+        Seat(Words(mixed).subspan(starts[b], starts[b + 1] - starts[b]), taken);
+    seated[b] = displacement.has_value();
+    displacements_[b] = displacement.value_or(0);
+  }
 
-  for (uint32_t size = fullest; size > 0; --size) {  // Full buckets need the most room.
-    for (const uint32_t b : by_size[size]) {
-      const auto bucket = std::span(sorted).subspan(starts[b], size);
-      if (Seat(bucket)) continue;
-      for (const Pin* pin : bucket)
-        overflow_[{pin->region, {pin->key.begin(), pin->key.end()}}] = pin->slot;
+  for (const Pin& pin : pins) {
+    const uint32_t b = BucketOf(pin.region, pin.hash);
+    if (!seated[b]) {
+      overflow_[{pin.region, {pin.key.begin(), pin.key.end()}}] = pin.slot;
+      continue;
     }
+    uint32_t* const entry =
+        &entries_[EntryOf(Mixed(pin.region, pin.hash), displacements_[b]) * entry_words_];
+    entry[0] = pin.slot;
+    for (size_t w = 0; w < key_words; ++w) entry[1 + w] = pin.key[w];
   }
 }
 
-bool PinIndex::Seat(std::span<const Pin* const> bucket) {
+// Most tries fail, so each looks at all its entries with no branch between them.
+std::optional<uint16_t> PinIndex::Seat(Words mixed, std::vector<uint8_t>& taken) const {
   for (uint32_t displacement = 0; displacement < kDisplacementsToTry; ++displacement) {
-    const auto entry = [&](size_t i) {
-      return &entries_[EntryOf(bucket[i]->region, bucket[i]->hash, displacement)];
-    };
-    size_t seated = 0;
-    for (; seated < bucket.size() && *entry(seated) == kNoSlot; ++seated)
-      *entry(seated) = bucket[seated]->slot;
-    if (seated < bucket.size()) {
-      while (seated > 0) *entry(--seated) = kNoSlot;
-      continue;
-    }
-    for (size_t i = 0; i < bucket.size(); ++i) std::ranges::copy(bucket[i]->key, entry(i) + 1);
-    displacements_[BucketOf(bucket[0]->region, bucket[0]->hash)] = displacement;
-    return true;
+    uint8_t meets_others = 0;
+    for (const uint32_t one : mixed) meets_others |= taken[EntryOf(one, displacement)];
+    if (meets_others != 0) continue;
+    uint8_t meets_own = 0;
+    for (const uint32_t one : mixed)
+      meets_own |= std::exchange(taken[EntryOf(one, displacement)], 1);
+    if (meets_own == 0) return displacement;
+    for (const uint32_t one : mixed) taken[EntryOf(one, displacement)] = 0;
   }
-  return false;
+  return std::nullopt;
 }
 
 // An entry's slot tells its region. That of a free entry lies in none.
 uint32_t PinIndex::Find(uint32_t region, const RegionLayout& layout, Words key,
                         uint64_t hash) const {
   if (size_ == 0) return kNoSlot;
-  const uint32_t* entry = &entries_[EntryOf(region, hash, displacements_[BucketOf(region, hash)])];
+  const uint32_t* entry =
+      &entries_[EntryOf(Mixed(region, hash), displacements_[BucketOf(region, hash)]) *
+                entry_words_];
   if (entry[0] - layout.FirstPin() < layout.pins && std::equal(key.begin(), key.end(), entry + 1))
     return entry[0];
   if (overflow_.empty()) return kNoSlot;

@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "emulator/layout.h"
@@ -56,14 +57,15 @@ class PinIndex {
   uint32_t BucketOf(uint32_t region, uint64_t hash) const {
     return Salted(region, hash) >> bucket_shift_;
   }
-  // Where it starts.
-  size_t EntryOf(uint32_t region, uint64_t hash, uint32_t displacement) const {
-    const uint32_t mixed = static_cast<uint32_t>(hash) ^ Salted(region, hash) ^ displacement;
-    return Spread(mixed * kScramble, size_) * entry_words_;
+  static uint32_t Mixed(uint32_t region, uint64_t hash) {
+    return static_cast<uint32_t>(hash) ^ Salted(region, hash);
+  }
+  uint32_t EntryOf(uint32_t mixed, uint32_t displacement) const {
+    return Spread((mixed ^ displacement) * kScramble, size_);
   }
 
-  // False if it finds no displacement under which they all get free entries.
-  bool Seat(std::span<const Pin* const> bucket);
+  // A displacement under which a bucket's pins all get free entries, which it marks as taken.
+  std::optional<uint16_t> Seat(Words mixed, std::vector<uint8_t>& taken) const;
 
   size_t entry_words_ = 0;
   uint32_t size_ = 0;

@@ -35,20 +35,23 @@ Refinement::Refinement(const TableLayout& layout, std::span<const Pin> pins,
   for (const Prefix& prefix : zooms) Zoom(prefix);
 }
 
-std::vector<program::Key> Refinement::KeysOnLoan() const {
-  std::vector<program::Key> keys;
+std::vector<uint32_t> Refinement::KeysOnLoan() const {
+  std::vector<uint32_t> keys;
   for (const Loan& loan : loans_) {
-    for (uint32_t host = 0; host < (loan.is_net ? program::kBlockCounters : 1); ++host)
-      keys.emplace_back(loan.key)[layout_.prefix_word] += host;
+    for (uint32_t host = 0; host < (loan.is_net ? program::kBlockCounters : 1); ++host) {
+      for (uint32_t w = 0; w < layout_.key_words; ++w)
+        keys.push_back(loan.key[w] + (w == layout_.prefix_word ? host : 0));
+    }
   }
   return keys;
 }
 
 void Refinement::AddPins(std::span<const Pin> own) {
-  const std::vector<program::Key> lent = KeysOnLoan();
-  NP_CHECK(lent.size() <= layout_.lendable);
+  const std::vector<uint32_t> lent = KeysOnLoan();
+  NP_CHECK(lent.size() <= size_t{layout_.lendable} * layout_.key_words);
   std::vector<Pin> pins;
-  for (const program::Key& key : lent) {
+  for (size_t at = 0; at < lent.size(); at += layout_.key_words) {
+    const Words key = Words(lent).subspan(at, layout_.key_words);
     if (const uint32_t region = layout_.RegionOf(key); region != program::kNoRegion)
       pins.push_back({region, key});
   }
@@ -73,7 +76,8 @@ void Refinement::AddPins(std::span<const Pin> own) {
   for (PinIndex::Pin& pin : added) {
     const size_t place = pins_before[pin.region] + pin.slot;
     pin_slots_[place] = pin.slot += regions_[pin.region].FirstPin();
-    std::ranges::copy(pin.key, pin_keys_.data() + place * layout_.key_words);
+    for (size_t w = 0; w < layout_.key_words; ++w)
+      pin_keys_[place * layout_.key_words + w] = pin.key[w];
   }
   pin_index_ = {added, layout_.key_words};
 }

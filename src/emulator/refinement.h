@@ -54,7 +54,7 @@ class Refinement {
   int64_t Bytes() const;
 
  private:
-  std::vector<program::Key> KeysOnLoan() const;
+  std::vector<uint32_t> KeysOnLoan() const;  // End to end.
   void AddPins(std::span<const Pin> own);
   void Zoom(const Prefix& prefix);
 

@@ -11,46 +11,25 @@ namespace needlepoint::emulator {
 namespace {
 
 // A pooled pin outlasts a few lost or late requests.
-constexpr int64_t kPooledPinWindows = 4;
+constexpr uint32_t kPooledPinWindows = 4;
 // A zoom removes the doubt that called for it, so it lasts longer, and pins in it renew it.
-constexpr int64_t kZoomWindows = 16;
+constexpr uint32_t kZoomWindows = 16;
 constexpr int64_t kMostWritesOfLoan = 2;
 
-Words AsWords(const program::Key& key) { return key; }
-std::array<uint32_t, 5> AsWords(const Prefix& prefix) {
+using ZoomWords = std::array<uint32_t, 5>;
+
+ZoomWords WordsOfZoom(const Prefix& prefix) {
   const auto word = [](uint64_t bits) { return static_cast<uint32_t>(bits); };
   return {word(prefix.high >> 32), word(prefix.high), word(prefix.low >> 32), word(prefix.low),
           word(prefix.length * 2 + (prefix.v6 ? 1 : 0))};
 }
 
-// Puts those of `asked` that have so many words in front, and cuts the list to its quota. False if
-// that leaves it as it was.
-template <typename Wish, typename T>
-bool Promote(const std::vector<T>& asked, size_t words, int64_t now, size_t quota,
-             KeyNumbers& places, std::vector<Wish>& wishes) {
-  const auto fits = [&](const T& what) { return AsWords(what).size() == words; };
-  const size_t most = std::min(quota, asked.size());
-  size_t same = 0;
-  for (; same < std::min(most, wishes.size()) && asked[same] == wishes[same].what; ++same)
-    wishes[same].asked_at = now;
-  if (same == asked.size() || same == quota || std::ranges::none_of(asked, fits)) return false;
-  std::vector<Wish> merged;
-  merged.reserve(std::min(quota, asked.size() + wishes.size()));
-  places.Reset(words, most);
-  for (const T& what : asked) {
-    if (merged.size() < quota && fits(what) && places.Add(AsWords(what)))
-      merged.push_back({what, now});
-  }
-  for (Wish& wish : wishes) {  // They differ from each other.
-    if (const uint32_t place = places.Find(AsWords(wish.what)); place != KeyNumbers::kNone) {
-      merged[place].written = wish.written;
-    } else if (merged.size() < quota) {
-      merged.push_back(std::move(wish));
-    }
-  }
-  wishes = std::move(merged);
-  return true;
+Prefix ZoomOf(Words words) {
+  return {words[4] % 2 == 1, uint64_t{words[0]} << 32 | words[1],
+          uint64_t{words[2]} << 32 | words[3], static_cast<uint8_t>(words[4] / 2)};
 }
+
+program::Key AsKey(Words words) { return {words.begin(), words.end()}; }
 
 // Something that a tap wants, and how much: every tap's first wish comes before any second one.
 template <typename T>
@@ -108,15 +87,21 @@ void Taps::Adopt(std::shared_ptr<const ProgramLayout> layout) {
     tap.reserved = std::max<size_t>(tap.reserved, reserved);
   }
   for (auto& [id, tap] : taps_) {
+    tap.pins = WishList(layout_->tables[tap.views[0]->table].key_words);
+    tap.zooms = WishList(ZoomWords().size());
     const auto old = before.find(id);
     if (old == before.end()) {
-      for (const program::View* view : tap.views) Wishes(tap, view->first_pins, view->first_zooms);
+      for (const program::View* view : tap.views) {
+        const program::Focus first{.pins = view->first_pins, .zooms = view->first_zooms};
+        Wish(tap, std::array{&first});
+      }
       continue;
     }
-    const auto inherit = [&, &tap = tap](auto& from, auto& to) {
-      to = std::move(from);
-      if (to.size() > tap.quota) to.resize(tap.quota);
-      for (auto& wish : to) wish.written &= tap.layout_id == old->second.layout_id;
+    const auto inherit = [&, &tap = tap](WishList& from, WishList& to) {
+      if (from.words() == to.words()) to = std::move(from);
+      to.CutTo(tap.quota);
+      if (tap.layout_id == old->second.layout_id) return;
+      for (WishList::Mark& mark : to.marks()) mark.written = false;
     };
     inherit(old->second.pins, tap.pins);
     inherit(old->second.zooms, tap.zooms);
@@ -134,12 +119,7 @@ void Taps::Apply(std::deque<program::Focus> foci) {
     const auto found = taps_.find(id);
     if (found == taps_.end()) continue;
     Tap& tap = found->second;
-    program::Focus& all = *own.back();
-    for (size_t i = own.size() - 1; i-- > 0;) {
-      std::ranges::move(own[i]->pins, std::back_inserter(all.pins));
-      std::ranges::move(own[i]->zooms, std::back_inserter(all.zooms));
-    }
-    Wishes(tap, all.pins, all.zooms);
+    Wish(tap, std::vector<const program::Focus*>(own.rbegin(), own.rend()));
     for (program::Focus* focus : own) {
       if (!focus->skips) continue;
       if (focus->adds_skips)
@@ -154,8 +134,10 @@ std::vector<program::Focus> Taps::Wanted() const {
   std::vector<program::Focus> wanted;
   for (const auto& [id, tap] : taps_) {
     program::Focus focus{.tap = id, .skips = tap.unwritten_skips.value_or(tap.skips)};
-    for (const auto& pin : tap.pins) focus.pins.push_back(pin.what);
-    for (const auto& zoom : tap.zooms) focus.zooms.push_back(zoom.what);
+    for (size_t rank = 0; rank < tap.pins.size(); ++rank)
+      focus.pins.push_back(AsKey(tap.pins.KeyAt(rank)));
+    for (size_t rank = 0; rank < tap.zooms.size(); ++rank)
+      focus.zooms.push_back(ZoomOf(tap.zooms.KeyAt(rank)));
     wanted.push_back(std::move(focus));
   }
   return wanted;
@@ -186,12 +168,16 @@ int64_t Taps::WriteSkips(int64_t writes) {
   return written;
 }
 
-void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
-                  const std::vector<Prefix>& zooms) {
-  const uint32_t key_words = layout_->tables[tap.views[0]->table].key_words;
-  const bool has_pins = Promote(pins, key_words, age_, tap.quota, numbers_, tap.pins);
-  const bool has_zooms =
-      Promote(zooms, AsWords(Prefix()).size(), age_, tap.quota, numbers_, tap.zooms);
+void Taps::Wish(Tap& tap, std::span<const program::Focus* const> foci) {
+  std::vector<Words> asked;
+  std::vector<ZoomWords> zooms;
+  for (const program::Focus* focus : foci) {
+    asked.insert(asked.end(), focus->pins.begin(), focus->pins.end());
+    std::ranges::transform(focus->zooms, std::back_inserter(zooms), WordsOfZoom);
+  }
+  const bool has_pins = tap.pins.Promote(asked, age_, tap.quota, numbers_);
+  asked.assign(zooms.begin(), zooms.end());
+  const bool has_zooms = tap.zooms.Promote(asked, age_, tap.quota, numbers_);
   has_unwritten_ |= has_pins || has_zooms;
   // Their order decides who gets the room, if the table has too little.
   if (has_pins || has_zooms) MarkStale(tap);
@@ -200,30 +186,31 @@ void Taps::Wishes(Tap& tap, const std::vector<program::Key>& pins,
 void Taps::Age() {
   ++age_;
   for (auto& [id, tap] : taps_) {
-    const size_t before = tap.pins.size();
-    while (tap.pins.size() > tap.reserved && tap.pins.back().asked_at + kPooledPinWindows <= age_)
-      tap.pins.pop_back();
-    if (tap.pins.size() < before) MarkStale(tap);
+    size_t kept = tap.pins.size();
+    while (kept > tap.reserved && age_ - tap.pins.marks()[kept - 1].asked_at >= kPooledPinWindows)
+      --kept;
+    if (tap.pins.CutTo(kept)) MarkStale(tap);
     AgeZooms(tap);
   }
 }
 
 void Taps::AgeZooms(Tap& tap) {
-  const auto is_old = [&](const auto& wish) { return wish.asked_at + kZoomWindows <= age_; };
-  if (std::ranges::none_of(tap.zooms, is_old)) return;
+  const auto is_old = [&](WishList::Mark mark) { return age_ - mark.asked_at >= kZoomWindows; };
+  if (std::ranges::none_of(tap.zooms.marks(), is_old)) return;
   const program::Table& table = layout_->program->tables[tap.views[0]->table];
   const std::optional<uint32_t> operand = program::PrefixKeyOf(table);
   if (!operand) return;
   std::vector<Prefix> hosts;
-  for (const auto& pin : tap.pins) {
-    if (!is_old(pin) && pin.what.size() == program::WordsOf(table.keys))
-      hosts.push_back(program::AddressIn(table.keys, pin.what, *operand));
+  for (size_t rank = 0; rank < tap.pins.size(); ++rank) {
+    if (!is_old(tap.pins.marks()[rank]))
+      hosts.push_back(program::AddressIn(table.keys, AsKey(tap.pins.KeyAt(rank)), *operand));
   }
   hosts = program::Outermost(std::move(hosts));
-  for (Wish<Prefix>& zoom : tap.zooms) {
-    if (!program::Overlap(zoom.what, hosts).empty()) zoom.asked_at = age_;
+  for (size_t rank = 0; rank < tap.zooms.size(); ++rank) {
+    if (!program::Overlap(ZoomOf(tap.zooms.KeyAt(rank)), hosts).empty())
+      tap.zooms.marks()[rank].asked_at = age_;
   }
-  if (std::erase_if(tap.zooms, is_old) > 0) MarkStale(tap);
+  if (tap.zooms.EraseIf(is_old)) MarkStale(tap);
 }
 
 // Returns how many entries it wrote.
@@ -232,9 +219,9 @@ int64_t Taps::LendHosts(int64_t writes) {
   for (const uint32_t table : layout_->program->zoom.hosts.tables) {
     if (refinements_[table] != nullptr) continue;
     stale = true;
-    std::vector<const program::Key*> keys;
+    std::vector<Words> keys;
     keys.reserve(KnownPins(table).size());
-    for (const WantedPin& pin : KnownPins(table)) keys.push_back(&pin.tap->pins[pin.rank].what);
+    for (const WantedPin& pin : KnownPins(table)) keys.push_back(pin.key());
     requests_[table] =
         RequestFor(layout_->tables[table], keys, WantedZooms(table, /*only_written=*/false));
   }
@@ -258,14 +245,12 @@ void Taps::DividePool(uint32_t table) {
   if (wishes <= room) return;
   const LentKeys lent(layout_->tables[table], loans_[table]);
   const uint32_t key_words = layout_->tables[table].key_words;
-  const auto needs_room = [&](const program::Key& key) {
-    return key.size() == key_words && !lent.Has(key);
-  };
+  const auto needs_room = [&](Words key) { return key.size() == key_words && !lent.Has(key); };
   KeyNumbers& pinned = numbers_;
   pinned.Reset(key_words, wishes);
   for (const auto& [view, tap] : tables_[table].views) {
     for (size_t i = 0; i < std::min(tap->reserved, tap->pins.size()); ++i) {
-      if (needs_room(tap->pins[i].what)) pinned.Add(tap->pins[i].what);
+      if (needs_room(tap->pins.KeyAt(i))) pinned.Add(tap->pins.KeyAt(i));
     }
     if (tap->pins.size() > tap->reserved) borrowers.push_back(tap);
   }
@@ -273,12 +258,12 @@ void Taps::DividePool(uint32_t table) {
     std::erase_if(borrowers, [&](Tap* tap) {
       const size_t next = tap->reserved + turn;
       if (next >= tap->pins.size()) return true;
-      const program::Key& key = tap->pins[next].what;
+      const Words key = tap->pins.KeyAt(next);
       if (!needs_room(key)) return false;
       if (pinned.size() < room) {
         pinned.Add(key);
       } else if (!pinned.Has(key)) {
-        tap->pins.resize(next);
+        tap->pins.CutTo(next);
       }
       return false;
     });
@@ -292,13 +277,13 @@ void Taps::MarkStale(const Tap& tap) {
 int64_t Taps::Write(int64_t writes) {
   std::vector<Ranked<std::pair<Tap*, bool*>>> unwritten;
   for (auto& [id, tap] : taps_) {
-    const auto collect = [&, &tap = tap](auto& wishes) {
+    const auto collect = [&, &tap = tap](std::span<WishList::Mark> wishes) {
       for (size_t rank = 0; rank < wishes.size(); ++rank) {
         if (!wishes[rank].written) unwritten.push_back({rank, {&tap, &wishes[rank].written}});
       }
     };
-    collect(tap.pins);
-    collect(tap.zooms);
+    collect(tap.pins.marks());
+    collect(tap.zooms.marks());
   }
   has_unwritten_ = std::ssize(unwritten) > writes;
   if (has_unwritten_) {
@@ -317,12 +302,15 @@ std::vector<Taps::WantedPin> Taps::WantedPins(uint32_t table) const {
   std::vector<WantedPin> pins;
   if (layout.key_words == 0) return pins;
   auto left = tables_[table].views;
+  std::erase_if(left,
+                [&](const auto& one) { return one.second->pins.words() != layout.key_words; });
+  size_t most = 0;
+  for (const auto& [view, tap] : left) most += tap->pins.size();
+  pins.reserve(most);
   for (uint32_t rank = 0; !left.empty(); ++rank) {
     std::erase_if(left, [&](const auto& one) { return rank >= one.second->pins.size(); });
     for (const auto& [view, tap] : left) {
-      const program::Key& key = tap->pins[rank].what;
-      if (key.size() != layout.key_words) continue;
-      const uint32_t region = layout.RegionFor(*view, key);
+      const uint32_t region = layout.RegionFor(*view, tap->pins.KeyAt(rank));
       if (region != program::kNoRegion) pins.push_back({tap, rank, region});
     }
   }
@@ -341,7 +329,8 @@ std::vector<Prefix> Taps::WantedZooms(uint32_t table, bool only_written) const {
   std::vector<Ranked<Prefix>> zooms;
   for (const auto& [view, tap] : tables_[table].views) {
     for (size_t rank = 0; rank < tap->zooms.size(); ++rank) {
-      if (!only_written || tap->zooms[rank].written) zooms.push_back({rank, tap->zooms[rank].what});
+      if (!only_written || tap->zooms.marks()[rank].written)
+        zooms.push_back({rank, ZoomOf(tap->zooms.KeyAt(rank))});
     }
   }
   // Zoom levels need the wider prefixes first. A prefix row does not, and a finer one is worth
@@ -356,7 +345,7 @@ TableEntries Taps::EntriesOf(uint32_t table, std::span<const WantedPin> pins) co
   TableEntries entries{.zooms = WantedZooms(table, /*only_written=*/true)};
   entries.pins.reserve(pins.size());
   for (const WantedPin& pin : pins) {
-    if (const program::Key* key = pin.Written()) entries.pins.push_back({pin.region, *key});
+    if (pin.IsWritten()) entries.pins.push_back({pin.region, AsKey(pin.key())});
   }
   for (const auto& [view, tap] : tables_[table].views) {
     const auto index = static_cast<uint32_t>(view - layout_->program->views.data());
@@ -379,7 +368,7 @@ std::shared_ptr<const Refinement> Taps::Build(uint32_t table) {
   std::vector<Refinement::Pin> pins;
   pins.reserve(KnownPins(table).size());
   for (const WantedPin& pin : KnownPins(table)) {
-    if (const program::Key* key = pin.Written()) pins.push_back({pin.region, *key});
+    if (pin.IsWritten()) pins.push_back({pin.region, pin.key()});
   }
   return RefinementWith(*layout_, table, pins, EntriesOf(table, {}));
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "emulator/refinement.h"
+#include "emulator/wish_list.h"
 #include "program/readout.h"
 
 namespace needlepoint::emulator {
@@ -54,29 +55,22 @@ class Taps {
   std::vector<TableEntries> Entries() const;  // Those of all tables' refinements.
 
  private:
-  template <typename T>
-  struct Wish {
-    T what;
-    int64_t asked_at = 0;  // By `age_`.
-    bool written = false;
-  };
   struct Tap {
     std::vector<const program::View*> views;
     uint64_t layout_id = 0;  // Changes when its entries must be written anew.
     size_t quota = 0;
-    size_t reserved = 0;                   // Of the quota.
-    std::vector<Wish<program::Key>> pins;  // Most recently asked for first.
-    std::vector<Wish<Prefix>> zooms;
+    size_t reserved = 0;  // Of the quota.
+    WishList pins;
+    WishList zooms;  // See ZoomWords.
     std::vector<program::Key> skips;
     std::optional<std::vector<program::Key>> unwritten_skips;  // To take their place.
   };
 
   // A pin that a tap wants in one of its tables.
   struct WantedPin {
-    // Null if it waits for a write, or the tap has lost it.
-    const program::Key* Written() const {
-      return rank < tap->pins.size() && tap->pins[rank].written ? &tap->pins[rank].what : nullptr;
-    }
+    // Not if it waits for a write, or the tap has lost it.
+    bool IsWritten() const { return rank < tap->pins.size() && tap->pins.marks()[rank].written; }
+    Words key() const { return tap->pins.KeyAt(rank); }
 
     const Tap* tap = nullptr;
     uint32_t rank = 0;  // Its index in the tap's pins.
@@ -88,7 +82,7 @@ class Taps {
     std::optional<std::vector<WantedPin>> pins;  // See WantedPins. Only during Refine.
   };
 
-  void Wishes(Tap& tap, const std::vector<program::Key>& pins, const std::vector<Prefix>& zooms);
+  void Wish(Tap& tap, std::span<const program::Focus* const> foci);  // The first goes in front.
   void MarkStale(const Tap& tap);
   void WantSkips(Tap& tap, std::vector<program::Key> elements) const;
   int64_t WriteSkips(int64_t writes);
@@ -114,7 +108,7 @@ class Taps {
   KeyNumbers numbers_;  // Scratch.
   bool lender_lacked_writes_ = false;
   bool has_unwritten_ = false;
-  int64_t age_ = 0;  // Windows.
+  uint32_t age_ = 0;  // Windows.
 };
 
 }  // namespace needlepoint::emulator

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
 
 #include "emulator/draw.h"
 #include "emulator/hot_elements.h"
@@ -26,6 +27,9 @@ uint64_t Unsampled(uint64_t value, uint32_t sample_shift) {
   return value > (program::kUnbounded >> sample_shift) ? program::kUnbounded
                                                        : value << sample_shift;
 }
+
+// Most keys are a word or two, for which a call to memcmp costs more than the rest.
+bool IsSameKey(Words a, Words b) { return std::ranges::equal(a, b, std::equal_to<>()); }
 
 // For something that a packet reached.
 bool IsOver(uint64_t value, uint64_t cutoff) {
@@ -172,7 +176,7 @@ class Answerer {
   program::Reading Read(uint32_t entry, const Place& place, Words key) {
     program::Reading reading{program::Key(key.begin(), key.end())};
     const uint32_t own = table_.EntryFor(entry, key);
-    const bool is_named = std::ranges::equal(key, table_.KeyOf(own));
+    const bool is_named = IsSameKey(key, table_.KeyOf(own));
     for (uint32_t m = 0; m < layout_.measures; ++m) {
       const uint64_t total = table_.Most(own, m);
       const bool subtracts =
@@ -199,8 +203,9 @@ class Answerer {
   void CountSpills(Words serials, bool mixed, const Place& place, program::Reading& reading) const {
     const RegionLayout& region = layout_.regions[place.region];
     if (region.ReservesSamples() && !reading.whole) reading.thinner.emplace();
+    if (!mixed && !reading.thinner) return void(reading.spills = serials.size());
     for (const uint32_t serial : serials) {
-      if (mixed && !std::ranges::equal(table_.KeyOfSpill(serial), reading.key)) continue;
+      if (mixed && !IsSameKey(table_.KeyOfSpill(serial), reading.key)) continue;
       ++reading.spills;
       for (size_t i = 0; reading.thinner && i < reading.thinner->size() &&
                          table_.IsInSample(serial, static_cast<int>(region.sample_shift + i + 1));

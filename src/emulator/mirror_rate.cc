@@ -99,10 +99,34 @@ int64_t MirrorRate::RoomIn(uint32_t second) const {
          program::PerWindow(per_second_, start);
 }
 
-void MirrorRate::DropExcess(std::deque<TableState>& tables, Helpers& helpers) const {
-  int64_t spills = 0;
-  for (const TableState& table : tables) spills += std::ssize(table.origins);
-  if (spills <= RoomIn((window_length_ - 1) / kSecond)) return;
+void MirrorRate::Begin() {
+  held_.assign((window_length_ - 1) / kSecond + 1, 0);
+  judged_.clear();
+}
+
+bool MirrorRate::Admit(const std::deque<TableState>& tables) {
+  judged_.resize(tables.size());
+  for (size_t t = 0; t < tables.size(); ++t) {
+    const std::vector<SpillOrigin>& origins = tables[t].origins;
+    // Spills are nearly in the order of their times.
+    for (size_t& next = judged_[t]; next < origins.size();) {
+      const uint32_t second = origins[next].second;
+      int64_t mirrored = 0;
+      for (; next < origins.size() && origins[next].second == second; ++next)
+        mirrored += origins[next].IsMirrored() ? 1 : 0;
+      held_[second] += mirrored;
+    }
+  }
+  bool has_room = true;
+  for (uint32_t second = 0; second < held_.size(); ++second) {
+    has_room &= held_[second] <= RoomIn(second);
+    held_[second] = std::min(held_[second], RoomIn(second));
+  }
+  return has_room;
+}
+
+void MirrorRate::DropExcess(std::deque<TableState>& tables, Helpers& helpers) {
+  if (Admit(tables)) return;
 
   std::deque<TableQueues> queues(tables.begin(), tables.end());
   helpers.Share(tables.size(), [&](size_t t) {
@@ -121,6 +145,7 @@ void MirrorRate::DropExcess(std::deque<TableState>& tables, Helpers& helpers) co
     KeepSpills(tables[t], SpillWords(tables[t].layout), [&](SpillOrigin origin) {
       return !origin.IsMirrored() || own.Of(origin).PassesNext();
     });
+    judged_[t] = tables[t].origins.size();
   });
 }
 

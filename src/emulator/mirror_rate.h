@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <vector>
 
 #include "emulator/helpers.h"
 #include "emulator/table_state.h"
@@ -24,15 +25,21 @@ class MirrorRate {
     return std::clamp<Nanos>(time - window * window_length_, 0, window_length_ - 1) / kSecond;
   }
 
+  void Begin();  // A window.
+
   // No worker may be running.
-  void DropExcess(std::deque<TableState>& tables, Helpers& helpers) const;
+  void DropExcess(std::deque<TableState>& tables, Helpers& helpers);
 
  private:
   // A window's last second may be a short one.
   int64_t RoomIn(uint32_t second) const;
+  // Adds the spills since the last call to `held_`, and returns whether each second has room.
+  bool Admit(const std::deque<TableState>& tables);
 
   int64_t per_second_;
   Nanos window_length_;
+  std::vector<int64_t> held_;   // By second: at most so many mirrored spills.
+  std::vector<size_t> judged_;  // By table: its first so many spills are in `held_`.
 };
 
 }  // namespace needlepoint::emulator

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+#include <utility>
 
 #include "program/key.h"
 
@@ -30,9 +30,6 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
       by_entry_(contents_.spills.size() / spill_words_),
       all_held_(contents_.rows.slots.size()) {
   const uint32_t entries = contents_.rows.slots.size();
-  std::vector<uint32_t> entry_of_slot(by_entry_.empty() ? 0 : refinement_->slots());
-  for (uint32_t entry = by_entry_.empty() ? 0 : entries; entry-- > 0;)
-    entry_of_slot[SlotOf(entry)] = entry;
   block_shift_ =
       static_cast<int>(std::bit_width(refinement_->slots() / (entries / kEntriesInBlock + 2)));
   for (uint32_t entry = 0; entry < entries; ++entry) {
@@ -43,19 +40,29 @@ SealedTable::SealedTable(const TableLayout& layout, std::shared_ptr<const Refine
   // The meter comes after the registers, so no cell can record that one of its spills was dropped.
   // The agent finds that out by checking off the packets that the spills stand for.
   const bool reduces = layout.table.kind == program::TableKind::kReduce;
-  std::vector<uint64_t> packets_held(entries);
-  for (uint32_t serial = 0; serial < by_entry_.size(); ++serial) {
-    const uint32_t entry = entry_of_slot[Row(serial)[0]];
-    ++first_spill_[entry];
-    packets_held[entry] += reduces ? CountAt(TailOfSpill(serial).data(), 0) : 1;
+  const uint32_t spills = by_entry_.size();
+  const uint32_t* const rows = contents_.spills.data();
+  const size_t words = spill_words_;
+  // By slot: first how many spills it has, and then where its next goes in `by_entry_`.
+  std::vector<uint32_t> places(spills == 0 ? 0 : refinement_->slots());
+  std::vector<uint64_t> packets(reduces ? places.size() : 0);
+  for (size_t serial = 0; serial < spills; ++serial) {
+    const uint32_t* const row = rows + serial * words;
+    ++places[row[0]];
+    if (reduces) packets[row[0]] += CountAt(row + 1 + layout.key_words, 0);
   }
   for (uint32_t entry = 0; entry < entries; ++entry) {
-    all_held_[entry] = packets_held[entry] == Total(entry, 0) - (reduces ? Counted(entry, 0) : 0);
+    uint64_t held = 0;
+    first_spill_[entry + 1] = first_spill_[entry];
+    if (const uint32_t slot = SlotOf(entry); spills > 0 && !contents_.rows.Repeats(entry)) {
+      held = reduces ? packets[slot] : places[slot];
+      first_spill_[entry + 1] += std::exchange(places[slot], first_spill_[entry]);
+    }
+    all_held_[entry] = held == Total(entry, 0) - (reduces ? Counted(entry, 0) : 0);
   }
-  std::partial_sum(first_spill_.begin(), first_spill_.end(), first_spill_.begin());
-  for (uint32_t serial = by_entry_.size(); serial-- > 0;) {
-    by_entry_[--first_spill_[entry_of_slot[Row(serial)[0]]]] = serial;
-  }
+  NP_CHECK(first_spill_.back() == spills);
+  for (uint32_t serial = 0; serial < spills; ++serial)
+    by_entry_[places[rows[serial * words]]++] = serial;
 }
 
 SealedTable::Entries SealedTable::EntriesOf(uint32_t region) const {

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "base/allocator.h"
 #include "api/server.h"
+#include "base/allocator.h"
 #include "capture/captures.h"
 #include "deploy/history_folder.h"
 #include "deploy/state_folder.h"

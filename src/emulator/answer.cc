@@ -146,16 +146,22 @@ class Answerer {
     }
   }
 
-  // Takes a cell's name too.
-  Place PlaceIn(uint32_t region, const program::Key& key) const {
+  // It leaves out the key's pin, which takes longer to find. Takes a cell's name too.
+  Place CellIn(uint32_t region, const program::Key& key) const {
     const Refinement& refinement = table_.refinement();
     if (key.size() != layout_.key_words) {
       return {region,
               {refinement.regions()[region].first_slot +
                program::ParseCellName(layout_.table, key)->cell}};
     }
-    const uint64_t hash = program::HashKey(key, layout_.secret);
-    return {region, refinement.CellOf(region, key, hash), refinement.PinOf(region, key, hash)};
+    return {region, refinement.CellOf(region, key, program::HashKey(key, layout_.secret))};
+  }
+
+  Place PlaceIn(uint32_t region, const program::Key& key) const {
+    Place place = CellIn(region, key);
+    if (key.size() == layout_.key_words)
+      place.pin = table_.refinement().PinOf(region, key, program::HashKey(key, layout_.secret));
+    return place;
   }
 
   // Where the view counts the key: one place or none, but for a mirror one in each region.
@@ -204,7 +210,8 @@ class Answerer {
     const RegionLayout& region = layout_.regions[place.region];
     if (region.ReservesSamples() && !reading.whole) reading.thinner.emplace();
     if (!mixed && !reading.thinner) return void(reading.spills = serials.size());
-    for (const uint32_t serial : serials) {
+    for (const uint32_t& serial : serials) {
+      table_.PrefetchAhead(serial, serials);
       if (mixed && !IsSameKey(table_.KeyOfSpill(serial), reading.key)) continue;
       ++reading.spills;
       for (size_t i = 0; reading.thinner && i < reading.thinner->size() &&
@@ -247,7 +254,7 @@ class Answerer {
       const program::Key key = table_.NameOf(entry, view_, position);
       uint32_t cell = table_.SlotOf(entry);
       if (!cutoffs.empty() && cell >= slots.FirstPin())
-        cell = PlaceIn(view_.regions[position], key).cell.slot;
+        cell = CellIn(view_.regions[position], key).cell.slot;
       const auto own = cutoffs.find(cell);
       const bool named = own != cutoffs.end();
       const uint64_t cutoff = named ? own->second : ask_.cutoff;
@@ -270,14 +277,18 @@ class Answerer {
   void ListEntries() {
     std::vector<Listed> listed = EntriesOverCutoffs();
     const size_t sent = std::min<size_t>(listed.size(), room_);
-    const size_t sorted = std::min(listed.size(), sent + 1);
-    std::ranges::partial_sort(listed, listed.begin() + sorted, std::greater(),
-                              [](const Listed& one) { return std::pair(one.value, one.entry); });
+    const auto order = [](const Listed& one) { return std::pair(one.value, one.entry); };
+    std::ranges::nth_element(listed, listed.begin() + sent, std::greater(), order);
+    std::ranges::sort(std::span(listed).first(sent), std::greater(), order);
+    section_.entries.reserve(sent);
     for (const auto& [value, entry, position] : std::span(listed).first(sent)) {
       const program::Key key = table_.NameOf(entry, view_, position);
       uint32_t first = entry;
       while (table_.contents().rows.Repeats(first)) --first;
-      section_.entries.push_back(Read(first, PlaceIn(view_.regions[position], key), key));
+      Place place = CellIn(view_.regions[position], key);
+      if (table_.SlotOf(entry) >= table_.refinement().regions()[place.region].FirstPin())
+        place.pin = table_.SlotOf(entry);
+      section_.entries.push_back(Read(first, place, key));
       if (!ask_.probes.empty() || !ask_.fetches.empty()) just_read_.insert(key);
     }
     room_ -= sent;
@@ -361,6 +372,7 @@ class Answerer {
     absl::flat_hash_set<std::pair<program::Key, program::Key>> sent;
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
+      table_.PrefetchAhead(serials[i], serials);
       if (fetch.sample_shift > 0 && !table_.IsInSample(serials[i], fetch.sample_shift)) continue;
       if (fetch.except_shift > 0 && table_.IsInSample(serials[i], fetch.except_shift)) continue;
       program::Spill spill = table_.ReadSpill(serials[i]);

@@ -75,38 +75,50 @@ const program::View* DigestReader::ViewOf(uint64_t tap) const {
   return found == by_tap_.end() ? nullptr : found->second;
 }
 
+const DigestReader::Target& DigestReader::TargetOf(size_t ask, uint64_t tap) {
+  if (ask < targets_.size() && targets_[ask].tap == tap) return targets_[ask];
+  targets_.resize(std::max(targets_.size(), ask + 1));
+  const program::View* view = ViewOf(tap);
+  if (view == nullptr) return targets_[ask] = {tap};
+  return targets_[ask] = {
+             tap, view->id, view, view->table, {view->regions.begin(), view->regions.end()}};
+}
+
 std::vector<std::vector<program::Digest>> DigestReader::Read(
     std::span<const program::DigestAsk> asks, const FlushTable& flush) {
   std::vector<TableState*> states(layout_.tables.size());
-  const auto state_of = [&](const program::View& view) -> TableState& {
-    TableState*& state = states[view.table];
-    if (state == nullptr) (state = &flush(view.table))->steps.ClearSteps();
+  const auto state_of = [&](uint32_t table) -> TableState& {
+    TableState*& state = states[table];
+    if (state == nullptr) (state = &flush(table))->steps.ClearSteps();
     return *state;
   };
   std::vector<std::vector<program::Digest>> all;
+  all.reserve(asks.size());
+  std::vector<uint32_t> slots;
   for (const program::DigestAsk& ask : asks) {
+    const Target& target = TargetOf(all.size(), ask.tap);
     std::vector<program::Digest>& digests = all.emplace_back();
-    const program::View* view = ViewOf(ask.tap);
-    if (view == nullptr || view->regions.empty()) continue;
-    TableState& state = state_of(*view);
+    if (target.regions.empty()) continue;
+    TableState& state = state_of(target.table);
     if (ask.measure >= state.layout.measures) continue;
-    const size_t most = std::clamp(2 * most_slots_ / asks.size() / view->regions.size(),
+    const size_t most = std::clamp(2 * most_slots_ / asks.size() / target.regions.size(),
                                    kFewestToldOfRegion, kMostToldOfRegion);
-    std::vector<uint32_t> slots;
-    for (const uint32_t region : view->regions) ListTold(state, region, ask, most, slots);
+    slots.clear();
+    for (const uint32_t region : target.regions) ListTold(state, region, ask, most, slots);
     for (const program::Key& key : ask.followed) {
-      if (const auto slot = SlotNaming(state, *view, key)) slots.push_back(*slot);
+      if (const auto slot = SlotNaming(state, *target.view, key)) slots.push_back(*slot);
     }
     std::ranges::sort(slots);
     slots.erase(std::ranges::unique(slots).begin(), slots.end());
+    digests.reserve(slots.size());
     for (const uint32_t slot : slots) {
       const Words key = IncumbentOf(state, slot);
-      digests.push_back({ask.tap, view->id, {key.begin(), key.end()}, NamedIn(state, slot)});
+      digests.push_back({ask.tap, target.id, {key.begin(), key.end()}, NamedIn(state, slot)});
       for (const uint64_t tap : ask.joined) {
         program::Counts& counts = digests.back().joined.emplace_back();
         const program::View* other = ViewOf(tap);
         if (other == nullptr) continue;
-        const TableState& joined = state_of(*other);
+        const TableState& joined = state_of(other->table);
         const std::optional<uint32_t> own = SlotNaming(joined, *other, key);
         counts = own ? NamedIn(joined, *own) : program::Counts(joined.layout.measures);
       }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <functional>
 #include <span>
@@ -25,11 +26,22 @@ class DigestReader {
                                                  const FlushTable& flush);
 
  private:
-  const program::View* ViewOf(uint64_t tap) const;  // Null unless it is of a kReduce table.
+  // What it needs of a view. Asks seldom change, so each keeps a copy, and all are read in order.
+  struct Target {
+    uint64_t tap = 0;
+    uint64_t id = 0;
+    const program::View* view = nullptr;
+    uint32_t table = 0;
+    absl::InlinedVector<uint32_t, 4> regions;  // Empty if there is no view.
+  };
+
+  const program::View* ViewOf(uint64_t tap) const;   // Null unless it is of a kReduce table.
+  const Target& TargetOf(size_t ask, uint64_t tap);  // Of each ask in turn.
 
   const ProgramLayout& layout_;
   const size_t most_slots_;  // In one reading.
   absl::flat_hash_map<uint64_t, const program::View*> by_tap_;
+  std::vector<Target> targets_;  // By ask.
 };
 
 }  // namespace needlepoint::emulator

@@ -37,11 +37,13 @@ std::vector<DrawnRecord> ChooseRecords(SealedTable& table, const program::View& 
   };
   std::vector<DrawnRecord> records;
   for (const auto [first, end] : runs) {
+    const Words serials = table.SpillsOf({first, end});
     for (uint32_t entry = first; entry < end; ++entry) {
       if (!table.IsWhole(entry) && is_asked(entry) &&
           draw.below > table.WholeBelow(view.regions[PositionOf(table, view, entry)]))
         records.push_back({entry, entry});
-      for (const uint32_t serial : table.SpillsOf({entry, entry + 1})) {
+      for (const uint32_t& serial : table.SpillsOf({entry, entry + 1})) {
+        table.PrefetchAhead(serial, serials);
         const uint64_t hash = table.HashOfSpill(serial);
         if (is_asked(hash) && is_wanted(table.KeyOfSpill(serial)))
           records.push_back({hash, entry, serial});

@@ -114,6 +114,7 @@ class Search {
       const double excess = unit * static_cast<double>(rows_.totals[at + look_.measure]);
       if (excess < 1) continue;
       const Words key = refinement_.KeyOfPin(rows_.slots[pin]);
+      if (!IsInPart(key)) continue;
       const std::optional<uint64_t> last = LastPackets(index, key);
       if (last ? rows_.totals[at] > kLeapFactor * *last : flooded_) Add(key, excess);
     }
@@ -168,8 +169,12 @@ class Search {
     if (excess >= 1) Add(words, excess);
   }
 
+  bool IsInPart(Words key) const {
+    return TagOf(program::HashKey(key, layout_.secret)) % look_.parts == look_.part;
+  }
+
   void Add(Words words, double excess) {
-    if (TagOf(program::HashKey(words, layout_.secret)) % look_.parts != look_.part) return;
+    if (!IsInPart(words)) return;
     program::Key key(words.begin(), words.end());
     if (known_.empty()) known_.insert(look_.known.begin(), look_.known.end());
     if (!known_.contains(key)) found_.push_back({excess, {index_, std::move(key)}});

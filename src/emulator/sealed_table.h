@@ -1,6 +1,7 @@
 // One table's registers and spills, as the agent keeps them after the window.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <string>
@@ -91,6 +92,12 @@ class SealedTable {
   Words SpillsOf(Entries entries) const;
   Words SpillsOf(uint32_t entry, Words key);
   uint32_t CountMetered(Entries entries) const;  // Their spills, but for those read from slots.
+  // Spills lie in the order of their times, so a walk through a list of serials calls this at each.
+  void PrefetchAhead(const uint32_t& serial, Words list) const {
+    constexpr size_t kAhead = 12;
+    const size_t next = std::min<size_t>(&serial - list.data() + kAhead, list.size() - 1);
+    __builtin_prefetch(Row(list[next]).data());
+  }
   Words KeyOfSpill(uint32_t serial) const { return Row(serial).subspan(1, layout_.key_words); }
   Words TailOfSpill(uint32_t serial) const { return Row(serial).subspan(1 + layout_.key_words); }
   uint64_t HashOfSpill(uint32_t serial) const;  // Of a kDistinct table, like the next.

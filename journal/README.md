@@ -24,6 +24,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [How many workers a slice wakes](crew.md)
 - [A switch that falls behind, or loses a core](falling-behind.md)
 - [From the close to a switch's first answers](close-to-first-answer.md)
+- [A switch's work that does not shrink with its traffic](fixed-work.md)
 
 ## Distinct counts
 

@@ -34,6 +34,7 @@ class SampleQueue {
                     frame.link};
     if (blocks_.empty() || blocks_.back()->used + sizeof(head) + head.bytes > kBlockBytes) Grow();
     Block& last = *blocks_.back();
+    LoadAhead(&last.bytes[last.used]);
     std::memcpy(&last.bytes[last.used], &head, sizeof(head));
     std::memcpy(&last.bytes[last.used + sizeof(head)], frame.bytes.data(), head.bytes);
     last.used += sizeof(head) + head.bytes;
@@ -42,8 +43,7 @@ class SampleQueue {
   // These need a sample. Its frame lasts until it is popped.
   Sample Front() const {
     const char* at = &blocks_.front()->bytes[read_at_];
-    __builtin_prefetch(at + kReadAhead);
-    __builtin_prefetch(at + kReadAhead + 64);
+    LoadAhead(at);
     Head head;
     std::memcpy(&head, at, sizeof(head));
     return {head.time,
@@ -61,7 +61,7 @@ class SampleQueue {
  private:
   static constexpr size_t kBlockBytes = 256 << 10;
   static constexpr size_t kReadAhead = 1'024;
-  static constexpr size_t kMostSpare = 64;
+  static constexpr size_t kMostSpare = 256;
 
   struct Head {
     Nanos time;
@@ -75,6 +75,13 @@ class SampleQueue {
     size_t used = 0;
     std::array<char, kBlockBytes + 2 * kReadAhead> bytes;
   };
+
+  // A second of samples outgrows the caches, and the usual one takes three lines.
+  static void LoadAhead(const char* at) {
+    __builtin_prefetch(at + kReadAhead);
+    __builtin_prefetch(at + kReadAhead + 64);
+    __builtin_prefetch(at + kReadAhead + 128);
+  }
 
   void Grow() {
     if (spare_.empty()) return blocks_.push_back(std::make_unique_for_overwrite<Block>());

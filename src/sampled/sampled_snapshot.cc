@@ -63,6 +63,7 @@ bool IsRoutedTo(const program::View& view, const program::Table& table, const Pa
 
 uint32_t LongestLengthIn(const Packet& packet) {
   uint32_t longest = 0;
+#pragma GCC unroll 8  // So that each field's place is a constant.
   for (const Field field : program::kLengthFields)
     longest = std::max(longest, packet.Has(field) ? packet.Bits(field) : 0);
   return longest;

@@ -25,7 +25,7 @@ class WordReader {
       ok_ = false;
       return rest_ = {};
     }
-    const std::string_view taken = rest_.substr(0, count);
+    const std::string_view taken(rest_.begin(), rest_.begin() + count);
     rest_.remove_prefix(count);
     return taken;
   }
@@ -71,7 +71,7 @@ Link LinkOfHeader(uint32_t protocol) {
   }
 }
 
-uint32_t ReadPort(WordReader& words, bool expanded) {
+[[gnu::always_inline]] inline uint32_t ReadPort(WordReader& words, bool expanded) {
   const uint32_t first = words.Word();
   const uint32_t format = expanded ? first : first >> 30;
   const uint32_t port = expanded ? words.Word() : first;

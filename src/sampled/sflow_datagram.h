@@ -55,8 +55,11 @@ struct SflowDatagram {
 // sentence "The datagram is ...".
 absl::Status ParseSflow(std::string_view bytes, SflowDatagram& datagram);
 
+// `datagram` is the one that the sample was read from.
 inline Frame FrameOf(const FlowSample& sample, std::string_view datagram) {
-  return {sample.link, datagram.substr(sample.header_at, sample.header_bytes), sample.wire_length,
+  return {sample.link,
+          {datagram.data() + sample.header_at, sample.header_bytes},
+          sample.wire_length,
           sample.input};
 }
 

@@ -27,7 +27,7 @@ constexpr int kStopCheckMilliseconds = 100;
 // Waking up costs more than a datagram does, so they are left to gather: for as long as this many
 // bytes a second take to fill the socket's buffer, at most.
 constexpr int64_t kMostBytesPerSecond = 1'000'000'000;
-constexpr Nanos kLongestGathering = 8 * kMillisecond;
+constexpr Nanos kLongestGathering = 50 * kMillisecond;
 
 ip::address Unmapped(const ip::address& address) {
   const bool mapped = address.is_v6() && address.to_v6().is_v4_mapped();

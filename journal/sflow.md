@@ -20,14 +20,39 @@ Counted as lost, those would add 3,000 samples to every key's upper bound with 1
 An exporter that works in batches widens the bounds, whatever reads it. At 1 in 10 and 5,000 packets a second, pmacct's batches of 130 samples made a total's bounds 1.43 to 1.64 times as wide as the sampling requires, by where the boundary fell.
 The test therefore gives it a long snap length, which fills its blocks sooner.
 
-An exporter that lags without falling silent still defeats this. With three of the tests on three crowded cores, one run in ten had a victim as a row in the window after its flood.
-Taking as many samples for undated as the silence would have had at the usual rate should cover that, and was not built.
-
 The test's faults run beside its sender, and can begin late. It first required fixed windows to name the switch, and then any window that a fault touched, which a pause of 2 s made two in every run. It now requires the window of a pause's middle, or of a kill.
 
 The test also failed in 7 of 20 runs, as "window 10" named the switch. We suspected the reader's rule for a new start. But the test had begun before the cluster's first window, so its list of results was shifted by one. It now waits for a first result, and checks the windows' numbers.
 
 The switch reads 1.1 s behind the clock, by the mechanism for slow switches. Sealing as soon as every sub-agent has sent a datagram would give results a second sooner, but counters could then check no window.
+
+## Samples that lag
+
+An exporter that lags without falling silent defeated that rule. With three of the tests on three crowded cores, one run in ten had a victim as a row in the window after its flood. A sample can wait in four places.
+
+| it waits | what shows it |
+|---|---|
+| In the switch's socket. | Nothing needs to: the kernel stamps each datagram as it arrives. |
+| In the network. | The datagram's uptime, against the quickest of the last minute or two. A window is not whole until a datagram has come that was *sent* after its close. |
+| In an exporter that slows down. | Too few samples before the boundary, and too many after it. |
+| Behind a limit on the exporter's rate. | Only the counters, as the pace never dips. If a port is short at a boundary, the next 1.1 s are undated. |
+
+| option for an exporter that slows down | verdict |
+|---|---|
+| After a dip, doubt as many samples as it lacked. | The first sketch. By our count, not by a run, the real test's quiet 0.1 s would give 1.53 times the required width. Every flood's end would cost a second of samples too. |
+| Doubt any burst after a boundary. | It would cost each flood that begins there its first samples, and pmacct always sends in bursts. |
+| The lesser of what is lacking before, and four times the unusual surplus after. | Chosen. The switch reads 1.1 s behind the clock, so it has seen both when it reaches the boundary. |
+
+That alone failed in 1 of 21 runs of the real test, with four times as many runnable threads as cores: two samples of the flood came in the next window. We take the cause to be an exporter that is always short of turns, whose bursts are then usual. `lag_test.cc` has a model of that.
+So what is lacking also stays in doubt for 1.5 times the agent's longest recent silence.
+
+The usual rate was first the highest of six half-spans, and any lack counted. At 100 samples a second, noise then passed for a lag whenever a flood began at the boundary, and put 3.9 deviations in doubt. A lack must now pass a datagram and 1.5 deviations.
+With no fault, and before the rule on silences, `lag_test.cc` had on average 1.4, 0.7 and 0.4 deviations in doubt at 100, 500 and 4,000 samples a second, in its worst kind of traffic. Bounds are 12 wide.
+
+The path's delay first leaked away at a fixed rate, to allow for drift. That moved one sample in 20 trials, and a clock that was slower than the leak would have built up a delay for hours.
+Open vSwitch and pmacct count their uptime in whole seconds, and may skip one, so for such agents it shows only delays of over 2.1 s. Their pace shows the shorter ones that come and go.
+
+Nothing in a datagram shows a delay that never changes. Nor can the pace tell a lag that outlasts the 1.1 s from a fall in traffic. The manual states both.
 
 ## What a window lacks
 
@@ -53,6 +78,11 @@ The first reader took 1.13 million samples in a second of CPU time, counting inc
 With blocks that are used again, and waking every 8 ms, it takes 1.71 to 1.94 million, with the stock queries too. In the same alternate runs on a crowded host, at 400,000 samples a second, sfcapd took 1.00 to 1.12 million and sfacctd 0.55 to 0.66.
 That is 1.7 times sfcapd, where the aim was twice. In the first profile the kernel's receiving was a fifth of the time, and the counting a quarter.
 A window's unit was also 1 until a sample had come, so a router's first window counted each sample a thousand times, and the switch fell behind.
+
+A second round of profiling found nothing large. The kernel's receiving and waking is 43 to 50% of the time, the host rows' claims 14%, and reading and queueing the samples 15%.
+Waking every 50 ms, packed keys for the claimed hosts and fewer checks in the parser took a profiled run from 0.90 to 0.72 µs a sample. That is one run each, on a host with over twice as many runnable threads as cores, and the changes were not timed apart.
+On that host three alternate runs gave 1.44, 1.39 and 1.58 million against sfcapd's 1.24, 0.84 and 0.87, at 300,000 samples a second. So twice is still not shown.
+Most page faults were of the queue's blocks, as only 16 MB were kept for reuse. It now keeps 64 MB.
 
 ## Real datagrams
 

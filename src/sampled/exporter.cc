@@ -65,6 +65,8 @@ void Exporter::Receive(Nanos now, std::string_view bytes) {
   if (!first_heard_) first_heard_ = now;
   PortChecks& ports = ports_[datagram_.agent];
   const Nanos from = Follow(now, agent, is_new);
+  last_sent_ = std::max(last_sent_, agent.LastSent());
+  agent.pace.Add(now, datagram_.samples.size());
   for (const FlowSample& sample : datagram_.samples) Follow(now, sample, agent, ports);
   CheckPorts(now, ports);
   Place(from, now, bytes);
@@ -84,6 +86,7 @@ bool Exporter::IsOutOfTurn(Nanos now, const SubAgent& agent) const {
 Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
   const int32_t skipped = Skipped(agent.sequence, datagram_.sequence);
   const auto ran = static_cast<int32_t>(datagram_.uptime_milliseconds - agent.uptime_milliseconds);
+  const Nanos sent_before = agent.LastSent();
   const Nanos before = std::exchange(agent.heard, now);
   const int64_t least_run =
       (skipped > 0 ? (now - before) / kMillisecond : 0) - kUptimeSlackMilliseconds;
@@ -94,24 +97,26 @@ Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
     if (!datagram_.samples.empty()) open_.NoteUnknownLoss(now - kLongestSampleDelay, now);
     return now - kLongestSampleDelay;
   }
+  agent.path.Follow(now - before, ran * kMillisecond);
   if (skipped < 0 || skipped > kLongestGap || ran < least_run) {
+    agent.path = {};
     spdlog::info("the exporter of switch " + name_ + " has started anew");
-    open_.NoteUnknownLoss(before, now);
+    open_.NoteUnknownLoss(sent_before, now);
     ports_[datagram_.agent].Restart();
     sources_ -= std::exchange(agent.sources, {}).size();
   } else if (skipped > 0) {
     agent.presumed_lost += skipped * agent.most_samples;
     agent.presumed_at = now;
-    NoteLoss(before, now, skipped * agent.most_samples * sparsest_);
+    NoteLoss(sent_before, now, skipped * agent.most_samples * sparsest_);
   }
   const bool stalled = skipped == 0 && agent.IsBusy() && now - before > kLongestSampleDelay;
-  if (stalled) open_.NoteUnknownLoss(before, now);
+  if (stalled) open_.NoteUnknownLoss(sent_before, now);
   // The first datagram of a batch begins with what the last batch left over.
   Nanos from = agent.backlog_from;
   if (now >= agent.backlog_until) {
-    const Nanos oldest = stalled ? before - kLongestSampleDelay : now - kLongestSampleDelay;
+    const Nanos oldest = (stalled ? sent_before : agent.LastSent()) - kLongestSampleDelay;
     from = std::max(from, oldest);
-    agent.backlog_from = std::max(before, oldest);
+    agent.backlog_from = std::max(sent_before, oldest);
     agent.backlog_until = now + std::min(now - before, kLongestSampleDelay) / kBacklogDivisor;
   }
   if (now - agent.presumed_at > kLongestSampleDelay) agent.presumed_lost = 0;
@@ -145,7 +150,7 @@ void Exporter::Follow(Nanos now, const FlowSample& sample, SubAgent& agent, Port
   const Source last =
       std::exchange(entry->second, {sample.sequence, sample.drops, sample.one_in, now});
   sources_ += is_new ? 1 : 0;
-  const Nanos from = (is_new ? now : last.heard) - kLongestSampleDelay;
+  const Nanos from = (is_new ? now : last.heard) - agent.path.delay() - kLongestSampleDelay;
   const uint32_t one_in = std::max(sample.one_in, last.one_in);
   if (sample.one_in != last.one_in) NoteRate(from, now, one_in);
   if (is_new) return;
@@ -221,9 +226,25 @@ void Exporter::NoteUndated(Nanos from, Nanos now, uint32_t one_in, const Frame& 
   });
 }
 
+// The samples after a boundary still wait when it is reached, so what came since can tell.
+void Exporter::UndateBacklog(Nanos boundary) {
+  Nanos until = boundary;
+  for (auto& [id, agent] : sub_agents_) until = std::max(until, agent.pace.CaughtUpAfter(boundary));
+  for (const auto& [agent, ports] : ports_) {
+    if (ports.WasShortAt(boundary)) until = boundary + kLongestSampleDelay;
+  }
+  for (; !waiting_.IsEmpty() && waiting_.Front().time < until; copies_left_ = 0) {
+    const SampleQueue::Sample sample = waiting_.Front();
+    if (sample.time >= boundary)
+      NoteUndated(boundary - 1, sample.time, sample.one_in, sample.frame);
+    waiting_.Pop(sample);
+  }
+}
+
 void Exporter::SkipTo(Nanos time) {
   for (; !waiting_.IsEmpty() && waiting_.Front().time < time; copies_left_ = 0)
     waiting_.Pop(waiting_.Front());
+  UndateBacklog(open_.StartOf(open_.At(time)));
   read_until_ = time;
   has_yielded_ = false;
   ChooseUnit();
@@ -282,16 +303,17 @@ void Exporter::Read(Nanos until, PacketBatch& batch) {
 WindowSamples Exporter::Describe(Window window) {
   const Nanos start = open_.StartOf(window);
   const Nanos end = open_.StartOf(window + 1);
+  UndateBacklog(end);
   WindowSamples samples = open_.Seal(window);
   samples.unit = unit_;
   samples.one_in = (std::max(samples.one_in, sparsest_) + unit_ - 1) / unit_ * unit_;
   // Only a later datagram shows that the window's last ones have come.
   const auto owes_one = [&](const auto& entry) {
     const SubAgent& agent = entry.second;
-    return agent.IsBusy() && agent.heard < end && agent.heard > end - kLongestCounterPeriod;
+    return agent.IsBusy() && agent.LastSent() < end && agent.heard > end - kLongestCounterPeriod;
   };
   // Without a sample, nothing tells its rate, or that it samples at all.
-  samples.partial |= first_heard_.value_or(end) > start || heard_ < end || sources_ == 0 ||
+  samples.partial |= first_heard_.value_or(end) > start || last_sent_ < end || sources_ == 0 ||
                      std::ranges::any_of(sub_agents_, owes_one);
   bool checked = !ports_.empty();
   for (auto& [agent, ports] : ports_) {

@@ -1,14 +1,17 @@
 // One router's sFlow, as samples that are sorted into windows, and as what each window lacks.
 //
 // A sample has no time of its own. It was taken after its sub-agent's previous batch of datagrams
-// began, and at most kLongestSampleDelay before its own. If a boundary lies between those, it is
-// undated. No I/O, no clock, and not thread-safe. See journal/sflow.md.
+// began, and at most kLongestSampleDelay before its own was sent. If a boundary lies between those,
+// it is undated. So are the samples after a boundary at which the exporter was behind.
+// No I/O, no clock, and not thread-safe. See journal/sflow.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
 
+#include "sampled/pace.h"
+#include "sampled/path_delay.h"
 #include "sampled/port_checks.h"
 #include "sampled/reports.h"
 #include "sampled/sample_queue.h"
@@ -37,6 +40,7 @@ class Exporter {
   };
   struct SubAgent {
     bool IsBusy() const;
+    Nanos LastSent() const { return heard - path.delay(); }
 
     uint32_t sequence = 0;
     uint32_t uptime_milliseconds = 0;
@@ -49,6 +53,8 @@ class Exporter {
     Nanos presumed_at = 0;
     Nanos backlog_from = 0;  // Until `backlog_until`, its samples may be as old as this.
     Nanos backlog_until = 0;
+    PathDelay path;
+    Pace pace;
     absl::flat_hash_map<uint64_t, Source> sources;
   };
 
@@ -59,6 +65,7 @@ class Exporter {
   bool Counts(const FlowSample& sample) const;
   void Place(Nanos from, Nanos now, std::string_view bytes);
   void NoteUndated(Nanos from, Nanos now, uint32_t one_in, const Frame& frame);
+  void UndateBacklog(Nanos boundary);
   void NoteLoss(Nanos from, Nanos now, uint64_t packets);
   void NoteRate(Nanos from, Nanos now, uint32_t one_in);
   void CheckPorts(Nanos now, PortChecks& ports);
@@ -74,6 +81,7 @@ class Exporter {
   size_t sources_ = 0;
   std::optional<Nanos> first_heard_;
   Nanos heard_ = 0;
+  Nanos last_sent_ = 0;
   uint32_t sparsest_ = 1;  // Of all its sources' rates.
   bool samples_ingress_ = false;
   SflowDatagram datagram_;  // The latest.

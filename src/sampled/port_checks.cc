@@ -59,7 +59,8 @@ std::optional<PortChecks::Shortfall> PortChecks::AddCounters(Nanos now,
   span.lost = static_cast<int64_t>(lost_ - std::exchange(port->lost_at_reading, lost_));
   span.counted = counted.value_or(0);
   const Span last = std::exchange(port->last, span);
-  port->missed = 0;
+  const bool was_short = std::exchange(port->missed, 0) > 0;
+  if (was_short) port->short_until = now;
   if (!counted) port->checked_from = now;
   // A router may give counters that are some seconds old, so that one span has another's packets.
   const Span both{span.counted + last.counted, span.estimated + last.estimated,
@@ -67,6 +68,9 @@ std::optional<PortChecks::Shortfall> PortChecks::AddCounters(Nanos now,
   if (!port->sampled_at || !FallsShort(span) || !FallsShort(both)) return std::nullopt;
   const bounds::SampledBounds bounds(kChanceOfLargerShortfall, span.one_in, span.estimated);
   port->missed = span.counted - bounds.Fewest(span.estimated);
+  if (from > port->short_at + kLongestSampleDelay) port->short_from = from;
+  port->short_at = now;
+  port->short_until = kNever;
   port->sampled_at = now;  // It stays a sampled port for as long as it falls short.
   open.Note(from, now, [&](WindowSamples& window) { window.missed += port->missed; });
   return Shortfall{counters.port, span.counted, span.estimated};
@@ -74,6 +78,14 @@ std::optional<PortChecks::Shortfall> PortChecks::AddCounters(Nanos now,
 
 void PortChecks::Restart() {
   for (auto& [index, port] : ports_) port.reading.reset();
+}
+
+bool PortChecks::WasShortAt(Nanos time) const {
+  return std::ranges::any_of(ports_, [=](const auto& entry) {
+    const Port& port = entry.second;
+    return port.short_from < time &&
+           time < std::min(port.short_until, port.short_at + kLongestSampleDelay);
+  });
 }
 
 void PortChecks::Describe(Nanos start, Nanos end, WindowSamples& window) {

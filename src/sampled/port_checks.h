@@ -23,6 +23,8 @@ class PortChecks {
   void AddLoss(uint64_t packets) { lost_ += packets; }  // That a gap has shown, at any port.
   std::optional<Shortfall> AddCounters(Nanos now, const PortCounters& counters, OpenWindows& open);
   void Restart();
+  // Whether a port fell short around then, so that its samples may have waited in a queue.
+  bool WasShortAt(Nanos time) const;
 
   // Says whether it is checked. A port's shortfall is taken to go on until its next check.
   void Describe(Nanos start, Nanos end, WindowSamples& window);
@@ -44,6 +46,10 @@ class PortChecks {
     Span last;
     std::optional<Nanos> sampled_at;
     uint64_t missed = 0;  // In the last span.
+    // Its last run of shortfalls began with that span, was last seen, and ended at a reading.
+    Nanos short_from = kNever;
+    Nanos short_at = 0;
+    Nanos short_until = 0;
   };
 
   Port* Find(uint32_t index);

@@ -54,6 +54,11 @@ Open vSwitch and pmacct count their uptime in whole seconds, and may skip one, s
 
 Nothing in a datagram shows a delay that never changes. Nor can the pace tell a lag that outlasts the 1.1 s from a fall in traffic. The manual states both.
 
+### Still open
+
+With that rule, on a host with three to five times as many runnable threads as cores, the real test passed 17 of 20 runs. Two had a total at 1.501 times the required width, where most have 1.3 to 1.4. One still had the victim as a row after its flood.
+So the cause that we guessed may be wrong. Datagrams are dropped on purpose at that boundary. The boundary is also a whole second, at which an agent's timer may send a datagram that passes for a batch while older packets still wait in its capture library. No run has kept the datagrams to tell.
+
 ## What a window lacks
 
 A lost datagram is taken to be as full as its sub-agent's fullest. The sources' own numbers then correct that upwards, but a quiet source may show its gap only much later.
@@ -80,9 +85,9 @@ That is 1.7 times sfcapd, where the aim was twice. In the first profile the kern
 A window's unit was also 1 until a sample had come, so a router's first window counted each sample a thousand times, and the switch fell behind.
 
 A second round of profiling found nothing large. The kernel's receiving and waking is 43 to 50% of the time, the host rows' claims 14%, and reading and queueing the samples 15%.
-Waking every 50 ms, packed keys for the claimed hosts and fewer checks in the parser took a profiled run from 0.90 to 0.72 µs a sample. That is one run each, on a host with over twice as many runnable threads as cores, and the changes were not timed apart.
+Waking every 50 ms, packed keys for the claimed hosts and fewer checks in the parser took a profiled run from 0.90 to 0.72 µs a sample. That is one run each, on a host with over twice as many runnable threads as cores, and the changes were not timed apart. The packed keys then gave way to the emulator's `KeyNumbers`, which does the same.
 On that host three alternate runs gave 1.44, 1.39 and 1.58 million against sfcapd's 1.24, 0.84 and 0.87, at 300,000 samples a second. So twice is still not shown.
-Most page faults were of the queue's blocks, as only 16 MB were kept for reuse. It now keeps 64 MB.
+Most page faults were of the queue's blocks, as only 16 MB were kept for reuse. It now keeps 64 MB, and three more runs gave 1.48, 1.44 and 2.44 million against 0.92, 1.51 and 1.17. That is 0.95 to 2.1 times, so the host was too crowded to tell.
 
 ## Real datagrams
 

@@ -44,6 +44,24 @@ TEST(Operators, BoundsThatDecideGiveAnExactResult) {
   EXPECT_EQ(result.rows, std::vector<query::Row>{{Prefix::V4(1)}});
 }
 
+TEST(Operators, AmongManyEntriesAKeyThatWiderOnesBoundNeedsARowToHaveItsOwn) {
+  const Relation answer =
+      Evaluate(Query("a | filter n > 50").steps,
+               {Keyed({Host(1, 90, 99), Host(2, 10, 80), Host(3, 10, 300), Host(256, 10, 80),
+                       Others(200)}),
+                {}});
+  const auto named = [&](size_t few_entries) {
+    const auto why = [](const Row&) { return query::Reason::kSwitchMissing; };
+    std::vector<Value> keys;
+    for (const query::Affected& entry : Render(answer, why, 1'000, few_entries).affected)
+      keys.push_back(std::get<Value>(entry.keys.at("ip.dst")));
+    return keys;
+  };
+  EXPECT_EQ(named(5).size(), 5);
+  EXPECT_EQ(named(4), (std::vector<Value>{Prefix::V4(1), Prefix::V4(3), Prefix::V4(256),
+                                          Prefix::V4(0).Truncated(24)}));
+}
+
 TEST(Operators, AnUncertainValueIsNamedAtItsLowerBound) {
   const query::Result result =
       Answer(Query("a | filter n > 50"), {Keyed({Host(1, 90, 99), Others(50)})});

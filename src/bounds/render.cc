@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "bounds/expression.h"
 
@@ -22,6 +23,14 @@ query::Range RangeOf(const Bound& bound) {
   if (narrow || bound.low() > -kVast) range.low = bound.low();
   if (narrow || bound.high() < kVast) range.high = bound.high();
   return range;
+}
+
+using ColumnRange = std::pair<const std::string, query::Range>;
+
+bool Holds(const ColumnRange& outer, const ColumnRange& inner) {
+  const auto& [low, high] = outer.second;
+  return (!low || (inner.second.low && *low <= *inner.second.low)) &&
+         (!high || (inner.second.high && *inner.second.high <= *high));
 }
 
 size_t RowsThatFit(const Relation& answer, size_t max_rows) {
@@ -75,12 +84,17 @@ class Renderer {
     }
   }
 
-  query::Result Run() && {
+  query::Result Run(size_t few_entries) && {
     const std::vector<Row> covers = Covers();
     for (const auto& [point, rows] : points_) RenderPoint(rows, covers);
     for (const Row* row : unnamed_) AddRows(*row, *row);
+    const size_t first_wide = result_.affected.size();
     RenderWide();
-    if (overflowed_ || result_.affected.size() > max_rows_) CoverAll();
+    if (overflowed_ || result_.affected.size() > max_rows_) {
+      CoverAll();
+    } else if (result_.affected.size() > few_entries) {
+      DropSpareEntries(first_wide);
+    }
     return std::move(result_);
   }
 
@@ -138,7 +152,10 @@ class Renderer {
       WidenValues(entry, wide);
     }
     if (!std::ranges::all_of(rows, &Row::IsExact)) cause = &entry;
-    if (cause != nullptr) AddEntry(entry, reason_of_(*cause));
+    if (cause != nullptr) {
+      AddEntry(entry, reason_of_(*cause));
+      has_row_.push_back(std::ranges::any_of(rows, [](const Row* row) { return row->fewest > 0; }));
+    }
     for (const Row* row : rows) AddRows(*row, cause != nullptr ? entry : *row);
   }
 
@@ -174,6 +191,34 @@ class Renderer {
       if (compare && std::any_of(result_.affected.begin() + first, last, repeats))
         result_.affected.pop_back();
     }
+  }
+
+  bool AreBoundsOf(std::span<const query::Affected> wide, const query::Affected& named) const {
+    query::Row key(answer_.columns.size());
+    for (const uint32_t column : keys_) {
+      const auto found = named.keys.find(answer_.columns[column].name);
+      if (found == named.keys.end() || !std::holds_alternative<Value>(found->second)) return false;
+      key[column] = std::get<Value>(found->second);
+    }
+    bool covered = false;
+    for (const query::Affected& entry : wide) {
+      if (!query::Covers(entry, answer_.columns, key)) continue;
+      covered = entry.reason == named.reason && std::ranges::equal(entry.bounds, named.bounds, Holds);
+      if (!covered) break;
+    }
+    return covered;
+  }
+
+  void DropSpareEntries(size_t first_wide) {
+    std::vector<query::Affected>& entries = result_.affected;
+    const std::span wide = std::span(entries).subspan(first_wide);
+    if (wide.size() * first_wide > kMaxCoverTests) return;
+    std::vector<query::Affected> kept;
+    for (size_t i = 0; i < entries.size(); ++i) {
+      if (i >= first_wide || has_row_[i] || !AreBoundsOf(wide, entries[i]))
+        kept.push_back(std::move(entries[i]));
+    }
+    entries = std::move(kept);
   }
 
   void CoverAll() {
@@ -234,6 +279,7 @@ class Renderer {
   std::map<PointView, std::vector<const Row*>> points_;
   std::vector<const Row*> unnamed_;
   std::vector<Row> wide_;
+  std::vector<bool> has_row_;  // For each entry of a named key.
   bool overflowed_ = false;
   query::Result result_;
 };
@@ -241,8 +287,9 @@ class Renderer {
 }  // namespace
 
 query::Result Render(const Relation& answer,
-                     const std::function<query::Reason(const Row&)>& reason_of, size_t max_rows) {
-  return Renderer(answer, reason_of, max_rows).Run();
+                     const std::function<query::Reason(const Row&)>& reason_of, size_t max_rows,
+                     size_t few_entries) {
+  return Renderer(answer, reason_of, max_rows).Run(few_entries);
 }
 
 }  // namespace needlepoint::bounds

@@ -20,6 +20,10 @@ namespace {
 
 using query::Reason;
 
+// Of missing switches, in all of a result's entries. Any key that a run has met may be a row at
+// those, so with more, only the keys that are certain to be rows are sure of entries of their own.
+constexpr size_t kFewNames = 100;
+
 // Takes from each list in turn, as each has its most important keys first.
 std::vector<program::Key> Interleave(const std::vector<const program::Focus*>& lists, size_t most) {
   std::vector<program::Key> pins;
@@ -271,9 +275,10 @@ class Assembly {
       return setup_.earlier && !stopped_ ? setup_.earlier->reason.value_or(own) : own;
     };
     // Each entry names them all.
-    query::Result result = bounds::Render(
-        *bounded, why,
-        std::min(max_rows, bounds::kMaxRenderedCells / std::max<size_t>(missing.size(), 1)));
+    const size_t names = std::max<size_t>(missing.size(), 1);
+    query::Result result =
+        bounds::Render(*bounded, why, std::min(max_rows, bounds::kMaxRenderedCells / names),
+                       missing.empty() ? max_rows : kFewNames / names);
     if (result.affected.empty()) return result;
     AddSuspects(std::move(seen), result);
     NameSwitches(missing, result);

@@ -18,7 +18,11 @@ struct Roster {
   std::vector<uint32_t> nodes;
   std::vector<uint32_t> witnesses = switches;  // See plan::WitnessesIn.
 
-  bool IsWitness(uint32_t index) const { return std::ranges::binary_search(witnesses, index); }
+  bool IsWitness(uint32_t index) const {
+    // Ids have gaps only once a switch has left.
+    return (index < witnesses.size() && witnesses[index] == index) ||
+           std::ranges::binary_search(witnesses, index);
+  }
   // Whether `test` holds for the ids of most witnesses.
   bool HoldsForMost(const auto& test) const {
     return 2 * std::ranges::count_if(witnesses, test) > std::ssize(witnesses);

@@ -15,9 +15,7 @@ Links::State Links::StateOf(uint32_t switch_index) const {
   if (switch_index >= links_.size()) return State::kPrompt;
   const Timing& timing = context_.timing;
   const Link& link = links_[switch_index];
-  // Most links are idle most of the time, and each tick asks about them all.
-  const bool is_idle = !link.unanswered_since && link.rests_until == 0;
-  const Nanos awake = is_idle ? 0 : context_.clock.Awake();
+  const Nanos awake = context_.clock.last_awake();
   const Nanos owed = awake - link.unanswered_since.value_or(awake);
   if (owed > timing.switch_wait + 2 * usual_lag()) return State::kSilent;
   if (link.last_lags[1] + timing.round_trip > Patience()) return State::kSlow;
@@ -44,7 +42,7 @@ bool Links::IsCongested(uint32_t switch_index) const {
 
 bool Links::TakesPulls(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
-  const Nanos awake = context_.clock.Awake();
+  const Nanos awake = context_.clock.last_awake();
   // What waits for a slow link here goes in one pull, and does not lengthen the link's queue.
   const bool is_busy = IsCongested(switch_index) && link.unanswered_since.value_or(kNever) <= awake;
   return !is_busy && awake >= link.rests_until && StateOf(switch_index) != State::kSilent;

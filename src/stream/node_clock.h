@@ -26,6 +26,8 @@ class NodeClock {
   // How long the node has been running, leaving out pauses and steps. It never goes back, and gains
   // at most two ticks on real time. Credits lapse in this time.
   Nanos Awake() const;
+  // As it was last read, which each step and each report does. For walks over all switches.
+  Nanos last_awake() const { return awake_; }
 
   // Whether another node's reading of the time agrees, in answer to a message that left at `sent`.
   bool Compare(Nanos sent, Nanos reading);

@@ -40,6 +40,7 @@ void ShareOut(int64_t tuples, std::span<SwitchRequest* const> requests) {
         std::min({part, cost,
                   request->round->may_cut ? request->AtLeastALook(request->expected) : cost}),
         1.0);
+    request->Recount();
   }
 }
 
@@ -63,6 +64,7 @@ void Puller::Add(Round& round) {
   has_new_ = true;
   for (SwitchRequest& request : round.requests) {
     request.CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
+    request.Recount();
     outboxes_[request.switch_index].requests.push_back(request.Share());
     credits_.LineUp(request);
   }
@@ -185,12 +187,12 @@ void Puller::Send(const Draft& draft, bool begins_sweep) {
       new_asks.push_back(&ask);
       context_.budget.NoteRequest(ask.Items(), 0);
     }
-    request->round->account->changed = true;
     request->state = kSent;
     request->pull = next_id_;
     request->last_credit = credit;
     request->last_sent = answerable;
     request->first_sent = std::min(request->first_sent, answerable);
+    request->Recount();
   }
   pull.packed_asks = context_.keys->Pack(draft.switch_index, new_asks);
   std::vector<Recounts::Span> sampled = recounts_.LongSamplesOf(draft.switch_index);
@@ -383,10 +385,10 @@ void Puller::SendAgain(SwitchRequest& request, uint64_t ticket) {
     for (const program::Section& piece : std::exchange(request.pieces, {}))
       request.expected += static_cast<double>(piece.Tuples());
   }
-  request.round->account->changed = true;
   request.ticket = ticket;
   request.state = kWaiting;
   request.pull = 0;
+  request.Recount();
   credits_.LineUp(request);
 }
 

@@ -1,6 +1,6 @@
 #include "stream/questions.h"
 
-#include <ranges>
+#include <algorithm>
 
 namespace needlepoint::stream {
 namespace {
@@ -35,10 +35,9 @@ void Questions::Open(const std::shared_ptr<Round>& round,
   });
   if (awaited_ == 0) due_ = context_.AnswerableAt(round->window) + context_.timing.round_trip;
   rounds_.push_back(round);
+  round->account = account_;
   for (SwitchRequest& request : round->requests) open_.push_back(&request);
   awaited_ += round->requests.size();
-  account_->changed = true;
-  round->account = account_;
   round->on_answer = [this, on_answer = std::move(on_answer)](SwitchRequest& request) {
     heard_[request.switch_index] = true;
     due_ = std::max(due_, context_.clock.Awake() + context_.timing.answer_gap);
@@ -50,16 +49,19 @@ void Questions::Open(const std::shared_ptr<Round>& round,
 void Questions::Close(SwitchRequest& request) {
   request.state = SwitchRequest::State::kClosed;
   ++closed_;
-  if (!request.given_up) --awaited_;
-  account_->changed = true;
+  request.given_up ? void(std::erase(given_up_, &request)) : void(--awaited_);
+  request.Recount();
 }
 
 // The run still counts as having waited for them.
 void Questions::DropAll() {
-  for (SwitchRequest* request : open()) request->state = SwitchRequest::State::kClosed;
+  for (SwitchRequest* request : open()) {
+    request->state = SwitchRequest::State::kClosed;
+    request->Recount();
+  }
   open_.clear();
+  given_up_.clear();
   rounds_.clear();
-  account_->changed = true;
 }
 
 std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
@@ -86,31 +88,29 @@ std::vector<uint32_t> Questions::DropStragglers(bool time_is_short) {
   std::vector<uint32_t> switches;
   for (SwitchRequest* request : dropped) {
     request->given_up = true;
+    request->Recount();
+    given_up_.push_back(request);
     switches.push_back(request->switch_index);
   }
   awaited_ -= dropped.size();
-  account_->changed |= !dropped.empty();
   return switches;
 }
 
 // The node asks for these several times in each step, and most steps change no request.
 const Questions::Outstanding& Questions::Survey() const {
   if (!std::exchange(account_->changed, false)) return outstanding_;
-  outstanding_ = {};
-  for (const SwitchRequest* request : open()) {
-    const bool sent = request->first_sent != kNever;
-    outstanding_.first_answers |= !heard_[request->switch_index] && (sent || request->given_up);
-    outstanding_.sent += sent ? 1 : 0;
-    outstanding_.given_up |= request->given_up;
-    outstanding_.since = std::min(outstanding_.since, request->first_sent);
-    if (request->given_up && links_.StateOf(request->switch_index) != Links::State::kSilent) {
-      ++outstanding_.stragglers;
-      outstanding_.held_up += request->expected;
-    }
-    if (request->given_up) continue;
-    outstanding_.tuples += request->expected;
-    if (request->ticket != 0) outstanding_.queued += request->expected;
-    if (request->state == SwitchRequest::State::kWaiting) outstanding_.unsent += request->expected;
+  const OpenSums& sums = account_->open;
+  const auto tuples = [](int64_t sum) { return static_cast<double>(sum) * OpenSums::kUnit; };
+  outstanding_ = {.sent = static_cast<size_t>(sums.sent),
+                  .given_up = !given_up_.empty(),
+                  .tuples = tuples(sums.tuples),
+                  .queued = tuples(sums.queued),
+                  .unsent = tuples(sums.unsent)};
+  for (const SwitchRequest* request : given_up_) {
+    outstanding_.first_answers |= !heard_[request->switch_index];
+    if (links_.StateOf(request->switch_index) == Links::State::kSilent) continue;
+    ++outstanding_.stragglers;
+    outstanding_.held_up += request->expected;
   }
   return outstanding_;
 }
@@ -137,9 +137,16 @@ bool Questions::ExpectsFirstAnswers() const {
 }
 
 bool Questions::MostOweSince(Nanos time) const {
-  if (Survey().since > time || 2 * Survey().sent <= context_.roster.witnesses.size()) return false;
-  const auto owes = [&](const SwitchRequest* request) { return request->first_sent <= time; };
-  return AreMostWitnesses(context_.roster, open() | std::views::filter(owes));
+  const size_t half = context_.roster.witnesses.size() / 2;
+  if (time < most_owe_from_ || Survey().sent <= half) return false;
+  std::vector<Nanos> times;
+  for (const SwitchRequest* request : open()) {
+    if (context_.roster.IsWitness(request->switch_index)) times.push_back(request->first_sent);
+  }
+  if (times.size() <= half) return false;
+  std::ranges::nth_element(times, times.begin() + static_cast<ptrdiff_t>(half));
+  most_owe_from_ = std::min(times[half], context_.clock.Awake());
+  return times[half] <= time;
 }
 
 bool Questions::LacksMostSwitches() const {

@@ -19,7 +19,6 @@ class Questions {
   struct Outstanding {
     size_t sent = 0;
     bool first_answers = false;  // A switch that was asked has told the run nothing yet.
-    Nanos since = kNever;        // When the first was sent.
     bool given_up = false;       // Some are, and the rest leaves those out.
     int64_t stragglers = 0;      // Those of them that may yet be answered,
     double held_up = 0;          // and the tuples that are expected of those.
@@ -72,7 +71,10 @@ class Questions {
   std::vector<std::shared_ptr<Round>> rounds_;
   mutable std::vector<SwitchRequest*> open_;  // With so many closed ones:
   mutable size_t closed_ = 0;
+  std::vector<SwitchRequest*> given_up_;  // Of the open ones.
   size_t awaited_ = 0;
+  // Most witnesses owe nothing from before this, in awake time. It spares a walk in each step.
+  mutable Nanos most_owe_from_ = 0;
   const std::shared_ptr<Account> account_ = std::make_shared<Account>();
   mutable Outstanding outstanding_;  // Out of date if the account has changed.
   Nanos due_ = 0;  // In awake time. Until then, the round waits even for late switches.

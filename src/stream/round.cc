@@ -1,6 +1,7 @@
 #include "stream/round.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace needlepoint::stream {
 
@@ -20,6 +21,18 @@ void SwitchRequest::CutDown(int64_t cost) {
 double SwitchRequest::AtLeastALook(double tuples) const {
   constexpr double kLeastForAnAsk = 8;
   return std::max(tuples, kLeastForAnAsk * ask_count);
+}
+
+void SwitchRequest::Recount() {
+  const bool is_open = state != State::kClosed;
+  const int64_t tuples = is_open && !given_up ? std::llround(expected / OpenSums::kUnit) : 0;
+  const OpenSums now = {is_open && first_sent != kNever ? 1 : 0, tuples, ticket != 0 ? tuples : 0,
+                        state == State::kWaiting ? tuples : 0};
+  Account& account = *round->account;
+  for (const auto sum : {&OpenSums::sent, &OpenSums::tuples, &OpenSums::queued, &OpenSums::unsent})
+    account.open.*sum += now.*sum - counted.*sum;
+  counted = now;
+  account.changed = true;
 }
 
 std::shared_ptr<SwitchRequest> SwitchRequest::Share() { return {round->shared_from_this(), this}; }

@@ -10,6 +10,16 @@
 
 namespace needlepoint::stream {
 
+// Sums over open requests. Tuples are in fixed point, so that adding and taking away is exact.
+struct OpenSums {
+  static constexpr double kUnit = 1.0 / (1 << 20);
+
+  int64_t sent = 0;
+  int64_t tuples = 0;  // That are expected of those which are not given up.
+  int64_t queued = 0;  // Of those, like the next.
+  int64_t unsent = 0;
+};
+
 // How a run stands in the contest for credits. Its holder may change the terms at any time.
 struct Account {
   int64_t rank = 0;                  // The lowest goes first.
@@ -17,7 +27,8 @@ struct Account {
   int64_t leave_from_surprises = 0;  // And when it gets more credit than it is expected to take.
   int64_t spent = 0;     // The tuples that have come for it, those of unfinished answers too.
   bool waited = false;   // A request has had to wait for room in the budget.
-  bool changed = false;  // A request was sent, or is to be again, since the holder cleared this.
+  bool changed = false;  // A request has, since the holder cleared this.
+  OpenSums open;
 };
 
 struct Round;
@@ -34,6 +45,8 @@ struct SwitchRequest {
   void CutDown(int64_t cost);
   // So many tuples, or enough for a short list from each ask.
   double AtLeastALook(double tuples) const;
+  // Brings its account up to date, after any change of its state or of what is expected.
+  void Recount();
   // It keeps the whole round alive.
   std::shared_ptr<SwitchRequest> Share();
 
@@ -54,6 +67,7 @@ struct SwitchRequest {
   Nanos first_sent = kNever;
   Nanos last_sent = 0;
   int64_t last_credit = 0;
+  OpenSums counted;  // Its part of the account's.
   std::vector<program::Ask> asks;
   std::vector<program::Section> pieces;  // The answer so far. Their `ask` indexes are into `asks`.
 };

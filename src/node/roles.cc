@@ -38,6 +38,8 @@ constexpr size_t kPreparingThreads = 1;  // A switch builds the next window's ta
 constexpr int64_t kQuotaPerRetainedByte = 4;
 // In an ordinary start the store comes sooner, and the API's port opens only once all of it works.
 constexpr Nanos kStorePatience = 5 * kSecond;
+// With fewer, a stream node's page faults cost less than the memory would.
+constexpr size_t kSwitchesForHugePages = 100;
 constexpr Nanos kHealthPeriod = 100 * kMillisecond;
 
 // The scenario, moved to where the cluster's windows are.
@@ -224,6 +226,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
 
 absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index,
                        const std::filesystem::path& dir) {
+  if (file.switches.size() >= kSwitchesForHugePages) KeepHeapInHugePages();
   NP_ASSIGN_OR_RETURN(const net::Address address, FindStreamAddress(file, index));
   if (!file.credentials.empty())
     NP_RETURN_IF_ERROR(net::CheckNamesHost(file.credentials, address.host));

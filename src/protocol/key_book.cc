@@ -5,6 +5,8 @@
 #include <absl/hash/hash.h>
 
 #include <boost/mp11/algorithm.hpp>
+#include <protozero/buffer_string.hpp>
+#include <protozero/varint.hpp>
 
 #include "base/wire.h"
 
@@ -22,7 +24,7 @@ constexpr size_t kMaxSpellingBytes = 128 * kMaxBookKeys;
 constexpr size_t kMaxUnpackedBytes = 256 << 20;  // A number takes more room as a key.
 constexpr size_t kFewSwitchesDivisor = 32;
 constexpr size_t kDigestBytes = 8;
-constexpr size_t kUsualPackedBytes = 255;
+constexpr size_t kUsualPackedBytes = 1'023;
 
 template <typename T>
 constexpr bool kIsOptional = boost::mp11::mp_similar<T, std::optional<int>>::value;
@@ -49,23 +51,27 @@ void Require(bool holds) {
 
 }  // namespace
 
+void KeyBook::MakeRoomFor(uint32_t switch_index) {
+  if (numbers_.size() == kMaxBookKeys) edition_ = std::exchange(*this, {}).edition_ + 1;
+  if (switch_index >= told_.size()) told_.resize(switch_index + 1);
+}
+
 // Keys that concern only a few switches would soon fill the book.
-bool KeyBook::IsWorthANumber(const Key& key) {
+bool KeyBook::IsWorthANumber(const Key& key, size_t switches) {
   if (numbers_.size() == kMaxBookKeys || key.size() > kMaxNumberedWords) return false;
   uint64_t hash = 0;
   for (const uint32_t word : key) hash = Mix(hash, word);
   Candidate& candidate = candidates_[hash % kMaxBookKeys];
   if (candidate.hash != hash >> 32) candidate = {static_cast<uint32_t>(hash >> 32)};
-  return ++candidate.uses > told_.size() / kFewSwitchesDivisor;
+  candidate.uses += switches;
+  return candidate.uses > told_.size() / kFewSwitchesDivisor;
 }
 
 class KeyBook::Packer {
  public:
-  Packer(KeyBook& book, uint32_t switch_index) : book_(book) {
-    if (book.numbers_.size() == kMaxBookKeys) book.edition_ = std::exchange(book, {}).edition_ + 1;
-    if (switch_index >= book.told_.size()) book.told_.resize(switch_index + 1);
-    told_ = &book.told_[switch_index];
-    told_->numbers.resize(kMaxBookKeys);
+  // For so many switches, which all have been told that.
+  Packer(KeyBook& book, Told& told, size_t switches)
+      : book_(book), told_(told), switches_(switches) {
     out_.bytes.reserve(kUsualPackedBytes);
     Varint(book.edition_);
   }
@@ -97,10 +103,13 @@ class KeyBook::Packer {
 
   void Varint(uint64_t value) { out_.Varint(value); }
 
-  std::string Finish() && {
-    Varint(told_->count);
-    for (size_t i = 0; i < kDigestBytes; ++i) out_.bytes += static_cast<char>(digest_ >> 8 * i);
-    return std::move(out_.bytes);
+  // For a switch that has now been told so many keys.
+  std::string Finish(size_t count) const {
+    std::string bytes;
+    bytes.reserve(out_.bytes.size() + protozero::max_varint_length + kDigestBytes);
+    protozero::add_varint_to_buffer(&bytes.append(out_.bytes), count);
+    for (size_t i = 0; i < kDigestBytes; ++i) bytes += static_cast<char>(digest_ >> 8 * i);
+    return bytes;
   }
 
  private:
@@ -118,34 +127,43 @@ class KeyBook::Packer {
     });
   }
 
-  void PutKey(const Key& key) {
-    static const uint64_t kSeed = absl::Hash<int>()(0);  // Traffic cannot know it.
-    const uint64_t hash = HashWords(key, kSeed);
+  // HashIndex::kNone if it gets none.
+  uint32_t NumberOf(const Key& key) {
+    std::vector<Numbered>& keys = book_.keys_;
     // Most keys are a word or two, for which a call to memcmp costs more than the rest.
     const auto matches = [&](uint32_t number) {
-      return std::ranges::equal(book_.keys_[number].key, key, std::equal_to<>());
+      return std::ranges::equal(keys[number].key, key, std::equal_to<>());
     };
+    if (!keys.empty() && matches(keys[last_number_].next)) return keys[last_number_].next;
+    static const uint64_t kSeed = absl::Hash<int>()(0);  // Traffic cannot know it.
+    const uint64_t hash = HashWords(key, kSeed);
     uint32_t number = book_.numbers_.Find(hash, matches);
     if (number == bounds::HashIndex::kNone) {
-      if (!book_.IsWorthANumber(key)) {
-        out_(uint8_t{kUnnumbered}, key);
-        return;
-      }
+      if (!book_.IsWorthANumber(key, switches_)) return number;
       number = book_.numbers_.FindOrAdd(hash, matches);
-      book_.keys_.push_back({key, wire::Encode(key)});
+      keys.push_back({key, wire::Encode(key)});
     }
+    return keys[last_number_].next = number;
+  }
+
+  void PutKey(const Key& key) {
+    const uint32_t number = NumberOf(key);
+    if (number == bounds::HashIndex::kNone) return void(out_(uint8_t{kUnnumbered}, key));
     const std::string& spelling = book_.keys_[number].spelling;
     const int64_t step = int64_t{number} - std::exchange(last_number_, number);
-    const bool is_new = !told_->numbers[number];
+    const bool is_new = !told_.numbers[number];
     Varint((step < 0 ? -2 * step - 1 : 2 * step) * kUses + (is_new ? kNew : kKnown));
-    if (is_new) out_.bytes += spelling;
-    told_->numbers[number] = true;
-    told_->count += is_new ? 1 : 0;
+    if (is_new) {
+      out_.bytes += spelling;
+      told_.numbers[number] = true;
+      ++told_.count;
+    }
     digest_ = HashBytes(spelling, digest_);
   }
 
   KeyBook& book_;
-  Told* told_;
+  Told& told_;
+  size_t switches_;
   wire::Writer out_;
   uint32_t last_number_ = 0;
   const std::vector<Key>* last_list_ = nullptr;
@@ -154,17 +172,30 @@ class KeyBook::Packer {
 
 std::string KeyBook::Pack(uint32_t switch_index, std::span<const program::Ask* const> asks) {
   if (asks.empty()) return {};
-  Packer packer(*this, switch_index);
+  MakeRoomFor(switch_index);
+  Packer packer(*this, told_[switch_index], 1);
   packer.Varint(asks.size() + 1);
   for (const program::Ask* ask : asks) packer.Put(*ask);
-  return std::move(packer).Finish();
+  return packer.Finish(told_[switch_index].count);
 }
 
-std::string KeyBook::Pack(uint32_t switch_index, const std::vector<program::Focus>& focus) {
-  if (focus.empty()) return {};
-  Packer packer(*this, switch_index);
+void KeyBook::Pack(std::span<const uint32_t> switches, const std::vector<program::Focus>& focus,
+                   absl::FunctionRef<void(uint32_t, std::string)> send) {
+  if (focus.empty() || switches.empty()) {
+    for (const uint32_t index : switches) send(index, {});
+    return;
+  }
+  MakeRoomFor(std::ranges::max(switches));
+  Told common = told_[switches.front()];
+  for (const uint32_t index : switches) common.numbers &= told_[index].numbers;
+  Packer packer(*this, common, switches.size());
   packer.Put(focus);
-  return std::move(packer).Finish();
+  for (const uint32_t index : switches) {
+    Told& told = told_[index];
+    told.numbers |= common.numbers;
+    told.count = told.numbers.count();
+    send(index, packer.Finish(told.count));
+  }
 }
 
 void KeyBook::Forget(uint32_t switch_index) {

@@ -6,6 +6,9 @@
 // numbers stand for, so a switch that has missed one fails to read it, and never misreads it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <bitset>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,14 +25,16 @@ inline constexpr size_t kMaxBookKeys = 8'192;
 class KeyBook {
  public:
   std::string Pack(uint32_t switch_index, std::span<const program::Ask* const> asks);
-  std::string Pack(uint32_t switch_index, const std::vector<program::Focus>& focus);
+  // Packs it once for them all, and so spells out each key that any of them lacks.
+  void Pack(std::span<const uint32_t> switches, const std::vector<program::Focus>& focus,
+            absl::FunctionRef<void(uint32_t switch_index, std::string packed)> send);
 
   // The switch lacks some key, so each is to be spelled out to it again.
   void Forget(uint32_t switch_index);
 
  private:
   struct Told {
-    std::vector<bool> numbers;
+    std::bitset<kMaxBookKeys> numbers;
     size_t count = 0;
   };
   struct Candidate {
@@ -39,10 +44,12 @@ class KeyBook {
   struct Numbered {
     program::Key key;
     std::string spelling;
+    uint32_t next = 0;  // What followed it last. Switches are mostly asked about the same keys.
   };
   class Packer;
 
-  bool IsWorthANumber(const program::Key& key);
+  void MakeRoomFor(uint32_t switch_index);
+  bool IsWorthANumber(const program::Key& key, size_t switches);
 
   uint8_t edition_ = 0;
   bounds::HashIndex numbers_;

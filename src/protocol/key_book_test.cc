@@ -14,6 +14,12 @@ std::vector<program::Focus> PinsOf(uint32_t first, uint32_t count) {
   return {focus, focus};
 }
 
+std::string Pack(KeyBook& book, uint32_t switch_index, const std::vector<program::Focus>& focus) {
+  std::string only;
+  book.Pack({&switch_index, 1}, focus, [&](uint32_t, std::string one) { only = std::move(one); });
+  return only;
+}
+
 TEST(KeyBook, AsksComeBackWhole) {
   const program::Ask bare;
   const program::Ask full{
@@ -39,9 +45,24 @@ TEST(KeyBook, AsksComeBackWhole) {
 
 TEST(KeyBook, OnlyNewPinsAreSpelledOut) {
   KeyBook book;
-  EXPECT_GT(book.Pack(0, PinsOf(0, 100)).size(), 600);
-  EXPECT_LT(book.Pack(0, PinsOf(10, 100)).size(), 200);
-  EXPECT_GT(book.Pack(1, PinsOf(10, 100)).size(), 600);
+  EXPECT_GT(Pack(book, 0, PinsOf(0, 100)).size(), 600);
+  EXPECT_LT(Pack(book, 0, PinsOf(10, 100)).size(), 200);
+  EXPECT_GT(Pack(book, 1, PinsOf(10, 100)).size(), 600);
+}
+
+TEST(KeyBook, SwitchesThatKnowDifferentKeysAllReadWhatIsPackedOnce) {
+  KeyBook book;
+  std::array<KeyBookCopy, 3> copies;
+  copies[0].UnpackFocus(Pack(book, 0, PinsOf(0, 100)));
+  copies[1].UnpackFocus(Pack(book, 1, PinsOf(50, 100)));
+  const std::vector<program::Focus> pins = PinsOf(40, 100);
+  for (const bool again : {false, true}) {
+    book.Pack(std::array{0U, 1U, 2U}, pins, [&](uint32_t index, const std::string& packed) {
+      EXPECT_EQ(wire::Encode(copies[index].UnpackFocus(packed)), wire::Encode(pins));
+      EXPECT_FALSE(copies[index].TakeLack());
+      EXPECT_EQ(packed.size() < 200, again);
+    });
+  }
 }
 
 TEST(KeyBook, LossesRestartsAndNewEditionsNeverChangeWhatIsRead) {
@@ -54,14 +75,14 @@ TEST(KeyBook, LossesRestartsAndNewEditionsNeverChangeWhatIsRead) {
     if (random() % 500 == 0) book = {};
     if (random() % 500 == 0) copy = {};
     const std::vector<program::Focus> pins = PinsOf(30 * i, 60);
-    const std::string packed = book.Pack(0, pins);
+    const std::string packed = Pack(book, 0, pins);
     if (random() % 3 == 0) continue;
     std::vector<program::Focus> read = copy.UnpackFocus(packed);
     if (read.empty()) {
       ++unread;
       ASSERT_TRUE(copy.TakeLack());
       book.Forget(0);
-      read = copy.UnpackFocus(book.Pack(0, pins));
+      read = copy.UnpackFocus(Pack(book, 0, pins));
     }
     ASSERT_EQ(wire::Encode(read), wire::Encode(pins)) << i;
   }
@@ -69,11 +90,12 @@ TEST(KeyBook, LossesRestartsAndNewEditionsNeverChangeWhatIsRead) {
 }
 
 TEST(KeyBook, AnEarlierProcesssKeysAreNotTakenForItsSuccessors) {
+  KeyBook earlier;
   KeyBookCopy copy;
-  ASSERT_FALSE(copy.UnpackFocus(KeyBook().Pack(0, PinsOf(0, 5))).empty());
+  ASSERT_FALSE(copy.UnpackFocus(Pack(earlier, 0, PinsOf(0, 5))).empty());
   KeyBook successor;
-  successor.Pack(0, PinsOf(5, 5));  // It is lost.
-  EXPECT_TRUE(copy.UnpackFocus(successor.Pack(0, PinsOf(5, 5))).empty());
+  Pack(successor, 0, PinsOf(5, 5));  // It is lost.
+  EXPECT_TRUE(copy.UnpackFocus(Pack(successor, 0, PinsOf(5, 5))).empty());
 }
 
 }  // namespace

@@ -270,11 +270,11 @@ void Committer::TellSwitches(Window from, const std::vector<program::Focus>& foc
   int64_t items = 1;
   for (const program::Focus& one : focus) items += one.Items();
   const size_t bare_bytes = protocol::EncodeMessage(committed).size();
-  for (const uint32_t index : context_.roster.switches) {
-    committed.packed_focus = context_.keys->Pack(index, focus);
+  context_.keys->Pack(context_.roster.switches, focus, [&](uint32_t index, std::string packed) {
+    committed.packed_focus = std::move(packed);
     context_.budget.NoteRequest(items, bare_bytes + committed.packed_focus.size());
     context_.environment.Send({protocol::Role::kSwitch, index}, committed);
-  }
+  });
 }
 
 void Committer::ReportUsage(Window window, std::vector<protocol::UsageReport::Entry> entries) {

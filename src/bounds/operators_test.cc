@@ -45,11 +45,10 @@ TEST(Operators, BoundsThatDecideGiveAnExactResult) {
 }
 
 TEST(Operators, AmongManyEntriesAKeyThatWiderOnesBoundNeedsARowToHaveItsOwn) {
-  const Relation answer =
-      Evaluate(Query("a | filter n > 50").steps,
-               {Keyed({Host(1, 90, 99), Host(2, 10, 80), Host(3, 10, 300), Host(256, 10, 80),
-                       Others(200)}),
-                {}});
+  const Relation answer = Evaluate(
+      Query("a | filter n > 50").steps,
+      {Keyed({Host(1, 90, 99), Host(2, 10, 80), Host(3, 10, 300), Host(256, 10, 80), Others(200)}),
+       {}});
   const auto named = [&](size_t few_entries) {
     const auto why = [](const Row&) { return query::Reason::kSwitchMissing; };
     std::vector<Value> keys;

@@ -203,7 +203,8 @@ class Renderer {
     bool covered = false;
     for (const query::Affected& entry : wide) {
       if (!query::Covers(entry, answer_.columns, key)) continue;
-      covered = entry.reason == named.reason && std::ranges::equal(entry.bounds, named.bounds, Holds);
+      covered =
+          entry.reason == named.reason && std::ranges::equal(entry.bounds, named.bounds, Holds);
       if (!covered) break;
     }
     return covered;

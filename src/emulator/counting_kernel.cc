@@ -60,6 +60,10 @@ void CountingKernel::Apply(bool may_hold) {
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
   PlaceUpdates(layout_, *state_.refinement, Places(), updates);
   Sift(layout_, sets_, scratch_.draws, updates);
+  if (queue_.IsAnothers(worker_)) {
+    state_.copies.Take(worker_, updates, scratch_.counting.taken, scratch_.counting.records);
+    if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
+  }
   updates.second = scratch_.second;
   updates.may_hold = has_let_hold_ = may_hold;
   queue_.Submit(worker_, scratch_.counting);

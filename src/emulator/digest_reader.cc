@@ -25,13 +25,14 @@ program::Counts NamedIn(const TableState& state, uint32_t slot) {
 }
 
 // The slot that counts the key by name, if there is one.
-std::optional<uint32_t> SlotNaming(const TableState& state, const program::View& view, Words key) {
+std::optional<uint32_t> SlotNaming(TableState& state, const program::View& view, Words key) {
   if (key.size() != state.layout.key_words) return std::nullopt;
   const uint32_t region = state.layout.RegionFor(view, key);
   if (region == program::kNoRegion) return std::nullopt;
   const uint64_t hash = program::HashKey(key, state.layout.secret);
   uint32_t slot = state.refinement->PinOf(region, key, hash);
   if (slot == kNoSlot) slot = state.refinement->CellOf(region, key, hash).slot;
+  state.copies.Gather(slot);
   if (state.rows.IsEmpty(slot) || !std::ranges::equal(IncumbentOf(state, slot), key))
     return std::nullopt;
   return slot;
@@ -43,7 +44,10 @@ void ListTold(TableState& state, uint32_t region, const program::DigestAsk& ask,
   absl::flat_hash_set<uint32_t>& told = state.steps.Told(region);
   std::vector<std::pair<uint64_t, uint32_t>> counts;
   counts.reserve(told.size());
-  for (const uint32_t slot : told) counts.emplace_back(state.rows.Named(slot, ask.measure), slot);
+  for (const uint32_t slot : told) {
+    state.copies.Gather(slot);
+    counts.emplace_back(state.rows.Named(slot, ask.measure), slot);
+  }
   uint64_t step = std::max<uint64_t>(ask.step, 1);
   if (counts.size() > most / 2) {
     const auto middle = counts.begin() + static_cast<std::ptrdiff_t>(most / 2);
@@ -89,7 +93,11 @@ std::vector<std::vector<program::Digest>> DigestReader::Read(
   std::vector<TableState*> states(layout_.tables.size());
   const auto state_of = [&](uint32_t table) -> TableState& {
     TableState*& state = states[table];
-    if (state == nullptr) (state = &flush(table))->steps.ClearSteps();
+    if (state == nullptr) {
+      state = &flush(table);
+      state->copies.GatherNearSteps();
+      state->steps.ClearSteps();
+    }
     return *state;
   };
   std::vector<std::vector<program::Digest>> all;
@@ -118,7 +126,7 @@ std::vector<std::vector<program::Digest>> DigestReader::Read(
         program::Counts& counts = digests.back().joined.emplace_back();
         const program::View* other = ViewOf(tap);
         if (other == nullptr) continue;
-        const TableState& joined = state_of(other->table);
+        TableState& joined = state_of(other->table);
         const std::optional<uint32_t> own = SlotNaming(joined, *other, key);
         counts = own ? NamedIn(joined, *own) : program::Counts(joined.layout.measures);
       }

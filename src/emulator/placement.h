@@ -21,7 +21,8 @@ struct alignas(16) SetPlace {
   uint32_t own_slots = 0;
 };
 
-// All that the registers need to know of some updates, besides their words.
+// All that the registers need to know of some updates, besides their words. Only a kDistinct
+// table's read the masks, in which bits past the last update mean nothing.
 struct Placement {
   PacketMask pinned;
   PacketMask cached;   // They go through the cache, in the set that their last column has.

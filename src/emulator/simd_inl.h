@@ -261,6 +261,23 @@ inline PacketMask DepositBits(const PacketMask& bits, const PacketMask& chosen) 
   return spread;
 }
 
+// The reverse: the bits of `bits` that `chosen` has, side by side.
+inline PacketMask ExtractBits(const PacketMask& bits, const PacketMask& chosen) {
+  PacketMask packed;
+  for (uint32_t w = 0, used = 0; w < PacketMask::kWords; used += std::popcount(chosen.words[w++])) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+    const uint64_t next = _pext_u64(bits.words[w], chosen.words[w]);
+#else
+    uint64_t next = 0;
+    for (uint64_t left = chosen.words[w], bit = 1; left != 0; left &= left - 1, bit <<= 1)
+      next |= (bits.words[w] & left & -left) != 0 ? bit : 0;
+#endif
+    packed.words[used / 64] |= next << used % 64;
+    if (used % 64 != 0) packed.words[used / 64 + 1] |= next >> (64 - used % 64);
+  }
+  return packed;
+}
+
 // A block is four words that lie together in memory, and a square has one for each lane. Loaded
 // and transposed, its first vector has each block's first word, and so on. No gather is as quick.
 inline constexpr uint32_t kBlockWords = 4;

@@ -1,5 +1,7 @@
 #include "emulator/slot_rows.h"
 
+#include <algorithm>
+
 namespace needlepoint::emulator {
 
 // Both words start again from 0, so the incumbent's never exceeds the total's. Nor does kRowWanted
@@ -33,6 +35,43 @@ void SlotRows::AddToOwnSlot(uint32_t slot, Words key, uint32_t tag,
     counters[2 * m] = counters[2 * m + 1] = total;
     if (total >= kCarried) CarryOver(slot, m, total, total);
   }
+}
+
+// The other's votes stand for packets of its incumbent that no rival has cancelled. Those that it
+// spends on ousting this row's incumbent are not counted under its name, as in CountEach.
+void SlotRows::TakeRow(SlotRows& other, uint32_t slot) {
+  uint32_t* const row = Row(slot);
+  const uint32_t* const theirs = other.Row(slot);
+  const bool agrees = IsEmpty(slot) || std::ranges::equal(KeyOf(slot), other.KeyOf(slot));
+  const uint64_t votes = row[kRowVotes];
+  const uint64_t weight = theirs[kRowVotes] / layout_.incumbent_votes;
+  const bool ousts = !agrees && weight > votes;
+
+  Carry sums{.wanted = Wanted(slot) + other.Wanted(slot) + (agrees ? 0 : 1)};
+  for (size_t m = 0; m < layout_.measures; ++m) {
+    const uint64_t named = other.Named(slot, m);
+    sums.counters[2 * m] = Total(slot, m) + other.Total(slot, m);
+    sums.counters[2 * m + 1] =
+        ousts
+            ? named -
+                  static_cast<uint64_t>(__uint128_t{named} * votes /
+                                        std::max(other.Named(slot, layout_.voting_measure), weight))
+            : Named(slot, m) + (agrees ? named : 0);
+  }
+  const uint64_t left = agrees  ? std::min<uint64_t>(votes + theirs[kRowVotes], layout_.most_votes)
+                        : ousts ? (weight - votes) * layout_.incumbent_votes
+                                : votes - weight;
+  if (agrees || ousts) std::copy_n(theirs, kRowKey + layout_.key_words, row);
+  row[kRowVotes] = left;
+  other.Clear(slot);
+
+  uint32_t* const counters = row + kRowKey + layout_.key_words;
+  if (std::ranges::max(sums.counters) >= kCarried) {
+    carries_[slot] = std::exchange(sums, {});
+    row[kRowElected] |= kCarried;
+  }
+  row[kRowWanted] = sums.wanted;
+  std::copy_n(sums.counters.begin(), 2 * layout_.measures, counters);
 }
 
 uint64_t SlotRows::Read(uint32_t slot, size_t counter) const {

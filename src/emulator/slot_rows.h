@@ -75,6 +75,12 @@ class SlotRows {
   // Seats the key of a slot that no other key can reach, and adds to its counts and sums.
   void AddToOwnSlot(uint32_t slot, Words key, uint32_t tag, std::span<const uint64_t> sums);
 
+  // Moves a slot of other rows into this one. It is as if the other's packets came after this
+  // one's. Every measure must add up.
+  void TakeFrom(SlotRows& other, uint32_t slot) {
+    if (!other.IsEmpty(slot)) TakeRow(other, slot);
+  }
+
   bool IsEmpty(uint32_t slot) const { return Row(slot)[kRowElected] == 0; }
   Words KeyOf(uint32_t slot) const { return {Row(slot) + kRowKey, layout_.key_words}; }
   // These two are not cut to the measure's width.
@@ -91,6 +97,7 @@ class SlotRows {
   };
 
   uint32_t* Row(uint32_t slot) const { return words_ + slot * row_words_; }
+  void TakeRow(SlotRows& other, uint32_t slot);
   uint64_t Read(uint32_t slot, size_t counter) const;
 
   // Sets a measure's counters to these, plus what they have carried before.

@@ -11,19 +11,23 @@ constexpr uint32_t kLongestLookStride = 32;
 
 }  // namespace
 
-void StepWatch::LookAtSome(const Updates& updates) {
+void StepWatch::ForSome(const Updates& updates,
+                        absl::FunctionRef<void(uint32_t, uint32_t)> visit) const {
+  if (steps_.empty()) return;
   const uint32_t stride = std::min(1 + updates.count / kLooksInShortList, kLongestLookStride);
   for (uint32_t i = stride - 1; i < updates.count; i += stride) {
     const Cursor update(updates, i);
-    Look(update[kUpdateRegion] & ~(kMuted | kClosed), update[kUpdateSlot]);
+    visit(update[kUpdateRegion] & ~(kMuted | kClosed), update[kUpdateSlot]);
   }
 }
 
-void StepWatch::Look(uint32_t region, uint32_t slot) {
+bool StepWatch::Reaches(const SlotRows& rows, uint32_t region, uint32_t slot,
+                        uint64_t parts) const {
   for (uint32_t m = 0; m < layout_.measures && !steps_.empty(); ++m) {
     const uint64_t step = steps_[region * layout_.measures + m];
-    if (step != program::kUnbounded && rows_.Named(slot, m) >= step) Told(region).insert(slot);
+    if (step != program::kUnbounded && rows.Named(slot, m) >= step / parts) return true;
   }
+  return false;
 }
 
 void StepWatch::AddStep(uint32_t region, uint32_t measure, uint64_t step) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <vector>
 
@@ -17,9 +18,16 @@ class StepWatch {
 
   // After the updates were counted.
   void Look(const Updates& updates) {
-    if (!steps_.empty()) LookAtSome(updates);
+    ForSome(updates, [this](uint32_t region, uint32_t slot) { Look(region, slot); });
   }
-  void Look(uint32_t region, uint32_t slot);
+  void Look(uint32_t region, uint32_t slot) {
+    if (Reaches(rows_, region, slot)) Told(region).insert(slot);
+  }
+
+  // Any worker may call these two at any time. The first visits the regions and slots of the
+  // updates that are to be tested. The second says if an incumbent has that part of its step.
+  void ForSome(const Updates& updates, absl::FunctionRef<void(uint32_t, uint32_t)> visit) const;
+  bool Reaches(const SlotRows& rows, uint32_t region, uint32_t slot, uint64_t parts = 1) const;
 
   // Steps last through windows. Of several for one region and measure, the lowest holds.
   void ClearSteps() { steps_.clear(); }
@@ -31,8 +39,6 @@ class StepWatch {
   absl::flat_hash_set<uint32_t>& Told(uint32_t region);
 
  private:
-  void LookAtSome(const Updates& updates);
-
   const TableLayout& layout_;
   const SlotRows& rows_;
   std::vector<uint64_t> steps_;                      // By region and measure, or empty.

@@ -121,7 +121,7 @@ class DistinctCounter final : public TableCounter {
   // the window would.
   void CountInBitmaps(const PlacedUpdates& updates, CountingScratch& scratch) {
     const Cursor first(updates, 0);
-    for (const uint32_t i : Listed(updates.pinned, scratch)) {
+    for (const uint32_t i : Listed(updates.pinned & PacketMask::First(updates.count), scratch)) {
       const Cursor update = first + i;
       if (!state_.bitmaps.Add(update[kUpdateSlot], update[kUpdateKey + shape_.key_words()]))
         continue;
@@ -262,6 +262,7 @@ std::unique_ptr<TableCounter> CounterFor(TableState& state, size_t second) {
 
 void CountingScratch::MakeRoomFor(const TableLayout& layout) {
   records.words.resize(std::max(records.words.size(), UpdateWords(layout)));
+  taken.words.resize(records.words.size());
   const size_t words = RecordWords(layout.key_words, layout.measures);
   leaving.resize(std::max(leaving.size(), (PacketBatch::kCapacity + 1) * words));
 }

@@ -13,6 +13,7 @@ namespace needlepoint::emulator {
 struct CountingScratch {
   void MakeRoomFor(const TableLayout& layout);
 
+  Updates taken;                  // By the worker's copy of the rows.
   Records records;                // Empty between calls.
   std::vector<uint32_t> leaving;  // Records on their way to a meter.
   Column indexes;

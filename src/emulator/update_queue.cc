@@ -14,7 +14,10 @@ void CopyList(const PlacedUpdates& from, PlacedUpdates& to) {
   for (size_t w = 0; w < from.words.size(); ++w)
     std::copy_n(from.words[w].begin(), from.count, to.words[w].begin());
   to.count = from.count;
-  static_cast<Placement&>(to) = from;
+  for (const auto mask : {&Placement::pinned, &Placement::cached, &Placement::slotted})
+    std::copy_n((from.*mask).words.begin(), (from.count + 63) / 64, (to.*mask).words.begin());
+  to.second = from.second;
+  to.may_hold = from.may_hold;
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ class UpdateQueue {
   // Counts what is queued, unless another worker is at the table.
   void TryCounting(CountingScratch& scratch);
   int Owner() const { return owner_.load(std::memory_order_relaxed); }
+  bool IsAnothers(int worker) const { return Owner() != worker && Owner() != kNoOwner; }
   bool IsDueTo(int worker) const { return Owner() == worker && HasQueued(); }
   bool HasQueued() const { return newest_.load(std::memory_order_relaxed) != nullptr; }
 

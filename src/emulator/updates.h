@@ -59,6 +59,7 @@ void AppendUpdates(const Updates& from, Updates& to);
 
 // Of a mask over such copies, the mask over the updates that they were chosen from.
 PacketMask Deposit(const PacketMask& bits, const PacketMask& chosen);
+PacketMask Extract(const PacketMask& bits, const PacketMask& chosen);  // The reverse.
 
 PacketMask Unmuted(const Updates& updates);
 void Unmute(const PacketMask& chosen, Updates& updates);

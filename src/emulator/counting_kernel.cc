@@ -8,6 +8,10 @@ namespace {
 
 // Fewer would neither fill vectors nor overlap their cache misses.
 constexpr uint32_t kFewestToApply = 384;
+// Large batches come only at high rates. A table's lines have left the caches by its next list, so
+// a longer one saves misses, and waits no longer than a short one does on a slow switch.
+constexpr uint32_t kMostInSmallBatch = 512;
+constexpr uint32_t kFewestToApplyAtHighRates = 1'536;
 constexpr uint32_t kFewestToTally = 128;
 
 }  // namespace
@@ -43,7 +47,9 @@ void CountingKernel::Process(const PacketBatch& batch, const PacketMask& mask,
     if (queue_.Waiting(worker_).count + count > PacketBatch::kCapacity) Apply(/*may_hold=*/true);
     return queue_.Waiting(worker_);
   });
-  if (queue_.Waiting(worker_).count >= kFewestToApply) Apply(/*may_hold=*/true);
+  const uint32_t fewest =
+      batch.size > kMostInSmallBatch ? kFewestToApplyAtHighRates : kFewestToApply;
+  if (queue_.Waiting(worker_).count >= fewest) Apply(/*may_hold=*/true);
 }
 
 void CountingKernel::ApplyWaiting() {

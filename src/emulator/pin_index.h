@@ -44,7 +44,7 @@ class PinIndex {
   static constexpr uint32_t kScramble = 0x9e3779b1;
   uint32_t size() const { return size_; }  // In entries. It is 0 if there is no pin.
   int bucket_shift() const { return bucket_shift_; }
-  const uint16_t* displacements() const { return displacements_.data(); }
+  std::span<const uint16_t> displacements() const { return displacements_; }
   // Each is a slot and then a key. A block can be read at any of their words.
   const uint32_t* entries() const { return entries_.data(); }
   // Whether some pins have no entry, so that only Find finds them.

@@ -1,5 +1,6 @@
 #include "emulator/placement.h"
 
+#include "base/parallel.h"
 #include "program/key.h"
 
 // Highway includes this file once for each instruction set.
@@ -54,7 +55,7 @@ HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, u
                          PinSearch& search, MaskWriter& pinned) {
   const Vector size = Broadcast(pins.size());
   const Vector entry_bytes = Broadcast((1 + key_words) * sizeof(uint32_t));
-  const uint16_t* const displacements = pins.displacements();
+  const uint16_t* const displacements = pins.displacements().data();
   const auto* const entries = reinterpret_cast<const std::byte*>(pins.entries());
   LookUp(displacements, search.places.data(), WholeVectors(count), search.places.data());
   for (uint32_t i = 0; i < count; i += kLanes) {
@@ -62,6 +63,7 @@ HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, u
                                      Broadcast(PinIndex::kScramble));
     Store(hn::Mul(SpreadEach(displaced, size), entry_bytes), &search.places[i]);
   }
+  PrefetchAll(entries, search.places.data(), count);
   for (uint32_t i = 0; i < count; i += kLanes) {
     const Cursor update = first + i;
     Square entry = LoadWords(entries, &search.places[i]);
@@ -80,19 +82,28 @@ HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, u
   }
 }
 
+// Other tables have pushed it out of the nearest cache, and in order it comes back much sooner than
+// at random. That pays if it has fewer lines than there will be lookups.
+HWY_INLINE void PrefetchIfSmall(std::span<const std::byte> table, uint32_t lookups) {
+  if (table.size() > lookups * kLineBytes) return;
+  for (size_t at = 0; at < table.size(); at += kLineBytes) __builtin_prefetch(&table[at]);
+}
+
 // With 0 for any number of words.
 template <size_t kKeyWords>
-void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
+void PlaceAll(const TableLayout& layout, const PinIndex& pins, std::span<const CellPlace> places,
               PlacedUpdates& updates) {
   const size_t key_words = kKeyWords == 0 ? layout.key_words : kKeyWords;
   const uint32_t count = updates.count;
   const Cursor first(updates, 0);
   EndIndexes(&(first + count)[kUpdateRegion]);
+  PrefetchIfSmall(std::as_bytes(places), count);
+  PrefetchIfSmall(std::as_bytes(pins.displacements()), count);
   PinSearch search;
   MaskWriter pinned(updates.pinned);
   for (uint32_t done = 0; done < count; done += kRun) {
     const uint32_t size = std::min(kRun, count - done);
-    FindCells(layout, key_words, places, pins.bucket_shift(), first + done, size, search);
+    FindCells(layout, key_words, places.data(), pins.bucket_shift(), first + done, size, search);
     if (pins.size() > 0) FindPins(pins, key_words, first + done, size, search, pinned);
   }
   pinned.EndAt(count);
@@ -100,7 +111,7 @@ void PlaceAll(const TableLayout& layout, const PinIndex& pins, const CellPlace* 
 
 }  // namespace
 
-void PlaceByHash(const TableLayout& layout, const PinIndex& pins, const CellPlace* places,
+void PlaceByHash(const TableLayout& layout, const PinIndex& pins, std::span<const CellPlace> places,
                  PlacedUpdates& updates) {
   (layout.key_words == 1 ? PlaceAll<1> : PlaceAll<0>)(layout, pins, places, updates);
 }
@@ -141,7 +152,7 @@ HWY_EXPORT(SiftAll);
 void PlaceUpdates(const TableLayout& layout, const Refinement& refinement,
                   std::span<const CellPlace> places, PlacedUpdates& updates) {
   const PinIndex& pins = refinement.pin_index();
-  HWY_DYNAMIC_DISPATCH(PlaceByHash)(layout, pins, places.data(), updates);
+  HWY_DYNAMIC_DISPATCH(PlaceByHash)(layout, pins, places, updates);
   if (!refinement.Zooms() && !pins.overflows()) return;
   std::array<uint32_t, program::kMaxKeyWords> buffer;
   const std::span key(buffer.data(), layout.key_words);

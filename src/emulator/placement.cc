@@ -24,6 +24,7 @@ struct PinSearch {
   Run places;  // In the PinIndex, in bytes: of a displacement, and then of an entry.
   Run first_pins;
   Run pin_counts;
+  std::array<uint32_t, 2 * kRun> pairs;  // The entries, if a key has one word.
 };
 
 HWY_INLINE void FindCells(const TableLayout& layout, size_t key_words, const CellPlace* places,
@@ -64,9 +65,15 @@ HWY_INLINE void FindPins(const PinIndex& pins, size_t key_words, Cursor first, u
     Store(hn::Mul(SpreadEach(displaced, size), entry_bytes), &search.places[i]);
   }
   PrefetchAll(entries, search.places.data(), count);
+  if (key_words == 1) LookUpPairs(entries, search.places.data(), count, search.pairs.data());
   for (uint32_t i = 0; i < count; i += kLanes) {
     const Cursor update = first + i;
-    Square entry = LoadWords(entries, &search.places[i]);
+    Square entry;
+    if (key_words == 1) {
+      hn::LoadInterleaved2(Tag(), &search.pairs[2 * size_t{i}], entry[0], entry[1]);
+    } else {
+      entry = LoadWords(entries, &search.places[i]);
+    }
     const Vector pin = entry[0];
     Mask found = hn::Lt(hn::Sub(pin, Load(&search.first_pins[i])), Load(&search.pin_counts[i]));
     for (size_t block = 0; block <= key_words; block += kBlockWords) {

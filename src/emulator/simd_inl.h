@@ -78,6 +78,18 @@ HWY_INLINE void LookUp(const auto* table, const uint32_t* indexes, uint32_t coun
   }
 }
 
+// The same for two words, at offsets that count bytes. More such loads can miss the cache at once
+// than those that fill a vector.
+HWY_INLINE void LookUpPairs(const std::byte* table, const uint32_t* offsets, uint32_t count,
+                            uint32_t* out) {
+  constexpr uint32_t kStep = kLanes;
+  for (size_t first = 0; first < count; first += kStep) {
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kStep; ++i)
+      std::memcpy(out + 2 * (first + i), table + offsets[first + i], 2 * sizeof(uint32_t));
+  }
+}
+
 // For a table that is too large for the nearest cache. Loads that miss fill the CPU's window, while
 // prefetches leave it at once.
 HWY_INLINE void PrefetchAll(const auto* table, const uint32_t* indexes, uint32_t count) {

@@ -152,7 +152,7 @@ TEST(SpillPool, IsAsFairWhenWorkersQueueTheirUpdates) {
 // Whether the count loses any depends on when its updates come, so the flood tries several starts.
 TEST(SpillPool, KnownBugNorDoesOneThatBeginsEarlyInTheWindow) {
   std::vector<uint32_t> held;
-  for (const int first_turn : {100, 130, 150}) {
+  for (const int first_turn : {100, 130, 150, 160, 170}) {
     std::vector<Claim> claims(
         8, {.packets_a_turn = 1'200, .first_turn = first_turn, .hosts = 20, .turns = 200});
     claims.push_back({.packets_a_turn = 10, .reduces = true, .quota = 250});

@@ -5,6 +5,7 @@
 // changes places with what was there. So leases affect only what is spilled.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "emulator/leases.h"
@@ -52,9 +53,16 @@ class KeySlots {
   const uint32_t* Held(uint32_t number) const { return &held_[used_[number] * slot_words_]; }
 
  private:
-  void Prefetch(const Column& indexes, uint32_t count) const {
-#pragma GCC unroll 4
-    for (uint32_t i = 0; i < count; ++i) __builtin_prefetch(&held_[indexes[i] * slot_words_], 1);
+  static constexpr uint32_t kSlotsAhead = 16;
+
+  // A slot can lie across two lines.
+  void Prefetch(const Column& indexes, uint32_t i, uint32_t count) const {
+    const uint32_t* const slot = &held_[indexes[std::min(i, count - 1)] * slot_words_];
+    __builtin_prefetch(slot, 1);
+    __builtin_prefetch(slot + slot_words_ - 1, 1);
+  }
+  void PrefetchFirst(const Column& indexes, uint32_t count) const {
+    for (uint32_t i = 0; i < std::min(count, kSlotsAhead); ++i) Prefetch(indexes, i, count);
   }
 
   const TableLayout& layout_;
@@ -75,10 +83,11 @@ uint32_t* KeySlots::Add(Widths shape, const Records& records, uint32_t* leaving)
   for (size_t m = 0; m < shape.measures(); ++m) ceilings[m] = layout_.Ceiling(m);
   Column indexes;
   leases_.Choose(records, key_words, indexes);
-  Prefetch(indexes, count);
+  PrefetchFirst(indexes, count);
   uint32_t* const held = held_.data();
   Cursor record(records, 0);
   for (uint32_t r = 0; r < count; ++r, ++record) {
+    Prefetch(indexes, r + kSlotsAhead, count);
     uint32_t* slot = held + indexes[r] * words;
     uint32_t differs = slot[kRecordRegion] ^ record[kUpdateRegion];
 #pragma GCC unroll 5
@@ -120,12 +129,13 @@ PacketMask KeySlots::AddPairs(const Updates& updates) {
   const uint32_t count = updates.count;
   Column indexes;
   leases_.Choose(updates, pair_words, indexes);
-  Prefetch(indexes, count);
+  PrefetchFirst(indexes, count);
   uint32_t* const held = held_.data();
   PacketMask repeats;
   uint64_t bits = 0;
   Cursor update(updates, 0);
   for (uint32_t i = 0; i < count; ++i, ++update) {
+    Prefetch(indexes, i + kSlotsAhead, count);
     uint32_t* const slot = held + indexes[i] * (1 + pair_words);
     if (slot[0] == 0) [[unlikely]]
       used_.push_back(indexes[i]);

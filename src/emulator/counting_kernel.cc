@@ -43,12 +43,17 @@ void CountingKernel::Begin() {
 void CountingKernel::Process(const PacketBatch& batch, const PacketMask& mask,
                              Classified& classified) {
   if (layout_.prefix_row != nullptr) state_.prefixes.Open(worker_);
+  uint32_t added = 0;
   reader_.Read(batch, mask, classified, state_.sample_seed, [&](uint32_t count) -> Updates& {
+    added = count;
     if (queue_.Waiting(worker_).count + count > PacketBatch::kCapacity) Apply(/*may_hold=*/true);
     return queue_.Waiting(worker_);
   });
+  // A list that has no room for as many again would only go cold.
   const uint32_t fewest =
-      batch.size > kMostInSmallBatch ? kFewestToApplyAtHighRates : kFewestToApply;
+      batch.size <= kMostInSmallBatch
+          ? kFewestToApply
+          : std::min(kFewestToApplyAtHighRates, PacketBatch::kCapacity + 1 - added);
   if (queue_.Waiting(worker_).count >= fewest) Apply(/*may_hold=*/true);
 }
 
@@ -60,14 +65,14 @@ void CountingKernel::Apply(bool may_hold) {
   PlacedUpdates& updates = queue_.Waiting(worker_);
   reader_.Finish(state_.sample_seed, updates);
   if (!skip_hits_.empty()) DropSkipped(updates);
-  if (layout_.prefix_row != nullptr && updates.count > 0) state_.prefixes.Add(updates, worker_);
   if (region_tallies_) region_tallies_->Take(updates);
   if (tallies_ && updates.count >= kFewestToTally) tallies_->Take(updates);
   if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
   PlaceUpdates(layout_, *state_.refinement, Places(), updates);
+  if (layout_.prefix_row != nullptr) state_.prefixes.Add(updates, scratch_.counting.aside, worker_);
   Sift(layout_, sets_, scratch_.draws, updates);
   if (queue_.IsAnothers(worker_)) {
-    state_.copies.Take(worker_, updates, scratch_.counting.taken, scratch_.counting.records);
+    state_.copies.Take(worker_, updates, scratch_.counting.aside, scratch_.counting.records);
     if (updates.count == 0 && (may_hold || !has_let_hold_)) return;
   }
   updates.second = scratch_.second;

@@ -45,7 +45,7 @@ PacketMask RowCopies::Spilless(const PlacedUpdates& updates) const {
   return AtLeast(regions, updates.count, kMuted).Without(updates.slotted);
 }
 
-void RowCopies::Take(int worker, PlacedUpdates& updates, Updates& taken, Records& records) {
+void RowCopies::Take(int worker, PlacedUpdates& updates, Updates& aside, Records& records) {
   if (copies_.empty()) return;
   Copy& copy = copies_[worker];
   const PacketMask spilless = Spilless(updates);
@@ -57,20 +57,21 @@ void RowCopies::Take(int worker, PlacedUpdates& updates, Updates& taken, Records
     copy.rows.Use(reinterpret_cast<std::byte*>(copy.words.data()));
   }
 
-  CopyUpdates(spilless, UpdateWords(layout_), updates, taken);
   const PacketMask left = PacketMask::First(updates.count).Without(spilless);
-  CopyUpdates(left, UpdateWords(layout_), updates, updates);
-  if (layout_.table.kind == program::TableKind::kDistinct) {
-    for (PacketMask* mask : {&updates.pinned, &updates.cached, &updates.slotted})
-      *mask = Extract(*mask, left);
-  }
-
-  CountInVectors(layout_, taken, copy.rows, records);
+  CopyUpdates(left, UpdateWords(layout_), updates, aside);
+  CopyUpdates(spilless, UpdateWords(layout_), updates, updates);
+  CountInVectors(layout_, updates, copy.rows, records);
   records.large.clear();
-  steps_.ForSome(taken, [&](uint32_t region, uint32_t slot) {
+  steps_.ForSome(updates, [&](uint32_t region, uint32_t slot) {
     if (steps_.Reaches(copy.rows, region, slot, kStepPartsHeldBack * copies_.size()))
       copy.near[slot] = region;
   });
+
+  updates.count = 0;
+  AppendUpdates(aside, updates);
+  if (layout_.table.kind != program::TableKind::kDistinct) return;
+  for (PacketMask* mask : {&updates.pinned, &updates.cached, &updates.slotted})
+    *mask = Extract(*mask, left);
 }
 
 void RowCopies::Gather(uint32_t slot) {

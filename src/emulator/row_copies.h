@@ -25,7 +25,7 @@ class RowCopies {
   void Begin(uint32_t slots);  // They must have been gathered.
 
   // Takes out of the updates those that the worker counts by itself. It overwrites the other two.
-  void Take(int worker, PlacedUpdates& updates, Updates& taken, Records& records);
+  void Take(int worker, PlacedUpdates& updates, Updates& aside, Records& records);
 
   // Whether any has counted in this window.
   bool AreUsed() const;

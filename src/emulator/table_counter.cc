@@ -262,7 +262,7 @@ std::unique_ptr<TableCounter> CounterFor(TableState& state, size_t second) {
 
 void CountingScratch::MakeRoomFor(const TableLayout& layout) {
   records.words.resize(std::max(records.words.size(), UpdateWords(layout)));
-  taken.words.resize(records.words.size());
+  aside.words.resize(records.words.size());
   const size_t words = RecordWords(layout.key_words, layout.measures);
   leaving.resize(std::max(leaving.size(), (PacketBatch::kCapacity + 1) * words));
 }

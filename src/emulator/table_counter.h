@@ -13,7 +13,7 @@ namespace needlepoint::emulator {
 struct CountingScratch {
   void MakeRoomFor(const TableLayout& layout);
 
-  Updates taken;                  // By the worker's copy of the rows.
+  Updates aside;                  // Some of a list, for one step.
   Records records;                // Empty between calls.
   std::vector<uint32_t> leaving;  // Records on their way to a meter.
   Column indexes;

@@ -113,6 +113,22 @@ TEST_F(ZoomRowsTest, APacketCountsUnderTheLongestZoomThatHoldsIt) {
   EXPECT_THAT(Prefixes(1), ElementsAre(Pair("10.0.0.0/7", 2)));
 }
 
+TEST_F(ZoomRowsTest, PinnedKeysCountUnderTheirPrefixesToo) {
+  program::ZoomRows zoom = Rows(1, 10, {0});
+  zoom.prefixes = {{0, 1'024, 16}};
+  Install(zoom);
+  std::map<std::string, uint64_t> expected;
+  for (uint32_t net = 0; net < 10; ++net) {
+    const Prefix prefix = Prefix::V4(kNet + 256 * net).Truncated(24);
+    plane_->Apply({.zooms = {prefix}});
+    expected[FormatPrefix(prefix)] = 256 * 20;
+  }
+  expected["10.0.0.0/8"] = 256 * 20;  // The one net that has no block.
+  Count(Flood(11));
+  EXPECT_EQ(ExactHosts(), 10 * 256);
+  EXPECT_EQ(Prefixes(), expected);
+}
+
 TEST_F(ZoomRowsTest, AZoomWithoutRoomLeavesItsPacketsAtTheCoarserLevel) {
   Install({.prefixes = {{0, 300, 4}}});
   Zoom("10.0.0.0/8");

@@ -122,6 +122,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Named tokens and the log of changes](named-tokens.md)
 - [An alert's phases](alert-phases.md)
 - [Any number of alerts](any-number-of-alerts.md)
+- [Percentiles of a history, ranges in tables, and a watch of one query](history-by-steps.md)
 - [One mitigation for a carpet attack](carpet-mitigation.md)
 - [Alerts that do not wait for their results](early-alerts.md)
 - [Alerts before the close](digests.md)

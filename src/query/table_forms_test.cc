@@ -54,6 +54,17 @@ TEST(TableForms, ARangeIsReadAsItsPrefixes) {
   EXPECT_EQ(TableByNet("net,n\nams-1,1\n")->At(0, 0), Value("ams-1"));
 }
 
+TEST(TableForms, AKeyThatIsNamedForARangesStartIsTheRange) {
+  const auto by_start = [](const std::string& csv) {
+    return Must(ParseTable("t.csv", csv, {"ip_start"})).table;
+  };
+  const std::vector whole = {Prefix::V4(0x0a000004).Truncated(30)};
+  EXPECT_EQ(PrefixesOf(by_start("ip_start,ip_end\n10.0.0.4,10.0.0.7\n")), whole);
+  EXPECT_EQ(by_start("ip_start,ip_end\n80,90\n")->At(0, 0), Value(int64_t{80}));
+  EXPECT_EQ(PrefixesOf(TableByNet("first_seen,last_seen,first,last\n1,2,10.0.0.4,10.0.0.7\n")),
+            whole);
+}
+
 TEST(TableForms, ARangeHoldsItsAddressesAndNoOthers) {
   constexpr uint32_t kBase = 0x0a0000f0;
   constexpr uint32_t kSpan = 24;

@@ -31,16 +31,25 @@ std::string ColumnNameFor(std::string_view heading, const std::vector<std::strin
   return key == keys.end() ? name : *key;
 }
 
-// Two headings such as `first` and `last` stand for a sole key that no column is named for.
-void NameRangeAsKey(const std::vector<std::string>& keys, CsvHeader& header) {
-  if (keys.size() != 1 || std::ranges::count(header.names, keys[0]) > 0) return;
-  for (size_t i = 1; i < header.names.size(); ++i) {
-    const std::string before = absl::AsciiStrToLower(header.names[i - 1]);
-    const std::string after = absl::StrReplaceAll(before, {{"first", "last"}, {"start", "end"}});
-    if (after == before || !absl::EqualsIgnoreCase(after, header.names[i])) continue;
-    header.names[i - 1] = keys[0];
-    header.names[i].clear();
-    header.range_end = i;
+// Two headings such as `first` and `last` give a range for the key that the first is named for, or
+// else for a sole key that no column is named for.
+void FindRange(const std::vector<std::string>& keys, CsvHeader& header) {
+  const auto gist = [&](size_t i) {
+    return absl::StrReplaceAll(
+        absl::AsciiStrToLower(header.names[i]),
+        {{"_", ""}, {"ip", ""}, {"range", ""}, {"address", ""}, {"addr", ""}});
+  };
+  const bool lacks_key = keys.size() == 1 && std::ranges::count(header.names, keys[0]) == 0;
+  for (size_t i = 0; i + 1 < header.names.size(); ++i) {
+    const std::string ends = gist(i) + ' ' + gist(i + 1);
+    if (ends != "first last" && ends != "start end") continue;
+    if (!lacks_key && std::ranges::count(keys, header.names[i]) == 0) continue;
+    if (std::ranges::count(keys, header.names[i + 1]) > 0) continue;  // A pair of addresses.
+    header.range_start = i;
+    if (lacks_key) {
+      header.names[i] = keys[0];
+      header.names[i + 1].clear();
+    }
     return;
   }
 }
@@ -61,7 +70,7 @@ absl::StatusOr<CsvHeader> HeaderFrom(const std::string& path, std::string_view t
         return absl::CancelledError();
       });
   if (!absl::IsCancelled(read)) NP_RETURN_IF_ERROR(read);
-  NameRangeAsKey(keys, header);
+  FindRange(keys, header);
   return header;
 }
 

@@ -19,7 +19,7 @@ struct CsvHeader {
   std::vector<std::string> names;     // For each cell. Empty if no query could name its column.
   std::vector<std::string> headings;  // As the file has them.
   std::map<std::string, std::string> notes;  // By name, for those that several headings would have.
-  std::optional<size_t> range_end;  // The column of last addresses, if the key's has the first.
+  std::optional<size_t> range_start;         // A key's column, if the next may end its range.
   bool has_quotes = false;
   size_t headed = 0;  // The cells up to the last one that is not empty.
 };

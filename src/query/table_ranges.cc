@@ -63,14 +63,16 @@ TakeCsvRow ExpandingRanges(const std::string& path, const CsvHeader& header,
     for (const size_t place : places) {
       if (line == header.line || place >= cells.size()) continue;
       const std::string& cell = cells[place];
-      const size_t dash = header.range_end ? cell.size() : cell.find('-');
+      const bool has_two = header.range_start == place;
+      const size_t dash = has_two ? cell.size() : cell.find('-');
       if (dash == std::string::npos) continue;
-      const std::string end = !header.range_end                  ? cell.substr(dash + 1)
-                              : *header.range_end < cells.size() ? cells[*header.range_end]
-                                                                 : "";
+      const std::string end = !has_two                   ? cell.substr(dash + 1)
+                              : place + 1 < cells.size() ? cells[place + 1]
+                                                         : "";
       const std::optional<Prefix> first = AsAddress(cell.substr(0, dash));
       const std::optional<Prefix> last = AsAddress(end);
-      if (!header.range_end && !(first && last)) continue;  // It may be a text.
+      // It may be a text, or the key `start` may hold numbers.
+      if (has_two ? !first && !header.names[place + 1].empty() : !first || !last) continue;
       if (!first || !last || first->v6 != last->v6 || *last < *first) {
         return BadInput("{}:{}: `{}` to `{}` is not a range of addresses", path, line,
                         EscapeText(cell.substr(0, dash)), EscapeText(end));

@@ -160,6 +160,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [The storm at full size: where the time goes](storm-on-many-hosts.md)
 - [The main job at full size again](second-run-on-many-hosts.md)
+- [The main job at full size a third time, and 2,000 switches](third-run-on-many-hosts.md)
 - [A window's timeline](window-timeline.md)
 
 ## Checking and building

@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET libpq)
-needlepoint_module(api WALL_CLOCK USES planner LIBRARIES Boost::url PkgConfig::PROMETHEUS PkgConfig::LIBPQ)
+needlepoint_module(api WALL_CLOCK USES planner past LIBRARIES Boost::url PkgConfig::PROMETHEUS PkgConfig::LIBPQ)
 target_compile_definitions(np_api PRIVATE NEEDLEPOINT_VERSION="${PROJECT_VERSION}")
 
 # The web page and the OpenAPI file are part of the program.

@@ -69,8 +69,9 @@ absl::StatusOr<std::string> Client::GetText(const std::vector<std::string>& path
   return CallForText({.method = "GET", .target = Target(path, query)});
 }
 
-absl::StatusOr<Json> Client::Post(const std::vector<std::string>& path, const Json& body) {
-  return Call({.target = Target(path, {}), .body = Dump(body)});
+absl::StatusOr<Json> Client::Post(const std::vector<std::string>& path, const Json& body,
+                                  const QueryString& query) {
+  return Call({.target = Target(path, query), .body = Dump(body)});
 }
 
 absl::StatusOr<control::Answer> Client::Change(ChangeRequest request) {

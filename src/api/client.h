@@ -32,7 +32,8 @@ class Client {
                                       const QueryString& query);
 
   // It must be safe to repeat.
-  absl::StatusOr<Json> Post(const std::vector<std::string>& path, const Json& body);
+  absl::StatusOr<Json> Post(const std::vector<std::string>& path, const Json& body,
+                            const QueryString& query = {});
 
   // Every retry has the same id, so the change is made once.
   absl::StatusOr<control::Answer> Change(ChangeRequest request);

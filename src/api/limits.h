@@ -28,7 +28,10 @@ inline constexpr size_t kTokensToFillLabels =
     4;                                         // One with a label gets this part of the last two.
 inline constexpr size_t kMaxPlansOfToken = 4;  // Dry runs at once.
 inline constexpr size_t kMaxPlansOfKind = 6;   // Readers are one kind.
-inline constexpr int64_t kRequestsPerSecond = 500;  // From one address.
+inline constexpr size_t kMaxQuestionsOfToken = 2;    // About the past, at once.
+inline constexpr size_t kMaxQuestionsOfKind = 4;     // Tokens with a label are one kind.
+inline constexpr Nanos kQuestionLife = 5 * kSecond;  // After its client last asked for results.
+inline constexpr int64_t kRequestsPerSecond = 500;   // From one address.
 inline constexpr int64_t kRequestBurst = 1'000;
 inline constexpr int64_t kMaxExpiringWindows = 1'200;
 inline constexpr size_t kMaxMetricRowsPerColumn = 10;

@@ -1,6 +1,7 @@
 // Every route, with every kind of token.
 #include <absl/strings/match.h>
 
+#include "api/limits.h"
 #include "api/postgres_rows.h"
 #include "api/routes.h"
 #include "api/token_routes.h"
@@ -38,6 +39,9 @@ const std::map<std::string, RouteTrial> kRouteTrials = {
     {"/v1/events", {kValidKinds, "", {{"from", "oldest"}}}},
     {"/v1/history/results", {kValidKinds, "", {{"from", "1h"}, {"query", "{}"}}}},
     {"/v1/history/events", {kValidKinds, "", {{"from", "1h"}}}},
+    {"/v1/past",
+     {"Wwm", "", {{"from", "1m"}}, R"({"sources": [{"text": "query q { packets }"}]})"}},
+    {"/v1/past/{id}", {"Wwm"}},
     {"/v1/alerts", {kValidKinds}},
     {"/v1/tokens", {"W"}},
     {"/v1/tokens/{name}",
@@ -101,7 +105,17 @@ class RightsTest : public planner::PlannersTest, public testing::WithParamInterf
     if (!trial.path.empty()) call.path = fmt::format(fmt::runtime(trial.path), query);
     for (const auto& [name, value] : trial.parameters)
       call.parameters.emplace(name, fmt::format(fmt::runtime(value), query));
+    if (route.path == "/v1/past") {
+      Submit({.level = protocol::kRecordingLevel}).status().IgnoreError();
+      time_.RunFor(kQuestionLife + control::kBeat);  // Makes room.
+    }
+    if (route.path == "/v1/past/{id}") call.path = "/v1/past/" + AskAboutPast(kind);
     return Ask(kind, call);
+  }
+
+  std::string AskAboutPast(char kind) {
+    const auto route = std::ranges::find(Routes::All(), "/v1/past", &Routes::Route::path);
+    return Json::parse(Try(*route, kind).body).value("id", "none");
   }
 
   Outputs outputs_;
@@ -124,6 +138,14 @@ TEST_P(RightsTest, EachRouteAdmitsExactlyItsKindsOfToken) {
           << route.path << " with " << kind << ": " << reply.body.substr(0, 100);
     }
   }
+}
+
+TEST_P(RightsTest, AQuestionAboutThePastIsItsOwnTokens) {
+  const Call read{.method = "GET", .path = "/v1/past/" + AskAboutPast('w')};
+  EXPECT_EQ(Ask('m', read).status, 404);
+  EXPECT_EQ(Ask('w', read).status, 200);
+  time_.RunFor(kQuestionLife + control::kBeat);
+  EXPECT_EQ(Ask('w', read).status, 404);
 }
 
 TEST_P(RightsTest, NoRouteShowsALimitedTokenAnotherCustomer) {

@@ -80,6 +80,8 @@ const std::vector<Routes::Route>& Routes::All() {
   constexpr bool kHeedsLabel = true;
   static const std::vector<std::string> kHistoryParameters = {"query", "from", "to", "key",
                                                               "after"};
+  static const std::vector<std::string> kPastParameters = {"from", "to", "windows", "total",
+                                                           "one_in"};
   static const std::vector<Route> kRoutes = {
       {"GET", "/v1/status", kRead, {}, &Routes::Status, kHeedsLabel},
       {"GET", "/v1/switches", kRead, {}, &Routes::Switches},
@@ -96,6 +98,8 @@ const std::vector<Routes::Route>& Routes::All() {
       {"GET", "/v1/events", kRead, {"query", "from", "after"}, &Routes::Events, kHeedsLabel},
       {"GET", "/v1/history/results", kRead, kHistoryParameters, &Routes::PastResults, kHeedsLabel},
       {"GET", "/v1/history/events", kRead, kHistoryParameters, &Routes::PastEvents, kHeedsLabel},
+      {"POST", "/v1/past", kWrite, kPastParameters, &Routes::AskPast, kHeedsLabel},
+      {"GET", "/v1/past/{id}", kWrite, {"after"}, &Routes::ReadPast, kHeedsLabel},
       {"GET", "/v1/alerts", kRead, {}, &Routes::Alerts, kHeedsLabel},
       {"GET", "/v1/tokens", kManage, {}, &Routes::ListTokens},
       {"POST", "/v1/tokens/{name}", kManage, {}, &Routes::AddToken},
@@ -452,6 +456,10 @@ void Routes::PastResults(const Call& call, const Respond& respond) {
 void Routes::PastEvents(const Call& call, const Respond& respond) {
   AnswerHistory(node_, node_.events(), call, respond);
 }
+
+void Routes::AskPast(const Call& call, const Respond& respond) { past_.Ask(call, respond); }
+
+void Routes::ReadPast(const Call& call, const Respond& respond) { past_.Read(call, respond); }
 
 void Routes::Alerts(const Call& call, const Respond& respond) {
   const auto list = std::bind_front(&Routes::ListAlerts, this, call.caller);

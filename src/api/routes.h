@@ -7,9 +7,11 @@
 #include "api/board_feeder.h"
 #include "api/health.h"
 #include "api/output.h"
+#include "api/past_questions.h"
 #include "api/read_queue.h"
 #include "api/result_board.h"
 #include "api/shared_reply.h"
+#include "api/victim_keeper.h"
 #include "api/views.h"
 #include "planner/planner_node.h"
 
@@ -52,6 +54,8 @@ class Routes {
   void Events(const Call& call, const Respond& respond);
   void PastResults(const Call& call, const Respond& respond);
   void PastEvents(const Call& call, const Respond& respond);
+  void AskPast(const Call& call, const Respond& respond);
+  void ReadPast(const Call& call, const Respond& respond);
   void Alerts(const Call& call, const Respond& respond);
   void Metrics(const Call& call, const Respond& respond);
   void ListTokens(const Call& call, const Respond& respond);
@@ -90,6 +94,8 @@ class Routes {
   control::TokenBook tokens_;
   std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
   ReadQueue reads_;
+  PastQuestions past_{node_};
+  VictimKeeper victims_{node_};
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

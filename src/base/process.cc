@@ -166,6 +166,11 @@ void AskForTurnsOf(Nanos length) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+void YieldToOtherThreads() {
+  constexpr int kNicest = 19;
+  setpriority(PRIO_PROCESS, gettid(), kNicest);
+}
+
 ResourceUse ResourceUseOf(pid_t pid) {
   ResourceUse use;
   clockid_t clock{};

@@ -68,6 +68,9 @@ uint64_t RaiseOpenFileLimit();
 // correspondingly fewer. Linux before 6.12 ignores that.
 void AskForTurnsOf(Nanos length);
 
+// Gives this thread the lowest priority, for good.
+void YieldToOtherThreads();
+
 struct ResourceUse {
   Nanos cpu = 0;
   int64_t peak_memory_bytes = 0;

@@ -3,6 +3,7 @@
 #include "cli/inspection_report.h"
 #include "cli/output_file.h"
 #include "cli/query_changes.h"
+#include "past/scans.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -22,6 +23,7 @@ struct InspectOptions {
   bool quick = false;
   std::string pcap;
   std::string label;
+  PastOptions past;
 };
 
 std::string InspectionQuery(const InspectOptions& options, const std::string& name, uint32_t one_in,
@@ -69,6 +71,42 @@ absl::Status InspectWindow(const InspectOptions& options, std::span<const uint32
   return absl::OkStatus();
 }
 
+absl::StatusOr<query::Result> AskRecording(const Remote& remote, const PastOptions& past,
+                                           const std::string& body) {
+  const std::vector<query::SourceFile> sources = {
+      {"-", fmt::format("query inspection {{ {} }}", body)}};
+  NP_ASSIGN_OR_RETURN(const std::vector<query::Query> queries, query::Compile(sources));
+  NP_ASSIGN_OR_RETURN(const past::ScannedQuery scanned, past::DivideIntoScans(queries[0], kSecond));
+  absl::StatusOr<query::Result> result;
+  NP_RETURN_IF_ERROR(AskAboutPast(remote, sources, past, [&](api::Json line) {
+    line.erase("seconds");  // It may be longer than any query's window.
+    result = query::ParseResult(api::Dump(line), scanned.steps.back().columns);
+    return result.status();
+  }));
+  return result;
+}
+
+// The sample is thinned to the sparsest record's rate, so that it favours no switch and no window.
+absl::Status InspectPast(const InspectOptions& options, Inspection& inspection) {
+  const std::string victim = allocate::VictimText(inspection.Victims());
+  PastOptions past = options.past;
+  past.total = true;
+  NP_ASSIGN_OR_RETURN(inspection.counts,
+                      AskRecording(options.remote, past, allocate::InspectionCount(victim)));
+  query::Result& counts = inspection.counts;
+  counts.length = (counts.window + 1) * inspection.window_length - counts.start;
+  past = {std::to_string(counts.start / inspection.window_length), std::to_string(counts.window),
+          std::nullopt, past.total};
+  inspection.window_length = counts.length;
+  past.one_in =
+      std::max<int64_t>(inspection.BestOneIn(), counts.sampled ? counts.sampled->one_in : 1);
+  inspection.one_in = std::min<int64_t>(past.one_in, UINT32_MAX);
+  NP_ASSIGN_OR_RETURN(const query::Result sample,
+                      AskRecording(options.remote, past, allocate::InspectionSample(victim)));
+  inspection.sample = PacketsIn(sample);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Inspection> Inspect(const InspectOptions& options,
                                    const std::vector<Prefix>& victims) {
   NP_ASSIGN_OR_RETURN(const api::Json status, options.remote.Get({"status"}));
@@ -81,6 +119,10 @@ absl::StatusOr<Inspection> Inspect(const InspectOptions& options,
                     .more_victims = {victims.begin() + 1, victims.end()},
                     .window_length = std::llround(seconds * kSecond),
                     .one_in = tries == 0 ? kFirstOneIn : best.BestOneIn()};
+    if (!options.past.from.empty()) {
+      NP_RETURN_IF_ERROR(InspectPast(options, next));
+      return next;
+    }
     progress.Show(fmt::format("Sampling one packet in {}", GroupDigits(next.one_in)));
     const size_t spares = options.quick && tries == 0 ? kSpareOneIns.size() : 0;
     NP_RETURN_IF_ERROR(InspectWindow(options, std::span(kSpareOneIns).first(spares), next));
@@ -132,11 +174,12 @@ absl::Status RunInspect(const InspectOptions& options) {
 
 void AddInspectCommand(CLI::App& program) {
   const auto options = std::make_shared<InspectOptions>();
-  CLI::App& command = AddCommand(program, "inspect",
-                                 "Say what a victim's traffic is, where it enters and who sends it",
-                                 "needlepoint inspect 198.51.100.7 --pcap flood.pcapng\n"
-                                 "needlepoint inspect 2001:db8:a::/48 --json",
-                                 [options] { return RunInspect(*options); });
+  CLI::App& command = AddCommand(
+      program, "inspect", "Say what a victim's traffic is, where it enters and who sends it",
+      "needlepoint inspect 198.51.100.7 --pcap flood.pcapng\n"
+      "needlepoint inspect 2001:db8:a::/48 --json\n"
+      "needlepoint inspect 198.51.100.7 --from 2027-01-05T10:40:00Z --to 2027-01-05T10:50:00Z",
+      [options] { return RunInspect(*options); });
   command
       .add_option("victim", options->victims,
                   "An address or a prefix; several are inspected as one")
@@ -148,6 +191,7 @@ void AddInspectCommand(CLI::App& program) {
       ->type_name("FILE");
   command.add_option("--label", options->label, "The label that your token is limited to")
       ->type_name("KEY=VALUE");
+  AddPastOptions(command, options->past)->excludes("--quick");
   AddRemoteOptions(command, options->remote);
 }
 

@@ -208,6 +208,14 @@ std::string MegabitsText(const api::Json& rates) {
   return fmt::format("{:.1f}", BestRates(rates).at("bits_per_second").get<double>() / 1e6);
 }
 
+std::string TimeText(const api::Json& report) {
+  if (!report.contains("seconds"))
+    return fmt::format("in window {} ({})", Plain(report.at("window")), Plain(report.at("start")));
+  return fmt::format("over {} from {}",
+                     FormatDuration(std::llround(report["seconds"].get<double>() * kSecond)),
+                     Plain(report.at("start")));
+}
+
 using LineCells = std::vector<std::string>;
 
 std::string FirstLinesTable(const api::Json& list, LineCells heading,
@@ -288,6 +296,7 @@ api::Json InspectionJson(const Inspection& inspection) {
                       {"window", inspection.counts.window},
                       {"start", FormatInstant(inspection.counts.start)},
                       {"exact", inspection.counts.IsExact() && inspection.counts.drained.empty()}};
+  if (inspection.counts.length > 0) report["seconds"] = ToSeconds(inspection.counts.length);
   for (const Prefix& victim : inspection.more_victims)
     report["more_victims"].push_back(FormatPrefix(victim));
   AddCounts(report, inspection.counts.rows, inspection.window_length);
@@ -310,13 +319,13 @@ std::string InspectionText(const api::Json& report) {
   const size_t more = report.value("more_victims", api::Json()).size();
   const bool is_estimate = report.contains("estimate");
   std::string text =
-      fmt::format("{}{} got {}{} packets and {} Mbit a second in window {} ({}).\n",
-                  Plain(report.at("victim")), more == 0 ? "" : fmt::format(" and {} more", more),
+      fmt::format("{}{} got {}{} packets and {} Mbit a second {}.\n", Plain(report.at("victim")),
+                  more == 0 ? "" : fmt::format(" and {} more", more),
                   report.at("exact") ? ""
                   : is_estimate      ? "about "
                                      : "at least ",
                   GroupDigits(BestRates(report).at("packets_per_second")), MegabitsText(report),
-                  Plain(report.at("window")), Plain(report.at("start")));
+                  TimeText(report));
   for (const std::string warning : report.at("warnings")) text += Printable(warning) + '\n';
   if (BestRates(report).at("packets") == 0) return text;
 

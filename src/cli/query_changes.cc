@@ -22,6 +22,8 @@ namespace {
 
 using allocate::Verdict;
 
+constexpr int64_t kDefaultRunWindows = 5;
+
 absl::StatusOr<std::vector<query::SourceFile>> ReadAll(const std::vector<std::string>& paths) {
   std::vector<query::SourceFile> sources;
   for (const std::string& path : paths) {
@@ -216,6 +218,13 @@ absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& pat
   return CompileSources(std::move(sources), paths);
 }
 
+std::vector<query::SourceFile> SourcesOf(const query::Query& query,
+                                         const std::vector<query::SourceFile>& sources) {
+  std::vector<query::SourceFile> own = query::DeclarationsOfTables(query, sources);
+  own.push_back({"-e", query.text});
+  return own;
+}
+
 absl::Status ChangeQueries(const ChangeOptions& options) {
   api::ChangeRequest request = options.request;
   NP_ASSIGN_OR_RETURN(request.sources, ReadAll(options.paths));
@@ -305,9 +314,19 @@ absl::Status RunQuery(const ChangeOptions& options) {
   PrintWarnings(*query);
 
   api::ChangeRequest request = options.request;
-  request.sources = query::DeclarationsOfTables(*query, sources);
-  request.sources.push_back({"-e", query->text});
+  request.sources = SourcesOf(*query, sources);
   NP_RETURN_IF_ERROR(CheckEncoding({request.sources, {*query}}));
+  if (!options.past.from.empty()) {
+    const auto show = LineFormat(options.remote, /*events=*/false);
+    const absl::Status asked =
+        AskAboutPast(options.remote, request.sources, options.past,
+                     [&](const api::Json& result) { return Print(show(api::Dump(result))); });
+    // A closed pipe means that a reader such as `head` has had all that it wants.
+    return absl::IsCancelled(asked) ? absl::OkStatus() : asked;
+  }
+  request.windows = options.past.windows.value_or(kDefaultRunWindows);
+  if (request.windows > api::kMaxExpiringWindows)
+    return BadInput("--windows: a live query runs for 1 to {} windows", api::kMaxExpiringWindows);
   NP_ASSIGN_OR_RETURN(const auto client, options.remote.Connect());
   NP_ASSIGN_OR_RETURN(const control::Answer answer, client->Change(request));
   fmt::print(stderr, "{}", AnswerText(answer, options));

@@ -1,6 +1,7 @@
 // The `query` commands that change what runs.
 #pragma once
 
+#include "cli/past_question.h"
 #include "cli/remote.h"
 #include "query/result.h"
 
@@ -14,6 +15,7 @@ struct ChangeOptions {
   bool dry_run = false;
   bool explain = false;
   std::string expression;  // Of `query run`.
+  PastOptions past;
 };
 
 struct LoadedQueries {
@@ -23,6 +25,10 @@ struct LoadedQueries {
 
 // Reads and checks query files, without a cluster. A path of "-" is standard input.
 absl::StatusOr<LoadedQueries> LoadQueryFiles(const std::vector<std::string>& paths);
+
+// Sources that hold only that query of theirs, with its tables.
+std::vector<query::SourceFile> SourcesOf(const query::Query& query,
+                                         const std::vector<query::SourceFile>& sources);
 
 // `add`, `apply` and `rm`. Fails if a query was refused or not found; the others take effect.
 absl::Status ChangeQueries(const ChangeOptions& options);
@@ -36,7 +42,7 @@ absl::StatusOr<std::vector<query::Result>> AskForOneWindow(const Remote& remote,
                                                            const std::string& text,
                                                            const std::set<std::string>& spare);
 
-// Adds a query that expires, and prints its results.
+// Adds a query that expires, or asks the recording, and prints its results.
 absl::Status RunQuery(const ChangeOptions& options);
 
 }  // namespace needlepoint::cli

@@ -1,4 +1,4 @@
-#include "api/limits.h"
+#include "cli/backtest.h"
 #include "cli/query_changes.h"
 #include "cli/result_text.h"
 #include "cli/text_table.h"
@@ -8,8 +8,6 @@ namespace needlepoint::cli {
 namespace {
 
 using api::Json;
-
-constexpr int64_t kDefaultRunWindows = 5;
 
 struct ReadOptions {
   Remote remote;
@@ -139,24 +137,35 @@ void AddChangeCommands(CLI::App& query) {
 
 void AddOneOffCommand(CLI::App& query) {
   const auto options = std::make_shared<ChangeOptions>();
-  options->request.windows = kDefaultRunWindows;
-  CLI::App& command =
-      AddCommand(query, "run", "Ask a question for a few windows; it expires by itself",
-                 "needlepoint query run -e 'packets | reduce bytes = sum(ip.len) by ip.dst | top "
-                 "10 by bytes'\n"
-                 "needlepoint query run -e 'syn_flood(acme, n = 500)' --with queries/ --windows 20",
-                 [options] { return RunQuery(*options); });
+  CLI::App& command = AddCommand(
+      query, "run", "Ask a question for a few windows; it expires by itself",
+      "needlepoint query run -e 'packets | reduce bytes = sum(ip.len) by ip.dst | top "
+      "10 by bytes'\n"
+      "needlepoint query run -e 'syn_flood(acme, n = 500)' --with queries/ --windows 20\n"
+      "needlepoint query run -e 'packets | reduce n = count() by ip.ttl' --from 10m --total",
+      [options] { return RunQuery(*options); });
   command
       .add_option("-e,--expression", options->expression, "A query, its body, or a template call")
       ->required();
-  command.add_option("--windows", options->request.windows, "How many results to give")
-      ->type_name("N")
-      ->check(CLI::Range(int64_t{1}, api::kMaxExpiringWindows).description(""))
-      ->capture_default_str();
+  CLI::Option* from = AddPastOptions(command, options->past);
+  CLI::Option* windows = command.get_option("--windows");
+  windows->description("How many results to give; 5 without --from")->remove_needs(from);
+  command.add_flag("--total", options->past.total, "Give one result for all of that time")
+      ->needs(from);
   command
       .add_option("--with", options->paths,
                   "Files whose constants, tables and templates it may use")
       ->type_name("PATH");
+  AddRemoteOptions(command, options->remote);
+}
+
+void AddTestCommand(CLI::App& query) {
+  const auto options = std::make_shared<ChangeOptions>();
+  CLI::App& command = AddCommand(
+      query, "test", "Say when queries would have alerted, by the recording",
+      "needlepoint query test flood.npq --from 2h", [options] { return TestQueries(*options); });
+  AddPaths(command, *options);
+  AddPastOptions(command, options->past)->required();
   AddRemoteOptions(command, options->remote);
 }
 
@@ -198,6 +207,7 @@ void AddQueryCommand(CLI::App& program) {
   AddChangeCommands(query);
   AddReadCommands(query);
   AddOneOffCommand(query);
+  AddTestCommand(query);
 }
 
 }  // namespace needlepoint::cli

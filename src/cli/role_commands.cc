@@ -94,7 +94,8 @@ void AddRoleCommands(CLI::App& program) {
           });
   AddRole(program, "switch", "Run one switch in the foreground", "ams-1", options,
           [options](deploy::ClusterFile cluster, uint32_t index) {
-            return node::RunSwitch(std::move(cluster), index, nullptr, options->restarts.get());
+            return node::RunSwitch(std::move(cluster), index, nullptr, options->restarts.get(),
+                                   options->cluster.dir);
           })
       .add_option(node::kFollowsOption, options->follows)
       ->group("");

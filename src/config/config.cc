@@ -69,6 +69,7 @@ std::vector<Setting> Settings(Config& c) {
       {"store", "result_microseconds", Count{&c.result_microseconds, 0, kBillion}},
       {"history", "keep", Duration{{&c.history_keep, 0, kHour * 24 * 3'650}}},
       {"history", "postgresql", DatabaseUrl{&c.postgresql}},
+      {"recording", "bytes", Count{&c.recording_bytes, 0, 100'000 * kBillion}},
       {"levers", "share", &c.levers.share},
       {"levers", "local_bounds", &c.levers.local_bounds},
       {"levers", "standing_bounds", &c.levers.standing_bounds},
@@ -297,6 +298,7 @@ std::string FormatConfig(const Config& config) {
   if (config.switch_wait == 0) table("stream").erase("switch_wait");
   if (config.result_microseconds == Config().result_microseconds)
     table("store").erase("result_microseconds");
+  if (config.recording_bytes == Config().recording_bytes) root.erase("recording");
   for (const auto& [site, switches] : config.sites) table("sites").insert(site, ToToml(switches));
   for (const auto& [name, ports] : config.core_ports) {
     table("core_ports").insert(name, ToToml(ports));

@@ -99,6 +99,7 @@ struct Config {
   // That any bound of a result fails, where it rests on sampled switches.
   double sampling_chance = kSamplingChance;
   std::map<std::string, int64_t> sampled_one_in;  // By switch.
+  int64_t recording_bytes = 1'000'000'000;        // For all the switches of one host.
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

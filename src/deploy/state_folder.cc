@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "deploy/history_folder.h"
 #include "deploy/layout.h"
 #include "etcd/etcd_folder.h"
@@ -114,6 +115,10 @@ fs::path StateFolder::Log(const NodeName& node) const {
 
 fs::path StateFolder::Lock(const NodeName& node) const { return path / "locks" / node.FileStem(); }
 
+fs::path StateFolder::Recordings(std::string_view cluster_id) const {
+  return path / fmt::format("recording-{:016x}", HashBytes(cluster_id));
+}
+
 fs::path StateFolder::FirstQueries() const { return path / "needlepoint-first.npq"; }
 
 std::optional<pid_t> StateFolder::Worker(const NodeName& node) const {
@@ -180,6 +185,7 @@ absl::Status StateFolder::Clear() const {
   }
   ClearHistoryFolders(cluster, planners, path);
   for (const SwitchEntry& node : cluster.switches) fs::remove(cluster.IndexFileOf(node));
+  fs::remove_all(Recordings(cluster.id));
   fs::remove(FirstQueries());
   fs::remove(path / kClusterFileName);
   fs::remove(UnfinishedRestore());

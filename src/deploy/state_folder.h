@@ -15,6 +15,7 @@ struct StateFolder {
 
   std::filesystem::path Log(const NodeName& node) const;
   std::filesystem::path Lock(const NodeName& node) const;
+  std::filesystem::path Recordings(std::string_view cluster_id) const;  // A folder for each switch.
   std::filesystem::path FirstQueries() const;  // Of a live cluster that was given none.
   // Exists while a restore has brought the cluster file, and not yet the store.
   std::filesystem::path UnfinishedRestore() const { return path / "needlepoint-restoring"; }

@@ -102,6 +102,8 @@ class DataPlane {
       std::span<const program::DigestAsk> asks) {
     return std::vector<std::vector<program::Digest>>(asks.size());
   }
+  // Before Seal: the recorder has mirrored so many of the window's packets, which spills then lack.
+  virtual void ChargeMirrors(int64_t /*packets*/) {}
   virtual std::unique_ptr<Snapshot> Seal() = 0;
 };
 

@@ -116,6 +116,7 @@ class PlaneWithLongTables final : public DataPlane {
       std::span<const program::DigestAsk> asks) override {
     return others_->ReadDigests(asks);
   }
+  void ChargeMirrors(int64_t packets) override { others_->ChargeMirrors(packets); }
   std::unique_ptr<Snapshot> Seal() override { return long_.Seal(others_->Seal()); }
 
  private:

@@ -95,8 +95,9 @@ void KeepSpills(TableState& table, size_t words, Keep keep) {
 
 int64_t MirrorRate::RoomIn(uint32_t second) const {
   const Nanos start = second * kSecond;
-  return program::PerWindow(per_second_, std::min(start + kSecond, window_length_)) -
-         program::PerWindow(per_second_, start);
+  const int64_t left = std::max<int64_t>(per_second_ - charged_, 0);
+  return program::PerWindow(left, std::min(start + kSecond, window_length_)) -
+         program::PerWindow(left, start);
 }
 
 void MirrorRate::Begin() {

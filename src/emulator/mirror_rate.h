@@ -26,6 +26,8 @@ class MirrorRate {
   }
 
   void Begin();  // A window.
+  // Each window's spills then have that much less room, evenly over its seconds.
+  void Charge(int64_t packets) { charged_ = packets * kSecond / window_length_; }
 
   // No worker may be running.
   void DropExcess(std::deque<TableState>& tables, Helpers& helpers);
@@ -40,6 +42,7 @@ class MirrorRate {
   Nanos window_length_;
   std::vector<int64_t> held_;   // By second: at most so many mirrored spills.
   std::vector<size_t> judged_;  // By table: its first so many spills are in `held_`.
+  int64_t charged_ = 0;         // Of `per_second_`.
 };
 
 }  // namespace needlepoint::emulator

@@ -20,6 +20,7 @@
 #include "node/node_watch.h"
 #include "node/own_packets.h"
 #include "node/participant.h"
+#include "node/recorder.h"
 #include "node/sampled_input.h"
 #include "node/seat.h"
 #include "packet/timeline.h"
@@ -146,7 +147,8 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
 }  // namespace
 
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
-                       std::unique_ptr<emulator::DataPlane> plane, Restarts* restarts) {
+                       std::unique_ptr<emulator::DataPlane> plane, Restarts* restarts,
+                       const std::filesystem::path& dir) {
   if (plane == nullptr) KeepHeapInHugePages();
   const bool follows = restarts != nullptr && restarts->as_new.waits();
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.CheckPlace(file, index));
@@ -185,7 +187,9 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (follows) NP_RETURN_IF_ERROR(CheckKeysStay(plans.At(kNever)->members, seat.id));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
-  NP_RETURN_IF_ERROR(samples.Admit(plans.At(kNever)->members, cluster, seat.id, plane));
+  const std::shared_ptr<past::Agent> recorder =
+      MakeRecorder(self->cluster(), entry, cluster.topology, seat.id, self->loop(), dir);
+  NP_RETURN_IF_ERROR(samples.Admit(plans.At(kNever)->members, cluster, seat.id, plane, recorder));
   switches::DelayByWindow delay = samples.Delay();
   if (entry.Reads<deploy::FromScenario>()) {
     NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(self->cluster().inputs, timeline));
@@ -208,6 +212,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
                             static_cast<int>(threads), reopen, std::move(plane));
   node.SlowDown(std::move(delay));
+  node.RecordWith(recorder);
   if (is_live || entry.Sflow() != nullptr) node.WatchClock(switches::RawNow);
   // On a clock the switch recovers by itself, and results name the windows that it missed.
   if (cluster.unpaced) {

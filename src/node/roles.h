@@ -21,10 +21,10 @@ struct Restarts {
 };
 
 // With a `plane` in place of the emulator, it reads no packets. It needs `restarts` to be
-// restarted.
+// restarted, and a `dir` to keep a recording.
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
                        std::unique_ptr<emulator::DataPlane> plane = nullptr,
-                       Restarts* restarts = nullptr);
+                       Restarts* restarts = nullptr, const std::filesystem::path& dir = {});
 
 // These two keep a copy of the revocations in `dir`.
 absl::Status RunStream(const deploy::ClusterFile& file, uint32_t index,

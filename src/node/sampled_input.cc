@@ -42,7 +42,8 @@ absl::StatusOr<Lanes> SampledInput::OpenLanes(const switches::OpenLanes& others)
 }
 
 absl::Status SampledInput::Admit(const plan::Members& members, const runtime::Cluster& cluster,
-                                 uint32_t id, std::unique_ptr<emulator::DataPlane>& plane) const {
+                                 uint32_t id, std::unique_ptr<emulator::DataPlane>& plane,
+                                 const std::shared_ptr<past::Agent>& recorder) const {
   if (!port_ && one_in_ == 0) return absl::OkStatus();
   if (members.level < kSampledSwitchLevel) {
     return BadInput(
@@ -53,6 +54,13 @@ absl::Status SampledInput::Admit(const plan::Members& members, const runtime::Cl
   if (plane) return BadInput("switch {} is sampled, so it must count its own packets", entry_.name);
   sampled::DescribeWindow describe = sampled::AtFixedRate(one_in_);
   if (port_) describe = std::bind_front(&sampled::SflowPort::Describe, port_);
+  if (recorder) {
+    describe = [describe, recorder](Window window) {
+      sampled::WindowSamples samples = describe(window);
+      recorder->Describe(samples);
+      return samples;
+    };
+  }
   plane = sampled::CountSamples(
       emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
                                   cluster.topology, id, static_cast<int>(entry_.threads)),

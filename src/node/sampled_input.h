@@ -2,6 +2,7 @@
 #pragma once
 
 #include "deploy/cluster_file.h"
+#include "past/agent.h"
 #include "sampled/sflow_port.h"
 #include "switch/switch_node.h"
 
@@ -18,7 +19,8 @@ class SampledInput {
 
   // Makes `plane` one that counts samples, unless the cluster could not read its answers.
   absl::Status Admit(const plan::Members& members, const runtime::Cluster& cluster, uint32_t id,
-                     std::unique_ptr<emulator::DataPlane>& plane) const;
+                     std::unique_ptr<emulator::DataPlane>& plane,
+                     const std::shared_ptr<past::Agent>& recorder = nullptr) const;
 
   switches::DelayByWindow Delay() const;  // For late samples.
   std::vector<std::string> Problems() const;

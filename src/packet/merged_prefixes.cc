@@ -19,4 +19,10 @@ std::vector<Prefix> Merged(std::vector<Prefix> prefixes) {
   return merged;
 }
 
+// Only the last that is not after a prefix can hold it.
+bool Holds(const std::vector<Prefix>& merged, const Prefix& prefix) {
+  const auto after = std::ranges::upper_bound(merged, prefix);
+  return after != merged.begin() && std::prev(after)->Contains(prefix);
+}
+
 }  // namespace needlepoint

@@ -117,6 +117,9 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
     archive_.Serve(from, *fetch);
   } else if (auto* part = std::get_if<protocol::SegmentPart>(&message)) {
     archiver_.Receive(std::move(*part));
+  } else if (auto* recorded = std::get_if<protocol::RecordingReport>(&message)) {
+    if (from.role == protocol::Role::kSwitch && recording_reader_)
+      recording_reader_(from.index, *recorded);
   }
 }
 

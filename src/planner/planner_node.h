@@ -40,6 +40,9 @@ class PlannerNode : public runtime::Node {
     scheduler_.Submit(std::move(request), std::move(done));
   }
 
+  using RecordingReader = std::function<void(uint32_t from, protocol::RecordingReport&)>;
+  void OnRecordingReport(RecordingReader reader) { recording_reader_ = std::move(reader); }
+
   const control::Context& context() const { return context_; }
   const control::Calendar& calendar() const { return calendar_; }
   const Leadership& leadership() const { return leadership_; }
@@ -92,6 +95,7 @@ class PlannerNode : public runtime::Node {
   UsageBoard usage_;
   Timelines timelines_{context_, calendar_, latest_};
 
+  RecordingReader recording_reader_;
   int64_t beats_ = 0;
   Nanos led_for_ = 0;     // Since it took the lead, or last forgot removed outputs.
   Window reported_ = -1;  // The latest window that usage came for.

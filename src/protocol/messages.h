@@ -412,10 +412,64 @@ struct Vitals {
   uint32_t level = 0;           // Its release has this protocol level.
 };
 
-using Message = std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done,
-                             Probe, Vitals, Step, Stepped, WatchPlans, PlanList, FetchPlan,
-                             PlanProgram, Enroll, Seek, Sighting, SetTime, FetchSegment,
-                             SegmentPart, Restart, TimelineReport, WatchCounts, Digests>;
+inline constexpr uint32_t kRecordingLevel = 3;
+
+// Planner to switch: a question about its recording. It is repeated until it is answered, and the
+// switch stops working on one that is not.
+struct AskRecording {
+  uint64_t id = 0;
+  std::string query;                // Its text, which past/scans.h divides into scans.
+  std::vector<std::string> tables;  // Their ids.
+  uint64_t fingerprint = 0;         // Of those scans.
+  Window first = 0;  // There are `spans` in a row from here, each of so many windows.
+  int64_t windows = 1;
+  int64_t spans = 1;
+  std::vector<WindowSpan> terms;  // In which the switch was a member.
+  int64_t rows = 0;               // The credit for each scan of each span.
+  int64_t one_in = 1;             // Denser samples are thinned to this.
+  std::map<std::string, std::string>
+      packed_tables;  // By id, once the switch has said it lacks one.
+};
+
+// Counts and sums are estimates: each sample counts for the packets that it stands for.
+struct RecordedGroup {
+  std::string key;
+  std::vector<int64_t> values;  // The packets, and then each aggregate.
+  uint64_t absent = 0;          // A bit for each aggregate that no sample had a value for.
+};
+
+// One tuple, besides its groups. Its lists are in the order of a group's values.
+struct RecordedScan {
+  int64_t windows = 0;  // That it has a record of.
+  bool lacks_packets = false;
+  int64_t one_in = 1;             // The most that one sample stands for.
+  int64_t packets = 0;            // In all groups.
+  int64_t lost = 0;               // What the samples stood for that a router failed to deliver.
+  std::vector<int64_t> largest;   // That one sample added, before it was weighted.
+  std::vector<int64_t> withheld;  // The most that a group has which is not listed.
+  std::vector<int64_t> slack;     // What any group may have besides, listed or not.
+  std::vector<RecordedGroup> groups;
+};
+
+// One tuple, besides its scans.
+struct RecordingReport {
+  enum class State : uint8_t { kWorking, kDone, kLacksTables, kFailed };
+  uint64_t id = 0;
+  State state = State::kWorking;
+  int64_t windows_read = 0;         // So far.
+  std::vector<RecordedScan> scans;  // Span by span.
+};
+
+// Planner to switch, repeated while it holds: the victims whose samples are to be kept for longer.
+struct KeepRecorded {
+  std::vector<std::string> nets;
+};
+
+using Message =
+    std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
+                 Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
+                 Sighting, SetTime, FetchSegment, SegmentPart, Restart, TimelineReport, WatchCounts,
+                 Digests, AskRecording, RecordingReport, KeepRecorded>;
 
 }  // namespace needlepoint::protocol
 

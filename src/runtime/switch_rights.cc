@@ -18,6 +18,7 @@ absl::Status CheckSwitchMaySay(const net::SwitchKey& key, const protocol::Messag
   }
   if (SeeksSeat(message) || std::holds_alternative<protocol::Report>(message) ||
       std::holds_alternative<protocol::Digests>(message) ||
+      std::holds_alternative<protocol::RecordingReport>(message) ||
       std::holds_alternative<protocol::Done>(message) ||
       std::holds_alternative<protocol::Vitals>(message)) {
     return absl::OkStatus();

@@ -41,6 +41,7 @@ struct Pump::Shared {
     if (unpaced) AskForTurnsOf(kUnpacedTurn);
     PacketBatch& batch = batches[worker];
     while (sharer && !stopped && sharer->Read(worker, batch)) {
+      if (recorder) recorder->Take(batch, worker);
       plane->Process(batch, worker);
       packets += batch.size;  // At once, as a slow replay is told from a stuck one by this.
     }
@@ -84,8 +85,9 @@ struct Pump::Shared {
   }
 
   std::unique_ptr<emulator::Snapshot> Seal() {
-    std::unique_ptr<emulator::Snapshot> sealed = plane->Seal();
     const auto lacks = [&](const auto& lane) { return lane->Lacks(window); };
+    if (recorder) plane->ChargeMirrors(recorder->End(std::ranges::any_of(lanes, lacks)));
+    std::unique_ptr<emulator::Snapshot> sealed = plane->Seal();
     if (std::ranges::any_of(lanes, lacks)) {
       sealed->MarkPartial();
       last_lacking = window;
@@ -104,6 +106,7 @@ struct Pump::Shared {
   std::vector<PacketBatch> batches;       // By worker.
   std::vector<std::atomic<Duty>> duties;  // Likewise.
   std::unique_ptr<emulator::DataPlane> plane;
+  std::shared_ptr<Recorder> recorder;  // May be null.
   const std::shared_ptr<emulator::Helpers> helpers = std::make_shared<emulator::Helpers>();
   Window window = 0;                   // The open one.
   std::optional<Window> last_lacking;  // The latest that a lane lacked packets of.
@@ -136,6 +139,10 @@ Pump::Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment
 }
 
 Pump::~Pump() { shared_->stopped = true; }
+
+void Pump::RecordWith(std::shared_ptr<Recorder> recorder) {
+  shared_->recorder = std::move(recorder);
+}
 
 bool Pump::CanReopen() const { return shared_->reopen != nullptr; }
 
@@ -191,6 +198,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
     for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
     shared->BeginSamples(opening->sample_seed);
     shared->window = opening->window;
+    if (shared->recorder) shared->recorder->Begin();
     shared->plane->Begin(opening->window);
   };
   auto then = [installed, done = std::move(done)] { done(*installed); };

@@ -10,6 +10,7 @@
 #include "packet/source.h"
 #include "packet/transit_sample.h"
 #include "runtime/environment.h"
+#include "switch/recorder.h"
 
 namespace needlepoint::switches {
 
@@ -48,6 +49,8 @@ class Pump {
   Pump(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
        Lanes lanes, int workers, OpenLanes reopen, std::unique_ptr<emulator::DataPlane> plane);
   ~Pump();
+
+  void RecordWith(std::shared_ptr<Recorder> recorder);  // Before any step.
 
   bool CanReopen() const;
   bool HasSeveralLanes() const;

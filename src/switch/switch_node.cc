@@ -56,7 +56,7 @@ void SwitchNode::Start() {
 }
 
 void SwitchNode::Receive(protocol::NodeId from, protocol::Message message, size_t /*bytes*/) {
-  if (plans_.Receive(from, message)) return;
+  if (plans_.Receive(from, message) || (recorder_ && recorder_->Receive(from, message))) return;
   if (auto* pull = std::get_if<protocol::Pull>(&message)) {
     if (!cluster_.unpaced) NoteClock(environment_.Now());
     last_asked_ = clock_;
@@ -325,6 +325,8 @@ void SwitchNode::Seal() {
         // A chip swaps its banks at the close, however late its emulator is.
         const Nanos read_from = std::min(swapped, StartOf(window_ + 1) + DelayOf(window_));
         if (window_ > spoiled_through_) {
+          if (recorder_ && !moved_away && running_.self.Serves(window_))
+            recorder_->Keep(window_, whole && MostDropped(window_) == 0);
           archive_.Add(window_,
                        {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
                         std::move(long_samples)},

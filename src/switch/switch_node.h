@@ -54,6 +54,11 @@ class SwitchNode : public runtime::Node {
   // It answers as promptly as ever. Null is no delay. Call it before Start.
   void SlowDown(DelayByWindow delay) { delay_ = std::move(delay); }
 
+  // Null records nothing. Call it before Start.
+  void RecordWith(const std::shared_ptr<Recorder>& recorder) {
+    pump_.RecordWith(recorder_ = recorder);
+  }
+
   void Start() override;
   void Receive(protocol::NodeId from, protocol::Message message, size_t bytes) override;
 
@@ -147,6 +152,7 @@ class SwitchNode : public runtime::Node {
   runtime::Environment& environment_;
   PlanSubscriber& plans_;
   Pump pump_;
+  std::shared_ptr<Recorder> recorder_;
   Archive archive_;
   DigestAgent digests_;
   CatchUp catch_up_{cluster_.config.window_length};

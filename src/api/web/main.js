@@ -9,6 +9,7 @@ import { windowStart } from "./format.js";
 import { HistoryView } from "./history.js";
 import { LiveView } from "./live.js";
 import { currentPlace } from "./place.js";
+import { RecordingView } from "./recording.js";
 import { SwitchesView } from "./switches.js";
 import { TimelineView } from "./window_times.js";
 
@@ -18,7 +19,7 @@ const NO_TOKEN = 401;
 
 const views = {
   live: new LiveView(), history: new HistoryView(), timeline: new TimelineView(),
-  switches: new SwitchesView(), editor: new EditorView(),
+  switches: new SwitchesView(), editor: new EditorView(), recording: new RecordingView(),
 };
 let turn = 0; // A refresh that a later one has overtaken shows nothing.
 let nextPoll = null;
@@ -49,6 +50,7 @@ function showStatus(status) {
   document.querySelector("nav [data-view=timeline]").hidden = limited;
   document.querySelector("nav [data-view=switches]").hidden = limited;
   document.querySelector("nav [data-view=editor]").hidden = limited && !writes;
+  document.querySelector("nav [data-view=recording]").hidden = !writes;
   const trouble = troubleOf(status);
   if (viewFailure && store_reachable) trouble.push(`Not up to date: ${viewFailure.message}`);
   showTrouble(trouble, status.health.results_stopped || !store_reachable || viewFailure !== null);

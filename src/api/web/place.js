@@ -1,6 +1,6 @@
 // What is on show lives in the URL's fragment, so that it can be shared and gone back to.
 
-const VIEWS = ["live", "history", "timeline", "switches", "editor"];
+const VIEWS = ["live", "history", "recording", "timeline", "switches", "editor"];
 
 export const currentParts = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 export const wholeNumberIn = (text) => (/^\d+$/.test(text) ? Number(text) : null);

@@ -39,7 +39,8 @@ function rowsTable(rows, { query, keys, status, window }, rankedBy, isInDoubt = 
   const times = { from: Math.max(0, window - GRAPH_WINDOWS), to: window + GRAPH_WINDOWS };
   const keyCell = (row, name) => {
     const key = Object.fromEntries(keys.map((column) => [column, row[column]]));
-    return graphLink({ query, key }, code(keyText(row[name])), times);
+    const text = code(keyText(row[name]));
+    return query === null ? text : graphLink({ query, key }, text, times);
   };
   const doubts = new Map();
   const doubted = (row) => doubts.get(row) ?? doubts.set(row, isInDoubt(row)).get(row);
@@ -75,7 +76,7 @@ function affectedTable(entries, needed) {
     table(columns, shown, { limit: Infinity }), more > 0 && note(`and ${counted(more, "more row")}`));
 }
 
-function resultView(result, query) {
+export function resultView(result, query) {
   const rankedBy = result.version === query?.version ? query.ranked_by : null;
   const heading = (text, remark) => html("h3", {}, text, " ", html("small", {}, remark));
   const covering = doubtOf(result);
@@ -83,6 +84,10 @@ function resultView(result, query) {
   const isInDoubt = (row) => covering(row).filter((entry) => needed.add(entry)).length > 0;
   return [
     rowsTable(result.rows, result, rankedBy, isInDoubt),
+    result.sampled?.estimate.length > 0 && [
+      heading("Estimate", `from samples of up to one packet in ${valueText(result.sampled.one_in)}`),
+      rowsTable(result.sampled.estimate, result, rankedBy),
+    ],
     result.affected.length > 0 && [
       heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
       reasonsView(result.affected),

@@ -1,0 +1,20 @@
+// A switch process's recorder of samples.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "deploy/cluster_file.h"
+#include "past/agent.h"
+
+namespace needlepoint::node {
+
+// Null if it is to record nothing: without a `dir`, or in a cluster that is thrown away.
+std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
+                                          const deploy::SwitchEntry& entry,
+                                          const Topology& topology, uint32_t id,
+                                          runtime::Environment& environment,
+                                          const std::filesystem::path& dir);
+
+}  // namespace needlepoint::node

@@ -1,0 +1,98 @@
+// The recorder at a switch: samples each window, writes it, and answers planners' questions.
+//
+// The disk is written on one thread and read on another, so neither holds up counting or pulls. A
+// window that the disk has no time or room for is a gap.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "past/rings.h"
+#include "past/sampler.h"
+#include "query/table_ref.h"
+#include "runtime/environment.h"
+#include "sampled/window_samples.h"
+#include "switch/recorder.h"
+
+namespace needlepoint::past {
+
+// The most that the densest ring has of one window, on average. 0 if nothing can be recorded.
+int64_t SamplesPerWindow(const Config& config, int64_t bytes);
+
+// The environment's callbacks must not run once it is gone.
+class Agent final : public switches::Recorder {
+ public:
+  struct Options {
+    Topology::Switch self;
+    std::string site;
+    Place place;
+    int64_t samples_per_window = 0;  // Above 0.
+    int workers = 1;
+    bool is_sampled = false;      // Its packets are samples already: see Describe.
+    std::function<void()> yield;  // Lowers the priority of the thread that calls it.
+  };
+
+  Agent(Options options, runtime::Environment& environment);
+
+  // For a sampled switch, between End and Keep.
+  void Describe(const sampled::WindowSamples& samples);
+
+  void Begin() override;
+  void Take(const PacketBatch& batch, int worker) override { sampler_.Take(batch, worker); }
+  int64_t End(bool lacks_packets) override;
+  void Keep(Window window, bool is_whole) override;
+  bool Receive(protocol::NodeId from, protocol::Message& message) override;
+
+ private:
+  struct Job {
+    protocol::NodeId from;
+    protocol::AskRecording ask;
+    Nanos asked = 0;  // The last time, on the steady clock.
+    std::optional<Nanos> answered;
+    std::vector<query::TableRef> tables;
+    std::atomic<bool> abandoned = false;
+    std::atomic<int64_t> windows_read = 0;
+    protocol::RecordingReport report;
+  };
+
+  static absl::Status Answer(const Options& options, Job& job);
+  void Write(std::function<absl::Status(RingWriter&)> work, std::optional<Window> window);
+  void DropFrom(Window first);
+  void Hear(const protocol::Pull& pull);
+  void Ask(protocol::NodeId from, protocol::AskRecording ask);
+  void StartJob();
+  void Tidy();
+
+  const std::shared_ptr<const Options> options_;
+  runtime::Environment& environment_;
+  Sampler sampler_;
+  const std::shared_ptr<RingWriter> writer_;
+
+  std::optional<RecordHead> head_;  // Of the open window, before it is thinned.
+  bool lacks_packets_ = false;
+  bool was_timely_ = false;  // Some pull was, since the last window. The next is the opposite.
+  bool was_untimely_ = false;
+  bool may_have_later_ = true;  // Records of windows that are still to come.
+  std::optional<Window> last_kept_;
+  std::optional<Window> last_written_;
+  std::optional<Window> recounted_;
+  int writes_ = 0;  // That are under way.
+  bool failing_ = false;
+
+  std::vector<Prefix> victims_;
+  Nanos victims_heard_ = 0;
+
+  std::list<std::shared_ptr<Job>> jobs_;
+  bool working_ = false;
+  bool tidying_ = false;
+  std::map<std::string, std::pair<query::TableRef, Nanos>> tables_;  // With their last use.
+};
+
+}  // namespace needlepoint::past

@@ -1,0 +1,228 @@
+#include "past/agent.h"
+
+#include <fstream>
+
+#include "past/limits.h"
+#include "past/test_recordings.h"
+
+namespace needlepoint::past {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+constexpr char kVictimsSources[] =
+    "packets | filter ip.dst == 198.51.100.7 | reduce n = count(), b = sum(frame.len) by ip.src, "
+    "tcp.dstport, switch";
+
+class AgentTest : public RecordingsTest {
+ protected:
+  std::vector<fs::path> FilesOf(uint32_t s, std::string_view ring = "") const {
+    std::vector<fs::path> files(fs::directory_iterator(switches_[s].options.place.folder), {});
+    std::erase_if(
+        files, [&](const fs::path& file) { return !file.filename().string().starts_with(ring); });
+    return files;
+  }
+
+  uintmax_t BytesOf(uint32_t s) const {
+    uintmax_t bytes = 0;
+    for (const fs::path& file : FilesOf(s)) bytes += fs::file_size(file);
+    return bytes;
+  }
+
+  // A letter for each window: exact, sampled, or the name of a missing switch.
+  std::string Outcomes(const std::string& body = kVictimsSources) {
+    std::string outcomes;
+    for (const query::Result& result : Checked(body))
+      outcomes += !MissingIn(result).empty() ? MissingIn(result)[0] : result.IsExact() ? "=" : "~";
+    return outcomes;
+  }
+};
+
+TEST_F(AgentTest, ARestartLeavesAGapAndKeepsTheRest) {
+  Start(/*samples_per_window=*/1'000);
+  Play(2, 500);
+  Stop(1);
+  Play(1, 500);
+  Restart(1);
+  is_whole_ = false;
+  Play(1, 500);
+  is_whole_ = true;
+  Play(1, 500);
+  Play(1, 5'000);
+  EXPECT_EQ(Outcomes(), "==ba=~");
+  EXPECT_THAT(Checked(kVictimsSources).at(3).partial, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(AgentTest, AFullDiskLeavesAGap) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  free_bytes_[2] = 999'000'000;
+  Play(2, 500);
+  free_bytes_[2] = free_bytes_[0];
+  Play(1, 500);
+  EXPECT_EQ(Outcomes(), "=cc=");
+}
+
+TEST_F(AgentTest, AFolderThatCannotBeWrittenLeavesAGap) {
+  Start(/*samples_per_window=*/1'000);
+  const fs::path folder = switches_[0].options.place.folder;
+  std::ofstream(folder) << "a file in its place";
+  Play(2, 500);
+  fs::remove(folder);
+  Play(1, 500);
+  EXPECT_EQ(Outcomes(), "aa=");
+}
+
+TEST_F(AgentTest, ASlowDiskDropsWindowsAndHoldsNothingUp) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  switches_[0].environment->SetOffloadTime(10 * kLength);
+  Play(6, 500);
+  switches_[0].environment->SetOffloadTime(0);
+  time_.RunFor(50 * kLength);
+  EXPECT_EQ(Outcomes(), "=====aa");
+}
+
+TEST_F(AgentTest, DamageCostsOnlyItsOwnRecords) {
+  Start(/*samples_per_window=*/1'000);
+  Play(4, 500);
+  const fs::path dense = FilesOf(0, "dense").at(0);
+  const std::string intact = Must(ReadFile(dense, 1 << 20));
+  const size_t second = FindRecords(intact).at(1).offset;
+  const auto damage = [&](size_t at) {
+    std::string bytes = intact;
+    bytes[at] ^= 1;
+    std::ofstream(dense) << bytes;
+  };
+  damage(second + 200);
+  EXPECT_EQ(Outcomes(), "=~==");  // The next ring has that window too.
+  for (const char* ring : {"medium", "sparse"}) fs::remove(FilesOf(0, ring).at(0));
+  for (size_t at = second; at < second + 70; at += 2) {
+    damage(at);
+    EXPECT_EQ(Outcomes(), "=a==") << at - second;
+  }
+  std::ofstream(dense) << intact.substr(0, intact.size() - 1);
+  EXPECT_EQ(Outcomes(), "===a");
+}
+
+TEST_F(AgentTest, StaysWithinItsBytesAndKeepsOlderWindowsThinner) {
+  constexpr int64_t kBytes = 400'000;
+  Start(/*samples_per_window=*/512, kBytes);
+  for (int i = 0; i < 300; ++i) {
+    Play(1, 512);
+    ASSERT_LE(BytesOf(0), kBytes);
+  }
+  std::vector<int64_t> rates;  // Of stretches of windows. A gap has 0.
+  for (const query::Result& result : Checked(kVictimsSources)) {
+    const int64_t one_in = !MissingIn(result).empty() ? 0
+                           : result.sampled           ? result.sampled->one_in
+                                                      : 1;
+    if (rates.empty() || rates.back() != one_in) rates.push_back(one_in);
+  }
+  EXPECT_THAT(rates, ElementsAre(0, 64, 8, 1));
+}
+
+TEST_F(AgentTest, TakesOnlyATenthOfTheDisksRoom) {
+  Start(/*samples_per_window=*/512);
+  switches_[0].options.place.switches = 400;
+  free_bytes_[0] = 2'000'000'000;
+  Restart(0);
+  Play(200, 512);
+  EXPECT_LE(BytesOf(0), 2'000'000'000 / 400 / 9);
+  EXPECT_GT(BytesOf(1), 2 * BytesOf(0));
+}
+
+TEST_F(AgentTest, AnAlertKeepsItsVictimsPart) {
+  Start(/*samples_per_window=*/512);
+  Play(10, 512);
+  for (int i = 0; i < 4; ++i) {
+    for (uint32_t s = 0; s < kSwitches; ++s)
+      Tell(s, protocol::KeepRecorded{{"198.51.100.0/24", "?"}});
+    Play(3, 512);
+  }
+  Play(20, 512);
+  for (uint32_t s = 0; s < kSwitches; ++s) {
+    for (const fs::path& file : FilesOf(s, "dense")) fs::remove(file);
+  }
+  EXPECT_EQ(Outcomes(), std::string(9, '=') + std::string(33, '~'));
+  EXPECT_EQ(Outcomes("packets | filter ip.dst in 198.51.0.0/16 | reduce n = count()"),
+            std::string(42, '~'));
+}
+
+TEST_F(AgentTest, ForgetsWindowsWithAWrongClockOrAnothersPackets) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  Tell(0, protocol::Pull{.expires = time_.Now() - kSecond, .time_agreed = true});
+  Play(3, 500);
+  Tell(1, protocol::Pull{.recounted = window_ - 1});
+  Play(1, 500);
+  EXPECT_EQ(Outcomes(), "=a=b=");
+
+  Agent& ahead = *switches_[2].agent;
+  ahead.Begin();
+  ahead.Keep(window_ + 1, /*is_whole=*/true);
+  Tell(2, protocol::Pull{.sent = time_.Now(), .expires = kNever, .time_agreed = true});
+  Play(1, 500);
+  Stop(2);
+  Play(1, 500);
+  Restart(2);
+  EXPECT_EQ(Outcomes(), "=a=b==c");
+}
+
+TEST_F(AgentTest, AStartWithAClockThatIsBehindDeletesNothing) {
+  Start(/*samples_per_window=*/1'000);
+  Play(4, 500);
+  Restart(0);
+  switches_[0].environment->SetClockError(-4 * kLength);
+  Tell(0, protocol::Pull{.sent = time_.Now(), .expires = kNever, .time_agreed = true});
+  switches_[0].agent->Begin();
+  switches_[0].agent->Keep(kFirst, /*is_whole=*/true);
+  Restart(0);
+  EXPECT_EQ(Outcomes(), "====");
+}
+
+TEST_F(AgentTest, ARoutersSamplesKeepTheirWeightAndTheirLosses) {
+  Start(/*samples_per_window=*/100);
+  switches_[0].options.is_sampled = true;
+  Restart(0);
+  Agent& agent = *switches_[0].agent;
+  for (batch_->Clear(); batch_->size < 400;) batch_->Add(0, MakeUdp({kVictim, kVictim}), {});
+  for (const Window window : {kFirst, kFirst + 1}) {
+    agent.Begin();
+    agent.Take(*batch_, 0);
+    if (window == kFirst)
+      agent.Describe({.unit = 10, .one_in = 20, .lost = 30, .undated = {{.one_in = 5}}});
+    agent.Keep(window, /*is_whole=*/true);
+  }
+  time_.RunFor(kSecond);
+  RingReader reader(switches_[0].options.place);
+  const RecordHead head = reader.Read(kFirst).value_or(Record{}).head;
+  EXPECT_THAT((std::vector{head.weight, head.one_in, head.lost}), ElementsAre(40, 80, 35));
+  EXPECT_FALSE(reader.Read(kFirst + 1).has_value());
+}
+
+TEST_F(AgentTest, MirrorsLittleOfSteadyTraffic) {
+  Start(/*samples_per_window=*/1'000);
+  Play(2, 50'000);
+  EXPECT_LE(mirrored_, 1'000);
+  EXPECT_GE(mirrored_, 500);
+  EXPECT_EQ(SamplesPerWindow(config_, config_.recording_bytes), 15'000);
+  EXPECT_EQ(SamplesPerWindow(config_, config_.recording_bytes / 2'000), 16);
+  EXPECT_EQ(SamplesPerWindow(config_, 0), 0);
+}
+
+TEST_F(AgentTest, GivesUpAQuestionThatIsNotRepeated) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  switches_[0].environment->SetOffloadTime(2 * kAskLife);
+  Open({query::CompileBody(kVictimsSources)});
+  time_.RunFor(kMillisecond * 10);
+  inquiry_.reset();
+  tuples_.clear();
+  time_.RunFor(10 * kAskLife);
+  EXPECT_THAT(tuples_, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace needlepoint::past

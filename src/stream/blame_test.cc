@@ -46,7 +46,7 @@ TEST_F(BlameTest, AShortWaitForTheBudgetDoesNotExcuseASlowSwitch) {
 }
 
 // Its first round waits a moment for room. Then the switches take too long for its others.
-TEST_F(BlameTest, KnownBugNoSwitchIsNamedWhenAllAreAsSlowAfterAWaitForTheBudget) {
+TEST_F(BlameTest, NoSwitchIsNamedWhenAllAreAsSlowAfterAWaitForTheBudget) {
   cluster_.config.budget = 1'000;
   Publish(kFirst, {Query("spike", 0, 3)});
   Publish(kFirst + 1, {Query("spike", 0, 490)});
@@ -57,8 +57,8 @@ TEST_F(BlameTest, KnownBugNoSwitchIsNamedWhenAllAreAsSlowAfterAWaitForTheBudget)
   time_.RunUntil(Close(kFirst + 5));
   const Delivery result = Results("a").at(0);
   EXPECT_FALSE(result.exact);
-  EXPECT_TRUE(result.blames_deadline || result.missing > 0);
-  KNOWN_BUG(EXPECT_TRUE(result.blames_deadline && result.missing == 0));
+  EXPECT_TRUE(result.blames_deadline);
+  EXPECT_EQ(result.missing, 0);
 }
 
 // A reserved result makes its first round wait for longer.

@@ -192,6 +192,7 @@ void Coordinator::CheckUnheard(Part& part) {
   bool known = true;
   bool peers_fault = false;
   for (const uint32_t switch_index : part.unheard) {
+    if (tools_.links.IsAtFault(switch_index, pending_.window)) continue;
     const std::optional<bool> answers = tools_.links.Answers(switch_index);
     known &= answers.has_value();
     peers_fault |= answers.value_or(false);
@@ -480,10 +481,10 @@ void Coordinator::Remember() {
 
 // The bounds allow already for what those switches have not said, so they stay as they are.
 void Coordinator::BlameSlowLinks(fetch::Findings& findings) const {
-  if (findings.stopped != query::Reason::kDeadline) return;
+  if (findings.stopped != query::Reason::kDeadline || !tools_.links.ReachesSwitches()) return;
   const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
   for (uint32_t index = 0; index < outsiders.size(); ++index) {
-    if (outsiders[index] || !tools_.links.HasStalled(index, pending_.window)) continue;
+    if (outsiders[index] || !tools_.links.IsAtFault(index, pending_.window)) continue;
     if (!findings.HasBounded()) findings.bounded = findings.seen;
     const auto place = std::ranges::lower_bound(findings.missing, index);
     if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);

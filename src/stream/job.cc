@@ -98,12 +98,13 @@ Nanos Job::NamingEnd() const {
 }
 
 // One within its reservation may yet get room, or be overtaken by a successor that has more. One
-// that lacks a slow switch's answers gives it the time that it is promised. Any other would only
-// take tuples from the next window's first second.
+// that lacks a switch's first answer bounds nothing yet, and then needs a round to catch up. Any
+// other would only take tuples from the next window's first second.
 Nanos Job::PlannedEnd() const {
-  if (finishes_ || spent_ + Unmet() <= priority_.reserved) return Deadline();
-  const bool lacks_answers = questions_.went_on() || questions_.ExpectsFirstAnswers();
-  return std::max(NamingEnd(), lacks_answers ? context_.timing.PinsDue() : 0);
+  if (finishes_ || spent_ + Unmet() <= priority_.reserved || WantsNothing() ||
+      questions_.ExpectsFirstAnswers())
+    return Deadline();
+  return std::max(NamingEnd(), questions_.went_on() ? context_.timing.PinsDue() : 0);
 }
 
 bool Job::TooSlowToGoOn() const {
@@ -290,19 +291,6 @@ bool Job::CheckCutOff() {
   return cut_off_;
 }
 
-bool Job::LacksOnlyTime() const {
-  return WantsNothing() ? questions_.Expected().has_value() : !throttled();
-}
-
-std::optional<query::Reason> Job::WhyStopped() const {
-  if (WantsNothing()) return std::nullopt;
-  // Between rounds it may also be stopped, or kept waiting, for another part that lacks tuples.
-  const bool may_have_waited = shared_ && !questions_.went_on();
-  const bool out_of_time = questions_.awaited() > 0 ||
-                           (!may_have_waited && (SinceClose() >= Deadline() || TooSlowToGoOn()));
-  return out_of_time && !throttled() ? query::Reason::kDeadline : query::Reason::kThrottled;
-}
-
 void Job::PinEarly(std::function<void(std::vector<program::Focus>)> done) {
   const Timing& timing = context_.timing;
   if (early_focus_ || SinceClose() < timing.focus_times[0] - timing.round_trip / 2 || BeganLate() ||
@@ -317,24 +305,20 @@ void Job::PinEarly(std::function<void(std::vector<program::Focus>)> done) {
       });
 }
 
-void Job::Finish(std::function<void(fetch::Conclusion)> done) {
+void Job::Finish(std::span<const uint32_t> unheard, std::function<void(fetch::Conclusion)> done) {
   NoteEnding();
-  std::optional<query::Reason> stopped = WhyStopped();
-  const bool waited = throttled();
-  // For the questions that are not sent yet, which then wait for a slow link or for the next step.
-  const bool has_room = questions_.Survey().unsent <
-                        static_cast<double>(context_.budget.Available() - account_->leave_free);
+  bool is_cut_short = !WantsNothing();
+  // Between rounds it may have waited for another part that lacks tuples.
+  const bool lacked = throttled() || (is_cut_short && shared_ && !questions_.went_on() &&
+                                      questions_.awaited() == 0);
   for (const SwitchRequest* request : questions_.open()) {
-    if (!questions_.IsExcused(*request)) continue;
     const uint32_t index = request->switch_index;
+    if (std::ranges::binary_search(unheard, index)) continue;
     worker_.Tell([index](fetch::QueryRun& run) { run.Withdraw(index); });
-    // Questions wait here for a slow link, as they do for the budget.
-    const bool out_of_time = !waited && (request->first_sent != kNever || has_room ||
-                                         puller_.links().StateOf(index) != Links::State::kPrompt);
-    if (stopped != query::Reason::kThrottled) {
-      stopped = out_of_time ? query::Reason::kDeadline : query::Reason::kThrottled;
-    }
+    is_cut_short = true;
   }
+  std::optional<query::Reason> stopped;
+  if (is_cut_short) stopped = lacked ? query::Reason::kThrottled : query::Reason::kDeadline;
   // A run that is finished takes no more answers.
   questions_.DropAll();
   NoteRecounts();

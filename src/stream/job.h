@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "stream/pending_results.h"
@@ -72,8 +73,6 @@ class Job {
   void Look(auto work, auto done) { worker_.Compute(IsHeavy(), std::move(work), std::move(done)); }
   // Its allowance buys nothing, though a larger one would.
   bool Parked() const { return questions_.awaited() == 0 && parked_at_; }
-  // It has never waited for the budget, or waits for nothing but a straggler.
-  bool LacksOnlyTime() const;
   // Whether most switches are out of reach. When they come back, the run gets time to use them.
   bool CheckCutOff();
 
@@ -81,8 +80,9 @@ class Job {
   // run at once. Finish then repeats only those of a table for which there are others.
   void PinEarly(std::function<void(std::vector<program::Focus>)> done);
 
-  // Needs a worker that is not busy. `done` may run at once, and must not destroy the job.
-  void Finish(std::function<void(fetch::Conclusion)> done);
+  // Needs a worker that is not busy. `done` may run at once, and must not destroy the job. The
+  // questions to all switches but the `unheard`, which ascend, are taken back.
+  void Finish(std::span<const uint32_t> unheard, std::function<void(fetch::Conclusion)> done);
   // Ends it at once, with nothing to show. A Finish that is under way never ends.
   void Abandon();
 
@@ -117,7 +117,6 @@ class Job {
   void AskFollowers(int64_t budget, int64_t limit, int64_t expected);
   void Ask(fetch::Round built, int64_t expected);
   void Absorb(SwitchRequest& request);
-  std::optional<query::Reason> WhyStopped() const;
   void NoteEnding();
 
   const Context& context_;

@@ -17,19 +17,26 @@ Links::State Links::StateOf(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
   const Nanos awake = context_.clock.last_awake();
   const Nanos owed = awake - link.unanswered_since.value_or(awake);
-  if (owed > timing.switch_wait + 2 * usual_lag()) return State::kSilent;
+  // One that shows that it is alive may be in time for the next window.
+  const int waits = link.unanswered_since && link.heard > link.unanswered_since ? 2 : 1;
+  if (owed > waits * timing.switch_wait + 2 * usual_lag()) return State::kSilent;
   if (link.last_lags[1] + timing.round_trip > Patience()) return State::kSlow;
   if (owed > Patience()) return State::kOverdue;
   const bool late = owed >= timing.round_trip + usual_lag() || awake < link.rests_until;
   return late ? State::kLate : State::kPrompt;
 }
 
-bool Links::HasStalled(uint32_t switch_index, Window window) const {
+// The patience is that of now, as the first of many slow answers seems an exception when it comes.
+bool Links::IsAtFault(uint32_t switch_index, Window window) const {
   if (switch_index >= links_.size()) return false;
   const Link& link = links_[switch_index];
-  const bool stalls = link.sealed >= window && ReachesSwitches() &&
-                      link.owes_sealed_since < context_.clock.Awake() - Patience();
-  return stalls || link.stalled_in >= window || StateOf(switch_index) == State::kSlow;
+  const bool can_answer =
+      link.owed <= link.sealed ||
+      (link.owed != kNever && context_.SinceClose(link.owed) >= context_.timing.switch_wait);
+  const Nanos longest = std::max(can_answer ? context_.clock.Awake() - link.owed_since : 0,
+                                 link.stalled_in >= window ? link.stall : 0);
+  const State state = StateOf(switch_index);
+  return longest > Patience() || state == State::kSlow || state == State::kSilent;
 }
 
 bool Links::HasBeenLate(uint32_t switch_index) const {
@@ -53,7 +60,9 @@ void Links::NoteSent(uint32_t switch_index, Window window, Nanos answerable, boo
   // Further pulls do not put off the probe for one that is not answered.
   if (!link.unanswered_since || is_probe) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
-  if (window == link.sealed) link.owes_sealed_since = std::min(link.owes_sealed_since, answerable);
+  if (window == 0 || window >= link.owed) return;
+  link.owed = window;
+  link.owed_since = answerable;
 }
 
 void Links::RecentLag::Note(Nanos latest, Nanos now, Nanos memory) {
@@ -80,13 +89,15 @@ void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bo
   link.doubted = false;
   link.holds_from = report.holds_from;
   link.down_since = report.link_down_since;
-  if (std::exchange(link.owes_sealed_since, kNever) < *link.heard - Patience() &&
-      ReachesMostSwitches())
-    link.stalled_in = link.sealed;
-  link.sealed = std::max(link.sealed, report.window);
   if (!settles) return;
   // When most switches were silent and one comes back, the fault was probably this node's.
   if (StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ForgiveSilence();
+  const Nanos took = *link.heard - link.owed_since;
+  if (std::exchange(link.owed, kNever) <= link.sealed && took > Patience()) {
+    link.stall = std::max(took, link.stalled_in == link.sealed ? link.stall : 0);
+    link.stalled_in = link.sealed;
+  }
+  link.sealed = std::max(link.sealed, report.window);
   if (StateOf(switch_index) >= State::kSlow)
     link.late_until = context_.clock.Awake() + context_.timing.window;
   link.unanswered_since.reset();
@@ -190,7 +201,7 @@ void Links::ForgiveSilence(uint32_t switch_index) {
   if (switch_index >= links_.size()) return;
   Link& link = links_[switch_index];
   if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
-  link.owes_sealed_since = kNever;
+  link.owed_since = context_.clock.Awake();
 }
 
 std::optional<bool> Links::Answers(uint32_t switch_index) {

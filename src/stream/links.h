@@ -18,17 +18,17 @@ class Links {
     kPrompt,
     kLate,     // It has owed an answer for over a round trip, so rounds go on without it.
     kSlow,     // Its last answer took longer than the patience, so it may cost a run its time.
-    kOverdue,  // It has owed one for that long, so a result may name it.
-    kSilent,   // It has owed one for `switch_wait`, so nothing waits for it.
+    kOverdue,  // It has owed one for that long, so the node asks whether it is cut off itself.
+    kSilent,   // It has owed one for `switch_wait`, or twice that if alive. Nothing waits for it.
   };
 
   explicit Links(const Context& context) : context_(context) {}
 
   State StateOf(uint32_t switch_index) const;
 
-  // Whether its answers take longer than the patience, or one has after it had sealed the window. A
-  // late seal alone is no reason to name a switch.
-  bool HasStalled(uint32_t switch_index, Window window) const;
+  // Whether a result of this window may name it, however its run ended: it is silent, or it has
+  // taken longer than the patience for an answer that it could give. A late seal is no fault.
+  bool IsAtFault(uint32_t switch_index, Window window) const;
   // It was slow or overdue in the last window, so it will probably seal the next one late too.
   bool HasBeenLate(uint32_t switch_index) const;
 
@@ -71,9 +71,12 @@ class Links {
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> last_sent;
     std::optional<Nanos> heard;
-    Window sealed = 0;                 // The latest window about which it has answered,
-    Nanos owes_sealed_since = kNever;  // and since when it has owed a further answer about that.
-    std::optional<Window> stalled_in;  // The latest in which one took longer than the patience.
+    Window sealed = 0;  // The latest window about which it has answered.
+    // The earliest that it has been asked about since its last answer, and when that first was.
+    Window owed = kNever;
+    Nanos owed_since = 0;
+    Window stalled_in = 0;  // The latest in which it was too slow after its seal,
+    Nanos stall = 0;        // and its longest answer there.
     bool doubted = false;              // It is to be probed, though it owes no answer.
     // By how much its last two answers exceeded a round trip, expired ones too. After a pause or a
     // late seal the newest pull has waited least, so only a slow link makes the last one long.

@@ -163,21 +163,36 @@ void PartRunner::Tend(Part& part) {
 // A node that is cut off would blame the switches, so it ends a part only as the last resort.
 void PartRunner::LeaveToOthers(Part& part) {
   if (!IsOwn(part)) return Return(part, false);
-  if (!part.job->worker().busy() && NoSuccessorHelps(*part.job)) End(part);
+  const Job& job = *part.job;
+  if (job.worker().busy()) return;
+  const Timing& timing = context_.timing;
+  const Nanos since_close = job.SinceClose();
+  const bool due = since_close >= job.PlannedEnd();
+  const Standby::Help help = standby_.HelpFor(job.pending());
+  // Waiting for a peer that does not answer would hold up every window of a backlog.
+  const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
+                             job.questions().HasHeardAny();
+  if (help == Standby::Help::kNone || waits_in_vain) {
+    if (due ||
+        (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.PinsDue()))
+      End(part, job.questions().Unheard());
+  } else if (due && since_close >= timing.last_resort) {
+    // They answer a peer, or the run asked them too late for want of budget.
+    const bool excused = help == Standby::Help::kAtHand || job.throttled();
+    End(part, excused ? std::vector<uint32_t>{} : job.questions().Unheard());
+  }
 }
 
 void PartRunner::EndIfOver(Part& part) {
   const Job& job = *part.job;
   if (job.worker().busy()) return;
   if (ShouldReturn(part)) return Return(part, true);
-  // While it waited for a slow switch, this node may have been cut off without asking any other.
-  const bool may_blame_wrongly = job.questions().went_on() &&
-                                 job.questions().Survey().first_answers &&
-                                 job.SinceClose() < job.Deadline() + context_.timing.round_trip &&
-                                 puller_.links().MayBeCutOff();
-  if (may_blame_wrongly && !part.abridge) return;
-  if (part.abridge || (part.stop && !job.questions().ExpectsFirstAnswers()) || IsOver(job))
-    End(part);
+  if (!part.abridge && !IsOver(part)) return;
+  std::vector<uint32_t> unheard = job.questions().Unheard();
+  // While it waited for those, this node may have been cut off without asking any other.
+  if (part.abridge || unheard.empty() || !puller_.links().MayBeCutOff() ||
+      job.SinceClose() >= job.Deadline() + context_.timing.round_trip)
+    End(part, std::move(unheard));
 }
 
 bool PartRunner::ShouldReturn(const Part& part) const {
@@ -206,51 +221,31 @@ bool PartRunner::ShouldReturn(const Part& part) const {
          job.Price() <= context_.budget.share();
 }
 
-bool PartRunner::NoSuccessorHelps(Job& job) {
+bool PartRunner::IsOver(const Part& part) const {
+  const Job& job = *part.job;
   const Timing& timing = context_.timing;
-  const Nanos since_close = context_.SinceClose(job.pending().window);
-  // Most switches may only be slow, and a run that ended early would name them.
-  const bool due =
-      since_close >= (job.questions().ExpectsFirstAnswers() ? job.Deadline() : job.PlannedEnd());
-  const Standby::Help help = standby_.HelpFor(job.pending());
-  // Waiting for a peer that does not answer would hold up every window of a backlog.
-  const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
-                             job.questions().HasHeardAny();
-  if (help == Standby::Help::kNone || waits_in_vain) {
-    return due ||
-           (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.PinsDue());
-  }
-  if (!due || since_close < timing.last_resort) return false;
-  // They answer a peer, or the run asked them too late for want of budget.
-  if (help == Standby::Help::kAtHand || job.throttled()) job.questions().Excuse();
-  return true;
-}
-
-bool PartRunner::IsOver(const Job& job) const {
-  const Timing& timing = context_.timing;
-  const Nanos since_close = context_.SinceClose(job.pending().window);
+  const Nanos since_close = job.SinceClose();
   if (job.WantsNothing() && !job.questions().Expected()) {
     return context_.clock.Witnessed(timing.Close(job.pending().window)) ||
            since_close >= timing.patience;
   }
-  if (job.TooSlowToGoOn()) return true;
+  const Nanos way_to_owner = IsOwn(part) ? 0 : 2 * timing.one_way;
+  if (job.TooSlowToGoOn() || since_close + way_to_owner >= job.Deadline()) return true;
   const bool gives_up = since_close >= job.PlannedEnd() ||
                         (job.demand().futile && !job.finishes() && !job.questions().Expected()) ||
                         // Only the runs that can finish may yet leave it more.
                         (job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes));
-  // A round that has just gone out either comes back soon or shows that this node is cut off. And a
-  // live switch is not blamed for a lost packet.
-  return gives_up && (since_close >= job.Deadline() ||
-                      !(job.LacksOnlyTime() || job.questions().ExpectsFirstAnswers() ||
-                        job.questions().MostOweSince(context_.clock.Awake())));
+  // A round that has just gone out either comes back soon or shows that this node is cut off.
+  return (part.stop || (gives_up && !job.questions().MostOweSince(context_.clock.Awake()))) &&
+         !job.questions().ExpectsFirstAnswers();
 }
 
-void PartRunner::End(Part& part) {
+void PartRunner::End(Part& part, std::vector<uint32_t> unheard) {
   part.ending = true;
   if (part.stop) part.job->NoteThrottledPart();
   protocol::PartReport report = Describe(part, State::kDone);
-  report.unheard = part.job->questions().Unheard();
-  part.job->Finish([this, &part, report](fetch::Conclusion conclusion) {
+  report.unheard = std::move(unheard);
+  part.job->Finish(report.unheard, [this, &part, report](fetch::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
     Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];
     // After a first round that ran out of time, the next run's questions would only be longer.

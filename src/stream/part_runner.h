@@ -82,11 +82,10 @@ class PartRunner {
   std::shared_ptr<SharedReads> ReadsFor(const LeadingView& view);
   void Tend(Part& part);
   void LeaveToOthers(Part& part);
-  bool NoSuccessorHelps(Job& job);
   void EndIfOver(Part& part);
   bool ShouldReturn(const Part& part) const;
-  bool IsOver(const Job& job) const;
-  void End(Part& part);
+  bool IsOver(const Part& part) const;
+  void End(Part& part, std::vector<uint32_t> unheard);
   void EndWithNothing(Part& part);
   void KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings);
   void Answer(Part& part);

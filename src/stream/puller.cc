@@ -215,13 +215,20 @@ bool Puller::NeedsProbe(uint32_t switch_index) const {
 }
 
 // A probe waits for the same seal as the asks before it, so it overtakes only ones that were lost.
-// A slow switch may not have sealed the last closed window, so earlier asks are tried first.
+// A slow switch may not have sealed the last closed window, so it is asked what it owes first.
 // One for a switch in doubt names the last closed window, which an answer shows to be sealed.
 // Any other names no window, and so is answered whatever this node's clock says.
 void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
   const Window closed = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
-  Window earliest = kNever;
+  const Links::Link& link = links_[switch_index];
+  // The next window's runs have to know whether it is dead, or only far behind.
+  const Nanos long_ago =
+      context_.clock.Awake() - context_.timing.window + context_.timing.probe_interval;
+  if (link.unanswered_since.value_or(kNever) < long_ago && link.heard <= link.unanswered_since &&
+      links_.StateOf(switch_index) != Links::State::kSilent)
+    return Send(std::move(probe), {});
+  Window earliest = link.owed;
   DropClosed(outboxes_[switch_index].requests);
   for (const auto& request : outboxes_[switch_index].requests) {
     const Window window = request->round->window;
@@ -229,9 +236,7 @@ void Puller::Probe(uint32_t switch_index) {
     if (request->state == kSent) earliest = std::min(earliest, window);
   }
   probe.window = std::min(probe.window, std::max(earliest, closed - 1));
-  if (probe.window == 0 && links_[switch_index].doubted && time_.Agreed()) {
-    probe.window = closed;
-  }
+  if (probe.window == 0 && link.doubted && time_.Agreed()) probe.window = closed;
   Send(std::move(probe), {});
 }
 

@@ -107,7 +107,6 @@ const Questions::Outstanding& Questions::Survey() const {
                   .queued = tuples(sums.queued),
                   .unsent = tuples(sums.unsent)};
   for (const SwitchRequest* request : given_up_) {
-    outstanding_.first_answers |= !heard_[request->switch_index];
     if (links_.StateOf(request->switch_index) == Links::State::kSilent) continue;
     ++outstanding_.stragglers;
     outstanding_.held_up += request->expected;
@@ -123,16 +122,11 @@ std::optional<uint32_t> Questions::Expected() const {
   return std::nullopt;
 }
 
-// However late the run asked or ends, a switch is to blame only if it has stopped answering.
-bool Questions::IsExcused(const SwitchRequest& request) const {
-  return excused_ || links_.StateOf(request.switch_index) < Links::State::kOverdue;
-}
-
 bool Questions::ExpectsFirstAnswers() const {
   return std::ranges::any_of(open(), [&](const SwitchRequest* request) {
-    return !heard_[request->switch_index] &&
-           (request->first_sent != kNever || request->given_up || !IsExcused(*request)) &&
-           links_.StateOf(request->switch_index) != Links::State::kSilent;
+    const Links::State state = links_.StateOf(request->switch_index);
+    return !heard_[request->switch_index] && state != Links::State::kSilent &&
+           (request->first_sent != kNever || state != Links::State::kPrompt);
   });
 }
 
@@ -162,7 +156,8 @@ bool Questions::LacksMostSwitches() const {
 std::vector<uint32_t> Questions::Unheard() const {
   std::vector<uint32_t> unheard;
   for (const SwitchRequest* request : open()) {
-    if (!IsExcused(*request) && (!heard_[request->switch_index] || request->given_up))
+    if (links_.IsAtFault(request->switch_index, request->round->window) &&
+        (!heard_[request->switch_index] || request->given_up))
       unheard.push_back(request->switch_index);
   }
   std::ranges::sort(unheard);

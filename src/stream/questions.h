@@ -18,12 +18,11 @@ class Questions {
   // Of the open questions.
   struct Outstanding {
     size_t sent = 0;
-    bool first_answers = false;  // A switch that was asked has told the run nothing yet.
-    bool given_up = false;       // Some are, and the rest leaves those out.
-    int64_t stragglers = 0;      // Those of them that may yet be answered,
-    double held_up = 0;          // and the tuples that are expected of those.
-    double tuples = 0;           // That are expected.
-    double queued = 0;           // Of those, like the next.
+    bool given_up = false;   // Some are, and the rest leaves those out.
+    int64_t stragglers = 0;  // Those of them that may yet be answered,
+    double held_up = 0;      // and the tuples that are expected of those.
+    double tuples = 0;       // That are expected.
+    double queued = 0;       // Of those, like the next.
     double unsent = 0;
   };
 
@@ -50,16 +49,13 @@ class Questions {
   const Outstanding& Survey() const;
   // A switch that has yet to answer, and is not known to be silent.
   std::optional<uint32_t> Expected() const;
-  // One of those has been asked, and has told this run nothing yet, so the result would name it.
+  // One of those has been asked, and has told this run nothing yet, so nothing has an upper bound.
   bool ExpectsFirstAnswers() const;
   bool MostOweSince(Nanos time) const;  // In awake time.
   bool LacksMostSwitches() const;
   bool HasHeardAny() const { return std::ranges::count(heard_, true) > 0; }
 
-  // This node has lost the switches, so their silence says nothing about them.
-  void Excuse() { excused_ = true; }
-  bool IsExcused(const SwitchRequest& request) const;
-  // Switches that were asked in vain.
+  // The switches that have left it without an answer by their own fault, in ascending order.
   std::vector<uint32_t> Unheard() const;
 
  private:
@@ -79,7 +75,6 @@ class Questions {
   mutable Outstanding outstanding_;  // Out of date if the account has changed.
   Nanos due_ = 0;  // In awake time. Until then, the round waits even for late switches.
   bool went_on_ = false;
-  bool excused_ = false;
 };
 
 }  // namespace needlepoint::stream

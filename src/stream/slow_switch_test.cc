@@ -175,6 +175,37 @@ TEST_F(SlowSwitchTest, ADeadOneIsAwaitedOnceAndNamedBeforeTheDeadline) {
   for (int i = 2; i < 6; ++i) EXPECT_LT(results.at(i).delay, 300 * kMillisecond);
 }
 
+TEST_F(SlowSwitchTest, OneThatMissesADeadlineIsAwaitedInTheNextWindow) {
+  LaunchWith({Query("a", 0)});
+  for (int i = 0; i < 8; ++i) {
+    time_.RunUntil(Close(kFirst + 3 * i) - 300 * kMillisecond);
+    switches_[3].seal_delay = 2 * kWindow;
+    time_.RunUntil(Close(kFirst + 3 * i) + (3'600 + 200 * i) * kMillisecond);
+    switches_[3].seal_delay = (700 + 200 * i) * kMillisecond;
+  }
+  time_.RunUntil(Close(kFirst + 24));
+  const std::vector<Delivery> results = Results("a");
+  for (int i = 0; i < 24; ++i) {
+    EXPECT_EQ(results.at(i).missing, i % 3 == 0 ? 1 : 0) << i;
+    EXPECT_EQ(results.at(i).exact, i % 3 != 0) << i;
+    EXPECT_LT(results.at(i).delay, 3'550 * kMillisecond) << i;
+  }
+}
+
+// Its answers about one window are lost in the pause, and it seals the next one late.
+TEST_F(SlowSwitchTest, ANodeThatPausesDoesNotAddUpItsDelays) {
+  LaunchWith({Query("a", 0)});
+  switches_[3].seal_delay = 2'500 * kMillisecond;
+  for (int i = 0; i < 8; ++i) {
+    time_.RunUntil(Close(kFirst + 3 * i + 1) + (300 + 200 * i) * kMillisecond);
+    hosts_[0].process->environment->Pause();
+    time_.RunUntil(Close(kFirst + 3 * i + 2) + 300 * kMillisecond);
+    hosts_[0].process->environment->Resume();
+  }
+  time_.RunUntil(Close(kFirst + 25));
+  ExpectExact("a", 24, 2 * kWindow);
+}
+
 TEST_F(SlowSwitchTest, AShortWaitNamesItSoonAndTakesItBackWhenItIsPrompt) {
   cluster_.config.switch_wait = 400 * kMillisecond;
   LaunchWith({Query("a", 0)});

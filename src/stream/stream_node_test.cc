@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -330,12 +329,7 @@ TEST_P(SwitchWaitTest, PartsAreNotRunAgainForASwitchThatFailsAfterItsFirstAnswer
   time_.RunUntil(Close(kFirst + 4) + kOneWay);
   switches_[2].deaf_until = kNever;
   time_.RunUntil(Close(kFirst + 6));
-  const Nanos delay = Results("wide").at(4).delay;
-  if (GetParam()) {
-    EXPECT_LT(delay, MostDelay());
-  } else {
-    KNOWN_BUG(EXPECT_LT(delay, MostDelay()));
-  }
+  EXPECT_LT(Results("wide").at(4).delay, MostDelay());
 }
 
 TEST_F(StreamNodeTest, ASuccessorOffersNoPartToTheNodeThatItStandsInFor) {

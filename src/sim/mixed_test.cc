@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -84,6 +85,15 @@ TEST_F(Mixed, SlowSwitchesCostNoPromise) {
   }
   for (const char* event : {"fault: late seal", "takeovers and returns", "program swaps"})
     EXPECT_GT(counters[event], 0) << event;
+}
+
+// A node pauses, or takes over, while a switch is late in two windows running.
+TEST_F(Mixed, ASwitchThatOnlySealsLateIsNeverNamed) {
+  const std::array<uint64_t, 5> seeds = {747, 20'065, 20'147, 20'169, 20'235};
+  for (const uint64_t seed : std::span(seeds).last(std::max<size_t>(5 / kSanitizerSlowdown, 1))) {
+    for (const Violation& violation : Simulate(kFirstSlowSeed + seed).violations)
+      ADD_FAILURE() << "simulate --replay " << kFirstSlowSeed + seed << ": " << violation.what;
+  }
 }
 
 TEST_F(Mixed, CatchesLateDeliveryAForgottenDrainAndAGapInTheHistory) {

@@ -254,7 +254,7 @@ void Committer::Announce(const std::set<Window>& busy) {
     if (!held.focus.empty() && (focus_due || !more_coming)) {
       TellSwitches(window + kFocusLag, std::exchange(held.focus, {}));
     }
-    const bool usage_due = context_.clock.Awake() - held.since >= timing.announce_delay;
+    const bool usage_due = context_.clock.Awake() - held.since >= timing.store_patience;
     if (!more_coming || (usage_due && !held.entries.empty())) {
       ReportUsage(window, std::exchange(held.entries, {}));
       held.since = context_.clock.Awake();

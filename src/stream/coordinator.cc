@@ -64,7 +64,7 @@ Coordinator::~Coordinator() {
 }
 
 bool Coordinator::HasTimeForPeers() const {
-  return context_.SinceClose(pending_.window) <= context_.timing.last_start;
+  return context_.SinceClose(pending_.window) < context_.timing.window - context_.timing.least_run;
 }
 
 bool Coordinator::PeersAreOverdue() const {
@@ -317,7 +317,8 @@ void Coordinator::StopIfInVain(Part& part) {
   const auto fell_short = [](const Part& other) {
     return other.done && other.findings && other.findings->usage.throttled;
   };
-  if (since_close < timing.PinsDue() || part.holder->placed > timing.PinsDue() - timing.least_run ||
+  if (since_close < timing.naming_end ||
+      part.holder->placed > timing.naming_end - timing.least_run ||
       std::ranges::none_of(parts_, fell_short)) {
     return;
   }
@@ -407,11 +408,7 @@ bool Coordinator::LookLowerForTop() {
   if (!last) return false;
   // After two misses, there may well be fewer keys than rows.
   last_place_ = last->missed && last_place_ ? 0 : last->rank;
-  const Timing& timing = context_.timing;
-  if (!last->missed || setup_.last_place == 0 ||
-      context_.SinceClose(pending_.window) >= timing.window - timing.least_run) {
-    return false;
-  }
+  if (!last->missed || setup_.last_place == 0 || !HasTimeForPeers()) return false;
   setup_.last_place = *last_place_;
   for (Part& part : parts_) {
     part.done = false;

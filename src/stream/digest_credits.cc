@@ -52,7 +52,7 @@ void DigestCredits::Grant(uint32_t switch_index, protocol::WatchCounts& request)
   const Timing& timing = context_.timing;
   request.sent = context_.environment.Now();
   request.expires = request.sent + Life();
-  request.gap = context_.budget.span() * context_.switches() / std::max<int64_t>(Part(), 1) + 1;
+  request.gap = kSecond * context_.switches() / std::max<int64_t>(Part(), 1) + 1;
   Account& account = accounts_[switch_index];
   account.until = context_.clock.Awake() + Life() + timing.grant_life;
   if (CanRenew(account)) {
@@ -72,7 +72,7 @@ void DigestCredits::Grant(uint32_t switch_index, protocol::WatchCounts& request)
 // What a faulty switch sends beyond its credit must not cost the others theirs.
 int64_t DigestCredits::Use(uint32_t switch_index, int64_t tuples, Nanos switch_clock) {
   tuples = std::min(tuples, Credit());
-  recent_.Add(tuples, context_.clock.Steady() + context_.budget.span());
+  recent_.Add(tuples, context_.clock.Steady() + kSecond);
   const auto found = accounts_.find(switch_index);
   if (found == accounts_.end() || switch_clock <= found->second.renewed) return tuples;
   Account& account = found->second;

@@ -104,7 +104,7 @@ Nanos Job::PlannedEnd() const {
   if (finishes_ || spent_ + Unmet() <= priority_.reserved || WantsNothing() ||
       questions_.ExpectsFirstAnswers())
     return Deadline();
-  return std::max(NamingEnd(), questions_.went_on() ? context_.timing.PinsDue() : 0);
+  return NamingEnd() + (questions_.went_on() && !BeganLate() ? context_.timing.round_trip : 0);
 }
 
 bool Job::TooSlowToGoOn() const {
@@ -186,7 +186,7 @@ void Job::Serve(const Ration& ration, bool claimed_a_round) {
   const bool is_short = claimed_a_round && ration.grant < Booking();
   if (std::exchange(account_->waited, false) || is_short || !finishes_) lacked_at_ = SinceClose();
   // It has had all the tuples that it can use in good time, so only catching up could lack any.
-  if (WantsNothing() && SinceClose() < context_.timing.PinsDue()) lacked_at_.reset();
+  if (WantsNothing() && SinceClose() < context_.timing.naming_end) lacked_at_.reset();
   finishes_ = ration.finishes || WantsNothing();
   if (parked_at_ &&
       (finishes_ || ration.allowance > *parked_at_ + *parked_at_ / kRunMarginFraction)) {

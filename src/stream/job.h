@@ -1,6 +1,7 @@
 // Drives one run, of a whole query or of a part: its rounds and its deadline.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <vector>
@@ -58,7 +59,9 @@ class Job {
 
   // All three are after the close. A run that cannot be exact ends early, in time for its pins.
   Nanos SinceClose() const { return context_.SinceClose(pending_.window); }
-  Nanos Deadline() const { return context_.timing.DeadlineFor(began_); }
+  Nanos Deadline() const {
+    return std::max(context_.timing.deadline, began_ + context_.timing.Grace(began_));
+  }
   Nanos PlannedEnd() const;
   // It computes so slowly that another round would take it past its deadline.
   bool TooSlowToGoOn() const;

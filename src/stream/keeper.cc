@@ -256,7 +256,7 @@ void Keeper::TakeIn(int64_t number, Version& version) {
     }
     const int64_t paid = std::min(*unpaid, allowance);
     context_.budget.Receive(paid, bytes);
-    taken_in_.Add(paid, context_.clock.Steady() + context_.budget.span());
+    taken_in_.Add(paid, context_.clock.Steady() + kSecond);
     if (*unpaid -= paid; *unpaid > 0) return;
     version.Add(window, kept ? &*kept : nullptr, std::move(drained));
   }

@@ -77,7 +77,7 @@ class Links {
     Nanos owed_since = 0;
     Window stalled_in = 0;  // The latest in which it was too slow after its seal,
     Nanos stall = 0;        // and its longest answer there.
-    bool doubted = false;              // It is to be probed, though it owes no answer.
+    bool doubted = false;   // It is to be probed, though it owes no answer.
     // By how much its last two answers exceeded a round trip, expired ones too. After a pause or a
     // late seal the newest pull has waited least, so only a slow link makes the last one long.
     std::array<Nanos, 2> last_lags{};

@@ -174,11 +174,11 @@ void PartRunner::LeaveToOthers(Part& part) {
                              job.questions().HasHeardAny();
   if (help == Standby::Help::kNone || waits_in_vain) {
     if (due ||
-        (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.PinsDue()))
+        (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.naming_end))
       End(part, job.questions().Unheard());
   } else if (due && since_close >= timing.last_resort) {
-    // They answer a peer, or the run asked them too late for want of budget.
-    const bool excused = help == Standby::Help::kAtHand || job.throttled();
+    // They answer a peer, or this node hears nobody at all.
+    const bool excused = help == Standby::Help::kAtHand || !job.questions().HasHeardAny();
     End(part, excused ? std::vector<uint32_t>{} : job.questions().Unheard());
   }
 }
@@ -235,6 +235,8 @@ bool PartRunner::IsOver(const Part& part) const {
                         (job.demand().futile && !job.finishes() && !job.questions().Expected()) ||
                         // Only the runs that can finish may yet leave it more.
                         (job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes));
+  // A successor with nothing to show must not overtake an owner that only waits for slow switches.
+  if (IsOwn(part) && job.pending().rank > 0 && !job.questions().HasHeardAny()) return false;
   // A round that has just gone out either comes back soon or shows that this node is cut off.
   return (part.stop || (gives_up && !job.questions().MostOweSince(context_.clock.Awake()))) &&
          !job.questions().ExpectsFirstAnswers();

@@ -42,7 +42,7 @@ bool Placer::MayOffer(uint32_t index) {
   if (index == context_.index) return true;
   Node& node = nodes_[index];
   const Nanos awake = context_.clock.Awake();
-  while (!node.offers.empty() && awake - node.offers.front() > context_.budget.span()) {
+  while (!node.offers.empty() && awake - node.offers.front() > kSecond) {
     node.offers.pop_front();
   }
   return std::ssize(node.offers) < OffersPerPeer(context_.budget.limit(), context_.nodes()) &&

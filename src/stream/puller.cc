@@ -226,8 +226,8 @@ void Puller::Probe(uint32_t switch_index) {
   const Nanos long_ago =
       context_.clock.Awake() - context_.timing.window + context_.timing.probe_interval;
   if (link.unanswered_since.value_or(kNever) < long_ago && link.heard <= link.unanswered_since &&
-      links_.StateOf(switch_index) != Links::State::kSilent)
-    return Send(std::move(probe), {});
+      links_.StateOf(switch_index) != Links::State::kSilent && context_.budget.Available() > 1)
+    Send(probe, {});
   Window earliest = link.owed;
   DropClosed(outboxes_[switch_index].requests);
   for (const auto& request : outboxes_[switch_index].requests) {

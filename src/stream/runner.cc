@@ -260,7 +260,7 @@ Claim Runner::ClaimOfNextWindow(Window closed) const {
   const Nanos since_close = context_.SinceClose(closed);
   const Nanos until_asked = timing.window - context_.PullLead() - since_close;
   const int64_t closes =
-      std::max<Nanos>(since_close + budget.span() + timing.round_trip, 0) / timing.window;
+      std::max<Nanos>(since_close + kSecond + timing.round_trip, 0) / timing.window;
   const int64_t light = std::max(parts_.LoadIn(closed).light, parts_.LoadIn(closed - 1).light);
   const int64_t need =
       std::min(std::max<int64_t>(closes, 1) * light, budget.share() / kFirstSecondFraction);
@@ -288,7 +288,7 @@ void Runner::Grant(Window closed) {
   const int64_t placing =
       std::min(share / kPlacingFraction,
                kLeastPartGrant * std::min(kPartsToPlace, 2 * (context_.nodes() - 1)));
-  const Nanos reach = context_.budget.span() + context_.PullLead();
+  const Nanos reach = kSecond + context_.PullLead();
   // In shorter windows, late runs would have little else.
   const int64_t for_surge = context_.timing.window > 2 * reach ? share - share / kLateFraction : 0;
   const Nanos since_close = context_.SinceClose(closed);

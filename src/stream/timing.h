@@ -25,20 +25,14 @@ struct Timing {
     return std::clamp(Short(120) + Short(150) * switches / 1'000, Short(150), longest_pull_lead);
   }
 
-  // After the close. What runs have learnt by then still shapes the window after next.
-  Nanos PinsDue() const { return focus_times.back() - OfWindow(200); }
-
   // How long work gets that begins so long after the close: a third of the time until the result is
   // promised, or up to two thirds for two rounds. So however often it begins again, it ends in
   // time. Once the result is late, it may as well be exact, but not at the cost of the next.
   Nanos Grace(Nanos since_close) const {
     const Nanos third = (promised - since_close) / 3;
-    return IsLate(since_close) ? PinsDue() : std::clamp(2 * round_trip, third, 2 * third);
+    return IsLate(since_close) ? naming_end : std::clamp(2 * round_trip, third, 2 * third);
   }
   bool IsLate(Nanos since_close) const { return since_close >= promised; }
-
-  // When a run that begins at that time stops, and reports what it has. Both are after the close.
-  Nanos DeadlineFor(Nanos began) const { return std::max(deadline, began + Grace(began)); }
 
   Nanos window;
 
@@ -47,8 +41,6 @@ struct Timing {
   Nanos election = OfWindow(500);           // In the store: twice its usual timeout.
   Nanos client_failover = OfWindow(2'000);  // From a planner that has failed, to another.
   Nanos deadline = promised - election - client_failover;
-  // A run that begins by then ends by the deadline. Later on, only a failure makes one begin.
-  Nanos last_start = promised - (promised - deadline) * 3 / 2;
   // A run that cannot be exact ends then. What it took later would still be in the way of the next
   // window's first answers, and its pins are in time.
   Nanos naming_end = OfWindow(2'400);
@@ -57,7 +49,7 @@ struct Timing {
   Nanos least_run = OfWindow(1'000);   // In less time, a run that begins again gains little.
   Nanos next_in_line = OfWindow(900);  // Between successors that stop trusting a live owner.
   // Focus that waits for other runs is sent before switches build the tables that it is for, and
-  // again in the last moment, with that of the runs that ended by PinsDue.
+  // again in the last moment, with that of the runs that have ended since.
   std::array<Nanos, 2> focus_times = {OfWindow(2'300), OfWindow(2'800)};
 
   // These depend on the network: they shrink with shorter windows, but do not grow.
@@ -80,7 +72,6 @@ struct Timing {
   Nanos pong_wait = Short(450);
   Nanos store_patience = Short(700);
   Nanos store_retry = Short(100);
-  Nanos announce_delay = Short(600);
   Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
 
   Nanos pull_life = 800 * kMillisecond;

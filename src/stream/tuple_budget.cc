@@ -34,7 +34,7 @@ int64_t SlidingSum::Outlasting(Nanos time) const {
 }
 
 TupleBudget::TupleBudget(NodeClock& clock, const Timing& timing, int64_t limit)
-    : clock_(clock), timing_(timing), limit_(limit), share_(limit), span_(kSecond) {}
+    : clock_(clock), timing_(timing), limit_(limit), share_(limit) {}
 
 void TupleBudget::SetHeadroom(int64_t tuples, int64_t for_digests) {
   share_ = limit_ - std::min(tuples, limit_ / kMostHeadroomFraction) - for_digests;
@@ -47,7 +47,7 @@ int64_t TupleBudget::Available() {
 // Room that comes free can be granted only then, and is used a round trip later.
 int64_t TupleBudget::Capacity(Nanos duration) {
   duration = std::max<Nanos>(duration, 0);
-  const Nanos cycle = span_ + 2 * timing_.one_way;
+  const Nanos cycle = kSecond + 2 * timing_.one_way;
   const int64_t in_the_way = recent_.Outlasting(clock_.Steady() + duration % cycle);
   return std::max<int64_t>((duration / cycle + 1) * share_ - in_the_way, 0);
 }
@@ -69,7 +69,7 @@ void TupleBudget::NoteRequest(int64_t items, size_t bytes) {
 void TupleBudget::Receive(int64_t tuples, size_t bytes, int64_t granted) {
   const Nanos now = clock_.Steady();
   const Nanos whole_millisecond = (now + kMillisecond - 1) / kMillisecond * kMillisecond;
-  recent_.Add(std::min(tuples, granted), whole_millisecond + span_);
+  recent_.Add(std::min(tuples, granted), whole_millisecond + kSecond);
 
   usage_.tuples += tuples;
   usage_.tuple_bytes += static_cast<int64_t>(bytes);

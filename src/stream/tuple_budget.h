@@ -39,7 +39,6 @@ class TupleBudget {
 
   int64_t limit() const { return limit_; }  // The node's whole share.
   int64_t share() const { return share_; }  // Less the headroom.
-  Nanos span() const { return span_; }
   int64_t Available();
 
   // The most that can arrive within `duration`, if the outstanding grants go unused.
@@ -68,7 +67,6 @@ class TupleBudget {
   const Timing& timing_;
   int64_t limit_;
   int64_t share_;
-  const Nanos span_;
   int64_t outstanding_ = 0;
   SlidingSum recent_;
   SlidingSum lapsing_;

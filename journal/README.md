@@ -57,6 +57,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One deadline](one-deadline.md)
 - [Going on without a slow switch](slow-switches.md)
 - [A clean first second](first-second.md)
+- [One rule for naming a switch](naming-a-switch.md)
 - [A round as one object, and fewer rounds](rounds-in-one-object.md)
 
 ## Planning and admission

@@ -42,4 +42,4 @@ The first guess for the store was 400 µs, from the slower host of an earlier st
 - An edit is never refused for CPU time, unless it shortens the period.
 - The mean hides one node that is busier than the others. There the oldest queries go first.
 - Switches that share a host with stream nodes are not charged to it, and a container's quota is not seen.
-- The simulator's computing takes no time, so only `CpuAdmission`, on three planners in virtual time, and `tests/cpu_admission_test.py` test it.
+- The simulator's computing takes no time, so `CpuPrice` there charges the node's meter for each result. Only `tests/cpu_admission_test.py` runs short of real CPU time.

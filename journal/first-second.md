@@ -51,7 +51,7 @@ The timer also books a queued answer's further round trips as waits for switches
 
 Ending at 2.4 s showed an older bug, in four of those seeds. A run whose first question to a slow switch still waited for credit gave up, and named that switch. It had needed a seal later than 2.6 s before. Such a run now waits for the switch, which `Mixed.SlowSwitchesCostNoPromise` and `SlowSwitchTest.ThrottledResultsDoNotNameIt` check.
 
-**Open.** When all five switches of a test become 1.3 s slow just as a run waits for room, its result names three of them. Without that wait it says `deadline`, and names none. The cause was not traced.
+**Since [fixed](naming-a-switch.md).** When all five switches of a test become 1.3 s slow just as a run waits for room, its result names three of them. Without that wait it says `deadline`, and names none. The cause was not traced.
 The test of this had been replaced by one with a single slow switch. Both are now kept, the first as `BlameTest.KnownBugNoSwitchIsNamedWhenAllAreAsSlowAfterAWaitForTheBudget`.
 
 850 seeds then kept every promise: 300 plain ones, 150 mixed and 400 with slow switches.

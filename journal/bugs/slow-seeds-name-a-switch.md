@@ -6,4 +6,4 @@
 
 **What is known.** All four also fail at 37761c22, so the narrower rule for [a run's end](../first-second.md) is not the cause. At 4813ff13 only 3020235 fails, so three may be regressions, though changes of timing move such failures from seed to seed.
 
-**Open.** It has not been traced. `simulate --replay SEED` with `SPDLOG_LEVEL=trace` shows each grant.
+**Fixed** by [one rule for naming a switch](../naming-a-switch.md), which has the causes. `Mixed.ASwitchThatOnlySealsLateIsNeverNamed` has the seeds.

@@ -1,4 +1,4 @@
-# A slow switch and a failed stream node together can degrade a result (open)
+# A slow switch and a failed stream node together can degrade a result
 
 **Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. About one in 300 fails, and no result was wrong or late. Both traced cases had a tight budget and three switches. Seed 3000375 names a healthy switch too, and was not traced.
 
@@ -13,4 +13,4 @@
 **Tried.** A pull of its own for each window that the switch is not known to have sealed. Its extra reports cost a crowded node one exact result in six, and kept clogged links from draining.
 A probe now asks about the earlier window first, which mends the first case unless most links have lately been slow, as probes are then rare.
 
-**To try.** Split the pull only for a run that has taken over.
+**Seed 3000747 is fixed** by [one rule for naming a switch](../naming-a-switch.md).

@@ -411,3 +411,22 @@ class TokenTest(PageTestCase):
         self.follow("syn_targets")
         self.see("#result", "syns")
         self.see("#alerts", "No alert is firing")
+
+
+class RecordingViewTest(PageTestCase):
+    def test_a_query_and_a_victim_are_answered_from_the_recording(self):
+        self.start_quiet()
+        self.add_query("total")
+        window = json.loads(self.succeed("watch", "total", "--count=1"))["window"]
+        self.follow("Recording")
+        self.type("#recording-from", str(window))
+        self.type("#recording-source", "query q { packets | reduce n = count() by switch }")
+        self.find("#recording-ask").click()
+        self.see("#recording-answers", "switch-2")
+        self.type("#recording-victim", "0.0.0.0/0")
+        self.find("#recording-inspect").click()
+        self.see("#recording-answers h3", "Who sent it")
+        self.see("#recording-answers", "tcp.dstport")
+        self.type("#recording-source", "query q { packets | map payload }")
+        self.find("#recording-ask").click()
+        self.see("#recording-answers .alarm", "not recorded")

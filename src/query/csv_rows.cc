@@ -5,8 +5,8 @@
 #include <csv.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/locale/encoding_utf.hpp>
-#include <vector>
 
 #include "base/byte_order_mark.h"
 #include "query/limits.h"
@@ -29,8 +29,13 @@ std::string_view Trimmed(std::string_view cell) {
 
 // Takes the first line off the text, with its ending.
 std::string_view TakeLine(std::string_view& text) {
+  constexpr size_t kStride = 256;  // A file may have only one of the two endings.
   size_t length = 0;
-  while (length < text.size() && text[length] != '\n' && text[length] != '\r') ++length;
+  for (size_t more = kStride; more == kStride; length += more) {
+    const std::string_view ahead = text.substr(length, kStride);
+    const std::string_view to_newline = ahead.substr(0, ahead.find('\n'));
+    more = std::min(to_newline.size(), to_newline.find('\r'));
+  }
   const std::string_view line =
       text.substr(0, length + (text.substr(length).starts_with("\r\n") ? 2 : 1));
   text.remove_prefix(line.size());
@@ -73,7 +78,7 @@ absl::Status QuotingFault(const std::string& path, uint32_t line, std::string_vi
 // Is fed a line at a time, so that it has at most one row to give.
 class CsvParser {
  public:
-  explicit CsvParser(const CsvDialect& dialect) {
+  explicit CsvParser(const CsvDialect& dialect) : separator_(dialect.separator) {
     NP_CHECK(csv_init(&parser_, kStrict) == 0);
     csv_set_delim(&parser_, dialect.separator);
     if (!dialect.has_quoting) csv_set_quote(&parser_, 0);  // No line has that byte.
@@ -84,8 +89,12 @@ class CsvParser {
   CsvParser& operator=(const CsvParser&) = delete;
 
   // False if a quote is out of place. In a cell that does not begin with one, it is text.
-  bool Feed(std::string_view line, bool is_last) {
-    if (std::exchange(has_row_, false)) cells_.clear();
+  bool Feed(std::string_view line, bool begins_row, bool is_last) {
+    if (std::exchange(has_row_, false)) count_ = 0;
+    if (begins_row && line.find('"') == line.npos) {
+      Split(line);
+      return true;
+    }
     for (Parse(line, line.size(), kStrict); !line.empty(); Parse(line, line.size(), kStrict)) {
       if (parser_.quoted != 0) return false;
       Parse(line, 1, 0);
@@ -94,7 +103,7 @@ class CsvParser {
   }
 
   bool has_row() const { return has_row_; }
-  const std::vector<std::string>& cells() const { return cells_; }
+  std::span<const std::string> cells() const { return std::span(cells_).first(count_); }
 
  private:
   static constexpr size_t kBlockBytes = 64 << 10;
@@ -106,18 +115,33 @@ class CsvParser {
     text.remove_prefix(csv_parse(&parser_, text.data(), bytes, OnCell, OnRow, this));
   }
 
+  // Most lines have no quotes, and libcsv takes three times as long over them.
+  void Split(std::string_view line) {
+    while (!line.empty() && (line.back() == '\n' || line.back() == '\r')) line.remove_suffix(1);
+    for (size_t end = 0; (end = line.find(separator_)) != line.npos; line.remove_prefix(end + 1))
+      AddCell(line.substr(0, end));
+    AddCell(line);
+    has_row_ = true;
+  }
+
   // Of too many cells it keeps only enough to show that.
+  void AddCell(std::string_view cell) {
+    cell = Trimmed(cell);
+    const bool fits = count_ < cells_.size();
+    if (fits) ++count_;
+    if (fits || !cell.empty()) cells_[count_ - 1] = cell;
+  }
+
   static void OnCell(void* bytes, size_t size, void* self) {
-    std::vector<std::string>& cells = static_cast<CsvParser*>(self)->cells_;
-    const std::string_view cell = Trimmed({static_cast<const char*>(bytes), size});
-    if (cells.size() <= kMaxListItems) cells.emplace_back();
-    if (!cell.empty()) cells.back() = cell;
+    static_cast<CsvParser*>(self)->AddCell({static_cast<const char*>(bytes), size});
   }
 
   static void OnRow(int /*ending*/, void* self) { static_cast<CsvParser*>(self)->has_row_ = true; }
 
+  const char separator_;
   csv_parser parser_{};
-  std::vector<std::string> cells_;
+  std::array<std::string, kMaxListItems + 1> cells_;
+  size_t count_ = 0;  // Of those.
   bool has_row_ = false;
 };
 
@@ -125,8 +149,9 @@ class CsvParser {
 
 bool IsUtf8(std::string_view text) {
   namespace utf = boost::locale::utf;
-  if (std::ranges::all_of(text, [](char c) { return static_cast<signed char>(c) > 0; }))
-    return true;
+  uint8_t bits = 0;  // The top one stays clear for bytes from 1 to 127.
+  for (const char c : text) bits |= static_cast<uint8_t>(c | (c - 1));
+  if (bits < 0x80) return true;
   for (const auto* at = text.begin(); at != text.end();) {
     const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
     if (point == 0 || point == utf::illegal || point == utf::incomplete) return false;
@@ -187,13 +212,13 @@ absl::Status ForEachCsvRow(const std::string& path, std::string_view text, CsvDi
     if (!IsUtf8(line)) {
       return BadInput("{}:{}: this is not UTF-8; save the file as \"CSV UTF-8\"", path, number);
     }
-    if (!parser.Feed(line, is_list || text.empty())) {
+    if (!parser.Feed(line, number == first, is_list || text.empty())) {
       return QuotingFault(
           path, first,
           "a quote is out of place, or never closed; put the whole cell in quotes, and "
           "double those inside it");
     }
-    const std::vector<std::string>& cells = parser.cells();
+    const std::span<const std::string> cells = parser.cells();
     if (parser.has_row() && cells.size() > kMaxListItems && !cells.back().empty()) {
       return BadInput("{}:{}: a table may have at most {} columns", path, first, kMaxListItems);
     }

@@ -1,19 +1,18 @@
 #include "query/parse_table.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
 #include <cmath>
-#include <deque>
 #include <numeric>
 #include <ranges>
 
 #include "base/parallel.h"
 #include "query/bare_networks.h"
+#include "query/column_texts.h"
 #include "query/csv_rows.h"
 #include "query/limits.h"
 #include "query/result.h"
@@ -26,22 +25,29 @@ namespace {
 constexpr double kExactInDouble = 1e15;
 constexpr size_t kRowsWorthAThread = 20'000;
 constexpr size_t kMostColumnThreads = 4;
+constexpr size_t kRowsEncodedAtOnce = 1 << 16;
+
+size_t ThreadsForRows(size_t rows) {
+  return std::min(1 + rows / kRowsWorthAThread, kMostColumnThreads);
+}
 
 // Also `12000.0` and `1.2E+04`, but not `12.000`, which some write for twelve thousand. Nor
 // `0420` or `+4930`, which are names: of accounts, say, or telephones.
-Value AsWholeNumber(const std::string& text) {
-  const size_t first = text.starts_with('-') ? 1 : 0;
-  if (text[0] == '+' || (text[first] == '0' && absl::ascii_isdigit(text[first + 1]))) return {};
-  if (int64_t number = 0; absl::SimpleAtoi(text, &number)) return number;
+Value AsWholeNumber(std::string_view text) {
+  const absl::string_view number_text(text.data(), text.size());
+  const std::string_view digits = text.substr(text.starts_with('-') ? 1 : 0);
+  if (text[0] == '+' || (digits.size() > 1 && digits[0] == '0' && absl::ascii_isdigit(digits[1])))
+    return {};
+  if (int64_t number = 0; absl::SimpleAtoi(number_text, &number)) return number;
   const bool is_plain =
       text.ends_with(".0") || text.ends_with(".00") || text.find('+', 1) != std::string::npos;
   double real = 0;
-  const bool is_whole = is_plain && absl::SimpleAtod(text, &real) &&
+  const bool is_whole = is_plain && absl::SimpleAtod(number_text, &real) &&
                         std::abs(real) < kExactInDouble && std::trunc(real) == real;
   return is_whole ? Value(static_cast<int64_t>(real)) : Value();
 }
 
-Value AsAddressOrPrefix(const std::string& text) {
+Value AsAddressOrPrefix(std::string_view text) {
   const std::optional<Prefix> prefix = ParsePrefix(text);
   return prefix ? Value(*prefix) : Value();
 }
@@ -78,112 +84,106 @@ class ColumnReader {
   std::optional<uint32_t> FindBareNetwork() const {
     std::optional<uint32_t> line;
     int64_t surplus = 0;
-    for (const Text& one : texts_) {
-      const auto address = absl::StrContains(one.text, '/') ? std::nullopt : ParsePrefix(one.text);
+    for (uint32_t code = 1; code < texts_.size(); ++code) {
+      const std::string_view text = texts_[code];
+      const auto address = text.find('/') != text.npos ? std::nullopt : ParsePrefix(text);
       if (!address) continue;
       surplus += IsRound(*address) ? 1 : -1;
-      if (!line && IsRound(*address)) line = one.line;
+      if (!line && IsRound(*address)) line = texts_.FirstLineOf(code);
     }
     return surplus > 0 ? line : std::nullopt;
   }
 
-  bool HasLengths() const {
-    return std::ranges::any_of(texts_,
-                               [](const Text& one) { return absl::StrContains(one.text, '/'); });
-  }
+  bool HasLengths() const { return texts_.AnyHas('/'); }
 
   // Returns the bytes of the row's cell.
   size_t Add(uint32_t line, std::span<const std::string> cells) {
-    if (position_ >= cells.size() || cells[position_].empty()) {
-      column_.codes.push_back(0);
-      return 0;
-    }
-    const std::string& text = cells[position_];
-    const auto known = codes_.lazy_emplace(std::string_view(text), [&](const auto& make) {
-      texts_.push_back({text, line});
-      make(texts_.back().text, texts_.size() - 1);
-    });
-    column_.codes.push_back(known->second);
+    const std::string_view text = position_ < cells.size() ? cells[position_] : std::string_view();
+    texts_.Add(line, text);
     return text.size();
   }
 
+  void Encode() { texts_.Encode(column_.codes); }
+
   // `note` gets what the user should know of the column's type, if anything.
   absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, std::string& note) && {
-    codes_ = {};
     const size_t all = texts_.size() - 1;
     // A key with a mistyped address must not pass for text.
     if (is_key && (2 * Convert(AsAddressOrPrefix) > all || name() == "prefix")) {
-      if (const Text* bad = FirstUnconverted()) {
-        return BadInput("{}:{}: `{}` {}", path, bad->line, EscapeText(bad->text),
-                        WhyNoPrefix(bad->text));
+      if (const uint32_t bad = FirstUnconverted(); bad <= all) {
+        return BadInput("{}:{}: `{}` {}", path, texts_.FirstLineOf(bad), EscapeText(texts_[bad]),
+                        WhyNoPrefix(std::string(texts_[bad])));
       }
-      for (size_t i = 1; i < values_.size(); ++i) {
+      for (uint32_t i = 1; i < values_.size(); ++i) {
         const std::optional<Prefix> meant = MappedIpv4(std::get<Prefix>(values_[i]));
         if (!meant) continue;
-        return BadInput("{}:{}: `{}` matches no IPv4 packet; write `{}`", path, texts_[i].line,
-                        texts_[i].text, FormatPrefix(*meant));
+        return BadInput("{}:{}: `{}` matches no IPv4 packet; write `{}`", path,
+                        texts_.FirstLineOf(i), texts_[i], FormatPrefix(*meant));
       }
       column_.type = std::ranges::any_of(values_, IsNetwork) ? Type::kPrefix : Type::kAddress;
     } else if (const size_t numbers = Convert(AsWholeNumber); numbers < all) {
-      if (const Text* bad = FirstUnconverted(); numbers > 0 || absl::ascii_isdigit(bad->text[0])) {
+      if (const uint32_t bad = FirstUnconverted();
+          numbers > 0 || absl::ascii_isdigit(texts_[bad][0])) {
         note = fmt::format("{}:{}: `{}` is text, as `{}` is not a whole number in plain digits",
-                           path, bad->line, name(), EscapeText(bad->text));
+                           path, texts_.FirstLineOf(bad), name(), EscapeText(texts_[bad]));
       }
       column_.type = Type::kText;
-      for (size_t i = 1; i < texts_.size(); ++i) values_[i] = std::move(texts_[i].text);
+    }
+    if (column_.type == Type::kText) {
+      SortValues<std::string>([this](uint32_t code) { return texts_[code]; });
+    } else if (column_.type == Type::kNumber) {
+      SortValues<int64_t>([this](uint32_t code) { return std::get<int64_t>(values_[code]); });
+    } else {
+      SortValues<Prefix>([this](uint32_t code) { return std::get<Prefix>(values_[code]); });
     }
     texts_ = {};
-    if (column_.type == Type::kText) {
-      SortValues<std::string, std::string_view>();
-    } else {
-      column_.type == Type::kNumber ? SortValues<int64_t>() : SortValues<Prefix>();
-    }
     return std::move(column_);
   }
 
  private:
-  struct Text {
-    std::string text;
-    uint32_t line = 0;  // Its first.
-  };
-
   // Returns how many of the texts gave a value.
-  size_t Convert(Value (*convert)(const std::string&)) {
+  size_t Convert(Value (*convert)(std::string_view)) {
     values_.resize(texts_.size());
-    for (size_t i = 1; i < texts_.size(); ++i) values_[i] = convert(texts_[i].text);
+    const auto convert_some = [&](size_t piece, size_t /*thread*/) {
+      const size_t end = std::min(values_.size(), (piece + 1) * kRowsWorthAThread);
+      for (size_t i = std::max<size_t>(piece * kRowsWorthAThread, 1); i < end; ++i)
+        values_[i] = convert(texts_[i]);
+      return absl::OkStatus();
+    };
+    ParallelFor(1 + values_.size() / kRowsWorthAThread, kMostColumnThreads, convert_some)
+        .IgnoreError();
     return values_.size() - std::ranges::count_if(values_, IsAbsent);
   }
 
-  const Text* FirstUnconverted() const {
-    const auto found = std::find_if(values_.begin() + 1, values_.end(), IsAbsent);
-    return found == values_.end() ? nullptr : &texts_[found - values_.begin()];
+  // One past the last code if there is none.
+  uint32_t FirstUnconverted() const {
+    return std::find_if(values_.begin() + 1, values_.end(), IsAbsent) - values_.begin();
   }
 
   // All but the first are of that type.
-  template <typename T, typename Key = T>
-  void SortValues() {
-    std::vector<std::pair<Key, uint32_t>> order;
-    order.reserve(values_.size());
-    for (uint32_t code = 1; code < values_.size(); ++code)
-      order.emplace_back(std::get<T>(values_[code]), code);
-    std::ranges::stable_sort(order, {}, &std::pair<Key, uint32_t>::first);
-    std::vector<uint32_t> sorted_code(values_.size());
-    column_.values.reserve(values_.size());
-    column_.values.emplace_back();
+  template <typename T>
+  void SortValues(const auto& key_of) {
+    std::vector<std::pair<decltype(key_of(1)), uint32_t>> order;
+    order.reserve(texts_.size());
+    for (uint32_t code = 1; code < texts_.size(); ++code) order.emplace_back(key_of(code), code);
+    boost::sort::block_indirect_sort(
+        order.begin(), order.end(), [](const auto& a, const auto& b) { return a.first < b.first; },
+        ThreadsForRows(order.size()));
+    std::vector<uint32_t> sorted_code(texts_.size());
+    column_.values = std::move(values_);  // For its memory.
+    column_.values.resize(1);
     for (size_t i = 0; i < order.size(); ++i) {
       const auto& [key, code] = order[i];
       if (i == 0 || order[i - 1].first != key) column_.values.emplace_back(T(key));
       sorted_code[code] = column_.values.size() - 1;
     }
     for (uint32_t& code : column_.codes) code = sorted_code[code];
-    values_ = {};
   }
 
   size_t position_;
   TableColumn column_;
-  absl::flat_hash_map<std::string_view, uint32_t> codes_;  // Of `texts_`, which never move.
-  std::deque<Text> texts_ = std::deque<Text>(1);  // By code, as they first came, like the next.
-  std::vector<Value> values_;
+  ColumnTexts texts_;
+  std::vector<Value> values_;  // By the code of their text.
 };
 
 // A stable counting sort.
@@ -221,12 +221,12 @@ absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& line
     return BadInput("{}:{}: line {} has the same key, {}; remove one of the two", path,
                     lines[same[1]], lines[same[0]], fmt::join(key, ", "));
   }
-  for (TableColumn& column : columns) {
-    const std::vector<uint32_t> codes = column.codes;
-    column.codes.resize(rows.size());
-    std::ranges::transform(rows, column.codes.begin(), [&](uint32_t row) { return codes[row]; });
-  }
-  return absl::OkStatus();
+  const auto reorder = [&](size_t i, size_t /*thread*/) {
+    const std::vector<uint32_t> codes = std::exchange(columns[i].codes, rows);
+    for (uint32_t& row : columns[i].codes) row = codes[row];
+    return absl::OkStatus();
+  };
+  return ParallelFor(columns.size(), ThreadsForRows(rows.size()), reorder);
 }
 
 // The keys, and then the other columns that have a name.
@@ -278,8 +278,16 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
   std::vector<uint32_t> lines;
   uint32_t first_short = 0;
   const bool may_split_numbers = header.dialect.separator == ',' && text.find(",000") != text.npos;
+  const auto encode_all = [&] {
+    const auto encode = [&](size_t i, size_t /*thread*/) {
+      readers[i].Encode();
+      return absl::OkStatus();
+    };
+    ParallelFor(readers.size(), ThreadsForRows(lines.size()), encode).IgnoreError();
+  };
   const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
     if (line == header.line) return absl::OkStatus();
+    if (lines.size() % kRowsEncodedAtOnce == 0) encode_all();
     if (lines.size() == kMaxTableRows) {
       return BadInput("{}:{}: a table may have at most {} rows", path, line, kMaxTableRows);
     }
@@ -302,6 +310,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
     return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
                     path, first_short);
   }
+  encode_all();
   return lines;
 }
 
@@ -323,8 +332,7 @@ std::vector<FinishedColumn> FinishColumns(const std::string& path, size_t key_co
     all[i].column = std::move(readers[i]).Finish(path, i < key_count, all[i].note);
     return absl::OkStatus();
   };
-  const size_t threads = std::min(1 + rows / kRowsWorthAThread, kMostColumnThreads);
-  ParallelFor(readers.size(), threads, finish).IgnoreError();
+  ParallelFor(readers.size(), ThreadsForRows(rows), finish).IgnoreError();
   return all;
 }
 

@@ -1,5 +1,8 @@
 #include "control/pricer.h"
 
+#include <algorithm>
+
+#include "allocate/chooser.h"
 #include "base/wire.h"
 
 namespace needlepoint::control {
@@ -9,17 +12,22 @@ constexpr int kMaxThreads = 3;
 
 }  // namespace
 
-void Pricer::Price(const Request& request, std::function<void()> done) {
+void Pricer::Price(Request request, std::function<void(Request)> done) {
   const SharedSnapshot& base = latest_.Cached();
-  if (!base) return done();
-  for (const allocate::Change& change : request.changes) {
+  if (!base) return done(std::move(request));
+  Waiter& waiter = waiters_.emplace_back(Waiter{std::move(request), std::move(done)});
+  for (size_t i = 0; i < waiter.request.changes.size(); ++i) {
+    const allocate::Change& change = waiter.request.changes[i];
     if (!change.query) continue;
     const allocate::AllocatedQuery* running = FindQuery(*base->plan, change.name);
-    if (running == nullptr || running->text != change.query->text) changes_.push_back(change);
+    if (running != nullptr && running->text == change.query->text) continue;
+    // A second query of that name would inherit from the first, which may never run.
+    if (std::ranges::count(changes_, change.name, &allocate::Change::name) == 0)
+      waiter.priced.emplace_back(i, changes_.size());
+    changes_.push_back(change);
   }
   ++waiting_;
-  callbacks_.push_back(std::move(done));
-  if (callbacks_.size() == 1) context_.environment.After(0, [this] { Begin(); });
+  if (waiters_.size() == 1) context_.environment.After(0, [this] { Begin(); });
 }
 
 void Pricer::WarmUp() {
@@ -35,19 +43,33 @@ void Pricer::WarmUp() {
 }
 
 void Pricer::Begin() {
-  if (callbacks_.empty() || threads_ == kMaxThreads) return;
+  if (waiters_.empty() || threads_ == kMaxThreads) return;
   ++threads_;
   // Admitting them to a plan without other queries leaves little but the pricing.
   auto work = [planner = context_.planner, base = latest_.Cached()->plan,
                changes = std::exchange(changes_, {})] {
-    return planner->Admit({.members = base->members}, changes, base->from).verdicts;
+    auto drafts = planner->Admit({.members = base->members}, changes, base->from).drafts;
+    drafts.resize(changes.size());
+    // The form that fitted there says nothing of the real plan.
+    for (auto& draft : drafts) {
+      if (draft) draft = std::make_shared<const allocate::Draft>(allocate::Draft{draft->best});
+    }
+    return drafts;
   };
-  context_.Compute(std::move(work), [this, callbacks = std::exchange(callbacks_, {})](const auto&) {
+  auto hand_back = [this, waiters = std::exchange(waiters_, {}),
+                    members = wire::Fingerprint(latest_.Cached()->plan->members)](
+                       const std::vector<std::shared_ptr<const allocate::Draft>>& drafts) {
     --threads_;
-    waiting_ -= callbacks.size();
+    waiting_ -= waiters.size();
     Begin();
-    for (const auto& done : callbacks) done();
-  });
+    for (Waiter waiter : waiters) {
+      for (const auto& [own, place] : waiter.priced)
+        waiter.request.changes[own].draft = drafts[place];
+      waiter.request.drafted_for = members;
+      waiter.done(std::move(waiter.request));
+    }
+  };
+  context_.Compute(std::move(work), std::move(hand_back));
 }
 
 }  // namespace needlepoint::control

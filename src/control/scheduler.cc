@@ -82,8 +82,9 @@ void Scheduler::Route(Request request, Callback<Answer> done) {
     return Enqueue({.request = std::move(request), .done = done});
   }
   if (Additions(request) <= Rehearsals::kSmallChanges) {
-    return pricer_.Price(request,
-                         [this, request, done] { Enqueue({.request = request, .done = done}); });
+    return pricer_.Price(std::move(request), [this, done](Request priced) {
+      Enqueue({.request = std::move(priced), .done = done});
+    });
   }
   rehearsals_.Rehearse(std::move(request), [this, done](absl::StatusOr<Request> drafted) {
     if (!drafted.ok()) return done(drafted.status());

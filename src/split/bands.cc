@@ -30,7 +30,7 @@ constexpr double kWorthStep = 1.25;  // By which that is raised while the bands 
 // A key's bound is at least that of the longest of these prefixes that holds it.
 using BoundRoutes = std::vector<std::pair<int64_t, Prefix>>;
 
-// Of each prefix of the scope, and each row inside one, unless it never passes. Lowest first.
+// Of each prefix of the scope, and each row inside one, unless it never passes. By prefix.
 BoundRoutes RoutesWithin(const std::vector<Prefix>& scope, const program::Operand& key,
                          const RowBounds& rows, const std::map<uint32_t, Prefix>& pairs) {
   const query::Table& table = *rows.table;
@@ -45,50 +45,59 @@ BoundRoutes RoutesWithin(const std::vector<Prefix>& scope, const program::Operan
            prefix.length <= (prefix.v6 ? key.v6_bits : key.v4_bits);
   };
   routes.reserve(scope.size() + table.size());
-  for (const Prefix& prefix : scope) routes.emplace_back(bound_around(prefix), prefix);
+  auto outer = scope.begin();
+  const auto add = [&](int64_t bound, const Prefix& prefix) {
+    for (; outer != scope.end() && *outer < prefix; ++outer)
+      routes.emplace_back(bound_around(*outer), *outer);
+    routes.emplace_back(bound, prefix);
+  };
   for (uint32_t row = 0; row < table.size(); ++row) {
     if (const auto pair = pairs.find(row); pair != pairs.end() && can_route(pair->second)) {
-      routes.emplace_back(
-          std::min({rows.bounds[row], rows.bounds[row + 1], bound_around(pair->second)}),
+      add(std::min({rows.bounds[row], rows.bounds[row + 1], bound_around(pair->second)}),
           pair->second);
       ++row;
     } else if (const auto& prefix = std::get<Prefix>(table.At(0, row)); can_route(prefix)) {
-      routes.emplace_back(rows.bounds[row], prefix);
+      add(rows.bounds[row], prefix);
     }
   }
+  for (; outer != scope.end(); ++outer) routes.emplace_back(bound_around(*outer), *outer);
   std::erase_if(routes, [](const auto& route) { return route.first == kNeverPasses; });
-  std::ranges::sort(routes);
   return routes;
 }
 
 // The scope's own prefixes take the place of the routes in the middle, with the lowest of their
-// bounds.
-void LimitRoutes(const std::vector<Prefix>& scope, size_t most, BoundRoutes& routes) {
-  if (routes.size() <= most) return;
-  const auto bound = &BoundRoutes::value_type::first;
-  const int64_t least = routes[most].first;
-  const auto first = std::ranges::lower_bound(routes, least, {}, bound);
-  const int64_t last = first[std::ssize(routes) - static_cast<ptrdiff_t>(most) - 1].first;
-  const auto end = std::ranges::upper_bound(routes, last, {}, bound);
-  std::vector<Prefix> dropped;
-  std::ranges::transform(first, end, std::back_inserter(dropped), &BoundRoutes::value_type::second);
-  std::ranges::sort(dropped);
-  routes.erase(first, end);
+// bounds. Takes time in proportion to the routes, which may be a million.
+BoundRoutes LimitRoutes(const std::vector<Prefix>& scope, size_t most, BoundRoutes routes) {
+  if (routes.size() <= most) return routes;
+  std::vector<int64_t> bounds(routes.size());
+  std::ranges::transform(routes, bounds.begin(), &BoundRoutes::value_type::first);
+  const auto nth_lowest = [&](size_t n) {
+    std::ranges::nth_element(bounds, bounds.begin() + static_cast<ptrdiff_t>(n));
+    return bounds[n];
+  };
+  const int64_t least = nth_lowest(most);
+  const size_t lower = std::ranges::count_if(bounds, [&](int64_t one) { return one < least; });
+  const int64_t last = nth_lowest(lower + routes.size() - most - 1);
+  const auto stays = [&](const auto& route) { return route.first < least || route.first > last; };
+  BoundRoutes staying;
+  std::ranges::copy_if(routes, std::back_inserter(staying), stays);
+  std::erase_if(routes, stays);
   const auto holds_dropped = [&](const Prefix& prefix) {
-    const auto next = std::ranges::lower_bound(dropped, prefix);
-    return next != dropped.end() && prefix.Contains(*next);
+    const auto next =
+        std::ranges::lower_bound(routes, prefix, {}, &BoundRoutes::value_type::second);
+    return next != routes.end() && prefix.Contains(next->second);
   };
   std::map<Prefix, int64_t> kept;
-  for (const auto& [own, prefix] : routes) {
+  for (const auto& [own, prefix] : staying) {
     // A higher one would give a dropped route's keys too high a bound.
     if (own < least || !holds_dropped(prefix)) kept.emplace(prefix, own);
   }
   for (const Prefix& prefix : scope) {
     if (holds_dropped(prefix)) kept.emplace(prefix, least);
   }
-  routes.clear();
-  for (const auto& [prefix, own] : kept) routes.emplace_back(own, prefix);
-  std::ranges::sort(routes);
+  staying.clear();
+  for (const auto& [prefix, own] : kept) staying.emplace_back(own, prefix);
+  return staying;
 }
 
 struct Band {
@@ -152,9 +161,11 @@ std::optional<Split> InBands(const Split& split, const RowBounds& rows, size_t m
                              const SampledIn& sampled_in) {
   const std::optional<Source> source = ScopedByKey(split.sources[0], rows.key);
   if (!source) return std::nullopt;
-  BoundRoutes routes = RoutesWithin(source->scope, source->shape.keys[rows.key], rows,
-                                    PairNeighbours(*rows.table, most_routes, sampled_in));
-  LimitRoutes(source->scope, most_routes, routes);
+  BoundRoutes routes =
+      LimitRoutes(source->scope, most_routes,
+                  RoutesWithin(source->scope, source->shape.keys[rows.key], rows,
+                               PairNeighbours(*rows.table, most_routes, sampled_in)));
+  std::ranges::sort(routes);
   std::vector<Band> bands;
   for (const bool v6 : {false, true}) AddBands(routes, v6, bands);
   const auto is_of_scope = [&](const auto& route) {

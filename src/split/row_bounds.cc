@@ -44,6 +44,20 @@ void CollectLookups(const Expr& expr, std::vector<const Expr*>& lookups) {
   for (const Expr& arg : expr.args) CollectLookups(arg, lookups);
 }
 
+// By row: a small number, which two rows share if they agree in these columns.
+std::vector<uint32_t> KindsOfRows(const query::Table& table, std::span<const uint32_t> columns) {
+  if (columns.empty()) return std::vector<uint32_t>(table.size());
+  std::vector<uint32_t> kinds = table.columns()[columns[0]].codes;
+  for (const uint32_t column : columns.subspan(1)) {
+    absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> known;
+    for (uint32_t row = 0; row < kinds.size(); ++row) {
+      kinds[row] = known.try_emplace({kinds[row], table.columns()[column].codes[row]}, known.size())
+                       .first->second;
+    }
+  }
+  return kinds;
+}
+
 // Tests any key of the leaf, with the values of one row of the table in place of the lookups.
 class RowProber {
  public:
@@ -56,13 +70,30 @@ class RowProber {
     for (const Expr& test : tests_) expressions_.emplace_back(test, leaf_, work_);
   }
 
+  // Rows that agree in the columns which the tests use are tried once.
+  std::vector<int64_t> BoundsOfRows(uint32_t measure_column) {
+    std::vector<uint32_t> columns;
+    for (const Use& use : uses_) {
+      if (use.column && std::ranges::count(columns, *use.column) == 0)
+        columns.push_back(*use.column);
+    }
+    const std::vector<uint32_t> kinds = KindsOfRows(table_, columns);
+    std::vector<std::optional<uint32_t>> examples;
+    for (uint32_t row = 0; row < kinds.size(); ++row) {
+      if (kinds[row] >= examples.size()) examples.resize(kinds[row] + 1);
+      examples[kinds[row]] = row;
+    }
+    std::vector<int64_t> by_kind(examples.size());
+    for (size_t kind = 0; kind < examples.size(); ++kind) {
+      if (examples[kind]) by_kind[kind] = BoundOf(examples[kind], measure_column);
+    }
+    std::vector<int64_t> bounds(kinds.size());
+    std::ranges::transform(kinds, bounds.begin(), [&](uint32_t kind) { return by_kind[kind]; });
+    return bounds;
+  }
+
   // With no row, for the keys that match none.
   int64_t BoundOf(std::optional<uint32_t> row, uint32_t measure_column) {
-    codes_.assign(1, row ? 1 : 0);
-    for (const Use& use : uses_)
-      codes_.push_back(row && use.column ? table_.columns()[*use.column].codes[*row] : 0);
-    const auto [known, is_new] = by_codes_.try_emplace(codes_);
-    if (!is_new) return known->second;
     bounds::Cells& cells = leaf_.rows[0].cells;
     std::ranges::transform(uses_, cells.end() - std::ssize(uses_), [&](const Use& use) {
       if (!row) return bounds::Bound::Of(use.unmatched);
@@ -76,11 +107,11 @@ class RowProber {
     });
     const auto unit = static_cast<double>(
         number != uses_.end() ? std::get<int64_t>(table_.At(*number->column, *row)) : 0);
-    known->second = LargestThatFails(cells[measure_column], unit * bound_per_unit_);
-    if (unit > 0 && known->second > 0 && known->second != kNeverPasses)
-      bound_per_unit_ = static_cast<double>(known->second) / unit;
+    const int64_t bound = LargestThatFails(cells[measure_column], unit * bound_per_unit_);
+    if (unit > 0 && bound > 0 && bound != kNeverPasses)
+      bound_per_unit_ = static_cast<double>(bound) / unit;
     cells[measure_column] = any;
-    return known->second;
+    return bound;
   }
 
  private:
@@ -133,8 +164,6 @@ class RowProber {
   bounds::Work work_;
   std::vector<bounds::Expression> expressions_;
   double bound_per_unit_ = 0;  // In the last row.
-  std::vector<uint32_t> codes_;
-  absl::flat_hash_map<std::vector<uint32_t>, int64_t> by_codes_;
 };
 
 }  // namespace
@@ -160,9 +189,7 @@ std::optional<RowBounds> FindRowBounds(const Split& split) {
       RowProber prober(query, tests, *lookup);
       RowBounds found{lookup->table, key, static_cast<uint8_t>(measure)};
       found.unmatched = prober.BoundOf(std::nullopt, leaf.key_count + measure);
-      for (uint32_t row = 0; row < lookup->table->size(); ++row) {
-        found.bounds.push_back(prober.BoundOf(row, leaf.key_count + measure));
-      }
+      found.bounds = prober.BoundsOfRows(leaf.key_count + measure);
       const auto is_threshold = [](int64_t bound) { return bound > 0 && bound != kNeverPasses; };
       if (std::ranges::any_of(found.bounds, is_threshold)) return found;
     }

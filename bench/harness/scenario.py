@@ -12,6 +12,7 @@ FOLDER = ROOT / "scenarios"
 
 # What the program assumes for the keys that benchmarks read.
 DEFAULTS = {
+    "limit": [],
     "network.rare_packets_per_second": 0,
     "queries.count": 0,
     "queries.file": "",

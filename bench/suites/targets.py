@@ -17,7 +17,6 @@ EXACT = {
     "hostile": 0.9,
     "1000": 0.9,
     "1000-wide": 0.98,
-    "customers": 0.98,
 } | dict.fromkeys(STEADY, 0.995)
 MEAN_LOAD = 0.12  # Of the budget, in calm and storm.
 DELIVERY_SECONDS = {"storm": (0.12, 0.35), "1000": (0.4, 2.5)}  # At p50 and p99.
@@ -71,6 +70,26 @@ def operator_queries(scenario: Scenario) -> Iterator[Figure]:
         yield Figure(f"`{name}`, from its third window", from_third_window(name), percent, target)
 
 
+def customers(scenario: Scenario) -> Iterator[Figure]:
+    def of(key: str, name: str) -> Callable[[Run], float | None]:
+        def read(run: Run) -> float | None:
+            score = run.score[key].get(name)
+            return score and (score["exact"] if key == "by_kind" else score)["share"]
+
+        return read
+
+    for limit in scenario["limit"]:
+        name, kind = limit["name"], limit["kind"]
+        exact = None if kind == "many_source_ddos" else 0.9
+        yield Figure(f"`{name}`: exact", of("by_kind", kind), percent, exact)
+        yield Figure("the same, by customer", of("by_customer", name), percent, 0.99)
+        named = of("rows_named_over_limit", name)
+        yield Figure("its rows named, at 1.2 times their limit", named, percent, 0.99)
+        yield Figure("the same, of unknown size", of("rows_named_of_unknown_size", name), percent)
+    if scenario["limit"]:
+        yield Figure("the sum by customer: exact", of("by_kind", "usage"), percent, 0.95)
+
+
 def exactness(shape: str) -> Iterator[Figure]:
     yield share("exact share of the drawn queries", "exact_labelled", EXACT.get(shape))
     yield Figure("exact, of all results", lambda run: run.score["exact"]["all"]["share"], percent)
@@ -122,6 +141,7 @@ def figures(lab: Lab, scenario: Scenario, shape: str) -> Iterator[Figure]:
     yield stat("queries refused", "refused", 0)
     yield from exactness(shape)
     yield from operator_queries(scenario)
+    yield from customers(scenario)
     yield from load(scenario, shape)
     if lab.options.floor_windows:
         yield Figure("the floor, in tuples a second", lambda run: lab.floor(run.scenario))

@@ -19,6 +19,7 @@ using Entry = OwedResults::Entry;
 
 constexpr int kNarrowIpv4Bits = 24;
 constexpr int kNarrowIpv6Bits = 48;
+constexpr double kClearlyOverLimit = 1.2;
 
 bool HasSwitchMissing(const Result& result) {
   return std::ranges::count(result.affected, query::Reason::kSwitchMissing, &Affected::reason) > 0;
@@ -195,6 +196,23 @@ class Scorer {
       share.of += customers->size();
       if (entry.result && !entry.wrong)
         share.count += customers->size() - customers->CountAffected(*entry.result);
+      if (entry.truth && customers->HasLimits()) ScoreRowsOverLimits(account, *customers, entry);
+    }
+  }
+
+  void ScoreRowsOverLimits(const Account& account, const Customers& customers, const Entry& entry) {
+    const Result& truth = *entry.truth;
+    std::map<const Row*, std::optional<double>> of_attacks;
+    for (const AttackRows::Caused& caused : attack_rows_.In(account, truth))
+      of_attacks[caused.row] = caused.multiple;
+    const std::set<Row> named = NamedKeys(entry);
+    Share& clear = report_.rows_named_over_limit[truth.query];
+    Share& unknown = report_.rows_named_of_unknown_size[truth.query];
+    for (const Row& row : truth.rows) {
+      std::optional<double> multiple = customers.MultipleOf(row, truth.columns);
+      if (!multiple) multiple = of_attacks[&row];
+      if (multiple && *multiple < kClearlyOverLimit) continue;
+      (multiple ? clear : unknown).Add(named.contains(KeyOf(row, truth.columns)));
     }
   }
 

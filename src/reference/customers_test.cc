@@ -31,6 +31,20 @@ TEST(Customers, AreAffectedIfAnEntryMayCoverOneOfTheirAddresses) {
   EXPECT_EQ(customers->CountAffected({.affected = {{}}}), 3);
 }
 
+TEST(Customers, ARowsSizeIsItsValueOverTheLimitOfItsLongestPrefix) {
+  const auto multiple = [](const std::string& output, const query::Row& row) {
+    const query::Query query = query::CompileWithTable(
+        "packets | reduce n = count() by net.dst | lookup t on net.dst | filter n > most | map " +
+            output,
+        "prefix,customer,most\n10.0.0.0/8,outer,50\n10.1.0.0/16,inner,10\n");
+    const std::optional<Customers> customers = Customers::Of(query);
+    return customers ? customers->MultipleOf(row, query.steps.back().columns) : -1;
+  };
+  EXPECT_EQ(multiple("net.dst, n", {*ParsePrefix("10.0.0.1"), int64_t{75}}), 1.5);
+  EXPECT_EQ(multiple("net.dst, n", {*ParsePrefix("10.1.0.1"), int64_t{75}}), 7.5);
+  EXPECT_EQ(multiple("net.dst", {*ParsePrefix("10.1.0.1")}), std::nullopt);
+}
+
 TEST(Customers, AQueryWithoutTheirTableHasNone) {
   EXPECT_FALSE(Customers::Of(query::CompileBody("packets | reduce n = count() by net.dst")));
 }

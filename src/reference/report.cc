@@ -222,6 +222,10 @@ std::string FormatReport(const Report& report) {
   out.Line("Attack rows named in those windows", report.attack_rows_named_with_switch_missing);
   for (const auto& [query, share] : report.by_customer)
     out.Line("Customers with no affected key, " + query, share);
+  for (const auto& [query, share] : report.rows_named_over_limit) {
+    out.Line("Rows named at 1.2 times their limit, " + query, share);
+    out.Line("  of unknown size", report.rows_named_of_unknown_size.at(query));
+  }
   out.Line("Affected entries no wider than a /24 or /48", report.narrow_entries);
   out.Line("Affected entries that cover all keys", report.entries_covering_all);
   out.Line("Attack rows named", report.attack_rows_named);
@@ -279,6 +283,8 @@ std::string FormatReportAsJson(const Report& report) {
       {"complete", ToJson(report.complete)},
       {"complete_compared", ToJson(report.complete_compared)},
       {"by_customer", ToJson(report.by_customer)},
+      {"rows_named_over_limit", ToJson(report.rows_named_over_limit)},
+      {"rows_named_of_unknown_size", ToJson(report.rows_named_of_unknown_size)},
       {"attack_rows_named_with_switch_missing",
        ToJson(report.attack_rows_named_with_switch_missing)},
       {"narrow_entries", ToJson(report.narrow_entries)},

@@ -130,6 +130,10 @@ struct Report {
   std::map<std::string, int64_t> false_alarms_by_kind;  // By the query's label `kind`, or its name.
 
   std::map<std::string, Share> by_customer;  // By query: customers with no affected key.
+  // By query with limits from a table: true rows at 1.2 times theirs or more, and those that may
+  // be.
+  std::map<std::string, Share> rows_named_over_limit;
+  std::map<std::string, Share> rows_named_of_unknown_size;
   std::map<std::string, KindScore> by_kind;
   std::map<int64_t, WindowScore> by_window;  // Counted from the run's first.
   std::map<std::string, Misses> misses;      // By what was missed.

@@ -324,10 +324,13 @@ AllocatedQuery ProposeBands(AllocatedQuery planned, split::Split split, const Tr
   planned.split = std::move(split.query);
   planned.taps.clear();
   for (split::Source& source : split.sources) planned.taps.push_back({.source = std::move(source)});
+  std::vector<int64_t> prices;
   ChangeEachBand(planned, [&](AllocatedQuery& band) {
     band = ProposeSplit({.name = planned.name}, {band.split, {band.taps[0].source}},
                         {.hashes_pairs = true}, training, network);
+    prices.push_back(band.expected_tuples);
   });
+  if (network.level >= bounds::kBandPricesLevel) planned.split.band_prices = std::move(prices);
   PriceTuples(planned, network);
   return planned;
 }

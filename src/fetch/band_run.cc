@@ -3,35 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "fetch/band_slices.h"
 #include "fetch/reader.h"
-#include "program/slices.h"
 
 namespace needlepoint::fetch {
 namespace {
-
-// By band: one each, and the rest to those with most cells.
-std::vector<size_t> SlicesOfBands(const RunSetup& setup) {
-  const Layout& layout = setup.layouts[0];
-  std::vector<size_t> counts(layout.query->bands.size(), 1);
-  if (!layout.program || !setup.HasLocalBounds()) return counts;
-  std::vector<std::pair<double, size_t>> further;  // The cells in a slice before it, and the band.
-  for (size_t band = 0; band < counts.size(); ++band) {
-    const auto& views = layout.program->views;
-    const auto view = std::ranges::find(views, layout.query->leaves[band].view, &program::View::id);
-    if (view == views.end()) continue;
-    const program::Table& table = layout.program->tables[view->table];
-    const double cells = CellsOf(table, *view);
-    size_t most = 0;
-    for (const program::RegionSlices& region : program::CutIntoSlices(table, *view))
-      most += region.count();
-    for (size_t n = 1; n < std::min(most, program::kSlices); ++n)
-      further.emplace_back(cells / static_cast<double>(n), band);
-  }
-  std::ranges::sort(further, std::greater());
-  further.resize(std::min(further.size(), program::kSlices - counts.size()));
-  for (const auto& [cells, band] : further) ++counts[band];
-  return counts;
-}
 
 template <typename T>
 void MoveAll(std::vector<T> from, std::vector<T>& to) {
@@ -44,14 +20,11 @@ class BandRun : public QueryRun {
       : query_(setup.layouts[0].query),
         slices_(setup.slices),
         switches_(setup.topology->switches.size()) {
-    const std::vector<size_t> counts = SlicesOfBands(setup);
-    for (uint32_t leaf = 0; leaf < counts.size(); slice_count_ += counts[leaf++]) {
+    const BandSlices shared(setup);
+    slice_count_ = shared.count();
+    for (uint32_t leaf = 0; leaf < query_->bands.size(); ++leaf) {
       RunSetup own = setup;
-      own.slices = 0;
-      for (size_t i = 0; i < program::kSlices; ++i) {
-        if ((slices_ & program::SliceOf(slice_count_ + i % counts[leaf])) != 0)
-          own.slices |= program::SliceOf(i);
-      }
+      own.slices = shared.Within(slices_, leaf);
       if (own.slices == 0) continue;
       own.layouts[0].query = std::make_shared<bounds::SplitQuery>(bounds::BandOf(*query_, leaf));
       own.hints =

@@ -5,7 +5,7 @@
 
 namespace needlepoint::fetch {
 
-// Each slice lies in one band, so that a part reads only a few.
+// A part reads only the few bands that its slices have: see BandSlices.
 std::unique_ptr<QueryRun> RunByBand(const RunSetup& setup);
 
 }  // namespace needlepoint::fetch

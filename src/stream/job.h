@@ -48,7 +48,8 @@ class Job {
   // switch answers, further rounds ask it what it has missed, and the others what it has raised.
   void Advance();
 
-  Claim MakeClaim() const;
+  // See PartRunner::LongTuplesAround.
+  Claim MakeClaim(int64_t long_tuples) const;
   void Serve(const Ration& ration, bool claimed_a_round);
   // It has lately lacked tuples. One that has long had all that it asked for lacks only time.
   bool throttled() const;
@@ -108,7 +109,7 @@ class Job {
   int64_t Booking() const;
   int64_t CatchingUp() const;
   bool IsReady() const;
-  void SetCapacities(Claim& claim) const;
+  void SetCapacities(int64_t long_tuples, Claim& claim) const;
   void SetStanding(Claim& claim) const;
   bool HasJustGrown() const;
   bool ExceedsPlan() const;  // Its price was far over what the plan expects when it began.

@@ -97,8 +97,9 @@ int64_t Job::CatchingUp() const {
 }
 
 // A run is planned to end within a window, as more time would be taken from the next. Near that
-// end, one that has little left to take may count on the time up to its deadline.
-void Job::SetCapacities(Claim& claim) const {
+// end, one that has little left to take may count on the time up to its deadline. So may any, for
+// as many tuples as long results take, since the windows after it have none of those.
+void Job::SetCapacities(int64_t long_tuples, Claim& claim) const {
   const Timing& timing = context_.timing;
   const auto capacity_by = [&](Nanos after_close) {
     return CapacityForRuns(context_, after_close - SinceClose());
@@ -111,7 +112,10 @@ void Job::SetCapacities(Claim& claim) const {
       (claim.need <= claim.reserved || IsLight(context_, priority_, claim.price) ||
        (on_its_way && (questions_.went_on() || claim.need <= claim.spent / kNearlyDoneFraction)));
   claim.naming_capacity = capacity_by(NamingEnd() - timing.round_trip);
-  claim.capacity = capacity_by(goes_on ? last_round : std::min(usual_end, last_round));
+  claim.capacity = capacity_by(last_round);
+  if (!goes_on)
+    claim.capacity =
+        std::min(claim.capacity, capacity_by(std::min(usual_end, last_round)) + long_tuples);
   // The next window's runs do not displace it.
   if (goes_on && on_its_way && !BeganLate() && SinceClose() > timing.naming_end)
     claim.usual = claim.need;
@@ -143,7 +147,7 @@ void Job::SetStanding(Claim& claim) const {
   }
 }
 
-Claim Job::MakeClaim() const {
+Claim Job::MakeClaim(int64_t long_tuples) const {
   const bool grown = HasJustGrown();
   const uint64_t lot = HashBytes(pending_.query->name) + pending_.window;
   Claim claim{
@@ -165,7 +169,7 @@ Claim Job::MakeClaim() const {
       .in_flight = static_cast<int64_t>(questions_.Survey().tuples - questions_.Survey().unsent),
       .waiting = being_built_ + static_cast<int64_t>(questions_.Survey().unsent)};
   if (!claim.is_extra) SetStanding(claim);
-  SetCapacities(claim);
+  SetCapacities(long_tuples, claim);
   if (!IsReady()) return claim;
   claim.round = Booking();
   claim.least =

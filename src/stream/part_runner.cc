@@ -75,6 +75,7 @@ void PartRunner::Advance(Window closed, bool able) {
   parts_.remove_if(
       [this](const Part& part) { return part.gone && by_id_.erase(part.terms.id) > 0; });
   std::erase_if(shared_, [&](const auto& reads) { return reads->ViewOf(0).window < closed - 1; });
+  long_tuples_.erase(long_tuples_.begin(), long_tuples_.lower_bound(closed - kPartMemoryWindows));
   // Hints hold facts about their window, which is counted anew if the time is set back.
   if (closed < std::exchange(last_closed_, closed)) memories_.clear();
   if (spent_.empty() || spent_.begin()->first + kPartMemoryWindows >= closed) return;
@@ -110,6 +111,7 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
   }
   if (LoadBefore(terms) + std::min(terms.expected, 2 * PartSize(context_)) > terms.max_load)
     return Return(part, true);
+  if (pending->query->split.period.IsLong()) long_tuples_[terms.window] += terms.expected;
   if (query::UsesEarlier(pending->query->split.steps)) setup->earlier = keeper_.Recall(*pending);
   setup->slices = terms.slices;
   setup->last_place = terms.last_place;
@@ -368,6 +370,13 @@ protocol::Load PartRunner::LoadIn(Window window) const {
     load.all += running->second.all;
   }
   return load;
+}
+
+int64_t PartRunner::LongTuplesAround(Window window) const {
+  int64_t tuples = 0;
+  for (const auto& [due, expected] : long_tuples_)
+    tuples += due == window || due == window - 1 ? expected : 0;
+  return tuples;
 }
 
 // Its result is light, or takes about what it did when it was last exact.

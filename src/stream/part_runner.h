@@ -36,6 +36,8 @@ class PartRunner {
   std::vector<Job*> Jobs() const;
 
   protocol::Load LoadIn(Window window) const;
+  // What was expected here of the long results that were due in this window or the one before.
+  int64_t LongTuplesAround(Window window) const;
 
   bool Empty() const { return parts_.empty(); }
   bool HoldsPeersParts() const;
@@ -109,6 +111,7 @@ class PartRunner {
   Window last_closed_ = 0;
   std::vector<std::shared_ptr<SharedReads>> shared_;
   std::map<Window, protocol::Load> spent_;  // By parts that are gone.
+  std::map<Window, int64_t> long_tuples_;
   std::optional<Window> helped_;
 };
 

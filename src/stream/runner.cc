@@ -275,7 +275,8 @@ void Runner::Grant(Window closed) {
   const std::vector<Job*> jobs = parts_.Jobs();
   const int64_t share = context_.budget.share();
   std::vector<Claim> claims;
-  for (const Job* job : jobs) claims.push_back(job->MakeClaim());
+  for (const Job* job : jobs)
+    claims.push_back(job->MakeClaim(parts_.LongTuplesAround(job->pending().window)));
   std::vector<size_t> firsts;
   for (const auto& [key, slot] : slots_) {
     firsts.push_back(claims.size());

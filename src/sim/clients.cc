@@ -17,21 +17,27 @@ void CallAnyPlanner(World& world, Dice& dice, std::function<void(World::Process&
                               [process, call = std::move(call)] { call(*process); });
 }
 
-Operator::Operator(World& world, std::string name, Dice dice)
-    : world_(world), name_(std::move(name)), dice_(dice) {
+Operator::Operator(World& world, std::string name, Dice dice, Draw draw)
+    : world_(world), name_(std::move(name)), dice_(dice), draw_(std::move(draw)) {
   world_.time().After(dice_.Between(kSecond, 5 * kSecond), [this] { Compose(); });
 }
 
-void Operator::Compose() {
-  if (world_.time().Now() >= StartOf(kHealWindow)) return;
-  request_ = {.id = fmt::format("{}-{}", name_, ++requests_)};
+std::vector<allocate::Change> Operator::DrawRandomChanges() {
+  std::vector<allocate::Change> changes;
   const uint32_t first = dice_.Below(kNamesPerOperator);
   for (uint32_t i = 0, count = dice_.Percent(20) ? kNamesPerOperator : 1; i < count; ++i) {
-    allocate::Change& change = request_->changes.emplace_back();
+    allocate::Change& change = changes.emplace_back();
     change.name = fmt::format("{}_{}", name_, (first + i) % kNamesPerOperator);
     if (dice_.Percent(75))
       change.query = RandomQuery(change.name, dice_, world_.workload().spans_time);
   }
+  return changes;
+}
+
+void Operator::Compose() {
+  if (world_.time().Now() >= StartOf(kHealWindow)) return;
+  request_ = {.id = fmt::format("{}-{}", name_, ++requests_),
+              .changes = draw_ ? draw_(dice_) : DrawRandomChanges()};
   ++world_.history().unanswered_requests;
   Attempt();
 }

@@ -14,9 +14,13 @@ void CallAnyPlanner(World& world, Dice& dice, std::function<void(World::Process&
 // Adds, replaces and removes queries of its own, one request at a time, until the faults end.
 class Operator {
  public:
-  Operator(World& world, std::string name, Dice dice);
+  using Draw = std::function<std::vector<allocate::Change>(Dice&)>;
+
+  // By default it draws random queries.
+  Operator(World& world, std::string name, Dice dice, Draw draw = nullptr);
 
  private:
+  std::vector<allocate::Change> DrawRandomChanges();
   void Compose();
   void Attempt();
   void Acknowledge(const std::string& id, const control::Answer& answer);
@@ -24,6 +28,7 @@ class Operator {
   World& world_;
   const std::string name_;
   Dice dice_;
+  const Draw draw_;
   std::optional<control::Request> request_;
   int requests_ = 0;
   int attempts_ = 0;

@@ -117,9 +117,7 @@ class Staff:
     def _add(self, added, dice):
         for probe in added:
             self._record.note("probe", fields=dataclasses.asdict(probe))
-        tables = [
-            {"paths": [f"{p.name}.csv"], "text": p.table} for p in added if p.shape == "table"
-        ]
+        tables = [{"paths": [f"{p.name}.csv"], "text": p.table} for p in added if p.table]
         changes = {probe.name: probe.text for probe in added}
         churn.submit(self._deployment, self._record, changes, dice, tables=tables)
 

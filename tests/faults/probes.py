@@ -16,6 +16,11 @@ EARLIER_WINDOWS = 3
 _BUSY = "let busy = all | filter pkts > {limit}; "
 SHAPES = {
     "table": (0, "all | lookup {name}_limits on net | filter pkts > most"),
+    "usage": (
+        0,
+        "packets | lookup {name}_limits on ip.dst | reduce pkts = count() by net"
+        " | filter pkts > {limit}",
+    ),
     "gap": (
         0,
         f"let some = packets | filter ip.proto == {UDP} | reduce udps = count() {_BY_NET};"
@@ -30,6 +35,11 @@ SHAPES = {
 }
 # The table's prefixes, longest first, with their multiples of the limit. A quarter has no row.
 _TABLE = {"64.0.0.0/3": 2, "0.0.0.0/1": 1, "128.0.0.0/2": 3}
+
+
+def _multiple_of(net):
+    inside = ipaddress.ip_network(net).subnet_of
+    return next((n for p, n in _TABLE.items() if inside(ipaddress.ip_network(p))), None)
 
 
 def is_probe(text):
@@ -71,18 +81,27 @@ class Probe:
     def text(self):
         seconds = self.period * self.window_seconds
         table = f'table {self.name}_limits from "{self.name}.csv" by prefix;\n'
-        table = table if self.shape == "table" else ""
+        table = table if self.table else ""
         every = f"every {seconds}s " if self.period > 1 else ""
         steps = SHAPES[self.shape][1]
         steps = steps.format(
             name=self.name, limit=self.limit, near=seconds, far=EARLIER_WINDOWS * seconds
         )
-        body = f"let all = packets | reduce pkts = count() {_BY_NET}; {steps}"
+        by_net = f"let all = packets | reduce pkts = count() {_BY_NET}; "
+        body = steps if self.shape == "usage" else by_net + steps
         return f'{table}query {self.name} {every}[edit = "{self.edit}"] {{ {body} }}\n'
 
     @property
     def table(self):
+        """Its file, or None. For `usage`, each row is a customer, whose name has the limit."""
+        if self.shape == "usage":
+            return "prefix,net\n" + "".join(f"{p},{self._name_of(n)}\n" for p, n in _TABLE.items())
+        if self.shape != "table":
+            return None
         return "prefix,most\n" + "".join(f"{p},{n * self.limit}\n" for p, n in _TABLE.items())
+
+    def _name_of(self, multiple):
+        return f"customer_{multiple}_of_{self.limit}"
 
     @property
     def looks_back(self):
@@ -97,13 +116,16 @@ class Probe:
     def limit_of(self, net):
         if self.shape != "table":
             return self.limit
-        inside = ipaddress.ip_network(net).subnet_of
-        limits = (n * self.limit for p, n in _TABLE.items() if inside(ipaddress.ip_network(p)))
-        return next(limits, float("inf"))
+        return (_multiple_of(net) or float("inf")) * self.limit
 
     def busy(self, counts, window, left_out):
         """`left_out` gives the switches that do not count in one of the cluster's windows."""
         totals = counts.by_net(self.span(window), left_out)
+        if self.shape == "usage":
+            by_net, totals = totals, Counter()
+            for net, n in by_net.items():
+                if multiple := _multiple_of(net):
+                    totals[self._name_of(multiple)] += n
         return {net: n for net, n in totals.items() if n > self.limit and n > self.limit_of(net)}
 
     def answer(self, counts, window, left_out, since):
@@ -123,7 +145,7 @@ class Probe:
             rows = [row for row in rows if row["pkts"] - row["udps"] > self.limit]
         elif self.shape == "previous":
             rows = [row for row in rows if not past[row["net"]]]
-        else:
+        elif self.shape == "earlier":
             rows = [row | {"most": max(past[row["net"]], default=0)} for row in rows]
             rows = [row for row in rows if row["pkts"] > row["most"]]
         return {

@@ -69,13 +69,53 @@ The second column there also has a faster pipeline, lacks the reserve for pinned
 That was the third window of seed 612. The table above has it with an empty sum. With the real one, the sum was exact after 2.4 s, and so were both counts. The nodes took 4.9 million tuples, and `sources` was throttled in 57 parts, which affected whole prefixes.
 **So over a minute, `sources` is about 95% exact by customer, and not 99%.** All four need 5.3 million, and nodes plan to end a run by 2.8 s, which allows about as many if all nodes have the same load.
 
-Two things would close the gap. Such a run could count on the time up to the deadline from its start. And slices are shared among bands by cells, so the dearest take 63,000 tuples where the mean is 29,000.
-A release must keep that sharing while older nodes run its parts, so better weights must come with the plan.
+The next sections tried to close that gap. **They mended the other 19 windows, and not this one.**
+
+## Slices of equal cost
+
+These runs replay one recording of seed 612, on the rig and in virtual time, with the sum due in the third of four windows. Each is one run, and **answers were not checked.** Pins are those of the first run.
+
+Slices were shared among bands by their cells, and the dearest took 63,000 tuples where the mean was 29,000. A plan now gives training's price for each band (`fetch/band_slices.h`).
+
+**A wrong guess was that those prices would do.** They are 3 times too high for the lowest band of `sources`, and up to 5 times too low for the middle ones, whose close keys are fetched pair by pair.
+With slices in proportion to them, `sources` had 14,485 affected entries in its first window, where it had had 15.
+
+A band in a part costs next to no tuples, so a slice can mix bands whose errors differ. This model takes the measured cost of each band, and gives the dearest slice over the mean.
+That of `sources` comes from the throttled run, with a guess at what it lacked.
+
+| a band's length | places in a slice | `amplification` | `syn` | `sources` | pairs of a band and a slice |
+|---|---|---|---|---|---|
+| its price | 1 | 1.5 | 2.1 | 5.4 | 88 |
+| its price | 4 | 1.3 | 1.3 | 2.0 | 277 |
+| the same for all | 4 | 1.2 | 1.7 | 1.6 | 279 |
+| the root of its price | 1 | 1.7 | 1.5 | 3.4 | 88 |
+| **the root of its price** | **4** | 1.2 | 1.3 | 1.4 | 275 |
+| the root of its price | 12 | 1.2 | 1.2 | 1.2 | 749 |
+
+In the replay, the parts of `sources` then took 19,000 to 45,000 tuples, and those of `syn` 12,000 to 22,000.
+Each pair is a question to every switch. In the first window that cost `syn` 2% more tuples and `amplification` 9%. The CPU time of switches and nodes was not compared, as the machine was overloaded.
+
+## Who waits for the sum
+
+| `sources`: affected entries, and prefixes among them | first window | second | the sum is due | next | `syn` when it is due | the sum |
+|---|---|---|---|---|---|---|
+| before | 15; 0 | 206; 4 | 9,116; 575 | not run | 1,348 entries | exact |
+| mixed slices, and the sum asks last until 2.4 s | 5; 0 | 17; 0 | **90; 9** | 438; 7 | exact | **7,391 rows of 10,000** |
+| **mixed slices, and runs count on their deadline** | 5; 0 | 17; 0 | 8,273; 875 | 58; 0 | 40 entries | exact |
+
+`amplification` was always exact. In the third line, a run may count on the time to its deadline for as many tuples as long results take at its node, in its window or the one before. That rule has no run without the mixed slices, nor they without either rule.
+
+The window needs 5.3 million tuples. A node's share is under 30,000, and comes free every 1.08 s, so three turns give at most 5.7 million if no node ever idles. The fourth begins at about 3.3 s, and the deadline is 3.5 s.
+When the sum went first, `sources` got 1.3 million of its 1.9, in three rounds. One part then fell short, which stops the others at 2.6 s.
+
+When the sum went last ([the patch](trials/long-result-last.patch)), the nodes took 5.24 million, and the sum lacked only 44,000. The rows that it lost were probably findings, for which its owner had no room beside the next window's runs.
+Reserving those might make all four good, but a bill's exactness would then rest on a margin of 0.1 s, so it was dropped. A later deadline would weaken the promise of delivery.
+What is left is to need fewer tuples, of which 82% are listed entries.
 
 ## One run with a cutoff for each region
 
-This was not built. A model gave it 26% fewer tuples than bands with a ratio of 2, and finer bands should have about half of that. Bands also differ in their sampling, and keep a flood in one from the others.
-Stored plans have a leaf for each band, so `BandRun` could not be deleted either. Its real gain would be slices of equal cost.
+This was not built. Mixed slices give what it was wanted for, which is parts of equal cost. A model gave it 26% fewer tuples than bands with a ratio of 2, and finer bands should have about half of that.
+That is 0.4 million a window, of the 0.6 that `sources` lacks beside the sum. Bands also differ in their sampling, and stored plans have a leaf for each, so `BandRun` could not be deleted either.
 
 ## Editing a table
 
@@ -85,4 +125,26 @@ That admission took 6.4 s on busy cores, and 4.4 s once the index of the trainin
 With 40,000 rows, ten real switches and four cores, an edit was answered in 4.1 s. It took effect three windows after the one in which it was sent, and every result was exact.
 
 An edit of a million rows took 4.7 to 6.4 s, against 9.2 to 10.9 s before, on the same four cores. Columns are sorted by their own types and side by side, large records are compressed in pieces, a row's bound is guessed from the last row's,
-and the command reads the table while the planner does. The target is 2 s. The whole file still travels as JSON and is parsed and stored again, so the next step is to send only the rows that changed.
+and the command reads the table while the planner does.
+
+### Quicker edits
+
+`bench/table_edit.py`, with ten real switches and all four queries. **The machine ran 50 to 150 threads on 22 cores,** so the times are rough, and the planners' CPU time says more. That is of all three, over three changes, with their other work.
+
+| | before | after |
+|---|---|---|
+| 40,000 rows: answered in, seconds | 3.8, 4.8 | 1.25 |
+| in force, windows after the one in which it was sent | 3, 3 | 2 |
+| a million rows: answered in, seconds | 9.9, 20.8 | 7.3 |
+| the planners' CPU seconds | 74 | 19 |
+
+Only the second of two edits was noted afterwards. A plan must be ready 1.5 s before its first window, so an edit that takes under 1.5 s is always in force within two.
+
+| change | the planners' time before; after |
+|---|---|
+| A layout checks hundreds of programs, and each put all routes in hash sets twice. They are now sorted once, and remembered. | With 40,000 rows, 57%; 9% |
+| Queries were priced before the queue, in it, and for some retries. The first now hands on its drafts. Rows' bounds are found by code, and bands without sorting all rows. | With a million, 28 s; 1.8 s |
+| Plain lines skip libcsv, and columns are encoded and sorted side by side. | With a million, on the request's thread, 10 s; 3.9 s |
+
+**The target of 2 s for a million rows is not shown.** An edit still takes about 0.8 s of CPU time to parse the JSON, 1.3 s to read, hash and compress the table, and 0.6 s to price it, one after the other.
+Sending only the changed rows was not built. The command would still parse the file to find them, and a table's id is a hash of all of it, so that would save little more than the JSON.

@@ -69,7 +69,7 @@ The second column there also has a faster pipeline, lacks the reserve for pinned
 That was the third window of seed 612. The table above has it with an empty sum. With the real one, the sum was exact after 2.4 s, and so were both counts. The nodes took 4.9 million tuples, and `sources` was throttled in 57 parts, which affected whole prefixes.
 **So over a minute, `sources` is about 95% exact by customer, and not 99%.** All four need 5.3 million, and nodes plan to end a run by 2.8 s, which allows about as many if all nodes have the same load.
 
-The next sections tried to close that gap. **They mended the other 19 windows, and not this one.**
+The next sections tried to close that gap. **They helped the other windows, and not this one.**
 
 ## Slices of equal cost
 

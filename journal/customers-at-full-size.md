@@ -148,3 +148,8 @@ Only the second of two edits was noted afterwards. A plan must be ready 1.5 s be
 
 **The target of 2 s for a million rows is not shown.** An edit still takes about 0.8 s of CPU time to parse the JSON, 1.3 s to read, hash and compress the table, and 0.6 s to price it, one after the other.
 Sending only the changed rows was not built. The command would still parse the file to find them, and a table's id is a hash of all of it, so that would save little more than the JSON.
+
+## Faults
+
+`src/sim/customers_test.cc` edits a table 237 times over 30 seeds, under two queries with bands and a sum by customer, through 380 faults of nodes. The fault test's form `mixed` gained a count by customer.
+It ran once on real processes, on a busy machine, and every promise held.

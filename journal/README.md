@@ -22,6 +22,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Fewer steps for a packet](fewer-steps.md)
 - [A switch on one shared Zen 4 host](switch-on-one-shared-host.md)
 - [How many workers a slice wakes](crew.md)
+- [Copies of the rows, and what is left of a packet's cost](row-copies.md)
 - [A switch that falls behind, or loses a core](falling-behind.md)
 - [From the close to a switch's first answers](close-to-first-answer.md)
 - [A switch's work that does not shrink with its traffic](fixed-work.md)

@@ -15,7 +15,7 @@ A worker takes a table over when 16 of its lists are queued, so busy tables spre
 The others then queue up to 4,096 lists each before they wait. Mirrors and the leases of net claims try their locks, and keep copies of the packets that found them taken.
 The copies and their merge are gone, so a cell's election is the same rule on any number of threads.
 
-[A later entry](switch-on-one-shared-host.md#handing-a-list-over) changed these numbers, and the rule of ticks below.
+[A later entry](switch-on-one-shared-host.md#handing-a-list-over) changed these numbers, and the rule of ticks below. [Another](row-copies.md) brought copies back, for the updates that cannot spill.
 
 ## The rate
 

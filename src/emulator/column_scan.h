@@ -14,7 +14,8 @@
 
 namespace needlepoint::emulator {
 
-// A bit for each packet of a batch. GCC 12 does not align the room for a result that is discarded.
+// A bit for each packet of a batch. GCC 12 may not align the room for a function's result that is
+// discarded or assigned, so give it a variable of its own first.
 struct alignas(64) [[nodiscard]] PacketMask {
   static constexpr uint32_t kWords = PacketBatch::kCapacity / 64;
 

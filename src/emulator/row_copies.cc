@@ -70,8 +70,10 @@ void RowCopies::Take(int worker, PlacedUpdates& updates, Updates& aside, Records
   updates.count = 0;
   AppendUpdates(aside, updates);
   if (layout_.table.kind != program::TableKind::kDistinct) return;
-  for (PacketMask* mask : {&updates.pinned, &updates.cached, &updates.slotted})
-    *mask = Extract(*mask, left);
+  for (PacketMask* mask : {&updates.pinned, &updates.cached, &updates.slotted}) {
+    const PacketMask of_left = Extract(*mask, left);
+    *mask = of_left;
+  }
 }
 
 void RowCopies::Gather(uint32_t slot) {

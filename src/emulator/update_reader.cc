@@ -79,7 +79,8 @@ void RouteColumn(const TableLayout& layout, const Column* classes, uint32_t size
   routed.count = kept.Count();
   if (routed.count == matched) return;
   Squeeze(routes, kept, matched, routes.data());
-  mask = DepositBits(kept, mask);
+  const PacketMask with_region = DepositBits(kept, mask);
+  mask = with_region;
 }
 
 // With `highs`, it also drops those that their region does not sample.

@@ -95,6 +95,8 @@ That of `sources` comes from the throttled run, with a guess at what it lacked.
 In the replay, the parts of `sources` then took 19,000 to 45,000 tuples, and those of `syn` 12,000 to 22,000.
 Each pair is a question to every switch. In the first window that cost `syn` 2% more tuples and `amplification` 9%. The CPU time of switches and nodes was not compared, as the machine was overloaded.
 
+`small-customers`, seed 1502, 21 windows, with live plans and all answers checked, had 64 exact results of 64.
+
 ## Who waits for the sum
 
 | `sources`: affected entries, and prefixes among them | first window | second | the sum is due | next | `syn` when it is due | the sum |
@@ -133,12 +135,13 @@ and the command reads the table while the planner does.
 
 | | before | after |
 |---|---|---|
-| 40,000 rows: answered in, seconds | 3.8, 4.8 | 1.25 |
-| in force, windows after the one in which it was sent | 3, 3 | 2 |
-| a million rows: answered in, seconds | 9.9, 20.8 | 7.3 |
+| 40,000 rows: answered in, seconds | 3.8, 4.8 | 1.1 to 1.3, in five edits |
+| in force, windows after the one in which it was sent | 3, 3 | 2, each time |
+| a million rows: answered in, seconds | 9.9, 20.8 | 3.9, 4.2, 4.3; and 7.3 under the profiler, at a higher load |
 | the planners' CPU seconds | 74 | 19 |
 
-Only the second of two edits was noted afterwards. A plan must be ready 1.5 s before its first window, so an edit that takes under 1.5 s is always in force within two.
+The times before were under the profiler. All 73 results during the five edits were exact; they were not compared with the reference.
+A plan must be ready 1.5 s before its first window, so an edit that takes under 1.5 s is always in force within two.
 
 | change | the planners' time before; after |
 |---|---|
@@ -146,7 +149,7 @@ Only the second of two edits was noted afterwards. A plan must be ready 1.5 s be
 | Queries were priced before the queue, in it, and for some retries. The first now hands on its drafts. Rows' bounds are found by code, and bands without sorting all rows. | With a million, 28 s; 1.8 s |
 | Plain lines skip libcsv, and columns are encoded and sorted side by side. | With a million, on the request's thread, 10 s; 3.9 s |
 
-**The target of 2 s for a million rows is not shown.** An edit still takes about 0.8 s of CPU time to parse the JSON, 1.3 s to read, hash and compress the table, and 0.6 s to price it, one after the other.
+**The target of 2 s for a million rows is missed.** An edit still takes about 0.8 s of CPU time to parse the JSON, 1.3 s to read, hash and compress the table, and 0.6 s to price it, one after the other.
 Sending only the changed rows was not built. The command would still parse the file to find them, and a table's id is a hash of all of it, so that would save little more than the JSON.
 
 ## Faults

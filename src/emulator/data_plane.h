@@ -21,6 +21,9 @@ struct RegisterRun {
   Nanos read_time = 0;
 };
 
+// Whether a key's count is worth a digest, for the ask with that index.
+using DigestFilter = std::function<bool(size_t ask, std::span<const uint32_t> key, uint64_t count)>;
+
 class Helpers;
 class Snapshot;
 
@@ -97,9 +100,10 @@ class DataPlane {
   // Of the open window so far. Null if the agent has no time to read its registers twice a window.
   virtual std::unique_ptr<Preview> Peek() = 0;
   // By ask, and safe on any: the open window's keys that have reached its step since it was first
-  // asked, as far as the agent can follow them. Long tables have none.
+  // asked, as far as the agent can follow them. Long tables have none. It may leave out those that
+  // a filter refuses.
   virtual std::vector<std::vector<program::Digest>> ReadDigests(
-      std::span<const program::DigestAsk> asks) {
+      std::span<const program::DigestAsk> asks, const DigestFilter& /*filter*/ = nullptr) {
     return std::vector<std::vector<program::Digest>>(asks.size());
   }
   // Before Seal: the recorder has mirrored so many of the window's packets, which spills then lack.

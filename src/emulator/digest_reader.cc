@@ -89,7 +89,7 @@ const DigestReader::Target& DigestReader::TargetOf(size_t ask, uint64_t tap) {
 }
 
 std::vector<std::vector<program::Digest>> DigestReader::Read(
-    std::span<const program::DigestAsk> asks, const FlushTable& flush) {
+    std::span<const program::DigestAsk> asks, const DigestFilter& filter, const FlushTable& flush) {
   std::vector<TableState*> states(layout_.tables.size());
   const auto state_of = [&](uint32_t table) -> TableState& {
     TableState*& state = states[table];
@@ -118,10 +118,11 @@ std::vector<std::vector<program::Digest>> DigestReader::Read(
     }
     std::ranges::sort(slots);
     slots.erase(std::ranges::unique(slots).begin(), slots.end());
-    digests.reserve(slots.size());
     for (const uint32_t slot : slots) {
       const Words key = IncumbentOf(state, slot);
-      digests.push_back({ask.tap, target.id, {key.begin(), key.end()}, NamedIn(state, slot)});
+      program::Counts counted = NamedIn(state, slot);
+      if (filter && !filter(all.size() - 1, key, counted[ask.measure])) continue;
+      digests.push_back({ask.tap, target.id, {key.begin(), key.end()}, std::move(counted)});
       for (const uint64_t tap : ask.joined) {
         program::Counts& counts = digests.back().joined.emplace_back();
         const program::View* other = ViewOf(tap);

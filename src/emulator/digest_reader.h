@@ -7,6 +7,7 @@
 #include <functional>
 #include <span>
 
+#include "emulator/data_plane.h"
 #include "emulator/table_state.h"
 #include "program/digest.h"
 
@@ -23,6 +24,7 @@ class DigestReader {
 
   // See DataPlane::ReadDigests.
   std::vector<std::vector<program::Digest>> Read(std::span<const program::DigestAsk> asks,
+                                                 const DigestFilter& filter,
                                                  const FlushTable& flush);
 
  private:

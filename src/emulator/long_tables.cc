@@ -112,9 +112,9 @@ class PlaneWithLongTables final : public DataPlane {
     long_.Process(batch, worker);
   }
   std::unique_ptr<Preview> Peek() override { return long_.Peek(others_->Peek()); }
-  std::vector<std::vector<program::Digest>> ReadDigests(
-      std::span<const program::DigestAsk> asks) override {
-    return others_->ReadDigests(asks);
+  std::vector<std::vector<program::Digest>> ReadDigests(std::span<const program::DigestAsk> asks,
+                                                        const DigestFilter& filter) override {
+    return others_->ReadDigests(asks, filter);
   }
   void ChargeMirrors(int64_t packets) override { others_->ChargeMirrors(packets); }
   std::unique_ptr<Snapshot> Seal() override { return long_.Seal(others_->Seal()); }

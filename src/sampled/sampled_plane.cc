@@ -104,7 +104,7 @@ class SampledPlane final : public emulator::DataPlane {
 
   std::unique_ptr<emulator::Preview> Peek() override { return nullptr; }
   std::vector<std::vector<program::Digest>> ReadDigests(
-      std::span<const program::DigestAsk> asks) override {
+      std::span<const program::DigestAsk> asks, const emulator::DigestFilter& /*filter*/) override {
     return std::vector<std::vector<program::Digest>>(asks.size());
   }
 

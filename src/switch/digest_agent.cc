@@ -9,15 +9,6 @@ namespace {
 
 constexpr Nanos kLongestWatch = 3'600 * kSecond;
 constexpr uint32_t kMostDigestsAtOnce = 1'024;
-constexpr size_t kMostKeysRemembered = 1 << 16;
-
-// Ordinary heavy keys are far more than victims, so a key is news only if it runs so many times
-// ahead of its pace in the last window, or has this part of the threshold at one switch.
-constexpr double kLeapOfPace = 2;
-constexpr uint64_t kLargePartDivisor = 4;
-constexpr uint64_t kFollowedStepsInStep = 8;
-// Ordinary traffic hardly ever brings this part of a threshold as news.
-constexpr uint64_t kUrgentPartDivisor = 32;
 
 }  // namespace
 
@@ -40,58 +31,36 @@ void DigestAgent::Take(uint32_t node, protocol::WatchCounts request, Nanos now, 
 
 DigestAgent::Asks DigestAgent::NextAsks(Nanos steady) {
   changed_ |= std::erase_if(by_node_, [&](const auto& one) { return one.second.until < steady; });
-  if (!std::exchange(changed_, false)) return asks_;
+  if (!std::exchange(changed_, false)) return watched_->asks;
   std::vector<program::DigestAsk> asks;
-  sources_.clear();
+  watched_->sources.clear();
   for (const auto& [node, watcher] : by_node_) {
     for (const auto& [ask, threshold] : watcher.request.items) {
       asks.push_back(ask);
-      sources_.push_back({node, std::max<uint64_t>(threshold, 1)});
+      watched_->sources.push_back({node, std::max<uint64_t>(threshold, 1)});
     }
   }
-  return asks_ = asks.empty() ? nullptr : std::make_shared<const decltype(asks)>(std::move(asks));
+  return watched_->asks =
+             asks.empty() ? nullptr : std::make_shared<const decltype(asks)>(std::move(asks));
 }
 
-std::optional<DigestAgent::Offer> DigestAgent::OfferOf(size_t index, program::Digest& digest,
-                                                       double progress) {
-  const program::DigestAsk& ask = (*asks_)[index];
-  const auto [node, threshold] = sources_[index];
-  const ByKey::key_type name(node, ask.tap, digest.key);
-  const bool followed = std::ranges::count(ask.followed, digest.key) > 0;
-  if (open_.size() >= kMostKeysRemembered && !followed && !open_.contains(name)) return {};
-  const uint64_t count = digest.counted[ask.measure];
-  auto& [seen, sent] = open_[name];
-  seen = std::max(seen, count);
-  if (count <= sent) return {};
-  const auto has_leapt = [&] {
-    const auto last = last_.find(name);
-    return last == last_.end() ||
-           static_cast<double>(count) >
-               kLeapOfPace * progress * static_cast<double>(last->second.seen) +
-                   static_cast<double>(ask.step);
+emulator::DigestFilter DigestAgent::FilterAt(Window window, double progress) {
+  watched_->news.MoveTo(window, progress);
+  return [watched = watched_](size_t ask, std::span<const uint32_t> key, uint64_t count) {
+    return watched->news.Judge(watched->SubjectOf(ask, key), count).has_value();
   };
-  const bool is_news =
-      (sent <= threshold && count > threshold) ||
-      (followed ? count - sent >= ask.step / kFollowedStepsInStep
-                : count - sent >= sent && (count >= threshold / kLargePartDivisor || has_leapt()));
-  if (!is_news) return {};
-  const uint64_t news = std::min(count, threshold + 1) - std::min(sent, threshold + 1);
-  if (news == 0 && !followed) return {};
-  return Offer{followed || news > threshold / kUrgentPartDivisor,
-               static_cast<double>(news) / static_cast<double>(threshold), count, &digest};
 }
 
 std::map<uint32_t, std::vector<program::Digest>> DigestAgent::Choose(
     std::vector<std::vector<program::Digest>> by_ask, Moment moment) {
-  if (const Window before = std::exchange(window_, moment.window); before != window_) {
-    last_ = std::exchange(open_, {});
-    if (before + 1 != window_) last_.clear();
-  }
+  auto& [asks, sources, news] = *watched_;
+  news.MoveTo(moment.window, moment.progress);
   std::map<uint32_t, std::vector<Offer>> offers;
   for (size_t ask = 0; ask < by_ask.size(); ++ask) {
     for (program::Digest& digest : by_ask[ask]) {
-      if (const auto offer = OfferOf(ask, digest, moment.progress))
-        offers[sources_[ask].node].push_back(*offer);
+      const uint64_t count = digest.counted[(*asks)[ask].measure];
+      if (const auto judged = news.Judge(watched_->SubjectOf(ask, digest.key), count))
+        offers[sources[ask].node].push_back({*judged, ask, &digest});
     }
   }
   std::map<uint32_t, std::vector<program::Digest>> chosen;
@@ -100,16 +69,18 @@ std::map<uint32_t, std::vector<program::Digest>> DigestAgent::Choose(
     const Nanos gap = watcher.request.gap;
     const int64_t credit = watcher.request.credit;
     watcher.paid_off = std::max(watcher.paid_off, moment.steady);
-    std::ranges::stable_sort(own, std::greater(),
-                             [](const Offer& one) { return std::pair(one.urgent, one.news); });
+    std::ranges::stable_sort(own, std::greater(), [](const Offer& one) {
+      return std::pair(one.news.urgent, one.news.size);
+    });
     for (const Offer& offer : own) {
       // Half of the credit is kept for urgent ones.
-      const int64_t room = offer.urgent ? credit : credit - credit / 2;
+      const int64_t room = offer.news.urgent ? credit : credit - credit / 2;
       if (std::ssize(watcher.sent) >= room || watcher.paid_off + gap > moment.steady + room * gap)
         break;
       watcher.paid_off += gap;
       watcher.sent.push_back(moment.clock);
-      open_[{node, offer.digest->tap, offer.digest->key}].sent = offer.count;
+      news.NoteSent(watched_->SubjectOf(offer.ask, offer.digest->key),
+                    offer.digest->counted[(*asks)[offer.ask].measure]);
       chosen[node].push_back(std::move(*offer.digest));
     }
   }

@@ -2,14 +2,15 @@
 // each one's credit. Its choices decide only how soon an alert can come.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
+#include "emulator/data_plane.h"
 #include "protocol/messages.h"
+#include "switch/digest_news.h"
 
 namespace needlepoint::switches {
 
@@ -34,6 +35,9 @@ class DigestAgent {
   // call.
   Asks NextAsks(Nanos steady);
 
+  // For the reading of those asks, on any thread. It passes all that Choose could want then.
+  emulator::DigestFilter FilterAt(Window window, double progress);
+
   // By node.
   std::map<uint32_t, std::vector<program::Digest>> Choose(
       std::vector<std::vector<program::Digest>> by_ask, Moment moment);
@@ -49,27 +53,24 @@ class DigestAgent {
     uint32_t node = 0;
     uint64_t threshold = 0;
   };
-  struct Progress {
-    uint64_t seen = 0;
-    uint64_t sent = 0;
+  struct Watched {
+    DigestNews::Subject SubjectOf(size_t ask, std::span<const uint32_t> key) const {
+      return {sources[ask].node, sources[ask].threshold, (*asks)[ask], key};
+    }
+
+    Asks asks;
+    std::vector<Source> sources;
+    DigestNews news;
   };
   struct Offer {
-    bool urgent = false;  // Its key is followed, or it has much news.
-    double news = 0;      // As a part of the threshold.
-    uint64_t count = 0;
+    DigestNews::News news;
+    size_t ask = 0;
     program::Digest* digest = nullptr;
   };
-  using ByKey = absl::flat_hash_map<std::tuple<uint32_t, uint64_t, program::Key>, Progress>;
-
-  std::optional<Offer> OfferOf(size_t index, program::Digest& digest, double progress);
 
   std::map<uint32_t, Watcher> by_node_;
   bool changed_ = false;
-  Asks asks_;
-  std::vector<Source> sources_;
-  Window window_ = 0;
-  ByKey open_;  // By node, tap and key.
-  ByKey last_;
+  const std::shared_ptr<Watched> watched_ = std::make_shared<Watched>();  // With a filter.
 };
 
 }  // namespace needlepoint::switches

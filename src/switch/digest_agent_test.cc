@@ -23,10 +23,13 @@ class DigestAgentTest : public testing::Test {
   std::vector<uint32_t> Tell(int64_t milliseconds, const std::map<uint32_t, uint64_t>& counts) {
     now_ = milliseconds * kMillisecond;
     if (agent_.NextAsks(now_) == nullptr) return {};
-    std::vector<program::Digest> digests;
-    for (const auto& [host, count] : counts) digests.push_back({.key = {host}, .counted = {count}});
     const DigestAgent::Moment moment{milliseconds / 3'000,
                                      static_cast<double>(milliseconds % 3'000) / 3'000, now_, now_};
+    const emulator::DigestFilter filter = agent_.FilterAt(moment.window, moment.progress);
+    std::vector<program::Digest> digests;
+    for (const auto& [host, count] : counts) {
+      if (filter(0, {&host, 1}, count)) digests.push_back({.key = {host}, .counted = {count}});
+    }
     auto chosen = agent_.Choose({digests}, moment);
     std::vector<uint32_t> hosts;
     for (const program::Digest& digest : chosen[kNode]) hosts.push_back(digest.key[0]);

@@ -277,12 +277,13 @@ void Pump::Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done) {
 }
 
 void Pump::ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
+                       emulator::DigestFilter filter,
                        std::function<void(std::vector<std::vector<program::Digest>>)> done) {
   auto digests = std::make_shared<std::vector<std::vector<program::Digest>>>();
   Offload(
       FreeWorker(),
-      [shared = shared_, asks = std::move(asks), digests] {
-        *digests = shared->plane->ReadDigests(*asks);
+      [shared = shared_, asks = std::move(asks), filter = std::move(filter), digests] {
+        *digests = shared->plane->ReadDigests(*asks, filter);
       },
       [digests, done = std::move(done)] { done(std::move(*digests)); });
 }

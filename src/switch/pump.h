@@ -75,6 +75,7 @@ class Pump {
   void Extend(Nanos until);
   void Peek(std::function<void(std::unique_ptr<emulator::Preview>)> done);
   void ReadDigests(std::shared_ptr<const std::vector<program::DigestAsk>> asks,
+                   emulator::DigestFilter filter,
                    std::function<void(std::vector<std::vector<program::Digest>>)> done);
   void Seal(std::function<void(std::unique_ptr<emulator::Snapshot>)> done);
 

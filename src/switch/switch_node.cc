@@ -265,21 +265,23 @@ void SwitchNode::SendDigests() {
   open_->digested_until = open_->read_until;
   DigestAgent::Asks asks = digests_.NextAsks(environment_.Steady());
   if (asks == nullptr) return Step();
-  pump_.ReadDigests(std::move(asks), [this](std::vector<std::vector<program::Digest>> by_ask) {
-    NoteClock(environment_.Now());
-    if (window_ <= spoiled_through_) return Step();
-    const double progress = static_cast<double>(open_->read_until - StartOf(window_)) /
-                            static_cast<double>(cluster_.config.window_length);
-    protocol::Digests message{window_, clock_};
-    for (auto& [node, digests] :
-         digests_.Choose(std::move(by_ask), {window_, progress, clock_, environment_.Steady()})) {
-      if (!message.sample) message.sample = pump_.SampledPackets().Marks();
-      if (message.sample->empty()) message.sample.reset();
-      message.digests = std::move(digests);
-      environment_.Send({protocol::Role::kStream, node}, message);
-    }
-    Step();
-  });
+  const double progress = static_cast<double>(open_->read_until - StartOf(window_)) /
+                          static_cast<double>(cluster_.config.window_length);
+  pump_.ReadDigests(
+      std::move(asks), digests_.FilterAt(window_, progress),
+      [this, progress](std::vector<std::vector<program::Digest>> by_ask) {
+        NoteClock(environment_.Now());
+        if (window_ <= spoiled_through_) return Step();
+        protocol::Digests message{window_, clock_};
+        for (auto& [node, digests] : digests_.Choose(
+                 std::move(by_ask), {window_, progress, clock_, environment_.Steady()})) {
+          if (!message.sample) message.sample = pump_.SampledPackets().Marks();
+          if (message.sample->empty()) message.sample.reset();
+          message.digests = std::move(digests);
+          environment_.Send({protocol::Role::kStream, node}, message);
+        }
+        Step();
+      });
 }
 
 // Its name's packets then go to another host. Only after a restore is it asked about such a window,

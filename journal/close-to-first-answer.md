@@ -87,3 +87,25 @@ The rest of the cluster had three cores, and many of 0.7.0's results were late, 
 | peak memory, MB | 300, 300, 342 | 192, 195, 196 |
 
 About 0.2 s of that is the table above, against an aim of 0.1. `switch_bench` takes 1.0 s for the same packets, so no cut in the fixed work can reach the target.
+
+## The third attempt: a late seal no longer waits for the reading
+
+A result needs the last of 200 switches. In [the second run](second-run-on-many-hosts.md) that one sealed after 171 ms in the storm's median window, and after 39 ms at best in the surge's run.
+It then began its modelled reading, which takes the median result another 18 to 38 ms.
+
+**The reading now begins at the close.** The second attempt refused that, as the counts do not exist yet in the emulator. But they do in the chip that it stands for, which swaps its banks on time.
+An answer leaves when both the seal and the modelled reading are done, so none leaves sooner than the chip's could. A scenario's slow switch still reads from the end of its delay.
+This corrects the model and makes no code faster. It gains nothing for a switch that seals on time.
+
+One window's real first pulls were replayed through the model, for other orders of reading:
+
+| ms of reading: median; 90% of questions | storm, 8 switches | `tier1-1000`, 1 switch |
+|---|---|---|
+| Today's order, by node | 18; 38 | 38; 53 |
+| Choosing again after each node, weighed by its questions | 18; 37 | 37; 53 |
+| Two pulls from each node, the cheap questions first | 16; 31 | 33; 42 |
+| No key slots at all | 14; 34 | 33; 47 |
+| A report for each question | 5; 23 | 7; 28 |
+
+Only the last gains much, and it takes 8 to 30 times the messages, where messages are what fills the stream nodes. It would help only if the last switch sealed within about 30 ms. So the order stays, and programs are as large as they were.
+Key slots were 4 of these 51 ms, against 21 of 60 in the second attempt's window, so their share depends on the plan.

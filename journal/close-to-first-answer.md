@@ -88,14 +88,15 @@ The rest of the cluster had three cores, and many of 0.7.0's results were late, 
 
 About 0.2 s of that is the table above, against an aim of 0.1. `switch_bench` takes 1.0 s for the same packets, so no cut in the fixed work can reach the target.
 
-## The third attempt: a late seal no longer waits for the reading
+## The third attempt
 
 A result needs the last of 200 switches. In [the second run](second-run-on-many-hosts.md) that one sealed after 171 ms in the storm's median window, and after 39 ms at best in the surge's run.
 It then began its modelled reading, which takes the median result another 18 to 38 ms.
 
-**The reading now begins at the close.** The second attempt refused that, as the counts do not exist yet in the emulator. But they do in the chip that it stands for, which swaps its banks on time.
-An answer leaves when both the seal and the modelled reading are done, so none leaves sooner than the chip's could. A scenario's slow switch still reads from the end of its delay.
-This corrects the model and makes no code faster. It gains nothing for a switch that seals on time.
+**Beginning the reading at the close was built, and taken out again** ([the patch](trials/read-from-close.patch)). A chip swaps its banks on time however late its emulator is, so no answer would have left sooner than the chip's.
+It would save a switch that is late by more than its reading all of those 18 to 38 ms. But it shortens the measured time by changing the model and not the switch, and figures could no longer be compared with 0.7.0's. The reading begins when the packets are counted.
+
+What did change is [the CPU time of the seal and the answers](fixed-work.md).
 
 One window's real first pulls were replayed through the model, for other orders of reading:
 
@@ -107,5 +108,6 @@ One window's real first pulls were replayed through the model, for other orders 
 | No key slots at all | 14; 34 | 33; 47 |
 | A report for each question | 5; 23 | 7; 28 |
 
-Only the last gains much, and it takes 8 to 30 times the messages, where messages are what fills the stream nodes. It would help only if the last switch sealed within about 30 ms. So the order stays, and programs are as large as they were.
+Only the last gains much, 13 to 31 ms. It takes 8 to 30 times the messages, and those are what fills the stream nodes. So the order stays, and programs are as large as they were.
+Three reports for a pull, each with the questions that are read by then, might get most of that gain, and were not tried.
 Key slots were 4 of these 51 ms, against 21 of 60 in the second attempt's window, so their share depends on the plan.

@@ -324,15 +324,13 @@ void SwitchNode::Seal() {
         if (!cluster_.unpaced) NoteSeal(swapped, whole);
         const TransitSample sample = pump_.SampledPackets();
         std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
-        // A chip swaps its banks at the close, however late its emulator is.
-        const Nanos read_from = std::min(swapped, StartOf(window_ + 1) + DelayOf(window_));
         if (window_ > spoiled_through_) {
           if (recorder_ && !moved_away && running_.self.Serves(window_))
             recorder_->Keep(window_, whole && MostDropped(window_) == 0);
           archive_.Add(window_,
                        {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
                         std::move(long_samples)},
-                       read_from, cluster_.unpaced ? 0 : running_.read_time);
+                       swapped, cluster_.unpaced ? 0 : running_.read_time);
         }
         const bool packets_can_wait = open_->can_wait && !cluster_.unpaced;
         open_.reset();

@@ -893,24 +893,6 @@ TEST_F(SwitchNodeTest, TakesTimeToReadRegisters) {
   EXPECT_EQ(sent_.size(), 1);
 }
 
-TEST_F(SwitchNodeTest, ALateSealAnswersOnceAChipWouldHaveBeenRead) {
-  cluster_.config.limits.register_read_bytes_per_second = 36;
-  Publish(0);
-  Start();
-  for (const auto& [window, late, answered] : {std::tuple{0, 0.2, 1.0 / 3}, {2, 0.5, 0.5}}) {
-    RunTo(window + 0.98);
-    sent_.clear();
-    Pull(window, 2 * kLength);
-    environment_.wakes_after[0] = static_cast<Nanos>(late * kLength);
-    RunTo(window + 1);
-    environment_.wakes_after.clear();
-    RunTo(window + 1 + answered - 0.03);
-    EXPECT_THAT(sent_, testing::IsEmpty()) << window;
-    RunTo(window + 1 + answered + 0.001);
-    EXPECT_THAT(sent_, testing::SizeIs(1)) << window;
-  }
-}
-
 TEST_F(SwitchNodeTest, AnswersEachNodeOnceItsOwnTotalsAreRead) {
   cluster_.config.limits.register_read_bytes_per_second = 900;  // A cell takes 10 ms.
   program::Program program =

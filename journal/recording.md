@@ -25,6 +25,42 @@ The samples come out of `mirrors_per_second`. Planning with 2% less would have c
 
 The size is for a host, and the rate follows from it. A default for each switch would let 200 emulated switches write 64 MB a second to one disk. As it is, a host writes at most 0.8 MB a second before compression, whatever it runs.
 
+## Sums of bytes
+
+A sum is bounded in units of its largest sample, so one full frame made the bounds of a SYN flood's bytes several times as wide. Each sum therefore has a hidden twin, of the first 96 bytes of each packet. That part and the rest are bounded apart, and the narrower result counts.
+What remains is the allowance for unseen jumbo frames, about 50 samples of 9,216 bytes. At 1 in 4,096 that is 2 GB, so a ranking by bytes needs more than one window of three switches.
+
+## Measurements
+
+Three switches took 20 million packets a second each on average, on the wall clock, with 100 queries running and 1 GB each (seed 7, Kestrel's keys). The host was crowded, with a load of 60 to 200 on its 32 cores, and one switch gave up many windows.
+
+| part of a switch's CPU, by `perf` over 30 s, in one run | share |
+|---|---|
+| the writing thread, with victims being kept | 0.97% |
+| sampling, in the workers | about 0.3% |
+| both, of the CPU without the traffic generator's 27% | 1.7% |
+
+A dense ring took 3.7 MB a minute. The questions below covered ten minutes, which were 6.6 million samples. DuckDB 1.5.1 read the same samples from one Parquet file with three threads, and gives no bounds.
+Questions run at the lowest priority, and DuckDB did not, so the host's load slowed them most. Their answers were not checked here.
+
+| question | CPU at the busiest switch | wall clock, at a load of 100 | at 175 | DuckDB, at 200, three runs |
+|---|---|---|---|---|
+| packets by TTL, in total | 0.45 s | 2.8 s | 1.5 to 5.3 s | 1.2 to 1.4 s |
+| SYNs over a threshold, by window | 0.33 s | 2.4 s | 16 to 26 s | 0.6 to 1.4 s |
+| `inspect` | 0.59 s | 6.6 s | 1.7 to 7.2 s | |
+| top 10 hosts by bytes, in total | 1.5 s | 9.3 s | 13 to 46 s | 6.3 to 8.3 s |
+| the same, by window | 1.1 s | 13 s | 33 to 51 s | 5.9 to 9.4 s |
+
+The AS table of `@ip-location-db/asn` has 732,482 prefixes, and was filled up to 1.2 million with halves of them. In the two windows that `reference` computed, the bounds held all of the true top 10, though none was certain. Over seven windows, three were.
+That question took 12 s, with sending the table, and the next one 6 s. A switch's first answer has at most 66 tuples for each window. It was not run on 200 switches.
+
+A count's bounds are about 1.2 times as wide as a normal variable's at the same chance, for a large key, which a test holds to 1.5. By calculation that is 1.4 for a key with a 100,000th of the packets, and 1.6 at a rate of 1 in 2, where the Poisson bound is loose.
+
+## Not built
+
+- Training the planner from the recording. A planner's training is fixed when it starts, and changing it under running queries would move every plan.
+- A standing query that ranks by a full table. It needs a run that reads recordings, and `--from 0s --windows N` stands in for it.
+
 ## Mistakes on the way
 
 - A switch first dropped all records ahead of its clock when it started, as those are misdated. One that booted with its clock a day behind would have lost that day. It now waits until a pull has confirmed the clock.

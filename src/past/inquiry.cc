@@ -259,8 +259,8 @@ std::vector<Inquiry::Conclusion> Inquiry::ConcludeRound(const Question& question
     for (size_t s = 0; s < reports.size(); ++s) {
       if (!reports[s].empty())
         own[s] = std::span(reports[s]).subspan(span * scans.size(), scans.size());
-      withheld[s] =
-          std::ranges::any_of(own[s], [](const auto& scan) { return scan.withheld[0] > 0; });
+      withheld[s] = std::ranges::any_of(
+          own[s], [](const auto& scan) { return scan.withheld[0] > scan.slack[0]; });
     }
     const Finding finding = Conclude(question, first + span, own);
     if (!finding.wants_more_rows) withheld.clear();

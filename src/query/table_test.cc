@@ -81,11 +81,11 @@ TEST(Table, FindsTheLongestPrefixAmongTheRowsOfThePlainKey) {
   }
 }
 
-TEST(Table, HasAMillionRowsAtMost) {
+TEST(Table, HasTwoMillionRowsAtMost) {
   std::string csv = "n\n";
   for (size_t i = 0; i <= kMaxTableRows; ++i) csv += "1\n";
   EXPECT_THAT(ParseTable("t.csv", csv, {"n"}).status().ToString(),
-              testing::HasSubstr("t.csv:1000002: a table may have at most 1000000 rows"));
+              testing::HasSubstr("t.csv:2000002: a table may have at most 2000000 rows"));
 }
 
 TEST(Table, LiesBesideTheFileThatDeclaresIt) {

@@ -71,6 +71,9 @@ The later commit has all the changes above but the digests' filter, and none to 
 | peak memory, MB | 211, 209, 214 | 311, 294, 299 |
 
 **The first answers of d11bb186 are flattered,** as it had [the reading that begins at the close](close-to-first-answer.md#the-third-attempt). That can have gained at most the time that the last packets took, which is less than the seal's row.
+Without it, and with that day's changes to the pipeline, half of `tier1-1000`'s first answers took 77, 70 and 65 ms, against 141, 200 and 94 for f17ce530.
+Those were three pairs at once on the overloaded machine, with 16 stream nodes and seed 822. Their CPU was 2.19, 1.90 and 1.48 s a window, against 1.88, 2.50 and 1.64.
+
 With one core, building tables takes turns with the packets, so its row is about twice its CPU time.
 
 **The whole process's CPU time fell by less than the noise.** Work on no packet went from about 0.25 to about 0.16 s a window, in one pair of profiles, against the aim of 0.1. The packets take over 1 s, so only the pipeline can give a factor of four.

@@ -248,6 +248,7 @@ void Job::Ask(fetch::Round built, int64_t expected) {
   built.asks.resize(std::min(built.asks.size(), questions_.size()));
   const auto round = std::make_shared<Round>(pending_.window, std::move(built.asks));
   round->may_cut = !TakesWholeAnswers();
+  round->follows_up = context_.SinceClose(pending_.window) > 0;
   const int64_t spare = round->may_cut ? 0 : PartSize(context_) / context_.switches();
   for (SwitchRequest& request : round->requests) {
     request.expected = fill * static_cast<double>(request.Cost());

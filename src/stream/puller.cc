@@ -22,6 +22,9 @@ constexpr int64_t kSafePullTuples = 512;
 constexpr int64_t kMostVainProbes = 32;
 constexpr int64_t kMostVainProbesIfMostOwe = 4;
 
+// Sweeps keep to this pace, at which their sockets take about a fifth of a core.
+constexpr int64_t kPullsPerTick = 128;
+
 // The statistics take the size of one pull in so many, as that encodes it a second time.
 constexpr uint64_t kPullsPerSizeSample = 17;
 
@@ -61,7 +64,9 @@ void Puller::Add(Round& round) {
   if (round.requests.empty()) return;
   MakeRoomFor(round.requests.back().switch_index);
   round.sweep = sweep_ + 1;
-  has_new_ = true;
+  const Nanos wait =
+      round.follows_up ? std::ssize(round.requests) * context_.timing.tick / kPullsPerTick : 0;
+  next_sweep_ = std::min({next_sweep_, pulls_paid_off_, context_.clock.Awake() + wait});
   for (SwitchRequest& request : round.requests) {
     request.CutDown(kMaxPullTuples);  // So that no answer takes much of the switch's queue.
     request.Recount();
@@ -139,11 +144,11 @@ Nanos Puller::SweepGap() const {
 }
 
 void Puller::SendRequests() {
-  const bool begins_sweep = has_new_ && BetweenRounds();
+  const bool begins_sweep = next_sweep_ <= context_.clock.Awake() && BetweenRounds();
   if (begins_sweep) {
     ++sweep_;
     sweep_pulls_ = 0;
-    has_new_ = false;
+    next_sweep_ = kNever;
   }
   std::vector<int64_t> limits;
   const auto most = [&](uint32_t index) {
@@ -161,8 +166,12 @@ void Puller::SendRequests() {
       WindowOf(context_.clock.Trace() + context_.timing.one_way, context_.timing.window),
       most,
       requests_of};
+  const Nanos began = context_.clock.Awake();
   for (const Draft& draft : credits_.Divide(terms)) Send(draft, begins_sweep);
-  if (begins_sweep) sweep_due_ = context_.clock.Awake() + SweepGap();
+  if (!begins_sweep) return;
+  sweep_due_ = context_.clock.Awake() + SweepGap();
+  const Timing& timing = context_.timing;
+  pulls_paid_off_ = began + std::min(sweep_pulls_ * timing.tick / kPullsPerTick, timing.round_trip);
 }
 
 void Puller::Send(const Draft& draft, bool begins_sweep) {

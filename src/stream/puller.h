@@ -110,7 +110,10 @@ class Puller {
   uint64_t sweep_ = 0;
   int64_t sweep_pulls_ = 0;  // That are not answered.
   Nanos sweep_due_ = 0;      // In awake time.
-  bool has_new_ = false;
+  // A pull costs far more than a question in it. So a wide sweep is followed by a pause, in which
+  // wide rounds gather. These are in awake time too.
+  Nanos pulls_paid_off_ = 0;
+  Nanos next_sweep_ = kNever;    // Of the rounds that wait, if there are any.
   bool ticked_ = true;           // Since the last Flush.
   uint32_t first_to_probe_;      // Nodes differ, or all would probe the same few switches.
   Nanos probes_help_until_ = 0;  // In awake time: one has just ended a silence promptly.

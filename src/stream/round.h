@@ -80,6 +80,7 @@ struct Round : std::enable_shared_from_this<Round> {
   const Window window;
   std::vector<SwitchRequest> requests;  // By ascending switch. None is added or removed.
   bool may_cut = false;                 // See protocol::Turn.
+  bool follows_up = false;              // It may then wait a little for others' rounds.
   std::shared_ptr<Account> account;
   // Runs once for each request that is answered, and must close it.
   std::function<void(SwitchRequest&)> on_answer;

@@ -166,8 +166,11 @@ std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Rati
 // may be only between rounds, so room is held for them.
 class Pacer {
  public:
-  Pacer(std::span<const Claim> claims, const Supply& supply)
-      : supply_(supply), free_(supply.available), takings_(claims.size()) {
+  Pacer(std::span<const Claim> claims, std::span<const Ration> rations, const Supply& supply)
+      : supply_(supply),
+        all_finish_(std::ranges::all_of(rations, &Ration::finishes)),
+        free_(supply.available),
+        takings_(claims.size()) {
     for (const Claim& claim : claims)
       before_late_ += claim.late ? 0 : std::max(claim.need - claim.in_flight, claim.round);
   }
@@ -223,7 +226,10 @@ class Pacer {
                          step.tuples > 0 && step.tuples <= ration.allowance;
       tuples += held_for_light_ + (small ? 0 : held_);
     }
-    if (!FinishesReserved(claim, step)) tuples = std::max(tuples, held_for_reserved_);
+    // A light run's last few tuples would wait for up to a second, and cost no result its own.
+    const bool passes = all_finish_ && IsAssured(step) && claim.spent > 0 &&
+                        std::max(claim.need, claim.round) <= supply_.small_round;
+    if (!FinishesReserved(claim, step) && !passes) tuples = std::max(tuples, held_for_reserved_);
     if (!claim.late) return tuples;
     const int64_t kept = std::max(supply_.placing, supply_.closing ? supply_.for_surge : 0);
     return std::max(tuples, kept + before_late_ - (supply_.available - free_));
@@ -236,12 +242,13 @@ class Pacer {
   };
 
   const Supply& supply_;
+  const bool all_finish_;
   int64_t free_;
   std::vector<Taking> takings_;  // By claim.
   int64_t before_late_ = 0;      // All that the other runs may yet ask for.
   int64_t held_for_light_ = 0;
   int64_t held_ = 0;               // For the others.
-  int64_t held_for_reserved_ = 0;  // Of both. Not even a small run takes it.
+  int64_t held_for_reserved_ = 0;  // Of both.
   int64_t ranked_ = 0;
 };
 
@@ -251,7 +258,7 @@ std::vector<Ration> Schedule(std::span<const Claim> claims, const Supply& supply
   std::vector<Ration> rations(claims.size());
   const std::vector<Bid> bids = BidsInOrder(claims, supply.part_size);
   std::vector<Bid> steps = Allot(claims, bids, supply.for_surge, rations);
-  Pacer pacer(claims, supply);
+  Pacer pacer(claims, rations, supply);
   for (const Bid& step : InTimeOrder(claims, rations, bids, std::move(steps), supply.part_size))
     pacer.Serve(claims[step.claim], step, rations[step.claim]);
   for (size_t i = 0; i < claims.size(); ++i) {

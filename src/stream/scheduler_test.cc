@@ -167,6 +167,18 @@ TEST(Schedule, ASmallRunLeavesWhatAReservedOneStillNeeds) {
               ElementsAre(125, 0));
 }
 
+TEST(Schedule, ALightRunsSmallRestPassesAReservedOneOnlyWhileAllCanFinish) {
+  const Supply supply = {.available = 1'000, .part_size = 250, .small_round = 30};
+  const auto grant = [&](Claim light, int64_t other) {
+    const std::array claims = {light, BetweenRounds(Ready(1'200, 1'200)), Ready(other)};
+    return Schedule(claims, supply)[0].grant;
+  };
+  EXPECT_EQ(grant(With(Ready(30), &Claim::spent, 100), 900), 30);
+  EXPECT_EQ(grant(With(Ready(30), &Claim::spent, 100), 9'000), 0);
+  EXPECT_EQ(grant(With(Ready(31), &Claim::spent, 100), 900), 0);
+  EXPECT_EQ(grant(Ready(30), 900), 0);
+}
+
 TEST(Schedule, RoomIsHeldForALighterRunsLaterRounds) {
   const Claim waiting = With(BetweenRounds(Ready(200)), &Claim::in_flight, 50);
   EXPECT_THAT(Each(&Ration::grant, {Ready(2'000), waiting}), ElementsAre(800, 0));

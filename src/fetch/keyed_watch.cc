@@ -166,6 +166,8 @@ void KeyedReader::Anticipate(RoundBuilder& round) {
   // These are guesses, and must leave room for what turns out to be needed.
   if (round.rehearsal()) anticipates_ = 2 * PriceOfWatching() < static_cast<double>(round.room());
   if (!anticipates_) return;
+  round.ReserveProbes(blank_,
+                      std::ranges::count(hints->watched, true, &ReaderHints::Watched::everywhere));
   for (const ReaderHints::Watched& watched : hints->watched) {
     if (round.rehearsal()) {
       KeyRecord stand_in;

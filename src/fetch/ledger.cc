@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace needlepoint::fetch {
@@ -233,9 +234,14 @@ void Ledger::AbsorbProbes(uint32_t s, const program::Ask& ask, const program::Se
     AbsorbReading(s, reading, table_.RowOf(reading.key, table_.Hash(reading.key)), true);
   }
   const size_t cut_off = section.withheld ? section.withheld->probes : 0;
+  probed_.resize(std::max(probed_.size(), ask.probes.size()), &stray_);
   for (size_t i = 0; i + cut_off < ask.probes.size(); ++i) {
-    KeyRecord& key = Track(ask.probes[i].key);
+    const Key& name = ask.probes[i].key;
+    if (probed_[i] == &stray_ || !std::ranges::equal(probed_[i]->key, name, std::equal_to<>()))
+      probed_[i] = &Track(name);
+    KeyRecord& key = *probed_[i];
     if (key.cell == nullptr) continue;
+    MarkStale(*key.cell);
     key.cutoffs.resize(sources_.size(), kUnbounded);
     key.cutoffs[s] = std::min(key.cutoffs[s], ask.probes[i].value);
   }

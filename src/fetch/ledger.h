@@ -233,6 +233,8 @@ class Ledger {
   bounds::HashIndex cell_index_;
   KeyTable table_;
   KeyRecord stray_;  // Stands for whatever is not a key at all.
+  // By their place in the last ask. Most switches are asked about the same keys in the same order.
+  std::vector<KeyRecord*> probed_;
 
   std::vector<CellRecord*> stale_;
   bool all_stale_ = true;  // A silence has changed, and every estimate rests on those.

@@ -110,7 +110,7 @@ void Ledger::SettleKey(KeyRecord& key) {
     if (cutoff == kUnbounded || absent_[s] || key.at.Find(s) != nullptr) continue;
     if (IsSilent(key, s)) {
       const uint64_t before = CutoffAt(*key.cell, s);
-      tally_.MoveCutoff(unseen, before, std::min(before, cutoff), key.shift);
+      if (cutoff < before) tally_.MoveCutoff(unseen, before, cutoff, key.shift);
     } else {
       narrow(s);
     }

@@ -70,6 +70,16 @@ class RoundBuilder {
     return ask;
   }
 
+  // Makes room in the asks like `blank` that are bought so far, as probes come one key at a time.
+  void ReserveProbes(const program::Ask& blank, size_t more) {
+    for (uint32_t s = 0; s < among_.size() && !rehearsal_ && more > 1; ++s) {
+      const std::optional<uint32_t> place = BookingOf(s, blank).place;
+      if (!place) continue;
+      std::vector<program::Cutoff>& probes = round_.asks[among_[s]][*place].probes;
+      probes.reserve(probes.size() + more);
+    }
+  }
+
   // Whether this round may still do that with a reader's cell, and not have a record sent twice.
   enum class Use : uint8_t { kList, kFetchAll, kFetchOneKey };
   bool Claim(const void* cell, Use use) {

@@ -60,6 +60,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A clean first second](first-second.md)
 - [One rule for naming a switch](naming-a-switch.md)
 - [A round as one object, and fewer rounds](rounds-in-one-object.md)
+- [A stream node with a thousand links](thousand-links.md)
 
 ## Planning and admission
 

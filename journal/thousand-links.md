@@ -76,7 +76,7 @@ Two nodes had 32 queries and 781,250 tuples a second each, at 250 million packet
 | 2 | 31 | 406; 3,575 |
 | 3 | 31 | 506; 2,492 |
 
-No result was late. **The CPU of the node with the dearest runs binds first, as far as this shows.** It took 16 s of the two nodes' 22, with their start, and its intake never passed 61% of its share. One result of each window was `throttled` all the same. We infer that it lacked the time to use the share.
+No result was late. **The CPU of the node with the dearest runs binds first, as far as this shows.** It took 16 s of the two nodes' 22, with their start, and its intake never passed 61% of its share. One `carpet_bombing` query was `throttled` in each window all the same, after 446,000 tuples in the last. We infer that it lacked the time to use the share.
 Listed entries were 80% of the tuples, and reports 11%. A threshold below the number of switches leaves most of them a cutoff of 0.
 
 ## What stands in the way

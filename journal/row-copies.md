@@ -66,6 +66,23 @@ Builds shared one Zen 5 core, three or four at a time, on a machine with a load 
 **They do not add up.** All but the last save cache misses, so they gain only as far as neighbours take the caches away, and a miss that one saves often moves to the next step.
 The longer lists also changed when the [open bug of early floods](bugs/paced-pool-refuses-bursts.md) shows. It is now at 2 of 45 starts, from 17, so its test has those two as well.
 
+## Against 0.7.0
+
+**The targets of 2.5 times less CPU, and 2 times with AVX2, were not shown.** `bench/one_switch.py` ran 51243532 and 8f214811 alternately on the wall clock, with four Zen 5 cores, eight stream nodes and seven windows, on seeds 5611 to 5613. Answers were not checked.
+The machine's load was 85 to 180, and compilers were seen on those four cores, so one build's times differ by almost two to one.
+
+| CPU a window, s | 0.7.0 | now | ratio |
+|---|---|---|---|
+| `kestrel-calm`, 20 million packets a second | 8.3; 7.4; 7.4 | 3.8; 4.2; 5.3 | 2.2; 1.7; 1.4 |
+| the same again, ten minutes later | skipped packets; 9.4; 7.5 | 3.9; 3.6; 2.8 | –; 2.6; 2.7 |
+| `kestrel-surge` at 5 million before the surge | skipped packets; 7.6; 8.7 | 5.0; 5.0; 4.4 | –; 1.5; 2.0 |
+
+At 8 million, 0.7.0 skipped packets in all three surges, and the new build in one. A lone switch gets the whole budget, so its distinct counts are far busier than those of one among 200.
+With AVX2 only, both builds' `switch_bench kestrel-calm 1 1` shared one core. They carried 11.6, 13.4 and 14.8 million packets a CPU-second, and 17.7, 22.7 and 25.7, which is 1.5 to 1.7 times. `tier1-1000` was not compared.
+
+**With a third of two cores stolen, the switch could not keep up on this machine.** In 100 windows of the storm, seed 5614, it gave up 13 of the 97 that count, and sealed in 0.87 s at the median and 3.1 s at worst. Other work reached those cores too.
+In 25 windows side by side, f17ce530 gave up one and the new build four, and their worst seals took 2.5 and 2.7 s. So these runs say little, and [0.28 s on quiet cores](crew.md#with-a-third-of-the-cpu-taken-away) has to be measured again.
+
 ## What failed, and wrong guesses
 
 | idea | outcome |

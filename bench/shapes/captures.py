@@ -29,6 +29,10 @@ class Network:
     home_share: float  # Of flows that enter at their destination net's own switch.
     sprayed_share: float  # Of flows whose packets each take any switch.
     burst: float  # Standard deviation of the logarithm of a host's rate.
+    growth: float = 1  # Training has this many times fewer packets.
+    moved_share: float = 0  # Of the nets: they exchange their rates once training is over.
+    pulses: int = 0  # Floods in the last second of each window, each on a new victim.
+    thin_victims: int = 0  # They get a few packets at every switch, and change every 4 windows.
 
 
 def zipf(count: int, exponent: float) -> list[float]:
@@ -62,6 +66,7 @@ class Generator:
         self.client_weights = list(accumulate(zipf(network.clients, network.skew)))
         self.switch_weights = list(accumulate(zipf(network.switches, network.switch_skew)))
         self.victims = rng.sample(self.hosts[: 30 * network.hosts_per_net], 2)
+        self.thin_victims: list[int] = []
         self.captures: list[list[bytes]] = []
 
     def any_captures(self, count: int) -> list[list[bytes]]:
@@ -104,6 +109,32 @@ class Generator:
                 src = 0xC6336400 + rng.randrange(256)
                 capture.append(record(second, src, self.victims[1], UDP, 4500, 0, 1400))
 
+    def add_thin_attacks(self, second: int, window: int) -> None:
+        rng = self.random
+        if window % 4 == 1:
+            self.thin_victims = rng.sample(self.hosts, self.network.thin_victims)
+        for dst in self.thin_victims:
+            for capture in self.captures:
+                for _ in range(rng.randint(1, 8)):
+                    capture.append(record(second, rng.getrandbits(31), dst, TCP, 443, SYN, 40))
+
+    def add_pulses(self, second: int) -> None:
+        rng = self.random
+        for dst in rng.sample(self.hosts, self.network.pulses):
+            proto, flags, size = rng.choice(((TCP, SYN, 40), (UDP, 0, 1400)))
+            entrances = self.any_captures(3)
+            for capture in rng.choices(entrances, k=int(100 * 30 ** rng.random())):
+                capture.append(
+                    record(second, rng.choice(self.clients), dst, proto, 53, flags, size)
+                )
+
+    def move_nets(self) -> None:
+        size, nets = self.network.hosts_per_net, self.network.nets
+        moved = self.random.sample(range(nets), int(self.network.moved_share * nets))
+        before = self.weights.copy()
+        for old, new in zip(moved, moved[1:] + moved[:1], strict=True):
+            self.weights[new * size : (new + 1) * size] = before[old * size : (old + 1) * size]
+
     def add_window(self, window: int) -> None:
         rng = self.random
         second = FIRST_SECOND + window * WINDOW_SECONDS
@@ -115,9 +146,15 @@ class Generator:
             )
         )
         packets = 0
-        while packets < self.network.packets:
+        while packets < self.network.packets / (self.network.growth if window < 0 else 1):
             packets += self.add_flow(second, rng.choices(self.hosts, cum_weights=rates)[0])
         self.add_attacks(second, window)
+        if window > 0:
+            self.add_thin_attacks(second, window)
+        for capture in self.captures:
+            rng.shuffle(capture)
+        if window > 0:
+            self.add_pulses(second + WINDOW_SECONDS - 1)
 
     def write(self, folder: Path, windows: range) -> None:
         folder.mkdir(exist_ok=True)
@@ -126,7 +163,6 @@ class Generator:
             self.captures = [[] for _ in files]
             self.add_window(window)
             for file, capture in zip(files, self.captures, strict=True):
-                self.random.shuffle(capture)
                 file.append(b"".join(capture))
         for index, file in enumerate(files):
             (folder / f"edge-{index:02}.pcap").write_bytes(b"".join(file))
@@ -135,4 +171,5 @@ class Generator:
 def write_captures(network: Network, seed: int, windows: int, folder: Path) -> None:
     generator = Generator(network, seed)
     generator.write(folder / "train", range(-TRAINING_WINDOWS, 0))
+    generator.move_nets()
     generator.write(folder / "traces", range(windows))

@@ -97,19 +97,23 @@ class Preparation:
         (self.folder / "config.toml").write_text(f'window = "{WINDOW_SECONDS}s"\n{sites}')
         return switches
 
+    def busiest_nets(self, length: int, count: int) -> list[str]:
+        lengths = f"{length}" + (", 46" if self.workload.fields == "net" else "")
+        busiest = (
+            f"packets | reduce v = count() by net = prefix($dst, {lengths}) | top {count} by v"
+        )
+        return sorted(row["net"] for row in self.measure("nets", {"nets": busiest}, 1)["nets"])
+
     def draw_queries(self) -> list[Query]:
         workload, rng = self.workload, random.Random(self.seed)
-        lengths = f"{workload.prefix_length}" + (", 46" if workload.fields == "net" else "")
-        busiest = (
-            f"packets | reduce v = count() by net = prefix($dst, {lengths})"
-            f" | top {2 * workload.customers} by v"
-        )
-        nets = sorted(row["net"] for row in self.measure("nets", {"nets": busiest}, 1)["nets"])
+        nets = self.busiest_nets(workload.prefix_length, 2 * workload.customers)
         rng.shuffle(nets)
-        owned = [nets[i :: workload.customers] for i in range(workload.customers)]
+        owned = [nets[i :: workload.customers] for i in range(min(workload.customers, len(nets)))]
+        for tier, length in enumerate(workload.reseller_lengths, 1):
+            owned += [[net] for net in self.busiest_nets(length, workload.customers >> tier)]
         queries = [Query(f"all_{k}", k, (), NETWORK_WIDE_ROWS) for k in workload.network_wide]
         for kind, count in workload.per_customer.items():
-            for i in rng.sample(range(min(workload.customers, len(nets))), count):
+            for i in rng.sample(range(len(owned)), count):
                 queries.append(
                     Query(f"c{i}_{kind}", kind, tuple(owned[i]), rng.randint(*workload.rows))
                 )

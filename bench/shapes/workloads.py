@@ -1,6 +1,6 @@
-"""Five networks, each with its traffic and its mix of queries."""
+"""Nine networks, each with its traffic and its mix of queries."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from captures import Network
 
@@ -15,7 +15,23 @@ class Workload:
     rows: tuple[int, int]  # The range of keys that pass a customer's threshold.
     register_bits_per_key: int  # For each key that the mean switch sees.
     fields: str = "ip"  # Or "net", for both IP versions.
+    # Each of these holds the prefixes of a tier of resellers, with half as many as the last tier.
+    reseller_lengths: tuple[int, ...] = ()
 
+
+REGIONAL = Network(
+    switches=12, packets=400_000, nets=300, hosts_per_net=100, clients=100_000,
+    skew=1.0, switch_skew=0.6, home_share=0.5, sprayed_share=0.1, burst=0.5,
+)  # fmt: skip
+PROTECTION = Workload(
+    traffic=REGIONAL, customers=100, prefix_length=24,
+    per_customer={
+        "volume": 70, "opens": 70, "ratio_opens": 30, "ratio_udp": 20, "ratio_growth": 20,
+        "distinct_fan_in": 20, "top_hosts": 20, "two_busy_hosts": 15,
+    },
+    network_wide=["volume", "opens", "distinct_fan_in", "top_hosts"],
+    rows=(1, 6), register_bits_per_key=128,
+)  # fmt: skip
 
 WORKLOADS = {
     "hosting": Workload(
@@ -76,4 +92,8 @@ WORKLOADS = {
         network_wide=["opens", "top_fan_in", "ratio_size", "two_busy_hosts", "anti_udp_only"],
         rows=(1, 6), register_bits_per_key=96,
     ),
+    "drift": replace(PROTECTION, traffic=replace(REGIONAL, growth=4, moved_share=0.6)),
+    "pulses": replace(PROTECTION, traffic=replace(REGIONAL, pulses=60)),
+    "thin": replace(PROTECTION, traffic=replace(REGIONAL, switches=40, thin_victims=300)),
+    "nested": replace(PROTECTION, reseller_lengths=(19, 17, 15), rows=(8, 20)),
 }  # fmt: skip

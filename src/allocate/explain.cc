@@ -6,6 +6,7 @@
 #include <set>
 
 #include "allocate/coarse_forms.h"
+#include "allocate/shortage.h"
 #include "base/time_format.h"
 #include "program/limits.h"
 #include "program/match.h"
@@ -211,6 +212,8 @@ std::string Describe(const Allocation& plan, const AllocatedQuery& query, const 
         fmt::format("Table {}: {} rows of {}\n", table.id(), table->size(),
                     Join(table->columns(), ", ", [](const auto& column) { return column.name; }));
   }
+  if (const std::optional<Shortage> shortage = FindShortage(plan, query))
+    text += fmt::format("Short of {}: {}.\n", shortage->resource, shortage->advice);
   return text + fmt::format("Tuples a window: {} expected, {} reserved\n", query.expected_tuples,
                             query.reservation);
 }

@@ -99,15 +99,15 @@ bool NeedsSparseCells(const Tap& tap, const Network& network) {
   return !load.small && !spills_fit && (no_slack || kPinReach * Thresholds(tap) > 2 * load.keys);
 }
 
+int64_t LeaderCells(const Tap& tap, double per_threshold) {
+  return Whole(
+      std::min(per_threshold * Thresholds(tap), per_threshold * tap.load.keys + kFewestCells));
+}
+
 void SizeLeader(Tap& tap, const Network& network) {
   const Load& load = tap.load;
-  const auto cells = [&](double per_threshold) {
-    return Whole(
-        std::min(per_threshold * Thresholds(tap), per_threshold * load.keys + kFewestCells));
-  };
-  // Many cells are evenly loaded; a few are at the mercy of each heavy key.
-  tap.need.cells = std::min(cells(2 * kNeededCellsPerThreshold),
-                            cells(kNeededCellsPerThreshold) + kFewestWantedCells);
+  const auto cells = [&](double per_threshold) { return LeaderCells(tap, per_threshold); };
+  tap.need.cells = NeededCells(tap);
   tap.want.cells =
       cells(load.crowding * (load.hot ? kWantedHotCellsPerThreshold : kWantedCellsPerThreshold));
   if (tap.source.shape.anonymous) {
@@ -128,7 +128,6 @@ void SizeLeader(Tap& tap, const Network& network) {
   if (!HasScatteredScope(tap)) return;
   // Keys share a cell only where they enter at one switch.
   const int64_t keys = Whole(load.busiest_keys) + kFewestWantedCells;
-  tap.need.cells = std::min(tap.need.cells, keys);
   tap.want.cells = std::min(tap.want.cells, Whole(load.crowding * kCellsPerKey) * keys);
   tap.want.pins = std::min(tap.want.pins, std::max(keys, tap.need.pins));
 }
@@ -400,6 +399,16 @@ void Size(AllocatedQuery& query, const Network& network) {
     sized.threshold = own[i].threshold;
     sized.load = own[i].load;
   }
+}
+
+int64_t NeededCells(const Tap& tap) {
+  if (tap.role == Role::kWhole) return Whole(tap.load.crowding * tap.load.busiest_keys);
+  // Many cells are evenly loaded; a few are at the mercy of each heavy key.
+  const int64_t cells = std::min(LeaderCells(tap, 2 * kNeededCellsPerThreshold),
+                                 LeaderCells(tap, kNeededCellsPerThreshold) + kFewestWantedCells);
+  return HasScatteredScope(tap) && !tap.source.shape.anonymous
+             ? std::min(cells, Whole(tap.load.busiest_keys) + kFewestWantedCells)
+             : cells;
 }
 
 AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network& network) {

@@ -36,6 +36,9 @@ struct Network {
 // query's coarseness.
 void Size(AllocatedQuery& query, const Network& network);
 
+// The fewest with which a tap that leads, or is read whole, seldom has to fetch spills.
+int64_t NeededCells(const Tap& tap);
+
 // The sized query with needs of a `divisor`th, for switches that are short of registers. Its cells
 // may then be crowded, so it is priced for listing more of them and fetching spills.
 AllocatedQuery WithLessRoom(AllocatedQuery query, int64_t divisor, const Network& network);

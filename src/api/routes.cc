@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "allocate/shortage.h"
 #include "api/event_stream.h"
 #include "api/firing.h"
 #include "api/history_routes.h"
@@ -65,12 +66,18 @@ Reply WhyReply(const std::string& line, const std::string& text,
                const control::Snapshot& snapshot) {
   absl::StatusOr<delivery::ResultView> result = delivery::ResultView::Parse(line);
   if (!result.ok()) return Reply::Error(result.status());
-  for (const allocate::AllocatedQuery& query : snapshot.plan->queries) {
-    if (!result->IsOf(query.name, query.version)) continue;
-    result->SetColumns(query.split.steps.back().columns);
-  }
+  const std::vector<allocate::AllocatedQuery>& queries = snapshot.plan->queries;
+  const auto query = std::ranges::find_if(
+      queries, [&](const auto& one) { return result->IsOf(one.name, one.version); });
+  if (query != queries.end()) result->SetColumns(query->split.steps.back().columns);
   const absl::StatusOr<Json> key = result->ParseKey(text);
-  return key.ok() ? Reply::Of(result->Why(*key)) : Reply::Error(key.status());
+  if (!key.ok()) return Reply::Error(key.status());
+  Json why = result->Why(*key);
+  if (query == queries.end() || !why.contains("affected")) return Reply::Of(why);
+  const std::string reason = why["affected"].value("reason", "");
+  if (const auto shortage = allocate::FindShortage(*snapshot.plan, *query, reason))
+    why["shortage"] = {{"resource", shortage->resource}, {"advice", shortage->advice}};
+  return Reply::Of(why);
 }
 
 }  // namespace

@@ -337,6 +337,20 @@ TEST_F(ServerTest, SaysWhyAndWhatIsPastTheRetention) {
       client->Watch("results", {{"from", std::to_string(first_)}}, [](auto) { return false; })));
 }
 
+TEST_F(ServerTest, SaysWhatAThrottledQueryIsShortOf) {
+  Start();
+  ASSERT_TRUE(Connect()->Change(Adding("q")).ok());
+  query::Result result = TestResult("q", first_ + 2, {}, {"192.0.2.0/24"});
+  result.affected[0].reason = query::Reason::kThrottled;
+  Commit({result});
+  const auto why = [&](const std::string& key) {
+    const std::string window = std::to_string(result.window);
+    return Connect()->Get({"queries", "q", "why"}, {{"key", key}, {"window", window}}).value();
+  };
+  EXPECT_EQ(why("192.0.2.7")["shortage"]["resource"], "tuples");
+  EXPECT_FALSE(why("198.51.100.7").contains("shortage"));
+}
+
 TEST_F(ServerTest, MetricsShowOnlyTheLargestRows) {
   Start();
   ASSERT_TRUE(Connect()->Change(Adding("q")).ok());

@@ -160,6 +160,11 @@ std::string WhyText(const Json& why) {
   text += DrainedText(why, "; this is ", "") + '\n';
   text += RowsText(why.at("rows"));
   if (why.contains("affected")) text += AffectedText(why["affected"]);
+  if (why.contains("shortage")) {
+    text += Printable(fmt::format("  short of {}: {}", Plain(why["shortage"].at("resource")),
+                                  Plain(why["shortage"].at("advice")))) +
+            '\n';
+  }
   return text + SuspectsText(why);
 }
 

@@ -366,21 +366,24 @@ class Answerer {
     if (!std::ranges::is_sorted(serials)) std::ranges::sort(serials);
     if (layout_.table.kind == program::TableKind::kMirror) return SendPackets(fetch, serials);
     const bool of_cell = fetch.of == program::Fetch::Of::kCell;
-    const bool filters = layout_.table.kind == program::TableKind::kDistinct && !of_cell &&
-                         (!fetch.known.empty() || fetch.tell_loss || fetch.sample_shift > 0);
+    const bool filters =
+        layout_.table.kind == program::TableKind::kDistinct &&
+        (fetch.tell_loss || (!of_cell && (!fetch.known.empty() || fetch.sample_shift > 0)));
     const absl::flat_hash_set<program::Key> known(fetch.known.begin(), fetch.known.end());
     absl::flat_hash_set<std::pair<program::Key, program::Key>> sent;
+    for (size_t i = 0; filters && of_cell && i < std::min<size_t>(fetch.skip, serials.size());
+         ++i) {
+      const program::Spill earlier = table_.ReadSpill(serials[i]);
+      sent.emplace(earlier.key, earlier.element);
+    }
     uint32_t wanted = fetch.limit;
     for (size_t i = fetch.skip; i < serials.size() && wanted > 0; ++i) {
       table_.PrefetchAhead(serials[i], serials);
       if (fetch.sample_shift > 0 && !table_.IsInSample(serials[i], fetch.sample_shift)) continue;
       if (fetch.except_shift > 0 && table_.IsInSample(serials[i], fetch.except_shift)) continue;
       program::Spill spill = table_.ReadSpill(serials[i]);
-      if (of_cell && known.contains(spill.key)) continue;
-      if (filters &&
-          (known.contains(spill.element) || !sent.emplace(spill.key, spill.element).second)) {
-        continue;
-      }
+      if ((of_cell || filters) && known.contains(of_cell ? spill.key : spill.element)) continue;
+      if (filters && !sent.emplace(spill.key, spill.element).second) continue;
       if (room_ == 0) {
         withheld_.resume_at = i;
         return false;

@@ -144,6 +144,21 @@ TEST_F(DistinctCountsTest, APinnedKeyIsNamedWithoutListingTheFloodedCellsBesideI
   EXPECT_LT(outcome.usage.tuples, 1'024 * switches_ / 4);
 }
 
+TEST_F(DistinctCountsTest, ASwitchWithNoCacheSendsEachPairOnce) {
+  switches_ = 2;
+  passes_at_first_ = 20;
+  Install("hosts | filter n > 30", {.cells = 4, .spill_quota = 100'000});
+  Sources sources = {{1, 400}};
+  for (uint32_t host = 2; host < 42; ++host) sources[host] = 10;
+  Count(sources);
+  for (const int64_t grant : {budget_, int64_t{50}}) {
+    const Outcome outcome = RunLocally(LastWindow(), Snapshots(), budget_, grant).outcome;
+    EXPECT_THAT(outcome.result.rows, ElementsAre(query::Row{Prefix::V4(1), int64_t{400}}));
+    EXPECT_THAT(outcome.result.affected, IsEmpty());
+    EXPECT_LT(outcome.usage.tuples, 2 * 800);  // The switches hold 8,400 spills.
+  }
+}
+
 TEST_F(DistinctCountsTest, PinnedVictimsAreNoReasonToDrawFromTheWholeView) {
   switches_ = 200;
   Install("hosts | filter n > 2_000 | map ip.dst", {.cells = 16, .spill_quota = 10'000});

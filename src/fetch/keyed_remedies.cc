@@ -192,9 +192,16 @@ void KeyedReader::FetchCell(const CellRecord& cell, int64_t most, RoundBuilder& 
     program::Ask* ask = round.Buy(s, blank_, limit);
     if (ask == nullptr) return;
     round.NoteHeld(limit);
+    // Where spills were lost, each one that comes lowers the bound, even a repeat.
+    const bool once = IsDistinct() && held.whole && !map_.Zooms();
+    const int64_t wanted = once ? std::clamp<int64_t>(most, 1, held.Left()) : limit;
     if (!round.rehearsal()) {
-      ask->fetches.push_back({program::Fetch::Of::kCell, cell.name, held.fetched,
-                              static_cast<uint32_t>(limit), known.ValueOr(s, {})});
+      ask->fetches.push_back({.of = program::Fetch::Of::kCell,
+                              .key = cell.name,
+                              .skip = held.fetched,
+                              .limit = static_cast<uint32_t>(wanted),
+                              .known = known.ValueOr(s, {}),
+                              .tell_loss = once});
     }
     most -= limit;
     if (most <= 0) return;

@@ -318,7 +318,12 @@ void Ledger::AbsorbFetches(uint32_t s, const program::Ask& ask, const program::S
     if (cell == nullptr) continue;
     if (fetch.of != Fetch::Of::kKey) {
       CellRecord::AtSwitch* at = cell->ReadAt(s);
-      if (at != nullptr && fetch.sample_shift == 0) Advance(at->spills, reached);
+      if (at == nullptr || fetch.sample_shift > 0) continue;
+      Advance(at->spills, reached);
+      for (size_t k = 0; HasEveryPair(*at) && k < cell->keys.size(); ++k) {
+        KeyRecord::AtSwitch* own = cell->keys[k]->at.Find(s);
+        if (own != nullptr && (own->probed || own->spills_seen > 0)) own->drained |= !own->pinned;
+      }
       continue;
     }
     KeyRecord::AtSwitch& at = Track(fetch.key).at.Get(s);

@@ -218,6 +218,11 @@ class Ledger {
   // ledger_bounds.cc
   // Whether nothing but cutoffs is known of the key and its cell there.
   bool IsSilent(const KeyRecord& key, uint32_t s) const;
+  // Whether all its unpinned keys' pairs have come, though their repeats may not have.
+  bool HasEveryPair(const CellRecord::AtSwitch& at) const {
+    return IsDistinct() && !map_.Zooms() && at.spills.whole && at.spills.fetched > 0 &&
+           at.spills.Left() == 0;
+  }
   void Explain(const KeyRecord& key);
   void SettleCell(CellRecord& cell);
   void SettleKey(KeyRecord& key);

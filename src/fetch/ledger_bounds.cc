@@ -172,7 +172,7 @@ void Ledger::SettleStale() {
     for (CellRecord& cell : cells_) stale_.push_back(&cell);
   }
   const auto explain = [&](CellRecord& cell) {
-    for (auto& [s, at] : cell.at) at.unexplained = at.rest;
+    for (auto& [s, at] : cell.at) at.unexplained = HasEveryPair(at) ? tally_.none() : at.rest;
     for (const KeyRecord* key : cell.keys) Explain(*key);
   };
   for (size_t i = 0; map_.Zooms() && i < stale_.size(); ++i) explain(*stale_[i]);  // Widest first.

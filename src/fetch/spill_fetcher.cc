@@ -349,7 +349,7 @@ void SpillFetcher::Take(KeyRecord& key, const FetchStep& step, RoundBuilder& rou
     fetch.skip = at != nullptr && step.shift == 0 ? at->spills.fetched : 0;
     fetch.limit = static_cast<uint32_t>(limit);
     fetch.except_shift = at != nullptr ? at->sample_taken : 0;
-    fetch.tell_loss = !read && step.shift == 0;
+    fetch.tell_loss = step.shift == 0 && (!read || (ledger_.IsDistinct() && at->spills.whole));
     ask->fetches.push_back(fetch);
   }
   if (step.shift > 0) round.NoteSample(round.granted() - before);

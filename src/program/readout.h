@@ -55,7 +55,7 @@ struct Fetch {
   uint32_t skip = 0;   // Of the selection, before `known` is applied.
   uint32_t limit = 0;  // Of those sent.
   // kKey: elements not to send. If there are any, or with `tell_loss`, nor is one sent twice.
-  // kCell: keys whose spills not to send.
+  // kCell: keys whose spills not to send. With `tell_loss`, no pair's repeats are sent.
   std::vector<Key> known;
   uint8_t sample_shift = 0;  // kDistinct: only the pairs in this thinner sample, each once.
   uint8_t except_shift = 0;  // Above 0: and not those in this still thinner one.

@@ -20,6 +20,8 @@ namespace {
 // takes all that is spare.
 constexpr int64_t kRegisterGrowthPercent = 65;
 constexpr Window kLazyWindows = 10;  // Between plans that only save room or tuples.
+// A small network's queries rely on their spills, so it counts as small until it is well past that.
+constexpr double kOutgrowingFactor = 2;
 constexpr int64_t kTemperedGrowth = 2;
 constexpr int64_t kModestAmount = 128;
 constexpr uint32_t kMostReservedLevel = 2;  // Earlier releases cannot read `most_reserved`.
@@ -275,15 +277,15 @@ std::vector<Replanner::Revised> Replanner::FindRevisions(
   Window last_revision = kNeverRevised;
   for (size_t i = 0; i < histories.size(); ++i) {
     const auto windows = static_cast<double>(plan.queries[i].split.period.windows);
-    small &= network_.IsSmall(BusiestPackets(histories[i]) / windows);
+    small &= network_.IsSmall(BusiestPackets(histories[i]) / windows / kOutgrowingFactor);
     last_revision = std::max(last_revision, plan.queries[i].revised_for);
   }
   std::vector<Revised> revisions;
   bool due = last_revision + kLazyWindows <= now && plan.from + kLazyWindows <= now;
   for (size_t i = 0; i < histories.size(); ++i) {
-    if (auto revision = Revise(plan.queries[i], histories[i],
-                               small && network_.IsSmall(BusiestPackets(histories[i])),
-                               plan.program, network_)) {
+    const bool fits = network_.IsSmall(BusiestPackets(histories[i]) / kOutgrowingFactor);
+    if (auto revision =
+            Revise(plan.queries[i], histories[i], small && fits, plan.program, network_)) {
       due |= revision->urgent;
       revisions.push_back({i, *std::move(revision)});
     }

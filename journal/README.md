@@ -6,6 +6,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## The switch
 
 - [What a switch keeps for a key that it was not told about](cells-with-incumbents.md)
+- [Narrower cells](narrow-cells.md)
 - [Leased slots](leased-slots.md)
 - [Refining by prefix](refining-by-prefix.md)
 - [Pinning a flood's victims one window sooner](looking-ahead.md)
@@ -47,6 +48,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Credits, shorter requests and slow links](credits.md)
 - [Where the tuples went: placing parts, sharing pulls and the worth of rows](rounds.md)
 - [What a flood's tuples were wasted on](flood-waste.md)
+- [Naming a flood's victims before listing them everywhere](naming-first.md)
 - [Letting any query use any node](spreading-queries.md)
 - [Reading a hot table once](shared-reads.md)
 - [Sharing a stream node in a surge](sharing-a-node.md)

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "allocate/bands.h"
+#include "allocate/cell_widths.h"
 #include "allocate/chooser.h"
 #include "allocate/coarse_forms.h"
 #include "allocate/inspection.h"
@@ -163,6 +164,8 @@ Load LoadOf(const Tap& tap, const Training& training, const Network& network) {
             .key_sightings = keys_in(1 / network.Switches()) * network.Switches(),
             .hot = profile->table_share > kHotShare,
             .small = IsSmallFor(tap, training, network)};
+  if (LacksCells(training.busiest_switch_packets(), network))
+    load.switch_packets = training.busiest_switch_packets();
   if (CountsByRoute(tap)) {
     const auto regions = static_cast<double>(tap.source.shape.region_keys.size());
     load.key_sightings = std::min(load.key_sightings, regions * network.Switches());

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "allocate/candidates.h"
+#include "allocate/cell_widths.h"
 #include "allocate/close_hosts.h"
 #include "allocate/long_tables.h"
 #include "allocate/slot_room.h"
@@ -349,6 +350,7 @@ Program BuildTables(const std::vector<SharedTable>& shared, const Network& netwo
     }
     Table& table = program.tables.emplace_back(from.taps.front()->source.shape);
     table.route_field = from.taps.front()->source.scope_field;
+    NarrowCells(from.taps, table);
     table.pin_bitmaps =
         std::ranges::all_of(from.taps, [](const Tap* tap) { return HasPinBitmaps(*tap); });
     for (const Tap* tap : from.taps) {

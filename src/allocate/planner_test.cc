@@ -506,7 +506,7 @@ TEST_F(ArrivalTest, NothingIsYieldedToARequestThatIsNotThenWhole) {
 }
 
 TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {
-  config_.limits.register_bits_per_stage = 6'000;
+  config_.limits.register_bits_per_stage = 4'500;
   std::vector<query::Query> queries;
   queries.reserve(64);
   for (int i = 0; i < 64; ++i)

@@ -149,6 +149,8 @@ void Relieve(const LeafUsage& usage, bool grew, Tap& tap) {
   Load& load = tap.load;
   load.rows = std::max(load.rows, usage.pins_wanted / 2.0);
   load.struggled = true;
+  if (usage.packets == program::kUnbounded || usage.cell_volume == program::kUnbounded)
+    load.switch_packets.reset();
   load.restless |= usage.keys_in_doubt > 0 && !grew && tap.source.shape.kind == TableKind::kReduce;
   if (usage.crowded_cells == 0 && !load.restless) return;
   if (usage.crowded_cells > 0 && !grew)
@@ -198,7 +200,8 @@ bool GainsRoom(const Tap& before, const Tap& after) {
            2 * after.want.*part > 3 * before.want.*part;
   };
   return std::ranges::any_of(kRoomParts, gains) || after.crowded.size() > before.crowded.size() ||
-         (after.load.struggled && !before.load.struggled) || after.parts < before.parts;
+         (after.load.struggled && !before.load.struggled) || after.parts < before.parts ||
+         (before.load.switch_packets && !after.load.switch_packets);
 }
 
 bool HasFixedThreshold(const AllocatedQuery& query) {
@@ -228,7 +231,8 @@ double BusiestPackets(const History& history) {
   double packets = 0;
   for (const Observation& seen : history.recent) {
     for (const LeafUsage& leaf : seen.usage.leaves) {
-      packets = std::max(packets, static_cast<double>(leaf.busiest_packets));
+      if (leaf.busiest_packets != program::kUnbounded)  // A saturated counter measures nothing.
+        packets = std::max(packets, static_cast<double>(leaf.busiest_packets));
     }
   }
   return packets;

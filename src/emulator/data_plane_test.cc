@@ -174,6 +174,24 @@ TEST_F(DataPlaneTest, ACounterSaturatesAndSaysSo) {
   EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 1'000}).entries), UnorderedElementsAre(2, 3));
 }
 
+TEST_F(DataPlaneTest, ANarrowCellSaturatesLongBeforeAPinDoes) {
+  program::Table table = CountBy({{Field::kIpDst}}, {.cells = 100, .pins = 2});
+  table.measures[0].bits = 7;
+  table.narrow_cells = {.counters = {4}, .fingerprint = 2, .votes = 3};
+  Install(table);
+  plane_->Apply({0, {{3}, {4}}});
+  Send({{1, 14}, {2, 15}, {3, 99}, {4, 200}});
+  EXPECT_THAT(Probe(1).rest, ElementsAre(0));
+  EXPECT_THAT(Probe(3).counted, ElementsAre(99));
+  EXPECT_TRUE(Probe(3).whole);
+  for (const auto& [host, ceiling] : {std::pair(2, 15), std::pair(4, 127)}) {
+    EXPECT_THAT(Probe(host).counted, ElementsAre(ceiling));
+    EXPECT_THAT(Probe(host).rest, ElementsAre(program::kUnbounded));
+    EXPECT_FALSE(Probe(host).whole);
+  }
+  EXPECT_THAT(Hosts(Answer({.limit = 9, .cutoff = 1'000}).entries), UnorderedElementsAre(2, 4));
+}
+
 TEST_F(DataPlaneTest, ListsEntriesOverTheirCutoffsLargestFirst) {
   CountHosts({.cells = 1'000, .pins = 1});
   plane_->Apply({0, {{2}}});

@@ -20,7 +20,7 @@ Words IncumbentOf(const TableState& state, uint32_t slot) {
 program::Counts NamedIn(const TableState& state, uint32_t slot) {
   program::Counts counts;
   for (uint32_t m = 0; m < state.layout.measures; ++m)
-    counts.push_back(std::min(state.rows.Named(slot, m), state.layout.Ceiling(m)));
+    counts.push_back(std::min(state.rows.Named(slot, m), state.CeilingOf(slot, m)));
   return counts;
 }
 

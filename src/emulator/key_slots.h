@@ -80,7 +80,7 @@ uint32_t* KeySlots::Add(Widths shape, const Records& records, uint32_t* leaving)
   const size_t words = RecordWords(key_words, measures);
   const uint32_t count = records.count;
   std::array<uint64_t, program::kMaxMeasures> ceilings;
-  for (size_t m = 0; m < shape.measures(); ++m) ceilings[m] = layout_.Ceiling(m);
+  for (size_t m = 0; m < shape.measures(); ++m) ceilings[m] = layout_.CellCeiling(m);
   Column indexes;
   leases_.Choose(records, key_words, indexes);
   PrefetchFirst(indexes, count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "emulator/pin_index.h"
 #include "program/key.h"
 #include "program/resources.h"
 #include "program/zoom_rows.h"
@@ -78,7 +79,9 @@ TableLayout::TableLayout(const program::Table& table, const Classifier& classifi
           program::WordsOf(std::span(table.keys).first(program::PrefixKeyOf(table).value_or(0)))),
       voting_measure(program::VotingMeasure(table)),
       incumbent_votes(voting_measure == 0 ? kIncumbentVotes : 1),
-      most_votes((uint64_t{1} << program::VoteBits(table, limits)) - 1) {
+      most_votes((uint64_t{1} << program::VoteBits(table, limits)) - 1),
+      fingerprint_padding(table.narrow_cells ? (kLowestTag - 1) >> table.narrow_cells->fingerprint
+                                             : 0) {
   for (const program::Operand& operand : table.keys) AddSources(operand, origin, sources);
   // Such a table's cells see one key, which is named when they are read.
   if (!table.region_keys.empty()) std::ranges::fill(sources, WordSource{});

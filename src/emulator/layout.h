@@ -76,6 +76,12 @@ struct TableLayout {
     return program::Adds(counter) ? (uint64_t{1} << counter.bits) - 1 : ~uint64_t{0};
   }
 
+  // The same in a cell or a key slot. Such a total still reads as Ceiling once it has stopped.
+  uint64_t CellCeiling(uint32_t measure) const {
+    if (!table.narrow_cells || !program::Adds(table.measures[measure])) return Ceiling(measure);
+    return (uint64_t{1} << table.narrow_cells->counters[measure]) - 1;
+  }
+
   // What a counter reads once it has taken in two readings.
   uint64_t Fold(uint32_t measure, uint64_t a, uint64_t b) const {
     const query::Fold fold = table.measures[measure].fold;
@@ -106,6 +112,7 @@ struct TableLayout {
   const uint32_t voting_measure;
   const uint32_t incumbent_votes;  // For each of its packets. Above 1 only if the count votes.
   const uint32_t most_votes;
+  const uint32_t fingerprint_padding;  // These low bits are set, where the elector has fewer.
 
   const AddressClasses* classes = nullptr;  // If it has routes.
   // kNoRegion, or a region with its sample shift above it. Without routes there is one class.

@@ -122,6 +122,11 @@ class Dice {
       if (program::SlotsOf(table) > 0)
         table.shared_slots = program::kSharedWays * Of({0, 1, 4, 100});
     }
+    if (program::HasIncumbents(table) && table.regions.back().cells % 2 == 1) {
+      table.narrow_cells = {.fingerprint = 2, .votes = 4};
+      for (const program::Measure& measure : table.measures)
+        table.narrow_cells->counters.push_back((measure.bits + 3) / 4);
+    }
     return table;
   }
 

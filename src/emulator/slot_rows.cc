@@ -28,7 +28,7 @@ uint32_t SlotRows::OustLarge(uint32_t slot, Records& records) {
 void SlotRows::AddToOwnSlot(uint32_t slot, Words key, uint32_t tag,
                             std::span<const uint64_t> sums) {
   uint32_t* const row = Row(slot);
-  row[kRowElected] = (row[kRowElected] & kCarried) | tag / kLowestTag;
+  row[kRowElected] = (row[kRowElected] & kCarried) | tag / kLowestTag | layout_.fingerprint_padding;
   uint32_t* const counters = std::ranges::copy(key, row + kRowKey).out;
   for (size_t m = 0; m < layout_.measures; ++m) {
     const uint64_t total = counters[2 * m] + sums[m];

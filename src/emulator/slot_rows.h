@@ -122,6 +122,7 @@ inline void SlotRows::CountEach(Widths shape, const Updates& updates, uint32_t f
   const size_t voting = shape.voting_measure();
   const int64_t gain = voting != 0 ? 1 : layout_.incumbent_votes;
   const uint64_t most_votes = layout_.most_votes;
+  const uint32_t padding = layout_.fingerprint_padding;
   const bool reduces = layout_.table.kind == program::TableKind::kReduce;
   uint32_t made = records.count;
   for (Cursor update(updates, first); first < end; ++first, ++update) {
@@ -135,7 +136,7 @@ inline void SlotRows::CountEach(Widths shape, const Updates& updates, uint32_t f
     const Cursor record(records, made);
 
     const uint32_t elected = row[kRowElected];
-    const uint32_t fingerprint = update[kUpdateTag] / kLowestTag;
+    const uint32_t fingerprint = update[kUpdateTag] / kLowestTag | padding;
     const int64_t weight = std::max(1U, value_of(voting));
     const int64_t balance = row[kRowVotes] - weight +
                             ((1 + gain) * weight & AllIf((elected & ~kCarried) == fingerprint));

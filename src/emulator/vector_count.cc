@@ -76,13 +76,13 @@ class RowVector {
 
   // Reads the rows, and counts in its copy of them.
   HWY_INLINE RowVector(const std::byte* memory, const uint32_t* offsets, Cursor update,
-                       Vector most_votes, Vector bonus) {
+                       Vector most_votes, Vector bonus, Vector padding) {
 #pragma GCC unroll 2
     for (size_t h = 0; h < kHalves; ++h) rows_[h] = LoadRows(memory + h * kHalfBytes, offsets);
     const Vector one = Broadcast(1);
     const Vector elected = Word(kRowElected);
     const Vector value = kSums ? Load(&update[kUpdateKey + kKeyWords]) : one;
-    const Mask seats = Vote(update, hn::Max(value, one), most_votes, bonus);
+    const Mask seats = Vote(update, hn::Max(value, one), most_votes, bonus, padding);
 
     Mask same = hn::Eq(Word(kRowKey), Load(&update[kUpdateKey]));
 #pragma GCC unroll 5
@@ -139,9 +139,10 @@ class RowVector {
   }
 
   // Returns the lanes whose key is seated.
-  HWY_INLINE Mask Vote(Cursor update, Vector weight, Vector most_votes, Vector bonus) {
+  HWY_INLINE Mask Vote(Cursor update, Vector weight, Vector most_votes, Vector bonus,
+                       Vector padding) {
     const Vector fingerprint =
-        hn::ShiftRight<32 - program::kFingerprintBits>(Load(&update[kUpdateTag]));
+        hn::Or(hn::ShiftRight<32 - program::kFingerprintBits>(Load(&update[kUpdateTag])), padding);
     Vector& elected = Word(kRowElected);
     Vector& votes = Word(kRowVotes);
     const Mask agrees = hn::Eq(hn::AndNot(Broadcast(kCarried), elected), fingerprint);
@@ -171,6 +172,7 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
   const bool keeps = layout.spills && layout.table.kind == program::TableKind::kReduce;
   const Vector most_votes = Broadcast(layout.most_votes);
   const Vector bonus = Broadcast(layout.incumbent_votes - 1);
+  const Vector padding = Broadcast(layout.fingerprint_padding);
   std::byte* const memory = rows.memory();
   const Cursor first_update(updates, 0);
   const Offsets offsets(updates, std::countr_zero(Counted::kRowBytes));
@@ -183,7 +185,7 @@ void CountAll(const TableLayout& layout, const Updates& updates, SlotRows& rows,
     const uint32_t lanes = std::min(kLanes, count - i);
     const uint32_t present = (1U << lanes) - 1;
     uint32_t late = Repeats(Load(own)) & present;
-    const Counted counted(memory, own, update, most_votes, bonus);
+    const Counted counted(memory, own, update, most_votes, bonus, padding);
     if (std::popcount(late) > kMostLate || (BitsOf(counted.rare()) & present) != 0) [[unlikely]] {
       CountOneByOne(shape, updates, i, i + lanes, rows, records);
       continue;

@@ -59,6 +59,18 @@ absl::Status CheckMeasures(const Table& table) {
   return absl::OkStatus();
 }
 
+absl::Status CheckCellWidths(const Table& table) {
+  if (!table.narrow_cells) return absl::OkStatus();
+  const CellWidths& widths = *table.narrow_cells;
+  const auto is_within = [](uint32_t bits, uint32_t most) { return bits > 0 && bits <= most; };
+  if (!HasIncumbents(table)) return BadInput("only cells with incumbents can be narrow");
+  if (!std::ranges::equal(widths.counters, table.measures, is_within, {}, &Measure::bits))
+    return BadInput("a cell must have a counter for each measure, no wider than a pin's");
+  if (!is_within(widths.fingerprint, kFingerprintBits) || !is_within(widths.votes, kMostVoteBits))
+    return BadInput("its elector's widths are out of range");
+  return absl::OkStatus();
+}
+
 absl::Status CheckOperands(const Table& table) {
   for (const auto* operands : {&table.keys, &table.elements}) {
     for (const Operand& operand : *operands) {
@@ -192,8 +204,8 @@ absl::Status CheckZoom(const Table& table) {
 absl::Status CheckTable(const Table& table) {
   if (table.kind > TableKind::kMirror) return BadInput("it is of an unknown kind");
   NP_RETURN_IF_ERROR(CheckMatch(table.match));
-  for (const auto check : {CheckMeasures, CheckOperands, CheckRegions, CheckCache, CheckSlots,
-                           CheckRoutes, CheckRegionKeys, CheckZoom}) {
+  for (const auto check : {CheckMeasures, CheckOperands, CheckCellWidths, CheckRegions, CheckCache,
+                           CheckSlots, CheckRoutes, CheckRegionKeys, CheckZoom}) {
     NP_RETURN_IF_ERROR(check(table));
   }
   return absl::OkStatus();

@@ -20,6 +20,7 @@ inline constexpr uint32_t kRegionBits = 27;  // A table has fewer regions than t
 static_assert(kMaxSampleShift < 1U << (32 - kRegionBits));
 inline constexpr uint32_t kMaxZoomStepBits = 24;
 inline constexpr uint32_t kFingerprintBits = 16;
+inline constexpr uint32_t kMostVoteBits = 32;
 inline constexpr uint32_t kLeaseBits = 7;
 inline constexpr int64_t kSnapshotsHeld = 4;  // The agent must have memory for this many.
 

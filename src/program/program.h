@@ -124,6 +124,13 @@ struct Seat {
   uint16_t unit = 0;
 };
 
+// In bits. A pin has no elector, so it uses that room for counters of the measures' full widths.
+struct CellWidths {
+  std::vector<uint8_t> counters;  // By measure, in cells and slots.
+  uint8_t fingerprint = 0;
+  uint8_t votes = 0;
+};
+
 // A packet that lacks a field of `keys`, `measures` or `elements`, or the route field, is skipped.
 struct Table {
   TableKind kind = TableKind::kReduce;
@@ -187,9 +194,12 @@ struct Table {
   // It holds a secret hash of each pair, of kPairHashBits. A new pair meets two of those, so among
   // 2^40 packets any is dropped with probability 2^-54. Only for counts that may be sampled.
   std::optional<bool> hashes_pairs;
+
+  std::optional<CellWidths> narrow_cells;  // Only if it has incumbents, from kNarrowCellsLevel.
 };
 
 inline constexpr uint32_t kPairCacheLevel = 3;  // Of the protocol.
+inline constexpr uint32_t kNarrowCellsLevel = 3;
 inline constexpr int64_t kPairHashBits = 95;
 
 // The part of a table that one query reads.

@@ -19,7 +19,6 @@ namespace needlepoint::program {
 namespace {
 
 constexpr int64_t kVoteBits = 24;
-constexpr int64_t kWeightedVoteBits = 32;
 constexpr int64_t kFewestVoteBits = 16;
 constexpr int64_t kClassBits = 16;
 constexpr int64_t kMeterBits = 32;
@@ -37,6 +36,14 @@ using FieldWidths = std::vector<int64_t>;  // Of fields, in bits.
 FieldWidths CounterWidths(const Table& table) {
   FieldWidths widths;
   for (const Measure& measure : table.measures) widths.push_back(CounterBits(measure));
+  return widths;
+}
+
+FieldWidths WidthsInCells(const Table& table) {
+  FieldWidths widths = CounterWidths(table);
+  for (size_t m = 0; table.narrow_cells && m < widths.size(); ++m) {
+    if (Adds(table.measures[m])) widths[m] = table.narrow_cells->counters[m];
+  }
   return widths;
 }
 
@@ -156,17 +163,22 @@ std::vector<Array> ArraysWith(const Table& table, int64_t cells, int64_t pins, i
   if (table.counts_thin_pairs && !limits.meter_takes_unit)
     list.Pack(Array::Holds::kMeter, {kMeterBits}, std::ssize(table.regions), is_new);
 
-  const FieldWidths counters = CounterWidths(table);
-  if (key_bits == 0 || table.anonymous || !table.region_keys.empty()) {
-    list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
+  const FieldWidths of_pin = CounterWidths(table);
+  if (!HasIncumbents(table)) {
+    list.Pack(Array::Holds::kTotals, of_pin, cells + pins, is_new);
     return list.Take();
   }
-  const FieldWidths electing = {kFingerprintBits, VoteBits(table, limits)};
+  const FieldWidths counters = WidthsInCells(table);
+  const FieldWidths electing = {
+      table.narrow_cells ? table.narrow_cells->fingerprint : kFingerprintBits,
+      VoteBits(table, limits)};
   ArrayList::Group elector;
-  if (const FieldWidths all = Joined(counters, electing); FitInACell(all, limits)) {
-    elector = list.Pack(Array::Holds::kTotals, all, cells + pins, is_new);
+  if (const FieldWidths all = Joined(counters, electing);
+      FitInACell(all, limits) && FitInACell(of_pin, limits)) {
+    const bool pin_is_wider = CellBits(of_pin, limits) > CellBits(all, limits);
+    elector = list.Pack(Array::Holds::kTotals, pin_is_wider ? of_pin : all, cells + pins, is_new);
   } else {
-    list.Pack(Array::Holds::kTotals, counters, cells + pins, is_new);
+    list.Pack(Array::Holds::kTotals, of_pin, cells + pins, is_new);
     elector = list.Pack(Array::Holds::kElector, electing, cells, is_new);
   }
   const ArrayList::Group incumbent =
@@ -328,9 +340,14 @@ uint32_t VotingMeasure(const Table& table) {
   return voting;
 }
 
+bool HasIncumbents(const Table& table) {
+  return BitsOf(table.keys) > 0 && !table.anonymous && table.region_keys.empty();
+}
+
 int64_t VoteBits(const Table& table, const SwitchLimits& limits) {
   if (BitsOf(table.keys) == 0 || table.anonymous) return 0;
-  const int64_t wanted = VotingMeasure(table) == 0 ? kVoteBits : kWeightedVoteBits;
+  if (table.narrow_cells) return table.narrow_cells->votes;
+  const int64_t wanted = VotingMeasure(table) == 0 ? kVoteBits : kMostVoteBits;
   if (limits.cell_has_halves) return std::clamp(limits.cell_bits / 2, kFewestVoteBits, wanted);
   // A narrower counter is worth a saved unit.
   const int64_t room = limits.cell_bits - CellBits(CounterWidths(table), limits) - kFingerprintBits;

@@ -53,6 +53,8 @@ inline constexpr int64_t kTypicalPayloadBytes = 256;
 
 int64_t BitsOf(const std::vector<Operand>& operands);
 
+bool HasIncumbents(const Table& table);
+
 // The width of the elector's vote counter, or 0 if the table has no keys to elect.
 int64_t VoteBits(const Table& table, const SwitchLimits& limits);
 

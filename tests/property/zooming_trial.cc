@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "packet/make_packet.h"
+#include "program/resources.h"
 #include "program/zoom_rows.h"
 #include "property/trial.h"
 
@@ -119,6 +120,11 @@ void NarrowCounters(program::Program& program, Dice& dice) {
     for (program::Measure& measure : table.measures) {
       if (program::Adds(measure) && dice.Percent(60)) measure.bits = dice.Pick({8, 12, 16});
     }
+    table.narrow_cells.reset();
+    if (!program::HasIncumbents(table) || table.regions.size() % 2 == 0) continue;
+    table.narrow_cells = {.fingerprint = 3, .votes = 6};
+    for (const program::Measure& measure : table.measures)
+      table.narrow_cells->counters.push_back((measure.bits + 1) / 2);
   }
 }
 

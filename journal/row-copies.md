@@ -80,8 +80,9 @@ The machine's load was 85 to 180, and compilers were seen on those four cores, s
 At 8 million, 0.7.0 skipped packets in all three surges, and the new build in one. A lone switch gets the whole budget, so its distinct counts are far busier than those of one among 200.
 With AVX2 only, both builds' `switch_bench kestrel-calm 1 1` shared one core. They carried 11.6, 13.4 and 14.8 million packets a CPU-second, and 17.7, 22.7 and 25.7, which is 1.5 to 1.7 times. `tier1-1000` was not compared.
 
-**With a third of two cores stolen, the switch could not keep up on this machine.** In 100 windows of the storm, seed 5614, it gave up 13 of the 97 that count, and sealed in 0.87 s at the median and 3.1 s at worst. Other work reached those cores too.
-In 25 windows side by side, f17ce530 gave up one and the new build four, and their worst seals took 2.5 and 2.7 s. So these runs say little, and [0.28 s on quiet cores](crew.md#with-a-third-of-the-cpu-taken-away) has to be measured again.
+**With a third of two cores stolen, the target of 0.2 s was missed.** In 100 windows of the storm, seed 5614, it gave up 13 of the 97 that count, and sealed in 0.87 s at the median and 3.1 s at worst. Other work reached those cores too.
+In 25 windows side by side, f17ce530 gave up one and the new build four, and their worst seals took 2.5 and 2.7 s. With their cores swapped, neither gave one up. They sealed in 182 and 119 ms at the median, and 379 and 445 at worst.
+So these runs say little, and [0.28 s on quiet cores](crew.md#with-a-third-of-the-cpu-taken-away) has to be measured again.
 
 ## What failed, and wrong guesses
 

@@ -43,13 +43,15 @@ Three switches took 20 million packets a second each on average, on the wall clo
 A dense ring took 3.7 MB a minute. The questions below covered ten minutes, which were 6.6 million samples. DuckDB 1.5.1 read the same samples from one Parquet file with three threads, and gives no bounds.
 Questions run at the lowest priority, and DuckDB did not, so the host's load slowed them most. Their answers were not checked here.
 
-| question | CPU at the busiest switch | wall clock, at a load of 100 | at 175 | DuckDB, at 200, three runs |
-|---|---|---|---|---|
-| packets by TTL, in total | 0.45 s | 2.8 s | 1.5 to 5.3 s | 1.2 to 1.4 s |
-| SYNs over a threshold, by window | 0.33 s | 2.4 s | 16 to 26 s | 0.6 to 1.4 s |
-| `inspect` | 0.59 s | 6.6 s | 1.7 to 7.2 s | |
-| top 10 hosts by bytes, in total | 1.5 s | 9.3 s | 13 to 46 s | 6.3 to 8.3 s |
-| the same, by window | 1.1 s | 13 s | 33 to 51 s | 5.9 to 9.4 s |
+| question | CPU at the busiest switch | three runs at a load of 46 to 57 | DuckDB, at 57 | three runs at 175 | DuckDB, at 200 |
+|---|---|---|---|---|---|
+| packets by TTL, in total | 0.4 to 0.5 s | 0.5 to 1.4 s | 0.1 s | 1.5 to 5.3 s | 1.2 to 1.4 s |
+| SYNs over a threshold, by window | 0.4 to 0.5 s | 0.7 to 2.0 s | 0.1 to 0.2 s | 16 to 26 s | 0.6 to 1.4 s |
+| `inspect` | 0.6 to 0.7 s | 1.1 to 2.4 s | | 1.7 to 7.2 s | |
+| top 10 hosts by bytes, in total | 1.6 to 1.9 s | 2.4 to 4.4 s | 0.3 to 0.4 s | 13 to 46 s | 6.3 to 8.3 s |
+| the same, by window | 1.1 to 1.3 s | 2.2 to 3.8 s | 0.5 to 0.7 s | 33 to 51 s | 5.9 to 9.4 s |
+
+DuckDB is four to seven times as fast. It reads only the columns that it needs, while a switch unpacks whole samples and takes them one at a time. The effect of a question on live results was not measured, as the host's load drowned it.
 
 The AS table of `@ip-location-db/asn` has 732,482 prefixes, and was filled up to 1.2 million with halves of them. In the two windows that `reference` computed, the bounds held all of the true top 10, though none was certain. Over seven windows, three were.
 That question took 12 s, with sending the table, and the next one 6 s. A switch's first answer has at most 66 tuples for each window. It was not run on 200 switches.

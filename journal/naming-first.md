@@ -12,16 +12,20 @@ Where a grant is too small for all the hot switches, it asks only as many as can
 
 ## Measured
 
-These ran on the rig, with seeds that were tuned on. Each is one run, and only the second row's answers were checked.
+These ran on the rig, with seeds that were tuned on. Each is one run, and only those with live plans were checked.
 
 | | before | now |
 |---|---|---|
 | `small-hostile`, seed 1, one recording: rows in the flood's first four windows | 2,546; 2,611; 4,090; 3,876 | 3,130; 3,198; **3,170**; 3,804 |
 | the same, 20 windows with live plans: attack rows named; exact share, % | 57.2; 81.1 | 59.4; 81.1 |
+| `small-surge`, likewise, and checked | 74.2; 90.9 | **73.2; 89.9** |
+| `small-mixed`, likewise, and checked | 87.2; 93.4 | **85.0; 92.6** |
 | `kestrel-surge` at a fortieth of the rate, seed 3, one recording: rows in the first window | 13,338 | 13,504 |
 | the same: million tuples in that window; p99 of delivery, s | 3.98; 1.68 | 4.04; 1.86 |
 
-The gain is small, and near the noise of the small scenarios. [Narrow cells](narrow-cells.md) and fewer repeats had taken `small-hostile` from 55.3% named and 79.8% exact to the second row's first figures.
+**So no gain is proved:** two scenarios are a little better and two a little worse, all near the noise. It should stay only if a run at full size shows a gain.
+With all changes, the new seed 2101 is 97.8% exact with 96.2% named in `small-surge`, 81.9% and 77.3% in `small-hostile`, and 96.4% and 97.4% in `small-mixed`, which had 96.1% and 97.4% before.
+[Narrow cells](narrow-cells.md) and fewer repeats had taken `small-hostile` from 55.3% named and 79.8% exact to that scenario's first figures.
 
 **A wrong guess** was that the waste lay in the lists of runs that had already given up on values. Changing only those left the first two windows as they were, to the row.
 

@@ -310,7 +310,9 @@ class Run : public QueryRun {
       SetTriage(true);
       Rehearse(budget);
     }
-    if (triage_ && (price_ == 0 || triage_rounds_ >= kMostTriageRounds)) EndTriage(budget);
+    // To a run that has the tuples, asking a few switches at a time saves less than it delays.
+    const int64_t least = budget >= kAmpleBudget ? std::ssize(asked_) : 1;
+    if (triage_ && (price_ < least || triage_rounds_ >= kMostTriageRounds)) EndTriage(budget);
     return price_;
   }
 

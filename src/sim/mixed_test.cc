@@ -87,10 +87,11 @@ TEST_F(Mixed, SlowSwitchesCostNoPromise) {
     EXPECT_GT(counters[event], 0) << event;
 }
 
-// A node pauses, or takes over, while a switch is late in two windows running.
+// A node pauses, or takes over, while a switch is late in two windows running. In the last, the
+// owner is cut off while most switches are late.
 TEST_F(Mixed, ASwitchThatOnlySealsLateIsNeverNamed) {
-  const std::array<uint64_t, 5> seeds = {747, 20'065, 20'147, 20'169, 20'235};
-  for (const uint64_t seed : std::span(seeds).last(std::max<size_t>(5 / kSanitizerSlowdown, 1))) {
+  const std::array<uint64_t, 6> seeds = {747, 20'065, 20'147, 20'169, 20'235, 30'215};
+  for (const uint64_t seed : std::span(seeds).last(std::max<size_t>(6 / kSanitizerSlowdown, 1))) {
     for (const Violation& violation : Simulate(kFirstSlowSeed + seed).violations)
       ADD_FAILURE() << "simulate --replay " << kFirstSlowSeed + seed << ": " << violation.what;
   }

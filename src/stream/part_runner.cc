@@ -175,8 +175,9 @@ void PartRunner::LeaveToOthers(Part& part) {
   const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
                              job.questions().HasHeardAny();
   if (help == Standby::Help::kNone || waits_in_vain) {
-    if (due ||
-        (job.WantsNothing() && !job.questions().Expected() && since_close >= timing.naming_end))
+    // Its peers also seem cut off while most switches are slow, and may yet make the result exact.
+    if (due || (job.WantsNothing() && !job.questions().Expected() &&
+                since_close >= timing.naming_end + timing.round_trip))
       End(part, job.questions().Unheard());
   } else if (due && since_close >= timing.last_resort) {
     // They answer a peer, or this node hears nobody at all.

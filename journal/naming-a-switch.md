@@ -36,13 +36,13 @@ Two more changes came with it.
 
 ## Fewer delays
 
-A predicate is a `bool` function in a header of src/stream. A delay is a field of `Timing`, or a function there that gives a time. Release 0.7.0 has 113 and 68.
+A predicate is a `bool` function in a header of src/stream. A delay is a field of `Timing`, or a function there that gives a time. Release 0.7.0 has 113 and 68. This work began at 111 and 72, and left 108 and 67.
 
 | gone | now |
 |---|---|
 | `PinsDue`, at 2.6 s | `naming_end`, at 2.4 s. A run that went on without a switch gets one more round trip. |
 | `last_start`, at 2.25 s | The 2 s after which no part is begun again either. |
-| `announce_delay` | `store_patience` |
+| `announce_delay`, at 0.6 s, and `overdue`, at 0.7 s | `store_patience`, at 0.7 s |
 | `DeadlineFor` and `TupleBudget::span` | They had one caller, and one value. No rule went with these two. |
 
 ## Why the slowest 1% are slow

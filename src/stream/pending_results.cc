@@ -387,7 +387,7 @@ void PendingResults::ReadNearIfDue(Window closed) {
     // A new owner needs the old one's last commit for its own first.
     const bool inherits = near->rank == 0 && near != state->open.begin();
     const Nanos overdue =
-        timing.Close(near->window) + (inherits ? -context_.PullLead() : timing.overdue);
+        timing.Close(near->window) + (inherits ? -context_.PullLead() : timing.store_patience);
     // After a clock step, the last reading may seem to lie ahead.
     const Nanos seen = state->read_at > now ? 0 : state->read_at;
     due |= now >= (seen < overdue ? overdue : seen + timing.poll_interval);
@@ -399,7 +399,7 @@ void PendingResults::ReadNearIfDue(Window closed) {
     if (std::abs(now - cursors_read_) < kWindowsBetweenBacklogReads * timing.window) names.clear();
   }
   // The marks and the plans are checked once a window in any case.
-  if (!due && std::abs(now - near_read_) < timing.window + timing.overdue) return;
+  if (!due && std::abs(now - near_read_) < timing.window + timing.store_patience) return;
   near_read_ = now;
   if (!names.empty()) cursors_read_ = now;
   size_t first = 0;

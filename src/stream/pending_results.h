@@ -37,7 +37,7 @@ struct Pending {
 
 // A node beyond kNearRank leaves a result alone until it has seen it open for this long.
 inline Nanos FarPatience(const Timing& timing, uint32_t turn) {
-  return timing.overdue + (turn - kNearRank) * timing.next_in_line;
+  return timing.store_patience + (turn - kNearRank) * timing.next_in_line;
 }
 
 struct QueryState {

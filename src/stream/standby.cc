@@ -48,8 +48,8 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   // The others ping nobody, and move up as those before them fail.
   if (pending.turn > kNearRank) return Standing::kNotYet;
   // Near successors do not wait for a store that is slow to say so, since they ping first.
-  const bool overdue =
-      std::max(seen_open, context_.clock.Trace() - timing.store_patience) >= close + timing.overdue;
+  const bool overdue = std::max(seen_open, context_.clock.Trace() - timing.store_patience) >=
+                       close + timing.store_patience;
   return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 

@@ -66,11 +66,10 @@ struct Timing {
   Nanos patience = Short(600);        // With a switch, until it may be at fault.
   Nanos switch_wait = Short(3'400);   // One that seals 3 s late has answered a probe by then.
   Nanos silent_after = Short(2'000);  // Of a stream node.
-  Nanos overdue = Short(700);         // After the close.
   Nanos poll_interval = Short(400);
   Nanos ping_interval = std::max(Short(200), 20 * kMillisecond);
   Nanos pong_wait = Short(450);
-  Nanos store_patience = Short(700);
+  Nanos store_patience = Short(700);  // For a call to return, or a result to show after its close.
   Nanos store_retry = Short(100);
   Nanos clock_tolerance = std::max(Short(250), 25 * kMillisecond);
 

@@ -7,3 +7,5 @@
 **What is known.** Without the failure, both get their second round after 1.0 s, and `standing_0` is exact after 2.05 s. With it, they get that round after 2.04 s. Both need several times their reservations.
 
 **Open.** The results that node 3 took over probably had that second, but this was not traced.
+
+Mixed seed 2030069 may be of the same kind, and fails at f17ce530 too. With two of five stream nodes down, `standing_1` is throttled, though it takes 640 of its 672 reserved tuples. It was not traced.

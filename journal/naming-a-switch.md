@@ -30,6 +30,7 @@ Two more changes came with it.
 ## What failed
 
 - **Sending the probe without a window in place of the usual one** cost seed 3000278 the one probe that came in time after a cut.
+  That seed passed by only 20 ms before this work too, and failed again with the next change of timing. So from 3 s until the wait ends, probes are now four times as frequent.
 - **Naming nobody at the last resort** failed the test in which most switches and all peers are really down. Now only a node that has heard no switch at all names nobody. In seed 3000075 such a node had won a race by 20 ms.
 - **Merging `PinsDue` into `naming_end`** at first let a node that is cut off end at 2.4 s, while its peers still waited for most switches. It then named them all, in seed 3030215. It has its 2.6 s again.
 - Seed 3000747 came back in another form: a successor with no tuples gave up at 2.4 s, just before the owner's exact result. A successor that has heard nothing now goes on to its deadline. **That is a new case,** and we found no rule that covers it.

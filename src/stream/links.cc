@@ -128,7 +128,11 @@ void Links::FindUsualLag() {
 Nanos Links::ProbeGap(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
   const Nanos queue = std::min(std::ranges::min(link.last_lags), usual_lag());
-  return context_.timing.probe_interval +
+  const Timing& timing = context_.timing;
+  // Just before the deadline, the time that a lost probe costs is all that a run has left.
+  const Nanos owed = link.unanswered_since ? context_.clock.Awake() - *link.unanswered_since : 0;
+  const bool is_last_chance = owed > timing.window && owed < timing.switch_wait;
+  return timing.probe_interval / (is_last_chance ? 4 : 1) +
          std::max(std::min(2 * LagOf(link), context_.timing.slow_link_grace), 2 * queue);
 }
 

@@ -98,3 +98,8 @@ That query took **more** tuples beside the newcomers, 7,126 against 4,788, so th
 
 On real processes it ran twice, on four cores with three and then five runnable processes to each, where it needs eight of its own. Both runs failed, also with late results and named switches, so they say little about starving.
 The first showed [a bug in the prices of CPU time](../cpu-prices.md#figures), and four queries named under half of their rows. In the second, one did: `many_source_ddos_87`, with 16 of 35.
+
+## One pass
+
+With [the rule for naming a switch](../naming-a-switch.md), one run on real processes passed, on seed 1 with six runnable processes to a core and 1% of the queries checked. All queries together named 35,355 rows, against the twin's 35,475.
+Nothing was changed for it, and the test is noisy, so the bug stays open.

@@ -23,8 +23,8 @@ These ran on the rig, with seeds that were tuned on. Each is one run, and only t
 | `kestrel-surge` at a fortieth of the rate, seed 3, one recording: rows in the first window | 13,338 | 13,504 |
 | the same: million tuples in that window; p99 of delivery, s | 3.98; 1.68 | 4.04; 1.86 |
 
-**So no gain is proved:** two scenarios are a little better and two a little worse, all near the noise. It should stay only if a run at full size shows a gain.
-With all changes, the new seed 2101 is 97.8% exact with 96.2% named in `small-surge`, 81.9% and 77.3% in `small-hostile`, and 96.4% and 97.4% in `small-mixed`, which had 96.1% and 97.4% before.
+**So no gain is proved:** two scenarios are a little better and two a little worse, all near the noise. It was taken out again, and is kept as [a patch](trials/naming-first.patch).
+With all changes and this one, the new seed 2101 is 97.8% exact with 96.2% named in `small-surge`, 81.9% and 77.3% in `small-hostile`, and 96.4% and 97.4% in `small-mixed`, which had 96.1% and 97.4% before.
 [Narrow cells](narrow-cells.md) and fewer repeats had taken `small-hostile` from 55.3% named and 79.8% exact to that scenario's first figures.
 
 **A wrong guess** was that the waste lay in the lists of runs that had already given up on values. Changing only those left the first two windows as they were, to the row.

@@ -59,7 +59,6 @@ class KeyedReader : public Reader {
   int64_t ScanPrice() const;  // Of the entries that switches have said they still hold.
   // Switches list their largest entries first, so those would be a flood's.
   bool ListsFewVictims() const;
-  std::vector<uint32_t> FloodedSwitches() const;
   void SetTriage(bool triage);
   void PlanSweep();  // Once it is confined.
   void AskForSweep(RoundBuilder& round);
@@ -255,14 +254,12 @@ class KeyedReader : public Reader {
 
   // keyed_triage.cc
   Skipper::Fill FillOfCells() const { return skipper_.FillOfCells(quiet_.value_or(0)); }
-  bool BeginsWithFlood() const;
   bool HasOnlySmallKeys() const;
   bool HasLostTooMuch() const;
   void CheckForFlood();
   std::vector<uint32_t> WorthReadingFirst(const KeyRecord& key, std::vector<uint32_t> unread) const;
   bool HasPassingKey() const;
   std::vector<uint32_t> HotSwitchesDue() const;
-  std::vector<uint32_t> EnoughToName(std::vector<uint32_t> hot) const;
   bool HasHeavyKey(const CellRecord& cell) const;
   static std::vector<uint32_t> StandingOut(std::vector<uint32_t> among,
                                            const std::function<uint64_t(uint32_t)>& most_at);

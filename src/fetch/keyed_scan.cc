@@ -305,30 +305,11 @@ void KeyedReader::Scan(RoundBuilder& round) {
     }
     return;
   }
-  if (BeginsWithFlood()) {
-    const std::vector<uint32_t> hot = FloodedSwitches();
-    for (const uint32_t s : due) {
-      const bool is_hot = std::ranges::binary_search(hot, s);
-      ScanSwitch(s, is_hot ? EvenShare(round, due.size(), wanted(s)) : 1, {}, round);
-    }
-    return;
-  }
   if (triage_) {
     // A few switches often see most of a surge, and a tuple from those shows the most.
-    std::vector<uint32_t> hot = HotSwitchesDue();
-    int64_t held = 0;
-    for (const uint32_t s : hot) held += 1 + wanted(s);
-    // They all list the same victims first. So where tuples are short, only enough of them to name
-    // the next victims are asked, and all but one pass over those that have a name.
-    std::vector<const CellRecord*> named;
-    const std::vector<const CellRecord*> none;
-    if (held > room && !round.rehearsal() && !IsDistinct()) {
-      hot = EnoughToName(std::move(hot));
-      named = HeavyCells(true);
-    }
+    const std::vector<uint32_t> hot = HotSwitchesDue();
     for (size_t i = 0; i < hot.size(); ++i) {
-      ScanSwitch(hot[i], EvenShare(round, hot.size() - i, wanted(hot[i])), i > 0 ? named : none,
-                 round);
+      ScanSwitch(hot[i], EvenShare(round, hot.size() - i, wanted(hot[i])), {}, round);
     }
     if (!hot.empty()) return;
   } else if (total <= room) {

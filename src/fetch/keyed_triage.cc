@@ -26,8 +26,6 @@ constexpr int64_t kVictimsDivisor = 3;
 constexpr double kReadingMargin = 2;
 constexpr double kLeastReadShare = 0.25;
 
-constexpr double kNamingMargin = 2;  // The later entries of a list are smaller.
-
 }  // namespace
 
 int64_t KeyedReader::ScanPrice() const {
@@ -47,32 +45,6 @@ bool KeyedReader::ListsFewVictims() const {
     if (std::cmp_greater(key.weight, QuietIn(key))) of_victims += own;
   }
   return kVictimsDivisor * of_victims < readings;
-}
-
-// The few that have most of the packets of a part of a count, if there are such.
-std::vector<uint32_t> KeyedReader::FloodedSwitches() const {
-  if (IsDistinct() || allowance_ == 0 || style_.top > 0 || slices() == program::kAllSlices)
-    return {};
-  const auto packets_at = [&](uint32_t s) {
-    const Summary* summary = LatestSummary(s);
-    return summary != nullptr ? summary->packets : 0;
-  };
-  std::vector<uint32_t> hot = StandingOut(askable_, packets_at);
-  double lead = 0;
-  for (const uint32_t s : askable_)
-    lead += (std::ranges::binary_search(hot, s) ? 1 : -1) * static_cast<double>(packets_at(s));
-  if (lead <= 0) hot.clear();
-  return hot;
-}
-
-// A long first list from every switch would show the same victims at each. A result that has just
-// been divided has most likely met a flood too, though it cannot yet tell where.
-bool KeyedReader::BeginsWithFlood() const {
-  if (std::ranges::any_of(ledger_.sources(), &Ledger::Source::scanned)) return false;
-  const bool is_new_part = setup_.hints != nullptr && setup_.hints->slices == program::kAllSlices &&
-                           slices() != program::kAllSlices;
-  return (is_new_part && !IsDistinct() && allowance_ > 0 && style_.top == 0) ||
-         !FloodedSwitches().empty();
 }
 
 void KeyedReader::SetTriage(bool triage) {
@@ -146,20 +118,6 @@ std::vector<uint32_t> KeyedReader::HotSwitchesDue() const {
   std::vector<uint32_t> due = askable_;
   std::erase_if(due, [&](uint32_t s) { return !NeedsScan(s); });
   return StandingOut(std::move(due), [&](uint32_t s) { return ledger_.sources()[s].cutoff; });
-}
-
-// The busiest, until a key with the largest entry that each withholds would be well over the bound.
-std::vector<uint32_t> KeyedReader::EnoughToName(std::vector<uint32_t> hot) const {
-  std::ranges::stable_sort(hot, std::greater(), [&](uint32_t s) {
-    const Summary* summary = LatestSummary(s);
-    return summary != nullptr ? summary->packets : 0;
-  });
-  double lacking = kNamingMargin * static_cast<double>(quiet_.value_or(0));
-  size_t count = 0;
-  while (count < hot.size() && lacking >= 0)
-    lacking -= static_cast<double>(ledger_.sources()[hot[count++]].cutoff);
-  hot.resize(count);
-  return hot;
 }
 
 // The switches that may hold most of the key; for a leader, enough of them to take it over the

@@ -2,9 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <utility>
-
 #include "bounds/test_queries.h"
 #include "fetch/assemble.h"
 #include "fetch/testing/local_run.h"
@@ -130,34 +127,6 @@ TEST_F(SurgeTest, ARunThatCannotBeExactNamesEveryVictimFromTheBusiestSwitches) {
   EXPECT_EQ(outcome.result.rows.size(), kVictims);
   EXPECT_TRUE(outcome.usage.throttled);
   EXPECT_LT(outcome.usage.tuples, kVictims * kSwitchesOfAllParts / 3);
-}
-
-TEST_F(SurgeTest, APartNamesItsVictimsBeforeItListsThemAtEverySwitch) {
-  std::shared_ptr<const Hints> hints;
-  for (int window = 0; window < 2; ++window) {  // The second has the hints of an exact result.
-    const auto run = QueryRun::Create(
-        {.topology = &topology_, .layouts = {layout_}, .hints = hints, .slices = kFirstHalf});
-    int64_t named = 0;
-    int64_t spent = 0;
-    int64_t before_names = 0;  // Up to the last.
-    while (const int64_t wanted = run->Wanted(100'000)) {
-      if (const int64_t now = run->Outlook().certain; std::exchange(named, now) < now)
-        before_names = spent;
-      const Round round = run->Next(wanted);
-      for (uint32_t s = 0; s < round.asks.size(); ++s) {
-        const auto sections = AnswerLocally(
-            [&](uint32_t at, Window) { return snapshots_[at].get(); }, s, round.asks[s]);
-        for (const program::Section& one : sections) spent += one.Tuples();
-        if (!round.asks[s].empty()) run->Absorb(s, round.asks[s], sections);
-      }
-    }
-    const Conclusion conclusion = run->Finish(std::nullopt);
-    EXPECT_TRUE(conclusion.findings.usage.exact);
-    EXPECT_EQ(named, std::ranges::count(conclusion.findings.seen, 1, &bounds::Row::fewest));
-    EXPECT_GT(named, kVictims / 3);
-    EXPECT_LT(before_names, spent / 5);
-    hints = conclusion.hints;
-  }
 }
 
 TEST_F(SurgeTest, PartsMakeItExact) {

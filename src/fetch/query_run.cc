@@ -342,7 +342,7 @@ class Run : public QueryRun {
     if (HasLongLists()) return leader->ScanPrice() > budget;
     // Whatever its budget seems to be, other parts may yet take that.
     const bool was_exact = setup_.hints != nullptr && setup_.hints->exact;
-    if (IsPart() && !named_ && (!was_exact || !leader->FloodedSwitches().empty()) &&
+    if (IsPart() && !was_exact && !named_ &&
         leader->ScanPrice() > kEntriesToNameFirst * std::ssize(asked_)) {
       return true;
     }

@@ -58,6 +58,12 @@ That question took 12 s, with sending the table, and the next one 6 s. A switch'
 
 A count's bounds are about 1.2 times as wide as a normal variable's at the same chance, for a large key, which a test holds to 1.5. By calculation that is 1.4 for a key with a 100,000th of the packets, and 1.6 at a rate of 1 in 2, where the Poisson bound is loose.
 
+## Limits that a review found lacking
+
+- A switch held every version of a table for a minute. It now holds 512 MB, and takes no more tables while a quarter of that waits to be unpacked.
+- Victims' places went to whoever came first, so one alert could take them all. A fixed number for each alert would not stop a tenant with many queries, so places are dealt out in turns at three levels.
+- Nothing deleted the recording of a switch that had gone. A file's age cannot tell that from a host that was down or a wrong clock, and a cluster file may lack a switch that runs. So a switch locks its folder, and the others count the sweeps in which they find no lock.
+
 ## Not built
 
 - Training the planner from the recording. A planner's training is fixed when it starts, and changing it under running queries would move every plan.

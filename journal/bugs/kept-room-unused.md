@@ -16,6 +16,6 @@ When the queries of `kestrel-1000`, seed 853, were added in 50 requests, before 
 
 The first refusal there comes from the limit on demands. A late query counts with all the tuples that its whole form wants, so a few hundred fill the limit, and the next is refused though its coarsest form needs 627.
 A band of that limit for coarsest forms should admit them. We did not add one, as each further late query still [costs the running ones](newcomers-take-slots.md) tuples.
-`PlannerTest.KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests` shows a second cause: on a tiny switch, the first three queries keep all the 128 pins that each wants.
+`SeveralRequestsTest.KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests` shows a second cause: on a tiny switch, the first three queries keep all the 128 pins that each wants.
 
 Letting only the very first request keep more than a sixteenth of its wants was tried, and did not make that test pass. Nor does [yielding](../admission-order.md), as a want of 128 pins is met in full even at a 64th.

@@ -505,15 +505,28 @@ TEST_F(ArrivalTest, NothingIsYieldedToARequestThatIsNotThenWhole) {
   EXPECT_EQ(KeptByFirst(), kept);
 }
 
-TEST_F(PlannerTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {
-  config_.limits.register_bits_per_stage = 4'500;
-  std::vector<query::Query> queries;
-  queries.reserve(64);
-  for (int i = 0; i < 64; ++i)
-    queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/6", 4 * i)));
-  ASSERT_EQ(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind), 0);
-  Start({});
-  for (const query::Query& query : queries) Add(query, 12);
+class SeveralRequestsTest : public PlannerTest {
+ protected:
+  // They must fit as one request.
+  void AddOneByOne(int64_t register_bits_per_stage) {
+    config_.limits.register_bits_per_stage = register_bits_per_stage;
+    std::vector<query::Query> queries;
+    queries.reserve(64);
+    for (int i = 0; i < 64; ++i)
+      queries.push_back(Syns(fmt::format("q{}", i), fmt::format("{}.0.0.0/6", 4 * i)));
+    ASSERT_EQ(std::ranges::count(Start(queries), Kind::kRefused, &Verdict::kind), 0);
+    Start({});
+    for (const query::Query& query : queries) Add(query, 12);
+  }
+};
+
+TEST_F(SeveralRequestsTest, QueriesThatFitTogetherWithRoomToSpareAlsoFit) {
+  AddOneByOne(6'000);
+  EXPECT_EQ(plan_.queries.size(), 64);
+}
+
+TEST_F(SeveralRequestsTest, KnownBugQueriesThatFitTogetherAlsoFitInSeveralRequests) {
+  AddOneByOne(4'500);
   KNOWN_BUG(EXPECT_EQ(plan_.queries.size(), 64));
 }
 

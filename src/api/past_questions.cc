@@ -66,7 +66,7 @@ absl::StatusOr<std::shared_ptr<const past::Question>> MakeQuestion(
   if (cluster.config.recording_bytes == 0)
     return BadInput("nothing is recorded, as `bytes` under [recording] is 0");
   return past::Question::Make(std::move(request), cluster.config, cluster.timeline, now,
-                              latest->plan->members, latest->plan->drains);
+                              latest->plan->members, latest->plan->drains, latest->plan->from);
 }
 
 Reply PageOfResults(const past::Inquiry& inquiry, bool& is_last) {
@@ -162,11 +162,18 @@ Reply PastQuestions::Begin(const control::Caller& caller,
 
 void PastQuestions::Expire(const std::string& id) {
   runtime::Environment& environment = node_.context().environment;
-  if (environment.Steady() - open_.at(id).read > Lasting(kQuestionLife)) {
+  if (!open_.contains(id) || environment.Steady() - open_.at(id).read > Lasting(kQuestionLife)) {
     open_.erase(id);
     return;
   }
   environment.After(Lasting(control::kBeat), [this, id] { Expire(id); });
+}
+
+Reply PastQuestions::PageOf(const std::string& id) {
+  const auto open = open_.find(id);
+  if (open != open_.end()) return PageOfResults(*open->second.inquiry, open->second.is_read_out);
+  return Reply::Error(
+      absl::NotFoundError("the question has expired, or its switches have changed; ask it again"));
 }
 
 void PastQuestions::Read(const Call& call, const Respond& respond) {
@@ -183,11 +190,20 @@ void PastQuestions::Read(const Call& call, const Respond& respond) {
   if (first < inquiry->first_held() || first > inquiry->first_held() + std::ssize(inquiry->lines()))
     return respond(Reply::Error(BadInput("`after` must be the `next` of the latest page")));
   inquiry->Release(first);
-  const auto answer = [this, id = found->first, respond, answered = std::make_shared<bool>()] {
+  const auto answer = [this, id = found->first, respond,
+                       looks_ahead = inquiry->question().looks_ahead,
+                       answered = std::make_shared<bool>()] {
     if (std::exchange(*answered, true)) return;
-    const auto open = open_.find(id);
-    respond(open != open_.end() ? PageOfResults(*open->second.inquiry, open->second.is_read_out)
-                                : Reply::Error(absl::NotFoundError("the question has expired")));
+    if (!looks_ahead) return respond(PageOf(id));
+    node_.latest().Read(OrFail<control::SharedSnapshot>(
+        respond, [this, id, respond](const control::SharedSnapshot& latest) {
+          const allocate::Allocation& plan = *latest->plan;
+          const auto open = open_.find(id);
+          if (open != open_.end() &&
+              !open->second.inquiry->question().HoldsUnder(plan.members, plan.drains, plan.from))
+            open_.erase(open);
+          respond(PageOf(id));
+        }));
   };
   if (!inquiry->lines().empty() || inquiry->IsDone()) return answer();
   inquiry->OnChange(answer);

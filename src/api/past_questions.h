@@ -33,6 +33,7 @@ class PastQuestions {
   absl::Status CheckRoomFor(const control::Caller& caller) const;
   Reply Begin(const control::Caller& caller, std::shared_ptr<const past::Question> question);
   void Expire(const std::string& id);
+  Reply PageOf(const std::string& id);
 
   planner::PlannerNode& node_;
   const std::shared_ptr<past::Allowance> allowance_;

@@ -148,6 +148,19 @@ TEST_P(RightsTest, AQuestionAboutThePastIsItsOwnTokens) {
   EXPECT_EQ(Ask('w', read).status, 404);
 }
 
+TEST_P(RightsTest, AQuestionAboutComingWindowsEndsWhenASwitchJoinsThem) {
+  ASSERT_TRUE(Submit({.level = protocol::kRecordingLevel}).ok());
+  const Reply asked = Ask('w', {.method = "POST",
+                                .path = "/v1/past",
+                                .parameters = {{"from", "0s"}, {"windows", "100"}},
+                                .body = kRouteTrials.at("/v1/past").body});
+  const Call read{.method = "GET", .path = "/v1/past/" + Json::parse(asked.body).value("id", "")};
+  EXPECT_EQ(Ask('w', read).status, 200);
+  ASSERT_TRUE(Submit({.nodes = {{protocol::Role::kSwitch, "lon-1", "192.0.2.1:7400"}}}, 1).ok());
+  EXPECT_THAT(Ask('w', read).body, testing::HasSubstr("switches have changed"));
+  time_.RunFor(kQuestionLife + control::kBeat);
+}
+
 TEST_P(RightsTest, NoRouteShowsALimitedTokenAnotherCustomer) {
   std::vector<std::string> showing;  // To a token without a limit.
   for (const Routes::Route& route : Routes::All()) {

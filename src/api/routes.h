@@ -95,7 +95,7 @@ class Routes {
   std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
   ReadQueue reads_;
   PastQuestions past_{node_};
-  VictimKeeper victims_{node_};
+  VictimKeeper victims_{node_, tokens_};
   bool recalling_ = false;
   bool recalled_ = false;
   std::vector<std::function<void()>> awaiting_history_;

@@ -1,10 +1,14 @@
 // Tells the switches which addresses have lately had alerts, so that they keep those samples
-// longer.
+// longer. When there are too many, tenants get equal shares, as do a tenant's queries and a query's
+// alerts.
 #pragma once
 
+#include <array>
 #include <map>
-#include <vector>
+#include <string>
+#include <utility>
 
+#include "control/token_book.h"
 #include "packet/prefix.h"
 #include "planner/planner_node.h"
 
@@ -13,15 +17,25 @@ namespace needlepoint::api {
 // Callbacks into it may be pending in the node, so the event loop must not run once it is gone.
 class VictimKeeper {
  public:
-  explicit VictimKeeper(planner::PlannerNode& node);
+  struct Claim {
+    std::array<size_t, 3> holders = {};  // Hashes for its tenant, its query and its alert.
+    Nanos noted = 0;                     // On the steady clock.
+  };
+  using Claims = std::map<std::pair<size_t, Prefix>, Claim>;  // By tenant and victim.
+
+  VictimKeeper(planner::PlannerNode& node, const control::TokenBook& tokens);
 
  private:
-  void Note(const std::vector<Prefix>& victims);
+  void Judge(const delivery::SharedRecord& record,
+             const std::map<std::string, std::string>& labels);
+  void Note(const Claims& claims, bool were_more);
   void Announce();
 
   planner::PlannerNode& node_;
-  std::map<Prefix, Nanos> noted_;  // On the steady clock.
+  const control::TokenBook& tokens_;
+  Claims noted_;
   bool announcing_ = false;
+  bool has_dropped_ = false;  // Since the last announcement.
 };
 
 }  // namespace needlepoint::api

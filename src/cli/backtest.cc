@@ -1,6 +1,7 @@
 #include "cli/backtest.h"
 
 #include <array>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -17,18 +18,16 @@ enum Outcome : uint8_t { kWouldAlert, kWouldNot, kUndecided };
 constexpr std::array<const char*, 3> kOutcomeNames = {"alert", "quiet", "undecided"};
 constexpr size_t kMostKeysOfStretch = 5;
 
-Outcome OutcomeOf(const Json& result) {
-  if (!result.at("rows").empty()) return kWouldAlert;
-  return result.value("affected", Json::array()).empty() ? kWouldNot : kUndecided;
-}
-
-void AddOnce(Json& list, const Json& item, size_t most) {
+void AddOnce(Json& list, const Json& item, size_t most = SIZE_MAX) {
   if (list.size() < most && std::ranges::find(list, item) == list.end()) list.push_back(item);
 }
 
 // Windows in a row that have one outcome make a stretch.
 void AddResult(const Json& result, Json& report) {
-  const Outcome outcome = OutcomeOf(result);
+  const std::vector<std::string> doubts = DoubtsOfAlerting(result);
+  const Outcome outcome = !result.at("rows").empty() ? kWouldAlert
+                          : doubts.empty()           ? kWouldNot
+                                                     : kUndecided;
   const char* name = kOutcomeNames.at(outcome);
   report[name] = report[name].get<int64_t>() + 1;
   Json& stretches = report["stretches"];
@@ -49,9 +48,7 @@ void AddResult(const Json& result, Json& report) {
     for (const std::string column : result.at("keys")) key[column] = row.at(column);
     AddOnce(stretch["keys"], key, kMostKeysOfStretch);
   }
-  if (outcome != kUndecided) return;
-  for (const Json& entry : result.at("affected"))
-    AddOnce(stretch["reasons"], entry.at("reason"), query::kReasonNames.size());
+  for (const std::string& doubt : doubts) AddOnce(stretch["reasons"], doubt);
 }
 
 std::string BacktestText(const Json& report) {
@@ -73,6 +70,15 @@ std::string BacktestText(const Json& report) {
 }
 
 }  // namespace
+
+std::vector<std::string> DoubtsOfAlerting(const Json& result) {
+  std::vector<std::string> doubts;
+  if (!result.at("rows").empty()) return doubts;
+  for (const Json& entry : result.value("affected", Json::array()))
+    doubts.push_back(entry.at("reason"));
+  if (!result.value("drained", Json::array()).empty()) doubts.emplace_back("switch_drained");
+  return doubts;
+}
 
 absl::Status TestQueries(const ChangeOptions& options) {
   NP_ASSIGN_OR_RETURN(const LoadedQueries loaded, LoadQueryFiles(options.paths));

@@ -131,8 +131,13 @@ void TokenBook::Take(const std::vector<store::Entry>& entries) {
     auto& [modified, known] = by_name_[token->caller.name];
     if (entry.modified <= modified) continue;
     valid_.erase(known.caller.sha256);
+    const Caller& caller = known.caller;
+    if (const auto old = writers_.find({caller.label, caller.label_value});
+        old != writers_.end() && old->second.erase(caller.name) > 0 && old->second.empty())
+      writers_.erase(old);
     modified = entry.modified;
     known = *token;
+    if (!caller.nets.empty()) writers_[{caller.label, caller.label_value}].insert(caller.name);
     if (!known.revoked.empty()) {
       revoked_.insert(known.caller.sha256);
     } else if (revoked_.contains(known.caller.sha256)) {
@@ -188,6 +193,15 @@ std::optional<std::set<std::string>> TokenBook::Labels() const {
     if (known.second.caller.IsLimited()) labels.insert(known.second.caller.label);
   }
   return labels;
+}
+
+std::vector<Caller> TokenBook::WritersOf(const std::string& label, const std::string& value) const {
+  std::vector<Caller> writers;
+  if (const auto names = writers_.find({label, value}); names != writers_.end()) {
+    for (const std::string& name : names->second)
+      writers.push_back(by_name_.at(name).second.caller);
+  }
+  return writers;
 }
 
 void TokenBook::Load() {

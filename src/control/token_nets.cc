@@ -38,6 +38,8 @@ TokenNets::TokenNets(const Caller& by)
   merged_ = Merged(std::move(nets));
 }
 
+bool TokenNets::Has(const Prefix& prefix) const { return has_all_ || Holds(merged_, prefix); }
+
 absl::Status TokenNets::Check(const query::Query& query) const {
   if (has_all_) return absl::OkStatus();
   if (merged_.empty()) {

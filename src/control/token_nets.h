@@ -18,6 +18,7 @@ class TokenNets {
   // Unless the token has all nets, the query must filter its packets to those from or to the
   // token's, before it does anything else with them.
   absl::Status Check(const query::Query& query) const;
+  bool Has(const Prefix& prefix) const;
 
  private:
   bool has_all_;

@@ -17,4 +17,9 @@ std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
                                           runtime::Environment& environment,
                                           const std::filesystem::path& dir);
 
+// From now on, deletes the cluster's recordings in `dir` that no switch continues. `self` is the
+// switch that this process runs, or null.
+void SweepRecordings(const deploy::ClusterFile& file, const deploy::SwitchEntry* self,
+                     runtime::Environment& environment, const std::filesystem::path& dir);
+
 }  // namespace needlepoint::node

@@ -116,6 +116,7 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
                       Participant::Join(std::move(file), {Role::kStream, index}, kSpareThreads));
   self->FollowRevocations(dir);
   self->FollowMoves(dir);
+  SweepRecordings(self->cluster(), nullptr, self->loop(), dir);
   WatchStreamSeat(*self, seat);
   self->ConnectToAll(Role::kSwitch);
   NP_ASSIGN_OR_RETURN(const runtime::Cluster cluster, self->AwaitCluster());
@@ -157,6 +158,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
                       Participant::Join(std::move(file), {Role::kSwitch, index},
                                         kSpareThreads + kPreparingThreads, /*listens=*/!follows));
   const deploy::SwitchEntry& entry = self->cluster().switches[index];
+  SweepRecordings(self->cluster(), &entry, self->loop(), dir);
   switches::PlanSubscriber plans(self->loop(), self->cluster().config, index);
   Timeline timeline;
   CaptureExtent known;
@@ -255,6 +257,7 @@ absl::Status RunPlanner(deploy::ClusterFile file, uint32_t index,
   self->FollowRevocations(dir);
   const store::VacatedSeats& vacated = self->FollowMoves(dir);
   const deploy::ClusterFile& own = self->cluster();
+  SweepRecordings(own, nullptr, self->loop(), dir);
   NP_ASSIGN_OR_RETURN(const auto history, deploy::HistoryFolder::Find(own, index, dir));
   NP_ASSIGN_OR_RETURN(const net::Tls store_tls,
                       net::LoadTls(own.StoreCredentials(), net::TlsUse::kMutual));

@@ -34,11 +34,18 @@ constexpr Nanos kLongestPullDelay = 2 * kSecond;
 constexpr size_t kMostJobs = 64;
 constexpr Nanos kLongestSealWait = 4 * kSecond;
 constexpr Nanos kTableLife = 60 * kSecond;
+constexpr size_t kUnpackedGrowth = 4;  // Of a table's bytes, roughly.
 
 bool IsValid(const protocol::AskRecording& ask) {
   return ask.first >= 0 && ask.first < kNever / 2 && ask.windows > 0 && ask.spans > 0 &&
          ask.windows <= kMostWindows / ask.spans && ask.rows >= 0 && ask.one_in > 0 &&
          ask.one_in <= kSparsestRecord;
+}
+
+size_t PackedBytesOf(const protocol::AskRecording& ask) {
+  size_t bytes = 0;
+  for (const auto& [id, packed] : ask.packed_tables) bytes += packed.size();
+  return bytes;
 }
 
 absl::Status KeepVictims(RingWriter& writer, const Place& place, Window window,
@@ -205,7 +212,7 @@ void Agent::Ask(protocol::NodeId from, protocol::AskRecording ask) {
     report.windows_read = (*known)->windows_read;
   } else if (!IsValid(ask)) {
     report.state = State::kFailed;
-  } else if (jobs_.size() < kMostJobs) {
+  } else if (HasRoomFor(ask)) {
     const auto job = std::make_shared<Job>();
     for (const std::string& id : ask.tables) {
       if (const auto held = tables_.find(id); held != tables_.end()) {
@@ -216,6 +223,7 @@ void Agent::Ask(protocol::NodeId from, protocol::AskRecording ask) {
       }
     }
     job->from = from;
+    job->packed_bytes = PackedBytesOf(ask);
     job->ask = std::move(ask);
     job->asked = now;
     jobs_.push_back(job);
@@ -223,6 +231,29 @@ void Agent::Ask(protocol::NodeId from, protocol::AskRecording ask) {
     return StartJob();
   }
   environment_.Send(from, report);
+}
+
+// One that finds none is taken when the planner repeats it.
+bool Agent::HasRoomFor(const protocol::AskRecording& ask) const {
+  size_t waiting = 0;
+  for (const auto& job : jobs_) waiting += job->answered ? 0 : job->packed_bytes;
+  return jobs_.size() < kMostJobs &&
+         (ask.packed_tables.empty() || waiting < options_->most_table_bytes / kUnpackedGrowth);
+}
+
+void Agent::HoldTables(const std::vector<query::TableRef>& used) {
+  for (const query::TableRef& table : used) tables_[table->id()] = {table, environment_.Steady()};
+  size_t bytes = 0;
+  std::multimap<Nanos, query::TableRef> others;  // By their last use.
+  for (const auto& [id, held] : tables_) {
+    bytes += held.first->BytesInMemory();
+    if (std::ranges::count(used, held.first) == 0) others.emplace(held.second, held.first);
+  }
+  for (const auto& [last_use, table] : others) {
+    if (bytes <= options_->most_table_bytes) break;
+    bytes -= table->BytesInMemory();
+    tables_.erase(table->id());
+  }
 }
 
 void Agent::Tidy() {
@@ -257,7 +288,7 @@ void Agent::StartJob() {
   environment_.OffloadApart(kScanningLane, work, [this, job = *next] {
     working_ = false;
     job->answered = environment_.Steady();
-    for (const query::TableRef& table : job->tables) tables_[table->id()] = {table, *job->answered};
+    HoldTables(std::exchange(job->tables, {}));
     if (!job->abandoned) environment_.Send(job->from, std::move(job->report));
     std::erase_if(jobs_, [&](const auto& other) {
       return other != job && other->from == job->from && other->answered;

@@ -35,8 +35,9 @@ class Agent final : public switches::Recorder {
     Place place;
     int64_t samples_per_window = 0;  // Above 0.
     int workers = 1;
-    bool is_sampled = false;      // Its packets are samples already: see Describe.
-    std::function<void()> yield;  // Lowers the priority of the thread that calls it.
+    bool is_sampled = false;              // Its packets are samples already: see Describe.
+    std::function<void()> yield;          // Lowers the priority of the thread that calls it.
+    size_t most_table_bytes = 512 << 20;  // Unless one question's take more.
   };
 
   Agent(Options options, runtime::Environment& environment);
@@ -56,6 +57,7 @@ class Agent final : public switches::Recorder {
     protocol::AskRecording ask;
     Nanos asked = 0;  // The last time, on the steady clock.
     std::optional<Nanos> answered;
+    size_t packed_bytes = 0;  // Of the tables that came with it.
     std::vector<query::TableRef> tables;
     std::atomic<bool> abandoned = false;
     std::atomic<int64_t> windows_read = 0;
@@ -69,6 +71,8 @@ class Agent final : public switches::Recorder {
   void Ask(protocol::NodeId from, protocol::AskRecording ask);
   void StartJob();
   void Tidy();
+  bool HasRoomFor(const protocol::AskRecording& ask) const;
+  void HoldTables(const std::vector<query::TableRef>& used);
 
   const std::shared_ptr<const Options> options_;
   runtime::Environment& environment_;

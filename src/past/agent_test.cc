@@ -4,6 +4,7 @@
 
 #include "past/limits.h"
 #include "past/test_recordings.h"
+#include "query/table.h"
 
 namespace needlepoint::past {
 namespace {
@@ -210,6 +211,51 @@ TEST_F(AgentTest, MirrorsLittleOfSteadyTraffic) {
   EXPECT_EQ(SamplesPerWindow(config_, config_.recording_bytes), 15'000);
   EXPECT_EQ(SamplesPerWindow(config_, config_.recording_bytes / 2'000), 16);
   EXPECT_EQ(SamplesPerWindow(config_, 0), 0);
+}
+
+class AgentTablesTest : public AgentTest {
+ protected:
+  static query::Query Edit(int version) {
+    return query::CompileWithTable("packets | lookup t on ip.src | reduce n = count() by asn",
+                                   fmt::format("prefix,asn\n10.0.0.0/8,{}\n", version));
+  }
+
+  void StartWithRoomFor(size_t bytes) {
+    Start(/*samples_per_window=*/1'000);
+    for (uint32_t s = 0; s < kSwitches; ++s) {
+      switches_[s].options.most_table_bytes = bytes;
+      Restart(s);
+    }
+    Play(1, 100);
+  }
+};
+
+TEST_F(AgentTablesTest, HoldsOnlyTheLatestThatFit) {
+  StartWithRoomFor(Edit(0).tables.at(0)->BytesInMemory() * 5 / 2);
+  std::vector<std::string> ids;
+  for (const int version : {1, 2, 1, 3}) {
+    ids.push_back(Edit(version).tables.at(0).id());
+    EXPECT_TRUE(Checked(Edit(version)).at(0).IsExact());
+  }
+  EXPECT_FALSE(query::TableRef::Find(ids[0]).empty());
+  EXPECT_TRUE(query::TableRef::Find(ids[1]).empty());
+  EXPECT_FALSE(query::TableRef::Find(ids[3]).empty());
+}
+
+TEST_F(AgentTablesTest, TakesNoMoreWhileOthersWaitToBeUnpacked) {
+  StartWithRoomFor(8);
+  std::vector<uint64_t> taken;
+  tamper_ = [&](uint32_t /*from*/, protocol::RecordingReport& report) {
+    if (report.state != protocol::RecordingReport::State::kWorking) taken.push_back(report.id);
+  };
+  for (const uint64_t id : {1, 2}) {
+    Tell(0,
+         protocol::AskRecording{
+             .id = id, .first = kFirst, .windows = 1, .spans = 1, .packed_tables = {{"t", "xx"}}});
+  }
+  time_.RunFor(kSecond);
+  EXPECT_THAT(taken, ElementsAre(1));
+  EXPECT_TRUE(Checked(Edit(1)).at(0).IsExact()) << "one question's tables always fit";
 }
 
 TEST_F(AgentTest, GivesUpAQuestionThatIsNotRepeated) {

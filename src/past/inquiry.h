@@ -39,6 +39,7 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
 
   // Forgets the results before that one, which makes room for more.
   void Release(int64_t first);
+  const Question& question() const { return *question_; }
   int64_t first_held() const { return first_held_; }
   const std::deque<std::string>& lines() const { return lines_; }  // From `first_held` on.
   bool IsDone() const { return next_span_ == question_->spans; }

@@ -5,6 +5,7 @@
 #include "past/groups.h"
 #include "past/limits.h"
 #include "past/test_recordings.h"
+#include "plan/drains.h"
 
 namespace needlepoint::past {
 namespace {
@@ -206,6 +207,56 @@ TEST_F(InquiryTest, ASilentSwitchIsMissingUnlessItIsDrainedOrNoMember) {
   EXPECT_TRUE(results.at(1).IsExact() && !results.at(2).IsExact() && results.at(3).IsExact());
 }
 
+TEST_F(InquiryTest, ADrainExcusesNoWindowBeforeItBegan) {
+  Start(/*samples_per_window=*/1'000);
+  Play(4, 100);
+  Stop(2);
+  plan_from_ = kFirst + 3;
+  drains_ = plan::DrainsFrom({{"c", plan_from_}}, members_, plan_from_, /*lookback=*/0);
+  const std::vector<query::Result> results = Ask({query::CompileBody(kBodies[0])});
+  for (const query::Result& result : std::span(results).first(3))
+    EXPECT_THAT(MissingIn(result), ElementsAre("c"));
+  EXPECT_THAT(results.at(3).drained, ElementsAre("c"));
+  EXPECT_TRUE(results.at(3).IsExact());
+}
+
+TEST_F(InquiryTest, NorOneBetweenTwoDrains) {
+  Start(/*samples_per_window=*/1'000);
+  Play(3, 100);
+  Stop(2);
+  drains_ = {{"c", kFirst, kFirst}, {"c", kFirst + 2}};
+  EXPECT_THAT(MissingIn(Ask({.query = query::CompileBody(kBodies[0]), .total = true}).at(0)),
+              ElementsAre("c"));
+}
+
+TEST_F(InquiryTest, ASwitchThatWasDrainedAndRenamedSinceIsMissingUnderItsOldName) {
+  Start(/*samples_per_window=*/1'000);
+  Play(2, 100);
+  Stop(2);
+  plan_from_ = kFirst + 5;
+  members_.switches[2].terms = {{0, plan_from_ - 1}};
+  members_.switches.push_back({.terms = {{plan_from_}}});
+  members_.topology.switches.push_back({"d"});
+  drains_ = plan::DrainsFrom({{"c", kFirst + 3}}, members_, plan_from_, /*lookback=*/1);
+  EXPECT_THAT(MissingIn(Checked(kBodies[0]).at(1)), ElementsAre("c"));
+}
+
+TEST_F(InquiryTest, AQuestionHoldsUntilItsWindowsGetOtherSwitches) {
+  drains_ = {{"c"}};
+  const auto question = Open({.query = query::CompileBody(kBodies[0]), .from = kFirst, .count = 5});
+  const auto holds_with = [&](const std::vector<plan::Drain>& drains) {
+    return question->HoldsUnder(members_, drains, kFirst + 2);
+  };
+  EXPECT_TRUE(holds_with({{"c", 0, kFirst + 4}}));
+  EXPECT_FALSE(holds_with({{"c", 0, kFirst + 3}}));
+  members_.switches[0].terms = {{0, kFirst + 4}};
+  members_.switches.push_back({.terms = {{kFirst + 5}}});
+  members_.topology.switches.push_back({"d"});
+  EXPECT_TRUE(holds_with(drains_));
+  members_.switches.back().terms = {{kFirst + 4}};
+  EXPECT_FALSE(holds_with(drains_));
+}
+
 TEST_F(InquiryTest, AReportThatMakesNoSenseIsAMissingSwitch) {
   Start(/*samples_per_window=*/1'000);
   Play(1, 100);
@@ -244,7 +295,7 @@ TEST_F(InquiryTest, RefusesWhatARecordingCannotAnswer) {
   const auto refusal = [&](const std::string& body, Request request = {}) {
     request.query = query::CompileBody(body);
     return std::string(Question::Make(std::move(request), config_, {.stretches = {{}}},
-                                      2 * kMostWindows, members_, {})
+                                      2 * kMostWindows, members_, {}, 0)
                            .status()
                            .message());
   };

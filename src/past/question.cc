@@ -10,7 +10,6 @@
 #include "bounds/render.h"
 #include "past/limits.h"
 #include "past/record.h"
-#include "plan/drains.h"
 #include "query/windows.h"
 
 namespace needlepoint::past {
@@ -55,7 +54,11 @@ absl::Status ChooseSpans(const Request& request, const Timeline& timeline, Windo
 }
 
 // A switch that has moved has several ids, and one recording under its name.
-std::vector<Question::Switch> SwitchesOf(const plan::Members& members, Window first, Window last) {
+std::vector<Question::Switch> SwitchesOf(const plan::Members& members, const Question& question) {
+  int64_t lag = 0;
+  for (const Scan& scan : question.scanned.scans) lag = std::max(lag, scan.lag);
+  const Window first = question.FirstOf(-lag);
+  const Window last = question.FirstOf(question.spans) - 1;
   std::map<std::string, Question::Switch> by_name;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
     if (members.switches[id].terms.empty()) continue;
@@ -66,15 +69,28 @@ std::vector<Question::Switch> SwitchesOf(const plan::Members& members, Window fi
         !members.switches[id].IsRemoved())
       member.id = id;
     for (const plan::Member::Term& term : members.switches[id].terms)
-      member.terms.push_back({term.first, term.last});
+      member.terms.push_back({std::max(term.first, first), std::min(term.last, last)});
   }
   std::vector<Question::Switch> switches;
   for (auto& [name, member] : by_name) {
-    std::erase_if(member.terms,
-                  [&](const auto& term) { return term.last < first || term.first > last; });
+    std::erase_if(member.terms, [](const auto& term) { return term.last < term.first; });
     if (!member.terms.empty()) switches.push_back(std::move(member));
   }
   return switches;
+}
+
+bool IsSameSwitch(const Question::Switch& a, const Question::Switch& b) {
+  const auto ends = [](const protocol::WindowSpan& term) {
+    return std::pair(term.first, term.last);
+  };
+  return a.name == b.name && a.id == b.id && std::ranges::equal(a.terms, b.terms, {}, ends, ends);
+}
+
+bool IsDrainedThroughout(const std::vector<plan::Drain>& drains, const std::string& name,
+                         Window first, Window last) {
+  return std::ranges::any_of(drains, [&](const plan::Drain& drain) {
+    return drain.name == name && drain.first <= first && last <= drain.last;
+  });
 }
 
 bool HasWithheldDoubt(const bounds::Row& row) {
@@ -104,30 +120,37 @@ void MergeSmallDoubts(const std::vector<query::Step>& steps, bounds::Relation& a
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const Question>> Question::Make(Request request,
-                                                               const Config& config,
-                                                               const Timeline& timeline, Window now,
-                                                               const plan::Members& members,
-                                                               std::vector<plan::Drain> drains) {
+absl::StatusOr<std::shared_ptr<const Question>> Question::Make(
+    Request request, const Config& config, const Timeline& timeline, Window now,
+    const plan::Members& members, std::vector<plan::Drain> drains, Window plan_from) {
   if (request.one_in < 1 || request.one_in > kSparsestRecord)
     return BadInput("`one_in` must be from 1 to {}", kSparsestRecord);
   auto question = std::make_shared<Question>();
   question->window_length = config.window_length;
   question->chance = config.sampling_chance;
   question->one_in = request.one_in;
+  // A plan forgets when a drain began, and has 0 instead.
+  for (plan::Drain& drain : drains) drain.first = drain.first == 0 ? plan_from : drain.first;
   question->drains = std::move(drains);
   NP_RETURN_IF_ERROR(ChooseSpans(request, timeline, now, *question));
   NP_ASSIGN_OR_RETURN(question->scanned,
                       DivideIntoScans(request.query, question->windows * config.window_length));
   question->query = std::move(request.query);
-  int64_t lag = 0;
-  for (const Scan& scan : question->scanned.scans) {
-    question->shapes.emplace_back(scan);
-    lag = std::max(lag, scan.lag);
-  }
-  question->switches =
-      SwitchesOf(members, question->FirstOf(-lag), question->FirstOf(question->spans) - 1);
+  for (const Scan& scan : question->scanned.scans) question->shapes.emplace_back(scan);
+  question->switches = SwitchesOf(members, *question);
+  question->looks_ahead = question->FirstOf(question->spans) > now;
   return question;
+}
+
+bool Question::HoldsUnder(const plan::Members& members,
+                          const std::vector<plan::Drain>& later_drains, Window plan_from) const {
+  const auto goes_on = [&](const plan::Drain& drain) {
+    const Window from = std::max(drain.first, plan_from);
+    const Window to = std::min(drain.last, FirstOf(spans) - 1);
+    return from > to || IsDrainedThroughout(later_drains, drain.name, from, to);
+  };
+  return std::ranges::all_of(drains, goes_on) &&
+         std::ranges::equal(switches, SwitchesOf(members, *this), IsSameSwitch);
 }
 
 int64_t Question::WindowsServed(const Switch& member, int64_t span) const {
@@ -160,8 +183,8 @@ Finding Conclude(const Question& question, int64_t span,
       if (!reported.lacks_packets &&
           reported.windows >= question.WindowsServed(question.switches[s], own))
         continue;
-      if (reported.windows == 0 && plan::IsDrained(question.drains, name, question.FirstOf(own)) &&
-          plan::IsDrained(question.drains, name, question.FirstOf(own + 1) - 1)) {
+      if (reported.windows == 0 && IsDrainedThroughout(question.drains, name, question.FirstOf(own),
+                                                       question.FirstOf(own + 1) - 1)) {
         drained.insert(name);
         continue;
       }

@@ -33,11 +33,17 @@ struct Question {
     std::vector<protocol::WindowSpan> terms;
   };
 
-  // `now` is the open window.
+  // `now` is the open window. The members and drains are of the latest plan, which starts at
+  // `plan_from`.
   static absl::StatusOr<std::shared_ptr<const Question>> Make(Request request, const Config& config,
                                                               const Timeline& timeline, Window now,
                                                               const plan::Members& members,
-                                                              std::vector<plan::Drain> drains);
+                                                              std::vector<plan::Drain> drains,
+                                                              Window plan_from);
+
+  // False if a later plan has other switches in its windows, or has ended a drain in them.
+  bool HoldsUnder(const plan::Members& members, const std::vector<plan::Drain>& later_drains,
+                  Window plan_from) const;
 
   // Those of the span's windows in which the switch was a member.
   int64_t WindowsServed(const Switch& member, int64_t span) const;
@@ -53,7 +59,8 @@ struct Question {
   int64_t spans = 0;
   int64_t one_in = 1;
   std::vector<Switch> switches;
-  std::vector<plan::Drain> drains;
+  std::vector<plan::Drain> drains;  // Only the windows that are known to be drained.
+  bool looks_ahead = false;         // Some of its windows had not closed when it was asked.
 };
 
 struct Finding {

@@ -76,6 +76,12 @@ Place WithSpace(Place place) {
 
 }  // namespace
 
+void DeleteRings(const fs::path& folder) {
+  std::error_code stays;
+  for (const RingFile& file : ListRings(folder)) fs::remove(file.path, stays);
+  fs::remove(folder, stays);
+}
+
 RingWriter::RingWriter(Place place, uint64_t seed)
     : place_(WithSpace(std::move(place))), seed_(seed) {}
 

@@ -35,6 +35,9 @@ struct Place {
   std::function<std::filesystem::space_info()> space;
 };
 
+// Deletes the rings' files, and the folder if it has no others.
+void DeleteRings(const std::filesystem::path& folder);
+
 // Calls block, and are not thread-safe. Another process may write the same folder meanwhile.
 class RingWriter {
  public:

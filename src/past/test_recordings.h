@@ -118,7 +118,7 @@ class RecordingsTest : public testing::Test {
 
   std::shared_ptr<const Question> Open(Request request) {
     auto question = Must(Question::Make(std::move(request), config_, {.stretches = {{kFirst}}},
-                                        time_.Now() / kLength, members_, drains_));
+                                        time_.Now() / kLength, members_, drains_, plan_from_));
     inquiry_ = std::make_shared<Inquiry>(question, planner_, allowance_);
     inquiry_->Start();
     return question;
@@ -166,6 +166,7 @@ class RecordingsTest : public testing::Test {
   Config config_;
   plan::Members members_ = plan::FirstMembers(topology_, 1);
   std::vector<plan::Drain> drains_;
+  Window plan_from_ = kFirst;
   Dice dice_{1};
   runtime::VirtualTime time_{kFirst * kLength};
   Window window_ = kFirst;

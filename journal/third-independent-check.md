@@ -1,7 +1,7 @@
 # The third independent check
 
-A tester who wrote none of the code recorded clients under faults, and tried the new features as a user would. The last commit tested was **3c323c86**.
-No result, alert or answer about the past was wrong, missing, doubled or out of order. One kind of table was misread, which is fixed. Eight windows had late results, all on an overloaded host.
+A tester who wrote none of the code recorded clients under faults, and tried the new features as a user would. The last commits tested were **3c323c86** on one host, and **f1ad4f35** on many.
+No result, alert or answer about the past was wrong, missing, doubled or out of order. One kind of table was misread, which is fixed. A power loss takes a switch's recent recording, and the answers say so. Eight windows had late results, all on an overloaded host.
 
 ## The promises
 
@@ -54,7 +54,10 @@ The host had 32 cores, which builds and other tests shared.
 
 ### Many hosts
 
-A run on twelve hosts, with a power loss and a cut site, was rehearsed on loopback only. Its record from real hosts is not part of this entry.
+The same clients ran for three minutes on twelve virtual hosts, on **f1ad4f35**, with one sampled switch and no added delay. A zone and two switches lost power for 18 s.
+Another zone and a switch were then cut off for 25 s, and a further switch lost power for 8 s.
+
+Every promise held, in 3,471 results, 12,098 events and 307 answers about the past. The slowest result took 3.5 s. The power losses [cost those switches their recordings](#what-was-found).
 
 ## The upgrade
 
@@ -77,6 +80,7 @@ All read the same after `up` with the new build, and after `restore` of 0.7.0's 
 ## What was found
 
 - **Fixed in 69335d4d.** A table whose key was named for the first of two range columns, as in `by range_start`, matched only each range's first address, with no warning.
+- **Open.** The recording is never synced, so a power loss takes what the kernel has not written. The test hosts drop all unsynced writes, and one switch lost at least two minutes. Answers about those windows name the switch as missing, and their bounds hold.
 - **Open.** Of two ranges that share a prefix, the narrower should have it. The table is refused instead if the narrower comes later and shares a single address, or is written as a prefix.
 - **Open.** An early suspicion's event names the window before its `since_window`, but the history files it under `since_window`. So `history --events --to W` lacks an event whose `window` is W. Adjacent ranges still give each event once.
 

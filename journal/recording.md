@@ -66,6 +66,7 @@ A count's bounds are about 1.2 times as wide as a normal variable's at the same 
 
 ## Not built
 
+- Syncing the files. A power loss on test hosts that drop all unsynced writes took two minutes of a recording, which results showed as a gap. A sync of each finished file would come later than Linux's own writeback, and one for each window would compete with the store's.
 - Training the planner from the recording. A planner's training is fixed when it starts, and changing it under running queries would move every plan.
 - A standing query that ranks by a full table. It needs a run that reads recordings, and `--from 0s --windows N` stands in for it.
 

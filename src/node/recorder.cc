@@ -1,6 +1,7 @@
 #include "node/recorder.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/hash.h"
@@ -32,9 +33,10 @@ std::filesystem::path RecordingOf(const deploy::ClusterFile& file, const deploy:
 }  // namespace
 
 void SweepRecordings(const deploy::ClusterFile& file, const deploy::SwitchEntry* self,
-                     runtime::Environment& environment, const std::filesystem::path& dir) {
+                     runtime::EventLoop& loop, const std::filesystem::path& dir) {
   if (!MayHaveRecordings(file, dir)) return;
   past::Sweeping sweeping{.folder = deploy::StateFolder{dir}.Recordings(file.id)};
+  sweeping.after = std::bind_front(&runtime::EventLoop::AfterWall, &loop);
   if (file.config.recording_bytes > 0) {
     if (self != nullptr &&
         past::SamplesPerWindow(file.config,
@@ -43,7 +45,7 @@ void SweepRecordings(const deploy::ClusterFile& file, const deploy::SwitchEntry*
     for (const deploy::SwitchEntry& entry : file.switches)
       sweeping.expected.insert(RecordingOf(file, entry, dir));
   }
-  past::StartSweeping(std::move(sweeping), environment);
+  past::StartSweeping(std::move(sweeping), loop);
 }
 
 std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,

@@ -7,6 +7,7 @@
 
 #include "deploy/cluster_file.h"
 #include "past/agent.h"
+#include "runtime/event_loop.h"
 
 namespace needlepoint::node {
 
@@ -20,6 +21,6 @@ std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
 // From now on, deletes the cluster's recordings in `dir` that no switch continues. `self` is the
 // switch that this process runs, or null.
 void SweepRecordings(const deploy::ClusterFile& file, const deploy::SwitchEntry* self,
-                     runtime::Environment& environment, const std::filesystem::path& dir);
+                     runtime::EventLoop& loop, const std::filesystem::path& dir);
 
 }  // namespace needlepoint::node

@@ -57,7 +57,7 @@ void SweepOnce(Sweeper& sweeper) {
 }
 
 void KeepSweeping(const std::shared_ptr<Sweeper>& sweeper, runtime::Environment& environment) {
-  environment.After(kSweepPeriod, [sweeper, &environment] {
+  sweeper->sweeping.after(kSweepPeriod, [sweeper, &environment] {
     environment.OffloadApart(
         kSweepingLane, [sweeper] { SweepOnce(*sweeper); },
         [sweeper, &environment] { KeepSweeping(sweeper, environment); });

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 
 #include "runtime/environment.h"
@@ -19,6 +20,8 @@ struct Sweeping {
   std::filesystem::path folder;              // It holds the recordings of one cluster.
   std::filesystem::path own;                 // The one that this process continues, or empty.
   std::set<std::filesystem::path> expected;  // Those whose switches are likely to come back.
+  // A timer in real time. Processes may disagree on the speed of the cluster's.
+  std::function<void(Nanos, std::function<void()>)> after;
 };
 
 // It goes on for as long as the environment runs.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -24,7 +25,11 @@ class SweeperTest : public testing::Test {
 
   std::unique_ptr<runtime::VirtualEnvironment> Launch(const std::string& own = "") {
     auto process = std::make_unique<runtime::VirtualEnvironment>(time_);
-    StartSweeping({ours_, own.empty() ? fs::path() : ours_ / own, {ours_ / "down"}}, *process);
+    StartSweeping({ours_,
+                   own.empty() ? fs::path() : ours_ / own,
+                   {ours_ / "down"},
+                   std::bind_front(&runtime::Environment::After, process.get())},
+                  *process);
     return process;
   }
 

@@ -378,13 +378,21 @@ bool Findings::HasSomeOf(uint32_t switch_index) const {
          (!stopped && !std::ranges::binary_search(missing, switch_index));
 }
 
+void Findings::Stop(Reason reason, uint32_t switches) {
+  std::vector<uint32_t> reported;
+  std::ranges::copy_if(std::views::iota(0U, switches), std::back_inserter(reported),
+                       std::bind_front(&Findings::HasSomeOf, this));
+  partial = std::move(reported);
+  stopped = reason;
+}
+
 int64_t Findings::Tuples() const {
   size_t tuples = 1 + seen.size() + bounded.size() + (sampled ? sampled->estimate.size() : 0);
   for (const program::Focus& one : focus) tuples += one.Items();
   return static_cast<int64_t>(tuples);
 }
 
-void Abridge(Findings& part, int64_t max_tuples) {
+void Abridge(Findings& part, int64_t max_tuples, uint32_t switches) {
   int64_t room = max_tuples - 1;
   if (part.sampled) {
     std::vector<bounds::Row>& estimate = part.sampled->estimate;
@@ -395,7 +403,7 @@ void Abridge(Findings& part, int64_t max_tuples) {
   // Each list of rows has half of the room, and what the other leaves.
   const auto cut = [&](std::vector<bounds::Row>& rows, const std::vector<bounds::Row>& other) {
     const int64_t most = std::max({int64_t{1}, room / 2, room - std::ssize(other)});
-    if (std::ssize(rows) > most) part.stopped = Reason::kThrottled;
+    if (std::ssize(rows) > most) part.Stop(Reason::kThrottled, switches);
     MergeExcess(rows, most);
   };
   cut(part.seen, part.bounded);

@@ -22,7 +22,8 @@ struct LastPlace {
 std::optional<LastPlace> FindLastPlace(const RunSetup& setup, std::span<const Findings> parts);
 
 // Cuts the findings down to `max_tuples`, or three: pins go first, then rows are merged into one.
-void Abridge(Findings& part, int64_t max_tuples);
+// `switches` is how many the run's topology has.
+void Abridge(Findings& part, int64_t max_tuples, uint32_t switches);
 
 // Whether the findings have the shape that a run of this setup gives, as another node's need not.
 bool Fits(const Findings& part, const RunSetup& setup);

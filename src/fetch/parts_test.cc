@@ -216,10 +216,10 @@ TEST_F(SurgeTest, AMissingPartIsUnknownAndARepeatedOneCountsOnce) {
 TEST(Parts, FindingsThatFitAreNotAbridgedThoughASwitchIsMissing) {
   const bounds::Row row{.cells = {bounds::Bound::Of(int64_t{7})}};
   Findings part{.seen = {row}, .missing = {0}, .bounded = {row, row, row}};
-  Abridge(part, part.Tuples());
+  Abridge(part, part.Tuples(), 1);
   EXPECT_EQ(part.bounded.size(), 3);
   EXPECT_EQ(part.stopped, std::nullopt);
-  Abridge(part, 4);
+  Abridge(part, 4, 1);
   EXPECT_EQ(part.seen.size(), 1);
   EXPECT_EQ(part.bounded.size(), 2);
 }
@@ -285,6 +285,21 @@ TEST_F(SurgeTest, ASwitchThatOnlyAThrottledPartHasReadIsPartial) {
     ASSERT_TRUE(parts.back().stopped);
   }
   EXPECT_EQ(Assemble(setup, parts, kVictims * 2).result.partial, std::vector<std::string>{"s0"});
+}
+
+TEST_F(SurgeTest, ASwitchThatOnlyAnAbridgedPartHasReadIsPartial) {
+  const RunSetup setup{.topology = &topology_, .layouts = {layout_}};
+  std::vector parts = {Find(kFirstHalf & 0x5555'5555)};
+  ASSERT_FALSE(parts[0].stopped);
+  Abridge(parts[0], 10, kSwitchesOfAllParts);
+  ASSERT_TRUE(parts[0].stopped);
+  const auto other =
+      QueryRun::Create({.topology = &topology_, .layouts = {layout_}, .slices = ~parts[0].slices});
+  other->GiveUp(0);
+  parts.push_back(other->Finish(query::Reason::kThrottled).findings);
+  const query::Result result = Assemble(setup, parts, kVictims * 2).result;
+  EXPECT_EQ(result.partial, std::vector<std::string>{"s0"});
+  EXPECT_TRUE(result.suspects_cut_short);
 }
 
 }  // namespace

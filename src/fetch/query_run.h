@@ -115,6 +115,8 @@ struct Findings {
   }
   int64_t Tuples() const;                       // When it is sent to another node.
   bool HasSomeOf(uint32_t switch_index) const;  // Whether any of its packets went into the rows.
+  // Marks finished findings as `stopped`, and keeps what HasSomeOf says of so many switches.
+  void Stop(query::Reason reason, uint32_t switches);
 };
 
 struct Conclusion {

@@ -112,7 +112,8 @@ class TwoPassRun : public QueryRun {
     if (Estimates()) AddCertainRows(first_->EstimatedAnswer(), findings.seen);
     if (findings.key != even.key) findings.key.reset();
     if (!findings.sampled) findings.sampled = std::move(even.sampled);
-    if (!findings.stopped) findings.stopped = even.stopped;
+    if (!findings.stopped && even.stopped)
+      findings.Stop(*even.stopped, setup_.topology->switches.size());
     findings.usage.rounds += even.usage.rounds;
     return conclusion;
   }
@@ -120,6 +121,7 @@ class TwoPassRun : public QueryRun {
  private:
   static void TakeBounds(Findings& second, Findings& first) {
     std::set<uint32_t> partial(second.partial.begin(), second.partial.end());
+    if (first.stopped) partial.insert(first.partial.begin(), first.partial.end());
     for (const uint32_t s : second.missing) {
       if (first.HasSomeOf(s)) partial.insert(s);
     }

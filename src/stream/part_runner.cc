@@ -113,6 +113,7 @@ void PartRunner::Consider(Part& part, Window closed, bool able) {
     return Return(part, true);
   if (pending->query->split.period.IsLong()) long_tuples_[terms.window] += terms.expected;
   if (query::UsesEarlier(pending->query->split.steps)) setup->earlier = keeper_.Recall(*pending);
+  part.switches = setup->topology->switches.size();
   setup->slices = terms.slices;
   setup->last_place = terms.last_place;
   Effort effort = Effort::kUnknown;
@@ -294,7 +295,7 @@ void PartRunner::Answer(Part& part) {
     report.size = ended.size;
     return context_.tell(part.owner, std::move(report));
   }
-  if (!IsOwn(part)) fetch::Abridge(*ended.findings, part.terms.max_tuples);
+  if (!IsOwn(part)) fetch::Abridge(*ended.findings, part.terms.max_tuples, part.switches);
   Drop(part);
   context_.tell(part.owner, std::move(ended));
 }

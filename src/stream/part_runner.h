@@ -56,6 +56,7 @@ class PartRunner {
     Nanos heard = 0;  // From the owner, in awake time.
     std::unique_ptr<Job> job;
     size_t slices = 1;  // That hold any keys.
+    uint32_t switches = 0;
     bool asked = false;
     bool stop = false;
     bool abridge = false;

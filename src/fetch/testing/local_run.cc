@@ -75,7 +75,7 @@ LocalOutcome RunInParts(const RunSetup& whole, const SnapshotAt& snapshot_at, in
       setup.slices = sets[i];
       LocalRun helper(setup, snapshot_at, budget, grant);
       parts[i] = helper.Answer(0)->findings;
-      Abridge(parts[i], answer_tuples / std::ssize(sets));
+      Abridge(parts[i], answer_tuples / std::ssize(sets), whole.topology->switches.size());
       local.tuples_of_parts += helper.spent();
       longest = std::max(longest, helper.rounds());
     }

@@ -147,6 +147,27 @@ class MemoryGuard {
   std::vector<Groups*> tables_;
 };
 
+std::vector<const query::Step*> EarlierSteps(const query::Query& query) {
+  std::vector<const query::Step*> steps;
+  for (const query::Step& step : query.steps) {
+    if (step.kind == query::StepKind::kEarlier) steps.push_back(&step);
+  }
+  return steps;
+}
+
+// An edited table may have other columns than it had. Those that the result lacks are absent.
+std::vector<query::Row> RowsWithColumns(const std::vector<query::Column>& columns,
+                                        query::Result result) {
+  std::vector<query::Row> rows(result.rows.size(), query::Row(columns.size()));
+  for (size_t to = 0; to < columns.size(); ++to) {
+    const auto from = std::ranges::find(result.columns, columns[to].name, &query::Column::name);
+    if (from == result.columns.end() || from->type != columns[to].type) continue;
+    for (size_t row = 0; row < rows.size(); ++row)
+      rows[row][to] = std::move(result.rows[row][from - result.columns.begin()]);
+  }
+  return rows;
+}
+
 // For queries of one period. Its windows are theirs, and are numbered without gaps.
 class Evaluator {
  public:
@@ -200,24 +221,47 @@ class Evaluator {
 
   Window NextWindow(Window from) const { return FirstToEndFrom(Covered(from).first); }
 
-  // Evaluates the input of each `earlier` as a query of its own.
+  // Evaluates the input of each `earlier` as a query of its own, by the version that ran then.
   absl::Status KeepRows(const Assignment& assignment) {
-    for (const query::Step& step : assignment.query.steps) {
-      if (step.kind != query::StepKind::kEarlier) continue;
-      Assignment input = assignment.Within(options_.windows);
-      const Window first = traffic_.timeline.AtOrAfter(input.windows.first);
-      const int64_t reach = step.reach.furthest + query::Lookback(input.query);
-      input.windows.first = std::max(input.Since(), first - reach * period_.windows);
-      input.query.steps = query::StepsLeadingTo(step.inputs[0], std::move(input.query.steps));
-      EvaluationOptions options = options_;
-      options.windows = input.windows;
-      const auto keep = [&](query::Result result) {
-        kept_[&step][result.window] = std::move(result.rows);
-        return absl::OkStatus();
-      };
-      NP_RETURN_IF_ERROR(Evaluator(traffic_, {input}, options, period_).Run(keep));
+    const Timeline::Stretch asked = assignment.Within(options_.windows).windows;
+    const std::vector<const query::Step*> steps = EarlierSteps(assignment.query);
+    if (steps.empty()) return absl::OkStatus();
+    const std::vector<Assignment> versions = VersionsOfPast(assignment);
+    const Window first = traffic_.timeline.AtOrAfter(asked.first);
+    for (size_t i = 0; i < steps.size(); ++i) {
+      const query::Step& step = *steps[i];
+      const int64_t reach = step.reach.furthest + query::Lookback(assignment.query);
+      for (const Assignment& version : versions) {
+        Assignment input = version.Within({first - reach * period_.windows, asked.last});
+        if (input.windows.first > input.windows.last) continue;
+        input.query.steps =
+            query::StepsLeadingTo(EarlierSteps(version.query)[i]->inputs[0], version.query.steps);
+        EvaluationOptions options = options_;
+        options.windows = input.windows;
+        const auto keep = [&](query::Result result) {
+          const Window window = result.window;
+          kept_[&step][window] = RowsWithColumns(step.columns, std::move(result));
+          return absl::OkStatus();
+        };
+        NP_RETURN_IF_ERROR(Evaluator(traffic_, {input}, options, period_).Run(keep));
+      }
     }
     return absl::OkStatus();
+  }
+
+  // The version from its first window on, and those before it whose past it keeps.
+  std::vector<Assignment> VersionsOfPast(const Assignment& assignment) const {
+    std::vector<Assignment> versions = {
+        {assignment.query, assignment.version, {assignment.Since(), assignment.windows.last}}};
+    for (const Assignment* old = assignment.before.get(); old != nullptr; old = old->before.get()) {
+      const Window last = period_.FirstOf(versions.back().windows.first) - 1;
+      if (old->windows.first > last) continue;  // It gave no result.
+      if (!old->Answers(last)) break;
+      versions.push_back({query::ForWindow(old->query, traffic_.window_length),
+                          old->version,
+                          {old->windows.first, last}});
+    }
+    return versions;
   }
 
   std::vector<query::Row> EarlierRows(const query::Step& step, Window window) {

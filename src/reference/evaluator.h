@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "base/parallel.h"
@@ -14,21 +15,20 @@ namespace needlepoint::reference {
 inline constexpr Timeline::Stretch kAllWindows = {std::numeric_limits<Window>::min(), kNever};
 
 // One version of a query, and the windows that it answers. Its `previous` reaches before them,
-// and its `earlier` does not.
+// and its `earlier` does only through versions whose past it keeps.
 struct Assignment {
   query::Query query;
   int64_t version = 1;
   Timeline::Stretch windows = kAllWindows;
   bool refused = false;         // By the cluster. It has a true answer all the same.
   std::optional<Window> since;  // The version's first window, if it answers only later ones here.
+  std::shared_ptr<const Assignment> before;  // The last to run, if it has the same past: past.h.
 
   // The same version, for only those of its windows.
   Assignment Within(Timeline::Stretch some) const {
-    return {query,
-            version,
-            {std::max(some.first, windows.first), std::min(some.last, windows.last)},
-            refused,
-            Since()};
+    return {
+        query,   version, {std::max(some.first, windows.first), std::min(some.last, windows.last)},
+        refused, Since(), before};
   }
   Window Since() const { return since.value_or(windows.first); }
   bool Answers(Window window) const { return windows.first <= window && window <= windows.last; }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/wire.h"
+#include "reference/past.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -63,6 +64,7 @@ std::vector<Assignment> Schedule(const std::vector<Submission>& submissions,
     if (history.running) assignments[*history.running].windows.last = each->window - 1;
     history.running = successor;
   }
+  LinkVersions(assignments);
   return assignments;
 }
 

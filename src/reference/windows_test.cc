@@ -4,6 +4,7 @@
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
 #include "reference/evaluator.h"
+#include "reference/schedule.h"
 
 namespace needlepoint::reference {
 namespace {
@@ -46,6 +47,44 @@ TEST(QueryWindows, EarlierReachesNoFurtherBackThanItsVersion) {
   version.windows.first = 5;
   EXPECT_EQ(NumbersOf(version), " 5: 6:5, 7:5,6, 8:5,6,7,");
   EXPECT_EQ(NumbersOf(version.Within({7, 7})), " 7:5,6,");
+}
+
+// Of a query that is edited in window 6.
+std::string AfterEdit(const query::Query& old, const query::Query& next) {
+  return NumbersOf(Schedule({{2, "q", old}, {6, "q", next}}).back());
+}
+
+TEST(QueryWindows, AnEditKeepsThePastIfItReadsTheSameRows) {
+  const auto after = [](const std::string& head, const std::string& output) {
+    return AfterEdit(OfCounts("", "earlier(x, 2s, 2s)").query, OfCounts(head, output).query);
+  };
+  EXPECT_EQ(after("", "earlier(x, 2s, 2s) | map m = n * 10"), " 6:40, 7:50, 8:60,");
+  EXPECT_EQ(after("", "earlier(x, 2s, 1s)"), " 6: 7:6, 8:6,7,");
+  EXPECT_EQ(after("", "earlier(x, 2s, 2s) | map m = 1"), " 6: 7: 8:1,");
+  EXPECT_EQ(after("", "let y = x | filter n < 9; earlier(y, 2s, 2s)"), " 6: 7: 8:6,");
+  EXPECT_EQ(after("", "let e = earlier(x, 2s, 2s); previous(e)"), " 6: 7: 8:");
+  EXPECT_EQ(after("every 2s", "earlier(x, 2s, 2s)"), " 7:");
+}
+
+TEST(QueryWindows, ThePastGoesBackThroughSeveralEditsButNotThroughARemoval) {
+  const auto times = [](int factor) {
+    return OfCounts("", fmt::format("earlier(x, 1h, 4s) | map m = n * {}", factor)).query;
+  };
+  EXPECT_EQ(NumbersOf(Schedule({{2, "q", times(1)}, {4, "q", times(2)}, {7, "q", times(10)}})[2]),
+            " 7:20,30, 8:20,30,40,");
+  EXPECT_EQ(NumbersOf(Schedule({{2, "q", times(1)}, {6, "q"}, {7, "q", times(10)}})[1]), " 7: 8:");
+}
+
+TEST(QueryWindows, ThePastHasTheRowsThatTheTableGaveThen) {
+  const auto with = [](const std::string& csv) {
+    return query::CompileWithTable(
+        "let x = packets | reduce n = count() by ip.dst | filter n > 1 | lookup t on ip.dst;"
+        " earlier(x, 2s, 2s) | map m = n * weight",
+        csv);
+  };
+  EXPECT_EQ(AfterEdit(with("prefix,weight\n0.0.0.0/8,10\n"),
+                      with("prefix,owner,weight\n0.0.0.0/8,a,100\n")),
+            " 6:40, 7:50, 8:600,");
 }
 
 }  // namespace

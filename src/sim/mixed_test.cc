@@ -97,6 +97,15 @@ TEST_F(Mixed, ASwitchThatOnlySealsLateIsNeverNamed) {
   }
 }
 
+// In the first, a query is edited and keeps its past. In the second, a switch fails after it has
+// answered only parts that were then abridged.
+TEST_F(Mixed, AKeptPastAndAnAbridgedPartBreakNoPromise) {
+  for (const uint64_t seed : {100'456, 101'123}) {
+    for (const Violation& violation : Simulate(kFirstSlowSeed + seed).violations)
+      ADD_FAILURE() << "simulate --replay " << kFirstSlowSeed + seed << ": " << violation.what;
+  }
+}
+
 TEST_F(Mixed, CatchesLateDeliveryAForgottenDrainAndAGapInTheHistory) {
   const Doctor doctor = [](History& history) {
     history.arrivals[{kCanary, kLastWindow}] = CloseOf(kLastWindow + 2) + 1;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/windows.h"
+#include "reference/past.h"
 
 namespace needlepoint::sim {
 namespace {
@@ -43,6 +44,7 @@ std::vector<reference::Assignment> Promised(const History& history) {
     }
     if (installs) promised.push_back({*query, verdict.version, {verdict.first_window, kNever}});
   }
+  reference::LinkVersions(promised);
   return promised;
 }
 

@@ -1,6 +1,6 @@
 # A slow switch and a failed stream node together can degrade a result
 
-**Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. About one in 300 fails, and no result was wrong or late. Both traced cases had a tight budget and three switches. Seed 3000375 names a healthy switch too, and was not traced.
+**Found by** the simulator's seeds with [slow switches](../slow-switches.md), which excuse nothing for a late seal. About one in 300 fails, and no result was wrong or late. Both traced cases had a tight budget and three switches. Seed 3000375 named a healthy switch too. It was not traced, and passes at 3c323c86. [Other seeds still fail](slow-seeds-name-a-switch.md#still-open).
 
 | seed | what happens |
 |---|---|

@@ -22,7 +22,7 @@ struct Assignment {
   Timeline::Stretch windows = kAllWindows;
   bool refused = false;         // By the cluster. It has a true answer all the same.
   std::optional<Window> since;  // The version's first window, if it answers only later ones here.
-  std::shared_ptr<const Assignment> before;  // The last to run, if it has the same past: past.h.
+  std::shared_ptr<const Assignment> before;  // The version before, if the past is the same.
 
   // The same version, for only those of its windows.
   Assignment Within(Timeline::Stretch some) const {

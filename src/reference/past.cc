@@ -103,7 +103,7 @@ void LinkVersions(std::vector<Assignment>& assignments) {
     if (before != nullptr && query::UsesEarlier(each.query.steps) &&
         MeaningOfPast(before->query) == MeaningOfPast(each.query))
       each.before = std::make_shared<Assignment>(*before);
-    if (!each.refused && each.windows.first <= each.windows.last) before = &each;
+    if (!each.refused) before = &each;
   }
 }
 

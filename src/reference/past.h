@@ -8,7 +8,7 @@
 
 namespace needlepoint::reference {
 
-// Sets `before` in each version that would keep the past of the last one to run, if it followed at
+// Sets `before` in each version that would keep the past of the one before it, if it followed at
 // once. Their kEarlier steps then correspond in order. Each query's versions must be in order.
 void LinkVersions(std::vector<Assignment>& assignments);
 

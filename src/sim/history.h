@@ -46,6 +46,7 @@ struct History {
     std::vector<std::string> events;
   };
 
+  uint32_t level = 1;                                 // Of the protocol, at the start.
   std::vector<Acknowledged> changes;                  // Each name's in order.
   std::multimap<std::string, Window> switch_changes;  // The first window in or out of the cluster.
   int unanswered_requests = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "allocate/past.h"
 #include "query/windows.h"
 #include "reference/past.h"
 
@@ -44,7 +45,7 @@ std::vector<reference::Assignment> Promised(const History& history) {
     }
     if (installs) promised.push_back({*query, verdict.version, {verdict.first_window, kNever}});
   }
-  reference::LinkVersions(promised);
+  if (history.level >= allocate::kInheritedPastLevel) reference::LinkVersions(promised);
   return promised;
 }
 

@@ -52,7 +52,7 @@ std::shared_ptr<allocate::Planner> World::MakePlanner() const {
 
 void World::PublishFirstPlan() {
   plan::Members members = MembersOf(workload_.founders.value_or(workload_.cluster));
-  members.level = workload_.level;
+  history_.level = members.level = workload_.level;
   for (size_t id = 0; id < workload_.stream_zones.size(); ++id)
     members.streams[id].zone = workload_.stream_zones[id];
   const allocate::Decision decision =

@@ -23,4 +23,6 @@ Of 1,500 new seeds from 3100000, ten named a healthy switch at 80f0af72, and two
 
 The mixed seeds 2100227 and 2100931 also name a healthy switch, and were not traced.
 
+So the rate has hardly fallen. Six of 600 new seeds from 3200000 fail at 0b0dc556, none with a wrong row, bound or suspect, and none was traced. Seeds 3200033, 3200036 and 3200594 name a healthy switch, 3200226 says `deadline` without cause, and 3200248 and 3200386 are throttled within a reservation.
+
 No fix was tried. In the first row, the node would have to wait for the store before it uses rows of its own that lack a switch, which delays every such result when a switch is really down. In the second, the owner would have to know that its peers are about to finish.

@@ -84,8 +84,11 @@ TEST_F(InquiryTest, TheStockQueriesHoldOrAreRefused) {
   int asked = 0;
   for (const query::Query& query : Must(query::Compile(query::StockSources()))) {
     const absl::Status fit = DivideIntoScans(query, kLength).status();
-    if (!fit.ok()) EXPECT_THAT(std::string(fit.message()), HasSubstr("payload")) << query.name;
-    if (fit.ok()) asked += std::ssize(Checked(query, kFirst + 2));
+    if (fit.ok()) {
+      asked += std::ssize(Checked(query, kFirst + 2));
+    } else {
+      EXPECT_THAT(std::string(fit.message()), HasSubstr("payload")) << query.name;
+    }
   }
   EXPECT_GE(asked, 2 * 28);
 }

@@ -33,7 +33,7 @@ Nothing was tuned on these seeds, and all windows are scored. The reference gave
 | tuples in the busiest second, millions | 0.92 | 0.89 | 1.72 | 1.54 | 8.02 | 14.23 |
 | results compared | 163 | 150 | 279 | 279 | 617 | 598 |
 | wrong, missing, doubled or out of order | 0 | 0 | 0 | 0 | 0 | 0 |
-| late; queries refused | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | **45; 5** |
+| late; queries refused | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | **46; 5** |
 | results that name a healthy switch | 0 | 0 | 0 | 0 | 0 | **12,030** |
 
 The losses were the leading planner, and the stream host that had been busiest in the run before. Both were frozen in window 8, the fourth of the surge, and stayed so.
@@ -48,7 +48,7 @@ The losses were the leading planner, and the stream host that had been busiest i
 4. **tier1-1000 lacks tuples.** Of its 1,756 degraded results, 1,593 were `throttled`, and 1,100 were of three kinds of distinct count. The nodes took 5.2 million a second of 10, so they cannot use it all in time. They took 137 s of CPU a window, against a target of 60, and over half of their hosts' busy time was in the kernel.
 5. **tier1-2000 lacks time on the stream nodes.** Half of the first answers were in only after 0.6 s, though half of the switches had sealed after 28 ms. A switch that is 2 s slow then leaves too little for further rounds. In the first eight windows, 5,518 results said only `deadline`, and 6,828 named switches.
    The nodes averaged 0.62 of a core each, so we infer that each one's own thread is full in the first second. It was not profiled. Admission refused five queries, as it counts one core for each node.
-6. **Alerts with a slow switch.** Counts and sums came 0.89 s before the close. The six other victims took 1.77 s at the median, and a row that the slow switch could refute cannot be certain sooner than 2.4 s.
+6. **Alerts with a slow switch.** Counts and sums came 0.89 s before the close. Three with distinct counts took 0.41 to 0.85 s, as those have no digests and need several rounds. The other three, of `syn_flood` and `suddenly_popular`, took 2.7 s. The slow switch could refute such a row, so it cannot be certain sooner.
 7. **Victims at five times their threshold** took 0.51 s from their first packet in the storm, which had two. In the surge, 128 took 1.61 s, against a target of 1.
 
 ## A wrong step

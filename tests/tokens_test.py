@@ -160,7 +160,7 @@ class TokensTest(ClusterTestCase):
         shown = set()
         for route in (route for route, methods in routes.items() if "get" in methods):
             for name in "acme_all", "zeta_all", "zeta_al":
-                parts = {"name": name, "file": "", "window": "latest"}
+                parts = {"name": name, "id": name, "file": "", "window": "latest"}
                 for query in asked.get(route, [""]):
                     path = f"{route}?{query}".rstrip("?").format(**parts)
                     status, body = self.get(path)

@@ -64,11 +64,28 @@ These ran on 32 idle Zen 4 cores, with commit 80f0af72 unless another is named. 
 | The storm with every other switch sampled at 1 in 1,000, at the full rate: 43e623de, unpaced, seed 902, 14 windows | 252,000 tuples a second, and 953,000 at the peak. Of 6,996 results, 6,079 were compared and none was wrong. It found a flood of fragments after 2.2 s and one of incomplete flows after 3.7 s. It missed a DNS tunnel, and a reflection at under twice its threshold. There was no false alarm. |
 | `bench/sflow_rate.py`, three alternate runs | 1.44, 1.51 and 1.52 million samples a CPU-second, against sfcapd's 0.76, 0.89 and 0.75. That is 1.9, 1.7 and 2.0 times. With the stock queries it is 1.6 to 1.7 times. |
 | `alerts_bench 1000 45` on eight cores, twice | With a million open alerts, another query's alert took at most 0.15 s. In the window in which the leader stopped it took 2.3 and 1.7 s, and in the first run the million then lagged by up to five windows. |
+| `open_alerts_delay_all` of the overload scripts, on two Zen 5 cores, at 68ada2be | It exited with 0. On our own machine beside a build it could not judge, as the results were late too. |
 | `bench/one_switch.py` on four cores against 0.7.0, alternately: wall clock, seeds 832 to 834, answers not checked | CPU-seconds a window in `kestrel-calm`: 8.3, 7.6, 8.7 against 4.9, 4.1, 4.3, or 1.7 to 2.0 times less. In a surge from 5 million packets a second: 9.1, 7.9, 8.6 against 5.3, 3.8, 4.4, or 1.7 to 2.1. In `tier1-1000`: 4.8, 5.2, 4.7 against 2.1, 2.0, 2.2, or 2.1 to 2.5. |
 | The same with a third of two cores stolen: the storm, seed 831, 100 windows | No window was given up, but it sealed after 0.26 s at the median and **2.7 s** at worst. A window took 3.6 s of CPU, of the 4 that were left. The earlier 0.28 s was on Zen 5, where it took 2.7. |
 | New simulator seeds: 1,000 plain, 1,000 mixed, 1,500 with slow switches | 0, 3 and 14 failed. One was a mistake of the reference, and two [a wrong list of partial switches](bugs/abridged-part-hides-partial.md). Both are fixed. [The rest](bugs/slow-seeds-name-a-switch.md) name a healthy switch or are throttled. |
 
 [The independent check](third-independent-check.md) has the record with a power loss and a cut site.
+
+## 10,000 customers
+
+`kestrel-customers` ran at full size on the rig, in virtual time with live plans and no slow switch: commit 68ada2be, seed 1501, 21 windows. The three short queries were compared with the reference in three windows, and none was wrong.
+
+| query | results that were exact | customers with no affected key | rows named at 1.2 times their limit |
+|---|---|---|---|
+| `syn` | 21 of 21 | 100% | 126 of 126 |
+| `amplification` | 20 of 21 | **95.2%** | 1,132 of 1,132 |
+| `sources` | 0 of 21 | **80.4%** | 3 of 3, and 255 of 338 rows of unknown size |
+| `usage` | 1 of 1, **not compared** | 100% | |
+
+The target by customer is 99%. **We had estimated 95% for `sources`, from runs of four windows.** It has 9 to 118 affected entries in 17 of the windows. In windows 12, 15, 17 and 19 it has entries that cover all keys, and each such window costs every customer.
+Only the last of those is the one in which the sum is due, where `amplification` lost its result too. The other three were not traced. An entry that covers only its own slice's customers would lose far fewer.
+
+The reference took 41 core-minutes for a window of the short queries. With the sum, it had written nothing after 14 minutes and used only 7 of 32 cores, so we gave that up.
 
 ## The storm in full
 

@@ -26,3 +26,12 @@ The third broke four tests of steady queries: a flooded run looks light until it
 The last row's rule left out mirrors that lead; including them made 10 of 12 simulated cases exact, against 3.
 
 **Tests.** `Simulation.ASuccessorKnowsWhatALightResultTakes` and `TinyBudget.ALightAttackThatBeginsWithAFloodIsCountedAtOnce`.
+
+## Open again
+
+`faults run short` failed in CI at acc156a1, on a quiet machine, with 39 of 43 such results exact where it requires 95%. It had passed on the same product code half an hour before.
+
+The busiest stream node was cut off for windows 9 to 11 of a surge. Three queries of telnet payloads, which one attack gave the same victim, were `throttled` four times in those windows. They came 2.4 to 3.5 s after the close. Their bounds were open above, as they should be, and none was late.
+Three queries on one victim miss together, so one bad takeover is enough to fail the test.
+
+It is not traced, and we do not know whether it is new. One suspect is 98ccb2fd or 8968e6b2: a run that cannot finish, and still expects a first answer, now goes on to its deadline where it ended at 2.6 s. Runs of two other queries did so in those windows. The test is unchanged.

@@ -1,6 +1,6 @@
 # A query that a surge misses is throttled when it changes hands
 
-Fixed. **Found by** CI: `faults run short` failed once, after passing twice on the same code. Run ten times side by side on a busy machine, it failed six times,
+Mostly fixed: see [the end](#open-again). **Found by** CI: `faults run short` failed once, after passing twice on the same code. Run ten times side by side on a busy machine, it failed six times,
 each with under 95% of the results with rows exact in queries that the surge misses. One passing run of a test on the wall clock had proved little.
 
 Every miss was a count of telnet commands. Its own attack makes it take 1,040 tuples, where a node's share is 2,000 a second and its reservation 33.
@@ -34,4 +34,13 @@ The last row's rule left out mirrors that lead; including them made 10 of 12 sim
 The busiest stream node was cut off for windows 9 to 11 of a surge. Three queries of telnet payloads, which one attack gave the same victim, were `throttled` four times in those windows. They came 2.4 to 3.5 s after the close. Their bounds were open above, as they should be, and none was late.
 Three queries on one victim miss together, so one bad takeover is enough to fail the test.
 
-It is not traced, and we do not know whether it is new. One suspect is 98ccb2fd or 8968e6b2: a run that cannot finish, and still expects a first answer, now goes on to its deadline where it ended at 2.6 s. Runs of two other queries did so in those windows. The test is unchanged.
+It is not traced, and the test is unchanged. We suspected a new rule, by which a run that cannot finish and still expects a first answer goes on to its deadline. That was a wrong guess, as the failure is older.
+Each build ran the test 16 times, two at once on borrowed shared hosts of eight cores.
+
+| build | failed as `starved` | failed as `needlessly_degraded` |
+|---|---|---|
+| f17ce530 | 2 | 0 |
+| acc156a1 | 1 | 2 |
+| the same without that rule | 1 | 1 |
+
+The second kind was not looked into. It may be new, or come from those hosts.

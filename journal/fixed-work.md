@@ -79,3 +79,8 @@ With one core, building tables takes turns with the packets, so its row is about
 **The whole process's CPU time fell by less than the noise.** Work on no packet went from about 0.25 to about 0.16 s a window, in one pair of profiles, against the aim of 0.1. The packets take over 1 s, so only the pipeline can give a factor of four.
 What is left is flat: answers and looks 46 ms, plans and pins 32, sealing and previewing 16, and the rest is messages and wake-ups.
 Only a run on many hosts can show whether the kernel's 12 points were the page faults.
+
+## Switches no longer keep their heap
+
+The fault test `crowded` found switches of 288 and 329 MiB, where it allows 256. The kept heap was the known cost of 20 to 100 MB, for 1% of the CPU on quiet hosts and 6% on a busy one. So only stream nodes of large networks keep theirs now.
+Taking it out was the removal of one call, and that test has not run since. [The third runs at full size](third-run-on-many-hosts.md) had it in.

@@ -150,7 +150,6 @@ absl::Status RunStreamAs(deploy::ClusterFile file, uint32_t& seat,
 absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
                        std::unique_ptr<emulator::DataPlane> plane, Restarts* restarts,
                        const std::filesystem::path& dir) {
-  if (plane == nullptr) KeepHeapInHugePages();
   const bool follows = restarts != nullptr && restarts->as_new.waits();
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.CheckPlace(file, index));
   const auto threads = static_cast<size_t>(file.switches[index].threads);

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "allocate/planner.h"
-#include "base/allocator.h"
 #include "base/hash.h"
 #include "emulator/data_plane.h"
 #include "packet/lane_sharer.h"
@@ -136,7 +135,6 @@ absl::Status Run(const std::vector<std::string>& args) {
 }  // namespace needlepoint::switches
 
 int main(int argc, char** argv) {
-  needlepoint::KeepHeapInHugePages();
   const absl::Status status = needlepoint::switches::Run({argv + 1, argv + argc});
   if (!status.ok()) fmt::print(stderr, "{}\n", status.ToString());
   return status.ok() ? 0 : 1;

@@ -107,6 +107,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Any planner takes changes](changes-by-any-planner.md)
 - [Changes that do not wait on each other](changes-that-do-not-wait.md)
 - [Not making a slow store slower](slow-store.md)
+- [What the store holds](stored-keys.md)
 - [What a commit costs](store-calls.md)
 - [A backlog's results share keys](bundles.md)
 - [Restarting etcd members safely](etcd-disks.md)

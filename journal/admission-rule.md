@@ -164,3 +164,60 @@ Of the 121 degraded results, 70 were `throttled`, 39 `coarse`, 10 `overflow` and
 
 **The trial is promising, but it is not in the product.** That was one run, with no answers checked and no baseline on the same commit. A cell that reaches 255 at one switch has no upper bound,
 and no surge was run. All 10 overflows were superspreaders, which may be that effect. With fewer switches a cell holds more, so the width should probably follow their number.
+
+## Details as built in 0.8.0
+
+### Admission
+
+One rule decides who gets room. A query that is admitted receives a **guarantee**: a reservation of tuples, and the cells, pins and spills that it needs in the switches. No later query can take any of that.
+Room that it does not keep is only lent, and is taken back from the newest queries first when a newcomer needs its guarantee or a running query grows.
+A newcomer must leave free 16 times what it takes, up to a fixed margin, so that large queries never shut out small ones.
+If its guarantee does not fit, it runs on lent room alone, or is refused.
+
+| verdict | when it is given |
+|---|---|
+| whole | The query's guarantee fits. If only the switches' memory is short, its cells may be cut to as little as a sixteenth, and it then relies on spills. |
+| coarse | The guarantee does not fit, but a cheaper form of the query fits in what the others leave. |
+| refused | Nothing fits. The answer names the limit that was reached. |
+
+The cheaper form, called the **fallback**, has a higher threshold, so it names only the larger keys and covers the rest with a `coarse` entry. The verdict gives that threshold:
+
+```
+it needs 83006 tuples a window, and 2764 are left of the stream budget; it is whole in the windows that have tuples to spare, and otherwise it still catches the keys whose distinct count is over 9568, unless earlier queries need all the tuples
+```
+
+A coarse query that lacks only a reservation is still exact in the windows that have tuples to spare. One that lacks cells can be too, if it has a threshold and its spills make up for them.
+Coarse queries become whole by themselves, the oldest first, when room is freed and no earlier query is throttled.
+
+The queries of one request are sized together. If they do not all fit, the planner first cuts their cells evenly. Failing that, it takes the cheapest first, and favours those that usually have rows.
+
+### The budget
+
+Each query reserves the tuples that it is expected to take in a window. The first estimate comes from the training sample, and can be off by a factor of two or three.
+From the query's fourth window, the reservation follows its median usage, plus an eighth. A window that was throttled or lacked a switch never lowers it.
+It grows as if no later query had come, so it regains what it gave up in a lull. Beyond the most that it has had, it never grows so far that the cluster could not serve theirs too. Beyond its reservation, as in an attack, even a whole query can be `throttled`.
+
+Without training there is no first estimate, so a query that joins others is admitted **on trial**. After four windows, it gets a reservation if its usage fits, and otherwise becomes coarse and late.
+
+The planner counts on the tuples that the cluster can take in with one node lost. A query's reservation and those of earlier queries may add up to 30% of that, which leaves the rest for surges.
+The limit is 70% for a cluster's first request, and when the fallbacks of coarse queries are included. That is of what the switches' reports leave: like the nodes, the planner expects four a second from each switch at each node, up to a quarter of its share. A margin of 5% in each limit is for small newcomers only.
+In a first request, a query that lacks tuples only because of queries with `every` ten windows or more is whole, with a smaller reservation. It can be `throttled` when their results are due.
+No further coarse query is admitted once the standing queries are expected to want twice what the cluster can take in. Queries that expire have as much again.
+
+A new version of a whole query inherits its predecessor's seniority, its reservation and the room of the tables that it keeps. It counts as a newcomer only for what it needs beyond that.
+One query may use the shares of up to 32 stream nodes, or of one if it cannot be divided.
+Inspections have tuples beyond these limits, and every query must leave room for one in the switches.
+
+### What a running query keeps
+
+Besides the room that a query *needs* for ordinary traffic, it *wants* spare room for attacks. It keeps the spare room that it was given, up to a sixteenth of what it wants.
+Queries that arrive while under an eighth of the switches' memory is in use keep more. [The journal](admission-rule.md#what-a-running-query-keeps) lists the shares and margins.
+
+Queries that fit as one request should also fit as many, so what a query keeps is not all guaranteed. It **yields** the rest to a request that does not fit otherwise, if every query of that request is then whole with its needs uncut.
+The queries that keep most yield first. They yield down to a sixteenth of their wants, or to a 64th if the request needs no new table, which is also the least that a whole newcomer must get.
+Queries that were admitted below protocol level 3 yield nothing, and nor do their new versions. To let one yield, remove it and add it again.
+
+### A full cluster
+
+A query that arrives when its guarantee no longer fits is called **late**. It gets only the tuples, cells, pins and spills that the other queries leave, and gives back all but a sixteenth of its needs when they want the room.
+In the last second before a close, late queries leave two thirds of a node's share free for a surge, unless windows last 2.3 s or less. On a small network the others ask for spills for every packet, so late queries are lent a sixteenth of those. In a surge a late query may get no tuples at all, and its result is then `throttled`. The coarse queries of a cluster's first request are not late, as their fallbacks are guaranteed.

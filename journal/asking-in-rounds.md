@@ -62,3 +62,25 @@ left out, which replaces the cutoff, and that run takes two or three rounds wher
 - Cutoffs are split by where the traffic entered. A table that they hardly thin out is listed whole.
 - A cell that is steadily over one switch's cutoff, but far from the quiet bound, gets a higher cutoff there: a *standing bound*.
 - Keys that were near or over the bound twice running are asked about at once.
+
+## Details as built in 0.8.0
+
+Suppose that a query reports hosts with over 30,000 SYNs, and there are 200 switches. If no switch saw more than 150 SYNs for a host, that host cannot be in the answer, and nobody needs to mention it.
+The 150 is each switch's **cutoff**. The cutoffs add up to the query's **quiet bound**, the largest count that every key can have while the query has no rows.
+The planner finds that bound by evaluating the query over intervals, which works for differences, ratios and joins too. For `top`, it is the k-th largest value so far.
+
+A stream node answers a query in **rounds** of questions, which together are a **run**. After each round it evaluates the query with a lower and an upper bound for every number.
+For each row that is still in doubt, it takes the cheapest step that could settle it:
+
+| step | what it asks | what it costs |
+|---|---|---|
+| scan | Each switch lists its entries over the cutoff. | A tuple for each such entry. |
+| tighten | For a key that could still pass, the silent switches get lower cutoffs. | Nothing, if they stay silent. |
+| partial read | A joined count is read at the few switches where most of the key's traffic entered. | A few tuples. It often rules the key out. |
+| read | Every switch sends what it has for the key. | A tuple for each switch that saw it. |
+| fetch | The switches send a key's spills, first a small sample and then more. | A tuple for each spill. |
+
+No switch sends an entry twice, so a run costs at most about 1.2 times as much as reading its tables once. It ends when every row is exact, no step can help, or its time or tuples are spent.
+Rows that are still in doubt become the result's `affected` entries, and the node tells the switches which keys to pin.
+
+Each run leaves hints for the next. For example, switches that saw more of the traffic get higher cutoffs. Hints only choose the questions, so a wrong one cannot make an answer wrong.

@@ -47,3 +47,30 @@ A cell also holds one whole key, the **incumbent**, and what that key has added 
 by majority vote over 16-bit fingerprints. Votes are weighted by the table's last sum. Without a sum, the incumbent's packets
 get four votes each, so that it outlasts equal rivals. Counts go under a key's name only if the whole key matches, so two keys
 with one fingerprint cost only precision. A distinct table can be **anonymous**: its cells are bare counters, and only spills name its keys.
+
+## Details as built in 0.8.0
+
+### Tables
+
+| Kind | Counts | Spills to the agent |
+|---|---|---|
+| reduce | packets, and sums, minima and maxima of fields | packets of other keys than the incumbent, and an ousted incumbent's counts |
+| distinct | key-element pairs that seem new | each such pair |
+| mirror | packets | each packet |
+
+A cell also counts one key by name, its **incumbent**. An **elector** chooses that key by a majority vote among the cell's packets, so it is usually the heaviest.
+The vote sees only fingerprints of 8 or 16 bits, but a packet counts under a key's name only if the whole key matches.
+
+A distinct table counts pairs of a key and an **element**, such as a host and one of its sources. It can first sample the pairs by a secret hash, and drop the repeats that it finds in a cache.
+The cache can forget a pair, which then counts again, but it never drops a new one. For flows, each of its sets keeps the two latest pairs, unless they are wider than 95 bits.
+A band that only compares its count holds a secret hash of 95 bits in place of a wider pair. That drops a new pair with probability [under 10⁻¹⁶](customers-at-full-size.md#the-bound-for-hashed-pairs) in 2⁴⁰ packets, and `sampled_distinct = false` turns it off.
+Where a key has at most 256 possible elements, a pinned key gets an exact bitmap instead.
+
+Counters saturate instead of wrapping, and a reading says when one has. A count has 32 bits and a sum 48, unless the switches have too few registers to give each packet of a window a cell.
+The planner then gives tables **narrow cells**, whose counters hold twice the table's traffic at the busiest switch, and eight times its highest threshold. A pin needs no elector, and uses those bits to count 4,096 times as much.
+So a flood that saturates its cell is named at once, and exact once it is pinned. If a table goes on saturating, it gets full counters. Long tables always have them.
+
+### Pins
+
+Each query has some pins reserved in each table that it uses. Beyond those, queries take turns at the table's free pins, and keep them for four windows after they last asked.
+A key that is pinned for one query is pinned for all that read the table. Pins change only at a window boundary, as far as `entry_writes_per_second` allows, and they survive a change of program.

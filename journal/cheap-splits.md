@@ -70,3 +70,28 @@ is up to twice as loose and can overflow.
 Before the split, tests of keys move back to the packets, and a `reduce` that only regroups a finer one is counted by its own keys.
 Leaves that share a table may have nested scopes if the tested field is a key. If it is not, scopes that overlap take separate tables.
 A query's owner is the least busy of the stream nodes that have the fewest queries over the same packets.
+
+## Details as built in 0.8.0
+
+### The split
+
+| After its filters and maps, the path has | The leaf |
+|---|---|
+| `reduce` by plain keys, with `count`, `min` or `max` of a field, or `sum` of a linear expression | counts in registers, each term of a sum apart |
+| `distinct`, then `reduce count()` by some of its columns or their prefixes | counts new pairs, and spills them |
+| any other `distinct` of plain keys | counts packets by those keys |
+| anything else, on fields that a switch reads and that every matching packet has | counts packets by those fields |
+| anything else | mirrors packets, with only the fields that are needed |
+
+A plain key is a field, `field & mask`, `field / 128` or `field % 16` for any power of two, or
+`prefix(address, n)`. Any other key is counted by the bits that it depends on. `switch` and `site` need no room in a table.
+
+A switch can compare plain keys with constants, joined by `and`, `or` and `not`, in up to 64 rules. Any other test runs on a stream node. A test of a deep field, such as `payload`, needs a mirror.
+
+If the query can have no rows while one leaf's count stays under some value, that leaf can **lead**: the switches keep quiet about the keys under their share of the value.
+The most selective such leaf leads, and the leaves that are joined to it are read only for its keys. A query with no such leaf and no `top` needs room and tuples for all its keys.
+
+### Sharing
+
+Leaves that differ only in their threshold, or in a test such as `ip.dst in customer`, share one table, in which each customer's prefixes are a **region** with its own cells.
+That is how hundreds of queries fit in a switch. A wide range of addresses is cut into regions of about equal traffic, so that an overflow affects one prefix and not every key.

@@ -171,3 +171,43 @@ These ran in a fresh clone, on 32 cores. The aims were 20 minutes warm and 30 co
 | 5949e71f | warm | 23.7 | 12.5 | 8,535 passed, none failed |
 
 These three ran in a row, and there were no others.
+
+## Details as built in 0.8.0
+
+### How the tests share a machine
+
+The tests without deadlines run first, one to a core. Those on the wall clock then run side by side, the widest first, and nothing is compiled beside them.
+Each has cores that no other test has and, as root, a network namespace of its own. `.ci/run` puts those of all its builds, and the fuzzers, into that one phase.
+
+| tests | label | cores for each | temporary files |
+|---|---|---|---|
+| C++, in most folders; Python, marked `@without_deadlines` | `unit` | shared | on the disk |
+| C++, in a folder whose `CMakeLists.txt` says `WALL_CLOCK` | `timed_unit` | 2 | on the disk |
+| each other Python test, or each class that has a `setUpClass` | `end_to_end`, or `tutorial` | 2, unless it is marked | in a private tmpfs of 3 GB, if one can be mounted |
+| the tests of the store's members | `end_to_end` | 2 | on the disk |
+| the fault and peak tests | `end_to_end` | 4 or 8, and 16 for `crowded` | on the disk |
+| the fuzzers | `fuzz` | 1 | on the disk |
+
+Mark a Python test or class with `@needs(cores=8, seconds=90, disk=True)`, from `tests/schedule.py`, if it needs more cores, takes a minute or more, or is about real disks.
+An unmarked test should also pass on one core, which is its margin. Tests on the wall clock can fail if something else keeps their cores busy. Other `make` targets in the same checkout are safe, as those tests wait for them.
+
+### When a test fails
+
+A wait that fails (`eventually`) shows the condition's last value, the variables that it uses, and the answers to the commands and requests of its last try.
+A Python test that fails also shows the last warnings in each node's log, the free space and the kernel's pressure figures. A fault test keeps its record and logs, and names their folder.
+
+Each test on the wall clock ends by saying how busy its cores were. `build/runs/*/Testing/Temporary/LastTest.log` has the output of all tests, also of those that passed.
+Nothing is retried: a test that fails once is a bug, in the product or in the test.
+
+### Build time
+
+A first `make` takes about 19 core-minutes. Most of a source's time goes to its headers, so the sources of a folder are compiled in
+batches of up to 16. Objects are cached by ccache, and all checkouts on a machine share that cache.
+So no source may name its checkout, and a test finds the checkout's files through `base/source_path.h`. The sources that have passed clang-tidy are shared likewise, in `~/.cache/needlepoint-tidy`.
+
+Batches put one rule on the code: **a name that is local to a file must be unique in its folder, and must differ from the names in the headers
+that the folder uses.** Otherwise the build fails, or worse, the name hides the header's from the next source in the batch.
+A folder's tests are batched apart from its other sources. A source with its own compile options, or with Highway's `foreach_target.h`, is compiled alone.
+
+Configure with `-DNEEDLEPOINT_BATCH=1000` to find every such clash, or with `-DCMAKE_UNITY_BUILD=OFF` to compile each source alone. The latter makes a first build three times slower, and a rebuild of one file three times faster.
+`make lint` writes a compile database without batches to `build-lint/`, so point clangd at that one.

@@ -111,3 +111,7 @@ One window's real first pulls were replayed through the model, for other orders 
 Only the last gains much, 13 to 31 ms. It takes 8 to 30 times the messages, and those are what fills the stream nodes. So the order stays, and programs are as large as they were.
 Three reports for a pull, each with the questions that are read by then, might get most of that gain, and were not tried.
 Key slots were 4 of these 51 ms, against 21 of 60 in the second attempt's window, so their share depends on the plan.
+
+## Details as built in 0.8.0
+
+An answer waits until the registers that it needs have been read: its regions, its table's key slots, and the prefix row if it asks by prefix. Of the host rows, those are the leases and the counters that its table has borrowed or claimed.

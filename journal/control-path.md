@@ -87,3 +87,7 @@ the same there: 67 switches on one host answered at once, and overflowed its net
 
 What remains in the tail is rounds, five to twelve for some kinds of query, and runs that need more than a
 second of their node's share. Those end at 1.5 s or later unless they are divided.
+
+## Details as built in 0.8.0
+
+A switch builds the next window's tables towards the end of a window. Switches get plans from any of three planners, or from the stream nodes while no planner serves.

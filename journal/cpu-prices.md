@@ -43,3 +43,15 @@ The first guess for the store was 400 µs, from the slower host of an earlier st
 - The mean hides one node that is busier than the others. There the oldest queries go first.
 - Switches that share a host with stream nodes are not charged to it, and a container's quota is not seen.
 - The simulator's computing takes no time, so `CpuPrice` there charges the node's meter for each result. Only `tests/cpu_admission_test.py` runs short of real CPU time.
+
+## Details as built in 0.8.0
+
+A new query is refused if, with it, one of these would be over three quarters busy. Edits, inspections, a cluster's first queries and unpaced replays are not priced.
+
+| what | has | is charged |
+|---|---|---|
+| the stream nodes | a core each, for the node's own thread | What they measured in about the last ten windows. Queries that have not run yet are priced by their results, switches and tuples, at the rate that was measured. |
+| their hosts | the cores that those nodes may run on | The same for all their threads, and the store's price for each member of etcd and each planner there. |
+| each member of the store | two cores | `result_microseconds` for each result. |
+
+If CPU time still runs short, the oldest queries go first: their runs begin first, their costly steps are computed first, and their results are committed first. The newest are then late, or `deadline`.

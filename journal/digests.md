@@ -72,3 +72,24 @@ The fault tests `short`, `interfaces`, `interfaces --restarts` and `mixed` had 7
 ## A fault of the checker
 
 A fault test once reported that an alert lacked its end. The alert was an early suspicion in its query's first window, and throttled results then rightly kept it up. The checker filed such a sighting under the window before, of which that query had no result, and so lost it. It now takes the event itself as the sighting.
+
+## Details as built in 0.8.0
+
+### An early alert
+
+A count that a switch has made under a key's name is a lower bound for the whole window, so it can prove a row before the close. Each query's owner keeps a standing request at every switch for such digests.
+A switch tells of a key that has half of its share of the threshold and runs at twice its last window's pace, or that has a quarter of the whole threshold. Once a key's digests add up to an eighth of the threshold, the owner has all switches follow it, however little they have.
+It adds each switch's largest count, and evaluates the query with no upper bounds. Live switches send their samples of packets along, and one that has counted another's packets is left out.
+
+Each request carries a few tuples of credit, which the node renews as they are used. It does so within a twentieth of its share, and only while a third of that share is free, so digests take no reservation.
+
+After the close, the bounds prove most other victims long before a run ends. So when a round has gone on without a slow switch, or a run has lasted for 0.4 s, its node looks at which rows are certain whatever the other switches will say.
+
+Either way, the node stores the rows that it does not know to have an alert as a **notice**, which is a result with every key in doubt. The leading planner starts those alerts.
+
+A notice is guarded against changes as a result is. Otherwise nothing rests on it: any node may store any number, and one that is lost only leaves the alert to the result.
+
+### Digests
+
+The agent can give each region of a reduce table a **step**. When an incumbent or a pinned key has counted that much under its name, the unit tells the agent of its place. The agent then reads that key and its count about every 30 ms, and sends some of these **digests** to the stream nodes that ask for them.
+It reads at most 128 places in a region, with about a sixteenth of its rate in all, and raises the step when there are more. The emulator tests only one update in up to 32, so it tells later than a chip would. Slots, claimed blocks and long tables give no digests.

@@ -66,3 +66,22 @@ All of these but the prototype's hashes [were built later](customers-at-full-siz
 So `sources` needs the three changes to the cache together. The prototype suggests that it would then take tuples that keep the two counts exact.
 
 One run with a cutoff for each region was not built. Plans that 0.7.0 stored have a leaf for each band, so `BandRun` can go only once those are migrated.
+
+## Details as built in 0.8.0
+
+### Bands
+
+If a query looks up each customer's threshold in a table, the lowest threshold would set the cost for all of them. So the planner groups the table's prefixes into up to 16 **bands** of similar thresholds for each IP version,
+and gives each band its own leaf and quiet bound. An edit of one row leaves most bands their pins. Each part of a run reads a mix of bands, so that parts cost alike.
+
+Prefixes take entries in the switches, so a query gets 256 of them, or up to 65,536 if it would otherwise take over a 256th of the cluster and they save a third of that. If its table has more, similar neighbours are merged.
+A query that only groups by what it looks up, such as bytes by customer, gets a counter for each group, for up to 65,536 prefixes.
+Queries with the same prefixes share their entries. A query whose prefixes do not fit runs without them.
+
+### Routes
+
+Tables with few routes share one ternary lookup for each field, which gives an address a class. Each of those tables then has an entry for each class.
+
+A table whose routes would take over a sixth of a stage's ternary entries has **direct routes** instead. All such tables share one lookup for the source address and one for the destination, in which a prefix takes one entry however many tables route it.
+The commonest lengths of prefix each get an exact table, and the other prefixes are ternary. The entry's action data names the region in each of the tables, and holds 64 bits. A table of 500 regions takes 9 of them, in the entries of its own IP version.
+A switch refuses a program that needs more, so the planner routes any further table by class. Below protocol level 3, all tables route by class.

@@ -32,3 +32,9 @@ For the same reason the stock template looks back five minutes, and not an hour.
 - A successor reads every window's rows: 1.2 million tuples for an hour of 1,000 rows. Its results are degraded until it has. Storing changes, with a full list now and then, would cut that for steady keys.
 - Rows with counts are evaluated anew in each round. A `reduce` that reads only earlier rows could be kept up to date instead, which would also lift the limit of 250,000.
 - A new version has no past, even if only a label or a table changed. In its first minute, `newly_popular` names every popular host.
+
+## Details as built in 0.8.0
+
+The results of short windows cannot be added up to a long one, because a key may stay under every cutoff. So a query with `every` has long tables, which count for its whole window.
+
+For a query with `earlier`, the rows to remember are committed together with each result. The owner also holds them in memory, and a successor reads them from the store, with a quarter of its share before other work. It waits up to 1 s for that, and less the later it begins. The windows that it has not read stay in doubt.

@@ -100,3 +100,29 @@ answered after it expires. A switch that gets no plans goes on counting under it
 Partial readings are read like any others, but are only lower bounds. A switch never counts a window again once a stream node has read
 it, unless an operator sets the time back. After a clock that was over a window ahead is put right, the switch forgets the future windows that nobody
 read, and is complete again from the next boundary.
+
+## Details as built in 0.8.0
+
+### What a table takes
+
+A count by IPv4 address takes two units, and one by IPv6 address three. On the Tofino profiles each takes one more. Slots take another four or five.
+Two tables share a unit only if no packet can match both. A typical program can use 112 of the default 128 units. [Inside the emulator](emulator.md) lists every step.
+
+### Threads
+
+One thread is the exact model. With several `threads`, totals and pinned keys' counts are the same, but which packets spill and which light key
+is a cell's incumbent can vary. None depends on the CPU's instruction set.
+
+A switch wakes only as many threads as its waiting packets need, so spare ones cost little, and help it to catch up and to seal. Live interfaces wake them all.
+No thread waits for another. Each busy table has an owner, for which the others queue the updates that may spill. They count the rest in copies of its registers, which are merged before a read. A cell still ends with one incumbent.
+A thread whose updates pile up takes the table over. If the owner loses its core while it counts, each other thread queues up to two million updates, in about 40 MB, before it waits.
+
+To time one switch under a scenario's whole plan:
+
+```sh
+ninja -C build switch_bench
+build/switch_bench scenarios/kestrel-calm.toml 1 3         # threads, windows
+build/switch_bench scenarios/kestrel-surge.toml 8 1 96 6   # the same, a switch, its first window
+```
+
+`bench/one_switch.py` times the whole process.

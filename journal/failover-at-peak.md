@@ -83,3 +83,22 @@ results in five faulty runs against 20,054. Choosing successors by load was not 
 
 After `crowded` failed on 839cabd, runs near a failure were allowed to go on until 4.6 s. In eight faulty runs that lost 33 results
 against 28, and delivered one after 7.4 s. It was dropped.
+
+## Details as built in 0.8.0
+
+| after the close | what happens (`stream/timing.h` has every delay) |
+|---|---|
+| 0.3 s | A switch that has not answered is probed, and asked again if the question was lost. |
+| 0.7 s | If the result is not committed, the next three working nodes in line ping those before them. |
+| 1.2 s | The first in line whose predecessors are silent or cut off takes over. |
+| 3.4 s | Runs stop waiting for a silent switch, and name it as missing. |
+| 3.5 s | At this deadline, runs report what they have. One that a failure has put off gets a third of the time left until 6 s. |
+| 3.7 s | The next in line takes over, even from an owner that answers. The one after it follows 0.9 s later. |
+| 5.6 s | The line is drawn anew, so that the result does not depend on nodes that are gone for good. |
+
+These waits grow with the delay that most links have lately shown, so that slowness is not answered with more load. A node whose own links are slow is as much slower to replace one that hears nothing,
+and a link whose queue outlasts a credit gets no questions until it has had time to drain. A stalled connection is replaced only once a new one gets through before it, or after 20 s.
+
+Nodes also ping their predecessors once a window, and one that cannot hear a switch asks up to 15 fixed others about it. Nobody else pings, so that load does not grow with the cluster.
+After an outage each query catches up by itself, and one that is far behind holds up no other.
+A late window that no switch within reach still holds gets its result without a run.

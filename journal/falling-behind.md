@@ -49,3 +49,23 @@ took 100 ms at random times, a third of the time. The two builds ran side by sid
 
 The switch needs 3.3 of the 4 core-seconds that are left, so a run of bad luck takes many windows to work off. The next step is a cheaper packet, and then this run again on a quiet machine.
 The gain of extending slices was not measured alone on the wall clock. [The run on quiet cores](crew.md#with-a-third-of-the-cpu-taken-away) came later.
+
+## Details as built in 0.8.0
+
+### Windows
+
+With each answer, a switch says how much of the window it saw:
+
+| answer | when |
+|---|---|
+| complete | It saw the whole window, even if it did so late. |
+| partial | It started in mid-window, lost packets, gave the window up, or saw its clock step. Its counts are then lower bounds. |
+| unknown | It skipped the window, had no plan yet, or lacked the table. A switch on live interfaces also says this of the windows before its clock was set by over 0.1 s. |
+
+### Falling behind
+
+Stream nodes wait for a window until the next one closes. A switch that is behind at the close judges, from its recent speed, whether it can finish by then. If it can, the window is late but complete.
+If it cannot, it gives up the rest of that window at once, and counts the next from its start. So a switch that is a sixth too slow loses about one window in seven.
+After a short pause a fast switch also finishes a window that is already too late, because `previous` and long tables need it. After a long one, it skips to the last window that has closed.
+
+With several threads, a thread that loses its core holds up only the packets that it has in hand. The others read on for up to 0.3 s, but the preview and the seal need them all.

@@ -149,3 +149,8 @@ A count by IPv4 address takes two units, and by IPv6 address three. On the Tofin
 where a key and its counts do not fit a cell. A leased slot of an IPv4 count has about 95 bits. Two tables share a unit
 only if no packet can match both. In a typical program the first stage holds only lookups and the last only meters, which leaves 112 of the default 128 units.
 [Inside the emulator](emulator.md) lists every step.
+
+## Details as built in 0.8.0
+
+A key tries four slots in turn. The first three are held by **leases**: each packet of the holder lengthens the lease, and each packet of another key shortens it. A key therefore keeps its slot while it has over a fifth of the packets that come to it.
+The fourth slot takes any key, and spills the one that it replaces. The first belongs to the key's own region, so a flood elsewhere cannot take it.

@@ -60,3 +60,12 @@ A table can have a **period** of several windows. Its banks swap, and its pins a
 though it may lie in other units then. A real switch would have to keep it in place, or carry its registers over.
 Its spill quotas last for the whole period, but count in full against every window's limits, and it draws on none of the switch's pools. Counts have 40 bits if the period is over a minute.
 It is partial if the switch was in any window of the period, or got the table late.
+
+## Details as built in 0.8.0
+
+A table for a query with `every` has a **period** of several windows. Its banks swap, and its pins and sample change, only when the period ends. It goes on counting under any new program that has it unchanged.
+A real switch would have to keep it in place for that, or carry its registers over. Another switch's place in a filter on `switch` or `site` is no change.
+
+It counts only in the windows in which the switch is a member, and is not drained. The other windows of the period are hashed into its views' ids, so a switch that heard late of a change cannot answer with the wrong packets. Below protocol level 2, switches do not hear of drains. One that is drained at the close is then left out of the whole period, and one that has left is missing.
+
+Its spill quotas must last the whole period, and it cannot use the pool. The planner can resize it only between periods, so more room takes two periods to show. If an older query needs the room that the table was lent, it gets that when the period ends. The plans then list the former tables for as long as `previous` reads them.

@@ -62,3 +62,8 @@ so they take its keys from one switch, and ask others only for what is new.
 
 Those keys are pinned from the very next window: in the table where they showed, in the tables joined to it, and in those that count all its packets.
 No result rests on a preview, so a lost one only delays the pins by a window.
+
+## Details as built in 0.8.0
+
+What a run learns comes too late for the next window, which has already begun. So each switch also reads its counters when 70% of a window has passed. A few stream nodes ask for the newly heavy keys in this **preview**,
+and have them pinned from the very next window. A long table is previewed only in the last window of its period. No result rests on a preview, so a lost one only delays the pins.

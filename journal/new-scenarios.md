@@ -83,3 +83,73 @@ The full table takes 38 core-seconds to draw, as each of its 60,000 limits comes
 
 `gen` from 0.6.0 and from this change gave the same hashes for: the queries of all 15 scenarios; twelve windows and the training of eleven of them at up to 40,000 packets a second, `kestrel-storm`, `-surge` and `-hostile` among them;
 and seven windows of `small-hostile` at its own rate. Only `config.toml` differs, by the new setting for suspected alerts. `reference` also gives the same true results around the attacks of those seven windows.
+
+## Details as built in 0.8.0
+
+### The score
+
+Several scores count **attack rows**. These are the true rows that hold the addresses of a running attack, in the attack's own query or in one that is not known to have had that row just before.
+A row's size is its value divided by the threshold.
+
+| key | meaning |
+|---|---|
+| `queries_checked`, `results_checked` | How much was compared with the truth. |
+| `wrong`, `missing`, `doubled`, `out_of_order`, `refused` | Faults. `faults` describes the first 20. |
+| `results_naming_healthy_switch`, `healthy_switches_named` | The results that name a healthy switch as missing, and those switches with their windows. |
+| `alerts` | See below. |
+| `windows_with_switch_missing`, `exact_with_switch_missing`, `attack_rows_named_with_switch_missing` | The windows with a switch really out, and their own scores. |
+| `complete`, `complete_compared` | In those windows, the share of complete results, taken as for `exact`. The second key tells how many of the degraded ones among them were compared with the truth on the other switches. |
+| `by_customer` | For each query that looks addresses up in a table with a column `customer`: the customers, over all windows, none of whose keys an `affected` entry may cover. |
+| `rows_named_over_limit`, `rows_named_of_unknown_size` | For each such query that compares a value with a column of the table: the true rows at 1.2 times their limit or more that are in `rows`. If the query does not output the value, only an attack's rows have a known size, and the second key has the others. |
+| `exact` | The share of exact results among `all` that were owed, and among those whose true answer is `not_empty`. `share` is the lower of the two. |
+| `undecided` | Degraded results without rows or a truth. They count as not empty. |
+| `exact_labelled`, `exact_in_surge`, `exact_missed_by_surge` | The same as `exact`, for three groups: queries with a `kind` label, all queries during a surge, and those that the surge does not touch. |
+| `worst_query`, `worst_query_exact`, `worst_query_over_all` | The query with the lowest share, that share, and the lowest `all` share. |
+| `worst_kind`, `worst_kind_exact`, `worst_kind_in_surge`, `worst_kind_in_surge_exact` | The `kind` of query with the lowest exact share, and that share, over the whole run and during a surge. A query without that label is a kind of its own. |
+| `narrow_entries` | The `affected` entries that are no wider than a /24 or /48. In a query without an address key, any entry that does not cover all keys counts. |
+| `entries_covering_all`, `entries_covering_all_later` | The entries that cover all keys, with and without a surge's first window. |
+| `attack_rows_named` | Attack rows that are in `rows`. A slow-connection attack counts from its third window. |
+| `attack_rows_named_first`, `attack_rows_named_later` | The same in an attack's first window, and after it. Each new set of a moving surge's victims is an attack. |
+| `attack_rows_named_at_twice`, `attack_rows_named_of_unknown_size` | The same for rows at twice their threshold or more, and for rows that may be. |
+| `attack_rows_exact`, `attack_rows_exact_outside_surge` | Attack rows that are not in doubt, from the attack's third window on. The second key leaves out the queries that a surge is hitting. |
+| `detection`, `detection_by_kind`, `detection_by_size` | Of the attacks that caused a true row in their own query, those that raised an alarm. Also the seconds from the attack's start to that window's close. |
+| `false_alarms`, `false_alarms_by_kind` | Alarms whose key is not in the true answer. An alarm is a key in `rows`, or in the `sampling` strategy's `suspects`. |
+| `by_kind`, `by_window` | The main shares for each kind of query, with the `reasons`, and for each window. |
+| `misses` | For each kind of miss, its queries and windows. |
+| `floor_tuples_per_second` | With `--floor`, the fewest tuples that could give the true results: one for each true row and each switch that saw a packet of it. It leaves out queries that never group packets by all their output's keys. |
+
+### Outages
+
+`check` knows a scenario's own outages. Tell it of any other with `--down SWITCH:FIRST:LAST`, where windows are numbered as in results.
+At all other times a switch is healthy, and a result that names it is a miss like any other that is not exact.
+
+No result can be exact while a switch is down. One is **complete** if its only doubt is such switches, and its rows and suspects are the true answer on the others.
+`check` evaluates it again without those switches, and counts it as wrong if its keys differ. It takes a result at its word if a switch is `partial`, if the query reads past windows, or with `--truth` and no `--decide`.
+
+A window is scored separately if a switch was out in it. The same holds if one of its results names a switch that went out within the next two windows,
+or that was down in a window which its `previous` reads.
+
+### Alerts
+
+`check` raises alerts from the results by the planners' own rules, with the run's `[alerts]` settings. A **victim** is the key of an attack row, in a query whose
+alerts are not off. It counts once for each attack and query. An alert that is already firing counts too, but the one that stands for a query's further rows does not.
+
+| key in `alerts` | meaning |
+|---|---|
+| `victims_alerted` | Victims that had an alert, certain or suspected, by the last window whose true answer holds them. |
+| `windows_to_alert` | For those: from the first such window to the alert's. It has `p50`, `p99`, `worst`, and their number in `of`. |
+| `seconds_to_alert` | From the close of that first window to the delivery of the result that started the alert. It needs `--stats FILE`, and covers the first 200 windows. The time that a planner then takes to store the event is not in it. |
+| `victims_at_twice_in_time` | Of the victims that reach twice their threshold in any window, those whose alert came at most one window after it was due. Victims that are never due are left out. |
+| `false_suspected` | Suspected alerts whose key is not in the true answer of the window in which they start. |
+| `suspected_unchecked` | Suspected alerts whose first window has no truth. |
+| `victims` | With `--events FILE`, each victim with its `seconds_to_detect` and `seconds_to_alert`: until its first certain event, from the attack's start and from the close of its first true window. Each line of the file has the Unix time of an event's arrival, a space and the event. |
+
+An alert is due when the true results would raise it, and for slow connections no sooner than the attack's third window. With `--baseline`, it is due when another run raised it:
+
+```sh
+needlepoint run --scenario scenarios/small-storm.toml --windows 200 --out storm.jsonl
+needlepoint run --scenario scenarios/small-outage.toml --windows 200 --out outage.jsonl --stats stats.json
+needlepoint check outage.jsonl --scenario scenarios/small-outage.toml --windows 200 --stats stats.json --baseline storm.jsonl
+```
+
+Twenty windows hold only six attacks, so use a longer run for these shares.

@@ -37,3 +37,18 @@ differ by 2% at most. Flink's SQL engine, which batches its window aggregates, w
 At first the stream side lost: 1.8 against 4.0 on mirrored packets, and 0.11 against 0.53 on each switch's
 sums. A join of two such sums with its only threshold after the join did not finish. That row stays in
 the benchmark, and [stream-cpu.md](stream-cpu.md) tells what was done about it.
+
+## Details as built in 0.8.0
+
+```sh
+cmake --build build --target needlepoint rival_bench
+micromamba create -p build/peers -c conda-forge python=3.11 python-duckdb apache-flink-libraries openjdk=17
+build/peers/bin/python bench/peers.py         # or with --only duckdb, --only flink
+```
+
+| rival | Needlepoint's side | the work |
+|---|---|---|
+| DuckDB | The switch emulator on parsed packets in memory; also with the time to read out the answers, and with each batch in the CPU's cache | The 500 Kestrel queries together, and each stock query alone, on one window of a single switch. The SQL is generated from the compiled queries. |
+| Apache Flink | A real stream process, with the budget lifted | A keyed sum, and a join of two, fed with mirrored packets or with each switch's partial sums |
+
+Each table's note gives the rival's settings.

@@ -44,3 +44,23 @@ with the cube of the packets: on ample seed 7163 the reference evaluator did not
 Such a seed is now left out, and counted: see bugs/reference-does-not-finish.md.
 
 Crowded seed 32380 failed the check of its price, and rightly: see bugs/cell-read-two-at-a-time.md.
+
+## Details as built in 0.8.0
+
+`build/property_test` plans random queries, counts random traffic in real data planes, and judges every
+result against the reference evaluator. A failing seed is shrunk and printed.
+
+| trials | conditions | must hold |
+|---|---|---|
+| ample | default limits | nothing is refused, and every result is exact |
+| crowded | registers cut down after planning, so that keys collide | the truth lies inside the bounds |
+| harsh | tiny limits and budgets, every strategy, switches that fail | the same, within the budget |
+| banded | any of the above, with thresholds from random tables | the same |
+| outage | switches that are silent, restart or lack a window | the same; a suspected key is a row on the switches that reported, with or without those that lack only an earlier window, and has passed its threshold on all; with ample room, each such row is a row or a suspect |
+| wide | the kinds above, on 1,100 and 5,000 switches, of which 40 have packets | the same |
+| sampled | the kinds above, with switches that see one packet in 2 to 10 | the same, and no result that reads one is exact |
+| dropping | the kinds above, with switches that drop a few packets and count them | the same |
+
+```sh
+NEEDLEPOINT_SEEDS=1-5000 build/property_test --gtest_filter='*Harsh*'
+```

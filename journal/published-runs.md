@@ -104,3 +104,81 @@ c54366f8 on the rig, with live plans and all 100 windows counted and compared, o
 - **That a storm's truth takes 25 s a window.** It took about 40. The truth of ten of the operator's queries did not finish one window in 131 s.
 - The first three sets of 4a1f2ea, on seeds 961 to 963, were not scored: `check --stats` rejects that commit's statistics, and the script had been tried only on the new build.
 - Three pairs of 200 windows of `small-storm` and `small-outage` were given 110 s each, and did not end. The runs of 100 windows replaced them.
+
+## Details as built in 0.8.0
+
+### Benchmarks
+
+| suite | measures |
+|---|---|
+| `targets` | Calm, storm, surge, ops and hostile, each figure beside its target, tuples as a multiple of the floor, and the queries and windows that missed |
+| `kestrel-1000`, `tofino` | The storm with five times the switches and four times the queries, also with five times the stream nodes; on the two Tofino profiles |
+| `baselines` | The five textbook planners on one switch and on 20: with limits lifted, on light traffic, and with the real limits |
+| `sonata` | Queries that each planner admits, then tuples on those that both admit, also as a multiple of the floor |
+| `older` | The same against another build, given with `--older PROGRAM`. It must generate the same packets, as commit 4a1f2ea does. |
+| `sampling` | Attacks found, false alarms and time to name the victim, by kind and size of attack |
+| `levers` | The storm with each lever off alone, and with all off |
+| `shapes` | One switch, flat traffic, thresholds × 0.1 and no training, each with `sonata` too |
+| `scaling` | 25 to 1,000 switches and 50 to 2,000 queries, at 10⁸ packets a second, with plots. The small size takes the first three steps. |
+| `commands` | Each command's time and peak memory, on a small and a 10× input |
+| `captures` | The CPU time to replay a two-way capture, beside nfdump and beside reading the file. It needs 13 GB of disk. |
+| `live` | A live switch's rate and CPU time on a veth pair, beside a bare reader, and FastNetMon if it is installed. It needs root. |
+
+`bench/sflow_rate.py` gives the samples that a switch takes in a second of CPU time, beside sfcapd and sfacctd. It needs root, and the target `sflow_link`.
+
+These are the costs of one full-size window on the rig, with 32 cores. They are from commits c54366f8 and 54cd9bac, and include each run's start.
+
+| scenario | the run | its memory | its truth, with `--sample 5` |
+|---|---|---|---|
+| storm | 35 s | 15 GB | about 40 s |
+| outage, from the storm's recording | 2 s | 16 GB | the storm's |
+| surge, hostile | 84 s | 21 to 24 GB | minutes, most of them for distinct counts |
+| 1000 | 79 s | 74 GB | not timed alone |
+| mixed | 92 s | 21 GB | about 2 minutes |
+| ops | 104 s | 19 GB | the storm's, and over 2 minutes for the operator's queries |
+
+A surge's truth costs far more if a network-wide distinct count has its threshold near the victims' size.
+Separate processes need more memory than the rig: [150 GB for 1,000 switches](counting-rules.md#memory-with-1000-switches), when it was last measured, on 0.4.0 or earlier.
+
+### Time to detect
+
+```sh
+bench/detect.py                                        # about 4 minutes, as root
+bench/detect.py --setups needlepoint:1 fastnetmon:1    # other windows, and other averaging times
+```
+
+It sends floods of 1.5, 5 and 50 times a threshold through a veth pair, and times each from its first packet to its webhook. If Debian's `fastnetmon` is installed, that takes turns with Needlepoint on the same floods.
+The exit status is 1 if a median at the defaults is over 0.25 s later than the moment at which the threshold is passed, or over half of FastNetMon's.
+
+### The control path
+
+```sh
+bench/control_path.py kestrel-storm              # 200 switches take about 7 cores
+bench/control_path.py kestrel-1000 --speed 0.2   # 60 GB; full speed would take about 90 cores
+```
+
+It starts all of a scenario's processes on this machine and on the wall clock, but with 2 million
+packets a second in all, and at most 2 million destinations. It prints each role's CPU time for a steady
+window, and the delay from a window's close to its results. It does not check the answers.
+
+### One switch
+
+```sh
+bench/one_switch.py kestrel-storm --cores 0 1                  # the rest needs about six more
+bench/one_switch.py kestrel-storm --cores 0 1 --steal 0.333 --windows 103 --set stream.nodes=8
+```
+
+It runs one switch of the scenario's mean load on those cores, with all the queries and stream nodes. It prints the switch's CPU time and memory, and how soon it seals and answers.
+With `--steal`, which needs root, another process takes that share of each core, in random turns of 0.1 s. Answers are not checked, and one switch has more to answer than one of many.
+
+`bench/table_edit.py` times edits of one row of a table, on a cluster that is up.
+
+### An outage of the store
+
+```sh
+bench/store_outage.py                # about 7 minutes
+```
+
+It runs 2,000 light queries on 64 stream nodes, with two cores for each member of etcd, and prints each role's CPU use and the delivery times.
+It then kills all of etcd for five minutes, and times how long it takes until a whole window again reaches a client on time.
+The exit status is 1 if a result is missing, doubled, out of order or degraded.

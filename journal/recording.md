@@ -75,3 +75,10 @@ A count's bounds are about 1.2 times as wide as a normal variable's at the same 
 - A switch first dropped all records ahead of its clock when it started, as those are misdated. One that booted with its clock a day behind would have lost that day. It now waits until a pull has confirmed the clock.
 - A switch first ignored repeats of a question that it had answered, so that a credit serves once. With 20% of messages lost, one lost answer then often made it missing, and 19 of 100 results were exact. It now says that it is working until it has forgotten the answer.
 - Identical packets are one group, whose rows were counted by the sparsest switch's rate. So `inspect` thins all samples to that rate first.
+
+## Details as built in 0.8.0
+
+Each switch also keeps a sample of headers on its disk. No stream node reads it, so no live result rests on it.
+
+A planner divides a question about the past into **scans**, each of which filters and groups packets. Every switch runs the scans over its samples, and sends its largest groups with the most that any other has.
+The planner adds them up, turns each sum into bounds once, and runs the remaining steps over those. If what was withheld widens a row of the answer by over a quarter, it asks again for eight times as many groups.

@@ -124,3 +124,24 @@ would save about a quarter of a window in which every guess holds. But one new a
 second reading, and a surge would also have to guess its fine cells and bounds.
 
 The generator is now over a quarter of a surge window, and no other function takes more than a tenth.
+
+## Details as built in 0.8.0
+
+### Large inputs
+
+| option | what it does |
+|---|---|
+| `--sample PERCENT` | Evaluates this share of the queries, and the others only around their attacks. |
+| `--only PATTERN`, `--skip PATTERN` | Chooses queries by name, with `*` as a wildcard. |
+| `--threads N`, `--memory SIZE` | Limits the work, by default to every core and half of the memory. With too little memory, a window is read several times. Text keys and a join's right side are outside the limit. A join that makes more rows than fit in it, or in 1 GB if that is more, ends the command with an error. |
+| `--sieve`, `--no-sieve` | A [sieve](reference-evaluator.md#sieves) saves memory by first ruling out the keys that cannot pass a threshold. It changes no answer, and is on from 10⁸ packets a window. |
+| `reference --from N`, `--shard I/N` | Skips the first N windows, or evaluates part I of N, counted from 0. Each shard also reads the window before its first, so prefer a few long ones. |
+| `check --truth FILE` | Uses the output of `reference`. Repeat it for each shard. Add `--decide` to evaluate the degraded results without rows that the files lack. |
+
+### A run on the wall clock
+
+`collect` ends after the cluster's last window (`init --windows N`), after its own `--windows N`, or on Ctrl-C. Only the first way counts
+exactly the windows' packets. Do not give `--first-window` to `reference`.
+
+In real time, a query change can take effect later than the scenario says. With `--first-window`, `check` allows a delay of 4 windows, or `--change-delay N`,
+and counts these in `delayed_changes`. It therefore cannot see the loss of a new query's first results, and a stored truth does not cover the old version's extra windows.

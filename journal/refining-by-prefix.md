@@ -116,3 +116,11 @@ Pins that a table has no room for get single counters. A packet touches each row
 
 Behind a narrow filter, a flooded /24 also **claims** a free block in the pipeline. It tries one block of each row, whose lease works as a slot's does. Once its packets have reached each of 16 groups
 of hosts, it keeps the block until the window ends. That takes about 50 packets. The block lacks those, so it gives only lower bounds, but they name the victims in the first window.
+
+## Details as built in 0.8.0
+
+A table that counts by address also counts by prefix, which gives an upper bound for every key in the prefix. It starts with the /8s and its customers' prefixes.
+When a stream node asks it to **zoom** into a prefix, that prefix gets counters of the next level: /16, /24, and for IPv6 on to /64. A zoom ends 16 to 32 windows after it was last asked for.
+
+Zooming into an IPv4 /24 gives it a block of 256 exact counters, one for each host, from **host rows** that all tables share. Behind a narrow filter, a flooded /24 can also claim a free block by itself, within about 50 packets.
+That names the victims in the flood's first window, with lower bounds.

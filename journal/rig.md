@@ -102,3 +102,130 @@ So compare a design with a baseline from the rig itself, on the same recording, 
 
 - Neither the wall clock's mode, nor faults, links or charged CPU, has run at full size. They are tested on 4 to 20 switches.
 - The rig has not run on more than 8 cores.
+
+## Details as built in 0.8.0
+
+### Modes
+
+Each column of figures is headed by its mode, such as `virtual time, recorded plans, 0 of 8 counted`. Quote the mode with the figure.
+
+| part | says |
+|---|---|
+| `live plans` | The planners trained, admitted the scenario's changes and replanned from the nodes' usage. |
+| `recorded plans` | The last live run's plans were published at their old times. They do not respond to this run. |
+| `N of M counted` | So many windows had every packet go through the pipeline, with the pins that this run asked for. The others came from the cache. |
+| `CPU charged` | Each callback took the CPU time that it really took, and each message 9.5 µs more at both ends. |
+| `N Mbit/s` | From the first window on, every switch has a link of that speed each way, with a queue. |
+| `wall clock` | Real processes and sockets; see below. |
+
+| to work on | use | because |
+|---|---|---|
+| the scheduler, credits, rounds or the agent's answers | no option | Nothing that was counted depends on them, but for pins. |
+| admission or the planner | `--plans live` | **A change to the planner's code is not noticed,** unless it changes a plan's types. Windows whose program stays the same still come from the cache. |
+| pins, previews or skips | `--most-drift 0` | See the next section. |
+| the switch's tables | `--plans live` | Their windows are counted anew, so the rig saves only memory and the stream side's waits. `--set surge.start_window=1 --windows 4` reaches a surge sooner. |
+| a figure to publish | `--plans live --most-drift 0` | Only then is the whole loop closed. |
+
+Without `--charge-cpu`, the same recording gives the same results on any number of threads.
+
+### Pins
+
+A cached window has the pins and skips that its recording asked for. Answers are right all the same, as each reading says whether its key is pinned.
+But a stream side that asks for better pins gains nothing by them, and one that asks for worse ones loses nothing.
+
+The rig therefore sends this run's pins through a real agent, and compares the entries that come out with the recording's. The table "Sources" gives the
+differences for each window. `--most-drift PERCENT` counts a window again, and replaces it in the cache, if more than that share differ.
+A few missing victims can decide a network-wide result, so a small drift is no proof. After a change that moves the exact share by several points, run once with `--most-drift 0`.
+
+### The cache
+
+A recording lies in `build/bench-cache/`, one for each scenario, seed and change to the traffic, or in `--recording DIR`. It holds one version of each window.
+To compare two layouts in turn, give each its own folder. Two runs may share one only if neither counts or plans.
+
+| what | is used again if |
+|---|---|
+| a window | The switch program is the same, byte for byte, and the drift is allowed. |
+| all windows | One switch of each, counted again at the start, gives the same bytes. That is the busiest switch in the first window, and another in each later one. |
+| the plans | The settings, the queries, their changes and the plans' types are the same, and they cover the windows. `--plans recorded` allows other settings. |
+| the true results | As for the benchmarks: `--keep-truth` ignores changes to the code, and `--truth FILE` takes any output of `reference`. |
+
+So a change to the generator or the emulator empties the cache only if it changes what is counted. One that shows at few switches, such as a single attack's, can go unnoticed: then delete the folder.
+At full size the true results cost more than the recording, so compute them once, in shards, and keep them. A degraded result that they lack counts as having rows.
+
+### Faults
+
+`--fault KIND TARGET AT FOR` can be repeated. Times are in seconds, from the first window's start.
+
+| kind | does |
+|---|---|
+| `kill` | Ends the process, and starts a new one afterwards. The store only stops answering. |
+| `pause` | Holds its callbacks and messages until afterwards. |
+| `cut` | Loses all messages to and from it. |
+
+A target is `stream-N`, `planner-N`, `store`, or the name of a switch or a site. `check` is told which switches were down, and scores those windows apart. A scenario's own outages are added to these, but `rig` cannot play them on the wall clock. Its slow switches are slow on both clocks. The simulator has subtler faults.
+
+### What is approximated
+
+- **All switches run a window with one program and one set of pins:** those of the switch that was sent most. One that missed a plan or some pins does not suffer for it.
+- A switch that starts in mid-window has the whole window's counts, though it says that they are partial.
+- A switch is 40 ms from everything. Other hosts and the store are one step apart, which is 5 ms unless `--step` says otherwise.
+- A link is one queue, which drops messages past 128 MB. There is no TCP: no handshake, congestion control or resending.
+- The store is the simulator's, in memory. It takes no time, and has no elections.
+- Delivery is timed to the commit, not to a client.
+- CPU times leave out sockets, and the switches' leave out counting and writing pins. Nodes share one decoded copy of each plan, and planners share their training and usage.
+  With `--charge-cpu` each of a node's threads has a core to itself, and the times vary with the machine's other work.
+- Packets go through the pipeline in slices of 30 ms, as on the wall clock.
+
+### On the wall clock
+
+`--wall-clock` then plays the recording to a real cluster on this machine, and prints its figures in a second column. etcd, the planners and the stream nodes are the product's processes.
+Each switch has its own thread, port and TLS connections, and serves cached windows, so it needs no cores for packets. Pins do not feed back, and no delay is added.
+
+### On many hosts
+
+`bench/pack.py` writes a *bundle*: a folder with the programs, their libraries, a cluster file with its credentials, and a recording's plans and tables. It takes the scenario's options as
+`bench/experiment.py` does. The counted windows stay behind, and each host counts its own switches again from the tables, which gives the same bytes.
+
+```sh
+bench/pack.py kestrel-1000-wide --seed 601 --windows 8 --out bundle \
+    --switch-hosts "$(seq -s, -f 'tap%g' 50)" --stream-hosts "$(seq -s, -f 's%g' 40)" \
+    --planner-hosts c1,c2,c3 --etcd-hosts c1,c2,c3
+```
+
+Copy it anywhere on each host, which needs only Debian 12. It holds all the test cluster's keys. A host with switches can have no other role, and needs an open file for each pair of one of its switches and a stream node. Then run these in order:
+
+```sh
+bundle/play count STATE HOST    # on every host, and wait for all
+bundle/play run STATE HOST &    # on every host
+bundle/play collect STATE 60    # at once, on one; the first window begins in 60 s
+needlepoint check STATE/results.jsonl --scenario bundle/scenario.toml --truth TRUTH
+```
+
+`collect` prints the Unix time of the first window, by which to time faults, and leaves `stats.json` beside the results. There, each switch gives the CPU time of all its host's switches.
+To play again, end the processes and delete all but `STATE/recording`.
+
+### Cost
+
+Measured with release 0.6.0's roles, on 8 cores of a busy 2.1 GHz Xeon. A replay pays only for the nodes, and 3 s for reading a window of 1,000 switches: four windows of `kestrel-1000-wide` took 4 minutes.
+
+| for each window | counting | all nodes | on disk | peak memory |
+|---|---|---|---|---|
+| `kestrel-surge`: a calm window; one of the surge | 105 s; 260 to 310 s | 3 s; 11 s | 0.44 GB, in calm | 9 GB |
+| `kestrel-1000-wide` | 160 to 270 s | 50 to 130 s | 1.6 GB | 44 GB |
+
+### Accuracy
+
+The rig's figures are in the mode `virtual time, live plans`, with all windows counted, and with release 0.6.0's roles. The others are from real, unpaced processes:
+those of 0.6.0 for `small-surge`, and 0.5.0's published runs of 20 windows for the rest. [The journal](rig.md#against-the-published-figures) has more, and the gaps.
+
+| scenario, seed | measure | real processes | the rig |
+|---|---|---|---|
+| `small-surge`, 601, 20 windows | exact share, % | 81.9 | 83.7 |
+| `kestrel-surge`, 602, 7 windows | attack rows named in the surge's first window, % | 63.4 | 61.6 |
+| | exact share, %; the rig's is projected to 20 windows | 95.8 | 94.0 |
+| `kestrel-1000-wide`, 601, 8 windows | million tuples a second: mean; peak | 4.89; 6.85 | 5.14; 6.84 |
+| | budget idle while throttled, % | 51 | 49 |
+| | degraded results in the first three windows | 953, 421, 267 | **1,338, 904, 601** |
+| | exact share, %; the rig's is an estimate for windows 4 to 6 | 69.5 | **60** |
+
+In `small-surge`, cached pins moved the exact share by 1.8 points at most, and the rows named by 3.2, when the budget was halved or quadrupled or previews were turned off.

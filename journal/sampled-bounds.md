@@ -53,3 +53,8 @@ At 1 in 50 the switches then get as many samples as at full size and 1 in 1,000,
 At 1 in 50 no result was throttled, and 13% had no key in doubt. The 31 exact results of each run are those of a first window that `previous` rules out, which read no switch.
 The exact half of the switches gives much of each lower bound. Most results have a wide entry, as most of the 480 customers' thresholds are under 100 samples, or are of distinct counts.
 
+## Details as built in 0.8.0
+
+A sampled switch counts each sample once, and multiplies its readings by the rate. Every answer says so in its header, which older releases refuse to read.
+A run adds those estimates up like any counts, and chooses its questions by them. Only then is each key's sum from the sampled switches turned into bounds, once for all of them.
+An estimate just under the quiet bound proves nothing, so the run lowers that bound to the largest estimate that does.

@@ -100,3 +100,16 @@ A price is what the whole result took in the last window, corrected by the switc
 Light results ask first. A run that is to finish asks at once, and its answers wait at the switches, so the runs of a node share their pulls.
 Each step of naming doubles what the result has had, and flooded queries with few rows take turns that change with the window.
 A throttled query that takes far more than the plan expects gets one small round in every other window, in case it has turned light.
+
+## Details as built in 0.8.0
+
+A switch sends only what it is asked for. Each request carries a **credit** of tuples, and a node gives credit only while the last second's tuples and its open credits fit in its share of the budget.
+The switch answers as far as the credit goes, and queues the rest for a later request. Each reply costs a tuple, so the rounds of all a node's runs go out together, in **sweeps**. A round waits up to 0.1 s for the next, or 0.2 s with 1,000 switches.
+
+When a node cannot afford every run, one rule decides between them (`stream/scheduler.h`). A run can spend tuples in two ways: on finishing, which makes its result exact, or on naming more of its keys with lower bounds.
+The node first pays for whatever fits within a query's reservation. Runs that finish within theirs also ask first, and no other takes the room for their later rounds, except for a light run's last few tuples while all can finish. The node next finishes the results that are cheap, or that cost at most half as much again as usual.
+It then takes the remaining steps in order of price for worth, as far as they fit before the deadline. A step's price comes from the last window, and its worth is higher if the result has rows and the more it is expected to name.
+Last come finishing a coarse query's result, and naming keys where that has lately found none. Queries that came to a full cluster get only what would be left if all the others finished.
+
+The next window's light results are a claim in that same rule, for up to a quarter of the share, so their first rounds need not wait for this window's dear runs. Only reserved and very small runs pass it.
+A run that cannot finish and is past its reservation ends at 2.4 s, or at 2.6 s if it lacks a slow switch's answers. One that can is planned to end within its window, and goes on to the deadline only if it is light, reserved, nearly done or catching up, or to make up for what a long result took.

@@ -16,7 +16,7 @@ that it has: see [admission](../docs/internals/planner.md#admission).
 | spills | those pairs, or the keys at that switch, plus an attack's |
 
 A table keyed by destination also has room for a surge, spread by live networks and not by traffic: a
-[pool of pins](../docs/internals/switch-model.md#pins), and cells if a query reads all of it. Default switches plan for about 4,000
+[pool of pins](cells-with-incumbents.md#details-as-built-in-080), and cells if a query reads all of it. Default switches plan for about 4,000
 victims, and others in proportion to their registers. A table behind a narrow filter starts with a fifth of the pins.
 
 A leading distinct count that is only compared with a threshold is made cheaper in up to three ways.
@@ -97,3 +97,26 @@ takes it for a surge. For 16 windows, queries then grow only into free room.
 - **Mirrors leave counts their spills.** A mirrored packet takes far more of the agent's memory, above all with its payload. So mirrors' needs take at most half of that,
   and their pools only what leaves the counts four times their claims, or the other half. Mirrors that ran before an upgrade from 0.5.0 keep the needs that they had.
 - **Small captures are exact from the first window.** On a small network, or without training, every leaf simply gets a fair share.
+
+## Details as built in 0.8.0
+
+### Room
+
+These rules decide how much room a leaf gets. [Sizing rules](sizing-rules.md) has the figures.
+
+- **A low threshold is expensive.** The number of cells grows with the traffic divided by the threshold. Without a threshold, it grows with the number of keys.
+- **A table of a few busy keys has a pin for each,** if it is read whole.
+- **Tables that are keyed by destination have room for a surge.** Default switches plan for about 4,000 victims.
+- **Spills are pooled,** because each switch sees much traffic for only a few regions, and large fixed quotas would mostly lie idle.
+- **Counters for zooming and slots take what is left,** the oldest queries' first. On a large network, the first eight tables that usually have rows or count much of the traffic keep half the slots that they want, and the shared counters for hosts stay. Only the oldest request's queries may grow into those slots, down to a fifth. A late query leaves that half to every table.
+- **Mirrors are guaranteed at most half of the memory for spills,** because a mirrored packet is far larger than a count's spill.
+- **A new or growing mirror leaves the counts four times the spills that they want,** or three quarters of all, so that they can still prove an attack. So does a distinct count without a threshold. A small mirror may still borrow as much as an average table.
+- **On a small network, or without training, every leaf gets a fair share,** so small captures are exact from the first window.
+
+### Replanning
+
+Stream nodes report what each leaf uses. The planner then moves cells, pins and spills to the leaves that are crowded or inexact, adjusts
+reservations, moves queries off busy nodes, and makes coarse queries finer. A new plan never changes a query's steps or version.
+
+The planner checks each plan as a switch would, and does not publish one that fails. If the `[switch]` limits are lowered so far that the guarantees no longer fit, it plans all queries anew. If they do not fit together, it admits the oldest first and the late ones last.
+Those that fit in no form fail, and one that is split differently gets a new version.

@@ -61,3 +61,22 @@ On real processes, one of 20 switches was stopped from 0.1 s before each close u
 - **Probes at most 1.8 s apart** kept clogged links from draining. They are further apart again where most links have a queue.
 - **A pull for each unsealed window** cost more than it gained: see [the open seeds](bugs/slow-switch-and-node-faults.md).
 - The new tests also showed two older bugs: in [the second pass](bugs/second-pass-forgets-late-switch.md), and in [committing a backlog](bugs/backlog-writes-kept-rows-twice.md).
+
+## Details as built in 0.8.0
+
+A round waits 0.2 s for its answers, and for as long as they keep coming. It then goes on without the switches that are late, unless those are most. The first round does not wait at all for one that was slow or overdue in the last window. The run takes their traffic to be none, and does all that it can with the others.
+That only chooses the questions: a result has no upper bounds while a switch has not answered.
+
+The late switch's question stays open, and a probe waits at the switch for its seal. When that is answered, the question is sent again with a new credit. Further rounds ask the switch what it has missed, and the others about what it has raised.
+The run holds tuples back for those rounds, and sends its pins at 2.3 s if it is still waiting. So a switch that seals up to 2.5 s late costs only time. One that seals up to 3 s late may leave a result to the deadline, but is not named.
+
+One class judges each link (`stream/links.h`), by how long it has owed an answer and how long its last one took. After a late seal or a pause the newest probe has hardly waited, so neither is taken for a slow link.
+
+| state | the switch | what follows |
+|---|---|---|
+| late | has owed an answer for 0.2 s | Rounds go on without it. |
+| slow | took over 0.6 s for its last answer | It is at fault. |
+| overdue | has owed an answer for 0.6 s | The node tries the other switches and asks its peers, as it may be the one that is cut off. |
+| silent | has owed an answer for 3.4 s, or for `switch_wait` | It is at fault, and nothing waits for it until it answers a probe. If it has shown that it is alive, the wait is twice as long, so the next window can be exact. |
+
+A switch is also at fault if it takes over 0.6 s for an answer once it has sealed that window, or should have. A result that lacks a switch's answers names it only if it is at fault, however the run ended.

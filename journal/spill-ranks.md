@@ -118,3 +118,13 @@ A register counts each region's thin sample, so the agent knows when it holds al
 A reading is **whole** if none of its cell's spills was dropped or thinned
 out and no counter saturated. The agent finds that out by comparing the cell's packet count with the
 packets that its spills stand for. It sends spills as they are and never sends a sum of them.
+
+## Details as built in 0.8.0
+
+A **spill** is a record of what the pipeline could not count by name. The way to the agent is narrow, so spills are limited. A spill first tries the switch's shared **pool**, and then its region's **quota**, which nothing else can take.
+
+The pool is a token bucket that holds a sixteenth of a window's spills. Each region has a **rank**, which rises with the spills that it has just wanted and falls with the worth that the plan gives it.
+The higher the rank, the fuller the bucket must be to let a spill pass. So a flood is refused before a quiet region is. A flood that has just begun still has a low rank, so a count that has spilled steadily may go deeper into the bucket for a moment, once in a window. So may a quiet distinct count or mirror.
+
+Further spills are dropped, except that a distinct region can have a **reserve**, which keeps a sample that is 16 times thinner or, if the region does not sample, the pairs of its pinned keys. The agent notices a loss by comparing a cell's packet count with the packets that its spills stand for.
+A cell that lost none is **whole**.

@@ -108,3 +108,14 @@ It had not: the load is even, and in both releases every node stops at half of i
   or a second `reduce`, and commits one result.
 - The parts of a `top` leave out rows under a floor, a little below the last window's k-th value. If too few are left, they run again with a lower one.
 - A part whose node falls silent is placed again. If it is still missing at the deadline, its keys are affected.
+
+## Details as built in 0.8.0
+
+Each query has one stream node as its **owner**. If the query is expensive, the owner divides its keys into up to 64 **parts** and offers them to other nodes.
+Each part runs the steps that treat each row by itself. The owner then merges the rows, runs the remaining steps, such as `top`, and commits one result.
+If the plan expects a query to need most of at least 32 nodes, each part has a fixed node, so that several such queries load them evenly.
+A part whose node falls silent is given to another, and if it is still missing at the deadline, its keys are listed as affected.
+
+Very heavy queries that read the same cells are divided in the same way, so that their parts can share the switches' answers. Four queries about one flood then cost about as much as one.
+The parts take turns to ask about those cells, and ask about their other tables at any time.
+A query that mirrors packets, or is keyed by `switch` or `site`, is not divided.

@@ -159,3 +159,29 @@ A profile of one host in a run like A, as shares of all its time: reading update
 ## A lead
 
 In run A, 138 suspected alerts started, against 17 certain ones. Those that we read had no key, and came from results that lacked a switch and were cut short. That is true to the rules, but an operator would not want so many for one slow host.
+
+## Details as built in 0.8.0
+
+`bench/hosts.py` runs one scenario on many hosts, checks a sample of its answers, and shows where the time went. It reaches no host by itself, so you copy the folder and start the commands by your own means.
+Try it on loopback first, where it takes every step:
+
+```sh
+bench/hosts.py rehearse small-storm --out /tmp/rehearsal --windows 5
+```
+
+1. Write a folder with the programs, their libraries and the cluster file, and copy it to every host. A host needs only Python 3.11 and Debian 12's C library. The clocks should agree within a few milliseconds.
+
+2. On every host at once, run `lab/host start NAME STATE`, where `STATE` is a new folder. Each host samples its CPU. The client records the results, their arrival and the timeline.
+   The last three hosts compute the true answers of three windows, each of which takes about 25 core-minutes at full size.
+3. On the client and those three, run `lab/host wait NAME STATE`.
+4. On every host, run `lab/host stop NAME STATE OUT`, and copy all that it writes to `OUT` into one folder.
+5. Run `bench/hosts.py report lab FOLDER`. It exits with 1 if a result is wrong, missing, doubled, out of order or late, or a query was refused.
+
+The report times each victim's alert, with the run's results standing in for the windows that have no truth. It gives each other figure beside its limit. A typical result needs 5 ms to seal, 11 ms to read its registers, half a round trip, and 5 ms to commit. The slowest 1% need three more round trips, and a packet needs 12 ns.
+These are [estimates](delivery-time.md). `--round-trip-ms` tells the tool how far away the switches are, and adds no delay.
+
+A scenario's switches differ in load by a factor of six, and far more in a surge. So they are placed by their peaks in the first 200 windows, with a thread for every `--pack` packets a second, up to eight.
+A host that is listed twice takes twice the load. A packet takes about 50 ns of a shared Zen 4 core, and twice that with 2,000 queries, so leave two thirds of each host's CPU free at that rate. One host that cannot keep up degrades every result.
+
+For an unpaced run, deploy the scenario with `init --windows 20 --pack 4e7`, and set `speed = 0` and `timeline = [{first = 599715200, last = 599715219}]` in the file.
+Give etcd and the planners a host without switches. Mind the network queues, or every step waits for TCP.

@@ -158,3 +158,14 @@ A surge makes thousands of keys true at once, and reading each at every switch c
 afford that names keys first. It starts with the switches that see most of the surge, and stops asking about a row once the row is
 certain. A distinct count at twice its threshold is proved from 200 to 400 samples. So its run lists three hot switches, guesses each key's count from their part of the surge, and samples the largest keys. A sample that is cut off proves nothing, so a round
 asks for as many whole samples as its grant covers. If tuples are left, the run goes on to exact values.
+
+## Details as built in 0.8.0
+
+A surge puts thousands of keys into an answer at once, and reading each at every switch can exceed the whole budget. A run that cannot afford that names the victims first.
+It starts with the switches that see most of the surge, and stops asking about a key once that key is certainly a row. If tuples are left, it goes on to exact values.
+If a run cannot even name them all, the next ones take shares of the keys in turn before the largest, so that a smaller attack is named too.
+
+To narrow what remains in doubt, the run reads the switches' counts by prefix. A prefix whose total is within the quiet bound holds no victim, so `affected` lists only the others.
+The switches then count those more finely, and a flood that moves about inside a /24 is exact from then on.
+
+Spoofed sources fill every cell of a table that is keyed by source, so that no source can be ruled out. But they aim at few destinations. The stream nodes find those, and the switches skip them until the flood ends.

@@ -112,3 +112,25 @@ share, so the script adds them back.
 The first versions had an eighth to a third of the packets. `hosting` then had 40,000 keys for 387
 queries, so its true rows alone came near the budget by a rough estimate, and it was 27% exact. The
 traffic was raised before any figure above was taken.
+
+## Details as built in 0.8.0
+
+```sh
+bench/shapes/measure.py hosting access exchange datacenter scrubbing --seed 7
+```
+
+These networks are unlike Kestrel's. Each has 8 to 40 switches, 200 to 500 queries and tight registers. Its budget is half of what sending every key from every switch would take.
+The script runs 12 windows, checks every result, and prints the exact share, the refusals and the reasons for each kind of query. Each workload takes 60 to 140 core-seconds.
+
+Four more share one network and its queries, and each adds one difficulty:
+
+| workload | difficulty |
+|---|---|
+| `drift` | Training has a quarter of the packets, and 60% of the nets then exchange their rates. |
+| `pulses` | The last second of each window has 60 floods, each on a new victim. |
+| `thin` | 300 victims get a few SYNs at each of 40 switches. |
+| `nested` | Three tiers of resellers hold the customers, and 8 to 20 keys pass each threshold. |
+
+`--program FILE` runs another build, `--keep DIR` keeps the inputs and logs, and `--floor` adds the
+fewest tuples that could give the true results. The exit status is 1 if a run fails or a result is wrong,
+missing, doubled or out of order.

@@ -92,3 +92,41 @@ a window, which then gets its part of the packets.
 - The two directions of a connection are unrelated.
 - Groups of 32 nets, scattered over the address space, share their home switches. A pair that enters
   at two switches does so at two of like load.
+
+## Details as built in 0.8.0
+
+### Outages
+
+An outage lasts whole windows. It begins just as the window before it closes, so that window's results lack the switch too.
+It happens wherever a switch makes its own packets from the scenario: in `run`, `up` and a deployment. The switch's process stays up, for the run's statistics.
+In an unpaced replay, a switch that is out still gets the plans.
+
+### Slow switches
+
+A **slow** switch stands for one on a busy host. It loses no packet, but runs `delay_seconds` behind the clock. So it has a window's preview and seals the window that much later,
+and then answers as promptly as any other. When its turn ends, it catches up as fast as its CPU allows. Slowness and outages take different switches until every switch has had a turn.
+
+Slowness changes no packet and no true result. It applies wherever outages do, and on the rig. In an unpaced replay, the stream nodes' virtual time is charged the delay.
+
+### The customers' table
+
+`customers.csv` has a row for each prefix, and a column `NAME_limit` for each `[[limit]]`. A limit is drawn like an alert's threshold, from that customer's own
+traffic in the prefix's IP version. A nested customer's prefixes lie inside another's, so the longest match counts.
+
+```
+prefix,customer,syn_limit,amplification_limit,sources_limit
+```
+
+Drawn attacks take their turns at each limit, for a customer that is drawn evenly. `check` takes the query called `NAME` as such an attack's own.
+
+### What is generated
+
+[The model](traffic-model.md) has every distribution. In short:
+
+- **Traffic** is heavy-tailed, clustered in prefixes, and drifts from window to window. It is 80% TCP and 15% IPv6.
+  A source–destination pair keeps to one switch, except for 5% that enter at two.
+- **Queries** take the 16 stock kinds in turn, each for a customer or for the whole network. An *alert* has its threshold at 1.5 to 10 times the largest
+  benign value. A *report* has one that about ten keys pass. They carry the labels `kind`, `role` and `customer`.
+- **Changes** come in threes: one query is replaced, one removed and one added.
+- **Attacks** each aim at one alert, and add a multiple of its threshold in each window. One in five lasts a single window, and one in five
+  is spread over all switches.

@@ -60,3 +60,9 @@ The cost at a node is for each answer, so its share will grow as answers get che
 - A switch that sealed late with little CPU may have waited for a lock or for a core. The time that its threads stood in the kernel's run queue would tell those apart.
 - A node's short delays in reading answers count as waiting for switches or for the store.
 - Catching up with a slow switch counts under `later_halves`, and not against that switch.
+
+## Details as built in 0.8.0
+
+A planner keeps the last 100 windows in full, as far as they fit in 400,000 seals, runs and results, which take 90 to 140 MB.
+
+A switch's report is about 45 bytes a window, inside a message that it sends its planners anyway. Stream nodes take in no tuple for it, and nothing is written to the store.

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the system as it was then, and [the manual](../docs/README.md) describes it now.
-[bugs/](bugs) has one file for each bug, and [trials/](trials) the code of options that were dropped. `grep -m1 '^# ' journal/bugs/*` lists the bugs by title.
+[bugs/](bugs) has one file for each bug, with [a list of the open ones](bugs/README.md), and [trials/](trials) the code of options that were dropped.
 
 ## The switch
 

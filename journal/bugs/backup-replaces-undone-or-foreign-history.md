@@ -11,3 +11,5 @@
 **Tests.** `test_a_backup_keeps_the_last_copy_of_undone_history_and_of_a_lost_store` in `tests/history_test.py`.
 
 **Still open.** `status` does not count lost undone windows, and nothing is compared if the old file has no history or `--no-history` is given. Each has a `KnownBug` test.
+
+**Since then.** Both were mended: see [lost undone windows](lost-undone-windows.md), and `test_a_new_store_replaces_no_backup_that_lacks_history`.

@@ -10,3 +10,5 @@
 
 **Tests.** `FullStoreTest.ItsVeryLastDeletionFreesIt`. Its first version passed without the fix, as the `crowded` key refused the results that were to fill the store.
 `KnownBugItFreesItselfOfResults` shows what is left: deleting results takes a put, so a store that they alone have filled needs a higher quota.
+
+**Since then.** A store that results have filled [now frees itself](results-fill-store.md).

@@ -9,3 +9,5 @@
 **Fix.** Each query also carries over its past, its trial and its seniority.
 
 **Test.** `ReplanTriggerTest.PlanningAfreshKeepsAnInheritedPast`. The same tester showed that age does not decide which query fails. That is open, and two tries at a unit test did not show it.
+
+**Since then.** Age now decides, as `ReplanTriggerTest.UnderLoweredLimitsTheNewerOfTwoRivalsFails` shows.

@@ -11,3 +11,5 @@
 **Still open.** A flow of equal datagrams whose identifications wrap within half a second, or twelve times in a window, is not compared (`KnownBugIdentificationsThatWrapWithinHalfASecondHideTransit`).
 
 **Tests.** `RepeatCheckTest.AFloodInTransitIsRefusedThoughItsIdentificationsWrap`, and `AFloodThatIsSpreadOverTwoSwitchesIsNotInTransit` against false refusals.
+
+**Since then.** Such a flow is [now compared](steady-delay-shows-transit.md).

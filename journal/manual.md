@@ -34,3 +34,10 @@ Checking the pages found these faults:
 
 `tests/tutorial.py` runs a tutorial's commands on a terminal, because `watch` prints JSON into a pipe and the page shows text. The first tutorial sends 750 packets against a threshold of 300.
 Wherever a window's boundary cuts that burst, one side passes the threshold, and no alert's value can double. So there is always one `start` and one `end`, with no sleep.
+
+## The reference and the internals in 0.8.0
+
+Without the performance page, they had grown to 32,200 words, and the aim was 18,000. It was missed by about 2,500. The internals fell from 18,600 to 8,300, and what they lost stands under "Details as built in 0.8.0" in the entries on its subject.
+The reference fell only from 13,600 to 12,200, as the rest is promises, fields and limits. Moving the keys of scenarios, scores and statistics here would have met the aim, but programs read those, and the journal is not kept current.
+
+The baseline planners and their solver stay in the product. `--strategy` is part of the commands' interface, and `run`, `up` and the benchmarks use it on real clusters. Only those planners call CBC.

@@ -120,3 +120,12 @@ reservations, moves queries off busy nodes, and makes coarse queries finer. A ne
 
 The planner checks each plan as a switch would, and does not publish one that fails. If the `[switch]` limits are lowered so far that the guarantees no longer fit, it plans all queries anew. If they do not fit together, it admits the oldest first and the late ones last.
 Those that fit in no form fail, and one that is split differently gets a new version.
+
+### Looking at a plan
+
+```sh
+ninja -C build planner_bench admission_bench
+build/planner_bench scenarios/kestrel-calm.toml                       # tables, totals and timings
+build/admission_bench scenarios/kestrel-calm.toml 7 50 50s refuse     # verdicts in 50 requests, also shuffled; refusals
+build/planner_bench scenarios/paper.toml 'strategy = "sonata"' syn_   # and explain matching queries
+```

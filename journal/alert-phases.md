@@ -26,3 +26,22 @@ The second was chosen. A firing alert now stores 7 members, where it stored 23.
 
 One small program, which takes a stored state and a result, was linked once with 0.7.0's libraries and once with the new ones. 1,500 random histories of 50 windows ran twice: on 0.7.0 alone,
 and with a random one of the two taking each window from what the other had stored. All 37,818 events were equal. Thirty of those steps, with 0.7.0's bytes, are in `src/delivery/testdata/alerts-0.7.0.json`.
+
+## Details as built in 0.8.0
+
+### Ends and holds
+
+A degraded result can leave a key in doubt, and doubt never counts as absence. Such a window starts the end hold again, but not the start hold.
+
+| `reason` | meaning |
+|---|---|
+| `switch_drained` | The key is absent, but a switch that has been [drained](../docs/operations/members.md#a-switch-that-stays-down) since the alert began, or removed in or after the last window that had the key, may still carry the attack. A drain also counts if `previous` or `earlier` has begun to read it since then. |
+
+An alert goes on under a new version of its query, such as one with an edited table, except in these cases:
+
+| the new version | the alert ends |
+|---|---|
+| lacks the key for `end_hold`, and has never had it | as `query_changed`, because that version may not look at the victim at all. |
+| has other key columns, another `group_alerts_by`, or other looked-up values for the victim | at once, as `regrouped`. The victim's new alert starts after that. |
+| adds, changes or drops the label `customer`, or one that any [token](../docs/operations/access.md#limiting-a-token-to-a-label) is limited to | at once, as `relabelled`. The `end` has the old labels, and a new alert has the new ones. |
+| has `alerts = "off"` | at once, as `turned_off`, with the old labels. |

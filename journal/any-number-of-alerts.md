@@ -62,3 +62,24 @@ With whole clusters on two cores, before steady rows were added:
 - Suspected and grouped alerts, and queries with `every` or a `switch` key, have no steady rows.
 - Starting a million alerts, and taking them over, need more than a core for some windows. The catching up after an outage was tested in virtual time only.
 - Every planner's ledger reads all states in each second that has an event, and `/v1/alerts`, the metrics and Alertmanager unpack them all.
+
+## Details as built in 0.8.0
+
+### The alerts without a key
+
+The alert that keys past the limit share has these fields:
+
+| field | meaning |
+|---|---|
+| `keys`, `suspected_keys` | The rows and suspects that have joined the alert, and perhaps some that were named before. Each window with a new one causes an `update`. |
+| `more_keys` | How many did not fit in the event's 80 kB of keys. The next windows name those that are still there, and the window's result has them all. |
+| `shared_by` | Up to 32 prefixes or values that cover all of the alert's keys. Alertmanager and `/v1/alerts` have only this. |
+
+Values that grow past 400 kB for one query are not updated. Peaks have 400 kB more, and an alert whose `peak` does not fit has a null one.
+
+The cluster has no such limit. While over 5,000 alerts are open, an alert's `last_window`, `peak` and latest values in `/v1/alerts` and Alertmanager can be up to a minute old. Events are never affected.
+
+An attack on a key in `unseen` may have no other alert yet. The list reads like the `keys` of [`affected`](../docs/reference/results.md#a-result) entries, and is widened until it has at most 32.
+The alert gets an `update` when a key outside the list falls into doubt, and ends as `no_longer_suspected`. Keys that are `refining`, or in doubt only for a missing switch, do not raise it, unless some were left out of the suspects for lack of a threshold.
+
+Such a query names its keys in turns, so a suspected alert stays open for up to 100 windows that may have passed over its key.

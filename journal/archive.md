@@ -104,3 +104,31 @@ The whole cluster and the client shared one core of a busy Xeon, and the files w
 | two empty disks catch up | 7 s | 41 s |
 
 Ninety days take 13.1 GB at that rate, which is 10 bytes a result. Degraded results take more: five windows of `kestrel-1000-wide`, of which 35% were degraded, took 124 bytes each.
+
+## Details as built in 0.8.0
+
+### Keys, space and failing disks
+
+An event does not list every row that its group has had, so a group's alert is left out only if the group's own key rules your key out. Alerts that are grouped by customer are thus all shown for any address: ask for the customer instead, or look for the address in the query's results. A group's `end` may be shown for any key if its other events lie outside the page or the time that you asked for.
+
+A planner keeps its folder if its place in the cluster file changes. It exits with 2 if the folder is another cluster's.
+
+A lower `keep` takes effect once two planners have restarted with it, and the older history then expires. Its files stay for another week, unless their disk is full, so raising `keep` again in that time brings it back.
+`"0s"` turns the archive off, and all of it expires. `run` and `demo` have no archive.
+Age is counted in windows that had results at the time, and not by a clock. So a wrong clock expires nothing, and nothing expires while the cluster is down or has no query.
+
+| fault | what happens | what to do |
+|---|---|---|
+| A planner is down, or returns with an old or empty disk. | It copies what it lacks from the others, which answer for it meanwhile. | Nothing. |
+| A file is damaged. | Its checksums fail, so it is renamed to `.damaged` and copied again. | Delete that file when you like. |
+| A planner's disk is full, fails, or hangs for 20 s. | `status` says `Planner N cannot archive`. Live results go on. | Make room, or lower `keep`. It then catches up. |
+| Fewer than two planners can archive. | The store keeps the windows for longer. After about six minutes, `status` says `Too few planners have archived`. | Bring one back. With 500 queries you have some hours. |
+| That lasts until the store is full. | The store deletes its oldest windows to make room for live results. If no disk has them, each planner holds up to 256 MiB of them in memory, and writes them once it can. | The same. Restart planners only one at a time, so that they can copy from each other. |
+| That memory is full too. | Further windows are lost, and `status` and `history` name the gap. | The same. |
+
+An archive may share its disk with etcd, so it leaves `store_quota_bytes` free, or nine times its own size if that is less. With 3 GB free, one archive can thus grow to 300 MB.
+It leaves at least 384 MiB, and never more than a tenth of the disk. That is its only limit in bytes: it never deletes history within `keep` to make room.
+`watch` never skips a lost window silently: it ends with an error, and `--from oldest` starts after the last lost one. That also passes over any single record that the archive lacks because it was [damaged in the store](../docs/operations/store.md#what-it-survives), which `status` then names.
+
+A [backup](../docs/operations/store.md#backup-and-restore) includes the history, unless you pass `--no-history`. Either way, it refuses to replace an earlier backup that is of another store, or that has windows which the planners have lost or cannot give.
+`restore --planner` brings back what had left the store at the backup. The last hour before it returns only with a restore of the store.

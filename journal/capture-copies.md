@@ -50,3 +50,19 @@ It replaces `DelayPoll` and its separate case for translation. The passages also
 
 **The first form took clean traffic for copies,** as a new tester showed with six of 15 clean captures: a connection that carries the same data twice, bots that number their SYNs alike, traceroutes, and SYNs that are resent by a longer way.
 Equal data that follows on in its stream is now no match, nor is a SYN of another flow, unless each of two captures has it once with one identification, and matches that gain hops vote against all others. The same tester found that a changed TCP window hid copies, so the contents now leave it out.
+
+## Details as built in 0.8.0
+
+### What counts as a copy
+
+A mirror of both sides of a device shows each packet twice at one port. Needlepoint looks for such twins in a sample of up to 1,024 packets from the whole of each window.
+If a capture has many, each window is degraded unless its sample shows it to be free of them. There the switch counts only frames that cannot be copies of each other, so its counts are lower bounds.
+Capture one side only, or each side as a port of its own. If the twins come from a core port, the switch counts nothing until you set `ports`.
+
+`run`, `up`, `node add` and `reference` compare samples of the switches' captures, and refuse two that have packets in common within half a second.
+A switch whose capture has changed compares it again with those of its host when it starts.
+
+If a twentieth of the packets have copies, in one capture or in two, those are found even if a device has changed any two of their addresses, identifications and sequence numbers, and if there are up to 15 of each. SYNs, which the bots of one tool number alike, must keep their addresses and one of the other two.
+Packets with the same content count as copies if they have the same identification. They also do if most have the same delay, and either have lost hops or are TCP data that comes again within a millisecond.
+A delay of over half a second counts only if a router lies between, as the capture may otherwise be a replay in a loop. When only this check finds a mirror, all its windows are degraded.
+If two switches have a TCP segment with the same hop limit and no identification, as in IPv6, it is taken to be resent unless they share most of its connection's segments.

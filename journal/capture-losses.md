@@ -78,3 +78,18 @@ A last piece that was lost before the cluster was made leaves no trace, nor does
 
 Packets need not be in time order. A replay skips any stretch of over 1,000 windows with no packet at all, and says so.
 Windows that are known to lack packets are replayed; of over 10,000 in a row, the first and last 100.
+
+## Details as built in 0.8.0
+
+### Which windows a loss degrades
+
+| the capture | degrades |
+|---|---|
+| records that it dropped packets | the windows since its previous count of drops, and all later ones if the count has no usable time |
+| is cut short, lacks a piece, or is a ring that has wrapped around | the windows that the lost part may have covered, and a second on each side if a pcapng capture has several interfaces |
+| grows or changes during the replay | the windows that the change touches. An unpaced `run` fails if a file disappears. |
+| has packets that a snap length or a mirror cut short | their windows, for the queries that could read what was cut |
+| has an IP packet longer than `mtu`, or a TCP segment longer than its handshake allows | its window. Offload may have merged the frame, so the switch leaves it out. A segment within `mtu` and under twice the allowed size counts as one packet. |
+| has a [mirror in a tunnel](../docs/operations/mirrors.md#mirrors-in-a-tunnel) that has lost frames, or that `tunnel` does not name | the windows concerned |
+| has an unknown wrapper or a broken IP header | its window, for the queries that read IP fields |
+| was filtered by `inbound`, `outbound` or `ifindex`, on a link that is not Linux cooked | the windows up to each interface's first packet |

@@ -68,3 +68,18 @@ bit for each field, which the switch's tables would have to match on, so it was 
 A date begins with the year, and may end in a time zone. It must go down to the second, unless it is the name's last part. With a year of two digits it must be like `231114-221400`.
 Pieces whose names are only a time are the switch `capture`. Names that differ in any other way are different switches, so `ams-1.pcap` and `ams-2.pcap` are two. In a cluster file, `capture = "FOLDER/edge*"` names
 all the pieces. A piece or section that begins with packets which an earlier one has, with the same times, is an error, as when a capture is kept beside the pieces that were cut from it.
+
+## Details as built in 0.8.0
+
+### Files and pieces
+
+Nanosecond and modified pcap are read too, and both byte orders. `editcap` converts other formats.
+A pcapng simple packet block is refused, as it has no time.
+ERF's records of metadata and padding are skipped.
+A replay skips any stretch of over 1,000 windows without a packet, and says so.
+`node add switch` refuses a capture that has packets in such a stretch.
+
+A warning tells you if two switches look like pieces or copies of one capture. Rename such pieces, or join them with `mergecap -I any`. Pieces that repeat each other's packets are an error, or a [doubled mirror](../docs/operations/captures.md#doubled-mirrors) if the times differ slightly.
+
+A replay reads each capture twice, or three times if it has several ports and `ports` is not set. A shuffled capture takes many more readings.
+A compressed one is unpacked into `TMPDIR`, if that leaves half of the free space there.

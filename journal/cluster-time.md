@@ -64,3 +64,23 @@ A [review](bugs/cluster-time-review.md) found seven more faults.
 
 Stream nodes and planners act by the cluster's time, and not by their hosts' clocks. Each of a switch's answers tells its clock and the time that it carries,
 even when the question came too early or too late. An answer counts only if that clock agrees with the cluster's time.
+
+## Details as built in 0.8.0
+
+### Wrong clocks, and starts
+
+| if this is over 0.25 s off | then |
+|---|---|
+| a stream node's or a planner's clock | Nothing changes while the cluster runs, as the node takes the time from the switches. After a stop of the whole cluster, [it matters](../docs/operations/time.md#when-a-node-starts). |
+| a switch's clock | Results name it as `switch_missing` until its clock is right. |
+| most switches' clocks, or every clock | The same, and `status` reports the difference. Results stay on time. |
+
+The cluster follows drift, steps under 0.25 s, and a slew that most switches share, as those are how NTP corrects a clock. It does not follow switches back whose virtual machine was frozen.
+
+A stream node or a planner that starts takes the time from the switches. After a stop of the whole cluster, over half of the switches must be up for that. Drained ones count only if all are drained.
+Their clocks must also agree with the node's own, which must not be earlier than the last time in the store. If the switches are behind both of those, the node goes by the planners' stored time.
+
+When the time then leaps ahead by over 30 s, the store expires no result by age for one `retention`, so that readers can catch up.
+
+`set-time` gives the nodes 10 s to answer, and refuses unless that host's clock agrees with most of the switches that answer.
+Results that were stored under a wrong time that has since passed keep their windows.

@@ -36,3 +36,11 @@ An operator who drains a listed switch takes it off the list, so that it does no
 | **The alert rules, on a result whose rows are the listed switches** (chosen) | A second transaction, so an event can come a beat after its drain. |
 
 That transaction checks the stored list of announced switches, the latest plan, and that its window has no result yet. The policy makes no further change until it has succeeded.
+
+## Details as built in 0.8.0
+
+### Drains
+
+A query with [`every`](../docs/reference/language.md#longer-windows) still needs the switch for the part of its open window before the drain.
+
+The planners drain a switch that has been wholly silent for `after`, but never one that only loses packets. They take it back once it has answered any planner for three windows with the right time.

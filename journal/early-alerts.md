@@ -51,3 +51,21 @@ In a flood of 800 victims that 150 queries each report, on two starved cores, th
 - The target of 0.25 s is missed by 0.01 to 0.03 s, and would be by about 0.1 s more with switches 80 ms away. Nearly all of the time is the 0.2 s for which the first round waits.
   A look as soon as the answers pause would save about 0.1 s where the first round proves the row. It needs a cheap test for which runs to look at, as the count of certain rows is known only between rounds.
 - [Alerts before the close](digests.md) has since shortened that wait, and lets a notice pass earlier results.
+
+## Details as built in 0.8.0
+
+### When an alert waits
+
+| an alert waits | if |
+|---|---|
+| for the close | the query counts distinct things, mirrors packets, uses `top`, `every`, `previous` or `earlier`, is keyed by `switch` or `site`, or has [`group_alerts_by`](../docs/operations/alerts.md#one-alert-for-one-attack) |
+| | the attack enters at [sampled routers](../docs/operations/sampled-routers.md), or is too small for each switch to count it by name |
+| | the switches have more to tell than fits in a twentieth of the budget, or the stream node has no tuples to spare, as in a surge |
+| for its result | a slow switch could refute the row, as in `syn_flood`, `top`, or an anti join with `previous` |
+| | the query has just been replaced, and has open alerts, as the result decides [which of those go on](../docs/operations/alerts.md#when-a-query-changes) |
+| | several switches are [live](../docs/operations/live-interfaces.md), and the query reads `switch`, `site`, `in_port`, the VLAN, the frame's length or the hop limit. Only all switches together can show where a packet has entered. |
+| | the query has no [room](../docs/operations/alerts.md#the-limit) for it, or over 256 of its keys are proved at once |
+| | a node still runs release 0.7.0, or the cluster is an unpaced replay |
+
+The window still gets its one result, which causes no further event for the alert. It does count towards the alert's `peak`, and the next window brings an `update` if a value is then twice its lower bound.
+If an early `start` passes earlier results, `awaited_window` names the first, and those results leave the alert alone.

@@ -83,3 +83,49 @@ A member with an old disk could form a quorum with one that lags, and lose write
 
 Stores are ordered by the clocks of the hosts that made them. Of two that 0.5.0 or an earlier release restored and began anew, the one with two disks counts as the later.
 `replaced` holds only the last data that was moved there, and you may delete it.
+
+## Details as built in 0.8.0
+
+### Lost members, space and restores
+
+| fault | the store |
+|---|---|
+| The link between two members breaks. | Goes on. The third member becomes the leader, so all three keep their votes. |
+| The leader's links become slow, with round trips of over half the election timeout. | Goes on. Another member leads within seconds, if the links between the other two are four times as quick. |
+
+Two members can restart without a third once the leader has logged `member N is lost`. That takes a second or two if its guard ended. It takes about a minute if the member
+hangs, or if neither of the others can reach it. A host that returns, or a new one under the same name, rejoins by itself.
+
+If a member does not come up, read its guard's log. It waits while its disk is read-only, or has less than 192 MB free. It ends with an error, and changes nothing, if the disk cannot be read or belongs to another cluster or user.
+It does the same if you have reordered the cluster file's etcd entries, because a member's folder `etcd-N` is named by its place among them. Put the entries back, or rename the folders as the errors say.
+
+The leading planner deletes results once they are older than `[store] retention` and are in the [history](../docs/operations/history.md). Results never take more than 2 GiB, or a quarter of
+[`store_quota_bytes`](../docs/operations/deployment.md#the-cluster-file), except while the alerts or the archive are catching up with them. If one of those stands still for a minute then, it skips the oldest windows. Those that the alerts skip are still archived.
+The rows that [`earlier`](../docs/reference/language.md#the-past) keeps share another quarter of the quota. So the store levels off by itself, and `status` says if something cannot be deleted.
+
+At 1 GiB past the quota, the store takes no write at all. The guards then free what they can, and drop all the rows that `earlier` has stored if that is not enough.
+If it is still full, as after you have lowered the quota, they restart etcd with room for another GiB, so that results can be deleted and queries removed.
+
+You can restore a local cluster into an empty `--dir`, where it takes its old ports. `restore` needs the store's size plus 192 MB free for each member that it replaces, and 192 MB more.
+A local one also needs room for the history. It checks that before it stops anything.
+It keeps your edits of the cluster file, except that a switch gets its earlier entry back if it has since given an interface, a capture or an address to another, or taken one.
+
+Check the host's clock before you restore, because the time of the restore decides which store is newer. A host that returns later needs nothing special: its guard sees that its data is older, and copies the restored store.
+
+If the other two start first, they serve the old store until the restored member replaces it. But if they acknowledge a change of a query, drain, node or token meanwhile, the restored member ends with an error, and they go on.
+It may also do so if its host has rebooted since the restore, as it cannot then tell which came first.
+To drop that change, repeat the three steps. To keep it and call the restore off, delete the restored member's `etcd-N/data`. This protection needs all three guards at [level](../docs/operations/upgrading.md) 2.
+
+`--trust-disk` and `--start-alone` both begin a new store, so a lost host that returns after all moves its data to `replaced`.
+
+### After a restore
+
+An alert that began after the backup and was still open gets an `end` with the reason `restored`, unless every planner has lost its `--dir` too. If the backup has an earlier alert open for its key, that one ends instead. If their labels differ, both end.
+
+Live results return within seconds, however old the backup is, if over half of the switches are up. Clients get the missed windows one query after another. The same holds after a long stop.
+
+- In a deployment, a running switch that joined or moved since then joins again by itself. It [needs `node add`](../docs/operations/members.md#moving-a-switch) if it was renamed, traded addresses with another, or moved from a host that is gone. So does one that moved and has been restarted during the restore.
+- A switch that moved since then is not counted at its old address, and `status` says so. Results name it as missing until it has joined again, or `node add` gives it that address or another. This holds unless every planner and stream node has lost its `--dir` too.
+- A moved switch takes its name back even from a process on its old host, as each planner remembers where it was.
+- A process that has seen its switch move to another host keeps a note of that in its `--dir`, and ends with an error rather than count again.
+- A node that had been removed before the backup needs `node add` again, and a local `restore` names each such switch. Only a switch that was added since, and keeps running throughout the restore, returns by itself.

@@ -50,3 +50,28 @@ Repeating a sample until it stood for as many packets as any other would have ne
 - Frames are rebuilt from parsed fields, and have no times of their own. Real bytes would need the pipeline to carry each frame.
 - A cluster's first request, and the growth of running queries, need not leave the room in the switches.
 - It has not been run at full size.
+
+## Details as built in 0.8.0
+
+### The sample and the reserve
+
+It counts the victim's packets at each switch for one window, and takes a random sample of them. If that sample was too thin or too dense, it tries again, up to three times in all.
+Each try takes about two windows. It gives up if the cluster stops for `--timeout` seconds. It sees only traffic that comes after you ask, unless you give [`--from`](../docs/operations/recording.md#a-post-mortem).
+`--quick` takes four samples of different densities at once, if there is room for them, so that one try is usually enough.
+
+- With [sampled switches](../docs/operations/sampled-routers.md) the counts are lower bounds, and `estimate` has the best figures, which the text shows. Such a switch gives at most every other sample, so its packets weigh more in the shares.
+- A flood's sample has 250 to 2,000 packets, or fewer if they are large. With 500, a share is within 4.5 points of the truth 19 times in 20.
+- `sample.whole` is false if the sample's size disagrees with the counts, or reached its limit. It may then favour some packets, so it gives no rule.
+- If the traffic falls to under a quarter between tries, the report is of the earlier window, and says so.
+
+A kind is a protocol, with its TCP flags or ICMP type, as in `TCP SYN to port 443`, `UDP from port 123` or `UDP fragments`. A port is named if it has a tenth of such packets. A first fragment goes by its port, if that is named. The kind with most packets comes first.
+
+| of | is kept |
+|---|---|
+| tuples | Enough for eight at once, up to 5% of the budget. One takes at most 2,000 tuples, and a few for each switch. While none runs, other queries use those tuples. |
+| the switches | Room for one of a single prefix, which every new or growing query must leave. It is lent out meanwhile. Switches with under 48 stateful units keep none, and on those with under 16,000 spills a window, only later queries leave it. |
+
+The label `inspect_one_in` marks an inspection's queries, and any other query with that label is refused.
+
+Alerts are inspected one at a time, so [group](../docs/operations/alerts.md#one-alert-for-one-attack) those of a query that a carpet attack may trigger. All of a group's `prefixes` then get their rules from one inspection, and each counts towards `--max-rules`.
+A group's prefix that came too late for the inspection borrows its kinds until the next one.

@@ -103,3 +103,16 @@ Short frames have up to 80 bytes, and whole ones are a backbone's mix. CPU time 
 The times are of a first three floods of 4 s. Over further ones, the switch's time for a short frame rose to about 375 ns.
 The last column is the highest rate tried that lost nothing in one flood of 8 s. At 4.8 million short frames a second, the switch lost 1.3%.
 One, two and four threads read 0.7, 1.4 and 2.8 million a second from as many senders, at about the same CPU time a packet. That was the senders' limit.
+
+## Details as built in 0.8.0
+
+### Rings and queues
+
+The kernel holds frames for the switch in rings of 64 MB, each enough for 400,000 short frames. An interface gets a ring for each receive queue up to eight,
+rounded up to a multiple of `threads`.
+
+With AF_XDP:
+
+- It works on a card or a veth. A veth's other end must be in the same network namespace, with `txvlan off tx-vlan-stag-hw-insert off`. A veth's queue then holds only 256 frames, and its drops give no upper bound.
+- Each receive queue takes 64 MB and holds 32,768 frames. `ethtool -L` sets the number of queues.
+- Frames get their time from the switch, usually to within 4 ms. If the switch is held up until 0.25 s after a window ends, the frames that waited count as dropped.

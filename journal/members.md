@@ -61,3 +61,25 @@ Its price is that switches count nothing from their upgrade until a new planner 
 | puts a stream node with a new address in the place of one that still answers, or that the file also lists | It joins under a new id, and the other stays. |
 | gives a switch the site that it had before `node add` gave it another | It runs at the new site. |
 | lists it, though it was removed | It stays out until `node add`. |
+
+## Details as built in 0.8.0
+
+### A node's own file
+
+If you leave other switches' entries out of a new switch's file, leave out their `[core_ports]`, `[sites]` and `[captures]` too. They look like its own under a former name, so it may refuse them.
+
+| you | then |
+|---|---|
+| delete or reorder the entries of other switches and stream nodes | No member changes. If one host has several stream units, renumber them, because `--id N` means the file's entry N. |
+| give a stream node a new address, or a switch a new site | The change takes effect at a window boundary. If the old stream node still answers, both are members. |
+| rename a switch | It stays out until you [confirm the new name](../docs/operations/members.md#renaming-a-switch). |
+| give a switch a new address | It stays out until you [move it](../docs/operations/members.md#moving-a-switch). |
+| start a node that was removed | It stays out until `node add`. A switch does so at any address. |
+
+A move needs `node add` because the cluster cannot tell a move from a cluster file that was copied by mistake. A new host that has the old host's address needs no command.
+While a second process asks for a member's name, `status` reports it as a problem.
+
+In a rename, the switch does not start while `[core_ports]`, `[sites]` or `[captures]` has only its old name, or a misspelt one.
+Until the rename is confirmed, results name the old switch as missing, because a rename looks just like another switch that was given its address by mistake.
+
+A switch is refused if it would make the filters on `switch` and `site` too large.

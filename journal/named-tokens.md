@@ -42,3 +42,24 @@ Medians on a busy machine, with 503 queries, of which the limited token sees 11:
 | `/metrics` | 11 ms | 21 ms |
 
 Adding a token takes 11 ms through the API. `changes --text` prints 1,000 entries in 0.08 s, and `changes` 3,000 from 2,000 commits in 0.22 s.
+
+## Details as built in 0.8.0
+
+### Tokens and the log
+
+A token stays revoked if you restore an older [backup](../docs/operations/store.md#backup-and-restore), because each planner keeps a list in its `--dir`. If every planner has lost that folder too, revoke the token again.
+Once a store has been restored, a planner that cannot read its list answers named tokens with 503, and logs why.
+
+While the store is unavailable, a planner still gives status and metrics to the tokens that it last knew. One that starts without the store knows no named token, and answers them with 503.
+
+Unless a limited token may write, `query explain` shows it no plan of a query that reads a table, because a plan can quote any of the table's rows.
+
+Past results go by the labels that their query had at the time. So relabelling a query hands over none of its past, and its open alerts [end under the old labels](../docs/operations/alerts.md#when-a-query-changes).
+For a label other than `customer`, they end only if some token is already limited to a label of that name. Removing the query always ends them.
+
+A token may have 4,096 nets, and may ask about any prefix that they cover together.
+During an [upgrade](../docs/operations/upgrading.md) to level 2, a token with prefixes cannot be made yet, because old planners would ignore them.
+
+- The text names a query's [tables](../docs/reference/language.md#tables) by their hashes. The store keeps the last 256 tables that queries have stopped using, within as much room again as the log has, so their changes can be undone too.
+- `restore`, `set-time`, `node restart` and `node revoke` take no token, so they are shown as by `(owner)` or `(node key)`. `set-time` and each switch's restart are logged as they begin, even if they then fail. A restore takes the log back to the backup's.
+- The log is in the store, and so in backups. Its oldest entries go once it takes 128 MiB, or a 64th of etcd's quota. A small change takes about 500 bytes.

@@ -49,3 +49,29 @@ So rows are never overwritten, and a discard leaves a key in the store. The plan
 
 Each post has `Content-Type: application/json`, `Accept: */*` and `User-Agent: Needlepoint/VERSION`. `https` uses the system's authorities. No proxy is used, whatever the environment says.
 `user:password@` or `token@` in the URL is sent as basic authentication. Percent-encode any space, `#`, `/`, `?`, `%` or `@` in it, as in `%40`.
+
+## Details as built in 0.8.0
+
+### Changed URLs, retries and the database
+
+A new output starts with all that the store still holds, which is the last hour by default. But one that replaces a failing output of its kind goes on where that was. That holds until a leader has run without the old one for an hour, or for the retention if that is shorter.
+Nothing says which new URL replaces which old one. So if a failing one was among those that you removed in that time, each new one can get what waited for any of them. If the new ones outnumber the failing ones, each also gets all that the store holds. Some events may so come twice.
+
+The planner tries again after 0.25 s, and doubles the wait up to 32 s. After 5 s, `status`, the web page and the metric `needlepoint_outputs_failing` show the failure:
+
+| the receiver answers | the planner |
+|---|---|
+| 2xx | Goes on to the next event. The answer may break HTTP's grammar, as a shell script's does, if its status line is whole. |
+| 307 or 308, within the URL's origin or to `https` on the same host | Follows up to five such redirects. It logs any other redirect as a failure, so configure the final URL. |
+| anything else, or a header of over 1 MiB | Tries again, and honours a `Retry-After` of up to ten minutes. |
+
+An event that a receiver refuses holds up no others. The store keeps it, and the planner posts it again about every 30 s, and before each later event of its alert.
+If the oldest of an alert's events is refused again, only the newest is tried with it.
+
+A pooler such as PgBouncer may stand in between, also in transaction mode. Each statement has a time limit of a minute, which is set for its own transaction only.
+
+Like a webhook's receiver, `needlepoint_events` keeps the events that a restore or `set-time --discard` has undone. A role that may neither create this table nor add to it gets only results, and the planner logs that once.
+
+- After `set-time --discard`, the planner deletes the discarded results here too. After a restore, if both the cluster and the database date some in the future, it deletes all that lay in the future when results resumed. Its role needs the right to do so. It deletes nothing else, so delete old rows from both tables yourself.
+- Changing the URL, or taking it out for a time, keeps the cursor.
+- With the indexes, a result takes about 180 bytes and a value 130. So 500 queries add about 3 GB a day.

@@ -50,3 +50,25 @@ So the cap of 50,000 should not rise. The page was not timed against a real arch
 - The zoom tree shows how finely the switches count a query: each aggregate's levels, its regions, and their crowded prefixes. It follows the
   current plan, even beside an earlier result.
 - Only a query's running version has a plan and a source. The load chart starts when that planner did.
+
+## Details as built in 0.8.0
+
+### The editor, the filter and the graph
+
+| view | shows |
+|---|---|
+| Live | Alerts, load against the budget, and each query's last 100 windows. Filter by name or label, as in `customer=acme flood`. A label with `=` must be whole. |
+| Editor | Errors and the plan as you type. **Add** creates the queries. It asks first if it would replace one that you did not open with **Edit**, or one that someone has changed or removed since. The tab keeps your draft. |
+
+An attack must match every word of the filter:
+
+| word | matches |
+|---|---|
+| `198.51.100.7`, `2001:db8::/32` | keys that overlap it, such as the /24 of a [grouped alert](../docs/operations/alerts.md#one-alert-for-one-attack) |
+| `customer=acme`, `flood` | any part of a label, the query's name or the key |
+| `firing`, `suspected`, `cleared` | its state, or the reason for its end |
+
+The page reads the newest 50,000 attacks, and links to earlier ones. It misses a past alert that had no event from the chosen start until five minutes after the end.
+That happens only if its key was in doubt, results were stopped, or its query's windows are longer than five minutes.
+
+With over 300 windows, each bar shows the peak of several, so a short pulse keeps its height. A grouped alert's graph shows its sums, which have no upper bound while any of its keys is in doubt.

@@ -82,3 +82,43 @@ Each switch also keeps a sample of headers on its disk. No stream node reads it,
 
 A planner divides a question about the past into **scans**, each of which filters and groups packets. Every switch runs the scans over its samples, and sends its largest groups with the most that any other has.
 The planner adds them up, turns each sum into bounds once, and runs the remaining steps over those. If what was withheld widens a row of the answer by over a quarter, it asks again for eight times as many groups.
+
+### Questions
+
+All bounds of a result are as wide as its sparsest sample requires, and a sum of bytes allows for about 50 unseen samples of 9,216 bytes. A key needs about 100 samples to be told from nothing, so use `--total` or `every` for small traffic or old windows. Of the keys that may be rows, a result names about the largest 100.
+
+- A drained switch's recording counts. If it has none, the result lists it under `drained` or as missing. A plan forgets when its drains began, so for windows before the latest plan it is usually missing.
+
+`query test` says for each query in which windows it would have alerted, would not have, or cannot be decided. A window counts as alerting if it certainly has a row, whatever the alert's [holds](../docs/operations/alerts.md) are. One with no row that leaves out a drained switch cannot be decided.
+It lists each stretch of like windows, with its first five keys or the reasons for its doubt. It exits with 3 if some query cannot be tested.
+
+A standing query cannot read the recording. A switch gets the table with its first question, and holds it in memory for a minute after its last. Past 512 MB of tables, it drops those that it used longest ago, but never the latest question's.
+
+Switches and planners work on questions at the lowest priority. Each group that a switch sends is a tuple, and a planner takes at most its equal part of what the stream nodes' busiest seconds have lately left of the budget.
+A question stops 5 s after its last read. One about coming windows also stops if a switch joins, moves, leaves or is undrained in them. After a 404, ask any planner for the windows that are left, as the commands do.
+
+### What is kept
+
+A switch samples at most a fiftieth of its [`mirrors_per_second`](../docs/internals/switch-model.md#limits), which is 5,000 packets a second by default. In each window it takes one in a power of two, and all of them if they are that few.
+While its traffic grows within a window, it mirrors half as many again for each doubling. Its spills have that much less room. Packets from core ports are left out, but count towards the rate.
+
+`[recording] bytes` is 1 GB by default, which the switches of one host share equally. If ten minutes of samples would not fit in the dense ring, they take fewer. Each ring deletes its oldest files:
+
+| ring | has | of the bytes | lasts, for one busy switch, at least |
+|---|---|---|---|
+| dense | all the samples | 40% | 20 minutes |
+| medium | an eighth of them | 20% | 80 minutes |
+| sparse | a sixty-fourth | 20% | 10 hours |
+| victims | all the samples from or to an address that has an alert | 20% | until later attacks fill it |
+
+The samples are compressed, so the rings last longer than that. A question uses each window's densest record. It uses a victim's only if it first filters its packets to that victim.
+A victim is a key or a prefix of an alert, up to a /16, or a /32 in IPv6. If tokens with nets may write the alert's query, it must lie within their nets. Its samples are kept from 50 s before each of the alert's events but the end, until nine minutes after.
+There are at most 1,024 victims at once. Past that, the planner logs it and gives equal shares to the tenants, then to each one's queries, and then to each query's alerts. A tenant is the label of a token that writes, or else the label `customer`.
+
+The recordings take at most a tenth of the disk's room, and stop while under 1 GB is free, or a fifth of a smaller disk. A window is also a gap if the disk fails or is four windows behind, and the switch logs a failure. Counting never waits for the disk.
+The files are not synced, so a power loss makes a gap of whatever the kernel had not yet written. With Linux's defaults, that is the last half minute or more.
+
+Any switch, stream node or planner with the same `--dir` deletes a recording once it has seen no switch continue it for a day. It waits only an hour if its cluster file lacks that switch, or has `bytes = 0`.
+Until then those files are outside the limit. On a host where no node of the cluster runs any more, delete them yourself.
+
+A reader skips a record that is damaged or has another version, and takes the next ring's in its place.

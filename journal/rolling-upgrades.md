@@ -66,3 +66,11 @@ One run used a build that was broken on purpose, to fill its new field before th
 It was not run again after that fix, so it has not been seen to fail on such a build.
 
 A store that 0.6.0 had just written opened with all its results unchanged, and its queries were exact again three windows after the stop.
+
+## Details as built in 0.8.0
+
+### Levels
+
+At level 2, the planners give a new version to each query that computes with a fraction of a byte or a packet, such as `bytes / 1 bps`, because the release before [rounded](../docs/reference/language.md#rates) it too soon. If the rows that it keeps for `earlier` were multiplied or divided by such a rate, its [past](../docs/reference/language.md#the-past) is then in doubt, and it can raise suspected alerts.
+
+Once the level has risen, a node of the old release does no work. It exits with status 2, or logs that a plan "has a field of a later release". From level 2 on, its `up` and `status` say that too.

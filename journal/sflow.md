@@ -93,3 +93,27 @@ Most page faults were of the queue's blocks, as only 16 MB were kept for reuse. 
 
 `tools/compare_sflow.py` finds all 58 sFlow datagrams of ten public test files, from tcpdump, Cistern, logstash and telegraf, equal to tshark's reading. The 57 of NetFlow and IPFIX beside them are refused by name.
 
+
+## Details as built in 0.8.0
+
+### Delays and losses
+
+NetFlow and IPFIX are not read, as their records span many windows.
+Exact switches add to both bounds, and not to their width.
+A threshold must be about 100 samples for keys to be ruled out, which is 35,000 packets a second at 1 in 1,000 and 3 s.
+A key with twice that is certain.
+
+- No delay is hidden. Samples carry no time, so a hidden one moves them into the next window. A delay in the network shows for a minute, if the router's uptime counts milliseconds. An exporter's lag shows in its counters, or if it slows down by over 15% in the second before a boundary and catches up in the second after. One within the sampling noise does not.
+
+| what happens | what follows |
+|---|---|
+| Sequence numbers are skipped, or the router counts a dropped sample. | Each lost sample raises the upper bounds of all keys. |
+| A datagram comes again, or out of order, within 10 s. | Its samples are not counted again. |
+| A sample may be from either side of a window's boundary, or the exporter was behind there. | It raises upper bounds in both windows, and counts in neither. |
+| A port's counters exceed what its samples allow. | The switch is named as missing, with upper bounds that allow for the shortfall. That lasts until the port's next counters agree, and `status` reports it. |
+| The router restarts, or a busy one pauses for over 1.1 s. | The switch is named as missing in those windows. Its samples still give lower bounds. |
+| The router has sent no sample for five minutes, or nothing in the 1.1 s after the close. | The same. A quiet router must therefore send counters every second. |
+| A datagram is damaged, or comes from an unknown address. | It is dropped. `status` counts those, and names the cause or the address for a minute. |
+
+A window is checked only if counters come in the 1.1 s after its close. With counters every 20 or 30 s, a shortfall shows after its windows' results, which may then be too low. It widens the following results instead.
+A sampled mirror has no counters, and the frames that its switch drops count as lost samples.

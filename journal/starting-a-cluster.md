@@ -63,3 +63,38 @@ etcd always uses TLS, as any web page could otherwise post to it.
 | a host's name | is looked up for each connection. If that takes over 50 ms, or gets no answer, its last addresses are used |
 | a lost path | is given up after two TCP timeouts, and then dialed about once a second |
 | a silent etcd member | is left after about 0.2 s, if another answers. A slow one is waited for. |
+
+## Details as built in 0.8.0
+
+### Keys that the commands write
+
+| key in `[cluster]` | meaning |
+|---|---|
+| `speed`, `start` | How many times faster than real time a replay runs, and the earliest time for the first window. |
+| `timeline` | The ranges of windows to replay, each with `first` and `last`. If it is empty, the cluster follows the wall clock. |
+| `lost` | Ranges outside the `timeline` whose packets the captures lack. A query that looks back into one is degraded. |
+| `store_credentials` | In a local cluster, the folder of etcd's certificates and the API tokens. |
+| `scratch` | The store does not sync its writes. Only `run` sets this. |
+| `memory_store` | No etcd runs, and `run` serves the store at its address. Only `run` sets it. |
+| `inputs` | The `queries`, `train`, `scenario`, `windows` and `seed` that `init` was given. |
+
+If the file names [outputs](../docs/operations/outputs.md), whose URLs may hold passwords, `init` makes it readable only by its owner.
+
+The first start needs all etcd members and planner 0, which waits up to 60 s for the other nodes.
+`--base-port` changes the first port.
+Nodes listen on every interface, unless their host is a loopback address. A node exits if another process answers at its address, as when a host is started under the wrong name.
+The systemd units run as the user `needlepoint`.
+
+### Replays and states
+
+A paced replay restarts a dead node up to three times. An unpaced one does so only for stream nodes, and fails if another node dies or nothing moves for a minute.
+
+| state in `status` | meaning |
+|---|---|
+| `up` | It is working. |
+| `starting` | It is training, or waiting for the store or the first plan. |
+| `no quorum` | An etcd member is waiting for the others, or catching up. |
+| `unresponsive` | The process exists and does not answer. |
+| `down` | There is no process, or its host does not answer. Its `pid` is `null`. |
+
+Unless `[store] nodes` is set, an unpaced `run` of captures keeps its store in memory.

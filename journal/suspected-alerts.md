@@ -99,3 +99,22 @@ but nothing is known of any other at the missing switch. A later attack on the k
 | in between, so the key may have gone with it | Stays open until that switch is back or drained. If the key is seen again meanwhile, it gets an `update`. |
 
 A switch that was losing some packets goes missing anew when it reports none. With `suspected = false`, no alert ends as `no_longer_seen`.
+
+## Details as built in 0.8.0
+
+### Which queries can be suspected
+
+| query | can be suspected | why |
+|---|---|---|
+| `filter syns > 30_000`, and then `filter syns > 2 * segments` | yes | The missing switch can only add SYNs. |
+| `filter syns - ends > 10_000` | yes | It needs over 10,000 SYNs. |
+| `filter sources > 10_000`, and then an anti join or a `top` | yes | Every row has passed the filter. |
+| `filter syns > 2 * segments` alone, `filter n < 100`, or `top` alone | no | Silence can make such a row. |
+| a count of the rows that an anti join leaves, with no threshold before it | no | The missing switch could lower that count. |
+
+To a query with `previous` or `earlier`, the end of a drain looks like a jump in traffic. So while a result has [`back_from_drain`](../docs/reference/results.md#a-result), its rows make no alert certain, unless their `switch` is another one.
+They start suspected alerts, which become certain if the rows outlast that. With `suspected = false`, they start certain ones.
+
+If a switch goes missing during the end hold, or after the alert's first window begins to lose packets or stops counting how many, the attack may have vanished with it. Even a suspected alert outlasts the former. The alert then stays open until that switch is back, or you [drain](../docs/operations/members.md#a-switch-that-stays-down) it.
+
+The same holds while a link is down that failed after the alert's first window, even if its switch was already losing packets.

@@ -44,3 +44,21 @@ switch's key may now only ask for plans, and to join.
 - The key of stream nodes, planners and etcd is still one key. [A change of authority](bugs/shared-key-cannot-be-ended.md) ends it.
 
 **Tests.** `TransportTest.ASwitchCannotAnswerAsAnother` and the three after it, `CredentialsTest`, and tests/keys_test.py.
+
+## Details as built in 0.8.0
+
+### Renewals, revocations and the limits of a connection
+
+`certs` keeps the tokens, the earlier hosts and each switch's key. To drop hosts, delete `node.pem` first, and give `--cluster`. The authority lasts ten years, and when `certs` says that it has extended it, copy `ca.pem` too.
+
+- Once a switch has had a key revoked, only `node revoke` can make it a new one.
+- Planners and stream nodes keep a copy of the revocations in their `--dir`, and put them back after a [restore](../docs/operations/store.md#backup-and-restore).
+
+In a change of authority, every switch in `for-switches/` gets a new key too.
+A switch that shares its `host` process with other nodes misses a few windows when that restarts.
+A planner's host also holds `read.token` and `write.token`. To replace those too, delete them from `new/` before you run `certs`. Each planner takes the new ones in step 3.
+
+A message between nodes is at most 64 MiB.
+A node queues up to 16 MiB for one peer and 128 MiB for all. Beyond that, messages are dropped and sent again.
+One switch's key may hold 16 connections to a node, and its messages other than reports may have 1 MiB. Past either limit, the node drops the connection and logs why.
+The port of a switch, stream node or planner has the same limit on [unfinished TLS handshakes](../docs/reference/api.md#limits) as the API.

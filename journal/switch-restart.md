@@ -47,3 +47,20 @@ Letting the old one count on until its periods end would free the command sooner
 
 AF_XDP gives each frame to one socket, so such a switch refuses. Passing on its sockets and their memory would need a design like the fourth in the first table.
 The new build must speak the cluster's protocol.
+
+## Details as built in 0.8.0
+
+### Waits and refusals
+
+If a query has a [longer window](../docs/reference/language.md#longer-windows), the restart waits until its next one has begun, so restart many switches `--together`.
+With `--now` it does not wait, and that query's open window misses the switch.
+
+If the new process cannot take over within about a minute and two of the longest windows, the old one goes on. The command then says why, tries no further switch, and exits with 1.
+
+| it refuses if | so |
+|---|---|
+| the new program does not start, or its [protocol level](../docs/operations/upgrading.md) is too far from the old one | [Upgrade](../docs/operations/upgrading.md#all-hosts-together) all hosts together. |
+| the cluster file is wrong, or an interface cannot be read | Mend that, and run it again. |
+| the file gives the switch another address or site, or an interface has `xdp` | End the process and start it again. Results miss the switch for two or three windows. |
+
+If either process is killed meanwhile, the switch starts afresh, and results name it for the windows that it has lost.

@@ -53,3 +53,23 @@ CPU seconds in user mode to replay 2 million frames of 60 bytes through the stoc
 The guess that a second parse of the headers would cost 10 ns was wrong: it cost 60.
 
 **Not seen:** a mirror that is under half of its interface's packets. A flood inside it changes that.
+
+## Details as built in 0.8.0
+
+### Lost frames, unnamed tunnels and cut frames
+
+ERSPAN II numbers its frames, and ERSPAN III and GRE may. The switch follows the numbers of up to 4,096 sessions, in whatever order they come within a window. Its log gives the number of frames that were lost.
+
+| what the switch finds | on a live interface | in a capture |
+|---|---|---|
+| Numbers are missing. | The frames count as [dropped](../docs/operations/live-interfaces.md#drops), so the result has upper bounds. | The windows from the frame before the gap to the one after it are degraded. |
+| Numbers go back or repeat, as when the router restarts. | The window is degraded, with no upper bounds. | The same windows are degraded. |
+| A frame is cut inside the tunnel's headers, or has a header that is not known. | It counts as dropped. | Its window is degraded. |
+
+A mirror that is not unwrapped would hide every attack. So a window is degraded if over half of its IP packets are in tunnels that lead one way, and a warning names the setting to use.
+This covers ERSPAN, GRE, VXLAN, Geneve, GRE in UDP, TZSP, and the mirrors of HP and Juniper. It also holds when `tunnel` names another kind.
+
+Traffic stays exact if tunnels are its smaller part, if they carry at least one packet back for every 16, or if they have more than about 500 different senders, as a flood of GRE does.
+A window of under 100 packets is judged by the whole capture, or on a live interface by the latest 100 packets. If a link really carries little but one-way tunnels, set `tunnel = "none"`.
+
+- A forged frame that is shorter than its IP header claims cannot be told from a cut one, and counts with the claimed length. Routers do not forward such frames. The exception is a capture that has fewer than ten of them, and longer frames that are whole.

@@ -82,3 +82,26 @@ are not counted as dropped on any link of its namespace.
 
 MPLS, PPPoE, stacked VLAN tags, LLC, LLDP, LACP and keepalives are claimed from the start. Any other protocol is claimed when it is first heard, which may cost one degraded window.
 After 64 claims, the frames of further protocols count as losses.
+
+## Details as built in 0.8.0
+
+### Signs of loss, and of transit
+
+| the log says | what happened | what to do |
+|---|---|---|
+| has been down | The link had no carrier, however briefly. A spare port of a bridge or bond counts too. | Mend the link, or take it out of the bridge. |
+| has an XDP program | Such a program can drop frames without any count of them. | Detach it, or mirror the traffic to another interface. |
+| has dropped frames, or got damaged ones | One of the link's error counters rose, or a veth's other end could not hand a frame over. | See `ip -s -s link show NAME`. Length errors often mean that the MTU is too small. |
+| has dropped IP fragments, or UDP with a wrong checksum | The host dropped packets that may have belonged to the tunnel that you read. | See `nstat -a`. Raise the MTU, so that the tunnel's packets arrive whole. |
+| has not got just the frames that came for it | The [counts](../docs/operations/live-interfaces.md#what-a-link-must-get) at a link and below it differ. A firewall, a `tc` filter, full connection tracking or a blocked port may be the cause. | Let the frames through, or read the card itself. If some came by another link, list it under `lower_links`. |
+| its traffic is outgoing | The interface sent at least eight frames of other hosts for each that it received. A port of a bridge or bond is not checked. | Use a veth pair, as above. |
+| most packets are in a tunnel; the tunnel has lost frames | See [mirrors in a tunnel](../docs/operations/mirrors.md#mirrors-in-a-tunnel). | Set `tunnel`, or mend the tunnel's path. |
+| is new below it; is no longer below it | A port was added or removed. | Nothing. |
+| may get frames by any link; are unknown | The switch cannot tell [which links lie below](../docs/operations/live-interfaces.md#the-links-below-an-interface). | Set the tunnel's `dev`, or `lower_links`. |
+
+Without numbers, the interfaces count from 0. A switch refuses two names of one link, and a link together with one [below it](../docs/operations/live-interfaces.md#the-links-below-an-interface), as packets would count twice. It also refuses a link that another switch of its host reads in one of those ways.
+
+To catch a port that you have left out, each switch reports a sample of 128 packets in each window, and the stream nodes compare those. A query with `every` also gets a sample of its whole long window.
+
+If six of a switch's sampled packets have passed another shortly before, results name it as missing, and `status` names both. Its packets then count only in `suspects`, so rows are lower bounds and attacks still raise alerts.
+That is likely once a twentieth of the busier switch's packets pass both. If their delay varies by over 10 ms, a short burst or a long window's sample takes 14 packets, and each sampled packet that came twice to one switch takes four more, as a flood has equal packets by chance. Only TCP packets, and others with an IPv4 identification, are compared.

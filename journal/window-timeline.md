@@ -66,3 +66,14 @@ The cost at a node is for each answer, so its share will grow as answers get che
 A planner keeps the last 100 windows in full, as far as they fit in 400,000 seals, runs and results, which take 90 to 140 MB.
 
 A switch's report is about 45 bytes a window, inside a message that it sends its planners anyway. Stream nodes take in no tuple for it, and nothing is written to the store.
+
+### Degraded results, for an operator
+
+For `overflow`, `throttled` and `coarse`, `query why` also says whether the query is short of registers, spills or tuples, and which change should make it exact. `query explain` says so too, if the plan foresees it.
+Crowded cells cost tuples, so too few registers often show as `throttled`.
+
+| reason | usually means | do |
+|---|---|---|
+| `switch_missing` | The switches that it names are down, cut off or behind, have a wrong clock, or lost packets. A healthy switch can be named for several windows if one stream node gets no answer from it for 0.6 s. | Read their logs, and check NTP and their links. Meanwhile `suspects` has the answer from the other switches, and attacks raise [suspected alerts](../docs/operations/alerts.md#suspected-alerts). |
+
+For planned work, drain it first, and keep it running until the window that the command names has its results. That is the end of the longest [window](../docs/reference/language.md#longer-windows) that is open, or of the last that reads it by `previous`.

@@ -51,3 +51,11 @@ With both mended, every promise held on that seed. In the surge, 91.1% of result
 - [80 ms between zones](bugs/far-nodes.md).
 - Only the command `status` judges the zones. The API, the page and the metrics do not.
 - An etcd member that was away for about 20 s rejoins as a learner. That took 5 to 27 s here, and no second zone can be lost meanwhile.
+
+## Details as built in 0.8.0
+
+### What a loss does, and where it shows
+
+When a zone is lost, its queries spread evenly over the other stream nodes. Its switches are missing from results, like any switch that is down.
+
+At a planner that started with the zones in its file, `GET /v1/status` has the same under `health`, the web page names each zone that the cluster cannot lose, and `needlepoint_survives_zone_loss` is 0 for it.

@@ -18,6 +18,21 @@ void Record(const std::filesystem::path& file, Window window) {
   }
 }
 
+// For one that is no member: the window after its last, if it had any.
+std::optional<Window> LeftIn(const plan::Members& members, const SeatMemory::Self& self) {
+  const std::optional<uint32_t> former = members.FindSwitchAt(self.name, self.address, "");
+  if (!former || members.switches[*former].terms.empty()) return std::nullopt;
+  return members.switches[*former].terms.back().last + 1;
+}
+
+// Whether a term at that address, which had ended before `moved`, now reaches it.
+bool Outlasts(const plan::Members& members, const SeatMemory::Self& self, Window moved) {
+  return std::ranges::any_of(members.SwitchesNamed(self.name, moved), [&](uint32_t id) {
+    const plan::Member& member = members.switches[id];
+    return member.address == self.address && member.ServesThroughout(moved - 1, moved);
+  });
+}
+
 }  // namespace
 
 bool KnowsNothingSince(const plan::Members& members, std::string_view name, Window since) {
@@ -36,7 +51,12 @@ absl::Status SeatMemory::Note(const Self& self, const plan::Members& members, Wi
   const std::vector<uint32_t> named = members.SwitchesNamed(self.name, std::max(from, now));
   const bool is_member = std::ranges::any_of(
       named, [&](uint32_t id) { return members.switches[id].address == self.address; });
-  if (is_member && moved_ && KnowsNothingSince(members, self.name, *moved_)) {
+  const std::optional<Window> left = is_member ? std::nullopt : LeftIn(members, self);
+  // The other host may have its name back before this one has seen the restored plan.
+  if (moved_ && moved_in_ != epoch &&
+      (is_member ? KnowsNothingSince(members, self.name, *moved_)
+                 : Outlasts(members, self, *moved_))) {
+    if (left && !dir_.empty()) Record(file_, *left);  // The next process is only a removed one.
     return BadInput(
         "switch {} moved to another host after the backup that was restored, so this one stays "
         "out. If its packets come here again, delete {}",
@@ -51,11 +71,9 @@ absl::Status SeatMemory::Note(const Self& self, const plan::Members& members, Wi
     seen_.reset();
   }
   returns_ = !is_member && seen_;
-  if (is_member || returns_ || named.empty()) return absl::OkStatus();
-  const std::optional<uint32_t> former = members.FindSwitchAt(self.name, self.address, "");
-  if (former && !members.switches[*former].terms.empty()) {
-    SetMoved(members.switches[*former].terms.back().last + 1);
-  }
+  if (!left || returns_ || named.empty()) return absl::OkStatus();
+  if (left != moved_) moved_in_ = epoch;
+  SetMoved(left);
   return absl::OkStatus();
 }
 
@@ -74,6 +92,7 @@ void SeatMemory::Load(const Self& self) {
   if (std::exchange(file_, file) == file) return;
   seen_.reset();
   moved_.reset();
+  moved_in_.reset();
   if (Window window = 0; !dir_.empty() && std::ifstream(file_) >> window) moved_ = window;
 }
 

@@ -48,6 +48,9 @@ class SeatMemory {
   std::filesystem::path file_;
   std::optional<Seen> seen_;     // The latest plan in which it was a member.
   std::optional<Window> moved_;  // The first window in which another host had its name.
+  // The epoch in which this process learned of that. Until it changes, a plan that takes the move
+  // back has only replaced one that had not begun.
+  std::optional<std::string> moved_in_;
   bool returns_ = false;
 };
 

@@ -40,6 +40,26 @@ TEST_F(SeatMemoryTest, TheOldHostStaysOutEvenAfterARestart) {
   EXPECT_FALSE(Notes(restarted_, "old:1", saved_, "second"));
 }
 
+TEST_F(SeatMemoryTest, TheOldProcessEndsThoughTheNewOneHasAlreadyReturned) {
+  EXPECT_TRUE(Notes(memory_, "old:1", moved_, "first"));
+  plan::Members returned = moved_;
+  returned.switches = {{"old:1", {{0, 69}}}, {"new:1", {{70}}}};
+  for (int asked = 0; asked < 2; ++asked) EXPECT_FALSE(Notes(memory_, "old:1", returned, "second"));
+  EXPECT_TRUE(Notes(restarted_, "old:1", returned, "second"));
+  EXPECT_FALSE(Notes(restarted_, "old:1", saved_, "third"));
+}
+
+TEST_F(SeatMemoryTest, TheOldHostGoesOnIfTheRestoredStoreKnowsOfTheMove) {
+  EXPECT_TRUE(Notes(memory_, "old:1", moved_, "first"));
+  EXPECT_TRUE(Notes(memory_, "old:1", moved_, "second"));
+}
+
+TEST_F(SeatMemoryTest, AMoveThatIsTakenBackBeforeItBeginsIsNoRestore) {
+  EXPECT_TRUE(Notes(memory_, "old:1", moved_, "first"));
+  EXPECT_TRUE(Notes(memory_, "old:1", saved_, "first"));
+  EXPECT_TRUE(Notes(restarted_, "old:1", saved_, "second"));
+}
+
 TEST_F(SeatMemoryTest, AMoveBackIsRememberedInPlaceOfTheMoveAway) {
   EXPECT_TRUE(Notes(memory_, "old:1", moved_, "first"));
   plan::Members back = moved_;

@@ -209,9 +209,8 @@ void Routes::Answer(Call call, const Respond& send) {
       admitted.ok() ? (this->*handler)(*held, done) : done(Reply::Error(admitted));
     });
   };
-  constexpr std::array kCostly = {&Routes::Query,       &Routes::Result,     &Routes::Why,
-                                  &Routes::PastResults, &Routes::PastEvents, &Routes::WindowList,
-                                  &Routes::WindowTimes};
+  constexpr std::array kCostly = {&Routes::Result,     &Routes::Why,        &Routes::PastResults,
+                                  &Routes::PastEvents, &Routes::WindowList, &Routes::WindowTimes};
   std::ranges::count(kCostly, handler) > 0 ? reads_.Run(*held, work, respond) : work(respond);
 }
 
@@ -352,36 +351,43 @@ void Routes::Queries(const Call& call, const Respond& respond) {
       }));
 }
 
+// Only the explaining takes turns. Requests that waited for the store in their turns could not
+// share a reading, so the last would wait for as many as there are requests.
 void Routes::Query(const Call& call, const Respond& respond) {
-  const auto answer = [this, respond, caller = call.caller,
-                       name = call.Parameter("name")](SharedSnapshot snapshot) {
-    if (const auto& failed = snapshot->catalog.failed;
-        failed.contains(name) && !caller.IsLimited()) {
-      return respond(Reply::Of(FailedJson(name, failed.at(name))));
-    }
-    const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current(), caller);
-    if (!live.contains(name)) {
-      std::vector<std::string> names;
-      for (const auto& entry : live) names.push_back(entry.first);
-      return respond(
-          NotFound(fmt::format("no query is named `{}`. {}", name, DidYouMean(name, names))));
-    }
-    const allocate::AllocatedQuery* query = live.at(name);
-    node_.context().Compute(
-        [planner = node_.context().planner, snapshot, query, caller,
-         json = ViewsFor(caller, *snapshot).Query(*query)] {
-          Json explained = json;
-          // A plan can quote any row of the query's tables.
-          explained["explanation"] =
-              caller.IsLimited() && !caller.writes && !query->split.tables.empty()
-                  ? "This token may not see the plan of a query that reads a table.\n"
-                  : planner->Explain(*snapshot->plan, *query);
-          return Reply::Of(explained);
-        },
-        respond);
+  const auto answer = [this, call, respond](SharedSnapshot snapshot) {
+    reads_.Run(call, std::bind_front(&Routes::ExplainQuery, this, call, snapshot), respond);
   };
   WithHistory(
       [this, respond, answer] { node_.latest().Read(OrFail<SharedSnapshot>(respond, answer)); });
+}
+
+void Routes::ExplainQuery(const Call& call, const SharedSnapshot& snapshot,
+                          const Respond& respond) {
+  const control::Caller& caller = call.caller;
+  const std::string name = call.Parameter("name");
+  if (const auto& failed = snapshot->catalog.failed; failed.contains(name) && !caller.IsLimited()) {
+    return respond(Reply::Of(FailedJson(name, failed.at(name))));
+  }
+  const auto live = LiveQueries(*snapshot->plan, node_.calendar().Current(), caller);
+  if (!live.contains(name)) {
+    std::vector<std::string> names;
+    for (const auto& entry : live) names.push_back(entry.first);
+    return respond(
+        NotFound(fmt::format("no query is named `{}`. {}", name, DidYouMean(name, names))));
+  }
+  const allocate::AllocatedQuery* query = live.at(name);
+  node_.context().Compute(
+      [planner = node_.context().planner, snapshot, query, caller,
+       json = ViewsFor(caller, *snapshot).Query(*query)] {
+        Json explained = json;
+        // A plan can quote any row of the query's tables.
+        explained["explanation"] =
+            caller.IsLimited() && !caller.writes && !query->split.tables.empty()
+                ? "This token may not see the plan of a query that reads a table.\n"
+                : planner->Explain(*snapshot->plan, *query);
+        return Reply::Of(explained);
+      },
+      respond);
 }
 
 void Routes::WithResult(const Call& call, const Respond& respond,

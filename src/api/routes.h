@@ -71,6 +71,8 @@ class Routes {
   Views ViewsFor(const control::Caller& caller, const control::Snapshot& snapshot);
   void ReadAlerts(const control::Caller& caller, control::Callback<delivery::OpenAlerts> done);
   void ListAlerts(const control::Caller& caller, const Respond& respond);
+  void ExplainQuery(const Call& call, const control::SharedSnapshot& snapshot,
+                    const Respond& respond);
   void WithHistory(std::function<void()> then);
   void RecallLongResults();
   void RecallPage();

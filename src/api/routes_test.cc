@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "api/limits.h"
 #include "base/hash.h"
 #include "planner/test_planners.h"
 
@@ -129,6 +130,33 @@ TEST_F(RoutesTest, ManyReadersOfAlertsShareTheWork) {
   for (int i = 0; i < 50; ++i) Get("/v1/alerts");
   time_.RunFor(kSecond);
   EXPECT_THAT(bodies_, testing::Each(HasSubstr("192.0.2.7")));
+}
+
+class QueryReadersTest : public RoutesTest {
+ protected:
+  void Ask(int times) {
+    for (int i = 0; i < times; ++i) {
+      routes_->Answer({.method = "GET", .path = "/v1/queries/q", .parameters = {{"name", "q"}}},
+                      [this](const Reply& reply) { ++statuses_[reply.status]; });
+    }
+  }
+
+  std::map<int, size_t> statuses_;
+};
+
+TEST_F(QueryReadersTest, ShareTheirWaitForASlowStore) {
+  planners_[0]->store.replies_lag = 400 * kMillisecond;
+  Ask(16);
+  time_.RunFor(1'500 * kMillisecond);
+  EXPECT_THAT(statuses_, testing::ElementsAre(testing::Pair(200, 16)));
+}
+
+TEST_F(QueryReadersTest, TakeTurnsToExplain) {
+  environment().SetOffloadTime(100 * kMillisecond);
+  Ask(100);
+  time_.RunFor(20 * kSecond);
+  EXPECT_EQ(statuses_[200], kMaxReadsOfToken + kMaxWaitingReadsOfToken);
+  EXPECT_EQ(statuses_[429], 100 - kMaxReadsOfToken - kMaxWaitingReadsOfToken);
 }
 
 TEST_F(RoutesTest, AReaderOfAlertsGetsNoListFromBeforeItsRequest) {

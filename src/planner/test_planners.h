@@ -24,7 +24,8 @@ class FaultyStore : public store::MemoryStore {
     const auto count = [this, done](absl::StatusOr<store::TxnResult> read) {
       for (size_t i = 0; read.ok() && i < read->entries.size(); ++i)
         entries_read += read->entries[i].size();
-      done(std::move(read));
+      replies_lag > 0 ? environment_.After(replies_lag, [=] { done(read); })
+                      : done(std::move(read));
     };
     if (!lose) return MemoryStore::Run(std::move(txn), count);
     lose_reply_to.clear();
@@ -42,6 +43,7 @@ class FaultyStore : public store::MemoryStore {
   bool cut_off = false;
   bool waits_in_silence = false;  // As a watch does whose packets are dropped.
   Nanos waits_lag = 0;
+  Nanos replies_lag = 0;
   Nanos patience = kSecond;   // Until a call fails while cut off.
   std::string lose_reply_to;  // The next write under this prefix is applied, but reports failure.
 

@@ -28,16 +28,25 @@ def send(link, count, length):
             sender.send(frame)
 
 
-def send_numbered(link, hops_left, seconds=0):
-    """The same 100 packets each time, spread over so long."""
-    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
-        sender.bind((link, 0))
-        began = time.monotonic()
-        for number in range(100):
-            frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
-            frame[19], frame[22] = 2 + number, hops_left
-            time.sleep(max(0, began + seconds * number / 100 - time.monotonic()))
-            sender.send(frame)
+def send_transit(seconds=0):
+    """Sends 100 packets to far0 at once, and one hop later to far1, spread over so long.
+
+    Closing a socket waits for all the host's cores, so none is closed between the copies.
+    """
+    with (
+        socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as first,
+        socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as second,
+    ):
+        first.bind(("far0", 0))
+        second.bind(("far1", 0))
+        for sender, hops_left, spread in (first, 64, 0), (second, 63, seconds):
+            began = time.monotonic()
+            for number in range(100):
+                frame = bytearray.fromhex(HEADERS.format(46)).ljust(60, b"\0")
+                frame[19], frame[22] = 2 + number, hops_left
+                if (early := began + spread * number / 100 - time.monotonic()) > 0:
+                    time.sleep(early)
+                sender.send(frame)
 
 
 def sleep_into_next_window():
@@ -218,16 +227,14 @@ class LiveTest(ClusterTestCase):
     def test_transit_through_a_queue_counts_once(self):
         self.start_two_switches("query q { packets | reduce n = count() }")
         window = sleep_into_next_window()
-        send_numbered("far0", hops_left=64)
-        send_numbered("far1", hops_left=63, seconds=0.1)
+        send_transit(seconds=0.1)
         self.assert_counts_once(window)
 
     def test_transit_early_in_a_long_window_counts_once(self):
         self.start_two_switches("query q every 9s { packets | reduce n = count() }")
         while (window := sleep_into_next_window()) % 3 == 2:
             pass
-        send_numbered("far0", hops_left=64)
-        send_numbered("far1", hops_left=63)
+        send_transit()
         self.assert_counts_once(window)
 
     def test_starts_nothing_for_bad_interfaces(self):

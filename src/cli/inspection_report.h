@@ -26,7 +26,7 @@ struct Inspection {
   bool IsSampleWhole() const;
 };
 
-// docs/inspect.md describes the JSON.
+// docs/operations/inspect.md describes the JSON.
 api::Json InspectionJson(const Inspection& inspection);
 std::string InspectionText(const api::Json& report);
 

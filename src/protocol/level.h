@@ -1,4 +1,4 @@
-// Which releases can run in one cluster. See docs/upgrading.md.
+// Which releases can run in one cluster. See docs/operations/upgrading.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // What nodes say to each other. Any message may be lost, delayed, reordered or repeated.
-// docs/upgrading.md says how these types may change.
+// docs/internals/protocol.md says how these types may change.
 #pragma once
 
 #include <array>

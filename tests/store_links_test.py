@@ -78,6 +78,10 @@ class ThreeMembersTest(ClusterTestCase):
         for member in members:
             self.guards[member].wait()
 
+    def server(self, member):
+        guard = self.guards[member].pid
+        return int(Path(f"/proc/{guard}/task/{guard}/children").read_text())
+
     def log(self):
         return (self.folder / "guards.log").read_text()
 
@@ -170,6 +174,21 @@ class ThreeMembersTest(ClusterTestCase):
         value = base64.b64encode(bytes(20_000)).decode()
         eventually(lambda: self.ask(others[0], "kv/put", key=KEY, value=value), seconds=30)
 
+    def test_a_leader_that_was_elected_while_its_large_packets_were_lost_gives_way(self):
+        leader, first, second = self.leader_first()
+        guard, servers = self.guards[leader], (self.server(first), self.server(second))
+        guard.send_signal(signal.SIGSTOP)  # So that it sees nothing of the term before.
+        self.network.block([leader], [first, second], over_bytes=1_450)
+        for server in servers:
+            os.kill(server, signal.SIGSTOP)
+        value = base64.b64encode(bytes(20_000)).decode()
+        self.ask(leader, "kv/put", key=KEY, value=value)  # It steps down, with the longest log.
+        for server in servers:
+            os.kill(server, signal.SIGCONT)
+            time.sleep(10 * ELECTION_SECONDS)
+        guard.send_signal(signal.SIGCONT)
+        eventually(lambda: self.ask(first, "kv/put", key=KEY, value=value))
+
     def test_a_leader_behind_slow_links_gives_way(self):
         self.stop(*MEMBERS)
         ports = [[entry["address"], entry["peer"]] for entry in self.entries]
@@ -186,8 +205,7 @@ class ThreeMembersTest(ClusterTestCase):
         self.assertNotIn("is lost", self.log())
 
     def test_a_member_that_hangs_is_removed_so_that_another_may_restart(self):
-        guard = self.guards[0].pid
-        server = int(Path(f"/proc/{guard}/task/{guard}/children").read_text())
+        server = self.server(0)
         time.sleep(3)  # Its guard has then seen it serve.
         os.kill(server, signal.SIGSTOP)
         eventually(lambda: "member 0 is lost" in self.log())

@@ -9,7 +9,7 @@
 **Fix.**
 - Every serving guard watches the others, and tells its verdicts in a second frame after its state, which earlier guards ignore. The leader removes a member only if the third guard has given it up too.
 - If that guard has not, it gets the leadership. All three then vote, and a member that restarts behind the broken link can catch up.
-- A guard keeps the connection of each last answer open. A process that ends closes it and a firewall does not, which tells the two kinds of refusal apart.
+- A guard keeps the connection of each last answer open. A process that ends closes it and a firewall does not, which tells the two kinds of refusal apart, [if a reset is not taken for a close](reset-taken-for-ended-guard.md).
 - A silent member gets 40 s in place of 15. The manual had promised only a minute.
 
 **What stays.** B is cut off from both others until it is removed. If A is then lost before B has rejoined, the store waits, where plain etcd would go on.

@@ -14,6 +14,13 @@ constexpr Nanos kStartPollPeriod = 20 * kMillisecond;
 constexpr Nanos kLongestElectionTimeout = 50 * kSecond;  // That etcd takes.
 constexpr size_t kTokenBytes = 8;
 
+// For an etcd that is about to be killed, and that no client may take for the member.
+absl::StatusOr<EtcdOptions> HiddenFromClients(EtcdOptions options, net::PortReservations& ports) {
+  NP_ASSIGN_OR_RETURN(const uint16_t port, ports.Reserve());
+  options.members[options.self].address = {"127.0.0.1", port};
+  return options;
+}
+
 absl::Status WriteFoundersLog(runtime::EventLoop& loop, EtcdOptions options) {
   std::vector<size_t> founders(options.members.size());
   std::iota(founders.begin(), founders.end(), 0);
@@ -59,7 +66,9 @@ absl::Status LoneEtcd::Found(const std::string& restored) {
 }
 
 absl::Status LoneEtcd::BeginLog(uint64_t term) {
-  NP_RETURN_IF_ERROR(WriteFoundersLog(loop_, options_));
+  net::PortReservations ports;
+  NP_ASSIGN_OR_RETURN(const EtcdOptions hidden, HiddenFromClients(options_, ports));
+  NP_RETURN_IF_ERROR(WriteFoundersLog(loop_, hidden));
   // The other founders may have been quicker, and have a leader.
   if (ReadLog(options_.DataFolder()).end.HasData()) return absl::OkStatus();
   return CommitWholeLog(options_.DataFolder(), term);
@@ -78,9 +87,7 @@ bool LoneEtcd::StartsWithoutData() {
 
 absl::Status LoneEtcd::Run(EtcdStart how, const std::function<absl::Status(EtcdAdmin&)>& work) {
   net::PortReservations ports;
-  NP_ASSIGN_OR_RETURN(const uint16_t port, ports.Reserve());
-  EtcdOptions hidden = options_;
-  hidden.members[hidden.self].address = {"127.0.0.1", port};
+  NP_ASSIGN_OR_RETURN(EtcdOptions hidden, HiddenFromClients(options_, ports));
   hidden.cluster_id = net::RandomHex(kTokenBytes);  // A founder's identity comes from it.
   // A store that is full, or larger than today's quota, must still take this work's few writes.
   std::error_code missing;

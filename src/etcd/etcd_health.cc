@@ -1,6 +1,8 @@
 #include "etcd/etcd_health.h"
 
 #include <array>
+#include <boost/asio/read.hpp>
+#include <boost/endian/arithmetic.hpp>
 
 #include "base/wire.h"
 #include "etcd/etcd_json.h"
@@ -12,7 +14,6 @@ constexpr int kElectionsPerProbe = 4;
 constexpr Nanos kAskTimeout = 2 * kSecond;
 constexpr Nanos kNotesTimeout = 50 * kMillisecond;  // They are written together with the state.
 constexpr size_t kMaxStateBytes = 16'384;
-constexpr int kRefusalsOfAFirewall = 3;  // The first may overtake the news that a line has closed.
 
 // Hosts' clocks may differ, so a time travels as an age. This turns either into the other.
 GuardNotes CountedBackFrom(Nanos wall, GuardNotes notes) {
@@ -37,6 +38,42 @@ void Gather(size_t members, const Ask& ask, std::function<void(std::vector<T>)> 
     });
   }
 }
+
+// Reads a guard's frames, and tells how the line ended, which net::Connection does not.
+class LineReader : public std::enable_shared_from_this<LineReader> {
+ public:
+  LineReader(std::shared_ptr<net::Socket> socket, std::function<void(std::string_view)> on_frame,
+             std::function<void(bool in_order)> on_end)
+      : socket_(std::move(socket)), on_frame_(std::move(on_frame)), on_end_(std::move(on_end)) {}
+
+  void Read() {
+    Fill(net::asio::buffer(&length_, sizeof length_), [this] {
+      if (length_ > kMaxStateBytes) return on_end_(false);
+      payload_.resize(length_);
+      Fill(net::asio::buffer(payload_), [this] {
+        on_frame_(payload_);
+        Read();
+      });
+    });
+  }
+
+ private:
+  void Fill(net::asio::mutable_buffer room, std::function<void()> then) {
+    net::asio::async_read(
+        *socket_, room,
+        [self = shared_from_this(), then = std::move(then)](net::ErrorCode error, size_t) {
+          if (!error) return then();
+          self->on_end_(error == net::asio::error::eof ||
+                        error == net::asio::ssl::error::stream_truncated);
+        });
+  }
+
+  const std::shared_ptr<net::Socket> socket_;
+  const std::function<void(std::string_view)> on_frame_;
+  const std::function<void(bool)> on_end_;
+  boost::endian::little_uint32_t length_ = 0;
+  std::string payload_;
+};
 
 }  // namespace
 
@@ -98,8 +135,7 @@ void EtcdHealth::TimeRoundTrip(size_t member, std::function<void(std::optional<N
 }
 
 bool EtcdHealth::HasEnded(size_t member) const {
-  const Member& asked = members_[member];
-  return asked.refused && asked.line.expired() && asked.refusals_beside_line < kRefusalsOfAFirewall;
+  return members_[member].refused && members_[member].hung_up;
 }
 
 void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done) {
@@ -110,24 +146,25 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
       asked.silent = !state && !asked.refused;
       if (state) {
         asked.notes = std::move(notes);
-        asked.refusals_beside_line = 0;
-        std::swap(asked.line, connection);
+        asked.hung_up = false;
+        std::swap(asked.line, line);
       }
-      if (const auto spare = connection.lock()) spare->Close();
-      std::exchange(done, nullptr)(std::move(state));
+      if (const auto spare = line.lock()) spare->Abort();
+      std::exchange(done, nullptr)(state);
     }
 
     Member& asked;
     std::function<void(std::optional<GuardState>)> done;
     Nanos began = net::WallNow();
-    std::weak_ptr<net::Connection> connection;
+    std::weak_ptr<net::Socket> line;
     std::optional<GuardState> state;
     GuardNotes notes;
   };
   Member& asked = members_[member];
   asked.asking = true;
   const auto question = std::make_shared<Question>(Question{asked, std::move(done)});
-  const auto take = [this, question](net::Connection&, std::string_view payload) {
+  const auto take = [this, question](std::string_view payload) {
+    if (!question->done) return;
     if (question->state) {
       const GuardNotes notes = wire::Decode<GuardNotes>(payload).value_or(GuardNotes{});
       question->notes = CountedBackFrom(question->began, notes);
@@ -138,16 +175,16 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
     }
     question->Finish();
   };
-  const net::Connection::Handlers handlers = {take, [question](auto&) { question->Finish(); }};
+  const auto end = [question](bool in_order) {
+    question->Finish();
+    question->asked.hung_up |= in_order && question->state;
+  };
   net::Dial(loop_.io(), options_.members[member].guard, tls_, kAskTimeout,
-            [question, handlers, &asked](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
-              asked.refused = net::IsRefused(socket.status());
-              if (asked.refused && !asked.line.expired()) ++asked.refusals_beside_line;
+            [question, take, end](absl::StatusOr<std::shared_ptr<net::Socket>> socket) {
+              question->asked.refused = net::IsRefused(socket.status());
               if (!socket.ok() || !question->done) return question->Finish();
-              const auto connection =
-                  std::make_shared<net::Connection>(*socket, handlers, kMaxStateBytes);
-              question->connection = connection;
-              connection->Start();
+              question->line = *socket;
+              std::make_shared<LineReader>(*socket, take, end)->Read();
             });
   loop_.AfterWall(kAskTimeout, [question] { question->Finish(); });
 }

@@ -81,7 +81,7 @@ class EtcdHealth {
   // Times a request that the member answers by itself. None if it gives no answer.
   void TimeRoundTrip(size_t member, std::function<void(std::optional<Nanos>)> done);
 
-  // Whether no guard ran on the member's host when it was last asked.
+  // Whether the guard that last answered has hung up, and none ran there when it was last asked.
   bool HasEnded(size_t member) const;
   const GuardNotes& NotesOf(size_t member) const { return members_[member].notes; }  // The latest.
 
@@ -92,9 +92,10 @@ class EtcdHealth {
     bool refused = false;
     bool asking = false;
     GuardNotes notes;
-    // That of its last answer. A guard that ends closes it, and a firewall that refuses does not.
-    std::weak_ptr<net::Connection> line;
-    int64_t refusals_beside_line = 0;
+    // That of its last answer. Only a guard that ends closes it in order. A firewall refuses calls
+    // just as a host without a guard does, but it resets this line or leaves it open.
+    std::weak_ptr<net::Socket> line;
+    bool hung_up = false;
   };
 
   void CheckMember(size_t member, std::function<void(MemberHealth)> done);

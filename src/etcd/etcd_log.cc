@@ -8,6 +8,7 @@
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <chrono>
+#include <fstream>
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -138,25 +139,40 @@ struct Replay {
   }
 };
 
-// Stops at the first record that is torn or damaged, as etcd does.
-void ReadSegment(std::string_view segment, Replay& replay) {
+// A running etcd may have just deleted the file, which is no error.
+void ThrowUnlessDeleted(const fs::path& path) {
+  const std::error_code error(errno, std::generic_category());
+  if (fs::exists(path)) throw fs::filesystem_error("cannot read", path, error);
+}
+
+// Stops at the first record that is torn or damaged, as etcd does. It reads no further, as etcd
+// allots 64 MB at once, and the guard answers nobody meanwhile.
+void ReadSegment(const fs::path& path, Replay& replay) {
   replay.intact_bytes = 0;
+  std::error_code deleted;
+  const uint64_t most = std::min<uint64_t>(fs::file_size(path, deleted), kMaxSegmentBytes);
+  std::ifstream in(path, std::ios::binary);
+  std::string bytes;
+  const auto read = [&](uint64_t count) {
+    if (count > most) return false;
+    bytes.resize(count);
+    if (!in.read(bytes.data(), std::ssize(bytes)) && !in.eof()) ThrowUnlessDeleted(path);
+    return in.good();
+  };
   try {
-    while (segment.size() >= kWordBytes) {
+    while (read(kWordBytes)) {
       const uint64_t word =
-          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(segment.data()));
+          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
       const uint64_t length = word & ((uint64_t{1} << 56) - 1);
-      const uint64_t framed = kWordBytes + length + (word >> 56 & 7);
-      if (length == 0 || framed > segment.size()) break;
-      const Fields record = ParseFields(segment.substr(kWordBytes, length));
-      segment.remove_prefix(framed);
+      if (length == 0 || !read(length + (word >> 56 & 7))) break;
+      const Fields record = ParseFields(std::string_view(bytes).substr(0, length));
       const uint64_t type = record.numbers[1];
       if (type != kChecksumSeed &&
           ExtendChecksum(replay.checksum, record.bytes) != record.numbers[2])
         break;
       replay.Take(type, record.bytes);
       replay.checksum = record.numbers[2];
-      replay.intact_bytes += framed;
+      replay.intact_bytes += kWordBytes + bytes.size();
     }
   } catch (const cereal::Exception&) {
     return;  // The last record is torn.
@@ -186,8 +202,7 @@ std::map<uint64_t, fs::path> FilesByIndex(const fs::path& folder, std::string_vi
 // Empty if a running etcd has just deleted it.
 std::string ReadLogFile(const fs::path& path) {
   absl::StatusOr<std::string> bytes = ReadFile(path, kMaxSegmentBytes);
-  const std::error_code error(errno, std::generic_category());
-  if (!bytes.ok() && fs::exists(path)) throw fs::filesystem_error("cannot read", path, error);
+  if (!bytes.ok()) ThrowUnlessDeleted(path);
   return std::move(bytes).value_or("");
 }
 
@@ -202,7 +217,7 @@ Replay ReplayAfter(const fs::path& data_folder, uint64_t index, Replay replay = 
   for (; first != by_index.end(); ++first) segments.insert(first->second);
   for (const fs::path& segment : segments) {
     replay.segment = segment;
-    ReadSegment(ReadLogFile(segment), replay);
+    ReadSegment(segment, replay);
   }
   return replay;
 }

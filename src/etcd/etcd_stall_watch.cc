@@ -13,6 +13,21 @@ constexpr int kElectionsOfPause = 4;  // The others stand within two.
 
 }  // namespace
 
+bool Stalls::IsStill(uint64_t committed) {
+  if (committed == committed_) return true;
+  *this = {};
+  committed_ = committed;
+  return false;
+}
+
+bool Stalls::MustGiveWay(bool has_read) {
+  if (has_read) return true;
+  if (++failures_ < patience_) return false;
+  failures_ = 0;
+  patience_ *= 2;
+  return true;
+}
+
 StallWatch::StallWatch(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls,
                        const GuardState& state)
     : loop_(loop),
@@ -24,7 +39,7 @@ StallWatch::StallWatch(runtime::EventLoop& loop, const EtcdOptions& options, con
 
 void StallWatch::Rest() {
   loop_.AfterWall(kStallCheckGap,
-                  [this] { state_.serving ? AskIfStill([this] { TryWrite(); }) : Rest(); });
+                  [this] { state_.voting ? AskIfStill([this] { TryWrite(); }) : Rest(); });
 }
 
 void StallWatch::Send(net::HttpRequest request, std::function<void(const Answer&)> done) {
@@ -37,8 +52,7 @@ void StallWatch::AskIfStill(std::function<void()> if_so) {
   Send(GatewayRequest("/v3/maintenance/status", nlohmann::json::object()),
        [this, if_so = std::move(if_so)](const Answer& status) {
          if (!status.ok() || !IsOfLeader(*status)) return Rest();
-         const uint64_t committed = NumberField(*status, "raftIndex");
-         std::exchange(committed_, committed) == committed ? if_so() : Rest();
+         stalls_.IsStill(NumberField(*status, "raftIndex")) ? if_so() : Rest();
        });
 }
 
@@ -56,8 +70,9 @@ void StallWatch::TryWrite() {
   });
   Send(GatewayRequest(kEmptyWritePath, EmptyWrite()), [this, trial](const Answer& written) {
     trial->is_over = true;
-    if (written.ok() || !trial->has_read) return Rest();
-    AskIfStill([this] {
+    if (written.ok()) return Rest();
+    AskIfStill([this, has_read = trial->has_read] {
+      if (!stalls_.MustGiveWay(has_read)) return Rest();
       Pause("commits nothing");
       loop_.AfterWall(kElectionsOfPause * options_.election_timeout, [this] { Rest(); });
     });

@@ -7,6 +7,25 @@
 
 namespace needlepoint::etcd {
 
+// When a leader whose trial writes fail has to give way.
+class Stalls {
+ public:
+  // Whether the leader has committed nothing since this was last asked.
+  bool IsStill(uint64_t committed);
+
+  // After a write has failed, and the leader is still. A read that succeeds meanwhile shows that
+  // the others are not merely slow. But a leader serves no read until it has committed in its own
+  // term, so one that was elected behind a bad link shows only that it lasts.
+  bool MustGiveWay(bool has_read);
+
+ private:
+  static constexpr uint64_t kFirstPatience = 2;
+
+  uint64_t committed_ = 0;
+  uint64_t failures_ = 0;
+  uint64_t patience_ = kFirstPatience;  // It grows, as the commit may wait for a long copy.
+};
+
 // It must outlive the running of its loop.
 class StallWatch {
  public:
@@ -29,7 +48,7 @@ class StallWatch {
   const EtcdOptions& options_;
   const GuardState& state_;
   net::HttpClient member_;
-  uint64_t committed_ = 0;
+  Stalls stalls_;
 };
 
 }  // namespace needlepoint::etcd

@@ -267,3 +267,8 @@ An independent model tester (tester33) judged these by reading.
 | `VacatedSeatsTest`'s former spare | It is stricter. |
 | `ResultLog.FormatVersionOneIsStable` | It pins the same bytes, but no longer goes through `PackLine`. |
 | `PastTest.UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers` | It checks alerts up to window 8 in place of 12, and also checks an exact row. |
+
+## The sender of the transit tests
+
+`test_transit_through_a_queue_counts_once` and `test_transit_early_in_a_long_window_counts_once` closed one packet socket before they sent the second copies. That waits for every core of the host: 20 to 44 ms on a busy one.
+At a load of 250 on 32 cores the second test once counted 200 as exact, as it must if the copies are over 375 ms apart. The gap in that run was not measured. Both sockets now stay open until all is sent. The packets and the assertions are the same.

@@ -45,7 +45,6 @@ A title describes the bug as it was found, so what is left is often much less. [
 
 ## Stops and crashes
 
-- [Two tests timed out in one run of CI](two-timeouts-in-ci.md)
 - [A zone that lost its links one by one took the store with it](zone-lost-link-by-link.md)
 - [After two failures close together, the store waits](two-store-failures.md)
 - [A switch that was out at the backup stayed out after the restore](restore-strands-returner.md)

@@ -23,9 +23,6 @@ constexpr int kDatagramsOfBusyAgent = 16;
 constexpr Nanos kPromptDatagram = 100 * kMillisecond;
 constexpr Nanos kLongestCounterPeriod = 65 * kSecond;
 
-// After a silence, an agent that works in batches sends all that has piled up in this part of it.
-constexpr int64_t kBacklogDivisor = 8;
-
 // A datagram may come again, or late, after so long. An agent whose numbers stay out of turn for
 // longer has started anew.
 constexpr Nanos kLongestRepeat = 10 * kSecond;
@@ -95,11 +92,22 @@ Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
   agent.most_samples = std::max(agent.most_samples, datagram_.samples.size());
   if (is_new) {
     if (!datagram_.samples.empty()) open_.NoteUnknownLoss(now - kLongestSampleDelay, now);
+    agent.batches = Batches(now);
     return now - kLongestSampleDelay;
   }
   agent.path.Follow(now - before, ran * kMillisecond);
-  if (skipped < 0 || skipped > kLongestGap || ran < least_run) {
-    agent.path = {};
+  const bool restarted = skipped < 0 || skipped > kLongestGap || ran < least_run;
+  if (restarted) agent.path = {};
+  const bool stalled = skipped == 0 && agent.IsBusy() && now - before > kLongestSampleDelay;
+  const bool prompt = now - before <= kPromptDatagram && !datagram_.samples.empty();
+  const Nanos from = agent.batches.Follow({.came = now,
+                                           .silence = now - before,
+                                           .sent = agent.LastSent(),
+                                           .sent_before = sent_before,
+                                           .has_samples = !datagram_.samples.empty(),
+                                           .prompt = prompt,
+                                           .ends_stall = stalled});
+  if (restarted) {
     spdlog::info("the exporter of switch " + name_ + " has started anew");
     open_.NoteUnknownLoss(sent_before, now);
     ports_[datagram_.agent].Restart();
@@ -107,20 +115,10 @@ Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
   } else if (skipped > 0) {
     agent.presumed_lost += skipped * agent.most_samples;
     agent.presumed_at = now;
-    NoteLoss(sent_before, now, skipped * agent.most_samples * sparsest_);
+    NoteLoss(std::min(from, sent_before), now, skipped * agent.most_samples * sparsest_);
   }
-  const bool stalled = skipped == 0 && agent.IsBusy() && now - before > kLongestSampleDelay;
   if (stalled) open_.NoteUnknownLoss(sent_before, now);
-  // The first datagram of a batch begins with what the last batch left over.
-  Nanos from = agent.backlog_from;
-  if (now >= agent.backlog_until) {
-    const Nanos oldest = (stalled ? sent_before : agent.LastSent()) - kLongestSampleDelay;
-    from = std::max(from, oldest);
-    agent.backlog_from = std::max(sent_before, oldest);
-    agent.backlog_until = now + std::min(now - before, kLongestSampleDelay) / kBacklogDivisor;
-  }
   if (now - agent.presumed_at > kLongestSampleDelay) agent.presumed_lost = 0;
-  const bool prompt = now - before <= kPromptDatagram && !datagram_.samples.empty();
   agent.prompt_datagrams = prompt ? std::min(agent.prompt_datagrams + 1, kDatagramsOfBusyAgent)
                            : now - before > kPromptDatagram ? 0
                                                             : agent.prompt_datagrams;

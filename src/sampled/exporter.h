@@ -1,8 +1,7 @@
 // One router's sFlow, as samples that are sorted into windows, and as what each window lacks.
 //
-// A sample has no time of its own. It was taken after its sub-agent's previous batch of datagrams
-// began, and at most kLongestSampleDelay before its own was sent. If a boundary lies between those,
-// it is undated. So are the samples after a boundary at which the exporter was behind.
+// A sample has no time of its own. If it may be from before a boundary, as batches.h tells, it is
+// undated. So are the samples after a boundary at which the exporter was behind.
 // No I/O, no clock, and not thread-safe. See journal/sflow.md.
 #pragma once
 
@@ -10,6 +9,7 @@
 
 #include <map>
 
+#include "sampled/batches.h"
 #include "sampled/pace.h"
 #include "sampled/path_delay.h"
 #include "sampled/port_checks.h"
@@ -51,8 +51,7 @@ class Exporter {
     // yet.
     uint64_t presumed_lost = 0;
     Nanos presumed_at = 0;
-    Nanos backlog_from = 0;  // Until `backlog_until`, its samples may be as old as this.
-    Nanos backlog_until = 0;
+    Batches batches;
     PathDelay path;
     Pace pace;
     absl::flat_hash_map<uint64_t, Source> sources;

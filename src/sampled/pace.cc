@@ -20,6 +20,7 @@ constexpr double kUsualDrift = 0.15;
 constexpr double kFallen = 0.6;
 constexpr double kDeviationsOfLag = 1.5;
 constexpr double kDeviationsOfBacklog = 3;
+constexpr double kDatagramsOfBatch = 3;
 constexpr double kUsualSurplusMargin = 1.5;
 // Only a part of a backlog shows as a surplus, if it is worked off slowly.
 constexpr double kBacklogForSurplus = 4;
@@ -66,23 +67,37 @@ double Pace::OwedAt(Nanos boundary, double rate) const {
 }
 
 // The longest queue that the span's samples would make, if they were taken at about that rate.
-double Pace::LargestSurplus(Nanos from, double rate) const {
+// If it `forgives`, a silence between them may be made up for in as long again.
+double Pace::LargestSurplus(Nanos from, double rate, bool forgives) const {
+  const std::span<const Step> steps = Between(from, from + kSpan);
   double largest = 0;
   double queued = 0;
-  for (Nanos last = from; const Step& step : Between(from, from + kSpan)) {
-    const auto pause = static_cast<double>(step.start - std::exchange(last, step.start));
-    queued = std::max(0.0, queued - (1 + kUsualDrift) * rate * pause) + step.samples;
+  double credit = 0;
+  Nanos credit_until = 0;
+  for (size_t i = 0; i < steps.size(); ++i) {
+    const Nanos pause = i > 0 ? steps[i].start - steps[i - 1].start : 0;
+    const double due = rate * static_cast<double>(pause);
+    if (forgives && (due > credit || steps[i].start > credit_until)) {
+      credit = due;
+      credit_until = steps[i].start + pause;
+    }
+    queued = std::max(-credit, queued - (1 + kUsualDrift) * due) + steps[i].samples;
     largest = std::max(largest, queued);
   }
   return largest;
 }
 
-Nanos Pace::LongestSilence(Nanos from, Nanos to) const {
+// The second longest, as one alone is no habit.
+Nanos Pace::RepeatedSilence(Nanos from, Nanos to) const {
   const std::span<const Step> steps = Between(from, to);
   Nanos longest = 0;
-  for (size_t i = 1; i < steps.size(); ++i)
-    longest = std::max(longest, steps[i].start - steps[i - 1].start);
-  return longest;
+  Nanos second = 0;
+  for (size_t i = 1; i < steps.size(); ++i) {
+    const Nanos silence = steps[i].start - steps[i - 1].start;
+    second = std::max(second, std::min(longest, silence));
+    longest = std::max(longest, silence);
+  }
+  return second;
 }
 
 Nanos Pace::CaughtUpAfter(Nanos boundary) {
@@ -92,13 +107,18 @@ Nanos Pace::CaughtUpAfter(Nanos boundary) {
     rate = std::max(rate, RateBetween(from, from + kSpan));
   double usual_surplus = HUGE_VAL;
   for (Nanos from = boundary - kMemory; from < boundary; from += kSpan)
-    usual_surplus = std::min(usual_surplus, std::max(fullest_, LargestSurplus(from, rate)));
+    usual_surplus = std::min(usual_surplus, std::max(fullest_, LargestSurplus(from, rate, false)));
   const double later_rate = RateBetween(boundary + kSpan * 3 / 4, boundary + kSpan);
-  const double surplus = LargestSurplus(boundary, later_rate < kFallen * rate ? later_rate : rate);
-  const double owed = OwedAt(boundary, rate);
+  // So short a time may also just miss one of its usual bursts.
+  const bool has_fallen = later_rate + usual_surplus / (kSpan / 4.0) < kFallen * rate;
+  const double surplus = LargestSurplus(boundary, has_fallen ? later_rate : rate, true);
+  // One that works in batches may owe a whole one at any time, as a batch can be cut in two.
+  const double usually_owed = usual_surplus > kDatagramsOfBatch * fullest_ ? usual_surplus : 0;
+  const double lacking = std::max(OwedAt(boundary, rate), usually_owed);
+  const double owed = lacking > 0 ? lacking + fullest_ : 0;  // With those in its unsent datagram.
   const double shown = kBacklogForSurplus * (surplus - kUsualSurplusMargin * usual_surplus);
   // One that always works in fits shows no unusual surplus, and may need until its next fit.
-  const Nanos next_fit = boundary + LongestSilence(boundary - 2 * kSpan, boundary) * 3 / 2;
+  const Nanos next_fit = boundary + RepeatedSilence(boundary - 2 * kSpan, boundary) * 3 / 2;
   Nanos caught_up = boundary;
   for (double came = 0; const Step& step : Between(boundary, boundary + kSpan)) {
     if (came >= owed || (came >= shown && step.start > next_fit)) break;

@@ -28,8 +28,8 @@ class Pace {
   std::span<const Step> Between(Nanos from, Nanos to) const;
   double RateBetween(Nanos from, Nanos to) const;  // In a nanosecond, as are the next two's.
   double OwedAt(Nanos boundary, double rate) const;
-  double LargestSurplus(Nanos from, double rate) const;
-  Nanos LongestSilence(Nanos from, Nanos to) const;
+  double LargestSurplus(Nanos from, double rate, bool forgives) const;
+  Nanos RepeatedSilence(Nanos from, Nanos to) const;
 
   std::vector<Step> steps_;  // Only those with samples.
   double fullest_ = 0;       // Of its datagrams.

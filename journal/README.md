@@ -168,6 +168,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The storm at full size: where the time goes](storm-on-many-hosts.md)
 - [The main job at full size again](second-run-on-many-hosts.md)
 - [The main job at full size a third time, and 2,000 switches](third-run-on-many-hosts.md)
+- [The last runs of 0.8.0 at full size](final-runs.md)
 - [A window's timeline](window-timeline.md)
 
 ## Checking and building

@@ -47,6 +47,15 @@ void DropRepeats(const std::vector<program::Focus>& sent, std::vector<program::F
   });
 }
 
+// A new process can begin a run just before its result is promised. It takes the time to get its
+// share, and to hear the switches or find them at fault. Else it would say nothing and name none.
+Nanos GraceAfterRestart(const Context& context, Nanos since_close) {
+  const Timing& timing = context.timing;
+  if (since_close < timing.deadline || context.clock.Age() >= since_close) return 0;
+  const Nanos without_share = std::max<Nanos>(timing.grant_life - context.clock.Awake(), 0);
+  return without_share + timing.patience + timing.round_trip;
+}
+
 }  // namespace
 
 Job::Job(const Context& context, Puller& puller, Pending pending, const protocol::Assign& terms,
@@ -62,7 +71,8 @@ Job::Job(const Context& context, Puller& puller, Pending pending, const protocol
       has_one_slice_(worker.run->SliceCount() == 1),
       worker_(context, pending_, std::move(worker)),
       questions_(context, puller.links(), pending_.plan->members.switches.size()),
-      began_(SinceClose()) {}
+      began_(SinceClose()),
+      least_grace_(GraceAfterRestart(context, began_)) {}
 
 void Job::Share(std::shared_ptr<SharedReads> shared, LeadingView view) {
   shared_ = std::move(shared);
@@ -94,7 +104,7 @@ void Job::Overhear() {
 Nanos Job::NamingEnd() const {
   const Timing& timing = context_.timing;
   if (BeganLate()) return Deadline();
-  return std::max(timing.naming_end, began_ + timing.Grace(began_) / 2);
+  return std::max(timing.naming_end, began_ + Grace() / 2);
 }
 
 // One within its reservation may yet get room, or be overtaken by a successor that has more. One

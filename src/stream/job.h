@@ -60,9 +60,7 @@ class Job {
 
   // All three are after the close. A run that cannot be exact ends early, in time for its pins.
   Nanos SinceClose() const { return context_.SinceClose(pending_.window); }
-  Nanos Deadline() const {
-    return std::max(context_.timing.deadline, began_ + context_.timing.Grace(began_));
-  }
+  Nanos Deadline() const { return std::max(context_.timing.deadline, began_ + Grace()); }
   Nanos PlannedEnd() const;
   // It computes so slowly that another round would take it past its deadline.
   bool TooSlowToGoOn() const;
@@ -97,6 +95,7 @@ class Job {
  private:
   static constexpr int64_t kRunMarginFraction = 4;  // Of what a run is expected to take.
 
+  Nanos Grace() const { return std::max(context_.timing.Grace(began_), least_grace_); }
   Nanos NamingEnd() const;
   bool BeganLate() const { return context_.timing.IsLate(began_); }
   bool TakesWholeAnswers() const;
@@ -139,6 +138,7 @@ class Job {
 
   Questions questions_;
   Nanos began_;  // After the close.
+  const Nanos least_grace_;
   bool made_up_ = false;
   bool cut_off_ = false;
 

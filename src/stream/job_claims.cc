@@ -162,6 +162,7 @@ Claim Job::MakeClaim(int64_t long_tuples) const {
       .is_extra = priority_.all_or_nothing || BeganLate(),
       .late = pending_.query->late,
       .inspects = pending_.query->labels.contains(program::kInspectionLabel),
+      .shares = Sharers() > 1,
       .looks = rounds_ == 0 && !steady_ && !BeganLate() && ExceedsPlan() &&
                lot % kWindowsBetweenLooks == 0,
       .turn = static_cast<uint32_t>(Sharers() > 1 ? rounds_ : Mix(lot)),

@@ -22,6 +22,7 @@ class NodeClock {
 
   // Real time, through pauses too.
   Nanos Steady() const { return environment_.Steady(); }
+  Nanos Age() const { return Steady() - began_; }  // Of the process.
 
   // How long the node has been running, leaving out pauses and steps. It never goes back, and gains
   // at most two ticks on real time. Credits lapse in this time.
@@ -39,6 +40,7 @@ class NodeClock {
   runtime::Environment& environment_;
   const Timing& timing_;
 
+  const Nanos began_ = Steady();
   Nanos now_at_tick_;
   Nanos awake_at_tick_ = 0;
   mutable Nanos awake_ = 0;

@@ -171,4 +171,8 @@ void Placer::NoteFailure(uint32_t node) {
   nodes_[node].offered = 0;
 }
 
+void Placer::ForgetFailures() {
+  for (auto& [index, node] : nodes_) node.failed.reset();
+}
+
 }  // namespace needlepoint::stream

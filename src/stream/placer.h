@@ -33,6 +33,7 @@ class Placer {
   void NoteLoad(uint32_t index, Window window, protocol::Load load);
   // It did not answer, or can run no part.
   void NoteFailure(uint32_t node);
+  void ForgetFailures();
 
  private:
   struct Node {

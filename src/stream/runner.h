@@ -29,6 +29,7 @@ class Runner {
   PartRunner& parts() { return parts_; }
 
   void AbandonAll();
+  void ForgivePeers() { placer_.ForgetFailures(); }
 
   std::set<Window> Windows() const;
   bool InvolvesPeers() const;

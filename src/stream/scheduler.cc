@@ -18,6 +18,7 @@ constexpr int64_t kRowsPerWorth = 16;
 constexpr int64_t kFirstNamingParts = 2;
 constexpr int64_t kNamingSurchargeParts = 1;
 constexpr int64_t kPromptParts = 2;  // A result that takes no more is light.
+constexpr int64_t kBriefParts = 4;   // One of this size takes about a second.
 
 enum class Kind : uint8_t { kReserved, kUsual, kOther, kExtra, kFruitless };
 
@@ -140,12 +141,20 @@ std::vector<Bid> Allot(std::span<const Claim> claims, std::span<const Bid> bids,
 
 bool IsAssured(const Bid& step) { return step.kind <= Kind::kUsual; }
 
+// No reservation covers the rounds of a run that shares its reads.
 bool FinishesReserved(const Claim& claim, const Bid& step) {
-  return step.kind == Kind::kReserved && step.tuples == claim.need;
+  return step.kind == Kind::kReserved && step.tuples == claim.need && !claim.shares;
+}
+
+// It finishes an assured result of about a second, or is one look.
+bool IsBrief(const Claim& claim, const Bid& step, int64_t part_size) {
+  if (step.tuples < claim.need) return step.kind == Kind::kUsual && !claim.shares;
+  return IsAssured(step) && claim.price <= kBriefParts * part_size;
 }
 
 // Runs that finish within their reservations ask first, as the others may take far more than their
-// prices. Light results may need many rounds, so they lead both of those groups.
+// prices. Light results may need many rounds, so they lead both of those groups. Brief steps follow
+// them, as a flooded run's whole round goes at the rank of its first step, however small that is.
 // Whatever is free after the steps that fit goes to naming too, beyond the allowances.
 std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Ration> rations,
                              std::span<const Bid> bids, std::vector<Bid> steps, int64_t part_size) {
@@ -154,7 +163,8 @@ std::vector<Bid> InTimeOrder(std::span<const Claim> claims, std::span<const Rati
     const bool prompt = IsAssured(step) && IsPrompt(claim, part_size);
     const bool first = claim.inspects && step.kind == Kind::kReserved;
     const Kind kind = prompt ? step.kind : std::max(step.kind, Kind::kUsual);
-    return std::tuple(claim.late, !first, !FinishesReserved(claim, step), !prompt, kind, step.cost);
+    return std::tuple(claim.late, !first, !FinishesReserved(claim, step), !prompt,
+                      !IsBrief(claim, step, part_size), kind, step.cost);
   });
   std::ranges::copy_if(bids, std::back_inserter(steps), [&](const Bid& bid) {
     return claims[bid.claim].may_name && bid.tuples > rations[bid.claim].allowance;

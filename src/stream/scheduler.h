@@ -25,6 +25,7 @@ struct Claim {
   bool is_extra = false;  // It runs beside a fallback, or its result is late in any case.
   bool late = false;      // Its query came to a full cluster.
   bool inspects = false;  // It is of `needlepoint inspect`.
+  bool shares = false;    // Its rounds also read for others, so they are larger than its need.
 
   bool looks = false;  // Its price is a guess, which one round is to check.
   uint32_t turn = 0;   // Among runs that name keys at the same price, the lowest goes first.

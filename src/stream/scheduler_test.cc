@@ -57,6 +57,24 @@ TEST(Schedule, ARunThatCannotFinishDoesNotStart) {
   EXPECT_THAT(Each(&Ration::grant, {Ready(600), Ready(9'000)}), ElementsAre(600, 0));
 }
 
+// Of 900 tuples, as in the last window.
+Claim Steady() { return With(Ready(900), &Claim::usual, 900); }
+
+// A round that waits for credit gets it by its run's rank, however small the step that earned that.
+TEST(Schedule, ASteadyResultOfOneSecondIsAskedForBeforeAReservationThatOnlyNamesKeys) {
+  Claim flooded = With(Flooded(kVictims, 100), &Claim::waiting, 1'000);
+  flooded.round = flooded.least = 0;
+  EXPECT_THAT(Each(&Ration::rank, {flooded, Steady()}), ElementsAre(2, 1));
+  EXPECT_EQ(Each(&Ration::grant, {flooded, Steady()})[1], 900);
+}
+
+TEST(Schedule, ASteadyResultOfOneSecondIsAskedForBeforeAReservationThatReadsForOthers) {
+  Claim sharer = With(Ready(500, 500), &Claim::price, 14'000);
+  EXPECT_THAT(Each(&Ration::rank, {sharer, Steady()}), ElementsAre(1, 2));
+  sharer.shares = true;
+  EXPECT_THAT(Each(&Ration::rank, {sharer, Steady()}), ElementsAre(2, 1));
+}
+
 TEST(Schedule, AnInspectionIsAskedForBeforeCheaperResults) {
   std::vector claims(20, Ready(100));
   claims.push_back(With(Ready(600, 600), &Claim::inspects, true));

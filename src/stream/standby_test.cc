@@ -20,6 +20,38 @@ TEST_F(StandbyTest, AnOwnerThatLosesOneSwitchLeavesResultsToAPeerThatHasIt) {
   EXPECT_EQ(hosts_[1].runs + hosts_[2].runs, runs_of_others);
 }
 
+TEST_F(StandbyTest, ANodeThatWasCutOffTakesNoQueryFromThePeersThatSeemedSilent) {
+  Publish(kFirst, {Query("a", 0), Query("b", 1)});
+  Launch(2, 4);
+  Host& host = hosts_[1];
+  Window window = kFirst + 2;
+  for (Nanos end = 0; end < kWindow; end += kWindow / 6, window += 8) {
+    time_.RunUntil(Close(window) - kSecond);
+    host.store_down = host.cut_from_switches = host.cut_from_peers = true;
+    time_.RunUntil(Close(window + 1) + end);
+    // The store is the last to answer, so results seem overdue.
+    host.cut_from_switches = host.cut_from_peers = false;
+    const int runs = host.runs;
+    time_.RunFor(kSecond);
+    host.store_down = false;
+    time_.RunUntil(Close(window + 2) - kSecond / 2);
+    EXPECT_LE(host.runs - runs, 3) << end;  // Those of its own query.
+  }
+}
+
+TEST_F(StandbyTest, ARestartJustBeforeAResultIsPromisedLeavesItsRunTimeToHearTheSwitches) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 4);
+  Window window = kFirst + 2;
+  for (Nanos lead = 0; lead < 2 * kSecond; lead += kSecond / 20, window += 5) {
+    time_.RunUntil(Close(window) - kSecond);
+    hosts_[0].process.reset();
+    time_.RunUntil(Close(window + 2) - lead);
+    Boot(0);
+  }
+  ExpectExact("a", static_cast<int>(window - kFirst), 3 * kWindow);
+}
+
 TEST_F(StandbyTest, NodesThatEachLoseAnotherSwitchStillGiveResultsOnTime) {
   Publish(kFirst, {Query("a", 0), Query("b", 1)});
   Launch(2, 5);

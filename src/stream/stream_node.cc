@@ -1,5 +1,7 @@
 #include "stream/stream_node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "packet/timeline.h"
 #include "plan/witnesses.h"
 
@@ -149,6 +151,16 @@ bool StreamNode::IsAble() const {
   return puller_.links().ReachesSwitches() && results_.StoreWorks();
 }
 
+// To a node that is cut off from everything, all its peers seem to have failed. It would take their
+// queries, and its throttled results could beat their exact ones.
+void StreamNode::NoteReturn() {
+  const bool isolated = !puller_.links().ReachesSwitches() && !results_.StoreWorks();
+  if (!std::exchange(isolated_, isolated) || isolated) return;
+  spdlog::debug("node {} is no longer cut off", context_.index);
+  peers_.Reset();
+  runner_.ForgivePeers();
+}
+
 // The latest window that has closed, or is about to.
 Window StreamNode::Closing() const {
   return WindowOf(clock_.Trace() + timing_.place_lead, timing_.window) - 1;
@@ -197,6 +209,7 @@ void StreamNode::Step() {
   results_.Advance(time_.NotAhead() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
   time_.NotAhead() ? digests_.Advance() : digests_.Forget();
+  NoteReturn();
   FollowMembers(closing);  // The headroom then allows for all their credits.
   if (time_.NotAhead()) {
     look_ahead_.Advance();

@@ -33,6 +33,7 @@ class StreamNode : public runtime::Node {
   void Step();
   void RestAfter(Nanos work);
   bool IsAble() const;
+  void NoteReturn();
   Window Closing() const;
   void FollowMembers(Window closing);
   void ReportUsageIfDue(Window closing);
@@ -61,6 +62,7 @@ class StreamNode : public runtime::Node {
   std::map<uint32_t, protocol::Ping> pings_;  // They wait while the time may be ahead.
   Nanos relays_until_ = 0;
   bool waking_ = false;
+  bool isolated_ = false;
   bool resting_ = false;
   int64_t held_for_slow_links_ = 0;       // Of the budget, for longer than the next.
   int64_t held_for_earlier_process_ = 0;  // Tuples.

@@ -176,6 +176,7 @@ class Rig : public testing::Test {
     std::unique_ptr<Process> process;
     bool store_down = false;
     bool cut_from_switches = false;
+    bool cut_from_peers = false;
     std::set<uint32_t> lost_switches;
     Nanos clock_error = 0;  // With which it boots.
     int runs = 0;
@@ -282,6 +283,7 @@ class Rig : public testing::Test {
 
   void Route(uint32_t from, protocol::NodeId to, const protocol::Message& message) {
     if (to.role == protocol::Role::kStream) {
+      if (hosts_[from].cut_from_peers || hosts_[to.index].cut_from_peers) return;
       const auto* peer = std::get_if<protocol::PeerMessage>(&message);
       if (peer != nullptr && std::holds_alternative<protocol::Assign>(*peer))
         ++hosts_[to.index].offers;

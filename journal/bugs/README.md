@@ -62,6 +62,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 ## Starved queries
 
 - [A query that a surge misses is throttled when it changes hands](bystander-throttled-in-takeover.md)
+- [A run that begins just before its promise, after a restart, names no switch](restart-names-no-switch.md)
 - [A takeover in a surge can cost the successor a light result of its own](takeover-costs-own-result.md)
 - [Newcomers took the running queries' slots](newcomers-take-slots.md)
 - [A result that only ran out of time said `throttled`](throttled-for-lack-of-time.md)

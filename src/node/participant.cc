@@ -18,11 +18,14 @@ namespace {
 
 using protocol::NodeId;
 using protocol::Role;
+using runtime::Transport;
 
 constexpr Nanos kFirstProbeGap = 10 * kMillisecond;
 constexpr Nanos kMaxProbeGap = 250 * kMillisecond;
 constexpr Nanos kOwnAddressPatience = 500 * kMillisecond;
 constexpr Nanos kOwnAddressPeriod = 5 * kSecond;
+// With fewer, a sweep's sockets take a stream node only a few milliseconds.
+constexpr size_t kSwitchesForLinkThread = 500;
 
 std::string SwitchNameOf(const deploy::ClusterFile& cluster, NodeId node) {
   return node.role == Role::kSwitch ? cluster.switches.at(node.index).name : "";
@@ -31,6 +34,10 @@ std::string SwitchNameOf(const deploy::ClusterFile& cluster, NodeId node) {
 bool FollowsRevocations(const deploy::ClusterFile& cluster, NodeId node) {
   return !cluster.credentials.empty() &&
          (node.role == Role::kStream || node.role == Role::kPlanner);
+}
+
+bool KeepsLinksApart(const deploy::ClusterFile& cluster, NodeId node) {
+  return node.role == Role::kStream && cluster.switches.size() >= kSwitchesForLinkThread;
 }
 
 protocol::Host HostOf(const deploy::ClusterFile& cluster, NodeId self) {
@@ -85,7 +92,7 @@ absl::StatusOr<std::unique_ptr<Participant>> Participant::Join(deploy::ClusterFi
 }
 
 absl::Status Participant::Listen() {
-  NP_RETURN_IF_ERROR(transport_.Listen());
+  NP_RETURN_IF_ERROR(transport_.Call(&Transport::Listen, Descriptor()));
   if (nodes_.at(self_).IsLoopback()) return absl::OkStatus();
   CheckOwnAddress();
   const absl::Status waited = loop_.RunUntil([&] { return checked_address_; }, kOwnAddressPatience);
@@ -94,8 +101,8 @@ absl::Status Participant::Listen() {
 
 absl::Status Participant::TakeOver(Descriptor listening) {
   NP_ASSIGN_OR_RETURN(const net::Address own, net::Address::Parse(vitals_.address));
-  transport_.SetAddress(self_, own);
-  NP_RETURN_IF_ERROR(transport_.Listen(std::move(listening)));
+  transport_.Order(&Transport::SetAddress, self_, own);
+  NP_RETURN_IF_ERROR(transport_.Call(&Transport::Listen, std::move(listening)));
   vitals_.took_over = true;
   if (!own.IsLoopback()) CheckOwnAddress();
   return absl::OkStatus();
@@ -104,10 +111,11 @@ absl::Status Participant::TakeOver(Descriptor listening) {
 // Off loopback a node listens on every interface, so a copy of it can start on any host, and would
 // call the others under its id. The real one may be down just then, so the check is repeated.
 void Participant::CheckOwnAddress() {
-  transport_.CheckOwnAddress([this](absl::Status status) {
+  const auto judge = [this](absl::Status status) {
     checked_address_ = true;
     if (!status.ok()) loop_.Stop(std::move(status));
-  });
+  };
+  transport_.Order(&Transport::CheckOwnAddress, transport_.OnRole<absl::Status>(judge));
   loop_.AfterWall(kOwnAddressPeriod, [this] { CheckOwnAddress(); });
 }
 
@@ -126,7 +134,7 @@ Participant::Participant(deploy::ClusterFile cluster, NodeId self, size_t pool_t
                  {cluster_.id, self, nodes_, node_tls,
                   self.role == Role::kSwitch ? std::optional(runtime::NewObserver()) : std::nullopt,
                   FollowsRevocations(cluster_, self)},
-                 std::bind_front(&Participant::Receive, this)),
+                 std::bind_front(&Participant::Receive, this), KeepsLinksApart(cluster_, self)),
       store_(loop_, {cluster_.StoreAddresses(), store_tls, cluster_.election_timeout}),
       store_admin_(loop_, cluster_.EtcdOptionsOf(0, {}), store_tls),
       vitals_{
@@ -148,7 +156,7 @@ void Participant::FollowRevocations(const std::filesystem::path& dir) {
   if (!FollowsRevocations(cluster_, self_)) return;
   revocations_ = std::make_unique<store::RevocationFollower>(
       store(), loop_, dir / fmt::format("revoked-{}.json", cluster_.id),
-      std::bind_front(&runtime::Transport::SetRevocations, &transport_));
+      [this](auto all) { transport_.Order(&Transport::SetRevocations, std::move(all)); });
 }
 
 const store::VacatedSeats& Participant::FollowMoves(const std::filesystem::path& dir) {
@@ -160,13 +168,13 @@ const store::VacatedSeats& Participant::FollowMoves(const std::filesystem::path&
 
 void Participant::NameSwitchesAsInFile() {
   for (uint32_t id = 0; id < cluster_.switches.size(); ++id) {
-    transport_.SetSwitchName(id, cluster_.switches[id].name);
+    transport_.Order(&Transport::SetSwitchName, id, cluster_.switches[id].name);
   }
 }
 
 void Participant::Identify(NodeId self) {
   self_ = self;
-  transport_.Identify(self);
+  transport_.Order(&Transport::Identify, self);
 }
 
 absl::Status CheckLevel(const plan::Members& members) {
@@ -181,7 +189,7 @@ void Participant::Learn(const plan::Members& members) {
   if (vacated_) vacated_->Note(members);
   const auto before = nodes_;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
-    transport_.SetSwitchName(id, members.topology.switches[id].name);
+    transport_.Order(&Transport::SetSwitchName, id, members.topology.switches[id].name);
   }
   std::erase_if(nodes_, [](const auto& node) { return node.first.role != Role::kPlanner; });
   for (const Role role : {Role::kSwitch, Role::kStream}) {
@@ -190,13 +198,14 @@ void Participant::Learn(const plan::Members& members) {
       const NodeId node{role, index};
       const absl::StatusOr<net::Address> address = net::Address::Parse(listed[index].address);
       if (!address.ok()) continue;
-      transport_.SetAddress(node, *address);
+      transport_.Order(&Transport::SetAddress, node, *address);
       if (listed[index].IsRemoved()) {
-        transport_.Release(node);
+        transport_.Order(&Transport::Release, node);
         continue;
       }
       nodes_[node] = *address;
-      if (connected_roles_.contains(role) && !before.contains(node)) transport_.Connect(node);
+      if (connected_roles_.contains(role) && !before.contains(node))
+        transport_.Order(&Transport::Connect, node);
     }
   }
 }
@@ -231,7 +240,8 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
     nodes_ = NodeAddresses(cluster_);
     NameSwitchesAsInFile();
     for (const NodeId node : cluster_.removed) nodes_.erase(node);
-    for (const auto& [node, address] : nodes_) transport_.SetAddress(node, address);
+    for (const auto& [node, address] : nodes_)
+      transport_.Order(&Transport::SetAddress, node, address);
     return catalog->members ? CheckLevel(*catalog->members) : absl::OkStatus();
   }
 }
@@ -239,7 +249,7 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
 void Participant::ConnectToAll(Role role) {
   connected_roles_.insert(role);
   for (const auto& [node, address] : nodes_) {
-    if (node.role == role) transport_.Connect(node);
+    if (node.role == role) transport_.Order(&Transport::Connect, node);
   }
 }
 
@@ -279,7 +289,8 @@ void Participant::Receive(NodeId from, protocol::Message message, size_t bytes) 
   } else if (const auto* seek = std::get_if<protocol::Seek>(&message)) {
     const absl::StatusOr<net::Address> address = net::Address::Parse(seek->address);
     if (from.role != Role::kPlanner || !address.ok()) return;
-    transport_.Seek(*address, std::bind_front(&runtime::Transport::Send, &transport_, from));
+    const auto tell = std::bind_front(&runtime::TransportHost::Send, &transport_, from);
+    transport_.Order(&Transport::Seek, *address, transport_.OnRole<protocol::Sighting>(tell));
   } else if (receiver_) {
     auto* report = std::get_if<protocol::Report>(&message);
     if (report != nullptr && self_.role == Role::kStream && vacated_)
@@ -360,11 +371,7 @@ runtime::Cluster Participant::TakeStart(StartRecord start) {
   cluster.planner_zones = deploy::ArchivePlaces(cluster_);
   cluster.store_quota_bytes = cluster_.store_quota_bytes;
   cluster.process_cpu = [] { return Nanos{std::clock()} * (kSecond / CLOCKS_PER_SEC); };
-  cluster.thread_cpu = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * kSecond + time.tv_nsec;
-  };
+  cluster.thread_cpu = runtime::BusierThreadCpu;
   if (!cluster.unpaced) cluster.host = HostOf(cluster_, self_);
   return cluster;
 }

@@ -8,7 +8,7 @@
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_store.h"
 #include "node/start_record.h"
-#include "runtime/transport.h"
+#include "runtime/transport_host.h"
 #include "store/plan_relay.h"
 #include "store/revocations.h"
 #include "store/vacated_seats.h"
@@ -48,8 +48,8 @@ class Participant {
     begin_restart_ = std::move(begin);
   }
   void MarkRestartFailed(std::string_view why) { vitals_.restart_problem = why; }
-  int ListeningSocket() { return transport_.ListeningSocket(); }
-  void HangUp() { transport_.HangUp(); }
+  int ListeningSocket() { return transport_.Call(&runtime::Transport::ListeningSocket); }
+  void HangUp() { transport_.Order(&runtime::Transport::HangUp); }
   absl::Status TakeOver(Descriptor listening);
 
   // A planner or a stream node hears no switch's key without this. It keeps a file in `dir`.
@@ -127,7 +127,7 @@ class Participant {
   std::set<protocol::Role> connected_roles_;
   net::Tls node_tls_;
   runtime::EventLoop loop_;
-  runtime::Transport transport_;
+  runtime::TransportHost transport_;
   etcd::EtcdStore store_;
   etcd::EtcdAdmin store_admin_;
   std::unique_ptr<store::Store> served_store_;  // In place of those two, if the file says so.

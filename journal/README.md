@@ -63,6 +63,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [One rule for naming a switch](naming-a-switch.md)
 - [A round as one object, and fewer rounds](rounds-in-one-object.md)
 - [A stream node with a thousand links](thousand-links.md)
+- [A thread for a stream node's links](link-thread.md)
 
 ## Planning and admission
 

@@ -4,6 +4,7 @@ import multiprocessing
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from faults import network
@@ -15,26 +16,28 @@ from .lab import SFLOW_PORT, Lab, present, sleep_until
 from .record import Recorder
 from .traffic import ROUTER, TAPS, WINDOWS
 
-LEAD_WINDOWS = 8  # To write the captures and start the cluster.
+LEAD_WINDOWS = 9  # To start the cluster and its standing queries before the first packet.
 
 
-def _write_captures(folder: Path, seed: int, first: int) -> None:
+def _write_captures(folder: Path, seed: int) -> int:
+    """Gives their first window."""
     folder.mkdir(parents=True)
     with ProcessPoolExecutor(len(TAPS)) as pool:
-        jobs = [pool.submit(wire.write_capture, folder / f"{t}.pcap", seed, first) for t in TAPS]
-    for job in jobs:
-        job.result()
+        captures = list(pool.map(partial(wire.draw_capture, seed), TAPS))
+    first = present() + LEAD_WINDOWS
+    for switch, capture in zip(TAPS, captures, strict=True):
+        wire.write_capture(folder / f"{switch}.pcap", capture, first)
+    return first
 
 
 def make_record(program: Path, seed: int, file: Path) -> None:
     private = network.enter()
     if not private:
         raise SystemExit("This needs root, `ip` and `nft`.")
-    first = present() + LEAD_WINDOWS
+    first = _write_captures(file.parent / "traces", seed)
     last = first + WINDOWS - 1
     router = (SFLOW_PORT, seed, first)
     multiprocessing.Process(target=wire.export_sflow, args=router, daemon=True).start()
-    _write_captures(file.parent / "traces", seed, first)
     recorder, lab = Recorder(file), Lab(program, file.parent, private, tight=seed % 2 == 1)
     try:
         for node in set(lab.nodes) - {f"switch/{ROUTER}"}:
@@ -43,6 +46,8 @@ def make_record(program: Path, seed: int, file: Path) -> None:
             raise SystemExit("The cluster did not start.")
         clients = Clients(lab, recorder, seed, first)
         clients.set_up()
+        if present() >= first - 2:
+            raise SystemExit("The machine is too busy: the cluster started after its traffic.")
         for reader in clients.readers():
             threading.Thread(target=reader, daemon=True).start()
         jobs = clients.writers() + Harm(lab, recorder, seed, first).lanes()

@@ -4,6 +4,7 @@ import random
 import socket
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -36,16 +37,24 @@ def _headers(flow: Flow, draw: random.Random) -> bytes:
     return ETHERNET + ip + struct.pack("!HHHH", 123, port, flow.length - 20, bits(16))
 
 
-def write_capture(path: Path, seed: int, first: int) -> None:
-    draw = random.Random(f"{seed} {path.stem}")
+def draw_capture(seed: int, switch: str) -> dict[int, list[bytes]]:
+    """The records of each second, still without their date, which is chosen afterwards."""
+    draw, seconds = random.Random(f"{seed} {switch}"), defaultdict(list)
+    for window in range(WINDOWS):
+        for micros, flow in _packets(seed, window, switch, draw):
+            second, rest = divmod(micros, 1_000_000)
+            frame = _headers(flow, draw)
+            sizes = len(frame), flow.length + len(ETHERNET)
+            seconds[second].append(struct.pack("<3I", rest, *sizes) + frame)
+    return seconds
+
+
+def write_capture(path: Path, seconds: dict[int, list[bytes]], first: int) -> None:
     with path.open("wb") as file:
         file.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 54, 1))
-        for window in range(WINDOWS):
-            for micros, flow in _packets(seed, window, path.stem, draw):
-                second, rest = divmod(micros, 1_000_000)
-                frame = _headers(flow, draw)
-                sizes = len(frame), flow.length + len(ETHERNET)
-                file.write(struct.pack("<4I", first * SECONDS + second, rest, *sizes) + frame)
+        for second, records in seconds.items():
+            date = struct.pack("<I", first * SECONDS + second)
+            file.write(date + date.join(records))
 
 
 def _tagged(tag: int, body: bytes) -> bytes:

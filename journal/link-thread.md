@@ -74,3 +74,4 @@ The links' thread is now the busier, at 2.4 times its limit, and the node's own 
 Only fewer messages would help that: pins and requests for digests would have to travel with pulls.
 
 With ten switches down and ten 2 s slow, in one run, the two threads took 540 and 660 ms. The typical result took 2.6 to 3.4 s, and the node with one core waited long for its heavy steps.
+With only the slow ones, old and new ran once each. Of 192 results, 169 and 185 were exact. The last of a window was committed after 3.0 to 3.1 s, and after 2.5 to 2.7. That new build also had changes to the scheduler.

@@ -21,6 +21,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [A stray quote in a table swallowed the next rows](stray-quote-swallows-rows.md)
 - [A limit of `10,000` in a table was read as 10](surplus-comma-shifts-cells.md)
 - [Ditto marks and some networks without lengths were misread](more-tables-misread.md)
+- [Ranges under unusual headings matched one address each](unmarked-ranges.md)
 
 ## Lost data
 

@@ -18,6 +18,7 @@
 #include "query/result.h"
 #include "query/table_header.h"
 #include "query/table_ranges.h"
+#include "query/unmarked_ranges.h"
 
 namespace needlepoint::query {
 namespace {
@@ -304,12 +305,18 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
     }
     return CheckAlignment(path, line, cells, header, may_split_numbers);
   };
-  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U),
-                                   ExpandingRanges(path, header, keys, add_row)));
+  UnmarkedRanges unmarked(header, keys);
+  const TakeCsvRow expand = ExpandingRanges(path, header, keys, add_row);
+  const auto take = [&](uint32_t line, std::span<const std::string> cells) {
+    unmarked.See(line, cells);
+    return expand(line, cells);
+  };
+  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U), take));
   if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {
     return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
                     path, first_short);
   }
+  NP_RETURN_IF_ERROR(std::move(unmarked).Check(path));
   encode_all();
   return lines;
 }

@@ -105,6 +105,81 @@ TEST(TableForms, ABadRangeIsRefusedWithItsLine) {
   EXPECT_THAT(FaultOf("net,a\n1.0.0.0-1.0.0.4,1\n1.0.0.4-1.0.0.4,2\n"), HasSubstr("same key"));
 }
 
+// The key is the heading that has a `*` before it.
+std::string FaultBy(std::string header, std::string_view rows) {
+  const size_t star = header.find('*');
+  header.erase(star, 1);
+  std::string key = header.substr(star, header.find(',', star) - star);
+  std::ranges::replace(key, ' ', '_');
+  return std::string(
+      ParseTable("t.csv", fmt::format("{}\n{}", header, rows), {key}).status().message());
+}
+
+constexpr char kSeemRanges[] = "seem to give ranges";
+
+TEST(TableForms, RangesUnderOtherHeadingsAreRefused) {
+  for (const char* header :
+       {"*begin,end", "*from,to", "*ip_from,ip_to", "*low,high", "*startip,stopip",
+        "*First Usable,Last Usable", "*network,broadcast", "*address,last_address", "first,*last",
+        "*von,bis", "*ip,结束", "*public_von,public_bis", "*pool,nat_end", "*host,last"}) {
+    for (const char* rows : {
+             "192.0.2.1,192.0.2.9\n",
+             "192.0.2.9,192.0.2.1\n",
+             "2001:db8::1,2001:db8::9\n192.0.2.1,192.0.2.1\n",
+             "1.0.0.1,126.255.255.254\n",
+             "10.0.0.1,10.0.9.9\n10.0.1.1,10.0.1.9\n",
+             "10.0.0.1,10.0.0.9\n10.0.0.5,10.0.0.20\n10.0.0.31,10.0.0.40\n",
+             "10.0.0.1,10.0.0.9\n10.0.0.20,10.0.0.11\n10.0.0.31,10.0.0.40\n",
+         })
+      EXPECT_THAT(FaultBy(header, rows), HasSubstr(kSeemRanges)) << header << "\n" << rows;
+  }
+  EXPECT_EQ(
+      FaultBy("*first,who,last", "10.0.0.0/8,a,\n192.0.2.1,b,192.0.2.9\n192.0.2.11,c,\n"),
+      "t.csv:3: `first` and `last` seem to give ranges, but each row would match a single host or "
+      "network; put a range's addresses, without lengths, in neighbouring columns `first,last` "
+      "and write `by first`. If they are no ranges, write each key with its length, as "
+      "192.0.2.1/32");
+  for (const char* rows : {"192.0.2.1/32,192.0.2.9/32\n", "10.0.0.0/24,10.0.5.0/24\n"}) {
+    EXPECT_THAT(FaultBy("*start,end", rows), HasSubstr("no ranges, rename `end`")) << rows;
+    EXPECT_EQ(FaultBy("*start,other", rows), "") << rows;
+  }
+}
+
+TEST(TableForms, HeadingsDecideWhereTheCellsAreUnlikeRanges) {
+  const char* crossing = "10.0.0.1,10.0.1.1\n10.0.0.2,10.0.1.2\n";
+  for (const char* header : {"*HostMin,HostMax", "*Pool begin,Pool end", "*from,to"})
+    EXPECT_THAT(FaultBy(header, crossing), HasSubstr(kSeemRanges)) << header;
+  EXPECT_EQ(FaultBy("*old,new", crossing), "");
+  for (const char* header : {"*start,count", "*Start IP,Pool size", "*begin,end", "*from,to"})
+    EXPECT_THAT(FaultBy(header, "192.0.2.1,100\n"), HasSubstr(kSeemRanges)) << header;
+  for (const char* header :
+       {"*ip,count", "*ip,last", "*last_ip,count", "*network_device,count", "*first_ip,last_seen"})
+    EXPECT_EQ(FaultBy(header, "192.0.2.1,100\n"), "") << header;
+}
+
+TEST(TableForms, HostsWithASecondAddressAreNoRanges) {
+  for (const char* header : {"*host,gateway", "*address,next_hop", "*ip,Default GW", "*host,bmc",
+                             "*inside,outside", "*ip,NAT IP", "*src,dst"})
+    EXPECT_EQ(FaultBy(header, "10.0.1.5,10.0.1.254\n10.0.2.7,10.0.2.254\n"), "") << header;
+  for (const char* rows : {
+           "10.0.1.5,10.0.1.1\n10.0.1.6,10.0.1.1\n",
+           "10.0.1.5,10.0.1.254\n10.0.1.6,10.0.1.254\n",
+           "10.0.1.5,10.0.1.6\n10.0.2.6,10.0.2.5\n",
+           "10.0.1.5,192.0.2.1\n",
+           "10.0.1.5,2001:db8::5\n",
+           "10.0.1.5,10.0.1.5\n",
+           "192.0.2.1/32,192.0.2.9\n2001:db8::1/128,2001:db8::9\n",
+       })
+    EXPECT_EQ(FaultBy("*a,b", rows), "") << rows;
+  EXPECT_EQ(FaultBy("*from,to", "10.0.0.1,192.0.2.1\n10.0.0.2,192.0.2.2\n"), "");
+  EXPECT_EQ(FaultBy("*begin,end", "192.0.2.1/32,192.0.2.9\n"), "");
+  EXPECT_TRUE(ParseTable("t.csv", "a,b\n192.0.2.1,192.0.2.9\n", {"a", "b"}).ok());
+}
+
+TEST(TableForms, KnownBugCrossingRangesUnderUnfamiliarHeadingsAreRefused) {
+  KNOWN_BUG(EXPECT_NE(FaultBy("*von,bis", "10.0.0.1,10.0.0.9\n10.0.0.5,10.0.0.20\n"), ""));
+}
+
 TEST(TableForms, KnownBugHostsAreReadThoughTheirLimitsLookLikeLengths) {
   KNOWN_BUG(EXPECT_EQ(FaultOf("net,limit\n198.51.100.8,30\n198.51.100.20,30\n"), ""));
 }

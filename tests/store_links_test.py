@@ -131,6 +131,16 @@ class ThreeMembersTest(ClusterTestCase):
             self.start(2)
             eventually(lambda: self.ask(2, "kv/put", key=KEY))
 
+    def test_the_longest_log_starts_with_a_member_that_it_can_reach(self):
+        leader, *others = self.leader_first()
+        self.stop(*others)
+        self.ask(leader, "kv/put", key=KEY)
+        self.stop(leader)
+        self.cut(leader, min(others))
+        for member in MEMBERS:
+            self.start(member)
+        eventually(lambda: self.ask(max(others), "kv/put", key=KEY))
+
     def test_a_damaged_disk_with_the_longest_log_holds_nobody_up(self):
         leader, *others = self.leader_first()
         self.stop(*others)

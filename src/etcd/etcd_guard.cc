@@ -119,8 +119,9 @@ class Guard {
       // The third guard's rounds show as well as these that all were stopped at one instant.
       const bool is_current = relayed && relayed->now[options_.self]->stop_id == state_.stop_id;
       const Rounds rounds = is_current ? *relayed : heard_;
-      const Recovery recovery = PlanRecovery(rounds.now, rounds.earlier, peer_urls_,
-                                             failed_attempts_ >= kAttemptsBeforeRebuilding);
+      const Recovery recovery =
+          PlanRecovery(rounds.now, rounds.earlier, peer_urls_,
+                       failed_attempts_ >= kAttemptsBeforeRebuilding, SilentIn(states));
       if (!recovery.members.empty() && recovery.members.front() == options_.self &&
           !state_.disk.full && HasRoom()) {
         if (recovery.rebuild) return Rebuild(recovery, *rounds.now[recovery.members[1]]);
@@ -160,6 +161,13 @@ class Guard {
       return Overtaken(options_);
     }
     return absl::OkStatus();
+  }
+
+  std::optional<size_t> SilentIn(const GuardStates& states) const {
+    for (const size_t other : everyone_) {
+      if (other != options_.self && !states[other]) return other;
+    }
+    return std::nullopt;
   }
 
   std::optional<Rounds> RelayedTo(const GuardStates& states) {

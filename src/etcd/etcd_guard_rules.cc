@@ -62,7 +62,8 @@ bool IsCommittedElsewhere(const GuardStates& states, size_t self, LogEnd committ
 }
 
 Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
-                      const std::vector<std::string>& peer_urls, bool rebuild) {
+                      const std::vector<std::string>& peer_urls, bool rebuild,
+                      std::optional<size_t> out_of_reach) {
   Disks disks(now.size());
   GuardStates left_out = now;
   for (size_t i = 0; i < earlier.size(); ++i) {
@@ -70,7 +71,7 @@ Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
     disks[i] = now[i]->disk;
     left_out[i].reset();
   }
-  Recovery recovery = PlanRecovery(disks, peer_urls, rebuild);
+  Recovery recovery = PlanRecovery(disks, peer_urls, rebuild, out_of_reach);
   if (recovery.members.empty() || !IsSuperseded(now[recovery.members.front()]->term, left_out)) {
     return recovery;
   }

@@ -27,7 +27,8 @@ bool IsCommittedElsewhere(const GuardStates& states, size_t self, LogEnd committ
 
 // Compares the disks that were stopped in both rounds, and so at one instant.
 Recovery PlanRecovery(const GuardStates& now, const GuardStates& earlier,
-                      const std::vector<std::string>& peer_urls, bool rebuild);
+                      const std::vector<std::string>& peer_urls, bool rebuild,
+                      std::optional<size_t> out_of_reach = std::nullopt);
 
 // For a member that runs without a quorum. It stops only if another guard waits, too few members
 // run to form a quorum or it is `stuck`, and a comparison of disks can follow.

@@ -38,6 +38,18 @@ TEST(GuardRulesTest, APairDoesNotStartBesideARestoredMember) {
   EXPECT_TRUE(starters(with, with).empty());
 }
 
+TEST(GuardRulesTest, TheFurthestLogStartsWithAMemberThatItCanReach) {
+  const auto starters = [](uint64_t second, uint64_t third, bool rebuild) {
+    const GuardStates all = {Stopped({{3, 9}, 10, kThree}), Stopped({{3, second}, 11, kThree}),
+                             Stopped({{3, third}, 12, kThree})};
+    return PlanRecovery(all, all, kPeers, rebuild, /*out_of_reach=*/1).members;
+  };
+  EXPECT_EQ(starters(8, 8, false), (std::vector<size_t>{0, 2}));
+  EXPECT_EQ(starters(8, 7, false), (std::vector<size_t>{0, 2}));
+  EXPECT_EQ(starters(9, 8, false), (std::vector<size_t>{0, 2, 1}));
+  EXPECT_EQ(starters(7, 8, true), (std::vector<size_t>{0, 2}));
+}
+
 TEST(GuardRulesTest, AMemberThatIsCatchingUpStopsForItsWaitingPartner) {
   const GuardStates states = {Stopped({{3, 9}, 10, kFirstTwo}), GuardState{.voting = true},
                               std::nullopt};

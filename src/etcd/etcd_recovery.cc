@@ -52,10 +52,12 @@ std::vector<size_t> RankLogs(const Disks& disks) {
   return ranked;
 }
 
-std::vector<size_t> ChooseStarters(const Disks& disks, std::vector<size_t> ranked) {
+std::vector<size_t> ChooseStarters(const Disks& disks, std::vector<size_t> ranked,
+                                   std::optional<size_t> out_of_reach) {
   const LogState& furthest = disks[ranked.front()]->log;
-  std::stable_partition(ranked.begin() + 1, ranked.end(),
-                        [&](size_t member) { return IsFit(*disks[member]); });
+  std::ranges::stable_sort(ranked.begin() + 1, ranked.end(), std::greater(), [&](size_t member) {
+    return std::pair(IsFit(*disks[member]), member != out_of_reach);
+  });
   std::vector<size_t> starters;
   for (const size_t member : ranked) {
     const LogState& log = disks[member]->log;
@@ -95,14 +97,15 @@ bool AreEnough(const Disks& disks, const Disk& furthest,
   return HoldEveryWrite(present, log, peer_urls);
 }
 
-// One that has room, then one on which etcd starts, and then the one with the least to lose, as it
-// is wiped.
-size_t ChoosePartner(const Disks& disks, size_t source) {
+// One that has room, then one on which etcd starts, then one in reach, and then the one with the
+// least to lose, as it is wiped.
+size_t ChoosePartner(const Disks& disks, size_t source, std::optional<size_t> out_of_reach) {
   if (const auto promised = PromisedPartner(*disks[source]); promised && disks[*promised]) {
     return *promised;
   }
   const auto order = [&](size_t one) {
-    return std::tuple(disks[one]->full, disks[one]->failed, disks[one]->log.end);
+    return std::tuple(disks[one]->full, disks[one]->failed, one == out_of_reach,
+                      disks[one]->log.end);
   };
   std::optional<size_t> partner;
   for (size_t member = 0; member < disks.size(); ++member) {
@@ -156,7 +159,8 @@ bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,
   });
 }
 
-Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild) {
+Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild,
+                      std::optional<size_t> out_of_reach) {
   size_t with_data = 0;
   size_t lost = 0;
   size_t trusted = 0;
@@ -182,12 +186,12 @@ Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_u
     return {.obstacle =
                 "no disk is sure to have every acknowledged write: --start-alone accepts that"};
   }
-  std::vector<size_t> starters = ChooseStarters(disks, ranked);
+  std::vector<size_t> starters = ChooseStarters(disks, ranked, out_of_reach);
   if (!rebuild && !on_trust && own == Standing::kVoter && starters.size() > 1 &&
       IsFit(*disks[starters[1]])) {
     return {std::move(starters)};
   }
-  const size_t partner = ChoosePartner(disks, ranked.front());
+  const size_t partner = ChoosePartner(disks, ranked.front(), out_of_reach);
   if (disks[partner]->full) return {.obstacle = "waiting for free space on another member's disk"};
   return {.members = {ranked.front(), partner}, .rebuild = true, .on_trust = on_trust};
 }

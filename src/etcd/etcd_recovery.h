@@ -43,7 +43,10 @@ struct Recovery {
 };
 
 // `peer_urls` has each member's. `rebuild` asks for that, as the disks have failed to start.
-Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild);
+// `out_of_reach` is a member that the guard knows of only through the third. It has no bearing on
+// which is first, as all guards must agree on that.
+Recovery PlanRecovery(const Disks& disks, const std::vector<std::string>& peer_urls, bool rebuild,
+                      std::optional<size_t> out_of_reach = std::nullopt);
 
 // Whether the members that are `present` include all that the log may have as voters.
 bool HoldEveryWrite(const std::vector<bool>& present, const LogState& log,

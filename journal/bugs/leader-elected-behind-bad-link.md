@@ -1,6 +1,6 @@
 # A leader that was elected while its large packets were lost never gave way
 
-**Found by** CI: `test_a_leader_whose_large_packets_are_lost_gives_way` timed out. With ten copies at once on four cores, it failed in 20 of 100 runs.
+**Found by** CI: `test_a_leader_whose_large_packets_are_lost_gives_way` timed out. With ten copies at once on four cores, it failed in 20 of 100 runs, and in none of 100 after the fix.
 
 **How it was traced.** In those runs the followers accepted no client, though each had served a read a moment before. A dump of their stacks showed processes that had never served. etcd's own log then showed three faults, each leading to the next.
 

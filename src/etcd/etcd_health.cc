@@ -1,8 +1,7 @@
 #include "etcd/etcd_health.h"
 
 #include <array>
-#include <boost/asio/read.hpp>
-#include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "base/wire.h"
 #include "etcd/etcd_json.h"
@@ -47,32 +46,36 @@ class LineReader : public std::enable_shared_from_this<LineReader> {
       : socket_(std::move(socket)), on_frame_(std::move(on_frame)), on_end_(std::move(on_end)) {}
 
   void Read() {
-    Fill(net::asio::buffer(&length_, sizeof length_), [this] {
-      if (length_ > kMaxStateBytes) return on_end_(false);
-      payload_.resize(length_);
-      Fill(net::asio::buffer(payload_), [this] {
-        on_frame_(payload_);
-        Read();
-      });
-    });
+    socket_->async_read_some(net::asio::buffer(block_),
+                             [self = shared_from_this()](net::ErrorCode error, size_t bytes) {
+                               if (!error) return self->Take(bytes);
+                               self->on_end_(error == net::asio::error::eof ||
+                                             error == net::asio::ssl::error::stream_truncated);
+                             });
   }
 
  private:
-  void Fill(net::asio::mutable_buffer room, std::function<void()> then) {
-    net::asio::async_read(
-        *socket_, room,
-        [self = shared_from_this(), then = std::move(then)](net::ErrorCode error, size_t) {
-          if (!error) return then();
-          self->on_end_(error == net::asio::error::eof ||
-                        error == net::asio::ssl::error::stream_truncated);
-        });
+  // Frames that came together are passed on together, so that no timer can come between them.
+  void Take(size_t bytes) {
+    input_.append(block_.data(), bytes);
+    while (input_.size() >= kLengthBytes) {
+      const size_t length =
+          boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(input_.data()));
+      if (length > kMaxStateBytes) return on_end_(false);
+      if (input_.size() < kLengthBytes + length) break;
+      on_frame_(std::string_view(input_).substr(kLengthBytes, length));
+      input_.erase(0, kLengthBytes + length);
+    }
+    Read();
   }
+
+  static constexpr size_t kLengthBytes = 4;
 
   const std::shared_ptr<net::Socket> socket_;
   const std::function<void(std::string_view)> on_frame_;
   const std::function<void(bool)> on_end_;
-  boost::endian::little_uint32_t length_ = 0;
-  std::string payload_;
+  std::array<char, kMaxStateBytes> block_{};
+  std::string input_;
 };
 
 }  // namespace

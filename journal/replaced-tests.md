@@ -272,3 +272,8 @@ An independent model tester (tester33) judged these by reading.
 
 `test_transit_through_a_queue_counts_once` and `test_transit_early_in_a_long_window_counts_once` closed one packet socket before they sent the second copies. That waits for every core of the host: 20 to 44 ms on a busy one.
 At a load of 250 on 32 cores the second test once counted 200 as exact, as it must if the copies are over 375 ms apart. The gap in that run was not measured. Both sockets now stay open until all is sent. The packets and the assertions are the same.
+
+## The pauses of `catch_up_test`
+
+Its short pause has 1.5 s of margin to cover a close, and missed it in one of 20 runs, at a load of 255 on 32 cores. The test looked for the switch within that margin, by reading all the host's processes, which took up to 0.84 s in 200 tries at a somewhat lower load.
+It now looks at the first result, a window earlier. The pauses and the assertions are the same. A result that is 1.5 s late would still fail it.

@@ -62,12 +62,13 @@ class CatchUpTest(ClusterTestCase):
 
         timeline = self.folder / "timeline.jsonl"
         paced = command(*run, "--speed=1", "--threads=4", "--dir", self.dir, "--timeline", timeline)
-        lines, pauses = [], dict(PAUSES)
+        lines, pauses, switch = [], dict(PAUSES), None
         with subprocess.Popen(paced, stdout=subprocess.PIPE) as cluster:
             for line in cluster.stdout:
                 lines.append(line)
+                switch = switch or self.a_switch()  # Early, as it reads all the host's processes.
                 if windows := pauses.pop(max(by_window(lines))[0], None):
-                    self.pause(self.a_switch(), windows)
+                    self.pause(switch, windows)
         results = by_window(lines)
         self.assertEqual((cluster.returncode, pauses), (0, {}))
         self.assertEqual((len(lines), results.keys()), (len(truth), truth.keys()))

@@ -114,6 +114,32 @@ When the sum went last ([the patch](trials/long-result-last.patch)), the nodes t
 Reserving those might make all four good, but a bill's exactness would then rest on a margin of 0.1 s, so it was dropped. A later deadline would weaken the promise of delivery.
 What is left is to need fewer tuples, of which 82% are listed entries.
 
+## One short band cost every customer
+
+[At full size](third-run-on-many-hosts.md#10000-customers), `sources` had entries that cover all keys in 4 of 21 windows. `small-customers` with a budget of 4,000 shows why, in half a minute on the rig.
+A band's prefixes lie scattered among the other bands', and a part sends at most 17 patterns for its unnamed keys. Those merge into `0.0.0.0/0` and `2600::/12`. A part whose findings are cut to fit merges its rows likewise.
+
+| option | verdict |
+|---|---|
+| Parts send the real prefixes. | Not built. That is about 1,400 tuples for each of a part's bands, just when the owner has none to spare. |
+| The owner narrows a part's wide rows to all its bands' prefixes. | A part has four bands or more. Kept for merged rows, and for those of an older node. |
+| A row says which band it is of, and the owner takes that band's prefixes from the program. | Chosen: `fetch/band_scopes.h`. It costs no tuples, and no scheduling changes. |
+
+Cells and slices are hashed within a band, so nothing narrower than the band is true. A result keeps the wide entries if the narrow ones would be over 16,384, or over seven eighths of an IP version's prefixes, as when a switch is missing.
+Without the latter, `amplification` had up to 7,000 entries that spared no customer. A limit of a half gave up the gains of the last two lines below.
+
+These are single runs of seed 1501, in virtual time with live plans. Every result was compared with the reference, and none was wrong.
+
+| customers with no affected key, % | `sources`: before | after | `amplification`: before | after |
+|---|---|---|---|---|
+| `small-customers`, a budget of 4,000, 21 windows | 42.9 | 47.4 | 57.1 | 57.1 |
+| 120 customers and 8 million packets a second, a budget of 12,000, 12 windows | 89.9 | 92.4 | 100 | 100 |
+| the same with 9,000 | 72.4 | 72.4 | 83.3 | 84.6 |
+
+**The gain is small at this size, and was not measured at full size.** In the first line most customers have the lowest limit, and so share a band. In the others, most bands fall short together.
+At full size, no range of limits with a ratio of 1.45 has over 14% of an IP version's prefixes for `sources`. If one band fell short in each of the three untraced windows, the score would rise from 80% to about 93%.
+It cannot reach 99% while most bands fall short in the window of the sum. A part that falls short also stops the others at 2.6 s, which is meant to save tuples for a result that cannot be exact, and now costs their bands' customers. That rule is the stream node's, and was left alone.
+
 ## One run with a cutoff for each region
 
 This was not built. Mixed slices give what it was wanted for, which is parts of equal cost. A model gave it 26% fewer tuples than bands with a ratio of 2, and finer bands should have about half of that.

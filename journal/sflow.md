@@ -12,7 +12,7 @@ A sample has no time, and may be held for a second.
 | Every sample within 1.1 s of a boundary is in doubt. | Lower bounds lose 37%, and upper bounds gain as much. |
 | A sample is younger than its sub-agent's previous datagram. | The first guess. pmacct's capture library holds packets for up to 270 ms here, and then a batch of datagrams comes at once. |
 | It is younger than the datagram before its batch. | Failed in one run of three against pmacct: what a batch leaves over goes out with the next, and put a victim in the window after its flood. |
-| The same, and a batch's first datagram is as old as the batch before. | Chosen. |
+| The same, and a batch's first datagram is as old as the batch before. | Chosen, and [later](#what-the-real-exporters-did) its first two. |
 
 A batch lasts for an eighth of the silence before it. A quarter put twice as many of Open vSwitch's samples in doubt, and a total's bounds at 1.51 times what the sampling requires. For a busy router that leaves two datagrams in doubt at each boundary.
 Counted as lost, those would add 3,000 samples to every key's upper bound with 100 routers. So the switch keeps them, and says for each view the most that one key has among them. Long tables do count them as lost.
@@ -54,10 +54,54 @@ Open vSwitch and pmacct count their uptime in whole seconds, and may skip one, s
 
 Nothing in a datagram shows a delay that never changes. Nor can the pace tell a lag that outlasts the 1.1 s from a fall in traffic. The manual states both.
 
+### What the real exporters did
+
+With those rules the real test passed 17 of 20 runs on a crowded host. Two had a total at 1.501 times the required width, and one had the victim as a row after its flood.
+We had guessed at an exporter that is short of turns, and at a timer's datagram that passes for a batch. So we wrote the time into each packet, and recorded both exporters' datagrams: 794 windows, on cores that ran from one to over ten threads each.
+Those were replayed through the reader, also with the boundary at 11 other places, where the traffic does not pause. There were three causes.
+
+| cause | fix |
+|---|---|
+| What pmacct's batch leaves over is a datagram *and one more sample*. That shows if its capture library's timer fires just after the boundary, **which needs no load.** | A batch's first two datagrams are as old as the batch before. |
+| A starved agent holds what is left over for up to 1.6 s. The reader cut every age off at the standard's 1.1 s, though the batches said otherwise. | Only an idle agent is trusted to keep that limit. After a stall, the backlog may take 1.1 s. |
+| The scheduler cuts a batch in two, and the second half passed for a new one. | An agent that works in batches always owes one, and an unsent datagram. |
+
+| the reader | windows with a moved sample, of 794 | the same at other boundaries, of 8,771 | windows over 1.5 times the width, of 794 |
+|---|---|---|---|
+| before | 25 | 42 | 108 |
+| without the limit of 1.1 s, on 97% of those | 4 | 14 | |
+| with all three | 0 | 1 | |
+| and the next three | 0 | 1 | 71 |
+
+Doubting the batch after a timer's short datagram moved no sample fewer, and was dropped. Three changes keep the bounds narrow, and moved no sample more:
+
+- One long silence is no habit, so the wait for the next fit follows the second longest.
+- A burst that makes up for a silence *after* the boundary is no backlog from before it.
+- Traffic has fallen only if it lacks more than a usual batch. pmacct's last 275 ms have four batches, and one fewer passed for a fall.
+
+A model of both exporters, with the test's traffic, random samples and timers at random phases, gives the test's chance of failing on a quiet host:
+
+| the reader | windows | with a moved sample | width: mean; deviation | over 1.5 |
+|---|---|---|---|---|
+| before | 9,984 | 189 | 1.36; 0.034 | 34 |
+| now | 14,976 | 0 | 1.38; 0.031 | 1, at 1.505 |
+
+The test judges the width of two windows, so noise alone fails about one run in 7,000, where it failed about one in a hundred for either reason. A false shortfall adds at most 10⁻⁶ for each reading of the counters. Each of the recorded windows that is over 1.5 may be so for a real reason, as the sender and the exporters stalled.
+
+The tutorial's flood begins 1.2 s into a window, and gives it about 600 samples where 230 make a row, which is 15 deviations. It fails only if the shell sends under about 1,300 datagrams a second in place of 3,000.
+That happened with seven times as many runnable threads as cores. The victim is then in doubt for a window, and the first alert is rightly one for keys that the query cannot see.
+
 ### Still open
 
-With that rule, on a host with three to five times as many runnable threads as cores, the real test passed 17 of 20 runs. Two had a total at 1.501 times the required width, where most have 1.3 to 1.4. One still had the victim as a row after its flood.
-So the cause that we guessed may be wrong. Datagrams are dropped on purpose at that boundary. The boundary is also a whole second, at which an agent's timer may send a datagram that passes for a batch while older packets still wait in its capture library. No run has kept the datagrams to tell.
+No datagram tells these from traffic that came later:
+
+- A delay that never changes, or one in the network of an agent that counts whole seconds, if it is under 2.1 s and outlasts the second after the boundary.
+- A queue in the exporter that is within the sampling noise, or that is worked off no faster than usual while the counters wait in it too.
+- Samples that stay queued through two or more batches after the boundary, at a pace that a fall in traffic would also give. The one window above was of that kind: six samples came 941 ms late, in the third batch.
+
+The sample pool does not help, as both exporters advance it when they encode a sample, and not when the packet comes. Only doubting the first 1.1 s of every window would be safe within the standard, at 37% of each lower bound.
+One moved sample makes a row of a query with no threshold. A threshold that `query add` accepts without a warning takes about a hundred.
+A sample that comes over 1.1 s late no longer counts in the next window, but its own is sealed by then, and has not allowed for it unless the switch is named as missing.
 
 ## What a window lacks
 

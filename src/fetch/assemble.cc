@@ -12,6 +12,7 @@
 #include "bounds/render.h"
 #include "bounds/threshold.h"
 #include "bounds/totals.h"
+#include "fetch/band_scopes.h"
 #include "fetch/parts.h"
 #include "fetch/reader_set.h"
 
@@ -128,11 +129,12 @@ class Assembly {
   }
 
   Outcome Conclude(size_t max_rows) const {
-    bounds::Relation seen = Answer(Assume::kOnlyPresent);
+    bounds::Relation seen = Answer(Assume::kOnlyPresent, max_rows);
     std::optional<bounds::Relation> bounded;
-    if (std::ranges::any_of(parts_, &Findings::HasBounded)) bounded = Answer(Assume::kNothing);
+    if (std::ranges::any_of(parts_, &Findings::HasBounded))
+      bounded = Answer(Assume::kNothing, max_rows);
     std::optional<bounds::Relation> estimate;
-    if (sampled_) estimate = Answer(Assume::kEstimates);
+    if (sampled_) estimate = Answer(Assume::kEstimates, 0);
     Outcome outcome{.usage = MergeUsage(parts_, !query_.bands.empty())};
     if (const auto& program = setup_.layouts[0].program) {
       outcome.focus = MergeFocus(parts_, *program);
@@ -213,17 +215,19 @@ class Assembly {
             bounds::Render(estimate, why, max_rows).rows};
   }
 
-  bounds::Relation Answer(Assume assume) const {
+  bounds::Relation Answer(Assume assume, size_t max_rows) const {
     bounds::Relation all{.columns = (division_ ? division_->part : query_.steps).back().columns,
                          .key = parts_[0]->key};
+    std::vector<RowsOfPart> each;
     for (const Findings* part : parts_) {
       const std::vector<bounds::Row>& rows =
           assume == Assume::kNothing && part->HasBounded() ? part->bounded
           : assume == Assume::kEstimates && part->sampled  ? part->sampled->estimate
                                                            : part->seen;
-      all.rows.insert(all.rows.end(), rows.begin(), rows.end());
+      each.push_back({part->slices, rows});
       if (all.key != part->key) all.key.reset();
     }
+    all.rows = WithinTheirBands(setup_, each, max_rows);
     if (!division_) return all;
     if (const int64_t floor = HighestFloor(parts_); floor > 0 && division_->Top() != nullptr)
       AllowForRowsUnder(floor, *division_->Top(), all);

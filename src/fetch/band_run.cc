@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "fetch/band_scopes.h"
 #include "fetch/band_slices.h"
 #include "fetch/reader.h"
 
@@ -153,6 +154,8 @@ class BandRun : public QueryRun {
     std::vector<Findings> each;
     for (Band& band : bands_) {
       auto [findings, own_hints] = band.run->Finish(stopped);
+      MarkBand(band.leaf, findings.seen);
+      MarkBand(band.leaf, findings.bounded);
       hints->bands[band.leaf] = std::move(own_hints);
       all.usage.leaves[band.leaf] = findings.usage.leaves[0];
       missing.insert(findings.missing.begin(), findings.missing.end());

@@ -21,6 +21,7 @@ struct Doubt {
     kCrowd,      // The keys with no name yet, in the crowded cells that share a row.
     kRemainder,  // Whatever no switch has mentioned.
     kFullPin,    // A key that stayed in doubt though it was pinned. Only in a finished run's rows.
+    kBand,       // The row is of the band with this index. Only in findings: see band_scopes.h.
   };
   uint32_t reader = 0;  // Of 23 bits.
   About about = About::kRemainder;

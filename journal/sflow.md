@@ -88,8 +88,8 @@ A model of both exporters, with the test's traffic, random samples and timers at
 
 The test judges the width of two windows, so noise alone fails about one run in 7,000, where it failed about one in a hundred for either reason. A false shortfall adds at most 10⁻⁶ for each reading of the counters. Each of the recorded windows that is over 1.5 may be so for a real reason, as the sender and the exporters stalled.
 
-The tutorial's flood begins 1.2 s into a window, and gives it about 600 samples where 230 make a row, which is 15 deviations. It fails only if the shell sends under about 1,300 datagrams a second in place of 3,000.
-That happened with seven times as many runnable threads as cores. The victim is then in doubt for a window, and the first alert is rightly one for keys that the query cannot see.
+The tutorial's flood begins 1.2 s into a window, and gives it about 540 samples where 230 make a row, which is 13 deviations. It fails only if the shell sends under about 1,300 datagrams a second in place of 3,000.
+That happened in 6 of 40 runs, each with seven to ten times as many runnable threads as cores. The victim is then in doubt for a window, and the first alert is rightly one for keys that the query cannot see. The real test passed 20 of 20 runs, with three to ten times as many.
 
 ### Still open
 

@@ -91,7 +91,11 @@ void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bo
   link.down_since = report.link_down_since;
   if (!settles) return;
   // When most switches were silent and one comes back, the fault was probably this node's.
-  if (StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ForgiveSilence();
+  // A pull may have waited for the new connection, so a link that is back can count as slow.
+  const Nanos long_ago = *link.heard - context_.timing.silent_after - 2 * usual_lag();
+  if ((StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ||
+      (link.unanswered_since.value_or(kNever) <= long_ago && MostOweSince(long_ago)))
+    ForgiveSilence();
   const Nanos took = *link.heard - link.owed_since;
   if (std::exchange(link.owed, kNever) <= link.sealed && took > Patience()) {
     link.stall = std::max(took, link.stalled_in == link.sealed ? link.stall : 0);

@@ -114,6 +114,21 @@ TEST_P(ReturnTest, ANodeThatWasCutOffFromEverythingBlamesNoSwitch) {
 
 INSTANTIATE_TEST_SUITE_P(MillisecondsAfterTheClose, ReturnTest, testing::Range(3'800, 5'500, 200));
 
+TEST_F(StandbyTest, ANodeWhoseFirstAnswersAfterACutAreSlowAwaitsTheLastSwitchToReturn) {
+  Publish(kFirst, {Query("a", 0)});
+  Launch(1, 4);
+  const Window window = kFirst + 4;
+  time_.RunUntil(Close(window - 2) - kSecond);
+  hosts_[0].lost_switches = {0, 1, 2, 3};
+  time_.RunUntil(Close(window) - 3 * kSecond / 2);
+  hosts_[0].lost_switches = {3};
+  for (FakeSwitch& fake : switches_) fake.held_until = Close(window) - kSecond / 2;
+  time_.RunUntil(Close(window) + kSecond / 2);
+  hosts_[0].lost_switches.clear();
+  time_.RunUntil(Close(window + 2));
+  EXPECT_TRUE(Results("a").at(window - kFirst).exact);
+}
+
 // As when they were added, and have not been started yet.
 TEST_F(StandbyTest, ResultsAreOnTimeThoughMostMembersNeverRan) {
   Publish(kFirst, {Query("a", 0)});

@@ -63,7 +63,6 @@ A title describes the bug as it was found, so what is left is often much less. [
 ## Starved queries
 
 - [A query that a surge misses is throttled when it changes hands](bystander-throttled-in-takeover.md)
-- [A run that begins just before its promise, after a restart, names no switch](restart-names-no-switch.md)
 - [A takeover in a surge can cost the successor a light result of its own](takeover-costs-own-result.md)
 - [Newcomers took the running queries' slots](newcomers-take-slots.md)
 - [A result that only ran out of time said `throttled`](throttled-for-lack-of-time.md)
@@ -85,6 +84,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 
 ## Smaller
 
+- [On a very busy machine, the first plan can reach the switches too late](first-plan-comes-late.md)
 - [In a spoofed flood, an `affected` entry covers all keys](affected-covers-all-keys.md)
 - [A stream node took a tenth more than its share after a cut](over-budget-after-a-cut.md)
 - [After a restore, a move to a former host needed two requests](spare-again.md)

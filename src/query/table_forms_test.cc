@@ -150,10 +150,11 @@ TEST(TableForms, HeadingsDecideWhereTheCellsAreUnlikeRanges) {
   for (const char* header : {"*HostMin,HostMax", "*Pool begin,Pool end", "*from,to"})
     EXPECT_THAT(FaultBy(header, crossing), HasSubstr(kSeemRanges)) << header;
   EXPECT_EQ(FaultBy("*old,new", crossing), "");
-  for (const char* header : {"*start,count", "*Start IP,Pool size", "*begin,end", "*from,to"})
-    EXPECT_THAT(FaultBy(header, "192.0.2.1,100\n"), HasSubstr(kSeemRanges)) << header;
   for (const char* header :
-       {"*ip,count", "*ip,last", "*last_ip,count", "*network_device,count", "*first_ip,last_seen"})
+       {"*start,count", "*subnet,size", "*Start IP,Pool size", "*begin,end", "*from,to"})
+    EXPECT_THAT(FaultBy(header, "192.0.2.1,100\n"), HasSubstr(kSeemRanges)) << header;
+  for (const char* header : {"*ip,count", "*network,max", "*subnet,value", "*ip,last",
+                             "*last_ip,count", "*network_device,count", "*first_ip,last_seen"})
     EXPECT_EQ(FaultBy(header, "192.0.2.1,100\n"), "") << header;
 }
 

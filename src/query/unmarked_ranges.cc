@@ -18,11 +18,13 @@ constexpr size_t kMostSpans = 1 << 16;
 
 // A heading is searched in the form `_pool_start`, so a `_` here begins a word.
 using Words = std::span<const char* const>;
-constexpr std::array kStarts = {"first",   "start",  "starting", "beginning", "begin",
-                                "lowest",  "lower",  "low",      "min",       "minimum",
-                                "network", "subnet", "base"};
+constexpr std::array kStarts = {"first",  "start", "starting", "beginning", "begin",
+                                "lowest", "lower", "low",      "min",       "minimum"};
 constexpr std::array kEnds = {"last",  "end",  "ending", "stop",    "finish",   "highest",
                               "upper", "high", "max",    "maximum", "broadcast"};
+// These also head tables of thresholds, such as `network,max`, so few headings pair with them.
+constexpr std::array kNetworks = {"network", "subnet"};
+constexpr std::array kBroadcast = {"broadcast"};
 constexpr std::array kFrom = {"from"};
 constexpr std::array kTo = {"to", "thru", "through", "until"};
 constexpr std::array kStartsOfSizes = {"first", "start", "starting", "begin"};
@@ -79,16 +81,16 @@ UnmarkedRanges::Named UnmarkedRanges::ByHeadings(const std::string& key, const s
   const auto are_opposites = [&](Words low, Words high) {
     return AreOpposites(key, low, other, high) || AreOpposites(key, high, other, low);
   };
-  if (are_opposites(kStarts, kEnds)) return Named::kEnds;
+  if (are_opposites(kStarts, kEnds) || are_opposites(kNetworks, kBroadcast)) return Named::kEnds;
   if (are_opposites(kFrom, kTo)) return Named::kFromAndTo;
   const auto has_word = [](const std::string& heading, Words words) {
     return std::ranges::any_of(words, [&](const char* word) {
       return (heading + '_').find(fmt::format("_{}_", word)) != heading.npos;
     });
   };
-  const bool is_start =
-      has_word(key, kStartsOfSizes) || std::ranges::count(kStarts, key.substr(1)) > 0;
-  if (is_start && HasAny(other, kSizes)) return Named::kStartAndSize;
+  if (has_word(key, kStartsOfSizes) ? HasAny(other, kSizes)
+                                    : HasAny(key, kNetworks) && other == "_size")
+    return Named::kStartAndSize;
   const bool names_an_end = has_word(other, kStarts) || has_word(other, kEnds) ||
                             has_word(other, kFrom) || has_word(other, kTo);
   const bool names_a_host = std::ranges::any_of(kOtherHosts, [&](const char* word) {

@@ -66,7 +66,7 @@ The second row failed two tests of `CrowdedNodes`, in which a query that has tur
 | build | runs of `short`, up to six side by side | throttled bystanders' results | failed |
 |---|---|---|---|
 | before | 12 | 4 | 1 as `starved`, and 1 [for another reason](restart-names-no-switch.md) |
-| kept | 33 | 0 | 0 |
+| kept | 49 | 0 | 0 |
 
 **Tests.** `Schedule.ASteadyResultOfOneSecondIs…` (two) and `StandbyTest.ANodeThatWasCutOffTakesNoQueryFromThePeersThatSeemedSilent`.
 

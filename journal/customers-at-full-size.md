@@ -125,7 +125,7 @@ A band's prefixes lie scattered among the other bands', and a part sends at most
 | The owner narrows a part's wide rows to all its bands' prefixes. | A part has four bands or more. Kept for merged rows, and for those of an older node. |
 | A row says which band it is of, and the owner takes that band's prefixes from the program. | Chosen: `fetch/band_scopes.h`. It costs no tuples, and no scheduling changes. |
 
-Cells and slices are hashed within a band, so nothing narrower than the band is true. A result keeps the wide entries if the narrow ones would be over 16,384, or over seven eighths of an IP version's prefixes, as when a switch is missing.
+Cells and slices are hashed within a band, so nothing narrower than the band is true. A result keeps the wide entries if the narrow ones would be over 16,384, or over seven eighths of an IP version's prefixes. It also keeps them while a switch is missing: a review found that merged prefixes can be fewer than that even then.
 Without the latter, `amplification` had up to 7,000 entries that spared no customer. A limit of a half gave up the gains of the last two lines below.
 
 These are single runs of seed 1501, in virtual time with live plans. Every result was compared with the reference, and none was wrong.

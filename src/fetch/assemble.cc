@@ -129,10 +129,12 @@ class Assembly {
   }
 
   Outcome Conclude(size_t max_rows) const {
-    bounds::Relation seen = Answer(Assume::kOnlyPresent, max_rows);
+    // A missing switch puts every band in doubt, and each further entry would repeat its name.
+    const size_t room = missing_.empty() ? max_rows : 0;
+    bounds::Relation seen = Answer(Assume::kOnlyPresent, room);
     std::optional<bounds::Relation> bounded;
     if (std::ranges::any_of(parts_, &Findings::HasBounded))
-      bounded = Answer(Assume::kNothing, max_rows);
+      bounded = Answer(Assume::kNothing, room);
     std::optional<bounds::Relation> estimate;
     if (sampled_) estimate = Answer(Assume::kEstimates, 0);
     Outcome outcome{.usage = MergeUsage(parts_, !query_.bands.empty())};

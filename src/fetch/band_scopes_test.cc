@@ -129,6 +129,16 @@ TEST_F(BandScopesTest, KeepsWidePrefixesIfNarrowOnesWouldNotFitOrHelp) {
   EXPECT_EQ(InDoubt(result), OfBands({0, 1, 2, 3, 4}));
 }
 
+TEST_F(BandScopesTest, KeepsWidePrefixesWhileASwitchIsMissing) {
+  Install("");
+  Findings part = FallShort(SlicesOf(1));
+  part.missing = {0};
+  part.bounded = part.seen;
+  const query::Result result = ResultWith(part);
+  EXPECT_LE(result.affected.size(), 17);
+  EXPECT_TRUE(std::ranges::includes(InDoubt(result), OfBands({1})));
+}
+
 TEST_F(BandScopesTest, LeavesAColumnThatAStepHasChanged) {
   Install(" | map net = prefix(ip.dst, 16), n");
   const query::Result result = ResultWith(FallShort(SlicesOf(1)));

@@ -189,3 +189,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The time of a build and of CI](ci-time.md)
 - [A manual for operators](manual.md)
 - [Review of changed tests, slow switches and early alerts](review-of-slow-switches.md)
+- [Review of the last fixes](review-of-the-last-fixes.md)

@@ -179,6 +179,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Judging a faulty run from outside](fault-test.md)
 - [An independent check of the promises](promise-check.md)
 - [The third independent check](third-independent-check.md)
+- [The fourth independent check](fourth-independent-check.md)
 - [Mixing the newer features with faults](mixed-tests.md)
 - [What the fixes for 0.7.0 cost](cost-of-0.7.0.md)
 - [The last checks of 0.7.0](checks-of-0.7.0.md)

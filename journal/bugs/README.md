@@ -101,6 +101,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [A key of very many parts crashes the command that reads it](deeply-dotted-key.md)
 - [`status` did not warn of the running nodes' certificates](expiry-comes-unwarned.md)
 - [One deleted interface stopped the reading of all others](gone-interface-blinds-others.md)
+- [A table is refused if a row's prefix is part of another's range, and a retry's advice on sampling can differ](../fourth-independent-check.md#what-was-found)
 
 ## Seen once, with no cause found
 

@@ -35,7 +35,7 @@ Queries with `group_alerts_by` wait for the close. An alert has one event in a w
 
 All on a Zen 5 host with a load of 40 to 75 on 32 cores, with no delay on the links. Nothing was tuned on these seeds.
 
-**One host.** [The manual](../docs/reference/performance.md#time-to-detect) has the run of `bench/detect.py`. Its medians were 0.03 to 0.05 s over their floors. An earlier run of six floods each, on the first version, had 2.41, 0.63 and 0.09 s, over floors of 2.34, 0.60 and 0.06.
+**One host.** On 7facee29 and seed 917, `bench/detect.py` gave medians of 2.17, 0.64 and 0.09 s, against FastNetMon's 5.99, 1.72 and 0.71. They were 0.03 to 0.05 s over their floors. An earlier run of six floods each, on the first version, had 2.41, 0.63 and 0.09 s, over floors of 2.34, 0.60 and 0.06.
 
 **Twenty switches.** `bench/hosts.py rehearse`, on four cores, with 24 windows and 40 attacks a minute. One run each, in which 172, 91 and 91 results were compared with the truth, and none was wrong.
 

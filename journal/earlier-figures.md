@@ -1,8 +1,135 @@
 # Figures of earlier releases
 
-The first section is the performance page of release 0.5.0. The others are from commit 839cabd unless they say
+The first two sections are from the performance pages of releases 0.7.0 and 0.5.0. The others are from commit 839cabd unless they say
 otherwise, on virtual machines with AMD EPYC CPUs, and each run was made once. The unpaced clock then charged nothing
 for a round trip, and cursors were not counted. Missed targets are bold. [Performance](../docs/reference/performance.md) has today's figures.
+
+## Release 0.7.0
+
+These ran on 32 cores of an AMD EPYC, and each names its commit. The targets are that release's.
+
+### At full size, in virtual time
+
+These runs have 200 switches, 64 stream nodes, 500 queries and 4 billion packets a second, with a budget of 2 million tuples a second.
+They ran on [the rig](../docs/internals/rig.md), in virtual time, with live plans and every packet counted. So they say nothing of delays on the wall clock.
+
+```sh
+bench/experiment.py kestrel-storm --seed 950 --plans live --most-drift 0 --sample 5
+```
+
+The targets are set for 20 windows on the worst of three seeds. **Each figure here is from one seed, and most are from fewer windows,** so none proves its target.
+A flood starts in the run's second window (`--set surge.start_window=1`). Its hard first window therefore weighs more than it would in 20.
+
+| scenario | measure | measured | target |
+|---|---|---|---|
+| storm | exact share | 100% | 99.5% |
+| | tuples a second, mean | **215,000** | 200,000 |
+| calm | exact share | 99.3 to 99.9% | 99.5% |
+| | tuples a second, mean | **276,000** | 200,000 |
+| surge | exact share | **93.2 to 96.5%** | 99% |
+| | attack rows of counts and sums, named in their first window | **97.9%** | 99% |
+| | entries that cover all keys, after the first window | **2** | 0 |
+| hostile | exact share | **82.0 to 86.4%** | 94% |
+| | attack rows named, of those compared | **86.9%** | 90% |
+| surge, hostile | exact share of the queries that the flood misses | 100% | 99.5% |
+| 1000, with 1,000 switches and 2,000 queries | exact share | **32.5 to 68.7%** | 85% |
+| | exact, of all results; attack rows named | 80.0%; 15 of 28 | |
+| mixed | exact share | 93.9 to 96.4% | 90% |
+| | attack rows named, in the windows compared | 99.8% | 90% |
+| ops | the operator's 11 queries with a target: exact in the third window | all, but not compared | 95% |
+| outage | victims at twice the threshold whose alert is at most a window later than in the storm | 5 of 5 | 99% |
+| | seconds from a window's close to the alert, median | 2.0, against 0.3 in the storm | |
+
+In ops, `top_udp_ports`, `top_flows` and `top_by_sources` have no target, and were not exact. The outage replayed the storm's recorded windows and plans.
+
+The reference evaluator checked the queries that an attack touches, and 5% of the rest, for as many windows as time allowed.
+
+| scenario | commit | seed | windows | results compared |
+|---|---|---|---|---|
+| storm, outage | c54366f8 | 950 | 20 | 502 of 9,994 each, in the first 10 windows |
+| calm | 54cd9bac | 978 | 2 | 40 of 1,000 |
+| surge | 54cd9bac | 974 | 5 | 474 of 2,499, but no distinct count during the flood |
+| hostile | 54cd9bac | 976 | 4 | 664 of 1,999, but distinct counts only in the first 2 windows |
+| 1000 | 54cd9bac | 975 | 4 | 718 of 7,999 |
+| mixed | c54366f8 | 952 | 4 | 142 of 1,999, in the first 2 windows |
+| ops | c54366f8 | 950 | 3 | 111 of 1,541, and none of the operator's |
+
+An exact share is a range where the reference did not say whether some degraded results have rows. Leaving out distinct counts flatters the rows named.
+
+### Against release 0.6.0
+
+Commit 54cd9bac and release 0.6.0, which is cb84b82, ran in turn as real processes, unpaced, with every result compared. Each cell gives seeds 971, 972 and 973.
+The first seven rows are the `small-*` scenarios, with 20 switches, for 20 windows (60 for customers).
+The other five are [workloads unlike Kestrel's](../docs/internals/benchmarks.md#other-workloads), for 12 windows. Their target is 90%.
+
+```sh
+bench/score.py small-surge --seed 971
+bench/shapes/measure.py hosting --seed 971
+```
+
+| workload | exact share, %: 0.6.0 | 54cd9bac | thousand tuples a second: 0.6.0 | 54cd9bac |
+|---|---|---|---|---|
+| calm | 100; 100; 100 | 100; 100; 100 | 3.0; 2.9; 2.5 | 3.4; 3.0; 2.6 |
+| storm | 99.8; 100; 100 | 99.5; 100; 99.7 | 3.4; 2.8; 3.5 | 3.2; 3.0; 3.7 |
+| surge | 89.2; 90.7; 94.6 | 94.5; 98.1; 97.1 | 14.1; 14.2; 14.3 | 15.0; 12.0; 14.9 |
+| hostile | 82.4; 78.2; 79.5 | 88.3; 84.5; 88.1 | 15.5; 15.1; 15.7 | 17.3; 17.1; 17.4 |
+| mixed | – | 97.7; 97.8; 98.9 | – | 13.1; 12.0; 8.2 |
+| ops | 75.9; 73.1; 69.7 | 77.5; 72.9; 71.5 | 25.2; 25.4; 25.6 | 30.6; 30.6; 30.5 |
+| customers | – | 100; 100; 100 | – | 4.9; 4.6; 4.8 |
+| hosting | 61.7; 45.9; 44.0 | 96.0; 93.9; 91.8 | 20.6; 22.4; 22.2 | 30.3; 27.2; 26.8 |
+| access | 94.5; 94.6; 93.1 | 91.3; 95.1; 96.8 | 46.3; 46.1; 47.5 | 51.8; 52.7; 54.0 |
+| exchange | 98.8; 98.8; 98.8 | 98.6; 98.6; 98.6 | 91.9; 91.2; 92.2 | 76.3; 74.9; 53.9 |
+| datacenter | 57.2; 57.8; 59.2 | **65.0; 68.2; 67.2** | 36.8; 36.3; 36.8 | 43.9; 44.4; 44.8 |
+| scrubbing | 80.5; 80.5; 80.8 | 98.5; 99.0; 99.0 | 62.5; 63.2; 63.4 | 75.2; 57.6; 65.4 |
+
+| measure | 0.6.0 | 54cd9bac |
+|---|---|---|
+| attack rows named in surge, % | 71.6; 91.1; 73.4 | 75.1; 99.8; 74.5 |
+| attack rows named in hostile, % | 66.2; 67.1; 55.7 | 81.1; 92.5; 78.0 |
+| attack rows named in mixed, % | – | 85.7; 99.3; 99.8 |
+| attack rows named in storm, % | 100; 100; 100 | 98.5; 100; 98.8 |
+| attack rows named in ops, % | 87.5; 79.7; 87.8 | 70.8; 78.9; 80.9 |
+| one switch with 500 queries and its generator, million packets a CPU-second (`switch_bench`) | 19.7; 20.5; 19.8 | 17.9; 17.1; 18.1 |
+
+Floods and three of the other workloads are more exact than they were. Some things are worse: a switch is about 11% slower, most workloads take more tuples, and ops names fewer attack rows.
+These runs of ops had a fifth of its present budget. With that, only 3 of the operator's 11 queries reach 95% on every seed, against 4 before.
+
+### Alerts during an outage
+
+`small-outage` ran on the rig for 100 windows, on commit c54366f8 and seeds 964 to 966, with every result compared. One of its 20 switches is always down.
+Of the victims at twice their threshold, 34 of 34, **43 of 44** and 30 of 30 had their alert at most a window later than without outages. The target is 99%.
+None of the 48 suspected alerts was false, where the target is under 2%. The median time to an alert was 0.22 s, and the worst was 24 s.
+
+### Against other plans, and on other chips
+
+This is the storm on 200 switches at 100 million packets a second, without query changes. It ran on the rig for 20 windows, on commit 5b84637e and seed 967, and about 11% of results were compared.
+`sonata` and `sampling` are this project's own versions of those designs, and the Tofino profiles are emulated limits.
+
+| | queries refused, of 500 | exact, of all results owed | attacks found, of 6 | false alarms | tuples a second |
+|---|---|---|---|---|---|
+| default | 0 | 99.99% | 6 | 0 | 146,000 |
+| `sonata` | 313 | 37.4% | 2 | 0 | 42,000 |
+| `sampling` | 2 | 0% | 2 | 7,822 | 92,000 |
+| default on `tofino2` | 0 | 99.98% | 6 | 0 | 155,000 |
+| default on `tofino1` | 34 | 92.5% | 5 | 0 | 513,000 |
+
+Given only the 187 queries that `sonata` admits, both were wholly exact for five windows, and `sonata` took 2.5 times the tuples.
+
+### Against DuckDB and Flink
+
+[`bench/peers.py`](../docs/internals/benchmarks.md#against-duckdb-and-flink) measured commit 5b84637e, on its own fixed seeds, while other runs used about a third of the machine.
+Each figure is the best of three, in millions a CPU-second. The rivals' answers, and Needlepoint's exact ones, equal the reference's.
+
+| work | Needlepoint | rival | ratio |
+|---|---|---|---|
+| a switch's packets, against DuckDB 1.5.1: 500 queries together | 8.4 | 0.67 | 12.5 |
+| each of the 16 stock queries alone | 25 to 141 | 17 to 233 | 0.6 to 3.7 |
+| a stream node's tuples, against Flink 2.2.0: a sum of mirrored packets | 8.7 | 6.6 | 1.3 |
+| a join of mirrored packets | 7.7 | 5.1 | 1.5 |
+| a sum of the switches' sums | 1.38 | 0.91 | 1.5 |
+| a join of the switches' sums | 0.86 | 0.49 | 1.7 |
+
+DuckDB is faster on 3 of the 16 single queries. Its answers are all exact, whereas Needlepoint marked 26 of the 500 and 8 of the 16 as degraded.
 
 ## Release 0.5.0
 

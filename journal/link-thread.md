@@ -56,7 +56,7 @@ The delays overlap, and much of them is the agents' own queue, so they prove no 
 ## Admission
 
 Training expects 12.5 million tuples a second of `tier1-2000`, which at list prices is 0.35 of a core for each node. So we infer that the refusals came from what the nodes had measured.
-A node now reports the busier of its two threads, as each can use only one core. That is under half of what its own thread took. No price or limit changed. We expect no refusal in `tier1-2000`, but have not run it.
+A node now reports the busier of its two threads, as each can use only one core. That is under half of what its own thread took. No price or limit changed. We expected no refusal in `tier1-2000`. That was wrong: [on many hosts](final-runs.md#what-stands-in-the-way) four queries were refused, and first answers came no sooner.
 
 ## Set aside
 

@@ -56,6 +56,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [Results are late when all nodes are far apart](far-nodes.md)
 - [The loss of a zone leaves little margin](zone-test-margins.md)
 - [Some simulated runs with slow switches name a switch without cause](slow-seeds-name-a-switch.md)
+- [A slow switch degraded results that did not name it](slow-switch-unnamed.md)
 - [With 1,000 switches and 320 stream nodes, results name healthy switches](clogged-links.md)
 - [Live results waited behind a backlog while most switches were down](backlog-while-switches-down.md)
 - [Busy stream nodes never worked off a backlog](backlog-collapse.md)

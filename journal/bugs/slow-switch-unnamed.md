@@ -19,3 +19,7 @@ Once [rounds went on without a slow switch](../slow-switches.md), a link was jud
 **Fix.** A link remembers the latest window in which its switch took over 0.6 s for an answer, after it had shown that window to be sealed. A `deadline` result of that window names it. A late seal alone still names nobody. In one run of the script, no result was left without a name.
 
 **Test.** `BlameTest.SoDoesOneThatASwitchLeavesUnfinishedByPausingAgainAndAgain`.
+
+## A third time
+
+**Open.** On b83ede75 the same script had 57, 74, 65 and 179 of 480 such results, on a busy machine. The median result took 3.1 s. It was not traced, and the test above still passes.

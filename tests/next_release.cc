@@ -52,7 +52,7 @@ T Receive(Grown<T> value) {
 
 }  // namespace
 
-uint32_t BuildLevel() { return 4; }
+uint32_t BuildLevel() { return 5; }
 
 std::string EncodeMessage(const Message& message) {
   const auto grow = []<typename T>(const T& one) -> NextMessage {

@@ -6,7 +6,7 @@
 
 namespace needlepoint::protocol {
 
-uint32_t BuildLevel() { return 3; }
+uint32_t BuildLevel() { return 4; }
 
 std::string EncodeMessage(const Message& message) { return proto::Encode(message); }
 

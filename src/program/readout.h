@@ -266,6 +266,9 @@ struct Section {
 
   // In the header of every answer of a sampled switch, which is thus never silent. From level 3 on.
   std::optional<Sampled> sampled;
+  // kPartial: a live switch has read the same links without a break, from this window's start on.
+  // So it lacks the same part of each window. From level 4 on.
+  std::optional<bool> steady;
 
   bool HasHeader() const {
     return state != State::kComplete || withheld || summary || skipped || sampled;

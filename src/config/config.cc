@@ -174,9 +174,10 @@ absl::Status ReadSites(const toml::table& table, Config& config) {
   return absl::OkStatus();
 }
 
-absl::Status ReadCorePorts(const toml::table& table, Config& config) {
+absl::Status ReadPortsBySwitch(const toml::table& table,
+                               std::map<std::string, std::vector<uint32_t>>& ports) {
   for (const auto& [name, node] : table) {
-    NP_ASSIGN_OR_RETURN(config.core_ports[std::string(name.str())], ReadPorts(node, name));
+    NP_ASSIGN_OR_RETURN(ports[std::string(name.str())], ReadPorts(node, name));
   }
   return absl::OkStatus();
 }
@@ -187,7 +188,13 @@ absl::Status ReadSampling(const toml::table& table, Config& config) {
       NP_RETURN_IF_ERROR(ReadValue(node, key, Ranged<double>{&config.sampling_chance, 1e-30, 0.5}));
       continue;
     }
-    if (key != "one_in") return UnknownNameAt(key.source(), "key", key, {"chance", "one_in"});
+    if (key == "unsampled_ports") {
+      NP_ASSIGN_OR_RETURN(const toml::table* ports, AsTable(node, "sampling.unsampled_ports"));
+      NP_RETURN_IF_ERROR(ReadPortsBySwitch(*ports, config.unsampled_ports));
+      continue;
+    }
+    if (key != "one_in")
+      return UnknownNameAt(key.source(), "key", key, {"chance", "one_in", "unsampled_ports"});
     NP_ASSIGN_OR_RETURN(const toml::table* rates, AsTable(node, "sampling.one_in"));
     for (const auto& [name, rate] : *rates) {
       int64_t& one_in = config.sampled_one_in[std::string(name.str())];
@@ -230,7 +237,7 @@ absl::Status ReadSetting(std::string_view table, const toml::key& key, const tom
 absl::Status ReadTable(std::string_view name, const toml::node& node, Config& config) {
   NP_ASSIGN_OR_RETURN(const toml::table* table, AsTable(node, name));
   if (name == "sites") return ReadSites(*table, config);
-  if (name == "core_ports") return ReadCorePorts(*table, config);
+  if (name == "core_ports") return ReadPortsBySwitch(*table, config.core_ports);
   if (name == "sampling") return ReadSampling(*table, config);
   if (name == "captures") return ReadCaptureTables(*table, config.captures);
   std::vector<std::string> special;
@@ -307,6 +314,10 @@ std::string FormatConfig(const Config& config) {
     table("sampling").insert("chance", config.sampling_chance);
   for (const auto& [name, one_in] : config.sampled_one_in)
     table("sampling").emplace<toml::table>("one_in").first->second.as_table()->insert(name, one_in);
+  for (const auto& [name, ports] : config.unsampled_ports) {
+    toml::node& by_switch = table("sampling").emplace<toml::table>("unsampled_ports").first->second;
+    by_switch.as_table()->insert(name, ToToml(ports));
+  }
   if (!config.captures.empty()) table("captures") = FormatCaptureTables(config.captures);
   return FormatTable(root);
 }

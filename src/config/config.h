@@ -100,6 +100,8 @@ struct Config {
   double sampling_chance = kSamplingChance;
   std::map<std::string, int64_t> sampled_one_in;  // By switch.
   int64_t recording_bytes = 1'000'000'000;        // For all the switches of one host.
+  // By switch: the ports of its router whose counters are not to be compared with samples.
+  std::map<std::string, std::vector<uint32_t>> unsampled_ports;
 };
 
 inline constexpr size_t kMaxConfigBytes = 1 << 20;

@@ -56,6 +56,7 @@ struct RunSetup {
   std::shared_ptr<const Earlier> earlier;      // Without it, `earlier` may give any rows.
   std::map<uint32_t, Window> link_down_since;  // By switch. Only Assemble reads it.
   double sampling_chance = kSamplingChance;
+  uint32_t level = ~0U;  // The protocol level of the nodes that may read its findings.
 
   // The query's window that lies so many of its own back, and the reverse.
   Window WindowAt(int lag) const { return window - lag * layouts[0].query->period.windows; }
@@ -85,12 +86,17 @@ struct SampledFindings {
     switches = std::max(switches, other.switches);
     unchecked = std::max(unchecked, other.unchecked);
     one_in = std::max(one_in, other.one_in);
+    awaited = std::max(awaited, other.awaited);
   }
 
   uint32_t switches = 0;  // See query::Sampling.
   uint32_t unchecked = 0;
   uint32_t one_in = 1;
   std::vector<bounds::Row> estimate;  // As `seen` would be if the estimates were the truth.
+  std::optional<uint32_t> awaited;    // See program::Sampled.
+  // As `seen` would be if the sampled switches had only the packets that their samples prove. It is
+  // left empty where that makes no further row certain, and below level 4.
+  std::vector<bounds::Row> least;
 };
 
 // What a run found: the rows of its last step, within bounds. See assemble.h.

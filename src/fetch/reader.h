@@ -125,6 +125,7 @@ enum class Assume : uint8_t {
   kEstimates,    // As the next, and as if sampled switches' estimates were true. Only to steer by.
   kOnlyPresent,  // As if the switches that are absent had no traffic.
   kNothing,
+  kLeast,  // As kOnlyPresent, and as if sampled switches had only what their samples prove.
 };
 
 struct ReaderSetup {

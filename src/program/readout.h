@@ -232,6 +232,9 @@ struct Sampled {
   Counts undated;
   uint32_t longest = 0;  // Of any sample's lengths.
   bool checked = false;  // The ports' counters agree with the samples of the whole window.
+  // So many of the switch's latest windows, with this one, still await counters that are to come.
+  // From level 4 on.
+  std::optional<uint32_t> awaited;
   bool operator==(const Sampled&) const = default;
 };
 

@@ -52,6 +52,8 @@ struct Sampling {
   int64_t one_in = 1;     // The sparsest.
   double chance = 0;      // That any bound fails.
   std::vector<Row> estimate;
+  // The most windows, up to this one, that still await the counters of a router that sends some.
+  std::optional<int64_t> awaited_windows;
 };
 
 struct Result {

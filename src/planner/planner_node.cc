@@ -77,6 +77,7 @@ void PlannerNode::Beat() {
     if (latest.ok()) {
       const allocate::Allocation& plan = *(*latest)->plan;
       clock_.Follow(plan.members, plan.drains, plan.from);
+      time_keeper_.Follow(plan.members);
       seats_.Note(plan.members);
       drain_policy_.Beat(**latest, leadership_.Leading() && clock_.Sure());
     }

@@ -1,5 +1,7 @@
 #include "planner/time_keeper.h"
 
+#include <set>
+
 #include "timekeeping/stored_time.h"
 
 namespace needlepoint::planner {
@@ -18,6 +20,12 @@ void TimeKeeper::Start() {
   Store();
 }
 
+void TimeKeeper::Follow(const plan::Members& members) {
+  if (context_.cluster.config.recording_bytes == 0) return;
+  recording_ = members.SwitchesIn(context_.WindowAt(clock_.Now()));
+  may_tell_ = members.level >= protocol::kVerdictLevel;
+}
+
 void TimeKeeper::Ask(uint32_t switch_index) {
   clock_.Send({protocol::Role::kSwitch, switch_index},
               protocol::Pull{.id = first_id_ + clock_.Steady(),
@@ -28,7 +36,9 @@ void TimeKeeper::Ask(uint32_t switch_index) {
 
 void TimeKeeper::AskWitnesses() {
   const std::vector<uint32_t>& witnesses = clock_.witnesses();
-  for (const uint32_t index : witnesses) Ask(index);
+  std::set<uint32_t> asked(witnesses.begin(), witnesses.end());
+  if (clock_.Agreed()) asked.insert(recording_.begin(), recording_.end());
+  for (const uint32_t index : asked) Ask(index);
   const Nanos gap = clock_.Agreed()     ? kAskingGap
                     : witnesses.empty() ? control::kRetryDelay
                                         : kAskingGapInDoubt;
@@ -36,7 +46,20 @@ void TimeKeeper::AskWitnesses() {
 }
 
 void TimeKeeper::Receive(uint32_t switch_index, const protocol::Report& report) {
-  clock_.Hear(switch_index, static_cast<Nanos>(report.id - first_id_), report);
+  const auto asked = static_cast<Nanos>(report.id - first_id_);
+  clock_.Hear(switch_index, asked, report);
+  if (may_tell_ && !clock_.NeedsAnswers()) TellVerdict(switch_index, asked, report.clock);
+}
+
+// A switch whose reading is no later than the question allows has seen that for itself.
+void TimeKeeper::TellVerdict(uint32_t switch_index, Nanos asked, Nanos reading) {
+  const Nanos steady = clock_.Steady();
+  if (asked > steady || asked < steady - clock_.Real(kAskingGap)) return;
+  const Nanos now = clock_.Now();
+  const Nanos tolerance = timekeeping::SwitchTolerance(context_.WindowLength());
+  if (reading <= now - (steady - asked) + tolerance) return;
+  clock_.Send({protocol::Role::kSwitch, switch_index},
+              protocol::ClockVerdict{reading, reading <= now + tolerance});
 }
 
 void TimeKeeper::Store() {

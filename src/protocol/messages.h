@@ -75,6 +75,8 @@ struct Pull {
   // The last window in which the switch was found to count another's packets. It passes that on.
   std::optional<Window> recounted;
   std::optional<std::vector<WindowSpan>> has_long_samples;  // Of those that the asks may read.
+  // Of results that name the switch for that, for its recording. From kVerdictLevel on.
+  std::optional<WindowSpan> recounted_windows;
 };
 
 // One tuple, besides its sections.
@@ -108,7 +110,7 @@ struct Report {
 
 // Stream node to switch, after a window's runs or an audit.
 struct Committed {
-  Window focus_from = 0;
+  Window focus_from = 0;  // With no focus, all results before this window are committed.
   std::vector<program::Focus> focus;
   Window oldest_needed = 0;  // By the sender, or by any query that it may take over.
   std::string packed_focus;  // In place of `focus`: see key_book.h.
@@ -413,6 +415,7 @@ struct Vitals {
 };
 
 inline constexpr uint32_t kRecordingLevel = 3;
+inline constexpr uint32_t kVerdictLevel = 4;  // See past/judge.h.
 
 // Planner to switch: a question about its recording. It is repeated until it is answered, and the
 // switch stops working on one that is not.
@@ -429,6 +432,7 @@ struct AskRecording {
   int64_t one_in = 1;             // Denser samples are thinned to this.
   std::map<std::string, std::string>
       packed_tables;  // By id, once the switch has said it lacks one.
+  std::optional<std::vector<std::string>> addresses;  // By term. From kVerdictLevel on.
 };
 
 // Counts and sums are estimates: each sample counts for the packets that it stands for.
@@ -449,6 +453,8 @@ struct RecordedScan {
   std::vector<int64_t> withheld;  // The most that a group has which is not listed.
   std::vector<int64_t> slack;     // What any group may have besides, listed or not.
   std::vector<RecordedGroup> groups;
+  // It has a router's samples that no counters have confirmed. Only if the ask has addresses.
+  std::optional<bool> unchecked;
 };
 
 // One tuple, besides its scans.
@@ -465,11 +471,18 @@ struct KeepRecorded {
   std::vector<std::string> nets;
 };
 
+// Planner to switch, from kVerdictLevel on: how the `clock` of a Report compared with the cluster's
+// time. Only its asker can tell a fast clock from a slow link.
+struct ClockVerdict {
+  Nanos clock = 0;
+  bool is_right = false;
+};
+
 using Message =
     std::variant<Pull, Report, Committed, PeerMessage, UsageReport, Proceed, Done, Probe, Vitals,
                  Step, Stepped, WatchPlans, PlanList, FetchPlan, PlanProgram, Enroll, Seek,
                  Sighting, SetTime, FetchSegment, SegmentPart, Restart, TimelineReport, WatchCounts,
-                 Digests, AskRecording, RecordingReport, KeepRecorded>;
+                 Digests, AskRecording, RecordingReport, KeepRecorded, ClockVerdict>;
 
 }  // namespace needlepoint::protocol
 

@@ -156,7 +156,10 @@ void Job::Advance() {
 void Job::NoteRecounts() {
   const bounds::SplitQuery& query = pending_.query->split;
   const Window oldest = pending_.window - bounds::Lookback(query) * query.period.windows;
-  for (const uint32_t index : puller_.FindRecounts(query.period.FirstOf(oldest))) {
+  std::optional<protocol::WindowSpan> named;
+  if (pending_.plan->members.level >= protocol::kVerdictLevel)
+    named = {query.period.FirstOf(pending_.window), pending_.window};
+  for (const uint32_t index : puller_.FindRecounts(query.period.FirstOf(oldest), named)) {
     if (index < questions_.size())
       worker_.Tell([index](fetch::QueryRun& run) { run.NoteRecounts(index); });
   }

@@ -122,8 +122,8 @@ void Puller::SendProbes() {
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse ? link.last_sent <= lapse && !link.unanswered_since
                                : !link.last_sent && !time_.Agreed();
-    if (!untried &&
-        !((NeedsProbe(index) || recounts_.Untold(index)) && vain_probes_.At(awake) < most_vain))
+    const bool has_news = recounts_.Untold(index) || recount_notices_.Untold(index);
+    if (!untried && !((NeedsProbe(index) || has_news) && vain_probes_.At(awake) < most_vain))
       continue;
     if (outbox.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
@@ -270,6 +270,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.time_agreed = time_.Agreed();
   if (recounts_.HasSample({sent.window, sent.window}, sent.switch_index)) pull.has_sample = true;
   pull.recounted = outboxes_[sent.switch_index].recounted = recounts_.Untold(sent.switch_index);
+  pull.recounted_windows = sent.recounted_windows = recount_notices_.Untold(sent.switch_index);
   context_.budget.NoteRequest(1, pull.id % kPullsPerSizeSample == 0
                                      ? kPullsPerSizeSample * protocol::EncodeMessage(pull).size()
                                      : 0);
@@ -283,10 +284,12 @@ void Puller::Release(Sent& sent) {
   context_.budget.Release(std::exchange(sent.credit, 0));
 }
 
-std::set<uint32_t> Puller::FindRecounts(Window since) {
+std::set<uint32_t> Puller::FindRecounts(Window since, std::optional<Recounts::Span> named) {
   std::set<uint32_t> found = recounts_.Since(since);
   for (const uint32_t index : found) {
-    if (recounts_.Untold(index) > outboxes_[index].recounted && context_.budget.Available() > 0)
+    const bool is_news = named && recount_notices_.Add(index, *named);
+    if ((is_news || recounts_.Untold(index) > outboxes_[index].recounted) &&
+        context_.budget.Available() > 0)
       Probe(index);
   }
   return found;
@@ -348,6 +351,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   Release(sent);
   if (sent.sweep == sweep_ && !sent.parts.empty() && --sweep_pulls_ == 0) context_.wake();
   time_.Hear(switch_index, sent.steady, report);
+  recount_notices_.NoteTold(switch_index, sent.recounted_windows);
   if (!context_.clock.Compare(sent.clock, report.clock)) {
     // The switch does answer, and it may be this node that is wrong.
     if (!time_.NotAhead()) links_.ForgiveSilence();

@@ -9,6 +9,7 @@
 #include "stream/credits.h"
 #include "stream/lapsed_credit.h"
 #include "stream/links.h"
+#include "stream/recount_notices.h"
 #include "stream/recounts.h"
 #include "timekeeping/cluster_clock.h"
 
@@ -46,7 +47,8 @@ class Puller {
 
   Recounts& recounts() { return recounts_; }
   // See Recounts::Since. It tells them at once, as this node may fail after its next commit.
-  std::set<uint32_t> FindRecounts(Window since);
+  // `named` has the windows of the result that will name them, if switches can be told those.
+  std::set<uint32_t> FindRecounts(Window since, std::optional<Recounts::Span> named);
 
  private:
   // What is to go to one switch.
@@ -73,6 +75,7 @@ class Puller {
     Nanos grace = 0;       // By which the credit lives longer.
     std::vector<Part> parts;
     uint64_t sweep = 0;  // If it is one of those that began it.
+    std::optional<Recounts::Span> recounted_windows;
   };
 
   void MakeRoomFor(uint32_t switch_index);
@@ -93,6 +96,7 @@ class Puller {
   const Context& context_;
   timekeeping::ClusterClock& time_;
   Recounts recounts_{context_.cluster.config.window_length};
+  RecountNotices recount_notices_;
   Links links_{context_};
   std::vector<Outbox> outboxes_;  // By switch.
   std::map<uint64_t, Sent> sent_;

@@ -1,6 +1,7 @@
 // The cluster's time as a switch remembers it.
 #pragma once
 
+#include <algorithm>
 #include <cstdlib>
 #include <optional>
 
@@ -10,6 +11,11 @@ namespace needlepoint::timekeeping {
 
 // Clocks that are so close agree.
 inline constexpr Nanos kTolerance = 250 * kMillisecond;
+
+// By how much a switch's clock may be wrong before results name it.
+constexpr Nanos SwitchTolerance(Nanos window_length) {
+  return std::clamp(window_length / 12, kTolerance / 10, kTolerance);
+}
 
 // What the host's clock is ahead of its steady one. It changes only when the clock is set.
 inline Nanos OwnOffset(runtime::Environment& host) { return host.Now() - host.Steady(); }

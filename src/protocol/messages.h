@@ -58,6 +58,9 @@ struct LongSample {
   std::vector<uint64_t> marks;
 };
 
+// Switches say why they have not answered, and stream nodes which switches they miss.
+inline constexpr uint32_t kWitnessLevel = 4;
+
 // Stream node to switch. It is answered at most once. One that comes before `window` is sealed
 // waits for that, until it expires.
 struct Pull {
@@ -77,6 +80,8 @@ struct Pull {
   std::optional<std::vector<WindowSpan>> has_long_samples;  // Of those that the asks may read.
   // Of results that name the switch for that, for its recording. From kVerdictLevel on.
   std::optional<WindowSpan> recounted_windows;
+  // If it expires while it waits, the switch is to say so. From kWitnessLevel on.
+  std::optional<bool> wants_excuse;
 };
 
 // One tuple, besides its sections.
@@ -106,6 +111,8 @@ struct Report {
   std::optional<std::vector<LongSample>> long_samples;
   // Of the last to fail, of its links that are down now. From level 3 on.
   std::optional<Window> link_down_since;
+  // With `only_clock`: the pull has waited in vain for its window to be sealed.
+  std::optional<bool> unsealed;
 };
 
 // Stream node to switch, after a window's runs or an audit.
@@ -145,7 +152,7 @@ struct Digests {
 // answer.
 struct Ping {
   Nanos sent = 0;
-  std::vector<uint32_t> unheard;  // Some of the switches that do not answer the sender.
+  std::vector<uint32_t> unheard;  // The switches that fail to answer the sender.
 };
 struct Pong {
   Nanos sent = 0;                 // The ping's.
@@ -153,6 +160,8 @@ struct Pong {
   bool reaches_switches = false;  // Most of them, and any that a peer does.
   bool able = false;              // And the store too.
   std::vector<uint32_t> heard;    // Those of the ping's switches that answer this node.
+  // Those that fail to answer this node too. It does not know of the rest yet. From kWitnessLevel.
+  std::optional<std::vector<uint32_t>> unheard;
 };
 
 // How a run stands in the contest for tuples.

@@ -95,8 +95,8 @@ struct SampledFindings {
   std::vector<bounds::Row> estimate;  // As `seen` would be if the estimates were the truth.
   std::optional<uint32_t> awaited;    // See program::Sampled.
   // As `seen` would be if the sampled switches had only the packets that their samples prove. It is
-  // left empty where that makes no further row certain, and below level 4.
-  std::vector<bounds::Row> least;
+  // left out where that makes no further row certain, and below level 4.
+  std::optional<std::vector<bounds::Row>> least;
 };
 
 // What a run found: the rows of its last step, within bounds. See assemble.h.

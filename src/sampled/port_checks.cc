@@ -1,22 +1,32 @@
 #include "sampled/port_checks.h"
 
-#include "bounds/sampled_bounds.h"
-
 namespace needlepoint::sampled {
 namespace {
 
-constexpr size_t kMostPorts = 65'536;
-constexpr double kChanceOfFalseShortfall = 1e-6;
-// That a port lacks more than its shortfall is taken to be. It is far below any result's chance.
-constexpr double kChanceOfLargerShortfall = 1e-32;
 constexpr Nanos kPortMemory = 300 * kSecond;
+// An agent has shown all its ports by then, or that it sends no counters.
+constexpr Nanos kUsualCounterPeriod = 31 * kSecond;
+// Counters are overdue once this part of their period more has passed.
+constexpr int64_t kLatenessDivisor = 4;
+constexpr int64_t kPeriodsOfRemovedPort = 3;
+// Counters that stand still while so many samples come are taken to be old, for so long.
+constexpr int64_t kSamplesOfOldCounters = 4;
+constexpr Nanos kLongestStandstill = 10 * kSecond;
+// A unicast packet is sampled at most as it comes and as it goes.
+constexpr double kShareOfTwoDirections = 0.5;
 
-// None if the counters are unknown, were reset, or may have wrapped around.
-std::optional<int64_t> PacketsBetween(const PortCounters& before, const PortCounters& after) {
-  if (after.packets_in[0] == PortCounters::kUnknown) return std::nullopt;
+bool IsRecent(std::optional<Nanos> time, Nanos now) { return time && now - *time < kPortMemory; }
+
+bool Has(const std::vector<uint32_t>& ports, uint32_t port) {
+  return std::ranges::find(ports, port) != ports.end();
+}
+
+// None if the counters were reset, or may have wrapped around.
+std::optional<int64_t> PacketsBetween(const std::array<uint32_t, 3>& before,
+                                      const std::array<uint32_t, 3>& after) {
   int64_t packets = 0;
-  for (size_t i = 0; i < after.packets_in.size(); ++i) {
-    const auto more = static_cast<int32_t>(after.packets_in[i] - before.packets_in[i]);
+  for (size_t i = 0; i < after.size(); ++i) {
+    const auto more = static_cast<int32_t>(after[i] - before[i]);
     if (more < 0) return std::nullopt;
     packets += more;
   }
@@ -25,83 +35,287 @@ std::optional<int64_t> PacketsBetween(const PortCounters& before, const PortCoun
 
 }  // namespace
 
-PortChecks::Port* PortChecks::Find(uint32_t index) {
-  if (ports_.size() < kMostPorts || ports_.contains(index)) return &ports_[index];
-  has_too_many_ = true;
-  return nullptr;
+void Accounts::ReportSilence(Nanos now, const Prefix& agent, uint32_t sub_agent) {
+  reports.Add(now, "silence", [own = name, agent, sub_agent](int64_t) {
+    return fmt::format(
+        "Switch {} no longer hears from sub-agent {} of agent {}. If that is gone for good, stop "
+        "and start the switch.",
+        own, sub_agent, FormatPrefix(agent));
+  });
 }
 
-void PortChecks::AddSample(Nanos now, const FlowSample& sample) {
-  Port* port = Find(sample.CountedAt());
+PortChecks::Port* PortChecks::Find(Nanos now, uint32_t index, Accounts& accounts) {
+  if (const auto known = ports_.find(index); known != ports_.end()) return &known->second;
+  if (accounts.ports >= kMostPorts) {
+    has_too_many_ = true;
+    accounts.reports.Add(now, "ports", [name = accounts.name](int64_t) {
+      return fmt::format(
+          "Switch {} hears of over {} ports, and cannot check the rest: give each router a switch "
+          "of its own.",
+          name, kMostPorts);
+    });
+    return nullptr;
+  }
+  ++accounts.ports;
+  Port& port = ports_[index];
+  port.is_ignored = Has(accounts.core_ports, index) || Has(accounts.unsampled_ports, index);
+  return &port;
+}
+
+Direction PortChecks::DirectionOf(Nanos now, const FlowSample& sample, const Port& source) const {
+  const Direction direction = sample.DirectionIn(source.bundle);
+  if (direction != Direction::kUnclear) return direction;
+  // The packet had its chance where it came in.
+  const auto input = ports_.find(sample.input);
+  const bool is_second = input != ports_.end() && &input->second != &source &&
+                         sample.input != source.bundle && IsRecent(input->second.entered_at, now);
+  return is_second ? Direction::kEgress : direction;
+}
+
+std::optional<double> PortChecks::AddSample(Nanos now, const FlowSample& sample,
+                                            Accounts& accounts) {
+  Port* found = Find(now, sample.CountedAt(), accounts);
+  Port& port = found != nullptr ? *found : spare_ = {};
+  const Direction direction = DirectionOf(now, sample, port);
+  if (direction == Direction::kEgress) {
+    port.left_at = now;
+    return std::nullopt;
+  }
+  const bool is_clear = direction == Direction::kIngress;
+  const bool is_core =
+      Has(accounts.core_ports, sample.input) || Has(accounts.core_ports, sample.CountedAt());
+  port.sampled_at = now;
+  port.open.sampled += sample.one_in;
+  port.open.unclear += is_clear ? 0 : sample.one_in;
+  port.open.one_in = std::max<int64_t>(port.open.one_in, port.one_in = sample.one_in);
+  if (is_clear && sample.IsOfPort()) port.entered_at = now;
+  double share = port.share;
+  if (!is_clear && !is_core) share = std::min(share, ShareOfUnclear(now, sample, port, accounts));
+  // A bundle's counters count its members' packets, and a subinterface's some of its port's.
+  const bool is_of_bundle = is_clear && sample.input == port.bundle;
+  if (const auto input = sample.input == sample.CountedAt() ? ports_.end()
+                                                            : ports_.find(sample.input);
+      input != ports_.end()) {
+    input->second.open.elsewhere += sample.one_in;
+    input->second.open.one_in = std::max<int64_t>(input->second.open.one_in, sample.one_in);
+    if (is_of_bundle) input->second.entered_at = now;
+  }
+  return is_core ? std::nullopt : std::optional(share);
+}
+
+double PortChecks::ShareOfUnclear(Nanos now, const FlowSample& sample, Port& port,
+                                  Accounts& accounts) {
+  port.unclear_at = now;
+  if (IsRecent(port.left_at, now)) NoteBothDirections(now, now, accounts);
+  if (trusts_unclear_) return 1;
+  if (IsRecent(doubled_at_, now) || (!has_counters_ && now - began_ > kUsualCounterPeriod)) {
+    accounts.reports.Add(now, "unclear", [name = accounts.name, at = sample.source_index](int64_t) {
+      return fmt::format(
+          "Samples from port {} of switch {} may be of packets that leave there, so only half of "
+          "them count for sure: have the router sample only at ingress, and send counters.",
+          at, name);
+    });
+  }
+  return sample.output == kSeveralPorts ? 0 : kShareOfTwoDirections;
+}
+
+void PortChecks::NoteBothDirections(Nanos now, Nanos since, Accounts& accounts) {
+  doubled_at_ = now;
+  needs_unclear_ = false;
+  if (std::exchange(trusts_unclear_, false)) accounts.open.NoteExcess(since, now);
+}
+
+void PortChecks::AddMember(Nanos now, const BundleMember& member, Accounts& accounts) {
+  if (member.bundle == member.port) return;
+  if (Port* port = Find(now, member.port, accounts)) port->bundle = member.bundle;
+}
+
+// A port that has no samples of its own may have had them as a part of another.
+bool PortChecks::IsJudged(const Port& port) const {
+  if (port.is_ignored) return false;
+  if (port.sampled_at) return true;
+  const auto bundle = ports_.find(port.bundle);
+  return !port.is_virtual && (port.bundle == 0 || bundle == ports_.end() ||
+                              !(bundle->second.sampled_at || bundle->second.is_ignored));
+}
+
+std::optional<Span> PortChecks::Close(Nanos now, const PortCounters& counters, Port& port) const {
+  const std::optional<PortCounters> before = port.reading;
+  const std::optional<int64_t> counted =
+      before ? PacketsBetween(before->packets_in, counters.packets_in) : std::nullopt;
+  if (counted == 0 && port.open.sampled >= kSamplesOfOldCounters * port.open.one_in &&
+      now - port.open.from < kLongestStandstill)
+    return std::nullopt;
+  port.reading = counters;
+  Span span = std::exchange(port.open, {.from = now});
+  span.elsewhere += static_cast<int64_t>(lost_ - std::exchange(port.lost_at_reading, lost_));
+  if (!counted) {
+    port.checked_from = now;
+    return std::nullopt;
+  }
+  span.counted = *counted;
+  span.refused = PacketsBetween(before->refused_in, counters.refused_in).value_or(0);
+  return span;
+}
+
+void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& counters,
+                             Accounts& accounts) {
+  if (counters.packets_in[0] == PortCounters::kUnknown) return;
+  Port* port = Find(now, counters.port, accounts);
   if (port == nullptr) return;
-  // What it counted before may not have been sampled at all.
-  if (!std::exchange(port->sampled_at, now)) port->last = {};
-  port->open.estimated += sample.one_in;
-  port->open.one_in = std::max<int64_t>(port->open.one_in, sample.one_in);
+  has_counters_ = true;
+  port->is_virtual = counters.IsVirtual();
+  port->sub_agent = sub_agent;
+  if (const std::optional<Nanos> before = std::exchange(port->polled_at, now)) {
+    const Nanos gap = std::max(now - *before, kSecond);
+    port->period = port->period == 0 ? gap : std::clamp(gap, port->period * 7 / 8, port->period * 2);
+  } else {
+    port->checked_until = std::max(began_, now - kLongestCounterPeriod);
+  }
+  std::optional<Span> span = Close(now, counters, *port);
+  if (!span) return;
+  span->one_in = std::max<int64_t>(span->one_in, port->one_in > 0 ? port->one_in : accounts.sparsest);
+  if (std::exchange(port->missed, 0) > 0) port->short_until = now;
+  port->trickled = 0;
+  // Without any sample, the router counts as missing anyway.
+  if (IsJudged(*port) && accounts.sparsest > 0) {
+    CheckShortfall(now, counters.port, *span, *port, accounts);
+    CheckExcess(now, counters.port, *span, *port, accounts);
+  }
+  if (!port->excesses.IsInDoubt()) port->checked_until = now;
+  port->agreed_from = port->missed == 0 && port->trickled == 0 ? span->from : 0;
 }
 
-bool PortChecks::FallsShort(const Span& span) {
-  const int64_t most = span.estimated + span.lost;
-  return span.counted >
-         bounds::SampledBounds(kChanceOfFalseShortfall, span.one_in, most).Most(most);
+void PortChecks::CheckShortfall(Nanos now, uint32_t index, const Span& span, Port& port,
+                                Accounts& accounts) {
+  const std::optional<Span> found = port.shortfalls.Add(span);
+  if (!found) return;
+  if (span.sampled == 0) {
+    accounts.reports.Add(now, "unsampled", [name = accounts.name, index, n = found->counted](int64_t) {
+      return fmt::format(
+          "Port {} of switch {} counted {} packets, but sent no sample. Have the router sample it, "
+          "or list it under `unsampled_ports` in [sampling].",
+          index, name, n);
+    });
+  } else {
+    accounts.reports.Add(now, "shortfall", [name = accounts.name, index, all = *found](int64_t) {
+      return fmt::format(
+          "Port {} of switch {} counted {} packets, but its samples stand for {}. Its exporter "
+          "stalled or sheds samples, so results since its previous counters may be too low.",
+          index, name, all.counted, all.sampled);
+    });
+  }
+  // As on a port for management. That little is no reason to call the router missing.
+  if (!Span{.counted = span.counted, .one_in = span.one_in}.FallsShort()) {
+    port.trickled = span.counted;
+    return accounts.open.NoteLoss(span.from, now, port.trickled);
+  }
+  port.missed = span.MostMissed();
+  if (span.from > port.short_at + kLongestSampleDelay) port.short_from = span.from;
+  port.short_at = now;
+  port.short_until = kNever;
+  accounts.open.NoteMissed(found->from, now, found->MostMissed());
 }
 
-std::optional<PortChecks::Shortfall> PortChecks::AddCounters(Nanos now,
-                                                             const PortCounters& counters,
-                                                             OpenWindows& open) {
-  Port* port = Find(counters.port);
-  if (port == nullptr) return std::nullopt;
-  const std::optional<PortCounters> before = std::exchange(port->reading, counters);
-  const std::optional<int64_t> counted = before ? PacketsBetween(*before, counters) : std::nullopt;
-  const Nanos from = std::exchange(port->read_at, now);
-  Span span = std::exchange(port->open, {});
-  if (span.estimated == 0) span.one_in = port->last.one_in;
-  span.lost = static_cast<int64_t>(lost_ - std::exchange(port->lost_at_reading, lost_));
-  span.counted = counted.value_or(0);
-  const Span last = std::exchange(port->last, span);
-  const bool was_short = std::exchange(port->missed, 0) > 0;
-  if (was_short) port->short_until = now;
-  if (!counted) port->checked_from = now;
-  // A router may give counters that are some seconds old, so that one span has another's packets.
-  const Span both{span.counted + last.counted, span.estimated + last.estimated,
-                  span.lost + last.lost, std::max(span.one_in, last.one_in)};
-  if (!port->sampled_at || !FallsShort(span) || !FallsShort(both)) return std::nullopt;
-  const bounds::SampledBounds bounds(kChanceOfLargerShortfall, span.one_in, span.estimated);
-  port->missed = span.counted - bounds.Fewest(span.estimated);
-  if (from > port->short_at + kLongestSampleDelay) port->short_from = from;
-  port->short_at = now;
-  port->short_until = kNever;
-  port->sampled_at = now;  // It stays a sampled port for as long as it falls short.
-  open.Note(from, now, [&](WindowSamples& window) { window.missed += port->missed; });
-  return Shortfall{counters.port, span.counted, span.estimated};
+void PortChecks::CheckExcess(Nanos now, uint32_t index, const Span& span, Port& port,
+                             Accounts& accounts) {
+  const std::optional<Span> found = port.excesses.Add(span);
+  const double share = std::exchange(port.share, 1);
+  if (!found) {
+    Span clear = span;
+    clear.sampled -= span.unclear;
+    needs_unclear_ |= span.unclear > 0 && !span.IsExceededBy(span.sampled) && clear.FallsShort();
+    return;
+  }
+  if (found->unclear > 0) NoteBothDirections(now, port.excesses.since(), accounts);
+  if (!found->IsExceededBy(found->sampled - found->unclear)) return;
+  port.share = std::min(kShareOfTwoDirections,
+                        static_cast<double>(span.counted) / static_cast<double>(span.sampled));
+  if (share == 1) accounts.open.NoteExcess(port.excesses.since(), now);
+  accounts.reports.Add(now, "excess", [name = accounts.name, index, span](int64_t) {
+    return fmt::format(
+        "Port {} of switch {} counted {} packets, but its samples stand for {}, so only some of "
+        "them count for sure. If its counters are wrong, list it under `unsampled_ports` in "
+        "[sampling].",
+        index, name, span.counted, span.sampled);
+  });
 }
 
-void PortChecks::Restart() {
-  for (auto& [index, port] : ports_) port.reading.reset();
+void PortChecks::Restart(uint32_t sub_agent) {
+  for (auto& [index, port] : ports_) {
+    if (port.sub_agent == sub_agent) port.reading.reset();
+  }
 }
 
 bool PortChecks::WasShortAt(Nanos time) const {
   return std::ranges::any_of(ports_, [=](const auto& entry) {
     const Port& port = entry.second;
-    return port.short_from < time &&
-           time < std::min(port.short_until, port.short_at + kLongestSampleDelay);
+    return port.sampled_at && port.short_from < time &&
+           time < std::min(port.short_until, port.short_at + kLongestSampleDelay) &&
+           *port.sampled_at > port.short_from;
   });
 }
 
-void PortChecks::Describe(Nanos start, Nanos end, WindowSamples& window) {
-  absl::erase_if(ports_, [=](const auto& entry) {
-    return std::max(entry.second.read_at, entry.second.sampled_at.value_or(0)) <
-           start - kPortMemory;
+bool PortChecks::HasAgreedSince(uint32_t port, Nanos time) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && IsJudged(found->second) && found->second.agreed_from >= time;
+}
+
+bool PortChecks::HasCountersOf(uint32_t port) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && found->second.polled_at && !found->second.is_ignored;
+}
+
+bool PortChecks::Awaits(uint32_t sub_agent) const {
+  return std::ranges::any_of(ports_, [&](const auto& entry) {
+    return entry.second.polled_at && entry.second.sub_agent == sub_agent && IsJudged(entry.second);
   });
-  bool any = false;
-  bool all = !std::exchange(has_too_many_, false);
-  for (const auto& [index, port] : ports_) {
-    if (!port.sampled_at) continue;
-    any = true;
-    all &= port.reading && port.checked_from <= start && port.read_at >= end;
-    if (port.read_at < start) window.missed += port.missed;
+}
+
+void PortChecks::Describe(Window window, const std::function<Nanos(uint32_t)>& last_sent,
+                          WindowSamples& samples, Coverage& coverage, Accounts& accounts) {
+  const Nanos start = accounts.open.StartOf(window);
+  const Nanos end = accounts.open.StartOf(window + 1);
+  coverage.lacks_counters |= std::exchange(has_too_many_, false);
+  Nanos first_round = kUsualCounterPeriod;
+  bool has_checked_unclear = true;
+  has_counters_ = false;
+  for (auto& [index, port] : ports_) {
+    if (!port.polled_at) {
+      coverage.lacks_counters |= port.sampled_at.has_value();
+      continue;
+    }
+    if (port.period > 0) first_round = std::min(first_round, port.period);
+    const Nanos period = port.period > 0 ? port.period : kLongestCounterPeriod;
+    const Nanos sent = last_sent(port.sub_agent);
+    if (sent > *port.polled_at + kPeriodsOfRemovedPort * period + kLongestStandstill ||
+        (!IsJudged(port) && !IsRecent(port.polled_at, end))) {
+      port = {.is_ignored = port.is_ignored, .sampled_at = port.sampled_at};
+      continue;
+    }
+    has_counters_ = true;
+    if (!IsJudged(port)) continue;
+    if (sent + period + period / kLatenessDivisor < end) {
+      samples.partial = true;
+      accounts.ReportSilence(end + kLongestSampleDelay, agent_, port.sub_agent);
+    }
+    if (port.open.from < start) {
+      samples.missed += port.missed;
+      samples.lost += port.trickled;
+    }
+    has_checked_unclear &= !port.unclear_at || (port.period > 0 && !port.excesses.IsInDoubt());
+    coverage.has_counters = true;
+    coverage.from = std::max(coverage.from, port.reading ? port.checked_from : kNever);
+    coverage.until = std::min(coverage.until, port.checked_until);
   }
-  window.checked = any && all && window.missed == 0 && !window.partial;
+  // Ports that it has not shown yet may have had packets.
+  if (end + kLongestSampleDelay < began_ + first_round)
+    coverage.until = std::min(coverage.until, began_);
+  trusts_unclear_ |= needs_unclear_ && has_checked_unclear && !IsRecent(doubled_at_, end);
+  absl::erase_if(ports_, [=](const auto& entry) {
+    const Port& port = entry.second;
+    return !port.polled_at && !IsRecent(std::max(port.sampled_at, port.left_at), start);
+  });
 }
 
 }  // namespace needlepoint::sampled

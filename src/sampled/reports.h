@@ -37,7 +37,7 @@ class Reports {
   }
 
  private:
-  static constexpr size_t kMost = 8;
+  static constexpr size_t kMost = 16;
   static constexpr Nanos kMemory = 60 * kSecond;
 
   struct Report {

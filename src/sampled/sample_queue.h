@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "packet/frame.h"
+#include "sampled/sflow_datagram.h"
 
 namespace needlepoint::sampled {
 
@@ -18,6 +18,7 @@ class SampleQueue {
     Nanos time = 0;
     uint32_t one_in = 0;
     Frame frame;
+    Stripped stripped;
   };
 
   bool IsEmpty() const { return blocks_.empty(); }
@@ -30,6 +31,7 @@ class SampleQueue {
                     sample.one_in,
                     frame.wire_length,
                     frame.in_port,
+                    sample.stripped,
                     static_cast<uint16_t>(frame.bytes.size()),
                     frame.link};
     if (blocks_.empty() || blocks_.back()->used + sizeof(head) + head.bytes > kBlockBytes) Grow();
@@ -48,7 +50,8 @@ class SampleQueue {
     std::memcpy(&head, at, sizeof(head));
     return {head.time,
             head.one_in,
-            {head.link, {at + sizeof(head), head.bytes}, head.wire_length, head.in_port}};
+            {head.link, {at + sizeof(head), head.bytes}, head.wire_length, head.in_port},
+            head.stripped};
   }
   void Pop(const Sample& front) {
     read_at_ += sizeof(Head) + front.frame.bytes.size();
@@ -68,6 +71,7 @@ class SampleQueue {
     uint32_t one_in;
     uint32_t wire_length;
     uint32_t in_port;
+    Stripped stripped;
     uint16_t bytes;
     Link link;
   };

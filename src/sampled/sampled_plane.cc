@@ -28,12 +28,16 @@ void AddWindow(Counted window, std::optional<Counted>& period) {
     return;
   }
   WindowSamples& all = period->samples;
+  // The unit of no samples is any.
+  if (period->packets == 0) all.unit = own.unit;
+  if (window.packets == 0) own.unit = all.unit;
   all.partial |= own.partial || own.unit != all.unit;
   all.unit = std::min(all.unit, own.unit);  // The estimates are then too low, and never too high.
   all.one_in = std::max(all.one_in, own.one_in);
   all.lost += own.lost;
   all.missed += own.missed;
   all.checked &= own.checked;
+  all.awaited = own.awaited;
   period->packets += window.packets;
   period->longest = std::max(period->longest, window.longest);
 }
@@ -54,9 +58,10 @@ std::shared_ptr<const program::Program> ForSamples(std::shared_ptr<const program
 
 class SampledPlane final : public emulator::DataPlane {
  public:
-  SampledPlane(std::unique_ptr<DataPlane> plane, Running none, DescribeWindow describe)
+  SampledPlane(std::unique_ptr<DataPlane> plane, Running none, DescribeWindow describe, HoldUnit hold_unit)
       : plane_(std::move(plane)),
         describe_(std::move(describe)),
+        hold_unit_(std::move(hold_unit)),
         staged_(std::make_shared<Running>(std::move(none))) {}
 
   absl::Status Install(std::shared_ptr<const program::Program> program) override {
@@ -117,9 +122,12 @@ class SampledPlane final : public emulator::DataPlane {
       counted.packets += sample.one_in;
       counted.longest = std::max(counted.longest, LongestLengthIn(sample.packet));
     }
+    bool goes_on = false;
     for (auto& [windows, open] : periods_) {
       if (in_service_) AddWindow(counted, open.counted);
+      goes_on |= open.last > window_;
     }
+    if (hold_unit_) hold_unit_(goes_on);
     std::shared_ptr<emulator::Snapshot> samples = plane_->Seal();
     std::vector<emulator::LongSnapshot> long_tables;
     for (emulator::LongSnapshot table : samples->LongSnapshots()) {
@@ -135,6 +143,7 @@ class SampledPlane final : public emulator::DataPlane {
  private:
   const std::unique_ptr<DataPlane> plane_;
   const DescribeWindow describe_;
+  const HoldUnit hold_unit_;
   std::shared_ptr<const Running> staged_;
   Serves serves_ = [](Window) { return true; };
   std::atomic<uint32_t> unit_ = 1;  // Of the last window, like the next.
@@ -158,11 +167,11 @@ DescribeWindow AtFixedRate(uint32_t one_in) {
 
 std::unique_ptr<emulator::DataPlane> CountSamples(std::unique_ptr<emulator::DataPlane> plane,
                                                   const Topology& topology, uint32_t switch_index,
-                                                  DescribeWindow describe) {
+                                                  DescribeWindow describe, HoldUnit hold_unit) {
   return std::make_unique<SampledPlane>(
       std::move(plane),
       Running{.switch_index = switch_index, .self = topology.switches[switch_index]},
-      std::move(describe));
+      std::move(describe), std::move(hold_unit));
 }
 
 }  // namespace needlepoint::sampled

@@ -117,6 +117,7 @@ void SampledSnapshot::Describe(const program::View& view, Section& section) {
                      .undated = UndatedIn(view),
                      .longest = counted_.longest,
                      .checked = samples.checked};
+  if (samples.awaited > 0) section.sampled->awaited = samples.awaited;
 }
 
 const program::Counts& SampledSnapshot::UndatedIn(const program::View& view) {

@@ -11,7 +11,17 @@ enum SampleType : uint8_t { kFlow = 1, kCounters, kExpandedFlow, kExpandedCounte
 constexpr size_t kLongestHeader = 65'535;
 constexpr uint32_t kRawHeaderRecord = 1;
 constexpr uint32_t kInterfaceCountersRecord = 1;
-constexpr size_t kBytesBeforePacketCounters = 28;  // After the port's index.
+constexpr uint32_t kBundleRecord = 7;
+constexpr uint32_t kSwitchRecord = 1'001;
+constexpr size_t kBytesBeforePacketCounters = 24;  // After the port's type.
+constexpr size_t kBytesBeforeBundle = 16;
+constexpr uint32_t kSeveralPortsFormat = 2;
+constexpr uint32_t kChecksumBytes = 4;
+constexpr uint32_t kTagBytes = 4;
+constexpr uint32_t kEthernetBytes = 14;
+constexpr uint32_t kHighestVlan = 4'094;
+// Loopback, proprietary virtual and multiplexor, tunnel, two kinds of VLAN, bundle, MPLS and bridge.
+constexpr std::array<uint32_t, 10> kVirtualTypes = {24, 53, 54, 131, 135, 136, 150, 161, 166, 209};
 
 // Past the end it gives zeros, and stays failed.
 class WordReader {
@@ -75,7 +85,27 @@ Link LinkOfHeader(uint32_t protocol) {
   const uint32_t first = words.Word();
   const uint32_t format = expanded ? first : first >> 30;
   const uint32_t port = expanded ? words.Word() : first;
+  if (format == kSeveralPortsFormat) return kSeveralPorts;
   return format == 0 && port <= kHighestPort ? port : kNoSinglePort;
+}
+
+// Gives whether the agent has stripped just a VLAN tag, besides the checksum and the link's header.
+bool ReadHeader(WordReader& record, std::string_view datagram, FlowSample& sample) {
+  const Link link = LinkOfHeader(record.Word());
+  const uint32_t length = record.Word();
+  const uint32_t stripped = record.Word();
+  const std::string_view header = record.Bytes(record.Word());
+  if (!record.ok() || length <= stripped) return false;
+  sample.link = link;
+  sample.wire_length = length - stripped;
+  sample.header_at = header.begin() - datagram.begin();
+  sample.header_bytes = std::min<size_t>({header.size(), sample.wire_length, kLongestHeader});
+  // Some agents leave the checksum out of both lengths.
+  const bool lacks_ethernet = link != Link::kEthernet && link != Link::kSerial;
+  const uint32_t outer = lacks_ethernet && stripped >= kEthernetBytes ? kEthernetBytes : 0;
+  const uint32_t checksum = stripped - outer >= kChecksumBytes ? kChecksumBytes : 0;
+  sample.stripped.frame_length = std::min<size_t>(length - checksum, kLongestHeader);
+  return stripped == outer + checksum + kTagBytes;
 }
 
 void ReadFlowSample(WordReader& words, bool expanded, std::string_view datagram,
@@ -85,31 +115,34 @@ void ReadFlowSample(WordReader& words, bool expanded, std::string_view datagram,
   sample.source_class = expanded ? source : source >> 24;
   sample.source_index = expanded ? words.Word() : source & 0xffffff;
   sample.one_in = words.Word();
-  words.Word();  // The pool, which some agents only compute from the samples.
+  sample.pool = words.Word();
   sample.drops = words.Word();
-  sample.input = ReadPort(words, expanded);
+  sample.input = std::min(ReadPort(words, expanded), kNoSinglePort);
   sample.output = ReadPort(words, expanded);
+  bool lacks_tag = false;
+  uint32_t vlan = 0;
   words.ForEachEntry([&](uint32_t type, WordReader& record) {
-    if (type != kRawHeaderRecord || sample.link != Link::kUnknown) return;
-    const Link link = LinkOfHeader(record.Word());
-    const uint32_t length = record.Word();
-    const uint32_t stripped = record.Word();
-    const std::string_view header = record.Bytes(record.Word());
-    if (!record.ok() || length <= stripped) return;
-    sample.link = link;
-    sample.wire_length = length - stripped;
-    sample.header_at = header.begin() - datagram.begin();
-    sample.header_bytes = std::min<size_t>({header.size(), sample.wire_length, kLongestHeader});
+    if (type == kSwitchRecord) vlan = WordReader(record).Word();
+    if (type == kRawHeaderRecord && sample.link == Link::kUnknown)
+      lacks_tag = ReadHeader(record, datagram, sample);
   });
+  if (lacks_tag && vlan <= kHighestVlan) sample.stripped.vlan = vlan;
 }
 
-void ReadCounters(WordReader& words, bool expanded, std::vector<PortCounters>& counters) {
-  words.Bytes(expanded ? 12 : 8);
+void ReadCounters(WordReader& words, bool expanded, SflowDatagram& datagram) {
+  words.Bytes(expanded ? 8 : 4);
+  const uint32_t source = words.Word() & (expanded ? ~0U : 0xffffff);
   words.ForEachEntry([&](uint32_t type, WordReader& record) {
+    if (type == kBundleRecord) {
+      record.Bytes(kBytesBeforeBundle);
+      datagram.members.push_back({source, record.Word()});
+    }
     if (type != kInterfaceCountersRecord) return;
-    PortCounters& port = counters.emplace_back(PortCounters{record.Word()});
+    PortCounters& port = datagram.counters.emplace_back(PortCounters{record.Word()});
+    port.type = record.Word();
     record.Bytes(kBytesBeforePacketCounters);
     for (uint32_t& packets : port.packets_in) packets = record.Word();
+    for (uint32_t& packets : port.refused_in) packets = record.Word();
   });
 }
 
@@ -125,9 +158,12 @@ absl::Status WrongVersion(uint32_t first_word) {
 
 }  // namespace
 
+bool PortCounters::IsVirtual() const { return std::ranges::count(kVirtualTypes, type) > 0; }
+
 absl::Status ParseSflow(std::string_view bytes, SflowDatagram& datagram) {
   datagram.samples.clear();
   datagram.counters.clear();
+  datagram.members.clear();
   WordReader words(bytes);
   if (const uint32_t version = words.Word(); version != kSflowVersion) return WrongVersion(version);
   const uint32_t address_type = words.Word();
@@ -144,7 +180,7 @@ absl::Status ParseSflow(std::string_view bytes, SflowDatagram& datagram) {
     if (type == kFlow || type == kExpandedFlow)
       ReadFlowSample(sample, type == kExpandedFlow, bytes, datagram.samples.emplace_back());
     if (type == kCounters || type == kExpandedCounters)
-      ReadCounters(sample, type == kExpandedCounters, datagram.counters);
+      ReadCounters(sample, type == kExpandedCounters, datagram);
   });
   if (!whole) return BadInput("shorter than its lengths say");
   for (const FlowSample& sample : datagram.samples) {

@@ -115,7 +115,7 @@ class UdpSflowPort final : public SflowPort, public std::enable_shared_from_this
       : listen_(options.listen.ToString()),
         own_(std::move(own)),
         sockets_(std::move(sockets)),
-        exporter_(options.name, options.window_length, options.core_ports) {
+        exporter_(options.name, options.window_length, options.core_ports, options.unsampled_ports) {
     boost::system::error_code ignored;
     for (const std::string& other : options.other_exporters)
       others_.push_back(Unmapped(ip::make_address(other, ignored)));
@@ -131,6 +131,11 @@ class UdpSflowPort final : public SflowPort, public std::enable_shared_from_this
   WindowSamples Describe(Window window) override {
     const std::scoped_lock lock(mutex_);
     return exporter_.Describe(window);
+  }
+
+  void HoldUnit(bool holds) override {
+    const std::scoped_lock lock(mutex_);
+    exporter_.HoldUnit(holds);
   }
 
   std::vector<std::string> Problems() override {

@@ -23,6 +23,7 @@ class SflowPort {
     std::vector<std::string> other_exporters;  // Of the switches that share the port.
     Nanos window_length = 3 * kSecond;
     std::vector<uint32_t> core_ports;
+    std::vector<uint32_t> unsampled_ports;
   };
 
   static absl::StatusOr<std::shared_ptr<SflowPort>> Open(const Options& options);
@@ -31,6 +32,7 @@ class SflowPort {
   // These are thread-safe. Only one lane may be read at a time: see Exporter.
   virtual Lanes OpenLanes() = 0;
   virtual WindowSamples Describe(Window window) = 0;
+  virtual void HoldUnit(bool holds) = 0;
   virtual std::vector<std::string> Problems() = 0;
 };
 

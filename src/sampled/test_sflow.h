@@ -27,10 +27,10 @@ inline std::string FlowEntry(const FlowSample& sample, const std::string& frame,
   header = Words({1, frame.size() + 4, 4, header.size()}) + header;
   header.resize((header.size() + 3) / 4 * 4);
   const std::string head =
-      expanded ? Words({sample.sequence, sample.source_class, sample.source_index, sample.one_in, 0,
+      expanded ? Words({sample.sequence, sample.source_class, sample.source_index, sample.one_in, sample.pool,
                         sample.drops, 0, sample.input, 0, sample.output})
                : Words({sample.sequence, sample.source_class << 24 | sample.source_index,
-                        sample.one_in, 0, sample.drops, sample.input, sample.output});
+                        sample.one_in, sample.pool, sample.drops, sample.input, sample.output});
   return Entry(expanded ? 3 : 1,
                head + Words({2}) + Entry(1001, Words({1, 0, 1, 0})) + Entry(1, header));
 }

@@ -129,7 +129,10 @@ absl::StatusOr<deploy::ClusterFile> PrepareLiveCluster(const ClusterOptions& opt
                       deploy::DescribeCluster(options.inputs, inputs, /*standing=*/true));
   std::vector<std::string> names;
   for (deploy::SwitchEntry& node : switches) {
-    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(cluster.config, node.name, node.Interfaces()));
+    // A router may have any ports.
+    Config own = cluster.config;
+    if (node.Sflow() != nullptr) own.core_ports.clear();
+    NP_RETURN_IF_ERROR(CheckNeedsNoCapture(own, node.name, node.Interfaces()));
     node.threads = options.threads != 0 ? options.threads : 1;
     names.push_back(node.name);
     if (!node.Reads<deploy::FromInterfaces>()) continue;

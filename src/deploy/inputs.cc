@@ -102,6 +102,8 @@ absl::Status CheckNamesOfSwitches(const Config& config, const std::vector<std::s
   }
   for (const auto& [name, one_in] : config.sampled_one_in)
     NP_RETURN_IF_ERROR(check("sampling.one_in", name));
+  for (const auto& [name, ports] : config.unsampled_ports)
+    NP_RETURN_IF_ERROR(check("sampling.unsampled_ports", name));
   for (const auto& [site, members] : config.sites) {
     for (const std::string& name : members) NP_RETURN_IF_ERROR(check("sites", name));
   }

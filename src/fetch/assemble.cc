@@ -13,6 +13,7 @@
 #include "bounds/threshold.h"
 #include "bounds/totals.h"
 #include "fetch/band_scopes.h"
+#include "fetch/estimate_doubts.h"
 #include "fetch/parts.h"
 #include "fetch/reader_set.h"
 
@@ -126,17 +127,19 @@ class Assembly {
       if (!stopped_) stopped_ = part->stopped;
       if (part->sampled) (sampled_ ? *sampled_ : sampled_.emplace()).Add(*part->sampled);
     }
+    if (!sampled_) return;
+    estimate_ = Answer(Assume::kEstimates, 0);
+    estimate_doubts_.emplace(estimate_->rows);
   }
 
-  Outcome Conclude(size_t max_rows) const {
+  Outcome Conclude(size_t max_rows) && {
     // A missing switch puts every band in doubt, and each further entry would repeat its name.
     const size_t room = missing_.empty() ? max_rows : 0;
     bounds::Relation seen = Answer(Assume::kOnlyPresent, room);
     std::optional<bounds::Relation> bounded;
     if (std::ranges::any_of(parts_, &Findings::HasBounded))
       bounded = Answer(Assume::kNothing, room);
-    std::optional<bounds::Relation> estimate;
-    if (sampled_) estimate = Answer(Assume::kEstimates, 0);
+    std::optional<bounds::Relation> estimate = std::move(estimate_);
     Outcome outcome{.usage = MergeUsage(parts_, !query_.bands.empty())};
     if (const auto& program = setup_.layouts[0].program) {
       outcome.focus = MergeFocus(parts_, *program);
@@ -148,6 +151,7 @@ class Assembly {
     outcome.result = Describe(seen, bounded, max_rows);
     outcome.result.window = setup_.window;
     if (estimate) outcome.result.sampled = DescribeSampling(*estimate, max_rows);
+    if (estimate) SuspectBesideSamples(seen, max_rows, outcome.result);
     NameDrained(outcome.result);
     NameCutShort(outcome.result);
     NameDrainedEarlier(outcome.result);
@@ -214,7 +218,31 @@ class Assembly {
     const SampledFindings sampled = sampled_.value_or(SampledFindings{});
     const auto why = [](const bounds::Row&) { return Reason::kSampled; };
     return {sampled.switches, sampled.unchecked, sampled.one_in, setup_.sampling_chance,
-            bounds::Render(estimate, why, max_rows).rows};
+            bounds::Render(estimate, why, max_rows).rows, sampled.awaited};
+  }
+
+  // Samples leave room for packets that would refute a row, as a missing switch does. So a key is a
+  // suspect if it is a row on the packets that are certain, and has passed a threshold on them.
+  void SuspectBesideSamples(const bounds::Relation& seen, size_t max_rows,
+                            query::Result& result) const {
+    const auto is_only_possible = [](const bounds::Row& row) { return row.fewest == 0 && row.most > 0; };
+    const auto is_sampled = [&](const bounds::Row& row) {
+      return is_only_possible(row) && Why(seen.too_costly, row) == Reason::kSampled;
+    };
+    if (!missing_.empty() && result.suspects && std::ranges::any_of(seen.rows, is_sampled))
+      result.suspects_cut_short = true;
+    const auto has_least = [](const Findings* part) { return part->sampled && part->sampled->least; };
+    const auto& program = setup_.layouts[0].program;
+    if (!program || result.affected.empty() || std::ranges::none_of(parts_, has_least)) return;
+    bounds::Relation least = Answer(Assume::kLeast, 0);
+    bounds::TakeKept(query_.steps, least);
+    const auto why = [](const bounds::Row&) { return Reason::kSampled; };
+    std::vector<query::Row> passed =
+        bounds::RowsWithThreshold(query_, *program, bounds::Render(least, why, max_rows).rows);
+    if (passed.empty()) return;
+    result.suspects = std::move(passed);
+    result.suspects_over_threshold = true;
+    result.suspects_complete = false;
   }
 
   bounds::Relation Answer(Assume assume, size_t max_rows) const {
@@ -225,6 +253,7 @@ class Assembly {
       const std::vector<bounds::Row>& rows =
           assume == Assume::kNothing && part->HasBounded() ? part->bounded
           : assume == Assume::kEstimates && part->sampled  ? part->sampled->estimate
+          : assume == Assume::kLeast                       ? part->Least()
                                                            : part->seen;
       each.push_back({part->slices, rows});
       if (all.key != part->key) all.key.reset();
@@ -244,7 +273,8 @@ class Assembly {
     if (stopped_) return *stopped_;
     if (setup_.coarse) return Reason::kCoarse;
     if (std::ranges::any_of(setup_.layouts, &Layout::unknown)) return kLostPast;
-    if (sampled_ && !too_costly) return Reason::kSampled;
+    if (estimate_doubts_ && !too_costly)
+      return estimate_doubts_->ReasonFor(row).value_or(Reason::kSampled);
     if (too_costly || ReaderSet::HasOverflow(row)) return Reason::kOverflow;
     return Reason::kRefining;
   }
@@ -339,6 +369,8 @@ class Assembly {
   std::set<uint32_t> missing_;
   std::optional<Reason> stopped_;
   std::optional<SampledFindings> sampled_;  // Without rows.
+  std::optional<bounds::Relation> estimate_;
+  std::optional<EstimateDoubts> estimate_doubts_;
 };
 
 }  // namespace
@@ -394,6 +426,7 @@ void Findings::Stop(Reason reason, uint32_t switches) {
 
 int64_t Findings::Tuples() const {
   size_t tuples = 1 + seen.size() + bounded.size() + (sampled ? sampled->estimate.size() : 0);
+  if (sampled && sampled->least) tuples += sampled->least->size();
   for (const program::Focus& one : focus) tuples += one.Items();
   return static_cast<int64_t>(tuples);
 }
@@ -402,7 +435,14 @@ void Abridge(Findings& part, int64_t max_tuples, uint32_t switches) {
   int64_t room = max_tuples - 1;
   if (part.sampled) {
     std::vector<bounds::Row>& estimate = part.sampled->estimate;
-    const int64_t spare = room - std::ssize(part.seen) - std::ssize(part.bounded);
+    int64_t spare = room - std::ssize(part.seen) - std::ssize(part.bounded);
+    if (auto& least = part.sampled->least; least && spare < 1) {
+      least.reset();
+    } else if (least) {
+      MergeExcess(*least, spare);
+      spare -= std::ssize(*least);
+      room -= std::ssize(*least);
+    }
     estimate.resize(std::clamp<int64_t>(spare, 0, std::ssize(estimate)));
     room -= std::ssize(estimate);
   }
@@ -445,6 +485,7 @@ bool Fits(const Findings& part, const RunSetup& setup) {
   return part.slices == setup.slices && std::ranges::all_of(part.seen, fits) &&
          std::ranges::all_of(part.bounded, fits) &&
          (!part.sampled || std::ranges::all_of(part.sampled->estimate, fits)) &&
+         std::ranges::all_of(part.Least(), fits) &&
          std::ranges::all_of(part.key.value_or(bounds::ColumnSet{}), under(columns)) &&
          std::ranges::all_of(part.missing_earlier, under(setup.topology->switches.size())) &&
          std::ranges::all_of(part.missing, under(setup.topology->switches.size()));

@@ -200,6 +200,8 @@ class BandRun : public QueryRun {
     if (one.sampled && !all.sampled) all.sampled = {.estimate = all.seen};
     if (one.sampled) all.sampled->Add(*one.sampled);
     if (all.sampled) MoveAll(one.sampled ? one.sampled->estimate : one.seen, all.sampled->estimate);
+    if (one.sampled && one.sampled->least && !all.sampled->least) all.sampled->least = all.seen;
+    if (all.sampled && all.sampled->least) MoveAll(one.Least(), *all.sampled->least);
     MoveAll(std::move(one.seen), all.seen);
     MoveAll(std::move(one.focus), all.focus);
     if (all.key != one.key) all.key.reset();

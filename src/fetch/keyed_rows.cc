@@ -36,6 +36,7 @@ class KeyedReader::RowMaker {
         missed_(tally_.AnyOf(missed)),
         keyless_(map_.table().keys.empty()),
         steers_(assume == Assume::kEstimates),
+        takes_least_(assume == Assume::kLeast),
         widens_(reader.sampled_.HasEstimates() && (!steers_ || reader.sampled_quiet_)) {
     if (!bag_) relation_.key = bounds::FirstColumns(map_.table().keys.size());
   }
@@ -91,8 +92,9 @@ class KeyedReader::RowMaker {
   Estimate WithSamplingError(const Estimate& estimate, const KeyRecord* key) const {
     if (steers_ && estimate.unseen[0] == 0) return estimate;
     const Counts estimated = key != nullptr ? reader_.EstimatedOf(*key) : tally_.none();
-    if (!steers_) return reader_.sampled_.Widen(estimate, estimated, tally_);
     Estimate wide = reader_.sampled_.Widen(estimate, estimated, tally_);
+    if (takes_least_) wide.unseen = estimate.unseen;
+    if (!steers_) return wide;
     const size_t measure = ledger_.measure();
     Estimate steering = estimate;
     steering.unseen[measure] =
@@ -220,6 +222,7 @@ class KeyedReader::RowMaker {
   const Counts missed_;  // The most that any key can have in packets that no switch counted.
   const bool keyless_;
   const bool steers_;
+  const bool takes_least_;
   const bool widens_;
   std::map<uint32_t, Crowd> crowds_;
   bounds::Relation relation_;

@@ -43,6 +43,8 @@ constexpr int64_t kOverbooking = 2;
 constexpr int64_t kCostlyWork = bounds::kMaxExtraWork / 8;
 constexpr int64_t kMaxExtraWorkOfRun = 3 * bounds::kMaxExtraWork;
 
+constexpr uint32_t kLeastRowsLevel = 4;  // Earlier releases refuse SampledFindings::least.
+
 // Nothing has rows before the first window, not even a list.
 RunSetup WithoutListsBeforeStart(RunSetup setup) {
   if (!setup.layouts.back().before_start) return setup;
@@ -247,11 +249,7 @@ class Run : public QueryRun {
       std::ranges::copy(setup_.earlier->missing, std::back_inserter(findings.missing_earlier));
     readers_.MarkFullPins(setup_.slices, findings.seen);
     findings.sampled = readers_.Sampled();
-    if (findings.sampled) {
-      bounds::Relation present = Answer(Assume::kOnlyPresent);
-      if (present.key != findings.key) findings.key.reset();
-      findings.sampled->estimate = std::exchange(findings.seen, std::move(present.rows));
-    }
+    if (findings.sampled) AllowForSampling(findings);
     if (setup_.strategy == Strategy::kSampling) {
       findings.seen = bounds::Evaluate(query_.steps, readers_.Extrapolated()).rows;
       findings.key.reset();
@@ -265,6 +263,21 @@ class Run : public QueryRun {
   }
 
  private:
+  // For findings that still take the estimates for the truth.
+  void AllowForSampling(Findings& findings) {
+    bounds::Relation present = Answer(Assume::kOnlyPresent);
+    if (present.key != findings.key) findings.key.reset();
+    findings.sampled->estimate = std::exchange(findings.seen, std::move(present.rows));
+    const auto is_certain = [](const bounds::Row& row) { return row.fewest > 0; };
+    if (setup_.level < kLeastRowsLevel || std::ranges::all_of(findings.seen, is_certain)) return;
+    bounds::Relation least = Answer(Assume::kLeast);
+    if (std::ranges::count_if(least.rows, is_certain) <=
+        std::ranges::count_if(findings.seen, is_certain))
+      return;
+    if (least.key != findings.key) findings.key.reset();
+    findings.sampled->least = std::move(least.rows);
+  }
+
   bool WasAbsent(uint32_t s) const {
     return std::ranges::any_of(setup_.layouts,
                                [s](const Layout& layout) { return layout.absences.contains(s); });

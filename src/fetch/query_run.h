@@ -119,6 +119,9 @@ struct Findings {
   bool HasBounded() const {
     return !missing.empty() || !missing_earlier.empty() || !bounded.empty();
   }
+  const std::vector<bounds::Row>& Least() const {
+    return sampled && sampled->least ? *sampled->least : seen;
+  }
   int64_t Tuples() const;                       // When it is sent to another node.
   bool HasSomeOf(uint32_t switch_index) const;  // Whether any of its packets went into the rows.
   // Marks finished findings as `stopped`, and keeps what HasSomeOf says of so many switches.

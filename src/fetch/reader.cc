@@ -82,8 +82,8 @@ std::vector<uint32_t> Reader::Missing() const {
 }
 
 uint64_t Reader::MostMissed(Assume assume) const {
-  if (assume != Assume::kEstimates && !sampled_.IsEmpty() && !sampled_.HasEstimates())
-    return program::kUnbounded;
+  if (assume == Assume::kEstimates || assume == Assume::kLeast) return 0;
+  if (!sampled_.IsEmpty() && !sampled_.HasEstimates()) return program::kUnbounded;
   uint64_t most = 0;
   for (uint32_t s = 0; s < switches() && assume == Assume::kNothing; ++s) {
     if (IsLeftOut(s)) continue;

@@ -261,6 +261,7 @@ std::optional<SampledFindings> ReaderSet::Sampled() const {
       if (!one) continue;
       checked.try_emplace(id, true).first->second &= one->checked;
       all.one_in = std::max(all.one_in, one->one_in);
+      all.awaited = std::max(all.awaited, one->awaited);
     }
   }
   if (checked.empty()) return std::nullopt;

@@ -108,7 +108,11 @@ class TwoPassRun : public QueryRun {
     Findings& findings = conclusion.findings;
     Findings even = second_->Finish(stopped).findings;
     if (!recounting_.empty()) TakeBounds(even, findings);
-    if (!uneven_.empty() || !findings.HasBounded()) findings.seen = std::move(even.seen);
+    if (!uneven_.empty() || !findings.HasBounded()) {
+      findings.seen = std::move(even.seen);
+      if (findings.sampled)
+        findings.sampled->least = even.sampled ? std::move(even.sampled->least) : std::nullopt;
+    }
     if (Estimates()) AddCertainRows(first_->EstimatedAnswer(), findings.seen);
     if (findings.key != even.key) findings.key.reset();
     if (!findings.sampled) findings.sampled = std::move(even.sampled);

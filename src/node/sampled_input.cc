@@ -7,7 +7,7 @@
 namespace needlepoint::node {
 namespace {
 
-constexpr uint32_t kSampledSwitchLevel = 3;
+constexpr uint32_t kAwaitedCountersLevel = 4;
 
 }  // namespace
 
@@ -29,6 +29,8 @@ absl::StatusOr<SampledInput> SampledInput::Open(const deploy::ClusterFile& file,
   }
   options.window_length = config.window_length;
   if (config.core_ports.contains(entry.name)) options.core_ports = config.core_ports.at(entry.name);
+  if (config.unsampled_ports.contains(entry.name))
+    options.unsampled_ports = config.unsampled_ports.at(entry.name);
   NP_ASSIGN_OR_RETURN(input.port_, sampled::SflowPort::Open(options));
   return input;
 }
@@ -53,7 +55,16 @@ absl::Status SampledInput::Admit(const plan::Members& members, const runtime::Cl
   }
   if (plane) return BadInput("switch {} is sampled, so it must count its own packets", entry_.name);
   sampled::DescribeWindow describe = sampled::AtFixedRate(one_in_);
-  if (port_) describe = std::bind_front(&sampled::SflowPort::Describe, port_);
+  sampled::HoldUnit hold_unit;
+  if (port_) {
+    NoteLevel(members.level);
+    describe = [port = port_, level = level_](Window window) {
+      sampled::WindowSamples samples = port->Describe(window);
+      if (*level < kAwaitedCountersLevel) samples.awaited = 0;
+      return samples;
+    };
+    hold_unit = std::bind_front(&sampled::SflowPort::HoldUnit, port_);
+  }
   if (recorder) {
     describe = [describe, recorder](Window window) {
       sampled::WindowSamples samples = describe(window);
@@ -64,7 +75,7 @@ absl::Status SampledInput::Admit(const plan::Members& members, const runtime::Cl
   plane = sampled::CountSamples(
       emulator::DataPlane::Create(cluster.config.limits, cluster.config.window_length,
                                   cluster.topology, id, static_cast<int>(entry_.threads)),
-      cluster.topology, id, std::move(describe));
+      cluster.topology, id, std::move(describe), std::move(hold_unit));
   return absl::OkStatus();
 }
 

@@ -1,12 +1,16 @@
 // What a switch's process does differently if it sees only samples. For any other, it does nothing.
 #pragma once
 
+#include <atomic>
+
 #include "deploy/cluster_file.h"
 #include "past/agent.h"
 #include "sampled/sflow_port.h"
 #include "switch/switch_node.h"
 
 namespace needlepoint::node {
+
+inline constexpr uint32_t kSampledSwitchLevel = 3;  // Earlier releases cannot read its answers.
 
 class SampledInput {
  public:
@@ -22,6 +26,7 @@ class SampledInput {
                      std::unique_ptr<emulator::DataPlane>& plane,
                      const std::shared_ptr<past::Agent>& recorder = nullptr) const;
 
+  void NoteLevel(uint32_t level) const { *level_ = level; }  // The cluster's, as it changes.
   switches::DelayByWindow Delay() const;  // For late samples.
   std::vector<std::string> Problems() const;
 
@@ -30,6 +35,7 @@ class SampledInput {
   uint64_t seed_ = 0;
   uint32_t one_in_ = 0;  // As the settings give it.
   std::shared_ptr<sampled::SflowPort> port_;
+  std::shared_ptr<std::atomic<uint32_t>> level_ = std::make_shared<std::atomic<uint32_t>>();
 };
 
 }  // namespace needlepoint::node

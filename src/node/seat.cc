@@ -5,6 +5,7 @@
 #include "net/credentials.h"
 #include "node/fixed_settings.h"
 #include "node/own_packets.h"
+#include "node/sampled_input.h"
 #include "node/stream_seat.h"
 #include "packet/timeline.h"
 #include "program/periods.h"
@@ -303,6 +304,16 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members,
                                       memory.HasServed(IdentityOf(file, entry))));
   NP_RETURN_IF_ERROR(CheckStartsWithOwnPackets(file, entry, *plans.At(kNever)));
+  // A member must answer probes while it waits, or it would hold the level down.
+  const auto lacks_level = [&](bool as_member) -> std::string {
+    const std::shared_ptr<const plan::Plan> plan = plans.At(kNever);
+    if (!plan) return kAwaitsPlan;
+    if (!file.IsSampled(entry) || plan->members.level >= kSampledSwitchLevel ||
+        (!as_member && plan::FindSwitch(plan->members.topology, entry.name)))
+      return "";
+    return "waiting for the upgrade to finish, as older nodes cannot read a sampled switch";
+  };
+  NP_RETURN_IF_ERROR(AwaitClear(self.loop(), std::bind_front(lacks_level, false)));
   Seat seat;
   self.loop().Every(kSeatCheckPeriod, [&] { EnrollIfDue(self, entry, plans, memory); });
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), [&]() -> std::string {
@@ -318,6 +329,7 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   seat.topology.switches[seat.id].core_ports =
       ports == file.config.core_ports.end() ? std::vector<uint32_t>{} : ports->second;
   self.Identify({Role::kSwitch, seat.id});
+  NP_RETURN_IF_ERROR(AwaitClear(self.loop(), std::bind_front(lacks_level, true)));
   return seat;
 }
 

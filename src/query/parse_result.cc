@@ -143,6 +143,8 @@ Result ReadResult(const Json& json, const Columns& columns) {
     result.sampled = {NumberOf(sampled.at("switches")), NumberOf(sampled.at("unchecked")),
                       NumberOf(sampled.at("one_in")), sampled.at("chance").get<double>(),
                       ReadRows(sampled.at("estimate"), columns)};
+    if (sampled.contains("awaited_windows"))
+      result.sampled->awaited_windows = NumberOf(sampled["awaited_windows"]);
   }
   Require(json.at("status") == (result.IsExact() ? "exact" : "degraded"),
           "`status` disagrees with `affected`");

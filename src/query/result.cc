@@ -128,6 +128,7 @@ std::string FormatResult(const Result& result) {
                        {"one_in", sampled->one_in},
                        {"chance", sampled->chance},
                        {"estimate", RowsJson(sampled->estimate, result.columns)}};
+    if (sampled->awaited_windows) json["sampled"]["awaited_windows"] = *sampled->awaited_windows;
   }
   if (result.suspects) json["suspects"] = RowsJson(*result.suspects, result.columns);
   if (result.suspects_over_threshold) json["suspects_over_threshold"] = true;

@@ -254,7 +254,11 @@ TEST_F(ExporterTest, LacksEveryWindowOfASilentRouterOrLineCard) {
     }
     EXPECT_TRUE(sealed_.back().partial && sealed_.end()[-2].partial);
     copies_ = 1;
-    ExpectHolds(SealNext());
+    for (uint32_t i = 61; i <= 90; ++i) {
+      if (others_go_on) exporter_.Receive(now_, Datagram(1, i, i * 100, {CountersEntry(5, 0)}));
+      Run(100 * kMillisecond);
+    }
+    ExpectHolds(sealed_.back());
   }
 }
 

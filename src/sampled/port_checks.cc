@@ -175,8 +175,8 @@ void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& 
   std::optional<Span> span = Close(now, counters, *port);
   if (!span) return;
   span->one_in = std::max<int64_t>(span->one_in, port->one_in > 0 ? port->one_in : accounts.sparsest);
-  if (std::exchange(port->missed, 0) > 0) port->short_until = now;
-  port->trickled = 0;
+  port->short_until = std::min(port->short_until, now);
+  port->missed = port->trickled = 0;
   // Without any sample, the router counts as missing anyway.
   if (IsJudged(*port) && accounts.sparsest > 0) {
     CheckShortfall(now, counters.port, *span, *port, accounts);
@@ -211,10 +211,12 @@ void PortChecks::CheckShortfall(Nanos now, uint32_t index, const Span& span, Por
     return accounts.open.NoteLoss(span.from, now, port.trickled);
   }
   port.missed = span.MostMissed();
+  accounts.open.NoteMissed(found->from, now, found->MostMissed());
+  // Only samples that are clearly too few can have waited in a queue.
+  if (!span.FallsShort() || !IsRecent(port.sampled_at, now)) return;
   if (span.from > port.short_at + kLongestSampleDelay) port.short_from = span.from;
   port.short_at = now;
   port.short_until = kNever;
-  accounts.open.NoteMissed(found->from, now, found->MostMissed());
 }
 
 void PortChecks::CheckExcess(Nanos now, uint32_t index, const Span& span, Port& port,
@@ -250,9 +252,8 @@ void PortChecks::Restart(uint32_t sub_agent) {
 bool PortChecks::WasShortAt(Nanos time) const {
   return std::ranges::any_of(ports_, [=](const auto& entry) {
     const Port& port = entry.second;
-    return port.sampled_at && port.short_from < time &&
-           time < std::min(port.short_until, port.short_at + kLongestSampleDelay) &&
-           *port.sampled_at > port.short_from;
+    return port.short_from < time &&
+           time < std::min(port.short_until, port.short_at + kLongestSampleDelay);
   });
 }
 

@@ -42,11 +42,12 @@ TEST(SflowDatagram, GivesBothFormsOfSampleAndSkipsOtherKinds) {
 
 TEST(SflowDatagram, DoesNotTakeADiscardOrSeveralPortsForAPort) {
   SflowDatagram datagram;
-  for (const uint32_t output : {0x40000003U, 0x80000003U}) {
+  for (const auto& [output, read] :
+       {std::pair(0x40000003U, kNoSinglePort), {0x80000003U, kSeveralPorts}}) {
     const FlowSample sent{.source_index = 3, .one_in = 1, .input = 1, .output = output};
     ASSERT_EQ(ParseSflow(Datagram(0, 0, 0, {FlowEntry(sent, "frame")}), datagram),
               absl::OkStatus());
-    EXPECT_EQ(datagram.samples[0].output, kNoSinglePort);
+    EXPECT_EQ(datagram.samples[0].output, read);
   }
 }
 

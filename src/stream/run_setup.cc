@@ -90,7 +90,8 @@ std::optional<fetch::RunSetup> SetUpRun(const Context& context, store::PlanFollo
                         .window = pending.window,
                         .coarse = pending.query->coarse || fallback,
                         .sparing = own_queries * context.switches() > context.budget.share() / 2,
-                        .sampling_chance = config.sampling_chance};
+                        .sampling_chance = config.sampling_chance,
+                        .level = members.level};
   for (int lag = 0; lag <= Lookback(*pending.query); ++lag) {
     const Window window = pending.window - lag * pending.query->split.period.windows;
     const auto plan = PlanIn(window, context, plans, pending);

@@ -163,6 +163,7 @@ class Step {
     const bool lacks_only_switches = result.SuspectsAreComplete() &&
                                      !result.MissingSwitches().empty() &&
                                      !result.json().contains("missing_earlier");
+    awaited_windows_ = result.AwaitedWindows();
     const bool is_estimated = result.SoleEstimate() != nullptr;
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
@@ -564,7 +565,7 @@ class Step {
     const Window held = alert.quiet_since + hold_ - 1;
     const bool may_hide = alerts_.outages.BeganIn(alert.unseen_since, held) ||
                           alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1);
-    if (window_ < held || (may_hide && !all_report)) return false;
+    if (window_ - awaited_windows_ < held || (may_hide && !all_report)) return false;
     return End(key, alert, "no_longer_seen");
   }
 
@@ -594,7 +595,8 @@ class Step {
     if (std::ranges::any_of(alerts_.drained_since, is_new) ||
         std::ranges::any_of(alerts_.drained_earlier_since, is_new))
       alert.absence = std::max(alert.absence, Absence::kSwitchDrained);
-    return Span(alert.absent_since) >= config_.alert_end_hold &&
+    const Nanos confirmed = Span(alert.absent_since + awaited_windows_);
+    return confirmed > 0 && confirmed >= config_.alert_end_hold &&
            End(key, alert, alert.ReasonForAbsence());
   }
 
@@ -636,6 +638,7 @@ class Step {
   const std::span<const SteadyRow> steady_rows_;
   absl::flat_hash_set<const Alert*> steady_;  // Their alerts.
   const Groups* groups_ = nullptr;            // While they are taken.
+  Window awaited_windows_ = 0;  // They count as no absence until routers' counters confirm them.
   size_t bytes_ = 0;                          // Of its keys and values.
   size_t course_bytes_ = 0;
   size_t prefix_bytes_ = 0;

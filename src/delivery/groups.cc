@@ -153,6 +153,8 @@ std::optional<Groups> GroupRows(const ResultView& result) {
     Json& groups = json["sampled"]["estimate"] = Json::array();
     for (const Json& row : *estimate) groups.push_back(GroupKeyOf(*grouping, row));
   }
+  if (const Window awaited = result.AwaitedWindows(); awaited > 0)
+    json["sampled"]["awaited_windows"] = static_cast<uint32_t>(awaited);
   if (result.HasKeysInDoubt()) json["affected"][0]["switches"] = result.MissingSwitches();
   for (const auto& [name, value] : result.json().items()) {
     if (!json.contains(name)) json[name] = value;

@@ -228,6 +228,12 @@ const Json* ResultView::SoleEstimate() const {
   return is_sole ? &estimate : nullptr;
 }
 
+Window ResultView::AwaitedWindows() const {
+  if (!json_.contains("sampled") || !json_["sampled"].contains("awaited_windows")) return 0;
+  const Json& windows = json_["sampled"]["awaited_windows"];
+  return windows.is_number_unsigned() ? windows.get<uint32_t>() : 0;
+}
+
 Nanos ResultView::Length() const {
   const Json seconds = json_.value("seconds", Json());
   const double length = seconds.is_number() ? seconds.get<double>() * kSecond : 0;

@@ -43,6 +43,8 @@ class ResultView {
   bool SuspectsAreCutShort() const { return json_.value("suspects_cut_short", Json()) == true; }
   // The rows by the samples' estimates, if only their sampling leaves a doubt. Otherwise null.
   const Json* SoleEstimate() const;
+  // So many of the latest windows may yet turn out to lack packets, once routers' counters come.
+  Window AwaitedWindows() const;
   std::set<std::string> MissingSwitches() const;  // Without those that only `earlier` lacks.
   const std::set<std::string>& Drained() const { return drained_; }
   const std::set<std::string>& PartlyDrained() const { return partly_drained_; }

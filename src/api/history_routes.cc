@@ -5,6 +5,7 @@
 #include <absl/strings/str_join.h>
 
 #include "api/access_control.h"
+#include "api/step_rules.h"
 #include "archive/begun_by.h"
 #include "archive/history.h"
 #include "archive/key_filter.h"
@@ -21,6 +22,7 @@ using archive::HistoryPage;
 
 constexpr char kRangeMark = '~';
 constexpr Window kClockSlackWindows = 100;
+constexpr Window kWindowsUntilDue = 3;  // From a window's start, with time to spare.
 
 // A long window is stored under its end, so the cursor may reach past the time that was asked for.
 struct HistoryRange {
@@ -131,9 +133,47 @@ AskedKey KeyAskedOf(const control::SharedSnapshot& latest, const Call& call) {
   return key;
 }
 
-Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
-                const std::optional<AskedKey>& key, Nanos window_length,
-                const control::Caller& caller) {
+// What only the first page of results tells, for a client that adds them up.
+struct Outline {
+  // Each is followed by a comma.
+  std::string Fields() const {
+    std::string fields =
+        fmt::format(R"("from":"{}","until":"{}",)", FormatInstant(from), FormatInstant(until));
+    const std::optional<StepRules> rules = text.empty() ? std::nullopt : StepRulesOf(text);
+    if (!rules) return fields;
+    const Json running = {
+        {"version", version}, {"not_sums", rules->not_sums}, {"keys_repeat", rules->keys_repeat}};
+    return fields + fmt::format(R"("running":{},)", Dump(running));
+  }
+
+  Nanos from = 0;
+  Nanos until = 0;  // No later than the results that are due.
+  std::string text;
+  int64_t version = 0;
+  control::SharedSnapshot keeps_tables;
+};
+
+Outline OutlineOf(planner::PlannerNode& node, const Call& call, const HistoryRange& range) {
+  const control::Context& context = node.context();
+  const Timeline& timeline = context.cluster.timeline;
+  Window due = node.calendar().Current() - kWindowsUntilDue;
+  if (!timeline.stretches.empty()) due = std::min(due - 1, timeline.stretches.back().last) + 1;
+  due = std::max(due, node.results().SettledAt(INT64_MAX));
+  const Window end = std::min(range.begun_by.value_or(range.cursor.last), due - 1) + 1;
+  Outline outline{range.cursor.first * context.WindowLength(),
+                  std::max(end, range.cursor.first) * context.WindowLength()};
+  const control::SharedSnapshot& latest = outline.keeps_tables = node.latest().Cached();
+  const auto* running =
+      latest ? control::FindQuery(*latest->plan, call.Parameter("query")) : nullptr;
+  if (running == nullptr || !call.caller.Sees(running->labels)) return outline;
+  outline.text = running->text;
+  outline.version = running->version;
+  return outline;
+}
+
+Reply PageReply(HistoryPage page, const std::optional<Outline>& outline,
+                std::optional<Window> begun_by, bool events, const std::optional<AskedKey>& key,
+                Nanos window_length, const control::Caller& caller) {
   if (begun_by) KeepBegunBy(*begun_by, events, window_length, page);
   std::erase_if(page.lines, [&](const std::string& line) { return !SeesLine(caller, line); });
   const bool key_fits = key && !events && key->MayFitOutside(page);
@@ -152,10 +192,11 @@ Reply PageReply(HistoryPage page, std::optional<Window> begun_by, bool events,
     lost.push_back({{"from", instant(span.lower())}, {"until", instant(span.upper())}});
   }
   return {.body = fmt::format(
-              "{{\"next\":{},\"kept_from\":{},\"lost\":{},\"items\":[\n{}{}]}}\n",
+              "{{\"next\":{},\"kept_from\":{},\"lost\":{},{}\"items\":[\n{}{}]}}\n",
               Dump(page.next ? Json(HistoryRange{*page.next, begun_by}.ToString()) : Json()),
               Dump(page.kept_from ? instant(*page.kept_from) : Json()), Dump(lost),
-              absl::StrJoin(*lines, ",\n"), lines->empty() ? "" : "\n")};
+              outline ? outline->Fields() : "", absl::StrJoin(*lines, ",\n"),
+              lines->empty() ? "" : "\n")};
 }
 
 }  // namespace
@@ -193,13 +234,15 @@ void AnswerHistory(planner::PlannerNode& node, delivery::Feed& feed, const Call&
     if (!valid.ok()) return respond(Reply::Error(valid));
     key = KeyAskedOf(node.latest().Cached(), call);
   }
+  std::optional<Outline> outline;
+  if (!events && !call.parameters.contains("after")) outline = OutlineOf(node, call, *range);
   archive::ReadHistory(context, node.archive(), {feed, queries, range->cursor},
                        [=, &context](absl::StatusOr<HistoryPage> page) {
                          if (!page.ok()) return respond(Reply::Error(page.status()));
                          context.ComputeApart(
                              archive::kReadingLane,
-                             std::bind_front(PageReply, *std::move(page), range->begun_by, events,
-                                             key, context.WindowLength(), call.caller),
+                             std::bind_front(PageReply, *std::move(page), outline, range->begun_by,
+                                             events, key, context.WindowLength(), call.caller),
                              respond);
                        });
 }

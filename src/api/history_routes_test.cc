@@ -44,6 +44,19 @@ class PastRoutesTest : public planner::PlannersTest {
   std::optional<Routes> routes_;
 };
 
+TEST_F(PastRoutesTest, TheFirstPageSaysWhichTimeShouldHaveResults) {
+  CommitWithCustomers();
+  time_.RunUntil((kFirst + 10) * kLength);
+  const auto page = [&](Window to) {
+    return Get("history/results",
+               {{"query", "q"}, {"from", std::to_string(kFirst)}, {"to", std::to_string(to)}});
+  };
+  EXPECT_EQ(page(kFirst + 4)["from"], FormatInstant(kFirst * kLength));
+  EXPECT_EQ(page(kFirst + 4)["until"], FormatInstant((kFirst + 5) * kLength));
+  EXPECT_EQ(page(kFirst + 50)["until"], FormatInstant((kFirst + 7) * kLength));
+  EXPECT_EQ(page(kFirst + 4)["running"]["not_sums"], Json::array());
+}
+
 TEST_F(PastRoutesTest, AKeyMayLeaveOutColumns) {
   CommitWithCustomers();
   for (const char* key : {"192.0.2.7", "acme", "customer=acme", "192.0.2.7,acme"}) {

@@ -10,6 +10,7 @@
 #include "api/limits.h"
 #include "api/request_compiler.h"
 #include "base/process.h"
+#include "base/time_format.h"
 #include "control/token_nets.h"
 #include "query/table.h"
 
@@ -51,7 +52,8 @@ absl::StatusOr<past::Request> RequestIn(const Call& call, const control::Context
 
 absl::StatusOr<std::shared_ptr<const past::Question>> MakeQuestion(
     past::Request request, const control::Request& body, const control::Caller& caller,
-    const runtime::Cluster& cluster, const control::SharedSnapshot& latest, Window now) {
+    const runtime::Cluster& cluster, const control::SharedSnapshot& latest, Window now,
+    const archive::Windows& undone) {
   if (body.changes.size() != 1 || !body.changes[0].query)
     return BadInput("the sources must hold one query, and the body nothing else");
   request.query = *body.changes[0].query;
@@ -65,8 +67,11 @@ absl::StatusOr<std::shared_ptr<const past::Question>> MakeQuestion(
     return BadInput("the cluster's older nodes have no recording: finish the upgrade first");
   if (cluster.config.recording_bytes == 0)
     return BadInput("nothing is recorded, as `bytes` under [recording] is 0");
+  std::vector<protocol::WindowSpan> spans;
+  for (const archive::Span& span : undone) spans.push_back({span.lower(), span.upper() - 1});
   return past::Question::Make(std::move(request), cluster.config, cluster.timeline, now,
-                              latest->plan->members, latest->plan->drains, latest->plan->from);
+                              latest->plan->members, latest->plan->drains, latest->plan->from,
+                              std::move(spans));
 }
 
 Reply PageOfResults(const past::Inquiry& inquiry, bool& is_last) {
@@ -132,13 +137,13 @@ void PastQuestions::Ask(const Call& call, const Respond& respond) {
       [this, respond, caller = call.caller](std::shared_ptr<const past::Question> question) {
         respond(Begin(caller, std::move(question)));
       });
-  const auto make = [=, this, &context, caller = call.caller,
-                     now = node_.calendar().Current()](control::Request body) {
+  const auto make = [=, this, &context, caller = call.caller, now = node_.calendar().Current(),
+                     undone = node_.archive().Undone()](control::Request body) {
     node_.latest().Read(OrFail<control::SharedSnapshot>(
         respond, [=, &context](const control::SharedSnapshot& latest) {
-          context.Compute(
-              std::bind_front(MakeQuestion, *request, body, caller, context.cluster, latest, now),
-              begin);
+          context.Compute(std::bind_front(MakeQuestion, *request, body, caller, context.cluster,
+                                          latest, now, undone),
+                          begin);
         }));
   };
   CompileBody(context, node_.latest(), call.body, OrFail<control::Request>(respond, make));
@@ -149,9 +154,11 @@ Reply PastQuestions::Begin(const control::Caller& caller,
   if (const absl::Status room = CheckRoomFor(caller); !room.ok()) return Reply::Error(429, room);
   runtime::Environment& environment = node_.context().environment;
   const std::string id = fmt::format("{:016x}", environment.Random());
-  const Json answer = {{"id", id},
-                       {"first_window", question->first},
-                       {"last_window", question->FirstOf(question->spans) - 1}};
+  Json answer = {{"id", id},
+                 {"first_window", question->first},
+                 {"last_window", question->FirstOf(question->spans) - 1}};
+  if (question->starts_late)
+    answer["begins"] = FormatInstant(question->first * question->window_length);
   const auto inquiry = std::make_shared<past::Inquiry>(std::move(question), environment, allowance_,
                                                        YieldToOtherThreads);
   open_[id] = {caller, inquiry, environment.Steady()};

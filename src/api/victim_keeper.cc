@@ -20,7 +20,6 @@ namespace {
 
 using VictimClaims = VictimKeeper::Claims;
 
-constexpr Nanos kVictimKeptFor = 600 * kSecond;
 // A wider key would fill the ring with everybody's traffic.
 constexpr int kWidestVictimV4 = 16;
 constexpr int kWidestVictimV6 = 32;
@@ -102,10 +101,41 @@ std::pair<VictimClaims, bool> ClaimsOf(const delivery::SharedRecord& record, siz
 VictimKeeper::VictimKeeper(planner::PlannerNode& node, const control::TokenBook& tokens)
     : node_(node), tokens_(tokens) {
   if (node.context().cluster.config.recording_bytes == 0 || node.context().cluster.unpaced) return;
-  node.events().Observe([this](const delivery::SharedRecord& record) {
-    if (!node_.leadership().Leading()) return;
-    node_.context().Compute(std::bind_front(LabelsOfVictims, record),
-                            std::bind_front(&VictimKeeper::Judge, this, record));
+  Subscribe();
+}
+
+// It begins with the events whose victims are still to be kept. Judging those takes the tokens.
+void VictimKeeper::Subscribe() {
+  const control::Context& context = node_.context();
+  const auto retry = [this, &context] {
+    context.environment.After(control::kBeat, [this] { Subscribe(); });
+  };
+  if (!tokens_.Labels()) return retry();
+  subscribed_in_ = node_.calendar().Current();
+  delivery::Subscription::Open(
+      node_.events(),
+      {.from = std::max<Window>(subscribed_in_ - context.WindowAt(past::kVictimsLife), 0),
+       .from_oldest = true,
+       .expand = delivery::Subscription::Expand::kNone,
+       .skips_damaged = true},
+      [this, retry](absl::StatusOr<std::shared_ptr<delivery::Subscription>> events) {
+        if (!events.ok()) return retry();
+        events_ = *std::move(events);
+        Read();
+      });
+}
+
+void VictimKeeper::Read() {
+  events_->Next([this](const absl::StatusOr<delivery::Subscription::Page>& page) {
+    const control::Context& context = node_.context();
+    if (!page.ok()) return context.environment.After(control::kBeat, [this] { Subscribe(); });
+    for (const delivery::Delivery& line : *page) {
+      if (line.index > 0) continue;
+      context.Compute(std::bind_front(LabelsOfVictims, line.record),
+                      std::bind_front(&VictimKeeper::Judge, this, line.record));
+    }
+    events_->TakeSkipped();
+    context.environment.After(0, [this] { Read(); });
   });
 }
 
@@ -123,14 +153,20 @@ void VictimKeeper::Judge(const delivery::SharedRecord& record,
   if (const auto customer = labels.find(allocate::kCustomerLabel);
       tenant.empty() && customer != labels.end())
     tenant = fmt::format("{}={},", customer->first, customer->second);
-  node_.context().Compute(
-      std::bind_front(ClaimsOf, record, HashBytes(tenant), std::move(writers)),
-      [this](const std::pair<Claims, bool>& found) { Note(found.first, found.second); });
+  node_.context().Compute(std::bind_front(ClaimsOf, record, HashBytes(tenant), std::move(writers)),
+                          [this, window = record->window](const std::pair<Claims, bool>& found) {
+                            Note(found.first, found.second, window);
+                          });
 }
 
-void VictimKeeper::Note(const Claims& claims, bool were_more) {
-  for (const auto& [key, claim] : claims)
-    noted_[key] = {claim.holders, node_.context().environment.Steady()};
+void VictimKeeper::Note(const Claims& claims, bool were_more, Window window) {
+  const Nanos age =
+      std::max<Window>(subscribed_in_ - 1 - window, 0) * node_.context().WindowLength();
+  const Nanos noted = node_.context().environment.Steady() - std::min(age, past::kVictimsLife);
+  for (const auto& [key, claim] : claims) {
+    Claim& known = noted_.try_emplace(key, Claim{.noted = noted}).first->second;
+    known = {claim.holders, std::max(known.noted, noted)};
+  }
   has_dropped_ |= were_more;
   if (noted_.size() > 2 * past::kMostVictims) has_dropped_ |= KeepFairShares(noted_);
   if (!noted_.empty() && !std::exchange(announcing_, true)) Announce();
@@ -139,15 +175,14 @@ void VictimKeeper::Note(const Claims& claims, bool were_more) {
 void VictimKeeper::Announce() {
   runtime::Environment& environment = node_.context().environment;
   std::erase_if(noted_, [&](const auto& one) {
-    return environment.Steady() - one.second.noted > kVictimKeptFor;
+    return environment.Steady() - one.second.noted > past::kVictimsLife;
   });
   has_dropped_ |= KeepFairShares(noted_);
-  if (std::exchange(has_dropped_, false))
+  if (std::exchange(has_dropped_, false) && node_.leadership().Leading())
     spdlog::info("alerts name over {} victims, so the recordings keep only some of them longer",
                  past::kMostVictims);
   announcing_ = !noted_.empty();
-  if (!announcing_) return;
-  environment.After(past::kVictimsPeriod, [this] { Announce(); });
+  if (announcing_) environment.After(past::kVictimsPeriod, [this] { Announce(); });
   const control::SharedSnapshot& latest = node_.latest().Cached();
   if (!node_.leadership().Leading() || !latest ||
       latest->plan->members.level < protocol::kRecordingLevel)

@@ -1,6 +1,6 @@
 // Tells the switches which addresses have lately had alerts, so that they keep those samples
 // longer. When there are too many, tenants get equal shares, as do a tenant's queries and a query's
-// alerts.
+// alerts. Every planner keeps the list, so that any can take the lead.
 #pragma once
 
 #include <array>
@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "control/token_book.h"
+#include "delivery/subscription.h"
 #include "packet/prefix.h"
 #include "planner/planner_node.h"
 
@@ -26,13 +27,17 @@ class VictimKeeper {
   VictimKeeper(planner::PlannerNode& node, const control::TokenBook& tokens);
 
  private:
+  void Subscribe();
+  void Read();
   void Judge(const delivery::SharedRecord& record,
              const std::map<std::string, std::string>& labels);
-  void Note(const Claims& claims, bool were_more);
+  void Note(const Claims& claims, bool were_more, Window window);
   void Announce();
 
   planner::PlannerNode& node_;
   const control::TokenBook& tokens_;
+  std::shared_ptr<delivery::Subscription> events_;
+  Window subscribed_in_ = 0;
   Claims noted_;
   bool announcing_ = false;
   bool has_dropped_ = false;  // Since the last announcement.

@@ -19,6 +19,10 @@ class VictimKeeperTest : public planner::PlannersTest {
     Start();
     ASSERT_TRUE(Submit({.level = protocol::kRecordingLevel}).ok());
     time_.RunFor(5 * kLength);
+    if (starts_at_once_) StartKeeper();
+  }
+
+  void StartKeeper() {
     int leader = 0;
     while (leader < 2 && !Node(leader).leadership().Leading()) ++leader;
     tokens_ = std::make_unique<control::TokenBook>(Node(leader).context());
@@ -62,6 +66,7 @@ class VictimKeeperTest : public planner::PlannersTest {
     return std::ranges::count_if(Kept(), [&](const auto& kept) { return kept.starts_with(net); });
   }
 
+  bool starts_at_once_ = true;
   std::unique_ptr<control::TokenBook> tokens_;
   std::unique_ptr<VictimKeeper> keeper_;
 };
@@ -82,6 +87,21 @@ TEST_F(VictimKeeperTest, AVictimIsNarrowAndWithinItsTokensNets) {
   Alert("limited", {{"team", "a"}}, {"192.0.2.7", "192.0.0.0/16", "203.0.113.9"});
   Alert("any", {{"team", "b"}}, {"10.0.0.0/15", "11.0.0.0/16", "2001::/16", "2a00:1::/32"});
   EXPECT_THAT(Kept(), testing::ElementsAre("11.0.0.0/16", "192.0.2.7/32", "2a00:1::/32"));
+}
+
+class LateVictimKeeperTest : public VictimKeeperTest {
+ protected:
+  LateVictimKeeperTest() { starts_at_once_ = false; }
+};
+
+TEST_F(LateVictimKeeperTest, KeepsTheVictimsOfEventsBeforeItsStartForTheRestOfTheirTime) {
+  Alert("q", Json::object(), Json::array({"192.0.2.7"}));
+  time_.RunFor(past::kVictimsLife / 2);
+  StartKeeper();
+  time_.RunFor(kLength);
+  EXPECT_THAT(Kept(), testing::ElementsAre("192.0.2.7/32"));
+  time_.RunFor(past::kVictimsLife / 2);
+  EXPECT_THAT(Kept(), testing::IsEmpty());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "base/time_format.h"
 #include "cli/remote.h"
 #include "cli/roll_up.h"
+#include "cli/step_rules_finder.h"
 
 namespace needlepoint::cli {
 namespace {
@@ -25,19 +26,53 @@ struct HistoryOptions {
 struct HistoryOutcome {
   bool found = false;
   bool printed = false;
+  Nanos step = 0;
   std::optional<RollUp> roll_up;
   std::vector<std::string> lost;
 };
 
+RollUp RollUpFor(const HistoryOptions& options, Nanos step, api::Client& client,
+                 const api::Json& first_page) {
+  const auto instant = [&](const char* name) {
+    return ParseInstant(first_page.value(name, "")).value_or(0);
+  };
+  StepRulesFinder finder(client, options.names[0], first_page.value("running", api::Json()));
+  const auto find = [finder, has_said = false](int64_t version, Window window) mutable {
+    const std::optional<api::StepRules> rules = finder.For(version, window);
+    if (!rules && !std::exchange(has_said, true)) {
+      fmt::print(
+          stderr,
+          "needlepoint: the query's text is not known, so all its values are taken for sums\n");
+    }
+    return rules.value_or(api::StepRules{.keys_repeat = true});
+  };
+  return {step, options.percentile, {instant("from"), instant("until")}, find};
+}
+
+void SayWhatIsLeftOut(const RollUp& roll_up) {
+  for (const std::string& column : roll_up.left_out()) {
+    fmt::print(stderr, "needlepoint: `{}` is left out, as it is no count or sum of packets\n",
+               Printable(column));
+  }
+  const auto [before, after] = roll_up.Lacking();
+  if (before + after == 0) return;
+  fmt::print(stderr,
+             "needlepoint: results cover only the steps from {} until {}, and not {} others\n",
+             FormatInstant(roll_up.Covered().from), FormatInstant(roll_up.Covered().until),
+             before + after);
+}
+
 // Gives the page's `next`. Its items are the lines between its first and its last.
-absl::StatusOr<api::Json> PrintPage(const HistoryOptions& options, const std::string& body,
-                                    HistoryOutcome& outcome) {
+absl::StatusOr<api::Json> PrintPage(const HistoryOptions& options, api::Client& client,
+                                    const std::string& body, HistoryOutcome& outcome) {
   const std::vector<absl::string_view> lines = absl::StrSplit(body, '\n', absl::SkipEmpty());
   api::Json page;
   if (lines.size() >= 2) {
     page = api::Json::parse(std::string(lines.front()) + std::string(lines.back()), nullptr, false);
   }
   if (!page.contains("next")) return absl::InternalError("the answer is not a planner's");
+  if (outcome.step > 0 && !outcome.roll_up)
+    outcome.roll_up.emplace(RollUpFor(options, outcome.step, client, page));
   if (page["kept_from"].is_string()) {
     fmt::print(stderr, "needlepoint: nothing before {} is kept\n",
                page["kept_from"].get<std::string>());
@@ -73,10 +108,9 @@ absl::Status PrintHistory(const HistoryOptions& options) {
   if (options.key) query.emplace_back("key", *options.key);
   HistoryOutcome outcome;
   if (options.step) {
-    const Nanos step = ParseDuration(*options.step).value_or(0);
-    if (step <= 0 || step > kLongestStep)
+    outcome.step = ParseDuration(*options.step).value_or(0);
+    if (outcome.step <= 0 || outcome.step > kLongestStep)
       return BadInput("--step takes a length such as 5m, up to {}", FormatDuration(kLongestStep));
-    outcome.roll_up.emplace(step, options.percentile);
   }
   if (options.percentile && !(*options.percentile > 0 && *options.percentile <= 100))
     return BadInput("--percentile takes a number over 0, and up to 100");
@@ -84,7 +118,7 @@ absl::Status PrintHistory(const HistoryOptions& options) {
   while (true) {
     NP_ASSIGN_OR_RETURN(const std::string body,
                         client->GetText({"history", options.events ? "events" : "results"}, query));
-    const absl::StatusOr<api::Json> next = PrintPage(options, body, outcome);
+    const absl::StatusOr<api::Json> next = PrintPage(options, *client, body, outcome);
     // A closed pipe means that a reader such as `head` has had all that it wants.
     if (!next.ok()) return absl::IsCancelled(next.status()) ? absl::OkStatus() : next.status();
     if (!next->is_string()) break;
@@ -94,6 +128,7 @@ absl::Status PrintHistory(const HistoryOptions& options) {
     outcome.printed = true;
     NP_RETURN_IF_ERROR(Print(LineFormat(options.remote, false)(ranked->dump())));
   }
+  if (outcome.printed && outcome.roll_up) SayWhatIsLeftOut(*outcome.roll_up);
   if (!outcome.lost.empty()) {
     return absl::DataLossError(
         fmt::format("history is lost {}", fmt::join(outcome.lost, ", and ")));

@@ -51,6 +51,11 @@ absl::Status AskAboutPast(const Remote& remote, const std::vector<query::SourceF
   ProgressLine progress;
   for (int fruitless = 0; fruitless < kMostFruitlessAsks; ++fruitless) {
     NP_ASSIGN_OR_RETURN(const api::Json question, client->Post({"past"}, body, ParametersOf(rest)));
+    if (question.contains("begins")) {
+      fmt::print(stderr,
+                 "needlepoint: the cluster began later, so this covers only the time from {}\n",
+                 question.value("begins", ""));
+    }
     const Window last = question.value("last_window", Window{0});
     rest = {std::to_string(question.value("first_window", Window{0})), std::to_string(last),
             std::nullopt, options.total, options.one_in};

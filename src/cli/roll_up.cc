@@ -1,5 +1,7 @@
 #include "cli/roll_up.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -74,13 +76,25 @@ RollUp::Range RollUp::Sum::At(size_t column) const {
 
 absl::Status RollUp::CheckShape(const delivery::ResultView& result) {
   const Json& json = result.json();
+  if (find_rules_ && (latest_.is_null() || latest_["version"] != json.value("version", Json())))
+    rules_ = find_rules_(result.Version(), json.value("window", Window{0}));
   Json values = result.rows().empty() ? Json::object() : result.ValuesOf(result.rows()[0]);
   if (!result.rows().empty() && values.empty())
     return BadInput("the query's rows have no values to add up");
   if (values.empty() && result.HasKeysInDoubt())
     values = json["affected"][0].value("bounds", values);
   std::vector<std::string> columns;
-  for (const auto& [name, value] : values.items()) columns.push_back(name);
+  for (const auto& [name, value] : values.items()) {
+    if (rules_.not_sums.contains(name)) {
+      left_out_.insert(name);
+    } else {
+      columns.push_back(name);
+    }
+  }
+  if (columns.empty() && !values.empty()) {
+    return BadInput("only counts and sums of packets add up over steps, and `{}` is none",
+                    fmt::join(left_out_, "`, `"));
+  }
   if (columns_.empty()) columns_ = columns;
   if ((!latest_.is_null() && latest_["keys"] != json["keys"]) ||
       (!result.rows().empty() && !std::ranges::is_permutation(columns, columns_))) {
@@ -106,13 +120,39 @@ RollUp::Sum RollUp::SumOf(const Json& values, bool is_certain) {
   return sum;
 }
 
+// An entry bounds each row of a key, and does not say how many it has besides these.
+RollUp::Sum RollUp::SumInDoubt(const Json& entry, int64_t rows) {
+  Sum sum = SumOf(entry.value("bounds", Json::object()), rows > 0);
+  if (!rules_.keys_repeat) return sum;
+  for (Range& range : sum.by_column) {
+    range = {range.low < 0 ? -kOpen : range.low * rows, range.high > 0 ? kOpen : range.high * rows};
+  }
+  return sum;
+}
+
 void RollUp::Take(const delivery::ResultView& result) {
   const Json& affected = result.json()["affected"];
-  const auto bounds_of = [](const Json& entry) { return entry.value("bounds", Json::object()); };
+  struct Named {
+    Json key;
+    int64_t rows = 0;
+    Sum sum;
+  };
+  absl::flat_hash_map<std::string, Named> named;
+  const auto name = [&](const Json& key) -> Named& {
+    return named.try_emplace(key.dump(), Named{key}).first->second;
+  };
+  for (const Json& row : result.rows()) {
+    Named& own = name(result.KeyOf(row));
+    own.sum.Add(SumOf(row, /*is_certain=*/true));
+    rules_.keys_repeat |= ++own.rows > 1;
+  }
   Sum others;  // Holds any key that this result does not name.
   for (const Json& entry : affected) {
-    if (NamesOneKey(entry["keys"], latest_["keys"])) continue;
-    const Sum one = SumOf(bounds_of(entry), /*is_certain=*/false);
+    if (NamesOneKey(entry["keys"], latest_["keys"])) {
+      name(result.KeyOf(entry["keys"]));
+      continue;
+    }
+    const Sum one = SumInDoubt(entry, 0);
     others.by_column.resize(one.by_column.size());
     others.unbounded = one.unbounded;
     for (size_t i = 0; i < one.by_column.size(); ++i) {
@@ -122,19 +162,12 @@ void RollUp::Take(const delivery::ResultView& result) {
   }
   open_.others.Add(others);
   const delivery::CoveredKeys covered(result);
-  std::set<std::string> named;
-  const auto take = [&](const Json& key, const Json* row) {
-    const auto [name, is_new] = named.insert(key.dump());
-    if (!is_new) return;
-    const std::optional<Json> doubt = covered.Covering(result, key);
-    Tally::Key& total = open_.keys[*name];
-    total.own.Add(SumOf(doubt ? bounds_of(*doubt) : *row, row != nullptr));
+  for (const auto& [text, own] : named) {
+    const std::optional<Json> doubt = covered.Covering(result, own.key);
+    Tally::Key& total = open_.keys[text];
+    total.own.Add(doubt ? SumInDoubt(*doubt, own.rows) : own.sum);
     total.own.Add(others, -1);
-    total.is_row |= row != nullptr;
-  };
-  for (const Json& row : result.rows()) take(result.KeyOf(row), &row);
-  for (const Json& entry : affected) {
-    if (NamesOneKey(entry["keys"], latest_["keys"])) take(result.KeyOf(entry["keys"]), nullptr);
+    total.is_row |= own.rows > 0;
   }
   if (open_.reason.empty() && !affected.empty()) open_.reason = affected[0].value("reason", "");
   open_.drained.insert(result.Drained().begin(), result.Drained().end());
@@ -185,14 +218,35 @@ absl::StatusOr<std::vector<Json>> RollUp::Add(const std::string& line) {
   return ended;
 }
 
+RollUp::Span RollUp::Covered() const {
+  return first_ == kNever ? Span{} : Span{first_, reached_ / step_ * step_};
+}
+
+std::pair<int64_t, int64_t> RollUp::Lacking() const {
+  const auto whole_steps = [&](Nanos from, Nanos until) {
+    return std::max<int64_t>(until / step_ - (from + step_ - 1) / step_, 0);
+  };
+  return {whole_steps(asked_.from, std::min(asked_.until, Covered().from)),
+          whole_steps(std::max(asked_.from, Covered().until), asked_.until)};
+}
+
 std::optional<Json> RollUp::Finish() {
   const int64_t steps = std::ssize(others_by_step_);
   if (steps == 0) return std::nullopt;
+  const auto [before, after] = Lacking();
+  const int64_t all_steps = before + steps + after;
+  if (all_steps > steps) all_.reason = "deadline";
   const int64_t millionths = std::llround(*percent_ * 1e4);
-  const int64_t rank = std::max<int64_t>((millionths * steps + 999'999) / 1'000'000, 1);
+  const int64_t rank_of_all = std::max<int64_t>((millionths * all_steps + 999'999) / 1'000'000, 1);
   all_.others.by_column.resize(columns_.size());
   for (size_t column = 0; column < columns_.size(); ++column) {
     for (const auto end : {&Range::low, &Range::high}) {
+      // The lacking steps may be the smallest, or the largest.
+      const int64_t rank = end == &Range::low ? rank_of_all - before - after : rank_of_all;
+      if (rank < 1 || rank > steps) {
+        all_.others.by_column[column].*end = rank < 1 ? -kOpen : kOpen;
+        continue;
+      }
       const auto others_in = [&](size_t step) { return others_by_step_[step].At(column).*end; };
       std::vector<int64_t> usual;
       usual.reserve(steps);
@@ -215,8 +269,9 @@ std::optional<Json> RollUp::Finish() {
     }
   }
   if (columns_.empty()) all_.others.unbounded = all_.reason.empty() ? 0 : 1;
-  Json result = Render(all_, first_, first_ + steps * step_);
-  result["percentile"] = {{"percent", *percent_}, {"steps", steps}, {"seconds", SecondsIn(step_)}};
+  Json result = Render(all_, first_ - before * step_, first_ + (steps + after) * step_);
+  result["percentile"] = {
+      {"percent", *percent_}, {"steps", all_steps}, {"seconds", SecondsIn(step_)}};
   return result;
 }
 

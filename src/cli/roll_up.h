@@ -4,10 +4,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/numeric/int128.h>
 
+#include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "api/step_rules.h"
 #include "base/time.h"
 #include "delivery/result_view.h"
 
@@ -19,15 +22,30 @@ class RollUp {
  public:
   using Json = delivery::Json;
 
+  struct Span {
+    Nanos from = 0;
+    Nanos until = 0;
+  };
+  using FindRules = std::function<api::StepRules(int64_t version, Window window)>;
+
   // Steps begin at multiples of `step`. With `percent`, only the percentile is given, by Finish.
-  RollUp(Nanos step, std::optional<double> percent) : step_(step), percent_(percent) {}
+  // `asked` is the time that should have results.
+  RollUp(Nanos step, std::optional<double> percent, Span asked = {0, 0},
+         FindRules find_rules = nullptr)
+      : step_(step), percent_(percent), asked_(asked), find_rules_(std::move(find_rules)) {}
 
   // Takes the next result, and gives the steps that it ends. A step that began before the first
   // result is left out.
   absl::StatusOr<std::vector<Json>> Add(const std::string& line);
 
-  // By the nearest rank, of the steps that have ended. Nothing without `percent` or such a step.
+  // By the nearest rank, of the steps that have ended and the lacking ones, which have no bounds.
+  // Nothing without `percent` or a step that has ended.
   std::optional<Json> Finish();
+
+  Span Covered() const;  // By the steps that have ended.
+  // Of the whole steps in the time that was asked for, those before and after that.
+  std::pair<int64_t, int64_t> Lacking() const;
+  const std::set<std::string>& left_out() const { return left_out_; }  // Columns that are no sums.
 
  private:
   // An open end is a huge number, so that it can be taken out of a sum again.
@@ -57,6 +75,7 @@ class RollUp {
 
   absl::Status CheckShape(const delivery::ResultView& result);
   Sum SumOf(const Json& values, bool is_certain);
+  Sum SumInDoubt(const Json& entry, int64_t rows);
   void Take(const delivery::ResultView& result);
   void AdvanceTo(Nanos time, bool is_gap, std::vector<Json>& ended);
   void KeepStep();
@@ -64,6 +83,10 @@ class RollUp {
 
   const Nanos step_;
   const std::optional<double> percent_;
+  const Span asked_;
+  const FindRules find_rules_;
+  api::StepRules rules_;
+  std::set<std::string> left_out_;
   Json latest_;  // The last result, without its rows.
   std::vector<std::string> columns_;
   Nanos cluster_window_ = 0;

@@ -69,6 +69,24 @@ TEST(RollUp, AddsUpOnlyWholeSteps) {
   EXPECT_EQ(roll_up.Finish(), std::nullopt);
 }
 
+TEST(RollUp, AKeyInDoubtMayHaveMoreRowsUnlessTheQueryRulesThatOut) {
+  const Json affected = Json::array({{{"keys", {{"k", 1}}}, {"bounds", {{"n", {5, 9}}}}}});
+  const auto told = [&](bool keys_repeat, const Json& rows) {
+    RollUp roll_up(kWindow, std::nullopt, {},
+                   [=](int64_t, Window) { return api::StepRules{.keys_repeat = keys_repeat}; });
+    return Told(Steps(roll_up, {Line(kFirst, rows, affected)}).at(0), 1);
+  };
+  EXPECT_THAT(told(false, Json::array({Row(1, 5)})), testing::Pair(5, 9));
+  EXPECT_THAT(told(true, Json::array({Row(1, 5)})), testing::Pair(5, INT64_MAX));
+  EXPECT_THAT(told(false, Json::array({Row(1, 5), Row(1, 6)})), testing::Pair(10, INT64_MAX));
+}
+
+TEST(RollUp, RefusesAQueryWithNoSum) {
+  RollUp roll_up(kWindow, std::nullopt, {}, [](int64_t, Window) { return api::StepRules{{"n"}}; });
+  EXPECT_THAT(roll_up.Add(Line(kFirst, Json::array({Row(1, 1)}))).status().ToString(),
+              HasSubstr("`n` is none"));
+}
+
 TEST(RollUp, ALongWindowIsOneTerm) {
   const auto minute = [](int index, int64_t n) {
     const Window first = kFirst + Window{20} * index;

@@ -33,10 +33,11 @@ void AnswerQuestions(RestartLink& link, const switches::Archive::Holdings& held)
 
 }  // namespace
 
-void OldProcess::Serve(Participant& self, uint32_t index, uint32_t seat,
-                       switches::SwitchNode& node) {
+void OldProcess::Serve(Participant& self, uint32_t index, uint32_t seat, switches::SwitchNode& node,
+                       const std::shared_ptr<past::Agent>& recorder) {
   self_ = &self;
   node_ = &node;
+  recorder_ = recorder;
   index_ = index;
   opening_.seat = seat;
   restarting_ = false;
@@ -75,14 +76,20 @@ void OldProcess::Tick() {
 }
 
 absl::Status OldProcess::CheckTrial() {
-  if (net::SteadyNow() - trial_began_ > kTrialPatience)
-    return absl::DeadlineExceededError("the new process could not be started in time");
   const std::optional<Exit> exit = trial_ ? trial_->Poll() : std::nullopt;
+  const bool is_idle = exit && RestRecorder(true);
+  if (net::SteadyNow() - trial_began_ > kTrialPatience) {
+    return absl::DeadlineExceededError(exit && !is_idle
+                                           ? "the disk of the recording does not answer"
+                                           : "the new process could not be started in time");
+  }
   if (!exit) return absl::OkStatus();
   if (exit->status != 0 || exit->signal != 0) {
     return BadInput("{} does not start, or speaks another protocol", Relaunch::Program());
   }
-  // A child has only the thread that forked. One that looks up a name is waited for.
+  // A child has only the thread that forked. Counting stops while the others end, so those that may
+  // take long are waited for first, as is one that looks up a name.
+  if (!is_idle) return absl::OkStatus();
   self_->loop().EndThreads();
   if (!HasOneThread()) return absl::OkStatus();
   trial_.reset();
@@ -91,8 +98,15 @@ absl::Status OldProcess::CheckTrial() {
   } else {
     NP_RETURN_IF_ERROR(Fork());
   }
+  RestRecorder(false);
   Open();
   return absl::OkStatus();
+}
+
+bool OldProcess::RestRecorder(bool rests) {
+  const std::shared_ptr<past::Agent> recorder = recorder_.lock();
+  if (recorder) recorder->Rest(rests);
+  return !recorder || recorder->IsIdle();
 }
 
 absl::Status OldProcess::Fork() {
@@ -146,6 +160,7 @@ void OldProcess::GiveUp(std::string_view why) {
   spdlog::error("the restart is called off, and the old program goes on: {}", why);
   self_->MarkRestartFailed(why);
   node_->ShareFocus(nullptr);
+  RestRecorder(false);
   restarting_ = false;
   trial_.reset();
   offer_.reset();

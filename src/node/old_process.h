@@ -11,6 +11,7 @@
 #include "node/participant.h"
 #include "node/relaunch.h"
 #include "node/restart_link.h"
+#include "past/agent.h"
 
 namespace needlepoint::node {
 
@@ -22,7 +23,9 @@ class OldProcess {
   explicit OldProcess(const Relaunch& relaunch) : relaunch_(relaunch) {}
 
   // Takes requests to restart, for as long as the loop runs. Stops that when it has handed over.
-  void Serve(Participant& self, uint32_t index, uint32_t seat, switches::SwitchNode& node);
+  // The recorder may be null.
+  void Serve(Participant& self, uint32_t index, uint32_t seat, switches::SwitchNode& node,
+             const std::shared_ptr<past::Agent>& recorder);
 
   // Whether it has forked. It must then end when its role does.
   bool has_successor() const { return has_successor_; }
@@ -34,6 +37,7 @@ class OldProcess {
   absl::Status Begin();
   void Tick();
   absl::Status CheckTrial();
+  bool RestRecorder(bool rests);  // Gives whether it is idle.
   absl::Status Fork();
   void Open();
   void Hear(const restart::Message& message);
@@ -43,6 +47,7 @@ class OldProcess {
   const Relaunch& relaunch_;
   Participant* self_ = nullptr;
   switches::SwitchNode* node_ = nullptr;
+  std::weak_ptr<past::Agent> recorder_;
   uint32_t index_ = 0;
   restart::Opening opening_;
 

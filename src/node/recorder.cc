@@ -50,7 +50,8 @@ void SweepRecordings(const deploy::ClusterFile& file, const deploy::SwitchEntry*
 
 std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
                                           const deploy::SwitchEntry& entry,
-                                          const Topology& topology, uint32_t id,
+                                          const runtime::Cluster& cluster,
+                                          const plan::Members& members, uint32_t id,
                                           runtime::Environment& environment,
                                           const std::filesystem::path& dir) {
   const int64_t switches = SwitchesOnHostOf(file, entry);
@@ -58,13 +59,18 @@ std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
   const int64_t samples = past::SamplesPerWindow(file.config, bytes);
   if (!MayHaveRecordings(file, dir) || samples == 0) return nullptr;
   const std::filesystem::path folder = RecordingOf(file, entry, dir);
-  past::Agent::Options options{.self = topology.switches[id],
-                               .site = topology.sites[topology.switches[id].site],
-                               .place = {folder, file.config.window_length, bytes, switches},
-                               .samples_per_window = samples,
-                               .workers = static_cast<int>(std::max<int64_t>(entry.threads, 1)),
-                               .is_sampled = file.IsSampled(entry),
-                               .yield = YieldToOtherThreads};
+  const Topology& topology = cluster.topology;
+  past::Agent::Options options{
+      .self = topology.switches[id],
+      .site = topology.sites[topology.switches[id].site],
+      .place = {folder, file.config.window_length, bytes, switches},
+      .samples_per_window = samples,
+      .workers = static_cast<int>(std::max<int64_t>(entry.threads, 1)),
+      .is_sampled = file.IsSampled(entry),
+      .yield = YieldToOtherThreads,
+      .address = id < members.switches.size() ? members.switches[id].address : "",
+      .may_recount = entry.Reads<deploy::FromInterfaces>(),
+      .time_leaps = cluster.timeline.stretches.size() > 1};
   return std::make_shared<past::Agent>(std::move(options), environment);
 }
 

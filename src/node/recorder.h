@@ -14,7 +14,8 @@ namespace needlepoint::node {
 // Null if it is to record nothing: without a `dir`, or in a cluster that is thrown away.
 std::shared_ptr<past::Agent> MakeRecorder(const deploy::ClusterFile& file,
                                           const deploy::SwitchEntry& entry,
-                                          const Topology& topology, uint32_t id,
+                                          const runtime::Cluster& cluster,
+                                          const plan::Members& members, uint32_t id,
                                           runtime::Environment& environment,
                                           const std::filesystem::path& dir);
 

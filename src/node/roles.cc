@@ -188,8 +188,8 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (follows) NP_RETURN_IF_ERROR(CheckKeysStay(plans.At(kNever)->members, seat.id));
   cluster.topology = seat.topology;
   WatchSeat(*self, entry, seat.id, plans, memory);
-  const std::shared_ptr<past::Agent> recorder =
-      MakeRecorder(self->cluster(), entry, cluster.topology, seat.id, self->loop(), dir);
+  const std::shared_ptr<past::Agent> recorder = MakeRecorder(
+      self->cluster(), entry, cluster, plans.At(kNever)->members, seat.id, self->loop(), dir);
   NP_RETURN_IF_ERROR(samples.Admit(plans.At(kNever)->members, cluster, seat.id, plane, recorder));
   switches::DelayByWindow delay = samples.Delay();
   if (entry.Reads<deploy::FromScenario>()) {
@@ -221,7 +221,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
       if (!node.status().ok()) self->loop().Stop(node.status());
     });
   } else if (restarts != nullptr) {
-    restarts->as_old.Serve(*self, index, seat.id, node);
+    restarts->as_old.Serve(*self, index, seat.id, node, recorder);
   }
   if (follows) NP_RETURN_IF_ERROR(restarts->as_new.Follow(*self, seat.id, node));
   return Serve(*self, node, [&](protocol::Vitals& vitals) {

@@ -19,17 +19,13 @@ namespace {
 
 using State = protocol::RecordingReport::State;
 
-constexpr size_t kWritingLane = 1'000'000;  // A switch's workers have the first ones.
-constexpr size_t kScanningLane = kWritingLane + 1;
+constexpr size_t kScanningLane = 1'500'000;  // Apart from the workers' and the DiskQueue's.
 
 constexpr int64_t kMirrorsPerSample = 50;
 constexpr Nanos kLeastDenseTime = 600 * kSecond;
-constexpr int kMostWaitingWrites = 4;
 
 // A victim's part is copied this long after its window, so it begins before the alert did.
 constexpr Nanos kVictimDelay = 60 * kSecond;
-constexpr Window kLongestRecountLag = 100;
-constexpr Nanos kLongestPullDelay = 2 * kSecond;
 
 constexpr size_t kMostJobs = 64;
 constexpr Nanos kLongestSealWait = 4 * kSecond;
@@ -39,7 +35,17 @@ constexpr size_t kUnpackedGrowth = 4;  // Of a table's bytes, roughly.
 bool IsValid(const protocol::AskRecording& ask) {
   return ask.first >= 0 && ask.first < kNever / 2 && ask.windows > 0 && ask.spans > 0 &&
          ask.windows <= kMostWindows / ask.spans && ask.rows >= 0 && ask.one_in > 0 &&
-         ask.one_in <= kSparsestRecord;
+         ask.one_in <= kSparsestRecord &&
+         (!ask.addresses || ask.addresses->size() == ask.terms.size());
+}
+
+// Where the switch was a member in that window, if it was. Empty if the planner does not say.
+std::optional<std::string_view> AddressIn(const protocol::AskRecording& ask, Window window) {
+  for (size_t i = 0; i < ask.terms.size(); ++i) {
+    if (ask.terms[i].first <= window && window <= ask.terms[i].last)
+      return ask.addresses ? (*ask.addresses)[i] : std::string_view();
+  }
+  return std::nullopt;
 }
 
 size_t PackedBytesOf(const protocol::AskRecording& ask) {
@@ -59,11 +65,11 @@ absl::Status KeepVictims(RingWriter& writer, const Place& place, Window window,
                                             Holds(nets, packet.Address(Field::kNetDst)));
   });
   record->head.nets = nets;
-  return writer.Append(kVictimsRing, record->head, record->samples);
+  return writer.Append(kVictimsRing, record->head, record->samples, record->doubts);
 }
 
 absl::Status WriteRings(RingWriter& writer, const RecordHead& whole, const Sample& sample,
-                        int64_t wanted) {
+                        int64_t wanted, Doubts doubts) {
   absl::Status written;
   for (const RingIndex ring : {kDenseRing, kMediumRing, kSparseRing}) {
     const int level =
@@ -73,7 +79,7 @@ absl::Status WriteRings(RingWriter& writer, const RecordHead& whole, const Sampl
     RecordHead head = whole;
     head.weight <<= level;
     head.one_in <<= level;
-    written.Update(writer.Append(ring, head, sample.AtLevel(level)));
+    written.Update(writer.Append(ring, head, sample.AtLevel(level), doubts));
   }
   return written;
 }
@@ -95,7 +101,9 @@ Agent::Agent(Options options, runtime::Environment& environment)
       environment_(environment),
       sampler_(options_->self, options_->samples_per_window, options_->workers,
                environment.Random()),
-      writer_(std::make_shared<RingWriter>(options_->place, environment.Random())) {}
+      judge_({options_->place.window_length, options_->may_recount, options_->time_leaps},
+             environment),
+      disk_(options_->place, environment) {}
 
 void Agent::Begin() {
   sampler_.Begin();
@@ -114,75 +122,68 @@ void Agent::Describe(const sampled::WindowSamples& samples) {
                   .lacks_packets = samples.partial || samples.missed > 0};
   for (const sampled::UndatedSample& sample : samples.undated) head.lost += sample.one_in;
   head_ = std::move(head);
+  is_unchecked_ = !samples.checked;
+  hindsights_.push_back(samples.earlier);
 }
 
 void Agent::Keep(Window window, bool is_whole) {
-  // What was recorded under a clock that has since gone back is of other windows than it says. That
-  // is dropped only once the cluster has confirmed the clock. The process that this one replaces
-  // may have this window too.
-  may_have_later_ |= std::exchange(last_kept_, window) >= window;
-  if (was_timely_ && std::exchange(may_have_later_, false)) {
-    recounted_.reset();
-    DropFrom(window + 1);
-  }
-  const bool is_misdated = std::exchange(was_untimely_, false) && !was_timely_;
-  was_timely_ = false;
-  if (!head_ || is_misdated || writes_ >= kMostWaitingWrites) return;
+  for (const sampled::Hindsight& counters : std::exchange(hindsights_, {})) judge_.Hear(counters);
+  const Judge::Opinion opinion = judge_.Close(window);
+  PassOnVerdicts();
+  if (opinion.confirmed_from) confirmed_from_ = opinion.confirmed_from;
+  if ((opinion.doubts & kMisdated) != 0 || disk_.IsFull()) return;
+  if ((opinion.doubts & kUndated) == 0) RefuteStintsAhead(window, opinion.stint);
+  if (!head_) return;
   RecordHead head = *std::move(head_);
   head.window = window;
   head.lacks_packets |= lacks_packets_ || !is_whole;
   head.site = options_->site;
+  head.stint = opinion.stint;
+  head.address = options_->address;
+  const Doubts doubts = opinion.doubts | (is_unchecked_ ? kUnchecked : 0);
   if (environment_.Steady() - victims_heard_ > kVictimsLife) victims_.clear();
-  Write(
-      [options = options_, head, victims = victims_,
+  disk_.Write(
+      [options = options_, head, doubts, victims = victims_,
        sample = std::make_shared<Sample>(sampler_.Finish())](RingWriter& writer) {
-        absl::Status written = WriteRings(writer, head, *sample, options->samples_per_window);
+        absl::Status written =
+            WriteRings(writer, head, *sample, options->samples_per_window, doubts);
         const Window earlier = head.window - kVictimDelay / options->place.window_length;
         if (!victims.empty()) written.Update(KeepVictims(writer, options->place, earlier, victims));
         return written;
       },
-      window);
-}
-
-void Agent::Write(std::function<absl::Status(RingWriter&)> work, std::optional<Window> window) {
-  ++writes_;
-  const auto written = std::make_shared<absl::Status>();
-  environment_.OffloadApart(
-      kWritingLane,
-      [writer = writer_, written, work = std::move(work)] { *written = work(*writer); },
-      [this, written, window] {
-        --writes_;
-        if (!window) return;
+      [this, window](const absl::Status& written) {
         last_written_ = window;
-        if (!std::exchange(failing_, !written->ok()) && failing_)
-          spdlog::warn("the recording has a gap: {}", std::string(written->message()));
+        if (!std::exchange(failing_, !written.ok()) && failing_)
+          spdlog::warn("the recording has a gap: {}", std::string(written.message()));
         StartJob();
       });
 }
 
-// Packets that another switch has counted must not be recorded twice.
-void Agent::Hear(const protocol::Pull& pull) {
-  const Nanos now = environment_.Now();
-  const bool is_timely = now >= pull.earliest && now <= pull.expires &&
-                         pull.sent > now - kLongestPullDelay && pull.sent < now + kLongestPullDelay;
-  if (pull.time_agreed) (is_timely ? was_timely_ : was_untimely_) = true;
-  if (!pull.recounted || !last_kept_ || pull.recounted <= recounted_ ||
-      *pull.recounted > *last_kept_ || *pull.recounted < *last_kept_ - kLongestRecountLag)
-    return;
-  recounted_ = pull.recounted;
-  DropFrom(*pull.recounted);
+void Agent::PassOnVerdicts() {
+  for (const Verdict& verdict : judge_.TakeVerdicts()) disk_.Amend(verdict);
 }
 
-void Agent::DropFrom(Window first) {
-  const auto drop = [first](RingWriter& writer) {
-    writer.DropFrom(first);
-    return absl::OkStatus();
-  };
-  Write(drop, std::nullopt);
+// As after `set-time --discard`. If the files cannot be read, it is tried again.
+void Agent::RefuteStintsAhead(Window closed, uint64_t own) {
+  const std::optional<Window> from = std::exchange(confirmed_from_, std::nullopt);
+  if (!from) return;
+  const auto ahead = std::make_shared<std::set<uint64_t>>();
+  disk_.Write(
+      [ahead, closed](RingWriter& writer) -> absl::Status {
+        NP_ASSIGN_OR_RETURN(*ahead, writer.StintsAfter(closed));
+        return absl::OkStatus();
+      },
+      [this, ahead, own, from](const absl::Status& read) {
+        if (!read.ok()) confirmed_from_ = from;
+        ahead->erase(own);
+        for (const uint64_t stint : *ahead) disk_.Amend({*from - 1, kNever, stint, kMisdated});
+      });
 }
 
 bool Agent::Receive(protocol::NodeId from, protocol::Message& message) {
-  if (const auto* pull = std::get_if<protocol::Pull>(&message)) Hear(*pull);
+  judge_.Hear(from, message);
+  PassOnVerdicts();
+  StartJob();
   if (from.role != protocol::Role::kPlanner) return false;
   if (auto* ask = std::get_if<protocol::AskRecording>(&message)) {
     Ask(from, std::move(*ask));
@@ -259,7 +260,9 @@ void Agent::HoldTables(const std::vector<query::TableRef>& used) {
 void Agent::Tidy() {
   const Nanos now = environment_.Steady();
   std::erase_if(jobs_, [&](const std::shared_ptr<Job>& job) {
-    return job->abandoned = now - job->answered.value_or(job->asked) > kAskLife;
+    const bool is_over = now - job->answered.value_or(job->asked) > kAskLife;
+    if (is_over) job->abandoned = true;
+    return is_over;
   });
   std::erase_if(tables_, [&](const auto& table) { return now - table.second.second > kTableLife; });
   StartJob();
@@ -267,16 +270,27 @@ void Agent::Tidy() {
   if (tidying_) environment_.After(kAskPeriod, [this] { Tidy(); });
 }
 
+// The planner repeats its question, and the work then begins anew.
+void Agent::Rest(bool rests) {
+  disk_.HoldSyncs(rests_ = rests);
+  if (!rests || !working_) return StartJob();
+  working_->abandoned = true;
+  jobs_.remove(working_);
+}
+
 void Agent::StartJob() {
   const auto can_start = [&](const std::shared_ptr<Job>& job) {
     const Window end = job->ask.first + job->ask.spans * job->ask.windows;
     return !job->answered &&
-           (last_written_ >= end - 1 ||
+           ((last_written_ >= end - 1 && !judge_.IsOpen(end - 1)) ||
             (environment_.Now() - kLongestSealWait) / options_->place.window_length >= end);
   };
   const auto next = std::ranges::find_if(jobs_, can_start);
-  if (working_ || next == jobs_.end()) return;
-  working_ = true;
+  if (working_ || rests_ || next == jobs_.end()) return;
+  working_ = *next;
+  working_->verdicts = disk_.unwritten();
+  if (const std::optional<Verdict> suspicion = judge_.Suspicion())
+    working_->verdicts.push_back(*suspicion);
   const auto work = [options = options_, job = *next] {
     if (options->yield) options->yield();
     job->report = {job->ask.id, State::kDone};
@@ -286,7 +300,7 @@ void Agent::StartJob() {
     }
   };
   environment_.OffloadApart(kScanningLane, work, [this, job = *next] {
-    working_ = false;
+    working_.reset();
     job->answered = environment_.Steady();
     HoldTables(std::exchange(job->tables, {}));
     if (!job->abandoned) environment_.Send(job->from, std::move(job->report));
@@ -319,7 +333,7 @@ absl::Status Agent::Answer(const Options& options, Job& job) {
                         kMostGroupBytes / scanned.scans.size());
   }
   job.report.scans.resize(ask.spans * groups.size());
-  RingReader reader(options.place);
+  RingReader reader(options.place, job.verdicts);
   Dice dice(ask.id);
   for (const auto& [lag, scans] : by_lag) {
     const auto suffices = [&, &scans = scans](const std::vector<Prefix>& nets) {
@@ -327,16 +341,25 @@ absl::Status Agent::Answer(const Options& options, Job& job) {
     };
     for (int64_t span = 0; span < ask.spans; ++span) {
       const Window first = ask.first + (span - lag) * ask.windows;
+      bool has_strays = false;
+      bool is_unchecked = false;
       for (Window window = first; window < first + ask.windows; ++window) {
         if (job.abandoned) return absl::CancelledError("");
         job.windows_read += lag == by_lag.begin()->first ? 1 : 0;
-        if (!IsIn(ask.terms, window)) continue;
-        const std::optional<Record> record = reader.Read(window, suffices);
-        for (size_t i = 0; record && i < scans.size(); ++i)
-          groups[scans[i]].Add(*record, ask.one_in, dice);
+        const std::optional<std::string_view> address = AddressIn(ask, window);
+        const std::optional<Record> record = reader.Read(window, suffices, address.value_or(""));
+        // It took itself for a member, and a restore may have made the plans forget that it was.
+        has_strays |= record && !address;
+        if (!record || !address) continue;
+        is_unchecked |=
+            (record->doubts & kUnchecked) != 0 && (options.is_sampled || record->head.stint != 0);
+        for (const size_t i : scans) groups[i].Add(*record, ask.one_in, dice);
       }
-      for (const size_t i : scans)
-        job.report.scans[span * groups.size() + i] = groups[i].Finish(ask.rows);
+      for (const size_t i : scans) {
+        auto& scan = job.report.scans[span * groups.size() + i] = groups[i].Finish(ask.rows);
+        scan.lacks_packets |= has_strays;
+        if (is_unchecked && ask.addresses) scan.unchecked = true;
+      }
     }
   }
   return absl::OkStatus();

@@ -14,7 +14,8 @@
 #include <string>
 #include <vector>
 
-#include "past/rings.h"
+#include "past/disk_queue.h"
+#include "past/judge.h"
 #include "past/sampler.h"
 #include "query/table_ref.h"
 #include "runtime/environment.h"
@@ -38,12 +39,19 @@ class Agent final : public switches::Recorder {
     bool is_sampled = false;              // Its packets are samples already: see Describe.
     std::function<void()> yield;          // Lowers the priority of the thread that calls it.
     size_t most_table_bytes = 512 << 20;  // Unless one question's take more.
+    std::string address;                  // As in the plan.
+    bool may_recount = false;             // See Judge, for the next too.
+    bool time_leaps = false;
   };
 
   Agent(Options options, runtime::Environment& environment);
 
   // For a sampled switch, between End and Keep.
   void Describe(const sampled::WindowSamples& samples);
+
+  // While it rests, it answers no question and syncs nothing, so that its threads can be ended.
+  void Rest(bool rests);
+  bool IsIdle() const { return !working_ && disk_.IsIdle(); }
 
   void Begin() override;
   void Take(const PacketBatch& batch, int worker) override { sampler_.Take(batch, worker); }
@@ -59,15 +67,15 @@ class Agent final : public switches::Recorder {
     std::optional<Nanos> answered;
     size_t packed_bytes = 0;  // Of the tables that came with it.
     std::vector<query::TableRef> tables;
+    std::vector<Verdict> verdicts;  // That the files may lack.
     std::atomic<bool> abandoned = false;
     std::atomic<int64_t> windows_read = 0;
     protocol::RecordingReport report;
   };
 
   static absl::Status Answer(const Options& options, Job& job);
-  void Write(std::function<absl::Status(RingWriter&)> work, std::optional<Window> window);
-  void DropFrom(Window first);
-  void Hear(const protocol::Pull& pull);
+  void PassOnVerdicts();
+  void RefuteStintsAhead(Window closed, uint64_t own);
   void Ask(protocol::NodeId from, protocol::AskRecording ask);
   void StartJob();
   void Tidy();
@@ -77,24 +85,23 @@ class Agent final : public switches::Recorder {
   const std::shared_ptr<const Options> options_;
   runtime::Environment& environment_;
   Sampler sampler_;
-  const std::shared_ptr<RingWriter> writer_;
+  Judge judge_;
+  DiskQueue disk_;
 
   std::optional<RecordHead> head_;  // Of the open window, before it is thinned.
   bool lacks_packets_ = false;
-  bool was_timely_ = false;  // Some pull was, since the last window. The next is the opposite.
-  bool was_untimely_ = false;
-  bool may_have_later_ = true;  // Records of windows that are still to come.
-  std::optional<Window> last_kept_;
+  bool is_unchecked_ = false;
+  std::vector<sampled::Hindsight> hindsights_;  // That the judge has yet to hear.
   std::optional<Window> last_written_;
-  std::optional<Window> recounted_;
-  int writes_ = 0;  // That are under way.
+  std::optional<Window> confirmed_from_;  // Until the stints that were ahead of it are refuted.
   bool failing_ = false;
 
   std::vector<Prefix> victims_;
   Nanos victims_heard_ = 0;
 
   std::list<std::shared_ptr<Job>> jobs_;
-  bool working_ = false;
+  std::shared_ptr<Job> working_;
+  bool rests_ = false;
   bool tidying_ = false;
   std::map<std::string, std::pair<query::TableRef, Nanos>> tables_;  // With their last use.
 };

@@ -12,31 +12,12 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 
-constexpr char kVictimsSources[] =
-    "packets | filter ip.dst == 198.51.100.7 | reduce n = count(), b = sum(frame.len) by ip.src, "
-    "tcp.dstport, switch";
-
 class AgentTest : public RecordingsTest {
  protected:
-  std::vector<fs::path> FilesOf(uint32_t s, std::string_view ring = "") const {
-    std::vector<fs::path> files(fs::directory_iterator(switches_[s].options.place.folder), {});
-    std::erase_if(
-        files, [&](const fs::path& file) { return !file.filename().string().starts_with(ring); });
-    return files;
-  }
-
   uintmax_t BytesOf(uint32_t s) const {
     uintmax_t bytes = 0;
     for (const fs::path& file : FilesOf(s)) bytes += fs::file_size(file);
     return bytes;
-  }
-
-  // A letter for each window: exact, sampled, or the name of a missing switch.
-  std::string Outcomes(const std::string& body = kVictimsSources) {
-    std::string outcomes;
-    for (const query::Result& result : Checked(body))
-      outcomes += !MissingIn(result).empty() ? MissingIn(result)[0] : result.IsExact() ? "=" : "~";
-    return outcomes;
   }
 };
 
@@ -63,6 +44,54 @@ TEST_F(AgentTest, AFullDiskLeavesAGap) {
   free_bytes_[2] = free_bytes_[0];
   Play(1, 500);
   EXPECT_EQ(Outcomes(), "=cc=");
+}
+
+TEST_F(AgentTest, OnlyALastingShortageOfRoomDeletesThePast) {
+  Start(/*samples_per_window=*/1'000);
+  switches_[2].options.place.switches = 100'000;
+  Restart(2);
+  Play(1, 100);
+  free_bytes_[2] = 0;
+  Play(30, 10);
+  Restart(2);
+  Play(190, 10);
+  EXPECT_EQ(Outcomes(), "=" + std::string(220, 'c'));
+  Play(20, 10);
+  EXPECT_THAT(FilesOf(2), testing::IsEmpty());
+}
+
+TEST_F(AgentTest, SyncsEachWindowAndItsFolder) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 100);
+  EXPECT_THAT(synced_, testing::Contains(switches_[0].options.place.folder));
+  synced_.clear();
+  Play(1, 100);
+  EXPECT_THAT(synced_, testing::IsSupersetOf(FilesOf(0)));
+}
+
+TEST_F(AgentTest, RestsForARestartAndThenAnswers) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  Agent& agent = *switches_[0].agent;
+  switches_[0].environment->SetOffloadTime(kSecond);
+  time_.After(100 * kMillisecond, [&] {
+    agent.Rest(true);
+    EXPECT_FALSE(agent.IsIdle());
+  });
+  time_.After(1'700 * kMillisecond, [&] {
+    EXPECT_TRUE(agent.IsIdle());
+    agent.Rest(false);
+  });
+  EXPECT_EQ(Outcomes(), "=");
+  EXPECT_GT(time_.Now(), window_ * kLength + 2 * kSecond) << "the first scan was abandoned";
+}
+
+TEST_F(AgentTest, SaysIfTheClusterBeganLaterThanWasAsked) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 10);
+  const query::Query query = query::CompileBody(kVictimsSources);
+  EXPECT_TRUE(Open({.query = query, .from = kFirst - 1, .total = true})->starts_late);
+  EXPECT_FALSE(Open({.query = query, .from = kFirst, .total = true})->starts_late);
 }
 
 TEST_F(AgentTest, AFolderThatCannotBeWrittenLeavesAGap) {
@@ -142,33 +171,15 @@ TEST_F(AgentTest, AnAlertKeepsItsVictimsPart) {
       Tell(s, protocol::KeepRecorded{{"198.51.100.0/24", "?"}});
     Play(3, 512);
   }
-  Play(20, 512);
+  Play(7, 512);  // No planner is heard.
+  for (uint32_t s = 0; s < kSwitches; ++s) Tell(s, protocol::KeepRecorded{});
+  Play(13, 512);
   for (uint32_t s = 0; s < kSwitches; ++s) {
     for (const fs::path& file : FilesOf(s, "dense")) fs::remove(file);
   }
   EXPECT_EQ(Outcomes(), std::string(9, '=') + std::string(33, '~'));
   EXPECT_EQ(Outcomes("packets | filter ip.dst in 198.51.0.0/16 | reduce n = count()"),
             std::string(42, '~'));
-}
-
-TEST_F(AgentTest, ForgetsWindowsWithAWrongClockOrAnothersPackets) {
-  Start(/*samples_per_window=*/1'000);
-  Play(1, 500);
-  Tell(0, protocol::Pull{.expires = time_.Now() - kSecond, .time_agreed = true});
-  Play(3, 500);
-  Tell(1, protocol::Pull{.recounted = window_ - 1});
-  Play(1, 500);
-  EXPECT_EQ(Outcomes(), "=a=b=");
-
-  Agent& ahead = *switches_[2].agent;
-  ahead.Begin();
-  ahead.Keep(window_ + 1, /*is_whole=*/true);
-  Tell(2, protocol::Pull{.sent = time_.Now(), .expires = kNever, .time_agreed = true});
-  Play(1, 500);
-  Stop(2);
-  Play(1, 500);
-  Restart(2);
-  EXPECT_EQ(Outcomes(), "=a=b==c");
 }
 
 TEST_F(AgentTest, AStartWithAClockThatIsBehindDeletesNothing) {
@@ -187,6 +198,7 @@ TEST_F(AgentTest, ARoutersSamplesKeepTheirWeightAndTheirLosses) {
   Start(/*samples_per_window=*/100);
   switches_[0].options.is_sampled = true;
   Restart(0);
+  Probe(0);
   Agent& agent = *switches_[0].agent;
   for (batch_->Clear(); batch_->size < 400;) batch_->Add(0, MakeUdp({kVictim, kVictim}), {});
   for (const Window window : {kFirst, kFirst + 1}) {

@@ -154,6 +154,7 @@ void Inquiry::Ask(size_t s, Nanos now) {
                              .terms = member.terms,
                              .rows = source.rows,
                              .one_in = question_->one_in};
+  if (question_->level >= protocol::kVerdictLevel) ask.addresses = member.addresses;
   for (const query::TableRef& table : question_->query.tables) ask.tables.push_back(table.id());
   if (source.lacks_tables) {
     source.give_up = now + kTablePatience;

@@ -1,12 +1,9 @@
 // What a planner and a switch must agree on about questions to the recording.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
-#include <span>
 
 #include "base/time.h"
-#include "protocol/messages.h"
 
 namespace needlepoint::past {
 
@@ -18,13 +15,9 @@ inline constexpr Nanos kLongestSilence = 4 * kSecond;
 
 inline constexpr size_t kMostVictims = 1'024;
 inline constexpr Nanos kVictimsPeriod = 10 * kSecond;
-inline constexpr Nanos kVictimsLife = 3 * kVictimsPeriod;
+// After an event. A switch that hears no more keeps its list as long, as the planners may be down.
+inline constexpr Nanos kVictimsLife = 600 * kSecond;
 
 static_assert(3 * kAskPeriod < kAskLife, "a lost repeat must not stop the work");
-
-inline bool IsIn(std::span<const protocol::WindowSpan> terms, Window window) {
-  return std::ranges::any_of(
-      terms, [&](const auto& term) { return term.first <= window && window <= term.last; });
-}
 
 }  // namespace needlepoint::past

@@ -35,6 +35,7 @@ absl::Status ChooseSpans(const Request& request, const Timeline& timeline, Windo
   const Window from =
       std::max(request.from, timeline.stretches.empty() ? 0 : timeline.AtOrAfter(0));
   question.first = period.FirstOf(from);
+  question.starts_late = request.from < question.first;
   question.windows = period.windows;
   // Only a count waits for a window to close that `to` does not name.
   Window last = std::min(period.LastOf(request.to.value_or(kNever)), period.LastOf(end));
@@ -43,6 +44,9 @@ absl::Status ChooseSpans(const Request& request, const Timeline& timeline, Windo
   last = std::min(last, kNever - 1);
   question.spans = last < question.first ? 0 : (last - question.first) / period.windows + 1;
   question.spans = std::min(question.spans, request.count.value_or(kNever));
+  if (question.spans <= 0 && request.to.value_or(kNever) < from)
+    return BadInput("nothing is known before the cluster began, at {}",
+                    FormatInstant(from * question.window_length));
   if (question.spans <= 0)
     return BadInput("the cluster has no whole window of the query in that time");
   if (question.spans > kMostWindows / period.windows)
@@ -53,7 +57,28 @@ absl::Status ChooseSpans(const Request& request, const Timeline& timeline, Windo
   return absl::OkStatus();
 }
 
-// A switch that has moved has several ids, and one recording under its name.
+// A switch that has joined since a restore may have been a member before it too. Its recording then
+// has those windows, or else it is missing from them.
+void AddUndoneTerms(const std::vector<protocol::WindowSpan>& undone, Question::Switch& member) {
+  std::vector<protocol::WindowSpan> known = member.terms;
+  std::ranges::sort(known);
+  for (protocol::WindowSpan span : undone) {
+    if (std::ranges::none_of(known, [&](const auto& term) { return term.first > span.first; }))
+      continue;
+    for (const protocol::WindowSpan& term : known) {
+      if (term.first <= span.first) {
+        span.first = std::max(span.first, std::min(term.last, span.last) + 1);
+      } else {
+        span.last = std::min(span.last, term.first - 1);
+      }
+    }
+    member.terms.push_back(span);
+    member.addresses.emplace_back();
+  }
+}
+
+// A switch that has moved has several ids, and one recording under its name. One that has joined
+// since is asked too, as it may have records of a term that the plans have lost.
 std::vector<Question::Switch> SwitchesOf(const plan::Members& members, const Question& question) {
   int64_t lag = 0;
   for (const Scan& scan : question.scanned.scans) lag = std::max(lag, scan.lag);
@@ -68,13 +93,25 @@ std::vector<Question::Switch> SwitchesOf(const plan::Members& members, const Que
     if (members.switches[member.id].IsRemoved() || member.terms.empty() ||
         !members.switches[id].IsRemoved())
       member.id = id;
-    for (const plan::Member::Term& term : members.switches[id].terms)
-      member.terms.push_back({std::max(term.first, first), std::min(term.last, last)});
+    for (const plan::Member::Term& term : members.switches[id].terms) {
+      member.terms.push_back({term.first, term.last});
+      member.addresses.push_back(members.switches[id].address);
+    }
   }
   std::vector<Question::Switch> switches;
   for (auto& [name, member] : by_name) {
-    std::erase_if(member.terms, [](const auto& term) { return term.last < term.first; });
-    if (!member.terms.empty()) switches.push_back(std::move(member));
+    AddUndoneTerms(question.undone, member);
+    Question::Switch asked{name, member.id};
+    for (size_t i = 0; i < member.terms.size(); ++i) {
+      const protocol::WindowSpan term{std::max(member.terms[i].first, first),
+                                      std::min(member.terms[i].last, last)};
+      if (term.last < term.first) continue;
+      asked.terms.push_back(term);
+      asked.addresses.push_back(member.addresses[i]);
+    }
+    if (!asked.terms.empty() ||
+        (first < question.asked_in && members.switches[member.id].Serves(question.asked_in)))
+      switches.push_back(std::move(asked));
   }
   return switches;
 }
@@ -122,13 +159,17 @@ void MergeSmallDoubts(const std::vector<query::Step>& steps, bounds::Relation& a
 
 absl::StatusOr<std::shared_ptr<const Question>> Question::Make(
     Request request, const Config& config, const Timeline& timeline, Window now,
-    const plan::Members& members, std::vector<plan::Drain> drains, Window plan_from) {
+    const plan::Members& members, std::vector<plan::Drain> drains, Window plan_from,
+    std::vector<protocol::WindowSpan> undone) {
   if (request.one_in < 1 || request.one_in > kSparsestRecord)
     return BadInput("`one_in` must be from 1 to {}", kSparsestRecord);
   auto question = std::make_shared<Question>();
   question->window_length = config.window_length;
   question->chance = config.sampling_chance;
   question->one_in = request.one_in;
+  question->asked_in = now;
+  question->undone = std::move(undone);
+  question->level = members.level;
   // A plan forgets when a drain began, and has 0 instead.
   for (plan::Drain& drain : drains) drain.first = drain.first == 0 ? plan_from : drain.first;
   question->drains = std::move(drains);
@@ -166,7 +207,7 @@ Finding Conclude(const Question& question, int64_t span,
                  std::span<const std::span<const protocol::RecordedScan>> reports) {
   const std::vector<Scan>& scans = question.scanned.scans;
   const Nanos length = question.windows * question.window_length;
-  std::set<std::string> missing, partial, drained, sampled;
+  std::set<std::string> missing, partial, drained, sampled, unchecked;
   int64_t one_in = 1;
   std::vector<MergedScan> merged;
   for (size_t i = 0; i < scans.size(); ++i) {
@@ -178,7 +219,8 @@ Finding Conclude(const Question& question, int64_t span,
       const protocol::RecordedScan none;
       const protocol::RecordedScan& reported = reports[s].empty() ? none : reports[s][i];
       if (reported.windows > 0) scan.Add(reported);
-      if (reported.one_in > 1 || reported.lost > 0) sampled.insert(name);
+      if (reported.unchecked) unchecked.insert(name);
+      if (reported.one_in > 1 || reported.lost > 0 || reported.unchecked) sampled.insert(name);
       one_in = std::max(one_in, reported.one_in);
       if (!reported.lacks_packets &&
           reported.windows >= question.WindowsServed(question.switches[s], own))
@@ -223,7 +265,10 @@ Finding Conclude(const Question& question, int64_t span,
     }
   }
   if (!sampled.empty()) {
-    result.sampled = {.switches = std::ssize(sampled), .one_in = one_in, .chance = question.chance};
+    result.sampled = {.switches = std::ssize(sampled),
+                      .unchecked = std::ssize(unchecked),
+                      .one_in = one_in,
+                      .chance = question.chance};
     // That of a list of packets would only repeat each one.
     if (question.scanned.steps.size() > 1 || !scans[0].lists)
       result.sampled->estimate = render(evaluate(View::kEstimate)).rows;

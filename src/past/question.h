@@ -29,17 +29,18 @@ struct Request {
 struct Question {
   struct Switch {
     std::string name;
-    uint32_t id = 0;  // Its latest.
-    std::vector<protocol::WindowSpan> terms;
+    uint32_t id = 0;                          // Its latest.
+    std::vector<protocol::WindowSpan> terms;  // None if it joined only after the windows.
+    std::vector<std::string> addresses;       // By term.
   };
 
   // `now` is the open window. The members and drains are of the latest plan, which starts at
-  // `plan_from`.
-  static absl::StatusOr<std::shared_ptr<const Question>> Make(Request request, const Config& config,
-                                                              const Timeline& timeline, Window now,
-                                                              const plan::Members& members,
-                                                              std::vector<plan::Drain> drains,
-                                                              Window plan_from);
+  // `plan_from`. In the `undone` windows, the members were those of plans that a restore has
+  // undone.
+  static absl::StatusOr<std::shared_ptr<const Question>> Make(
+      Request request, const Config& config, const Timeline& timeline, Window now,
+      const plan::Members& members, std::vector<plan::Drain> drains, Window plan_from,
+      std::vector<protocol::WindowSpan> undone = {});
 
   // False if a later plan has other switches in its windows, or has ended a drain in them.
   bool HoldsUnder(const plan::Members& members, const std::vector<plan::Drain>& later_drains,
@@ -61,6 +62,10 @@ struct Question {
   std::vector<Switch> switches;
   std::vector<plan::Drain> drains;  // Only the windows that are known to be drained.
   bool looks_ahead = false;         // Some of its windows had not closed when it was asked.
+  bool starts_late = false;         // It was asked about a time before the cluster began too.
+  Window asked_in = 0;
+  std::vector<protocol::WindowSpan> undone;
+  uint32_t level = 1;  // Of the protocol.
 };
 
 struct Finding {

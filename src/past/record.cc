@@ -12,7 +12,9 @@
 namespace needlepoint::past {
 namespace {
 
-constexpr std::string_view kRecordMark = "NPRECORD\x01";  // It ends with the format's version.
+constexpr std::string_view kRecordMark = "NPRECORD";  // The format's version follows.
+constexpr uint8_t kVersionWithoutDoubts = 1;
+constexpr uint8_t kRecordVersion = 2;
 constexpr uint64_t kLongestHead = 1 << 16;
 constexpr int64_t kMostLost = int64_t{1} << 60;
 
@@ -32,8 +34,20 @@ bool MakesSense(const RecordHead& head) {
          head.samples <= kMostSamplesInRecord && std::ranges::all_of(head.nets, is_prefix);
 }
 
+// They change, so no checksum covers them.
+std::string EncodeDoubts(Doubts doubts) {
+  return {static_cast<char>(doubts), static_cast<char>(~doubts)};
+}
+
 // `bytes` follow a mark.
 std::optional<FoundRecord> RecordAt(std::string_view bytes) {
+  if (bytes.size() < 3) return std::nullopt;
+  const auto version = static_cast<uint8_t>(bytes[0]);
+  const bool has_doubts = version == kRecordVersion;
+  const Doubts doubts = has_doubts ? static_cast<Doubts>(bytes[1]) : kUnchecked;
+  if (has_doubts ? bytes.substr(1, 2) != EncodeDoubts(doubts) : version != kVersionWithoutDoubts)
+    return std::nullopt;
+  bytes.remove_prefix(has_doubts ? 3 : 1);
   Framing framing;
   if (bytes.size() < sizeof framing) return std::nullopt;
   bytes.copy(reinterpret_cast<char*>(&framing), sizeof framing);
@@ -44,12 +58,12 @@ std::optional<FoundRecord> RecordAt(std::string_view bytes) {
   absl::StatusOr<RecordHead> head = proto::Decode<RecordHead>(encoded);
   if (!head.ok() || !MakesSense(*head)) return std::nullopt;
   const std::string_view body = bytes.substr(encoded.size(), head->body_bytes);
-  return FoundRecord{.head = *std::move(head), .body = body};
+  return FoundRecord{.head = *std::move(head), .body = body, .version = version, .doubts = doubts};
 }
 
 }  // namespace
 
-std::string EncodeRecord(RecordHead head, std::span<const Packet> samples) {
+std::string EncodeRecord(RecordHead head, std::span<const Packet> samples, Doubts doubts) {
   const std::string body =
       MakePatch("", {reinterpret_cast<const char*>(samples.data()), samples.size_bytes()});
   head.samples = std::ssize(samples);
@@ -58,8 +72,16 @@ std::string EncodeRecord(RecordHead head, std::span<const Packet> samples) {
   const std::string encoded = proto::Encode(head);
   const Framing framing{encoded.size(), HashBytes(encoded)};
   std::string bytes(kRecordMark);
+  bytes += static_cast<char>(kRecordVersion) + EncodeDoubts(doubts);
   bytes.append(reinterpret_cast<const char*>(&framing), sizeof framing);
   return bytes + encoded + body;
+}
+
+// One of the first version has no room for doubts, so it gets a version that nobody reads.
+std::pair<size_t, std::string> PatchFor(const FoundRecord& found, Doubts doubts) {
+  const size_t version_at = found.offset + kRecordMark.size();
+  if (found.version == kRecordVersion) return {version_at + 1, EncodeDoubts(doubts)};
+  return {version_at, std::string((doubts & ~kUnchecked) != 0 ? 1 : 0, '\0')};
 }
 
 // A record that a failed write has cut short is the last of its file.
@@ -84,7 +106,7 @@ absl::StatusOr<Record> Unpack(const FoundRecord& found) {
   const auto samples = static_cast<size_t>(found.head.samples);
   NP_ASSIGN_OR_RETURN(const std::string bytes,
                       ApplyPatch("", found.body, samples * sizeof(Packet)));
-  Record record{found.head, std::vector<Packet>(samples)};
+  Record record{found.head, std::vector<Packet>(samples), found.doubts};
   std::ranges::copy(bytes, reinterpret_cast<char*>(record.samples.data()));
   return record;
 }

@@ -6,10 +6,12 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
 #include "packet/packet.h"
+#include "past/doubts.h"
 
 namespace needlepoint::past {
 
@@ -28,11 +30,15 @@ struct RecordHead {
   int64_t samples = 0;
   uint64_t body_bytes = 0;
   uint64_t body_checksum = 0;
+  // Stands for one process with one setting of its clock. Version 1 has neither this nor the next.
+  uint64_t stint = 0;
+  std::string address;  // The switch's, as the plan had it.
 };
 
 struct Record {
   RecordHead head;
   std::vector<Packet> samples;
+  Doubts doubts = 0;
 };
 
 // Its body is neither checked nor unpacked yet.
@@ -40,10 +46,15 @@ struct FoundRecord {
   RecordHead head;
   size_t offset = 0;  // In the file.
   std::string_view body;
+  uint8_t version = 0;
+  Doubts doubts = 0;
 };
 
-// It sets the head's last three fields itself.
-std::string EncodeRecord(RecordHead head, std::span<const Packet> samples);
+// It sets the head's fields about the body itself.
+std::string EncodeRecord(RecordHead head, std::span<const Packet> samples, Doubts doubts = 0);
+
+// What to write at which offset of its file, so that the record has these doubts.
+std::pair<size_t, std::string> PatchFor(const FoundRecord& found, Doubts doubts);
 
 // Safe on any bytes. Goes on after what is damaged, or of another format.
 std::vector<FoundRecord> FindRecords(std::string_view file);

@@ -21,8 +21,13 @@
 #include "reference/evaluator.h"
 #include "reference/judge.h"
 #include "runtime/virtual_time.h"
+#include "timekeeping/carried_time.h"
 
 namespace needlepoint::past {
+
+inline constexpr char kVictimsSources[] =
+    "packets | filter ip.dst == 198.51.100.7 | reduce n = count(), b = sum(frame.len) by ip.src, "
+    "tcp.dstport, switch";
 
 class RecordingsTest : public testing::Test {
  protected:
@@ -39,6 +44,7 @@ class RecordingsTest : public testing::Test {
   };
 
   void Start(int64_t samples_per_window, int64_t bytes = 1'000'000'000) {
+    members_.level = protocol::kVerdictLevel;
     for (uint32_t s = 0; s < kSwitches; ++s) {
       Agent::Options& options = switches_.emplace_back().options;
       options = {topology_.switches[s], topology_.sites[topology_.switches[s].site]};
@@ -46,6 +52,7 @@ class RecordingsTest : public testing::Test {
       options.place.space = [this, s] {
         return std::filesystem::space_info{.capacity = 1ULL << 40, .available = free_bytes_[s]};
       };
+      options.place.sync = [this](const std::filesystem::path& path) { synced_.push_back(path); };
       options.samples_per_window = samples_per_window;
       options.workers = 2;
       Restart(s);
@@ -57,7 +64,7 @@ class RecordingsTest : public testing::Test {
     switches_[s].agent.reset();
   }
 
-  void Restart(uint32_t s) {
+  void Restart(uint32_t s, Nanos clock_error = 0) {
     Stop(s);
     const auto send = [this, s](protocol::NodeId /*to*/, protocol::Message message) {
       auto& report = std::get<protocol::RecordingReport>(message);
@@ -72,11 +79,21 @@ class RecordingsTest : public testing::Test {
     };
     Switch& own = switches_[s];
     own.environment = std::make_unique<runtime::VirtualEnvironment>(time_, send, dice_.Next());
+    own.environment->SetClockError(clock_error);
     own.agent = std::make_unique<Agent>(own.options, *own.environment);
   }
 
   void Tell(uint32_t s, protocol::Message message) {
     if (switches_[s].agent) switches_[s].agent->Receive({protocol::Role::kPlanner, 0}, message);
+  }
+
+  // As a planner does, over a link with that delay each way.
+  void Probe(uint32_t s, Nanos delay = 0) {
+    const Nanos reading = switches_[s].environment->Now();
+    Tell(s, protocol::Pull{.sent = time_.Now() - delay, .expires = kNever, .time_agreed = true});
+    if (reading > time_.Now() - delay + timekeeping::kTolerance)
+      Tell(s, protocol::ClockVerdict{reading,
+                                     reading <= time_.Now() + delay + timekeeping::kTolerance});
   }
 
   // A third is a SYN flood from 16 sources.
@@ -109,6 +126,8 @@ class RecordingsTest : public testing::Test {
           if (agent != nullptr) agent->Take(*batch_, static_cast<int>(dice_.Below(2)));
         }
         if (agent == nullptr) continue;
+        if (probes_) Probe(s);
+        if (samples_ && switches_[s].options.is_sampled) agent->Describe(*samples_);
         mirrored_ = agent->End(/*lacks_packets=*/false);
         agent->Keep(window_, is_whole_);
       }
@@ -117,8 +136,9 @@ class RecordingsTest : public testing::Test {
   }
 
   std::shared_ptr<const Question> Open(Request request) {
-    auto question = Must(Question::Make(std::move(request), config_, {.stretches = {{kFirst}}},
-                                        time_.Now() / kLength, members_, drains_, plan_from_));
+    auto question =
+        Must(Question::Make(std::move(request), config_, {.stretches = {{kFirst}}},
+                            time_.Now() / kLength, members_, drains_, plan_from_, undone_));
     inquiry_ = std::make_shared<Inquiry>(question, planner_, allowance_);
     inquiry_->Start();
     return question;
@@ -160,6 +180,23 @@ class RecordingsTest : public testing::Test {
     return result.affected.empty() ? std::vector<std::string>() : result.affected[0].switches;
   }
 
+  std::vector<std::filesystem::path> FilesOf(uint32_t s, std::string_view ring = "") const {
+    std::vector<std::filesystem::path> files(
+        std::filesystem::directory_iterator(switches_[s].options.place.folder), {});
+    std::erase_if(files, [&](const std::filesystem::path& file) {
+      return !file.filename().string().starts_with(ring);
+    });
+    return files;
+  }
+
+  // A letter for each window: exact, sampled, or the name of a missing switch.
+  std::string Outcomes(const std::string& body = kVictimsSources) {
+    std::string outcomes;
+    for (const query::Result& result : Checked(body))
+      outcomes += !MissingIn(result).empty() ? MissingIn(result)[0] : result.IsExact() ? "=" : "~";
+    return outcomes;
+  }
+
   const TemporaryFolder folder_;
   const Topology topology_ = {{{"a", 0, {kCorePort}}, {"b", 0, {kCorePort}}, {"c", 1, {kCorePort}}},
                               {"ams", "fra"}};
@@ -175,7 +212,11 @@ class RecordingsTest : public testing::Test {
   std::deque<Switch> switches_;
   std::vector<uintmax_t> free_bytes_ = std::vector<uintmax_t>(kSwitches, 1ULL << 39);
   bool is_whole_ = true;
+  bool probes_ = true;
+  std::optional<sampled::WindowSamples> samples_;
+  std::vector<protocol::WindowSpan> undone_;
   int64_t mirrored_ = 0;
+  std::vector<std::filesystem::path> synced_;
 
   int64_t loss_percent_ = 0;
   std::function<void(uint32_t, protocol::RecordingReport&)> tamper_;

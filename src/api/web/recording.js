@@ -5,7 +5,7 @@ import { byId, html, render } from "./dom.js";
 import { counted, dateAndTime, duration, whole } from "./format.js";
 import { bitsOf } from "./prefix.js";
 import { resultView } from "./query_detail.js";
-import { badge, note } from "./widgets.js";
+import { badge, note, warning } from "./widgets.js";
 
 const MAX_RESULTS = 100;
 
@@ -26,11 +26,12 @@ const oneResult = (result, isAlone) =>
       result.seconds && `for ${duration(result.seconds)} `, html("small", {}, counted(result.rows.length, "row"))),
     resultView({ ...result, query: null }));
 
-function answerView({ title, results, page, error }) {
+function answerView({ title, results, page, error, begins }) {
   const progress = page && `Read ${whole(page.windows_done)} of ${counted(page.windows, "window")}`;
   return [
     title && html("h3", {}, title),
     error && html("pre", { class: "alarm" }, error.message),
+    begins && warning(`The cluster began later, so this covers only the time from ${dateAndTime(begins)}.`),
     progress && note(page.awaits_budget ? `${progress}; waiting for spare budget.` : `${progress}.`),
     results.map((result) => oneResult(result, results.length === 1)),
   ];
@@ -67,8 +68,9 @@ export class RecordingView {
       answers.push(answer);
       try {
         const parameters = total ? { ...times, total } : { to: "0s", ...times, windows: MAX_RESULTS };
-        const { id, first_window, last_window } = await post(`past?${new URLSearchParams(parameters)}`,
+        const { id, first_window, last_window, begins } = await post(`past?${new URLSearchParams(parameters)}`,
           { sources: [{ path: "question", text }] });
+        answer.begins = begins;
         times = { from: first_window, to: last_window };
         for (let after = 0; after !== null && turn === this.turn; after = answer.page.next) {
           answer.page = await get(`past/${id}?after=${after}`);

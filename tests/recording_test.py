@@ -144,6 +144,22 @@ class RecordingTest(ClusterTestCase):
         self.succeed("down", "--purge")
         self.assertEqual(list(self.dir.glob("recording-*")), [])
 
+    def test_a_scenario_with_an_outage_records_and_a_long_query_stops_no_test(self):
+        outage = '[[outage]]\nname = "switch-3"\nstart_window = 500\n'
+        self.succeed("up", "--scenario", self.write("s.toml", SCENARIO + outage))
+        self.api = self.processes("planner")[0]["api"]
+        text = "query a every 1h { packets | reduce n = count() } query b = syn_flood(n = 1_000);"
+        tested = ("query", "test", self.write("t.npq", text), "--json", "--dir", self.dir)
+
+        def alerts():
+            window = self.let_pass(1)
+            done = needlepoint(*tested, "--from", window, "--to", window)
+            hourly, flood = map(json.loads, done.stdout.splitlines())
+            self.assertEqual(done.returncode, 3 if "error" in hourly else 0, done.stderr)
+            return flood["alert"]
+
+        eventually(alerts)
+
     def test_a_question_keeps_to_its_tokens_nets_and_outlives_its_planner_but_not_its_client(self):
         self.succeed("up", "--scenario", self.write("s.toml", SCENARIO))
         self.api = self.processes("planner")[0]["api"]

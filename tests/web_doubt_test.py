@@ -49,6 +49,34 @@ class DoubtTest(OnCallTestCase):
         result["suspects"] = [{"port": 80, "n": 900}]
         self.assertIn("peak 900 or more", self.drawn("graph", graph, result))
 
+    def test_an_early_or_ending_alert_and_an_estimate_are_shown_for_what_they_are(self):
+        self.start_quiet()
+        firing = "m.alertsView(data, status)"
+        early = {**alert("h", 1, certainty="suspected"), "since_window": 500}
+        text = self.drawn("alerts", firing, [early])
+        self.assertIn("early", text)
+        self.assertNotIn("missing", text)
+        for answer, window, values in ("present", 20, {"n": 99}), ("absent", 21, None):
+            latest = {"answer": answer, "window": window, "values": values}
+            self.assertIn("n 99", self.drawn("alerts", firing, [alert("h", 1, latest=latest)]))
+        event = {**early, "event": "start", "early": True, "window": 0, "start": "1970-01-01"}
+        log = "(() => { const log = new m.EventLog(); log.add(data); return log.view() })()"
+        self.assertIn("00:00:01", self.drawn("alerts", log, event))
+
+        entries = [({}, [1, 9]), ({"port": 80}, [80, 120])]
+        affected = [{"keys": keys, "bounds": {"n": bounds}} for keys, bounds in entries]
+        result = {"version": 1, "window": 1, "keys": ["port"], "rows": [], "affected": affected}
+        sampled = {"one_in": 8, "estimate": [{"port": 80, "n": 99}, {"port": 81, "n": 8}]}
+        text = self.drawn("query_detail", "m.resultView(data)", {**result, "sampled": sampled})
+        for part in "99 (80 to 120)", "8 (1 to 9)", "any other key":
+            self.assertIn(part, text)
+        graph = """await import("./series.js").then(({ Series }) => {
+            const series = new Series({key: {}, isGroup: true}, {first: 0, last: 2}, 1);
+            series.add(data);
+            return m.graphView(series, "q", status) })"""
+        result["suspects"] = [{"port": 80, "n": 80}]
+        self.assertIn("peak 80 or more", self.drawn("graph", graph, result))
+
     def test_an_alert_that_was_open_but_in_doubt_is_listed(self):
         self.start_quiet()
         listed = "`${new m.Attacks({first: 10, last: 20}, 1).list(data).length}`"

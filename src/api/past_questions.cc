@@ -61,8 +61,8 @@ absl::StatusOr<std::shared_ptr<const past::Question>> MakeQuestion(
   size_t table_bytes = 0;
   for (const query::TableRef& table : request.query.tables) table_bytes += table->packed().size();
   if (table_bytes > kMostTableBytesOfQuestion)
-    return OverLimit("its tables may take at most {} bytes when compressed",
-                     kMostTableBytesOfQuestion);
+    return BadInput("its tables may take at most {} bytes when compressed",
+                    kMostTableBytesOfQuestion);
   if (latest->plan->members.level < protocol::kRecordingLevel)
     return BadInput("the cluster's older nodes have no recording: finish the upgrade first");
   if (cluster.config.recording_bytes == 0)

@@ -1,5 +1,7 @@
 #include "cli/backtest.h"
 
+#include <absl/strings/match.h>
+
 #include <array>
 #include <cstdint>
 #include <string>
@@ -7,6 +9,7 @@
 
 #include "cli/result_text.h"
 #include "cli/text_table.h"
+#include "past/limits.h"
 #include "past/scans.h"
 
 namespace needlepoint::cli {
@@ -85,22 +88,27 @@ absl::Status TestQueries(const ChangeOptions& options) {
   size_t untested = 0;
   for (const query::Query& query : loaded.queries) {
     Json report = {{"query", query.name}};
-    if (const absl::Status fit = past::DivideIntoScans(query, kSecond).status(); !fit.ok()) {
+    for (const char* name : kOutcomeNames) report[name] = 0;
+    report["stretches"] = Json::array();
+    absl::Status fit = past::DivideIntoScans(query, kSecond).status();
+    if (fit.ok()) {
+      fit = AskAboutPast(options.remote, SourcesOf(query, loaded.sources), options.past,
+                         [&](const Json& result) {
+                           AddResult(result, report);
+                           return absl::OkStatus();
+                         });
+      // Any other failure would be that of all the queries.
+      if (!fit.ok() && !absl::StrContains(fit.message(), past::kNoWholeWindow)) return fit;
+    }
+    if (!fit.ok()) {
       ++untested;
-      report["error"] = std::string(fit.message());
+      report = {{"query", query.name}, {"error", std::string(fit.message())}};
       NP_RETURN_IF_ERROR(Print(
           options.remote.json
               ? api::Dump(report) + '\n'
               : fmt::format("{}: cannot be tested: {}\n", query.name, Plain(report["error"]))));
       continue;
     }
-    for (const char* name : kOutcomeNames) report[name] = 0;
-    report["stretches"] = Json::array();
-    NP_RETURN_IF_ERROR(AskAboutPast(options.remote, SourcesOf(query, loaded.sources), options.past,
-                                    [&](const Json& result) {
-                                      AddResult(result, report);
-                                      return absl::OkStatus();
-                                    }));
     NP_RETURN_IF_ERROR(
         Print(options.remote.json ? api::Dump(report) + '\n' : BacktestText(report)));
   }

@@ -101,8 +101,10 @@ absl::Status InspectPast(const InspectOptions& options, Inspection& inspection) 
   past.one_in =
       std::max<int64_t>(inspection.BestOneIn(), counts.sampled ? counts.sampled->one_in : 1);
   inspection.one_in = std::min<int64_t>(past.one_in, UINT32_MAX);
-  NP_ASSIGN_OR_RETURN(const query::Result sample,
+  NP_ASSIGN_OR_RETURN(query::Result sample,
                       AskRecording(options.remote, past, allocate::InspectionSample(victim)));
+  if (sample.sampled && !sample.sampled->estimate.empty())
+    sample.rows = std::move(sample.sampled->estimate);
   inspection.sample = PacketsIn(sample);
   return absl::OkStatus();
 }

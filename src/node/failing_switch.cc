@@ -56,14 +56,16 @@ class FailingSwitch::Life : public runtime::Environment, public std::enable_shar
 
 FailingSwitch::FailingSwitch(const runtime::Cluster& cluster, uint32_t index,
                              runtime::Environment& environment, switches::PlanSubscriber& plans,
-                             const traffic::Scenario& scenario, int workers)
+                             const traffic::Scenario& scenario, int workers,
+                             std::shared_ptr<switches::Recorder> recorder)
     : cluster_(cluster),
       index_(index),
       name_(cluster.topology.switches[index].name),
       environment_(environment),
       plans_(plans),
       scenario_(scenario),
-      workers_(workers) {}
+      workers_(workers),
+      recorder_(std::move(recorder)) {}
 
 FailingSwitch::~FailingSwitch() = default;
 
@@ -114,6 +116,7 @@ void FailingSwitch::BeginLife(Window first) {
                                                        Must(open()), workers_, open);
   life_->node->StayDownUntil(first);
   life_->node->SlowDown(scenario_.DelaysOf(name_));
+  life_->node->RecordWith(recorder_);
   life_->node->Start();
 }
 

@@ -18,9 +18,10 @@ bool IsUnreachable(const traffic::Scenario& scenario, const std::string& switch_
 class FailingSwitch : public runtime::Node {
  public:
   // As for a SwitchNode, but the packets are the scenario's. That outlives this, and has a switch
-  // of this one's name.
+  // of this one's name. The recorder may be null.
   FailingSwitch(const runtime::Cluster& cluster, uint32_t index, runtime::Environment& environment,
-                switches::PlanSubscriber& plans, const traffic::Scenario& scenario, int workers);
+                switches::PlanSubscriber& plans, const traffic::Scenario& scenario, int workers,
+                std::shared_ptr<switches::Recorder> recorder);
   ~FailingSwitch() override;
 
   void Start() override;
@@ -43,6 +44,7 @@ class FailingSwitch : public runtime::Node {
   switches::PlanSubscriber& plans_;
   const traffic::Scenario& scenario_;
   const int workers_;
+  const std::shared_ptr<switches::Recorder> recorder_;
 
   std::shared_ptr<Life> life_;
   Window life_from_ = 0;

@@ -200,7 +200,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
         return BadInput("a scenario's outages need switches that count all their own packets");
       if (follows) return BadInput("its scenario has outages");
       FailingSwitch node(cluster, seat.id, self->loop(), plans, *scenario,
-                         static_cast<int>(threads));
+                         static_cast<int>(threads), recorder);
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
     }
   }

@@ -4,14 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
 #include <utility>
 
 #include "packet/merged_prefixes.h"
-#include "past/groups.h"
 #include "past/limits.h"
-#include "past/scans.h"
-#include "query/compile.h"
 #include "query/table.h"
 
 namespace needlepoint::past {
@@ -28,6 +24,7 @@ constexpr Nanos kLeastDenseTime = 600 * kSecond;
 constexpr Nanos kVictimDelay = 60 * kSecond;
 
 constexpr size_t kMostJobs = 64;
+constexpr size_t kMostBytesOfAnswers = 12 * kMostGroupBytes;  // Past it, no other is begun.
 constexpr Nanos kLongestSealWait = 4 * kSecond;
 constexpr Nanos kTableLife = 60 * kSecond;
 constexpr size_t kUnpackedGrowth = 4;  // Of a table's bytes, roughly.
@@ -37,15 +34,6 @@ bool IsValid(const protocol::AskRecording& ask) {
          ask.windows <= kMostWindows / ask.spans && ask.rows >= 0 && ask.one_in > 0 &&
          ask.one_in <= kSparsestRecord &&
          (!ask.addresses || ask.addresses->size() == ask.terms.size());
-}
-
-// Where the switch was a member in that window, if it was. Empty if the planner does not say.
-std::optional<std::string_view> AddressIn(const protocol::AskRecording& ask, Window window) {
-  for (size_t i = 0; i < ask.terms.size(); ++i) {
-    if (ask.terms[i].first <= window && window <= ask.terms[i].last)
-      return ask.addresses ? (*ask.addresses)[i] : std::string_view();
-  }
-  return std::nullopt;
 }
 
 size_t PackedBytesOf(const protocol::AskRecording& ask) {
@@ -204,7 +192,7 @@ bool Agent::Receive(protocol::NodeId from, protocol::Message& message) {
 void Agent::Ask(protocol::NodeId from, protocol::AskRecording ask) {
   const Nanos now = environment_.Steady();
   const auto known = std::ranges::find_if(
-      jobs_, [&](const auto& job) { return job->from == from && job->ask.id == ask.id; });
+      jobs_, [&](const auto& job) { return job->from == from && job->id == ask.id; });
   protocol::RecordingReport report{ask.id};
   if (known != jobs_.end()) {
     // An answer may be on its way. If it was lost, the work is done again once the job is
@@ -214,19 +202,21 @@ void Agent::Ask(protocol::NodeId from, protocol::AskRecording ask) {
   } else if (!IsValid(ask)) {
     report.state = State::kFailed;
   } else if (HasRoomFor(ask)) {
-    const auto job = std::make_shared<Job>();
+    std::vector<query::TableRef> tables;
     for (const std::string& id : ask.tables) {
       if (const auto held = tables_.find(id); held != tables_.end()) {
-        job->tables.push_back(held->second.first);
+        tables.push_back(held->second.first);
       } else if (!ask.packed_tables.contains(id)) {
         report.state = State::kLacksTables;
         return environment_.Send(from, report);
       }
     }
-    job->from = from;
+    const auto job =
+        std::make_shared<Job>(Job{from, ask.id, ask.first + ask.spans * ask.windows, now});
     job->packed_bytes = PackedBytesOf(ask);
-    job->ask = std::move(ask);
-    job->asked = now;
+    job->answer = std::make_unique<Answer>(
+        Answer::Source{options_->self.name, options_->place, options_->is_sampled}, std::move(ask),
+        std::move(tables));
     jobs_.push_back(job);
     if (!std::exchange(tidying_, true)) Tidy();
     return StartJob();
@@ -260,9 +250,7 @@ void Agent::HoldTables(const std::vector<query::TableRef>& used) {
 void Agent::Tidy() {
   const Nanos now = environment_.Steady();
   std::erase_if(jobs_, [&](const std::shared_ptr<Job>& job) {
-    const bool is_over = now - job->answered.value_or(job->asked) > kAskLife;
-    if (is_over) job->abandoned = true;
-    return is_over;
+    return now - job->answered.value_or(job->asked) > kAskLife;
   });
   std::erase_if(tables_, [&](const auto& table) { return now - table.second.second > kTableLife; });
   StartJob();
@@ -270,99 +258,69 @@ void Agent::Tidy() {
   if (tidying_) environment_.After(kAskPeriod, [this] { Tidy(); });
 }
 
-// The planner repeats its question, and the work then begins anew.
 void Agent::Rest(bool rests) {
   disk_.HoldSyncs(rests_ = rests);
-  if (!rests || !working_) return StartJob();
-  working_->abandoned = true;
-  jobs_.remove(working_);
+  StartJob();
+}
+
+// Of those whose windows are written and judged, the one that has had the fewest turns.
+std::shared_ptr<Agent::Job> Agent::NextJob() const {
+  size_t bytes = 0;
+  for (const auto& job : jobs_) bytes += job->group_bytes;
+  const Window overdue = (environment_.Now() - kLongestSealWait) / options_->place.window_length;
+  std::shared_ptr<Job> next;
+  for (const auto& job : jobs_) {
+    const bool is_ready =
+        (last_written_ >= job->end - 1 && !judge_.IsOpen(job->end - 1)) || overdue >= job->end;
+    const bool may_go = job->turns > 0 || (is_ready && bytes < kMostBytesOfAnswers);
+    if (!job->answered && may_go && (!next || job->turns < next->turns)) next = job;
+  }
+  return next;
 }
 
 void Agent::StartJob() {
-  const auto can_start = [&](const std::shared_ptr<Job>& job) {
-    const Window end = job->ask.first + job->ask.spans * job->ask.windows;
-    return !job->answered &&
-           ((last_written_ >= end - 1 && !judge_.IsOpen(end - 1)) ||
-            (environment_.Now() - kLongestSealWait) / options_->place.window_length >= end);
-  };
-  const auto next = std::ranges::find_if(jobs_, can_start);
-  if (working_ || rests_ || next == jobs_.end()) return;
-  working_ = *next;
-  working_->verdicts = disk_.unwritten();
-  if (const std::optional<Verdict> suspicion = judge_.Suspicion())
-    working_->verdicts.push_back(*suspicion);
-  const auto work = [options = options_, job = *next] {
-    if (options->yield) options->yield();
-    job->report = {job->ask.id, State::kDone};
-    if (const absl::Status answered = Answer(*options, *job); !answered.ok() && !job->abandoned) {
-      spdlog::warn("cannot answer from the recording: {}", std::string(answered.message()));
-      job->report = {job->ask.id, State::kFailed};
-    }
-  };
-  environment_.OffloadApart(kScanningLane, work, [this, job = *next] {
-    working_.reset();
-    job->answered = environment_.Steady();
-    HoldTables(std::exchange(job->tables, {}));
-    if (!job->abandoned) environment_.Send(job->from, std::move(job->report));
-    std::erase_if(jobs_, [&](const auto& other) {
-      return other != job && other->from == job->from && other->answered;
-    });
-    if (!std::exchange(tidying_, true)) Tidy();
-    StartJob();
-  });
+  if (working_ || rests_ || jobs_.empty()) return;
+  const std::shared_ptr<Job> job = NextJob();
+  if (!job) return;
+  working_ = true;
+  std::vector<Verdict> verdicts = disk_.unwritten();
+  if (const std::optional<Verdict> suspicion = judge_.Suspicion()) verdicts.push_back(*suspicion);
+  const auto is_done = std::make_shared<absl::StatusOr<bool>>();
+  environment_.OffloadApart(
+      kScanningLane,
+      [options = options_, job, verdicts, is_done] {
+        if (options->yield) options->yield();
+        *is_done = job->answer->Continue(options->turn, verdicts);
+      },
+      [this, job, is_done] {
+        working_ = false;
+        EndTurn(job, *is_done);
+        if (!std::exchange(tidying_, true)) Tidy();
+        StartJob();
+      });
 }
 
-absl::Status Agent::Answer(const Options& options, Job& job) {
-  const protocol::AskRecording& ask = job.ask;
-  for (auto& [id, packed] : std::exchange(job.ask.packed_tables, {})) {
-    NP_ASSIGN_OR_RETURN(query::TableRef table, query::Table::Unpack(std::move(packed), id));
-    job.tables.push_back(std::move(table));
+void Agent::EndTurn(const std::shared_ptr<Job>& job, const absl::StatusOr<bool>& is_done) {
+  ++job->turns;
+  job->windows_read = job->answer->windows_read();
+  job->group_bytes = job->answer->Bytes();
+  const bool is_wanted = std::ranges::count(jobs_, job) > 0;
+  if (is_wanted && is_done.ok() && !*is_done) return;
+  const std::unique_ptr<Answer> answer = std::move(job->answer);
+  job->answered = environment_.Steady();
+  job->group_bytes = 0;
+  HoldTables(answer->TakeTables());
+  if (!is_wanted) return;
+  protocol::RecordingReport report{job->id, is_done.ok() ? State::kDone : State::kFailed};
+  if (is_done.ok()) {
+    report.scans = answer->TakeScans();
+  } else {
+    spdlog::warn("cannot answer from the recording: {}", std::string(is_done.status().message()));
   }
-  NP_ASSIGN_OR_RETURN(std::vector<query::Query> queries, query::CompileStored({"-", ask.query}));
-  if (queries.size() != 1) return BadInput("a question must have one query");
-  NP_ASSIGN_OR_RETURN(
-      const ScannedQuery scanned,
-      DivideIntoScans(std::move(queries[0]), ask.windows * options.place.window_length));
-  if (scanned.Fingerprint() != ask.fingerprint) return BadInput("the planner has another release");
-
-  std::map<int64_t, std::vector<size_t>> by_lag;
-  std::deque<Groups> groups;
-  for (size_t i = 0; i < scanned.scans.size(); ++i) {
-    by_lag[scanned.scans[i].lag].push_back(i);
-    groups.emplace_back(scanned.scans[i], options.self.name,
-                        kMostGroupBytes / scanned.scans.size());
-  }
-  job.report.scans.resize(ask.spans * groups.size());
-  RingReader reader(options.place, job.verdicts);
-  Dice dice(ask.id);
-  for (const auto& [lag, scans] : by_lag) {
-    const auto suffices = [&, &scans = scans](const std::vector<Prefix>& nets) {
-      return std::ranges::all_of(scans, [&](size_t i) { return scanned.scans[i].KeepsTo(nets); });
-    };
-    for (int64_t span = 0; span < ask.spans; ++span) {
-      const Window first = ask.first + (span - lag) * ask.windows;
-      bool has_strays = false;
-      bool is_unchecked = false;
-      for (Window window = first; window < first + ask.windows; ++window) {
-        if (job.abandoned) return absl::CancelledError("");
-        job.windows_read += lag == by_lag.begin()->first ? 1 : 0;
-        const std::optional<std::string_view> address = AddressIn(ask, window);
-        const std::optional<Record> record = reader.Read(window, suffices, address.value_or(""));
-        // It took itself for a member, and a restore may have made the plans forget that it was.
-        has_strays |= record && !address;
-        if (!record || !address) continue;
-        is_unchecked |=
-            (record->doubts & kUnchecked) != 0 && (options.is_sampled || record->head.stint != 0);
-        for (const size_t i : scans) groups[i].Add(*record, ask.one_in, dice);
-      }
-      for (const size_t i : scans) {
-        auto& scan = job.report.scans[span * groups.size() + i] = groups[i].Finish(ask.rows);
-        scan.lacks_packets |= has_strays;
-        if (is_unchecked && ask.addresses) scan.unchecked = true;
-      }
-    }
-  }
-  return absl::OkStatus();
+  environment_.Send(job->from, std::move(report));
+  std::erase_if(jobs_, [&](const auto& other) {
+    return other != job && other->from == job->from && other->answered;
+  });
 }
 
 }  // namespace needlepoint::past

@@ -4,7 +4,6 @@
 // window that the disk has no time or room for is a gap.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -14,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "past/answer.h"
 #include "past/disk_queue.h"
 #include "past/judge.h"
 #include "past/sampler.h"
@@ -42,6 +42,7 @@ class Agent final : public switches::Recorder {
     std::string address;                  // As in the plan.
     bool may_recount = false;             // See Judge, for the next too.
     bool time_leaps = false;
+    Nanos turn = 250 * kMillisecond;  // Of one question, in real time.
   };
 
   Agent(Options options, runtime::Environment& environment);
@@ -49,7 +50,8 @@ class Agent final : public switches::Recorder {
   // For a sampled switch, between End and Keep.
   void Describe(const sampled::WindowSamples& samples);
 
-  // While it rests, it answers no question and syncs nothing, so that its threads can be ended.
+  // While it rests, it begins no turn of a question and syncs nothing, so that its threads can be
+  // ended.
   void Rest(bool rests);
   bool IsIdle() const { return !working_ && disk_.IsIdle(); }
 
@@ -62,22 +64,26 @@ class Agent final : public switches::Recorder {
  private:
   struct Job {
     protocol::NodeId from;
-    protocol::AskRecording ask;
+    uint64_t id = 0;
+    Window end = 0;   // After its windows.
     Nanos asked = 0;  // The last time, on the steady clock.
     std::optional<Nanos> answered;
+    std::unique_ptr<Answer> answer;  // Until then. The scanning thread has it during a turn.
+
     size_t packed_bytes = 0;  // Of the tables that came with it.
-    std::vector<query::TableRef> tables;
-    std::vector<Verdict> verdicts;  // That the files may lack.
-    std::atomic<bool> abandoned = false;
-    std::atomic<int64_t> windows_read = 0;
-    protocol::RecordingReport report;
+
+    // As of its last turn.
+    int64_t turns = 0;
+    int64_t windows_read = 0;
+    size_t group_bytes = 0;
   };
 
-  static absl::Status Answer(const Options& options, Job& job);
   void PassOnVerdicts();
   void RefuteStintsAhead(Window closed, uint64_t own);
   void Ask(protocol::NodeId from, protocol::AskRecording ask);
+  std::shared_ptr<Job> NextJob() const;
   void StartJob();
+  void EndTurn(const std::shared_ptr<Job>& job, const absl::StatusOr<bool>& is_done);
   void Tidy();
   bool HasRoomFor(const protocol::AskRecording& ask) const;
   void HoldTables(const std::vector<query::TableRef>& used);
@@ -100,7 +106,7 @@ class Agent final : public switches::Recorder {
   Nanos victims_heard_ = 0;
 
   std::list<std::shared_ptr<Job>> jobs_;
-  std::shared_ptr<Job> working_;
+  bool working_ = false;
   bool rests_ = false;
   bool tidying_ = false;
   std::map<std::string, std::pair<query::TableRef, Nanos>> tables_;  // With their last use.

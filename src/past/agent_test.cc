@@ -71,7 +71,9 @@ TEST_F(AgentTest, SyncsEachWindowAndItsFolder) {
 
 TEST_F(AgentTest, RestsForARestartAndThenAnswers) {
   Start(/*samples_per_window=*/1'000);
-  Play(1, 500);
+  switches_[0].options.turn = 0;
+  Restart(0);
+  Play(5, 500);
   Agent& agent = *switches_[0].agent;
   switches_[0].environment->SetOffloadTime(kSecond);
   time_.After(100 * kMillisecond, [&] {
@@ -82,8 +84,42 @@ TEST_F(AgentTest, RestsForARestartAndThenAnswers) {
     EXPECT_TRUE(agent.IsIdle());
     agent.Rest(false);
   });
-  EXPECT_EQ(Outcomes(), "=");
-  EXPECT_GT(time_.Now(), window_ * kLength + 2 * kSecond) << "the first scan was abandoned";
+  EXPECT_TRUE(Ask({.query = query::CompileBody(kVictimsSources), .total = true}).at(0).IsExact());
+}
+
+TEST_F(AgentTest, ASmallQuestionOvertakesACostlyOne) {
+  Start(/*samples_per_window=*/1'000);
+  switches_[0].options.turn = 0;
+  Restart(0);
+  Play(100, 10);
+  switches_[0].environment->SetOffloadTime(100 * kMillisecond);
+  Open({.query = query::CompileBody(kVictimsSources), .total = true});
+  const std::shared_ptr<Inquiry> costly = inquiry_;
+  time_.RunFor(kSecond);
+  const Nanos asked = time_.Now();
+  EXPECT_TRUE(Checked(kVictimsSources, window_ - 1).at(0).IsExact());
+  EXPECT_LT(time_.Now() - asked, kSecond);
+}
+
+TEST_F(AgentTest, AThinnedListHasARowForEachSampleThoughARouterHasTwoRates) {
+  Start(/*samples_per_window=*/1'000);
+  switches_[0].options.is_sampled = true;
+  Restart(0);
+  samples_ = {.unit = 1, .one_in = 8};
+  Play(10, 900);
+  const query::Query like_packets =
+      query::CompileBody("packets | filter ip.dst == 198.51.100.7 | map ip.dst");
+  const query::Result list = Ask({.query = like_packets, .total = true, .one_in = 8}).at(0);
+  EXPECT_NEAR(list.sampled.value_or(query::Sampling{}).estimate.size(), 27'000 * 0.33 * 0.95 / 8,
+              150);
+}
+
+TEST_F(AgentTest, AQuestionOverALimitIsBadInput) {
+  const Request request{
+      .query = query::CompileBody(kVictimsSources), .from = kFirst, .count = 2'000};
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      Question::Make(request, config_, {.stretches = {{kFirst}}}, kFirst, members_, {}, kFirst)
+          .status()));
 }
 
 TEST_F(AgentTest, SaysIfTheClusterBeganLaterThanWasAsked) {

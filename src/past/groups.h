@@ -35,6 +35,8 @@ class Groups {
   // Lists the largest groups, and then begins anew.
   protocol::RecordedScan Finish(size_t rows);
 
+  size_t bytes() const { return bytes_; }
+
  private:
   struct Group {
     absl::InlinedVector<bounds::Wide, 3> values;

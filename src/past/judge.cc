@@ -25,7 +25,8 @@ void Judge::NoteStep() {
   if (stint_.clock == Stint::Clock::kRight) former_ = stint_;
   stint_ = {environment_.Random() | 1, stint_.offset + step, now, WindowAt(now - step)};
   recounted_.reset();
-  for (Window* window : {&named_, &pulled_, &settled_}) *window = std::min(*window, WindowAt(now));
+  for (Window* window : {&named_, &found_, &pulled_, &settled_})
+    *window = std::min(*window, WindowAt(now));
 }
 
 void Judge::Hear(protocol::NodeId from, const protocol::Message& message) {
@@ -59,7 +60,10 @@ void Judge::HearPull(protocol::NodeId from, const protocol::Pull& pull) {
   const Nanos tolerance = timekeeping::SwitchTolerance(options_.window_length);
   if (pull.time_agreed && pull.sent >= now - tolerance) Vote(from, pull.sent <= now + tolerance);
   if (!pull.turns.empty()) pulled_ = std::max(pulled_, std::min(pull.window, WindowAt(now)));
-  if (pull.recounted) HearRecount({*pull.recounted, *pull.recounted});
+  if (pull.recounted) {
+    HearRecount({*pull.recounted, *pull.recounted});
+    found_ = std::max(found_, std::min(*pull.recounted, WindowAt(now)));
+  }
   if (!pull.recounted_windows) return;
   HearRecount(*pull.recounted_windows);
   named_ = std::max(named_, std::min(pull.recounted_windows->last, WindowAt(now)));
@@ -149,7 +153,7 @@ bool Judge::IsOpen(Window window) const {
 }
 
 std::optional<Verdict> Judge::Suspicion() const {
-  if (named_ < 0 || settled_ > named_ + 1) return std::nullopt;
+  if (named_ < 0 || found_ < named_ || settled_ > named_ + 1) return std::nullopt;
   return Verdict{.first = named_ + 1, .raises = kRecounted};
 }
 

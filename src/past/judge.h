@@ -82,6 +82,7 @@ class Judge {
 
   std::optional<protocol::WindowSpan> recounted_;  // The latest such windows, with no gap.
   Window named_ = -1;  // The last window of any result that has named the switch for transit.
+  Window found_ = -1;  // The last whose own sample has shown transit.
   Window closed_ = -1;
   Window pulled_ = -1;   // The last that a stream node has asked about.
   Window settled_ = -1;  // All results before it are committed.

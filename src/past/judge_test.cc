@@ -20,7 +20,8 @@ class JudgeTest : public RecordingsTest {
   }
 
   void Name(uint32_t s, Window first, Window last) {
-    Tell(s, protocol::Pull{.recounted_windows = protocol::WindowSpan{first, last}});
+    Tell(s,
+         protocol::Pull{.recounted = last, .recounted_windows = protocol::WindowSpan{first, last}});
   }
 
   void Settle() {
@@ -125,6 +126,9 @@ TEST_F(JudgeTest, TransitGoesOnUntilALaterResultShowsNone) {
   EXPECT_EQ(Outcomes(), "=bbb");
   Settle();
   EXPECT_EQ(Outcomes(), "=b==");
+  Tell(0, protocol::Pull{.recounted = kFirst + 2, .recounted_windows = {{kFirst + 2, kFirst + 3}}});
+  Play(1, 100);
+  EXPECT_EQ(Outcomes(), "=baa=") << "it was over by the end of that long window";
 }
 
 TEST_F(JudgeTest, AQuestionWaitsForTheLiveResultsOfItsLastWindow) {

@@ -9,6 +9,9 @@ namespace needlepoint::past {
 
 inline constexpr Window kMostWindows = 1'000'000;  // Of one question.
 
+inline constexpr char kNoWholeWindow[] =
+    "the cluster has no whole window of the query in that time";
+
 inline constexpr Nanos kAskPeriod = 500 * kMillisecond;
 inline constexpr Nanos kAskLife = 2 * kSecond;  // After its last repeat, or after its answer.
 inline constexpr Nanos kLongestSilence = 4 * kSecond;

@@ -218,8 +218,8 @@ bounds::Row MergedScan::RowOf(bounds::Cells key, const Group* group,
   }
   if (shape_.scan.lists && group != nullptr) {
     const auto [whole, sampled] = measures[0].sum;
-    row.fewest = row.most =
-        whole + (view == View::kEstimate ? sampled : (sampled + one_in_ - 1) / one_in_);
+    const int64_t each = view == View::kEstimate ? listed_one_in_ : one_in_;
+    row.fewest = row.most = whole + (sampled + each - 1) / each;
   }
   for (size_t place = 1; place <= shape_.scan.small_parts.size(); ++place) {
     if (Adds(FoldAt(shape_.scan, place))) {

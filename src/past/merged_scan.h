@@ -47,6 +47,9 @@ class MergedScan {
   void Add(const protocol::RecordedScan& reported);  // It must fit.
   void MarkLacking() { lacks_packets_ = true; }
 
+  // The estimate of a list then has one row for so many packets.
+  void ListOneIn(int64_t one_in) { listed_one_in_ = one_in; }
+
   bounds::Relation Rows(View view) const;
 
  private:
@@ -98,6 +101,7 @@ class MergedScan {
   absl::flat_hash_map<std::string, Group> groups_;
   std::vector<Totals> totals_;  // By place.
   int64_t one_in_ = 1;
+  int64_t listed_one_in_ = 1;
   int64_t packets_ = 0;  // These two are of the samples.
   int64_t lost_ = 0;
   bool lacks_packets_ = false;

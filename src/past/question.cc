@@ -47,13 +47,12 @@ absl::Status ChooseSpans(const Request& request, const Timeline& timeline, Windo
   if (question.spans <= 0 && request.to.value_or(kNever) < from)
     return BadInput("nothing is known before the cluster began, at {}",
                     FormatInstant(from * question.window_length));
-  if (question.spans <= 0)
-    return BadInput("the cluster has no whole window of the query in that time");
+  if (question.spans <= 0) return BadInput("{}", kNoWholeWindow);
   if (question.spans > kMostWindows / period.windows)
-    return OverLimit("a question may be about at most {} windows", kMostWindows);
+    return BadInput("a question may be about at most {} windows", kMostWindows);
   if (request.total) question.windows = std::exchange(question.spans, 1);
   if (question.FirstOf(question.spans) > period.LastOf(now + kMostWindowsAhead) + 1)
-    return OverLimit("a question may wait for at most {} windows", kMostWindowsAhead);
+    return BadInput("a question may wait for at most {} windows", kMostWindowsAhead);
   return absl::OkStatus();
 }
 
@@ -269,8 +268,11 @@ Finding Conclude(const Question& question, int64_t span,
                       .unchecked = std::ssize(unchecked),
                       .one_in = one_in,
                       .chance = question.chance};
-    // That of a list of packets would only repeat each one.
-    if (question.scanned.steps.size() > 1 || !scans[0].lists)
+    // That of a list of packets would only repeat each one. If the list was thinned on request, it
+    // has each sample once, while the rows have only the packets that are certain.
+    const bool is_list = question.scanned.steps.size() == 1 && scans[0].lists;
+    if (is_list) merged[0].ListOneIn(question.one_in);
+    if (!is_list || question.one_in > 1)
       result.sampled->estimate = render(evaluate(View::kEstimate)).rows;
   }
   result.query = question.query.name;

@@ -152,7 +152,7 @@ absl::StatusOr<ScannedQuery> DivideIntoScans(query::Query query, Nanos length) {
   divider.Resolve(query.steps.size() - 1, 0);
   if (divider.divided.scans.size() > kMostScans ||
       divider.divided.steps.size() > kMostUnrolledSteps)
-    return OverLimit("the query reads the packets in over {} ways", kMostScans);
+    return BadInput("the query reads the packets in over {} ways", kMostScans);
   std::ranges::for_each(divider.divided.scans, AddSmallParts);
   return std::move(divider.divided);
 }

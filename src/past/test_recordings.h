@@ -55,6 +55,7 @@ class RecordingsTest : public testing::Test {
       options.place.sync = [this](const std::filesystem::path& path) { synced_.push_back(path); };
       options.samples_per_window = samples_per_window;
       options.workers = 2;
+      options.turn = s == 1 ? 0 : 3'600 * kSecond;  // So that real time has no say.
       Restart(s);
     }
   }

@@ -69,24 +69,34 @@ const VALUES = { title: "Values", cell: valuesText };
 // An early suspicion names the window before its own.
 const causeOf = ({ window, early, certainty }) => window + (early && certainty === "suspected" ? 1 : 0);
 
+const earlyMark = () => [" ", html("span", { title: "Its window's result is still to come." }, badge("plain", "early"))];
+const isEarly = (alert, status) => Boolean(alert.key) && !alert.latest && alert.since_window >= status.window - 1;
+
+// By alert: the last result that had its values, which may be much later than its last event.
+let lastKnown = new Map();
+
 // An event has the values of its own window, but a firing alert should show the latest.
 function latestValues(alert, status) {
   const { latest } = alert;
   const isCurrent = latest?.answer === "present" || (latest?.suspected && isSuspected(alert));
   if (isCurrent && !status.health.results_stopped) return valuesText(latest);
-  const [known, window] = latest?.values ? [latest, latest.window] : [alert, alert.values_window];
+  const last = lastKnown.get(alert.id);
+  const [known, window] = latest?.values || last?.window >= alert.values_window
+    ? [last, last.window] : [alert, alert.values_window];
+  const windows = Math.round(alert.seconds / status.window_seconds) || 1;
   const now = { absent: badge("plain", "ending"), unknown: badge("degraded", "in doubt") };
   const before = Object.keys(known.values ?? {}).length > 0;
   return [
     now[isSuspected(alert) && latest && !isCurrent ? "absent" : latest?.answer],
-    before && html("small", {}, `${valuesText(known)} at ${windowStart(window, status)}`),
+    before && html("small", {}, `${valuesText(known)} at ${windowStart(window - windows + 1, status)}`),
   ];
 }
 
 export function alertsView(alerts, status) {
+  lastKnown = new Map(alerts.map(({ id, latest }) => [id, latest?.values ? latest : lastKnown.get(id)]));
   const since = (alert) => badge(isSuspected(alert) ? "degraded" : "alarm", timeOfDay(alert.since));
   const columns = [
-    { title: "Since", cell: (alert) => [since(alert), suspectedMark(alert)] },
+    { title: "Since", cell: (alert) => [since(alert), suspectedMark(alert), isEarly(alert, status) && earlyMark()] },
     { title: "Query", cell: (alert) => queryLink(alert.query) },
     keyColumn(),
     { title: "Latest values", cell: (alert) => latestValues(alert, status) },
@@ -103,8 +113,10 @@ export function alertsView(alerts, status) {
     status.switches?.drained.length > 0 &&
       note(`No alert covers the drained switches: ${status.switches.drained.join(", ")}.`),
     table(columns, lines, { limit: Infinity, empty: !isBlind && "No alert is firing." }),
-    alerts.some((alert) => alert.key && isSuspected(alert)) &&
-      note("A switch is missing, so a suspected alert and its values rest on the others."),
+    alerts.some((alert) => isEarly(alert, status)) &&
+      note("An early alert rests on the packets that have been counted so far in its window."),
+    alerts.some((alert) => alert.key && isSuspected(alert) && !isEarly(alert, status)) &&
+      note("Some switches are missing or sampled, so a suspected alert and its values rest on what was seen."),
   ];
 }
 
@@ -158,9 +170,10 @@ export class EventLog {
 
   view() {
     const kind = (one) =>
-      [badge(EVENT_TONES[one.event], one.event), one.reason && reasonView(one), suspectedMark(one)];
+      [badge(EVENT_TONES[one.event], one.event), one.reason && reasonView(one), suspectedMark(one),
+        one.early && earlyMark()];
     const columns = [
-      { title: "Window", cell: (event) => timeOfDay(event.start) },
+      { title: "Window", cell: (event) => timeOfDay(causeOf(event) > event.window ? event.since : event.start) },
       { title: "Event", cell: kind },
       { title: "Query", cell: (event) => queryLink(event.query, { window: causeOf(event) }) },
       keyColumn((more) => counted(more, "more event")),

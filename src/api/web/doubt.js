@@ -48,6 +48,14 @@ function openBits(pattern) {
   return bits ? (bits[0] === "6" ? 128 : 32) - (bits.length - 1) : 0;
 }
 
+export const isOneValue = (pattern) => openBits(pattern) === 0;
+
+// Gives a test of whether the entry covers another, which is of one key.
+export function testOfEntry({ keys }) {
+  const tests = Object.entries(keys).map(([name, pattern]) => [name, testOf(pattern)]);
+  return (other) => tests.every(([name, test]) => test({ value: other.keys[name], bits: bitsOf(other.keys[name]) }));
+}
+
 export function widestFirst(entries) {
   const ranked = entries.map((entry) => {
     const patterns = Object.values(entry.keys);

@@ -3,7 +3,7 @@
 import { graphLink } from "./alerts.js";
 import { change, get } from "./api.js";
 import { byId, html, render } from "./dom.js";
-import { doubtOf, REASONS, widestFirst } from "./doubt.js";
+import { doubtOf, isOneValue, REASONS, testOfEntry, widestFirst } from "./doubt.js";
 import {
   atLeastText, boundsText, counted, dateAndTime, duration, isNumber, keyText, pairsText, valueText,
 } from "./format.js";
@@ -33,7 +33,7 @@ export async function loadDetail(name, window) {
 }
 
 // Largest first, by the column of the query's `top`, or else by the first value.
-function rowsTable(rows, { query, keys, status, window }, rankedBy, isInDoubt = () => false) {
+function rowsTable(rows, { query, keys, status, window }, rankedBy, isInDoubt = () => false, boundsOf = null) {
   const names = Object.keys(rows[0] ?? {});
   const first = rankedBy ?? names.find((name) => !keys.includes(name));
   const times = { from: Math.max(0, window - GRAPH_WINDOWS), to: window + GRAPH_WINDOWS };
@@ -44,7 +44,11 @@ function rowsTable(rows, { query, keys, status, window }, rankedBy, isInDoubt = 
   };
   const doubts = new Map();
   const doubted = (row) => doubts.get(row) ?? doubts.set(row, isInDoubt(row)).get(row);
-  const value = (row, name) => (doubted(row) ? atLeastText : valueText)(row[name]);
+  const value = (row, name) => {
+    const bounds = boundsOf?.(row)?.[name];
+    const text = (doubted(row) ? atLeastText : valueText)(row[name]);
+    return bounds ? [text, " ", html("small", {}, `(${boundsText(bounds)})`)] : text;
+  };
   const columns = names.map((name) => ({
     title: name === first ? `${name} ↓` : name,
     number: !keys.includes(name) && rows.some((row) => isNumber(row[name])),
@@ -63,10 +67,18 @@ const reasonsView = (entries) =>
       badge("degraded", reason), `${counted(some.length, "entry", "entries")}. `, REASONS[reason]));
 
 // The widest entries, and all that hold the bounds of a row on show.
-function affectedTable(entries, needed) {
+function affectedTable(entries, needed, keys) {
+  const isOneKey = (entry) => keys.every((name) => name in entry.keys && isOneValue(entry.keys[name]));
+  const named = entries.filter(isOneKey);
+  // A key's own entry goes before a wider one.
+  const keysCell = (entry) => {
+    const text = pairsText(entry.keys, keyText);
+    const hasOthers = !isOneKey(entry) && named.some(testOfEntry(entry));
+    return hasOthers ? [text ? "any other key in " : "any other key", text && code(text)] : code(text || "all keys");
+  };
   const reason = (entry) => [badge("degraded", entry.reason), entry.switches?.join(", ")];
   const columns = [
-    { title: "Keys", cell: (entry) => code(pairsText(entry.keys, keyText) || "all keys") },
+    { title: "Keys", cell: keysCell },
     { title: "Reason", cell: reason },
     { title: "Bounds", cell: (entry) => pairsText(entry.bounds, boundsText) },
   ];
@@ -86,12 +98,13 @@ export function resultView(result, query) {
     rowsTable(result.rows, result, rankedBy, isInDoubt),
     result.sampled?.estimate.length > 0 && [
       heading("Estimate", `from samples of up to one packet in ${valueText(result.sampled.one_in)}`),
-      rowsTable(result.sampled.estimate, result, rankedBy),
+      rowsTable(result.sampled.estimate, result, rankedBy, undefined,
+        (row) => widestFirst(covering(row)).at(-1)?.bounds),
     ],
     result.affected.length > 0 && [
       heading("Affected keys", "widest first; rows may be missing here, and ≥ marks a lower bound"),
       reasonsView(result.affected),
-      affectedTable(result.affected, needed),
+      affectedTable(result.affected, needed, result.keys),
       result.affected.some((entry) => entry.bounds) &&
         note("Bounds hold for a key only if it is a row. They do not say that any key is."),
     ],

@@ -20,6 +20,9 @@ const VICTIM_QUESTIONS = {
 const victimQuery = (victim, keys) => `query inspection { packets | filter net.dst in ${victim}
   | reduce pkts = count(), bytes = sum(frame.len) ${keys} | top 10 by pkts }`;
 
+// It may be as the page shows times.
+const timeIn = (field) => byId(field).value.trim().replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d:\d\d)$/, "$1T$2Z");
+
 const oneResult = (result, isAlone) =>
   html("details", { open: isAlone ? "" : undefined },
     html("summary", {}, badge(result.status, result.status), ` ${dateAndTime(result.start)} `,
@@ -33,6 +36,8 @@ function answerView({ title, results, page, error, begins }) {
     error && html("pre", { class: "alarm" }, error.message),
     begins && warning(`The cluster began later, so this covers only the time from ${dateAndTime(begins)}.`),
     progress && note(page.awaits_budget ? `${progress}; waiting for spare budget.` : `${progress}.`),
+    results.some((result) => result.affected.some((entry) => entry.reason === "switch_missing")) &&
+      note("A missing switch may be healthy: its recording has a gap in that time, or does not reach so far back."),
     results.map((result) => oneResult(result, results.length === 1)),
   ];
 }
@@ -44,7 +49,7 @@ export class RecordingView {
     byId("recording-ask").addEventListener("click", () =>
       this.ask([{ text: byId("recording-source").value, total: byId("recording-total").checked }]));
     byId("recording-inspect").addEventListener("click", () => {
-      const victim = byId("recording-victim").value.trim();
+      const victim = byId("recording-victim").value.trim().toLowerCase();
       if (!bitsOf(victim)) return render(byId("recording-answers"), note("Give an address or a prefix."));
       this.ask(Object.entries(VICTIM_QUESTIONS).map(([title, keys]) =>
         ({ title, text: victimQuery(victim, keys), total: true })));
@@ -61,8 +66,8 @@ export class RecordingView {
     const turn = ++this.turn;
     const answers = [];
     const draw = () => turn === this.turn && render(byId("recording-answers"), answers.map(answerView));
-    let times = { from: byId("recording-from").value.trim() };
-    if (byId("recording-to").value.trim()) times.to = byId("recording-to").value.trim();
+    let times = { from: timeIn("recording-from") };
+    if (timeIn("recording-to")) times.to = timeIn("recording-to");
     for (const { title, text, total } of questions) {
       const answer = { title, results: [] };
       answers.push(answer);

@@ -51,7 +51,13 @@ export class Series {
       const highs = entries.map((entry) => numberOr(entry.bounds?.[name]?.[1], Infinity));
       const high = this.isGroup ? Infinity : largest(highs);
       if (rows.length > 0 || !result.suspects?.some(this.holds)) return { name, low, high };
-      return { name, low: Math.min(...entries.map((entry) => numberOr(entry.bounds?.[name]?.[0], -Infinity))), high };
+      const lowOf = (some) => Math.min(...some.map((entry) => numberOr(entry.bounds?.[name]?.[0], -Infinity)));
+      if (!this.isGroup) return { name, low: lowOf(entries), high };
+      const lows = result.suspects.filter(this.holds).map((suspect) => {
+        const own = entries.filter((entry) => result.keys.every((key) => entry.keys[key] === suspect[key]));
+        return lowOf(own.length > 0 ? own : entries);
+      });
+      return { name, low: sum(lows), high };
     });
   }
 

@@ -317,6 +317,7 @@ AllocatedQuery ProposeSplit(AllocatedQuery planned, split::Split split, Method m
   if (leader && leader->bound) {
     planned.split.leaves[leader->leaf].threshold = {leader->measure, *leader->bound};
   }
+  WidenCellsToDecide(planned);
   Size(planned, network);
   for (Tap& tap : planned.taps) tap.parts = PartsFor(tap, network);
   return planned;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <cstdint>
 
+#include "allocate/bands.h"
+#include "allocate/deciding_value.h"
 #include "allocate/layout.h"
 #include "allocate/tap.h"
 #include "allocate/tuple_prices.h"
@@ -27,6 +29,7 @@ constexpr int kFewestCountBits = 14;
 
 constexpr int kMeanLengthBits = 10;
 constexpr int kExtraPinBits = 12;
+constexpr uint32_t kFewestPinsBesideNarrowCells = 2;
 
 // An incumbent can keep its seat against this many times the mean cell's traffic.
 constexpr double kCellLoadsInVotes = 4;
@@ -67,16 +70,56 @@ int VoteBitsOf(const Tap& tap) {
   return std::max(kFewestVoteBits, BitsFor(kCellLoadsInVotes * BusiestPackets(tap) / cells));
 }
 
+bool CanBeNarrow(const program::Table& table) {
+  return program::HasIncumbents(table) && !table.period.IsLong();
+}
+
+// A cell is sized for several times what decides, as other keys share it.
+void WidenToDecide(const bounds::SplitQuery& query, uint32_t leaf, Tap& tap) {
+  std::optional<double>& packets = tap.load.switch_packets;
+  const std::vector<Measure>& measures = tap.source.shape.measures;
+  for (uint8_t m = 0; packets && m < measures.size(); ++m) {
+    if (!program::Adds(measures[m])) continue;
+    const int term = TermBits(measures[m]);
+    const int64_t full = int64_t{1} << measures[m].bits;
+    const double fewest = std::ldexp(1 / kThresholdsInCell, kFewestCountBits - 1 + term);
+    const std::optional<int64_t> value =
+        DecidingValue(query, leaf, m, std::llround(std::min<double>(fewest, full)), full);
+    if (!value) return packets.reset();
+    const double in_cell = kThresholdsInCell * std::ldexp(static_cast<double>(*value - 1), -term);
+    packets = std::max(*packets, in_cell / kSwitchShareInCell);
+  }
+}
+
 }  // namespace
+
+bool WidenCellsToDecide(AllocatedQuery& query) {
+  bool widens = false;
+  for (uint32_t leaf = 0; leaf < query.split.leaves.size(); ++leaf) {
+    Tap& tap = *std::ranges::find(query.taps, query.split.leaves[leaf].tap, &Tap::id);
+    if (!tap.load.switch_packets || !CanBeNarrow(tap.source.shape)) continue;
+    const int bits = CountBitsOf(tap);
+    HasBands(query) ? WidenToDecide(bounds::BandOf(query.split, leaf), 0, tap)
+                    : WidenToDecide(query.split, leaf, tap);
+    widens |= !tap.load.switch_packets || CountBitsOf(tap) > bits;
+  }
+  return widens;
+}
+
+uint32_t FewestPins(const Tap& tap) {
+  const program::Table& shape = tap.source.shape;
+  return tap.load.switch_packets && CanBeNarrow(shape) ? kFewestPinsBesideNarrowCells : 0;
+}
 
 bool LacksCells(double busiest_packets, const Network& network) {
   return network.level >= program::kNarrowCellsLevel && !network.IsBaseline() &&
+         network.config.levers.pins &&
          kBitsOfFullCell * busiest_packets >
              static_cast<double>(UsableRegisterBits(network.config.limits));
 }
 
 void NarrowCells(std::span<const Tap* const> taps, program::Table& table) {
-  if (!program::HasIncumbents(table) || table.period.IsLong()) return;
+  if (!CanBeNarrow(table)) return;
   int count = 0;
   int votes = 0;
   bool small = true;

@@ -33,13 +33,18 @@ auto ScenarioWith(int64_t register_bits, const std::string& more = "") {
                                        "short.toml"));
 }
 
-Allocation PlanFor(const std::string& text, int64_t register_bits,
+Allocation PlanFor(const std::vector<query::Query>& queries, int64_t register_bits,
                    uint32_t level = program::kNarrowCellsLevel) {
   const auto scenario = ScenarioWith(register_bits);
   const Topology& topology = scenario->traffic().topology;
   return Planner::Create(scenario->config(), topology, scenario->SampleTraining(100'000))
-      ->StartWith(MembersAt(level, topology, scenario->config()), query::CompileText(text), 0, 1)
+      ->StartWith(MembersAt(level, topology, scenario->config()), queries, 0, 1)
       .plan;
+}
+
+Allocation PlanFor(const std::string& text, int64_t register_bits,
+                   uint32_t level = program::kNarrowCellsLevel) {
+  return PlanFor(query::CompileText(text), register_bits, level);
 }
 
 int64_t CellBits(const Allocation& plan) {
@@ -51,6 +56,57 @@ TEST(CellWidths, AreNarrowOnlyWhereRegistersAreShortAndAllSwitchesKnowHow) {
   EXPECT_LE(CellBits(PlanFor(kBytes, 200'000)), 320);
   EXPECT_EQ(CellBits(PlanFor(kBytes, 8'000'000)), 480);
   EXPECT_EQ(CellBits(PlanFor(kBytes, 200'000, program::kNarrowCellsLevel - 1)), 480);
+}
+
+// Of the first counter in the cells of each table, or 0 for full widths.
+std::vector<int> CountBits(const std::string& body) {
+  const query::Query query =
+      query::CompileWithTable(body, "prefix,most\n0.0.0.0/1,500\n128.0.0.0/2,900000\n");
+  std::vector<int> bits;
+  const Allocation plan = PlanFor(std::vector{query}, 200'000);
+  for (const program::Table& table : plan.program.tables)
+    bits.push_back(table.narrow_cells ? table.narrow_cells->counters[0] : 0);
+  EXPECT_THAT(bits, testing::Not(testing::IsEmpty())) << body;
+  return bits;
+}
+
+constexpr const char* kSyns = "packets | filter tcp.flags == 2 | reduce n = count() by ip.dst";
+
+TEST(CellWidths, AreFullWhereNoLowerBoundProvesARow) {
+  const std::string both = fmt::format(
+      "let data = packets | filter tcp.flags == 16 | reduce m = count() by ip.dst; {} | ", kSyns);
+  for (const std::string& body :
+       {both + "left join data on ip.dst | filter n > 500 and n > 2 * m",
+        both + "left join data on ip.dst | filter n - m > 500",
+        fmt::format("{} | filter n > 500 | top 5 by n", kSyns),
+        fmt::format("let now = {} | filter n > 500; let last = previous(now) | map ip.dst, m = n;"
+                    "now | join last on ip.dst | filter n > 2 * m",
+                    kSyns)})
+    EXPECT_THAT(CountBits(body), testing::Each(0)) << body;
+}
+
+TEST(CellWidths, HoldTheLargestThresholdOfTheQuery) {
+  const auto with = [](const char* steps) {
+    return CountBits(fmt::format("{} | {}", kSyns, steps));
+  };
+  EXPECT_THAT(with("filter n > 500"), testing::Each(14));
+  for (const char* steps :
+       {"filter n > 500 and ip.dst in 10.0.0.0/8 or n > 900_000",
+        "lookup t on ip.dst | filter n > most",
+        "reduce all = max(n) by net = prefix(ip.dst, 24) | filter all > 900_000"})
+    EXPECT_THAT(with(steps), testing::Each(23)) << steps;
+}
+
+TEST(CellWidths, ACoarseQueryWithNarrowCellsHasPins) {
+  const auto scenario = ScenarioWith(10'000, "mirrors_per_second = 300");
+  const TestCluster cluster(
+      scenario->config(), scenario->traffic(), scenario->SampleTraining(100'000),
+      query::CompileText("query a { packets | reduce n = count() by net.dst | filter n > 5 }"));
+  const Allocation& plan = cluster.latest_plan();
+  ASSERT_TRUE(plan.queries.at(0).coarse);
+  ASSERT_EQ(plan.queries[0].taps.at(0).want.pins, 0);
+  ASSERT_TRUE(plan.program.tables.at(0).narrow_cells);
+  EXPECT_GT(plan.program.views.at(0).pin_quota, 0);
 }
 
 TEST(CellWidths, AFloodThatSaturatesItsCellIsNamedAtOnceAndExactOnceItIsPinned) {

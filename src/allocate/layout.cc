@@ -90,7 +90,9 @@ uint32_t Quantize(double amount) {
   return (whole + step - 1) / step * step;
 }
 
-uint32_t PinQuota(const Tap& tap) { return static_cast<uint32_t>(Granted(tap, {}, &Room::pins)); }
+uint32_t PinQuota(const Tap& tap) {
+  return std::max(FewestPins(tap), static_cast<uint32_t>(Granted(tap, {}, &Room::pins)));
+}
 
 // Of the room that the tap wants for a surge.
 double SurgeShare(const Tap& tap, double priority) {

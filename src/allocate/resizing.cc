@@ -4,6 +4,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <cmath>
 
+#include "allocate/cell_widths.h"
 #include "allocate/close_hosts.h"
 #include "allocate/tuple_prices.h"
 
@@ -274,6 +275,8 @@ std::optional<Revision> Revise(const AllocatedQuery& query, const History& histo
   }
   revised.live_tuples = UsualTuples(query, history);
   revised.revised_for = history.recent.back().window + kPlanDelayWindows;
+  // An earlier release may have planned it.
+  const bool widens = std::ssize(history.recent) < kWindowsToPrice && WidenCellsToDecide(revised);
   Size(revised, network);
   for (size_t i = 0; i < query.taps.size(); ++i) {
     Tap& tap = revised.taps[i];
@@ -285,7 +288,7 @@ std::optional<Revision> Revise(const AllocatedQuery& query, const History& histo
   const bool helps =
       struggling && !std::ranges::equal(query.taps, revised.taps, std::not_fn(GainsRoom));
   revised.outgrown = query.split.period.IsLong();
-  if (changed || outgrown || watches || helps) return revision;
+  if (changed || outgrown || watches || helps || widens) return revision;
   if (std::ssize(history.recent) < kWindowsToPrice) return std::nullopt;
   return Reprice(query, revised, network);
 }

@@ -30,7 +30,8 @@ struct Load {
   bool hot = false;  // Its table counts a large share of all packets.
   // The network is small or was never measured, so there may be room to hold every packet.
   bool small = true;
-  // All the busiest switch's packets. Set only if its cells may be narrow; see cell_widths.h.
+  // All the busiest switch's packets, or more if its query needs larger counts. Set only if its
+  // cells may be narrow; see cell_widths.h.
   std::optional<double> switch_packets;
 
   bool IsLive() const { return spills.has_value(); }

@@ -286,6 +286,16 @@ class PostgresTest(PostgresTestCase):
         self.succeed("run", "--scenario", scenario, "--windows=2")
         self.assertEqual(self.select("SELECT count(*) FROM needlepoint_results"), [[2]])
 
+    def test_events_wait_while_their_role_lacks_the_rights_that_it_had(self):
+        self.alter("CREATE ROLE writer LOGIN; GRANT CREATE ON SCHEMA public TO writer")
+        self.up(self.settings.replace("noc", "writer"))
+        eventually(lambda: self.select("SELECT FROM needlepoint_events"))
+        self.alter("ALTER TABLE needlepoint_events OWNER TO noc")
+        self.succeed("query", "rm", "busy")
+        eventually(lambda: "alerts to PostgreSQL is failing" in self.problems())
+        self.alter("GRANT ALL ON needlepoint_events TO writer")
+        eventually(lambda: self.select("SELECT FROM needlepoint_events WHERE event = 'end'"))
+
     def test_a_role_with_its_own_schema_takes_no_other_clusters_tables(self):
         west = "CREATE ROLE west LOGIN IN ROLE noc; CREATE SCHEMA AUTHORIZATION west"
         subprocess.run([self.programs / "psql", self.url, "-Xqc", west], check=True)

@@ -137,6 +137,9 @@ void Alertmanager::Recall(const std::string& memory) {
 
 void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
   Webhook::Send(lines, [this, done](const Outcome& outcome) {
+    for (const auto& [id, guise] : posting_) {
+      if (reposts_) reposts_->outdated.insert(id);
+    }
     EndPost(outcome.finished > 0);
     done(outcome);
   });
@@ -144,47 +147,55 @@ void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
 
 void Alertmanager::Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) {
   std::erase_if(paging_, [now = net::WallNow()](const auto& one) { return one.second < now; });
-  described_.clear();
+  reposts_.reset();
   delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {
-    if (!open.ok()) return done(open.status());
-    firing_ = *std::move(open);
-    PostFiring(kMaxBatchEvents, done);
+    if (open.ok()) reposts_ = Reposts{*std::move(open)};
+    done(open.status());
   });
 }
 
-void Alertmanager::DescribeMore(size_t most) {
-  for (size_t bytes = 0; !firing_.empty() && described_.size() < most && bytes < kMaxBatchBytes;) {
-    auto& [query, alerts] = *firing_.begin();
+void Alertmanager::DescribeMore() {
+  auto& [firing, described, outdated, most] = *reposts_;
+  for (size_t bytes = 0; !firing.empty() && described.size() < most && bytes < kMaxBatchBytes;) {
+    auto& [query, alerts] = *firing.begin();
     if (alerts.by_key.empty()) {
-      firing_.erase(firing_.begin());
+      firing.erase(firing.begin());
       continue;
     }
     const auto next = alerts.by_key.extract(alerts.by_key.begin());
     if (!next.mapped().IsFiring()) continue;
     next.mapped().TakeLastValues();
-    described_.push_back(
+    described.push_back(
         '{' + DescribeAlert(context_.cluster.config, query, alerts, next.key(), next.mapped()) +
         '}');
-    bytes += described_.back().size();
+    bytes += described.back().size();
   }
 }
 
 // Even with none, so that a server that is away is noticed before an attack.
-void Alertmanager::PostFiring(size_t most, const std::function<void(absl::Status)>& done) {
-  if (described_.empty()) DescribeMore(most);
+void Alertmanager::Repost(std::function<void(absl::Status)> done) {
+  std::vector<std::string>& described = reposts_->described;
+  if (described.empty()) DescribeMore();
+  std::erase_if(described, [this](const std::string& alert) {
+    return reposts_->outdated.contains(delivery::AlertIdIn(alert));
+  });
   std::string body;
   size_t count = 0;
-  while (count < std::min(most, described_.size()) && body.size() < kMaxBatchBytes) {
+  while (count < std::min(reposts_->most, described.size()) && body.size() < kMaxBatchBytes) {
     if (count > 0) body += ',';
-    body += Format(described_[count++]);
+    body += Format(described[count++]);
   }
   Post('[' + body + ']', count, [=, this](const absl::StatusOr<net::HttpResponse>& response) {
     const absl::Status failure = FailureOf(response);
     EndPost(failure.ok());
-    if (Rejects(response) && count > 1) return PostFiring(count / 2, done);
-    described_.erase(described_.begin(), described_.begin() + static_cast<ptrdiff_t>(count));
-    const bool has_more = !described_.empty() || !firing_.empty();
-    failure.ok() && has_more ? PostFiring(most, done) : done(failure);
+    if (Rejects(response) && count > 1) {
+      reposts_->most = count / 2;
+      return done(absl::OkStatus());
+    }
+    std::vector<std::string>& left = reposts_->described;
+    left.erase(left.begin(), left.begin() + static_cast<ptrdiff_t>(count));
+    if (!failure.ok() || (left.empty() && reposts_->firing.empty())) reposts_.reset();
+    done(failure);
   });
 }
 

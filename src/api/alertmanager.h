@@ -19,6 +19,9 @@ class Alertmanager : public Webhook {
   void Recall(const std::string& memory) override;
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
+  bool HasReposts() const override { return reposts_.has_value(); }
+  void Repost(std::function<void(absl::Status)> done) override;
+  void DropReposts() override { reposts_.reset(); }
 
  private:
   // All of an alert's labels that can change.
@@ -28,17 +31,23 @@ class Alertmanager : public Webhook {
     auto operator<=>(const Guise&) const = default;
   };
 
+  // What a refresh has yet to post.
+  struct Reposts {
+    delivery::OpenAlerts firing;
+    std::vector<std::string> described;           // Those that come before them.
+    std::set<std::string, std::less<>> outdated;  // The ids that have had an event since.
+    size_t most = kMaxBatchEvents;                // In one post.
+  };
+
   std::string Format(const std::string& event) override;
-  void DescribeMore(size_t most);
-  void PostFiring(size_t most, const std::function<void(absl::Status)>& done);
+  void DescribeMore();
   void EndPost(bool taken);
 
   const control::Context& context_;
   // Alertmanager knows an alert by its labels, so when they change, it must end under the old ones.
   std::map<std::string, Guise> posted_;                  // By id.
   std::map<std::string, std::optional<Guise>> posting_;  // What the post under way changes or ends.
-  delivery::OpenAlerts firing_;                          // That the refresh has yet to post.
-  std::vector<std::string> described_;                   // Those that come before them.
+  std::optional<Reposts> reposts_;
   std::map<std::string, Nanos> paging_;  // By id, until when an alert must fire to be sure to page.
 };
 

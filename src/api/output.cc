@@ -111,12 +111,17 @@ void Output::Pump() {
   if (!node_.leadership().Leading() || cursor_.lost()) return Restart();
   const Nanos now = net::SteadyNow();
   ChooseLines();
-  if (pending_.empty() && !is_retry_)
+  if (sink_->IsMisledByRepeats() && !node_.leadership().SurelyLeading()) {
+    if (sink_->HasReposts()) next_refresh_ = 0;
+    sink_->DropReposts();
+    return After(control::kRetryDelay, &Output::Pump);
+  }
+  if (pending_.empty() && !is_retry_) {
+    if (sink_->HasReposts()) return Repost();
     return now < next_refresh_ ? ReadPage() : Refresh(/*is_first=*/false);
+  }
   awaits_cursor_ = cursor_.unsaved() + kMaxBatchEvents > kMaxUnsavedEvents;
   if (awaits_cursor_) return;
-  if (sink_->IsMisledByRepeats() && !node_.leadership().SurelyLeading())
-    return After(control::kRetryDelay, &Output::Pump);
   sending_since_ = now;
   if (sink_->MayHang()) After(kHarmlessFailure, &Output::NoteHang);
   sink_->Send(chosen_.empty() ? pending_ : chosen_,
@@ -157,14 +162,29 @@ void Output::ReadPage() {
 // Its failure holds up no line.
 void Output::Refresh(bool is_first) {
   refused_.BeginRound();
-  sink_->Refresh(is_first, [this, is_first, began = net::SteadyNow()](const absl::Status& failure) {
-    next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
-    cursor_.SetMemory(sink_->Memory());
-    // What failed under the last leader has yet to be tried.
-    if (!is_first || !failure.ok() || !problem().starts_with(Failing(*sink_)))
-      NoteTry(failure, began);
-    ReadPage();
+  refresh_began_ = net::SteadyNow();
+  is_first_refresh_ = is_first;
+  sink_->Refresh(is_first, [this](const absl::Status& failure) {
+    sink_->HasReposts() ? Pump() : EndRefresh(failure);
   });
+}
+
+// Reposts and pages of the log take turns, so that neither holds up the other.
+void Output::Repost() {
+  if (std::exchange(reposted_last_, false) && subscription_->IsBehind()) return ReadPage();
+  reposted_last_ = true;
+  sink_->Repost(
+      [this](const absl::Status& failure) { sink_->HasReposts() ? Pump() : EndRefresh(failure); });
+}
+
+void Output::EndRefresh(const absl::Status& failure) {
+  next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
+  reposted_last_ = false;
+  cursor_.SetMemory(sink_->Memory());
+  // What failed under the last leader has yet to be tried.
+  if (!is_first_refresh_ || !failure.ok() || !problem().starts_with(Failing(*sink_)))
+    NoteTry(failure, refresh_began_);
+  ReadPage();
 }
 
 void Output::Finish(const Sink::Outcome& outcome, Nanos began) {
@@ -259,6 +279,7 @@ void Output::After(Nanos wait, void (Output::*then)()) {
 
 void Output::Restart(Nanos wait) {
   subscription_.reset();
+  sink_->DropReposts();
   pending_.clear();
   After(wait, &Output::Start);
 }

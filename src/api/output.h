@@ -30,6 +30,8 @@ class Output {
   void Pump();
   void ReadPage();
   void Refresh(bool is_first);
+  void Repost();
+  void EndRefresh(const absl::Status& failure);
   void ChooseLines();
   void Finish(const Sink::Outcome& outcome, Nanos began);
   void Sent(const Sink::Outcome& outcome, Nanos began);
@@ -57,6 +59,9 @@ class Output {
   Nanos loss_shown_until_ = kNever;  // Set by the first try that succeeds after a loss.
   Nanos sending_since_ = kNever;
   Nanos next_refresh_ = 0;
+  Nanos refresh_began_ = 0;
+  bool is_first_refresh_ = false;
+  bool reposted_last_ = false;  // The log has not been looked at since.
   Nanos next_load_ = 0;
 };
 

@@ -14,6 +14,8 @@ struct PickyReceiver {
   testing::Matcher<std::string> refuses = testing::Not(testing::_);
   testing::Matcher<std::string> is_away_for = testing::Not(testing::_);
   std::vector<std::string> taken;
+  int reposts_of_refresh = 0;  // Each takes a tenth of a second.
+  int reposted = 0;
 };
 
 class PickySink : public Sink {
@@ -29,8 +31,17 @@ class PickySink : public Sink {
     environment_.After(0, std::bind_front(done, Answer(name)));
   }
   void Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) override {
+    reposts_ = std::exchange(receiver_.reposts_of_refresh, 0);
     done(absl::OkStatus());
   }
+  bool HasReposts() const override { return reposts_ > 0; }
+  void Repost(std::function<void(absl::Status)> done) override {
+    --reposts_;
+    ++receiver_.reposted;
+    environment_.After(100 * kMillisecond, std::bind_front(done, absl::OkStatus()));
+  }
+  void DropReposts() override { reposts_ = 0; }
+  bool IsMisledByRepeats() const override { return HasReposts(); }
 
  private:
   Outcome Answer(const std::string& event) {
@@ -43,6 +54,7 @@ class PickySink : public Sink {
 
   PickyReceiver& receiver_;
   runtime::Environment& environment_;
+  int reposts_ = 0;
 };
 
 class OutputLossTest : public planner::PlannersTest {
@@ -91,6 +103,27 @@ TEST_F(OutputLossTest, ALossStaysNamedThroughAFailureAndANewLeader) {
   StartOutput();
   EXPECT_EQ(Problem(), loss);
   EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.2"));
+}
+
+TEST_F(OutputLossTest, AnEventDoesNotWaitForTheReposts) {
+  receiver_.reposts_of_refresh = 100;
+  StartOutput();
+  Attack({"192.0.2.1"});
+  EXPECT_THAT(receiver_.taken, ElementsAre("start 192.0.2.1"));
+  EXPECT_LT(receiver_.reposted, 50);
+  time_.RunFor(10 * kSecond);
+  EXPECT_EQ(receiver_.reposted, 100);
+}
+
+TEST_F(OutputLossTest, RepostsStopBeforeAnotherPlannerCanLead) {
+  receiver_.reposts_of_refresh = 1'000;
+  StartOutput();
+  planners_[0]->store.cut_off = true;
+  while (!Node(1).leadership().Leading() && !Node(2).leadership().Leading())
+    time_.RunFor(10 * kMillisecond);
+  const int reposted = receiver_.reposted;
+  time_.RunFor(5 * kSecond);
+  EXPECT_EQ(receiver_.reposted, reposted);
 }
 
 TEST_F(OutputLossTest, ARefusedEventHoldsUpNoOtherAndComesBeforeItsAlertsNext) {

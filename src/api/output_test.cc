@@ -182,14 +182,46 @@ TEST_F(ServerTest, FiringAlertsArePostedAgainInPartsThatTheReceiverTakes) {
     absl::SleepFor(absl::Milliseconds(20));
   std::promise<absl::Status> refreshed;
   std::optional<Alertmanager> manager;
+  const std::function<void(absl::Status)> go_on = [&](const absl::Status& status) {
+    status.ok() && manager->HasReposts() ? manager->Repost(go_on) : refreshed.set_value(status);
+  };
   OnLoop([&] {
     const auto url = ParseWebhookUrl(fmt::format("http://127.0.0.1:{}", receiver->port()));
     manager.emplace(loop_.io(), planners_[0]->node.context(), url.value_or(WebhookUrl{}))
-        .Refresh(true, [&](const absl::Status& status) { refreshed.set_value(status); });
+        .Refresh(true, go_on);
   });
   EXPECT_EQ(refreshed.get_future().get(), absl::OkStatus());
   TearDown();
   EXPECT_EQ(taken.size(), victims.size());
+}
+
+TEST_F(ServerTest, AnAlertThatEndsDuringARefreshIsNotPostedAgain) {
+  std::vector<bool> firing;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    for (const Json& alert : Json::parse(call.body)) firing.push_back(!alert.contains("endsAt"));
+    respond({});
+  });
+  Start();
+  Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}})});
+  std::string open;
+  while ((open = Http("GET /v1/alerts")).find("192.0.2.7") == std::string::npos)
+    absl::SleepFor(absl::Milliseconds(20));
+  const Json end = {{"event", "end"}, {"id", delivery::AlertIdIn(open)}};
+  const Sink::Lines lines = {
+      {std::make_shared<delivery::Record>(delivery::Record{.lines = {end.dump()}})}};
+  std::promise<absl::Status> reposted;
+  std::optional<Alertmanager> manager;
+  const auto repost = [&](const Sink::Outcome&) {
+    manager->Repost([&](const absl::Status& status) { reposted.set_value(status); });
+  };
+  OnLoop([&] {
+    const auto url = ParseWebhookUrl(fmt::format("http://127.0.0.1:{}", receiver->port()));
+    manager.emplace(loop_.io(), planners_[0]->node.context(), url.value_or(WebhookUrl{}))
+        .Refresh(true, [&](const absl::Status&) { manager->Send(lines, repost); });
+  });
+  EXPECT_EQ(reposted.get_future().get(), absl::OkStatus());
+  TearDown();
+  EXPECT_THAT(firing, testing::ElementsAre(false));
 }
 
 TEST_F(ServerTest, ANewLeaderKeepsAWebhooksFailureUntilItHasTakenAnEvent) {

@@ -31,6 +31,8 @@ FROM jsonb_array_elements($1::jsonb) e ON CONFLICT DO NOTHING)";
 
 }  // namespace
 
+std::string PostgresEventSink::Memory() const { return was_allowed_ ? "allowed" : ""; }
+
 void PostgresEventSink::Send(const Lines& lines, std::function<void(Outcome)> done) {
   std::string events;
   size_t count = 0;
@@ -47,14 +49,17 @@ void PostgresEventSink::Refresh(bool /*is_first*/, std::function<void(absl::Stat
   Write("", [done = std::move(done)](const auto& /*failure*/) { done(absl::OkStatus()); });
 }
 
-// A role that was set up for results alone goes on with those, and is no failure.
+// A role that was set up for results alone goes on with those, and is no failure. If it has lost
+// its rights, the events wait for them.
 void PostgresEventSink::Write(std::string events, std::function<void(absl::Status)> done) {
   net::asio::post(thread_, [this, events = std::move(events), done = std::move(done)]() mutable {
-    const absl::Status status = Insert(std::move(events));
-    const bool denied = absl::IsPermissionDenied(status);
-    if (!std::exchange(was_denied_, denied) && denied)
-      spdlog::warn("PostgreSQL gets no alert events: {}", std::string(status.message()));
-    net::asio::post(io_, std::bind_front(std::move(done), denied ? absl::OkStatus() : status));
+    net::asio::post(io_, [this, status = Insert(std::move(events)), done = std::move(done)] {
+      was_allowed_ |= status.ok();
+      const bool denied = absl::IsPermissionDenied(status) && !was_allowed_;
+      if (!std::exchange(was_denied_, denied) && denied)
+        spdlog::warn("PostgreSQL gets no alert events: {}", std::string(status.message()));
+      done(denied ? absl::OkStatus() : status);
+    });
   });
 }
 

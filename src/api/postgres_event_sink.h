@@ -17,6 +17,8 @@ class PostgresEventSink : public Sink {
 
   std::string Name() const override { return "The output of alerts to PostgreSQL"; }
   bool MayHang() const override { return true; }
+  std::string Memory() const override;
+  void Recall(const std::string& memory) override { was_allowed_ |= !memory.empty(); }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 
@@ -26,6 +28,7 @@ class PostgresEventSink : public Sink {
   absl::Status Insert(std::string events);
 
   net::asio::io_context& io_;
+  bool was_allowed_ = false;  // Ever, under any leader.
   bool was_denied_ = false;
   std::stop_source stop_;
   PostgresConnection connection_;

@@ -41,6 +41,11 @@ class Sink {
 
   // Called now and then while no line waits, and first when this planner takes over.
   virtual void Refresh(bool is_first, std::function<void(absl::Status)> done) = 0;
+
+  // A refresh can leave posts to be made. They come one at a time, whenever no line waits.
+  virtual bool HasReposts() const { return false; }
+  virtual void Repost(std::function<void(absl::Status)> done) { done(absl::OkStatus()); }
+  virtual void DropReposts() {}
 };
 
 }  // namespace needlepoint::api

@@ -145,6 +145,10 @@ bool Subscription::InRecent() const {
 
 bool Subscription::HasPageInMemory() const { return InRecent() && at_.done < feed_.through_; }
 
+bool Subscription::IsBehind() const {
+  return HasPageInMemory() || (feed_.through_ > 0 && !InRecent());
+}
+
 bool Subscription::WaitsForCatchUp() const {
   return feed_.through_ > 0 && feed_.through_ < std::min(at_.through, feed_.missed_through_);
 }

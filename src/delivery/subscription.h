@@ -69,6 +69,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   // Whether Next can go on without the store.
   bool HasPageInMemory() const;
+  // Whether Next need not wait for news.
+  bool IsBehind() const;
   // Whether it has yielded all that the feed has.
   bool HasCaughtUp() const { return InRecent() && !HasPageInMemory(); }
   // Whether it is ahead of a feed that has yet to fetch what it missed while the store was away.
